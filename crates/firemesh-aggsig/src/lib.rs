@@ -1,0 +1,1 @@
+//! A synchronized aggregate signature on BLS12-381.

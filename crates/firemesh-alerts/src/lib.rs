@@ -1,0 +1,1 @@
+//! Drone conflict, burned ground and overdue alerts.

@@ -1,0 +1,1 @@
+//! The sans-I/O model of the radio channel.

@@ -1,0 +1,1 @@
+//! Scenarios, motion, the process launcher, the simulator and rogues.

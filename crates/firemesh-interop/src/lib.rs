@@ -1,0 +1,1 @@
+//! NMEA, gpsd, MAVLink, Cursor-on-Target and perimeter formats.

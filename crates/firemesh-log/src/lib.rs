@@ -1,0 +1,1 @@
+//! Updates, chains, certificates and proofs.

@@ -1,0 +1,81 @@
+//! The state that the protocol thread publishes to the API and the outputs.
+
+use std::sync::Arc;
+
+use firemesh_types::{
+    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, TimeBase, UnitId, UnitProfile,
+    UnixMs,
+};
+
+/// One unit as this node knows it.
+#[derive(Clone, Debug)]
+pub struct UnitState {
+    pub profile: Arc<UnitProfile>,
+    /// `None` until the unit is first heard.
+    pub entry: Option<PictureEntry>,
+}
+
+/// The picture, kept current by applying the protocol's feed. Readers copy what they need and
+/// release the lock at once, so that a slow client never delays the node.
+#[derive(Clone, Debug)]
+pub struct NodeState {
+    pub own_unit: UnitId,
+    pub slot_ms: u32,
+    /// `None` while the node does not know GNSS time.
+    pub time_base: Option<TimeBase>,
+    /// Indexed by unit.
+    pub units: Vec<Option<UnitState>>,
+    pub marked_keys: Vec<KeyId>,
+    /// The version and the signed payload.
+    pub perimeter: Option<(u32, Arc<[u8]>)>,
+    pub status: ProtocolStatus,
+    pub sent_airtime_fraction: f64,
+    pub heard_airtime_fraction: f64,
+}
+
+impl NodeState {
+    pub fn new(own_unit: UnitId, slot_ms: u32) -> Self {
+        Self {
+            own_unit,
+            slot_ms,
+            time_base: None,
+            units: Vec::new(),
+            marked_keys: Vec::new(),
+            perimeter: None,
+            status: ProtocolStatus::default(),
+            sent_airtime_fraction: 0.0,
+            heard_airtime_fraction: 0.0,
+        }
+    }
+
+    pub fn get_gnss_time_ms(&self, now: Monotonic) -> Option<UnixMs> {
+        self.time_base.map(|time_base| time_base.to_unix_ms(now))
+    }
+
+    pub fn apply_event(&mut self, event: &FeedEvent) {
+        match event {
+            FeedEvent::TimeSet(time_base) => self.time_base = Some(*time_base),
+            FeedEvent::Enrolled(profile) => {
+                let index = profile.unit.to_index();
+                if self.units.len() <= index {
+                    self.units.resize(index + 1, None);
+                }
+                let entry = self.units[index].take().and_then(|unit| unit.entry);
+                self.units[index] = Some(UnitState {
+                    profile: Arc::new(profile.clone()),
+                    entry,
+                });
+            }
+            FeedEvent::Shown(entry) => {
+                if let Some(Some(unit)) = self.units.get_mut(entry.key.unit.to_index()) {
+                    unit.entry = Some(*entry);
+                }
+            }
+            FeedEvent::KeyMarked(key) => self.marked_keys.push(*key),
+            FeedEvent::PerimeterSet { version, payload } => {
+                self.perimeter = Some((*version, payload.as_slice().into()));
+            }
+            _ => {}
+        }
+    }
+}

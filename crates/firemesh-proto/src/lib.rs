@@ -1,0 +1,1 @@
+//! The sans-I/O node: admission, dissemination and the picture.

@@ -1,0 +1,96 @@
+//! The interface between a protocol and its driver: the daemon or the simulator.
+
+use std::sync::Arc;
+
+use firemesh_log::{Identity, Roster, Verdict, VerifyJob};
+use firemesh_types::{
+    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Monotonic, ProtocolStatus, RadioProfile, UnixMs,
+};
+
+/// A node without I/O. The driver hands over every input that is ready, then calls `poll` once.
+pub trait Protocol: Send {
+    fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>);
+
+    /// Does the work that is due, and returns when to poll again if no input arrives earlier.
+    fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic;
+
+    fn get_status(&self, now: Monotonic) -> ProtocolStatus;
+
+    /// Returns the portable proof against `key`, if this node holds one.
+    fn export_proof(&self, key: KeyId) -> Option<Vec<u8>>;
+}
+
+/// Everything that a node knows when it starts.
+#[derive(Clone)]
+pub struct Boot {
+    pub identity: Arc<Identity>,
+    pub roster: Arc<Roster>,
+    pub radio: RadioProfile,
+    /// False for radios that flood frames by themselves, where relaying would multiply traffic.
+    pub may_relay: bool,
+    /// Must be secret and fresh for each boot.
+    pub seed: [u8; 32],
+    pub now: Monotonic,
+    /// The wall clock at `now`. It never selects a slot to sign and never yields an age.
+    pub wall_clock_ms: UnixMs,
+    pub stored: StoredState,
+}
+
+/// The state files as found at boot. A missing file is empty.
+#[derive(Clone, Debug, Default)]
+pub struct StoredState {
+    pub counter: Vec<u8>,
+    pub records: Vec<u8>,
+    pub heads: Vec<u8>,
+    pub history_segments: Vec<u64>,
+}
+
+/// A file in the node's state directory. The protocol defines and versions the contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum StateFile {
+    /// The slots that may have been signed. Under 200 bytes, stored about once a second.
+    Counter,
+    /// Certificates, revocations, hop keys, proofs and the perimeter.
+    Records,
+    /// The last updates of silent units.
+    Heads,
+    /// Ten seconds of verified updates.
+    History(u64),
+}
+
+#[derive(Debug)]
+pub enum Input<'a> {
+    Frame(&'a [u8]),
+    /// This many more of the node's own frames have left the radio's queue, sent or refused.
+    FramesSent(usize),
+    Gnss(GnssEpoch),
+    /// The answer to each [`Output::Store`], in order per file.
+    Stored { file: StateFile, is_durable: bool },
+    /// The answer to [`Output::Load`]. A missing or unreadable file is empty.
+    Loaded { file: StateFile, bytes: &'a [u8] },
+    /// The answer to [`Output::Verify`], with one verdict for each bundle of the job.
+    Verified { job_id: u64, verdicts: Vec<Verdict> },
+    /// An encoded [`firemesh_log::Record`] that an operator hands to this node to spread.
+    Record(&'a [u8]),
+    /// The unit's new keys after a rotation. The driver has already saved them.
+    Identity(Arc<Identity>),
+    /// A stand-in message for the harness's wrapper. It never reaches a protocol.
+    Harness(&'a [u8]),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Transmit { frame: Vec<u8>, frame_type: FrameType },
+    LoadHopKey(HopKey),
+    /// Replaces the file atomically and durably.
+    Store { file: StateFile, bytes: Vec<u8> },
+    /// Appends to the file without waiting for the disk. A crash may lose or tear the tail.
+    Append { file: StateFile, bytes: Vec<u8> },
+    Load(StateFile),
+    Remove(StateFile),
+    /// Asks for [`VerifyJob::run`] off the protocol's thread. Other nodes wait on an urgent job.
+    Verify { job_id: u64, job: VerifyJob, is_urgent: bool },
+    Feed(FeedEvent),
+    /// A stand-in message from the harness's wrapper. No protocol emits it.
+    Harness(Vec<u8>),
+}

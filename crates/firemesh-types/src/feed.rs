@@ -1,0 +1,42 @@
+//! The changes that a node publishes. Its API and the checker both follow them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyId, PictureEntry, Report, Slot, TimeBase, UnitId, UnitProfile, UpdateHash};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedEvent {
+    /// The node learned or corrected GNSS time. Before the first one, every age is unknown.
+    TimeSet(TimeBase),
+    /// The node learned of a unit. It precedes that unit's first `Shown`.
+    Enrolled(UnitProfile),
+    /// The node appended an update to its own log.
+    Made {
+        key: KeyId,
+        sequence: Slot,
+        hash: UpdateHash,
+        report: Report,
+        previous: Option<(Slot, UpdateHash)>,
+    },
+    /// The node verified an update and does not show it, because it shows a later one.
+    Received {
+        key: KeyId,
+        sequence: Slot,
+        hash: UpdateHash,
+    },
+    /// This entry replaces the unit's entry. The node's own unit is shown too.
+    Shown(PictureEntry),
+    /// The node learned that this key replaces the unit's earlier ones.
+    KeyReplaced(KeyId),
+    /// The node learned that this key, and the unit's earlier ones, are revoked.
+    KeyRevoked(KeyId),
+    /// The node marked this key untrusted.
+    KeyMarked(KeyId),
+    /// The node started to use this hop key. Enrolment provides epoch 0.
+    HopKeyAdopted { epoch: u32 },
+    /// The node sent these updates under one signature. Reported only if one is over 5 s old,
+    /// and not for proofs.
+    RelayedOld(Vec<(UnitId, Slot)>),
+    /// The node holds a newer perimeter. The payload is what the authority signed.
+    PerimeterSet { version: u32, payload: Vec<u8> },
+}

@@ -1,0 +1,17 @@
+//! Fixes, picture entries, and the radio and feed formats. No protocol logic and no cryptography.
+
+mod feed;
+mod fix;
+mod picture;
+mod radio;
+mod status;
+mod time;
+mod unit;
+
+pub use feed::*;
+pub use fix::*;
+pub use picture::*;
+pub use radio::*;
+pub use status::*;
+pub use time::*;
+pub use unit::*;

@@ -1,0 +1,45 @@
+//! What a node shows of the other units.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyId, Report, Slot, UnitId, UnitKind};
+
+/// The first 128 bits of an update's hash: what is signed, and what the next update links to.
+pub type UpdateHash = [u8; 16];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trust {
+    Trusted,
+    /// The node holds a proof that the key signed conflicting updates.
+    Untrusted,
+    Revoked,
+}
+
+/// A local observation that is not a proof. It never changes [`Trust`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Suspicion {
+    ImpossibleJump,
+    FrequentRestarts,
+}
+
+/// A unit's certified description.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnitProfile {
+    pub unit: UnitId,
+    pub callsign: String,
+    pub kind: UnitKind,
+}
+
+/// The newest verified update of one unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PictureEntry {
+    pub key: KeyId,
+    pub sequence: Slot,
+    pub hash: UpdateHash,
+    /// As signed, except that a report without any position keeps the unit's previous one.
+    pub report: Report,
+    pub trust: Trust,
+    pub suspicion: Option<Suspicion>,
+}

@@ -1,0 +1,56 @@
+//! What passes between a protocol and its radio.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Frames that a radio queues before it refuses more.
+pub const RADIO_QUEUE_CAPACITY: usize = 32;
+
+/// The secret that selects the hop sequence.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HopKey(pub [u8; 32]);
+
+impl fmt::Debug for HopKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("HopKey(redacted)")
+    }
+}
+
+/// The data-sheet values of a radio. They say nothing of ranges, loss or other nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RadioProfile {
+    pub bitrate_bps: u32,
+    pub frame_overhead_bytes: u16,
+    pub max_frame_bytes: u16,
+    pub dwell_ms: u16,
+}
+
+impl Default for RadioProfile {
+    fn default() -> Self {
+        Self {
+            bitrate_bps: 2_500_000,
+            frame_overhead_bytes: 16,
+            max_frame_bytes: 1200,
+            dwell_ms: 10,
+        }
+    }
+}
+
+/// The purpose of a frame, for airtime accounting. It is not sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FrameType {
+    /// An origin's own update.
+    Uplink,
+    /// Other origins' updates, and records that travel with them.
+    Relay,
+    Digest,
+    Poll,
+    Pull,
+    Election,
+    /// A certificate, revocation, hop key or proof in a frame of its own.
+    Record,
+    /// Anything that only a rogue sends.
+    Junk,
+}

@@ -1,0 +1,41 @@
+//! A node's health, for operators.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::UnitId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SigningState {
+    /// Fewer than two advancing GNSS epochs have arrived.
+    #[default]
+    WaitingForTime,
+    /// The current slot may have been signed before the restart, or its reservation is being saved.
+    WaitingForCounter,
+    Signing,
+    /// The counter cannot be saved. The node keeps receiving.
+    StorageFailed,
+    /// The node's own key is replaced or revoked.
+    KeyRetired,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProtocolStatus {
+    pub signing: SigningState,
+    pub is_relay: bool,
+    /// The relay that this node sends its updates to.
+    pub primary_relay: Option<UnitId>,
+    pub heard_relay_count: usize,
+    /// The share of the heard relays' frames that were lost recently.
+    pub frame_loss: Option<f64>,
+    pub fixes_per_signature: u8,
+    /// True while the channel cannot carry everything, so that far units age.
+    pub is_congested: bool,
+    /// True while the receiver's time contradicts the time that the node carries forward.
+    pub has_time_conflict: bool,
+    pub hop_key_epoch: u32,
+    /// Received frames that were dropped, by reason.
+    pub dropped_frames: BTreeMap<String, u64>,
+}

@@ -1,0 +1,62 @@
+//! The two time scales of a node: its monotonic clock, and GNSS time.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since the Unix epoch, in UTC.
+pub type UnixMs = i64;
+
+/// A GNSS time slot: Unix milliseconds divided by the incident's slot length.
+/// It is also the sequence number of the update made in it.
+pub type Slot = u64;
+
+/// A reading of a clock that never steps and counts suspended time. Its zero is arbitrary.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Monotonic {
+    pub micros: u64,
+}
+
+impl Monotonic {
+    pub const fn from_micros(micros: u64) -> Self {
+        Self { micros }
+    }
+}
+
+impl Add<Duration> for Monotonic {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self::from_micros(self.micros + duration.as_micros() as u64)
+    }
+}
+
+impl Sub for Monotonic {
+    type Output = Duration;
+
+    /// Saturates at zero.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.micros.saturating_sub(earlier.micros))
+    }
+}
+
+/// The mapping from a node's monotonic clock to GNSS time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeBase {
+    /// Unix microseconds minus monotonic microseconds.
+    pub offset_micros: i64,
+}
+
+impl TimeBase {
+    pub fn to_unix_ms(self, now: Monotonic) -> UnixMs {
+        (now.micros as i64 + self.offset_micros).div_euclid(1000)
+    }
+
+    /// Saturates at the monotonic clock's zero.
+    pub fn to_monotonic(self, time_ms: UnixMs) -> Monotonic {
+        Monotonic::from_micros((time_ms * 1000 - self.offset_micros).max(0) as u64)
+    }
+}
