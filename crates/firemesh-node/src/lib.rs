@@ -1,5 +1,7 @@
 //! The daemon: sockets, disk, clock, configuration and the HTTP API.
 
 pub mod clock;
+pub mod config;
 pub mod handle;
+pub mod radio;
 pub mod shared;

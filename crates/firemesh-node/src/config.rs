@@ -1,0 +1,51 @@
+//! The node's configuration file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::Deserialize;
+
+use crate::radio::RadioConfig;
+
+/// Relative paths in the file are relative to its directory.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    #[serde(default = "get_default_identity_file")]
+    pub identity_file: PathBuf,
+    #[serde(default = "get_default_roster_file")]
+    pub roster_file: PathBuf,
+    #[serde(default = "get_default_state_directory")]
+    pub state_directory: PathBuf,
+    pub radio: RadioConfig,
+}
+
+impl NodeConfig {
+    /// Reads `path` and resolves the relative paths in it. An error names the file, line and cause.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let mut config: Self = toml::from_str(&text).with_context(|| path.display().to_string())?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Ok(config)
+    }
+
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        let resolve = |path: &mut PathBuf| *path = base_directory.join(&*path);
+        resolve(&mut self.identity_file);
+        resolve(&mut self.roster_file);
+        resolve(&mut self.state_directory);
+    }
+}
+
+fn get_default_identity_file() -> PathBuf {
+    "identity.key".into()
+}
+
+fn get_default_roster_file() -> PathBuf {
+    "roster.bin".into()
+}
+
+fn get_default_state_directory() -> PathBuf {
+    "state".into()
+}

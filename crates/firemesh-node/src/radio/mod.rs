@@ -1,0 +1,69 @@
+//! The one interface between the node and its radio.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+
+use firemesh_types::{FeedEvent, FrameType, GnssEpoch, HopKey, Monotonic, RadioProfile};
+use serde::Deserialize;
+
+/// The `[radio.KIND]` table of the configuration.
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum RadioConfig {
+    /// The simulated channel of `firemesh run`.
+    StandIn {},
+}
+
+/// A broadcast radio. The protocol thread calls every method, so none may wait for the air.
+///
+/// Each turn of the event loop calls `receive` if the socket is readable, then any number of
+/// `transmit` and `load_hop_key`, then `flush`. An error stops the node, so a radio absorbs
+/// transient failures, such as an interface that is down.
+pub trait Radio {
+    fn get_profile(&self) -> RadioProfile;
+
+    /// Returns false for a radio that floods frames by itself.
+    fn may_relay(&self) -> bool {
+        true
+    }
+
+    /// Returns the descriptor that becomes readable when `receive` has work.
+    fn get_socket(&self) -> BorrowedFd<'_>;
+
+    /// Hands a bounded number of waiting events to `deliver`.
+    fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()>;
+
+    /// Queues `frame`. Each call is later counted once, sent or refused, by
+    /// [`RadioEvent::FramesSent`] or [`FlushOutcome::sent_frame_count`].
+    fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType);
+
+    fn load_hop_key(&mut self, hop_key: HopKey);
+
+    /// Sends what is due at `now`.
+    fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome>;
+
+    /// Reports the events that the API has served since `time`. Only the stand-in records them.
+    fn record_feed(&mut self, _time: Monotonic, _events: &[FeedEvent]) {}
+
+    /// Forwards a message of the harness's wrapper. Only the stand-in has a harness.
+    fn send_harness_message(&mut self, _message: &[u8]) {}
+}
+
+#[derive(Debug)]
+pub enum RadioEvent<'a> {
+    Frame(&'a [u8]),
+    /// This many more of the node's own frames have left the queue.
+    FramesSent(usize),
+    /// An epoch of the radio's built-in GNSS receiver.
+    Gnss(GnssEpoch),
+    /// A stand-in message for the harness's wrapper.
+    Harness(&'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FlushOutcome {
+    /// The frames that left the queue, sent or refused, since the previous `flush`.
+    pub sent_frame_count: usize,
+    /// When `flush` must be called again, for a radio that paces its queue.
+    pub next_flush: Option<Monotonic>,
+}
