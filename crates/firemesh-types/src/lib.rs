@@ -2,6 +2,7 @@
 
 mod feed;
 mod fix;
+mod perimeter;
 mod picture;
 mod radio;
 mod status;
@@ -10,6 +11,7 @@ mod unit;
 
 pub use feed::*;
 pub use fix::*;
+pub use perimeter::*;
 pub use picture::*;
 pub use radio::*;
 pub use status::*;
