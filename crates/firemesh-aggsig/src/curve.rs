@@ -1,0 +1,214 @@
+//! Safe wrappers for blst. This module holds all `unsafe` code and implements no arithmetic.
+//!
+//! Every blst type used here is a plain array of integers, so each bit pattern is a valid value
+//! and `Default` (all zeros) encodes the identity. blst retains no pointer after a call, and
+//! permits an output to alias an input.
+
+use std::ops::{Add, AddAssign, Mul, Neg};
+use std::ptr;
+
+use blst::*;
+
+use crate::Error;
+
+/// An integer modulo the group order. It is zeroized on drop, and its operations are constant-time.
+#[derive(Clone, Default)]
+pub struct Scalar(blst_scalar);
+
+impl Scalar {
+    /// Reduces a little-endian integer of any length modulo the group order.
+    pub fn from_le_bytes(bytes: &[u8]) -> Self {
+        let mut scalar = Self::default();
+        // SAFETY: blst reads exactly `bytes.len()` bytes.
+        unsafe { blst_scalar_from_le_bytes(&mut scalar.0, bytes.as_ptr(), bytes.len()) };
+        scalar
+    }
+
+    /// Reduces 512 bits of the hasher's output, which leaves a bias below 2^-256.
+    pub fn from_hasher(hasher: &blake3::Hasher) -> Self {
+        let mut bytes = zeroize::Zeroizing::new([0; 64]);
+        zeroize::Zeroizing::new(hasher.finalize_xof()).fill(bytes.as_mut());
+        Self::from_le_bytes(bytes.as_ref())
+    }
+
+    pub fn as_le_bytes(&self) -> &[u8; 32] {
+        &self.0.b
+    }
+
+    /// Returns `self + factor * other`.
+    pub fn add_product(&self, factor: &Self, other: &Self) -> Self {
+        let mut result = Self::default();
+        let output = &raw mut result.0;
+        // SAFETY: all pointers refer to live scalars.
+        unsafe {
+            blst_sk_mul_n_check(output, &factor.0, &other.0);
+            blst_sk_add_n_check(output, output, &self.0);
+        }
+        result
+    }
+}
+
+/// Defines the Jacobian and affine point types of one group.
+macro_rules! define_group {
+    (
+        $point:ident($raw_point:ty), $affine:ident($raw_affine:ty),
+        $add:ident, $multiply:ident, $negate:ident, $from_affine:ident, $to_affine:ident,
+        $is_identity:ident, $in_subgroup:ident, $decode:ident, $encode:ident, $encoded_bytes:literal
+    ) => {
+        /// A point in Jacobian coordinates. The default is the identity.
+        #[derive(Clone, Copy, Default)]
+        #[repr(transparent)]
+        pub struct $point($raw_point);
+
+        /// A point in affine coordinates. The default is the identity.
+        #[derive(Clone, Copy, Default, PartialEq)]
+        #[repr(transparent)]
+        pub struct $affine($raw_affine);
+
+        impl $point {
+            pub fn to_affine(self) -> $affine {
+                let mut affine = $affine::default();
+                // SAFETY: both pointers refer to live points.
+                unsafe { $to_affine(&mut affine.0, &self.0) };
+                affine
+            }
+
+            /// Multiplies by a little-endian integer, in time that depends only on its length.
+            fn multiply_bytes(self, scalar: &[u8], bit_count: usize) -> Self {
+                assert!(bit_count <= scalar.len() * 8);
+                let mut product = Self::default();
+                // SAFETY: blst reads `bit_count` bits, which the assertion keeps inside `scalar`.
+                unsafe { $multiply(&mut product.0, &self.0, scalar.as_ptr(), bit_count) };
+                product
+            }
+        }
+
+        impl $affine {
+            /// Decodes a canonically encoded, non-identity curve point. No subgroup check.
+            pub fn decode(bytes: &[u8; $encoded_bytes]) -> Result<Self, Error> {
+                let mut point = Self::default();
+                // SAFETY: blst reads at most the encoded length, which the array type guarantees.
+                let status = unsafe { $decode(&mut point.0, bytes.as_ptr()) };
+                // blst's uncompressed decoder also accepts a compressed prefix.
+                if status != BLST_ERROR::BLST_SUCCESS || point.encode() != *bytes {
+                    return Err(Error::InvalidEncoding);
+                }
+                if point.is_identity() {
+                    return Err(Error::IdentityPoint);
+                }
+                Ok(point)
+            }
+
+            pub fn encode(&self) -> [u8; $encoded_bytes] {
+                let mut bytes = [0; $encoded_bytes];
+                // SAFETY: blst writes exactly the encoded length.
+                unsafe { $encode(bytes.as_mut_ptr(), &self.0) };
+                bytes
+            }
+
+            pub fn is_identity(&self) -> bool {
+                // SAFETY: the pointer refers to a live point.
+                unsafe { $is_identity(&self.0) }
+            }
+
+            pub fn check_subgroup(&self) -> Result<(), Error> {
+                // SAFETY: the pointer refers to a live point.
+                let is_member = unsafe { $in_subgroup(&self.0) };
+                is_member.then_some(()).ok_or(Error::OutsideSubgroup)
+            }
+
+            pub fn to_jacobian(self) -> $point {
+                let mut point = $point::default();
+                // SAFETY: both pointers refer to live points.
+                unsafe { $from_affine(&mut point.0, &self.0) };
+                point
+            }
+        }
+
+        impl AddAssign for $point {
+            fn add_assign(&mut self, other: Self) {
+                let sum = &raw mut self.0;
+                // SAFETY: all pointers refer to live points.
+                unsafe { $add(sum, sum, &other.0) };
+            }
+        }
+
+        impl Add for $point {
+            type Output = Self;
+            fn add(mut self, other: Self) -> Self {
+                self += other;
+                self
+            }
+        }
+
+        impl Neg for $point {
+            type Output = Self;
+            fn neg(mut self) -> Self {
+                // SAFETY: the pointer refers to a live point.
+                unsafe { $negate(&mut self.0, true) };
+                self
+            }
+        }
+
+        impl Mul<&Scalar> for $point {
+            type Output = Self;
+            fn mul(self, scalar: &Scalar) -> Self {
+                self.multiply_bytes(scalar.as_le_bytes(), 255)
+            }
+        }
+
+        impl Mul<u64> for $point {
+            type Output = Self;
+            fn mul(self, weight: u64) -> Self {
+                self.multiply_bytes(&weight.to_le_bytes(), 64)
+            }
+        }
+    };
+}
+
+define_group! {
+    G1(blst_p1), G1Affine(blst_p1_affine),
+    blst_p1_add_or_double, blst_p1_mult, blst_p1_cneg, blst_p1_from_affine, blst_p1_to_affine,
+    blst_p1_affine_is_inf, blst_p1_affine_in_g1, blst_p1_uncompress, blst_p1_affine_compress, 48
+}
+
+define_group! {
+    G2(blst_p2), G2Affine(blst_p2_affine),
+    blst_p2_add_or_double, blst_p2_mult, blst_p2_cneg, blst_p2_from_affine, blst_p2_to_affine,
+    blst_p2_affine_is_inf, blst_p2_affine_in_g2, blst_p2_deserialize, blst_p2_affine_serialize, 192
+}
+
+impl G1 {
+    /// Hashes to G1 with the RFC 9380 suite `BLS12381G1_XMD:SHA-256_SSWU_RO_`.
+    pub fn from_hash(domain: &[u8], message: &[u8]) -> Self {
+        let mut point = Self::default();
+        // SAFETY: each pointer comes with its length, and the null augmentation has length 0.
+        unsafe {
+            blst_hash_to_g1(
+                &mut point.0,
+                message.as_ptr(),
+                message.len(),
+                domain.as_ptr(),
+                domain.len(),
+                ptr::null(),
+                0,
+            );
+        }
+        point
+    }
+}
+
+impl G2Affine {
+    pub fn get_generator() -> Self {
+        // SAFETY: blst returns a pointer to a constant.
+        Self(unsafe { *blst_p2_affine_generator() })
+    }
+}
+
+pub fn is_pairing_product_one(pairs: &[(G1Affine, G2Affine)]) -> bool {
+    let mut product = blst_fp12::default();
+    for (p, q) in pairs {
+        product *= blst_fp12::miller_loop(&q.0, &p.0);
+    }
+    product.final_exp() == blst_fp12::default()
+}

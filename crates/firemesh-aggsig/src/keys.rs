@@ -1,0 +1,106 @@
+//! Key derivation, encoding, validation and signing.
+
+use std::fmt;
+
+use zeroize::Zeroizing;
+
+use crate::curve::{G2Affine, Scalar};
+use crate::{Error, Message, Period, Signature};
+
+/// X followed by Y. Both are uncompressed, so loading a key needs no square root.
+pub const PUBLIC_KEY_BYTES: usize = 2 * COMPONENT_BYTES;
+
+/// The scalars `[x, y]`, zeroized on drop.
+#[derive(Clone)]
+pub struct SecretKey(pub(crate) [Scalar; 2]);
+
+/// The points `[X, Y]`. Clones and comparisons are cheap.
+#[derive(Clone)]
+pub struct PublicKey {
+    bytes: [u8; PUBLIC_KEY_BYTES],
+    pub(crate) points: [G2Affine; 2],
+}
+
+impl SecretKey {
+    /// Derives the key from 32 uniformly random secret bytes.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self([0, 1].map(|component_index| {
+            let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(SECRET_KEY_DOMAIN));
+            Scalar::from_hasher(hasher.update(seed).update(&[component_index]))
+        }))
+    }
+
+    pub fn derive_public_key(&self) -> PublicKey {
+        let generator = G2Affine::get_generator().to_jacobian();
+        PublicKey::from_points(
+            self.0
+                .each_ref()
+                .map(|secret| (generator * secret).to_affine()),
+        )
+    }
+
+    /// Signs `message`. The caller must never sign two different messages in one `period`.
+    pub fn sign(&self, period: &Period, message: &Message) -> Signature {
+        let [x, y] = &self.0;
+        let exponent = x.add_product(&Scalar::from_le_bytes(message), y);
+        Signature((period.0 * &exponent).to_affine().encode())
+    }
+}
+
+impl PublicKey {
+    /// Decodes an untrusted key, with subgroup checks. The authority calls this before it certifies.
+    pub fn from_bytes(bytes: &[u8; PUBLIC_KEY_BYTES]) -> Result<Self, Error> {
+        let key = Self::from_certified_bytes(bytes)?;
+        key.points.iter().try_for_each(G2Affine::check_subgroup)?;
+        Ok(key)
+    }
+
+    /// Decodes a key that the authority has validated, without the subgroup checks.
+    pub fn from_certified_bytes(bytes: &[u8; PUBLIC_KEY_BYTES]) -> Result<Self, Error> {
+        let (components, _) = bytes.as_chunks::<COMPONENT_BYTES>();
+        let x = G2Affine::decode(&components[0])?;
+        let y = G2Affine::decode(&components[1])?;
+        if x == y {
+            return Err(Error::EqualComponents);
+        }
+        Ok(Self::from_points([x, y]))
+    }
+
+    pub fn to_bytes(&self) -> [u8; PUBLIC_KEY_BYTES] {
+        self.bytes
+    }
+
+    /// Returns the canonical encodings of X and Y: equal points have equal bytes.
+    pub fn get_components(&self) -> [&[u8]; 2] {
+        self.bytes.split_at(COMPONENT_BYTES).into()
+    }
+
+    fn from_points(points: [G2Affine; 2]) -> Self {
+        let mut bytes = [0; PUBLIC_KEY_BYTES];
+        bytes.copy_from_slice(points.map(|point| point.encode()).as_flattened());
+        Self { bytes, points }
+    }
+}
+
+impl PartialEq for PublicKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for PublicKey {}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "PublicKey({:02x?}..)", &self.bytes[..8])
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SecretKey(redacted)")
+    }
+}
+
+const COMPONENT_BYTES: usize = 192;
+const SECRET_KEY_DOMAIN: &str = "firemesh aggsig v1 secret key";
