@@ -1,0 +1,292 @@
+//! The shared air: it takes frames from radios and decides who receives each, and when.
+
+use std::time::Duration;
+
+use firemesh_types::{HopKey, RADIO_QUEUE_CAPACITY, UnitKind};
+use rand::distr::Bernoulli;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::access::Scheduler;
+use crate::hopping::Tuning;
+use crate::jammer::Jammer;
+use crate::topology::Topology;
+use crate::{ChannelConfig, JammerConfig, Position, RadioSet};
+
+/// The channel. It never reads a frame's payload `P`.
+///
+/// Every radio starts switched off and without a hop key. Call [`Channel::advance`] before each
+/// change, because changes apply at the time that the channel has reached.
+pub struct Channel<P> {
+    config: ChannelConfig,
+    now: Duration,
+    /// Keeps dwell boundaries from coinciding with the start of the run or with GNSS epochs.
+    dwell_phase: Duration,
+    topology: Topology,
+    tuning: Tuning,
+    jammers: Vec<Jammer>,
+    fading_rng: ChaCha8Rng,
+    powered: RadioSet,
+    /// Frames that each radio holds, the one on air included.
+    queue_depths: Vec<usize>,
+    scheduler: Scheduler<Frame<P>>,
+    /// Under spatial reuse, the frame whose turn has come while its area is busy.
+    next_frame: Option<(usize, Frame<P>)>,
+    on_air: Vec<Transmission<P>>,
+}
+
+#[derive(Debug)]
+pub struct Frame<P> {
+    pub length: usize,
+    /// Restricts the receivers. Only rogues aim frames.
+    pub audience: Option<RadioSet>,
+    pub payload: P,
+}
+
+/// A frame whose airtime has ended.
+#[derive(Debug)]
+pub struct Delivery<P> {
+    pub transmitter: usize,
+    pub start: Duration,
+    pub end: Duration,
+    pub receivers: RadioSet,
+    /// True if the transmitter was switched off meanwhile, which already emptied its queue.
+    pub is_orphaned: bool,
+    pub payload: P,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the radio is switched off")]
+    SwitchedOff,
+    #[error("the frame is longer than max_frame_bytes")]
+    TooLong,
+    #[error("the radio's queue is full")]
+    QueueFull,
+}
+
+struct Transmission<P> {
+    /// Its `receivers` are those tuned in and not jammed at the start.
+    delivery: Delivery<P>,
+    audience: Option<RadioSet>,
+}
+
+impl<P> Channel<P> {
+    /// `kinds` and `positions` have one element for each radio.
+    pub fn new(
+        config: ChannelConfig,
+        jammers: Vec<JammerConfig>,
+        kinds: Vec<UnitKind>,
+        positions: &[Position],
+        seed: [u8; 32],
+    ) -> Self {
+        let radio_count = kinds.len();
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        let dwell = Duration::from_millis(config.radio.dwell_ms.into());
+        let mut channel = Self {
+            now: Duration::ZERO,
+            dwell_phase: rng.random_range(Duration::ZERO..dwell),
+            topology: Topology::new(kinds),
+            tuning: Tuning::new(radio_count, config.frequency_count),
+            jammers: (jammers.into_iter())
+                .map(|jammer| Jammer::new(jammer, config.frequency_count, rng.random()))
+                .collect(),
+            fading_rng: rng,
+            powered: RadioSet::with_capacity(radio_count),
+            queue_depths: vec![0; radio_count],
+            scheduler: Scheduler::new(radio_count),
+            next_frame: None,
+            on_air: Vec::new(),
+            config,
+        };
+        channel.set_positions(positions);
+        channel
+    }
+
+    /// Moves time forward to `now`, and appends the frames whose airtime has ended, in order.
+    pub fn advance(&mut self, now: Duration, deliveries: &mut Vec<Delivery<P>>) {
+        while let Some((index, end)) = self.find_next_end()
+            && end <= now
+        {
+            self.now = end;
+            let transmission = self.on_air.remove(index);
+            deliveries.push(self.finish_transmission(transmission));
+            self.start_transmissions();
+        }
+        self.now = self.now.max(now);
+    }
+
+    /// Returns when the next frame's airtime ends, if any frame is on air.
+    pub fn get_next_delivery_time(&self) -> Option<Duration> {
+        self.find_next_end().map(|(_, end)| end)
+    }
+
+    pub fn enqueue_frame(&mut self, radio: usize, frame: Frame<P>) -> Result<(), Refusal> {
+        if !self.powered.contains(radio) {
+            return Err(Refusal::SwitchedOff);
+        }
+        if frame.length > self.config.radio.max_frame_bytes.into() {
+            return Err(Refusal::TooLong);
+        }
+        if self.queue_depths[radio] >= RADIO_QUEUE_CAPACITY {
+            return Err(Refusal::QueueFull);
+        }
+        self.queue_depths[radio] += 1;
+        let cost_bytes = frame.length + usize::from(self.config.radio.frame_overhead_bytes);
+        self.scheduler.push_frame(radio, cost_bytes, frame);
+        self.start_transmissions();
+        Ok(())
+    }
+
+    /// Returns the switched-on radios that a frame from `radio` can reach. A frame that uses no
+    /// airtime reaches all of them.
+    pub fn find_neighbors(&self, radio: usize) -> RadioSet {
+        let mut neighbors = self.topology.find_neighbors(radio);
+        neighbors.intersect_with(&self.powered);
+        neighbors
+    }
+
+    pub fn set_positions(&mut self, positions: &[Position]) {
+        self.topology.set_positions(&self.config, positions);
+        for jammer in &mut self.jammers {
+            jammer.set_positions(positions);
+        }
+    }
+
+    pub fn load_hop_key(&mut self, radio: usize, key: HopKey) {
+        self.tuning.load_key(radio, key);
+    }
+
+    pub fn switch_on(&mut self, radio: usize) {
+        self.powered.insert(radio);
+    }
+
+    /// The radio loses its key and its queue. A frame that is on air completes.
+    pub fn switch_off(&mut self, radio: usize) {
+        self.powered.remove(radio);
+        self.tuning.erase_key(radio);
+        self.scheduler.clear_queue(radio);
+        self.next_frame
+            .take_if(|(transmitter, _)| *transmitter == radio);
+        self.queue_depths[radio] = 0;
+        for Transmission { delivery, .. } in &mut self.on_air {
+            delivery.is_orphaned |= delivery.transmitter == radio;
+            delivery.receivers.remove(radio);
+        }
+        self.start_transmissions();
+    }
+
+    /// Stops frames from crossing between `sides`, which must cover every radio exactly once.
+    pub fn add_partition(&mut self, partition_id: usize, sides: Vec<RadioSet>) {
+        self.topology.add_partition(partition_id, sides);
+    }
+
+    pub fn remove_partition(&mut self, partition_id: usize) {
+        self.topology.remove_partition(partition_id);
+    }
+
+    /// A bridge hears, and is heard on, every side of a partition.
+    pub fn set_bridge(&mut self, radio: usize, is_bridge: bool) {
+        self.topology.set_bridge(radio, is_bridge);
+    }
+
+    fn find_next_end(&self) -> Option<(usize, Duration)> {
+        (self
+            .on_air
+            .iter()
+            .map(|transmission| transmission.delivery.end)
+            .enumerate())
+        .min_by_key(|&(_, end)| end)
+    }
+
+    fn start_transmissions(&mut self) {
+        if self.config.spatial_reuse {
+            self.start_overlapping_transmissions();
+        } else if self.on_air.is_empty()
+            && let Some((radio, frame)) = self.scheduler.pop_frame()
+        {
+            self.start_transmission(radio, frame);
+        }
+    }
+
+    /// The frame whose turn has come reserves its area. Otherwise short-range radios could keep
+    /// a long-range radio off the air for good.
+    fn start_overlapping_transmissions(&mut self) {
+        let mut busy_area = RadioSet::with_capacity(self.queue_depths.len());
+        for transmission in &self.on_air {
+            busy_area.union_with(
+                self.topology
+                    .get_coverage(transmission.delivery.transmitter),
+            );
+        }
+        while let Some((radio, frame)) = self
+            .next_frame
+            .take()
+            .or_else(|| self.scheduler.pop_frame())
+        {
+            let is_clear = busy_area.is_disjoint(self.topology.get_coverage(radio));
+            busy_area.union_with(self.topology.get_coverage(radio));
+            if !is_clear {
+                self.next_frame = Some((radio, frame));
+                break;
+            }
+            self.start_transmission(radio, frame);
+        }
+        while let Some((radio, frame)) = (self.scheduler)
+            .pop_spare_frame(|radio| busy_area.is_disjoint(self.topology.get_coverage(radio)))
+        {
+            busy_area.union_with(self.topology.get_coverage(radio));
+            self.start_transmission(radio, frame);
+        }
+    }
+
+    fn start_transmission(&mut self, radio: usize, frame: Frame<P>) {
+        let dwell_micros = u64::from(self.config.radio.dwell_ms) * 1000;
+        let dwell_index = (self.now + self.dwell_phase).as_micros() as u64 / dwell_micros;
+        let receivers = match self.tuning.get_frequency(radio, dwell_index) {
+            Some(frequency) => {
+                let mut listeners = self.tuning.find_listeners(frequency, dwell_index);
+                for jammer in &mut self.jammers {
+                    jammer.remove_jammed(self.now, dwell_index, frequency, &mut listeners);
+                }
+                listeners
+            }
+            None => RadioSet::with_capacity(self.queue_depths.len()),
+        };
+        let delivery = Delivery {
+            transmitter: radio,
+            start: self.now,
+            end: self.now + self.config.compute_airtime(frame.length),
+            receivers,
+            is_orphaned: false,
+            payload: frame.payload,
+        };
+        self.on_air.push(Transmission {
+            delivery,
+            audience: frame.audience,
+        });
+    }
+
+    fn finish_transmission(&mut self, transmission: Transmission<P>) -> Delivery<P> {
+        let mut delivery = transmission.delivery;
+        if !delivery.is_orphaned {
+            self.queue_depths[delivery.transmitter] -= 1;
+        }
+        delivery
+            .receivers
+            .intersect_with(&self.find_neighbors(delivery.transmitter));
+        if let Some(audience) = &transmission.audience {
+            delivery.receivers.intersect_with(audience);
+        }
+        if self.config.fading_loss > 0.0
+            && let Ok(is_faded) = Bernoulli::new(self.config.fading_loss.min(1.0))
+        {
+            for receiver in delivery.receivers.clone().ones() {
+                delivery
+                    .receivers
+                    .set(receiver, !self.fading_rng.sample(is_faded));
+            }
+        }
+        delivery
+    }
+}

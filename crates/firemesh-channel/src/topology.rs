@@ -1,0 +1,72 @@
+//! Which radios can hear each other: ranges and partitions, cached as bit sets.
+
+use std::collections::BTreeMap;
+
+use firemesh_types::UnitKind;
+
+use crate::config::is_within;
+use crate::{ChannelConfig, Position, RadioSet};
+
+pub(crate) struct Topology {
+    kinds: Vec<UnitKind>,
+    /// For each radio, the radios in its range, itself included.
+    coverage: Vec<RadioSet>,
+    /// The sides of each partition in force.
+    partitions: BTreeMap<usize, Vec<RadioSet>>,
+    /// The radios that no partition affects.
+    bridges: RadioSet,
+}
+
+impl Topology {
+    pub fn new(kinds: Vec<UnitKind>) -> Self {
+        let empty = RadioSet::with_capacity(kinds.len());
+        Self {
+            coverage: vec![empty.clone(); kinds.len()],
+            partitions: BTreeMap::new(),
+            bridges: empty,
+            kinds,
+        }
+    }
+
+    pub fn set_positions(&mut self, config: &ChannelConfig, positions: &[Position]) {
+        self.coverage.iter_mut().for_each(RadioSet::clear);
+        for (first, &position) in positions.iter().enumerate() {
+            for (second, &other_position) in positions[..=first].iter().enumerate() {
+                let range_m = config.get_range_m(self.kinds[first], self.kinds[second]);
+                if is_within(position, other_position, range_m) {
+                    self.coverage[first].insert(second);
+                    self.coverage[second].insert(first);
+                }
+            }
+        }
+    }
+
+    pub fn add_partition(&mut self, partition_id: usize, sides: Vec<RadioSet>) {
+        self.partitions.insert(partition_id, sides);
+    }
+
+    pub fn remove_partition(&mut self, partition_id: usize) {
+        self.partitions.remove(&partition_id);
+    }
+
+    pub fn set_bridge(&mut self, radio: usize, is_bridge: bool) {
+        self.bridges.set(radio, is_bridge);
+    }
+
+    pub fn get_coverage(&self, radio: usize) -> &RadioSet {
+        &self.coverage[radio]
+    }
+
+    /// Returns the other radios in range that no partition separates from `radio`.
+    pub fn find_neighbors(&self, radio: usize) -> RadioSet {
+        let mut neighbors = self.coverage[radio].clone();
+        neighbors.remove(radio);
+        if !self.bridges.contains(radio) {
+            let sides = self.partitions.values().flatten();
+            for side in sides.filter(|side| side.contains(radio)) {
+                neighbors.intersect_with(&(side | &self.bridges));
+            }
+        }
+        neighbors
+    }
+}
