@@ -1,1 +1,3 @@
 //! The record of a run and the promise checker.
+
+pub mod record;

@@ -1,0 +1,110 @@
+//! The facts of a run that do not change while it lasts.
+
+use std::path::Path;
+use std::{fs, io};
+
+use firemesh_types::{UnitKind, UnixMs};
+use serde::{Deserialize, Serialize};
+
+use super::{RECORD_VERSION, get_record_directory};
+
+/// Which nodes are ever rogue or revoked follows from the [`super::TruthEvent`]s, because a
+/// scenario can select them by their airtime.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub scenario: String,
+    pub mode: Mode,
+    pub protocol: String,
+    pub seed: u64,
+    /// Scenario time 0: the moment at which all nodes have started.
+    pub start_unix_ms: UnixMs,
+    pub duration_s: f64,
+    pub warmup_s: f64,
+    pub informational: Vec<Promise>,
+    /// The time between GNSS epochs, which are at the multiples of it in Unix time.
+    pub slot_length_ms: u32,
+    pub clock_skew_ms: f64,
+    pub range_ground_ground_m: f64,
+    pub range_air_ground_m: f64,
+    pub range_air_air_m: f64,
+    pub fading_loss: f64,
+    pub jammers: Vec<Jammer>,
+    /// Indexed by `UnitId`. Thieves' radios are not nodes.
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    Run,
+    Sim,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Authenticity,
+    Monotonicity,
+    Delivery,
+    Accountability,
+    Overload,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub callsign: String,
+    pub group: String,
+    pub kind: UnitKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Jammer {
+    pub pattern: JammerPattern,
+    pub loss: f64,
+    /// In scenario time.
+    pub start_s: f64,
+    /// `None` means until the end.
+    pub end_s: Option<f64>,
+    /// `None` covers every node.
+    pub area: Option<JammerArea>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JammerPattern {
+    Random,
+    Sweep,
+    /// Jams during `[first_burst_s + k * period, + loss * period)` of scenario time, for every
+    /// integer `k`, between the jammer's start and end.
+    Burst {
+        period_ms: f64,
+        first_burst_s: f64,
+    },
+    /// Its key is in [`super::TruthEvent::JammerKeyed`].
+    Keyed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JammerArea {
+    /// East and north.
+    pub center_m: [f64; 2],
+    pub radius_m: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct HeaderFile<Content> {
+    version: u8,
+    header: Content,
+}
+
+impl Header {
+    /// Writes or replaces the header. A run that ends early rewrites it with its true duration.
+    pub fn write(&self, output_directory: &Path) -> io::Result<()> {
+        let file = HeaderFile {
+            version: RECORD_VERSION,
+            header: self,
+        };
+        let path = get_record_directory(output_directory).join("header.json");
+        fs::write(path, serde_json::to_vec_pretty(&file)?)
+    }
+}

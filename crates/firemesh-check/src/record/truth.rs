@@ -1,0 +1,195 @@
+//! The ground truth: what the harness did and measured.
+
+use std::io;
+use std::path::Path;
+
+use firemesh_types::{FrameType, GnssEpoch, HopKey, KeyId, Report, Slot, UnitId, UpdateHash};
+use serde::{Deserialize, Serialize};
+
+use super::chunk::ChunkWriter;
+use super::{HarnessMicros, get_record_directory};
+
+/// Appends [`TruthEvent`]s to one part of the record. The checker sorts all parts by time, so
+/// events may be pushed in any order; events of one instant keep their order.
+pub struct TruthWriter {
+    file: ChunkWriter,
+    buffer: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TruthEvent {
+    /// Every node's true metres east and north, indexed by `UnitId`, started or not. Record them
+    /// whenever the channel's positions change, or once per GNSS epoch if motion is continuous.
+    Positions(Vec<[f32; 2]>),
+    /// The epoch that the node was handed. Without this event, the node had no fix in that slot.
+    GnssEpoch {
+        unit: UnitId,
+        epoch: GnssEpoch,
+    },
+    /// The process with this [`super::FeedWriter`] `boot_index` started.
+    Started {
+        unit: UnitId,
+        boot_index: u32,
+        disk: DiskMode,
+    },
+    Killed {
+        unit: UnitId,
+    },
+    Paused {
+        unit: UnitId,
+    },
+    Resumed {
+        unit: UnitId,
+    },
+    /// No frame crosses between nodes with different `sides[unit]`. Partitions may overlap.
+    PartitionStarted {
+        partition_id: u32,
+        sides: Vec<u8>,
+    },
+    PartitionEnded {
+        partition_id: u32,
+    },
+    GnssLost {
+        unit: UnitId,
+    },
+    GnssRestored {
+        unit: UnitId,
+    },
+    ClockStepped {
+        unit: UnitId,
+        offset_ms: i64,
+    },
+    /// The node is not honest, for the whole run. `behavior` is the scenario's name for it.
+    RogueStarted {
+        unit: UnitId,
+        behavior: String,
+    },
+    RogueEnded {
+        unit: UnitId,
+    },
+    /// The rogue sent this much misbehaviour since its last such event.
+    RogueSent {
+        unit: UnitId,
+        frame_count: u64,
+        byte_count: u64,
+    },
+    /// The node was handed `new_key`, and a thief holds the unit's previous key.
+    KeyRotated {
+        new_key: KeyId,
+    },
+    /// The authority revoked `keys` and issued hop key `hop_key_epoch`, through node `via`.
+    Revoked {
+        keys: Vec<KeyId>,
+        via: UnitId,
+        hop_key_epoch: u32,
+    },
+    /// A rogue or thief signed an update that is in no feed's `Made`. A repetition is harmless.
+    /// The checker works out which signed updates conflict.
+    Signed(SignedUpdate),
+    /// The channel handed `recipients` a frame that a rogue labelled with this update, and that
+    /// they would act on if they held no rival. An update that a node shows needs no label.
+    Delivered {
+        key: KeyId,
+        sequence: Slot,
+        hash: UpdateHash,
+        recipients: Vec<UnitId>,
+    },
+    /// The radio hops by this key from now on. Needed only in runs with a keyed jammer.
+    RadioKeyed {
+        unit: UnitId,
+        key: HopKeyDigest,
+    },
+    /// The keyed jammer at `jammer_index` of the header holds this key.
+    JammerKeyed {
+        jammer_index: u32,
+        key: HopKeyDigest,
+    },
+    /// The frames of one type that went on air since the last such event, about once a second.
+    /// `bit_count` includes the frame overhead.
+    Airtime {
+        frame_type: FrameType,
+        frame_count: u64,
+        bit_count: u64,
+        busy_micros: u64,
+    },
+    /// One process's CPU time since it started, and its peak resident memory.
+    Resources {
+        unit: UnitId,
+        boot_index: u32,
+        cpu_micros: u64,
+        peak_rss_bytes: u64,
+    },
+    /// The harness's worst lag, and the frames that it dropped, since its last such event.
+    HarnessLag {
+        lag_micros: u64,
+        dropped_frame_count: u64,
+    },
+    /// A bound on the difference between one machine's clock and the harness's.
+    ClockOffsetBound {
+        bound_micros: u64,
+    },
+    /// One node's `/v1/picture` was compared with its feed. Any mismatch breaks the run.
+    SpotCheck {
+        unit: UnitId,
+        entry_count: u32,
+        mismatches: Vec<String>,
+    },
+    /// The harness broke, or a scripted rogue or event never took effect. The exit status is 2.
+    HarnessFailure(String),
+}
+
+/// The state of a node's disk when its process starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskMode {
+    Intact,
+    PowerLoss,
+    Old,
+    /// Also a node's first start.
+    Empty,
+}
+
+/// The fields of `FeedEvent::Made`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedUpdate {
+    pub key: KeyId,
+    pub sequence: Slot,
+    pub hash: UpdateHash,
+    pub report: Report,
+    pub previous: Option<(Slot, UpdateHash)>,
+}
+
+/// Tells hop keys apart without storing them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HopKeyDigest(u32);
+
+impl From<&HopKey> for HopKeyDigest {
+    fn from(key: &HopKey) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(&key.0) as u32)
+    }
+}
+
+impl TruthWriter {
+    /// Creates the part named `part`, which must be unique in the run, such as a machine's name.
+    pub fn create(output_directory: &Path, part: &str) -> io::Result<Self> {
+        let path = get_record_directory(output_directory).join(format!("truth-{part}.bin"));
+        Ok(Self {
+            file: ChunkWriter::create(path)?,
+            buffer: Vec::new(),
+        })
+    }
+
+    pub fn push(&mut self, time: HarnessMicros, event: &TruthEvent) -> io::Result<()> {
+        postcard::to_io(&(time, event), &mut self.buffer).map_err(io::Error::other)?;
+        if self.buffer.len() >= ChunkWriter::TARGET_BYTES {
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Writes the buffered events. Call it before the writer is dropped.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.file.append(&[&self.buffer])?;
+        self.buffer.clear();
+        Ok(())
+    }
+}
