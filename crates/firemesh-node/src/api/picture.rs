@@ -1,0 +1,152 @@
+//! The body of `GET /v1/picture`.
+
+use firemesh_alerts::{compute_fix_age_ms, compute_last_heard_ms};
+use firemesh_types::{PictureEntry, Slot, Suspicion, Trust, UnitId, UnitKind, UnixMs};
+use serde::{Deserialize, Serialize};
+
+use super::snapshot::Snapshot;
+use super::time::format_time;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Picture {
+    /// The GNSS time that the ages refer to. `None` while the node does not know it.
+    pub time: Option<String>,
+    pub own_id: UnitId,
+    pub stale_after_ms: u32,
+    /// Every unit with a position, however old.
+    pub units: Vec<Unit>,
+    /// Enrolled units that were never heard, or were heard only without a position.
+    pub units_without_position: Vec<UnitWithoutPosition>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unit {
+    pub id: UnitId,
+    pub callsign: String,
+    pub kind: UnitKind,
+    pub condition: Condition,
+    pub trust: Trust,
+    pub suspicion: Option<Suspicion>,
+    pub key_epoch: u16,
+    pub sequence: Slot,
+    pub has_fix: bool,
+    pub fix_time: Option<String>,
+    pub age_ms: Option<u64>,
+    pub last_heard_ms: Option<u64>,
+    pub latitude_deg: f64,
+    pub longitude_deg: f64,
+    pub altitude_hae_m: Option<f64>,
+    pub velocity_north_mps: Option<f64>,
+    pub velocity_east_mps: Option<f64>,
+    pub climb_mps: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnitWithoutPosition {
+    pub id: UnitId,
+    pub callsign: String,
+    pub kind: UnitKind,
+    pub condition: Condition,
+    pub trust: Trust,
+    pub key_epoch: Option<u16>,
+    pub sequence: Option<Slot>,
+    pub last_heard_ms: Option<u64>,
+}
+
+/// The first of these that applies to a unit. Only `Live` is a position to rely on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Revoked,
+    Untrusted,
+    NotHeard,
+    /// The unit is heard, and says that it has no fix.
+    NoFix,
+    /// The position is older than `stale_after_ms`, or its age is unknown.
+    Stale,
+    Suspect,
+    Live,
+}
+
+impl Condition {
+    pub const ALL: [Self; 7] = [
+        Self::Live,
+        Self::Suspect,
+        Self::Stale,
+        Self::NoFix,
+        Self::NotHeard,
+        Self::Untrusted,
+        Self::Revoked,
+    ];
+}
+
+impl Picture {
+    pub(super) fn build(snapshot: &Snapshot, stale_after_ms: u32) -> Self {
+        let mut picture = Self {
+            time: snapshot.time_ms.and_then(format_time),
+            own_id: snapshot.own_unit,
+            stale_after_ms,
+            units: Vec::with_capacity(snapshot.units.len()),
+            units_without_position: Vec::new(),
+        };
+        for unit in &snapshot.units {
+            let profile = &unit.profile;
+            let entry = unit.entry.as_ref();
+            let compute_age = |compute: fn(&PictureEntry, u32, UnixMs) -> Option<u64>| {
+                compute(entry?, snapshot.slot_ms, snapshot.time_ms?)
+            };
+            let age_ms = compute_age(compute_fix_age_ms);
+            let last_heard_ms = compute_age(compute_last_heard_ms);
+            let is_recent =
+                |age_ms: Option<u64>| age_ms.is_some_and(|age| age <= stale_after_ms.into());
+            let trust = snapshot.get_trust(unit);
+            let condition = match (trust, entry) {
+                (Trust::Revoked, _) => Condition::Revoked,
+                (Trust::Untrusted, _) => Condition::Untrusted,
+                (_, None) => Condition::NotHeard,
+                (_, Some(entry)) if !entry.report.has_fix && is_recent(last_heard_ms) => {
+                    Condition::NoFix
+                }
+                _ if !is_recent(age_ms) => Condition::Stale,
+                (_, Some(entry)) if entry.suspicion.is_some() => Condition::Suspect,
+                _ => Condition::Live,
+            };
+            let Some((entry, fix)) = entry.and_then(|entry| Some((entry, entry.report.fix?)))
+            else {
+                picture.units_without_position.push(UnitWithoutPosition {
+                    id: profile.unit,
+                    callsign: profile.callsign.clone(),
+                    kind: profile.kind,
+                    condition,
+                    trust,
+                    key_epoch: entry.map(|entry| entry.key.epoch),
+                    sequence: entry.map(|entry| entry.sequence),
+                    last_heard_ms,
+                });
+                continue;
+            };
+            let position = fix.to_gnss_fix();
+            picture.units.push(Unit {
+                id: profile.unit,
+                callsign: profile.callsign.clone(),
+                kind: profile.kind,
+                condition,
+                trust,
+                suspicion: entry.suspicion,
+                key_epoch: entry.key.epoch,
+                sequence: entry.sequence,
+                has_fix: entry.report.has_fix,
+                fix_time: format_time(fix.time_ms),
+                age_ms,
+                last_heard_ms,
+                latitude_deg: position.latitude_deg,
+                longitude_deg: position.longitude_deg,
+                altitude_hae_m: position.altitude_hae_m,
+                velocity_north_mps: position.ground_velocity_mps.map(|[north, _]| north),
+                velocity_east_mps: position.ground_velocity_mps.map(|[_, east]| east),
+                climb_mps: position.climb_mps,
+            });
+        }
+        picture
+    }
+}

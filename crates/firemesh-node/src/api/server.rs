@@ -1,0 +1,69 @@
+//! The API's one thread. It sets no timer while no client is connected, so it never wakes.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+/// Further clients wait in the listen backlog.
+const MAX_CONNECTION_COUNT: usize = 64;
+/// Also ends an idle keep-alive connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The kernel ends a connection whose client takes no data for this long.
+const SEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// Small buffers keep old events from queueing for a slow client.
+const BUFFER_BYTES: usize = 64 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) fn spawn_server(address: SocketAddr, router: Router) -> anyhow::Result<SocketAddr> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let listener = runtime
+        .block_on(TcpListener::bind(address))
+        .with_context(|| format!("cannot listen on api.listen = \"{address}\""))?;
+    let bound_address = listener.local_addr()?;
+    thread::Builder::new()
+        .name("api".to_owned())
+        .spawn(move || runtime.block_on(accept_connections(listener, router)))?;
+    Ok(bound_address)
+}
+
+async fn accept_connections(listener: TcpListener, router: Router) {
+    let connection_limit = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    while let Ok(permit) = connection_limit.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let router = router.clone();
+        tokio::spawn(async move {
+            // A failed connection concerns only its client.
+            let _ = serve_connection(stream, router).await;
+            drop(permit);
+        });
+    }
+}
+
+async fn serve_connection(stream: TcpStream, router: Router) -> anyhow::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
+    socket.set_tcp_notsent_lowat(BUFFER_BYTES as u32)?;
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await?;
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! A copy of the picture, so that no response is built under the node's lock.
+
+use firemesh_types::{KeyId, Trust, UnitId, UnixMs};
+
+use crate::clock::read_monotonic_clock;
+use crate::handle::NodeHandle;
+use crate::shared::UnitState;
+
+pub(super) struct Snapshot {
+    pub own_unit: UnitId,
+    pub slot_ms: u32,
+    pub time_ms: Option<UnixMs>,
+    /// Ordered by unit.
+    pub units: Vec<UnitState>,
+    pub marked_keys: Vec<KeyId>,
+}
+
+impl Snapshot {
+    pub fn capture(node: &NodeHandle) -> Self {
+        node.read_state(|state| {
+            let mut units = Vec::with_capacity(state.units.len());
+            units.extend(state.units.iter().flatten().cloned());
+            Self {
+                own_unit: state.own_unit,
+                slot_ms: state.slot_ms,
+                time_ms: state.get_gnss_time_ms(read_monotonic_clock()),
+                units,
+                marked_keys: state.marked_keys.clone(),
+            }
+        })
+    }
+
+    /// A proof can arrive before the unit's first update does.
+    pub fn get_trust(&self, unit: &UnitState) -> Trust {
+        match unit.entry {
+            Some(entry) => entry.trust,
+            None if self
+                .marked_keys
+                .iter()
+                .any(|key| key.unit == unit.profile.unit) =>
+            {
+                Trust::Untrusted
+            }
+            None => Trust::Trusted,
+        }
+    }
+}
