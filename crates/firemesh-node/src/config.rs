@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::Deserialize;
 
+use crate::api::ApiConfig;
 use crate::radio::RadioConfig;
 
 /// Relative paths in the file are relative to its directory.
@@ -18,6 +19,8 @@ pub struct NodeConfig {
     #[serde(default = "get_default_state_directory")]
     pub state_directory: PathBuf,
     pub radio: RadioConfig,
+    #[serde(default)]
+    pub api: ApiConfig,
 }
 
 impl NodeConfig {
@@ -35,6 +38,7 @@ impl NodeConfig {
         resolve(&mut self.identity_file);
         resolve(&mut self.roster_file);
         resolve(&mut self.state_directory);
+        self.api.resolve_paths(base_directory);
     }
 }
 
