@@ -1,1 +1,35 @@
-//! Updates, chains, certificates and proofs.
+//! Updates, chains, certificates and proofs, without I/O. Randomness is always an argument.
+//!
+//! An [`Authority`] certifies each unit's keys. A unit chains its [`Update`]s by hash, and signs
+//! the newest through its [`Signer`]. Signed runs travel in a [`Bundle`], which a [`VerifyJob`]
+//! turns into a [`VerifiedBundle`]. Two of those that contradict each other form a [`Proof`].
+
+mod authority;
+mod bundle;
+mod certificate;
+mod format;
+mod hop_key;
+mod identity;
+mod incident;
+mod proof;
+mod record;
+mod roster;
+mod signer;
+mod slot_ranges;
+mod update;
+mod verify;
+
+pub use authority::*;
+pub use bundle::*;
+pub use certificate::*;
+pub use firemesh_aggsig as aggsig;
+pub use format::DecodeError;
+pub use hop_key::*;
+pub use identity::*;
+pub use incident::*;
+pub use proof::*;
+pub use record::*;
+pub use roster::*;
+pub use signer::*;
+pub use update::*;
+pub use verify::*;

@@ -1,1 +1,5 @@
 //! The sans-I/O node: admission, dissemination and the picture.
+
+mod protocol;
+
+pub use protocol::*;

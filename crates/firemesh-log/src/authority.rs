@@ -1,0 +1,351 @@
+//! The offline issuer of an incident's certificates, revocations, hop keys and perimeters.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use firemesh_types::{HopKey, KeyId, MAX_UNIT_COUNT, Slot, UnitId, UnitKind, UnixMs};
+use serde::{Deserialize, Serialize};
+
+use crate::certificate::{CertificateData, PublicKeys};
+use crate::format::{Domain, FileFormat, serialize};
+use crate::hop_key::HopKeyChunkData;
+use crate::identity::Secrets;
+use crate::incident::Signed;
+use crate::record::RecordData;
+use crate::{
+    Certificate, DecodeError, HopKeyChunk, Identity, Incident, MAX_CALLSIGN_BYTES,
+    MAX_PERIMETER_BYTES, Record, Roster, aggsig,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AuthorityError {
+    #[error(
+        "callsign {0:?} must have 1 to {MAX_CALLSIGN_BYTES} bytes, no control character and no \
+         surrounding space"
+    )]
+    InvalidCallsign(String),
+    #[error("callsign {callsign:?} for unit {unit} is already used by unit {existing_unit}")]
+    RepeatedCallsign {
+        callsign: String,
+        unit: UnitId,
+        existing_unit: UnitId,
+    },
+    #[error("a public key for unit {unit} is already certified for unit {existing_unit}")]
+    RepeatedKey { unit: UnitId, existing_unit: UnitId },
+    #[error("unit {0} did not prove possession of its secret keys")]
+    NoPossession(UnitId),
+    #[error("an incident has at most {MAX_UNIT_COUNT} units")]
+    TooManyUnits,
+    #[error("unit {0} has used all of its key epochs")]
+    TooManyRotations(UnitId),
+    #[error("unit {0} is not enrolled")]
+    UnknownUnit(UnitId),
+    #[error("the perimeter has {0} bytes; the limit is {MAX_PERIMETER_BYTES}")]
+    PerimeterTooLarge(usize),
+}
+
+/// A method that fails changes nothing. Every `seed` must be secret and used once.
+pub struct Authority {
+    seed: [u8; 32],
+    signing_key: SigningKey,
+    incident: Incident,
+    /// Indexed by unit and then by key epoch.
+    certificates: Vec<Vec<Arc<Certificate>>>,
+    records: Vec<Record>,
+    hop_key: HopKey,
+    hop_key_epoch: u32,
+    units_by_callsign: HashMap<String, UnitId>,
+    /// Every X and Y ever certified. Two keys that share either one allow forgery.
+    units_by_key_component: HashMap<Vec<u8>, UnitId>,
+}
+
+impl Authority {
+    /// # Panics
+    /// If `slot_ms` is zero.
+    pub fn new(seed: &[u8; 32], slot_ms: u32) -> Self {
+        let signing_key = SigningKey::from(blake3::derive_key("firemesh v1 authority key", seed));
+        Self {
+            seed: *seed,
+            incident: Incident::new(signing_key.verifying_key().to_bytes(), slot_ms),
+            signing_key,
+            certificates: Vec::new(),
+            records: Vec::new(),
+            hop_key: HopKey(blake3::derive_key("firemesh v1 first hop key", seed)),
+            hop_key_epoch: 0,
+            units_by_callsign: HashMap::new(),
+            units_by_key_component: HashMap::new(),
+        }
+    }
+
+    pub fn incident(&self) -> &Incident {
+        &self.incident
+    }
+
+    /// Returns each unit's newest certificate, in unit order.
+    pub fn iter_certificates(&self) -> impl Iterator<Item = &Arc<Certificate>> {
+        self.certificates.iter().filter_map(|epochs| epochs.last())
+    }
+
+    /// Ignores letter case.
+    pub fn find_unit(&self, callsign: &str) -> Option<UnitId> {
+        let callsign = callsign.to_lowercase();
+        self.units_by_callsign.get(&callsign).copied()
+    }
+
+    pub fn is_revoked(&self, key: KeyId) -> bool {
+        self.records.iter().any(|record| {
+            matches!(record, Record::Revocation(revocation)
+                if revocation.key.unit == key.unit && revocation.key.epoch >= key.epoch)
+        })
+    }
+
+    /// Issues the next unit id. Callsigns are unique without regard to letter case.
+    pub fn enroll(
+        &mut self,
+        callsign: &str,
+        kind: UnitKind,
+        seed: &[u8; 32],
+    ) -> Result<Identity, AuthorityError> {
+        if self.certificates.len() >= MAX_UNIT_COUNT {
+            return Err(AuthorityError::TooManyUnits);
+        }
+        let unit = UnitId(self.certificates.len() as u16);
+        if !(1..=MAX_CALLSIGN_BYTES).contains(&callsign.len())
+            || callsign.trim() != callsign
+            || callsign.contains(char::is_control)
+        {
+            return Err(AuthorityError::InvalidCallsign(callsign.to_owned()));
+        }
+        if let Some(existing_unit) = self.find_unit(callsign) {
+            return Err(AuthorityError::RepeatedCallsign {
+                callsign: callsign.to_owned(),
+                unit,
+                existing_unit,
+            });
+        }
+        self.issue_identity(KeyId { unit, epoch: 0 }, 0, callsign, kind, seed)
+    }
+
+    /// Issues new keys to a unit, which may have been wiped or revoked.
+    pub fn rotate(
+        &mut self,
+        unit: UnitId,
+        first_slot: Slot,
+        seed: &[u8; 32],
+    ) -> Result<Identity, AuthorityError> {
+        let current = self.get_certificate(unit)?.clone();
+        let epoch = current.key.epoch.checked_add(1);
+        let epoch = epoch.ok_or(AuthorityError::TooManyRotations(unit))?;
+        let key = KeyId { unit, epoch };
+        self.issue_identity(key, first_slot, &current.callsign, current.kind, seed)
+    }
+
+    /// Returns the revocations, then a new hop key wrapped for every unit that is not revoked.
+    pub fn revoke(
+        &mut self,
+        units: &[UnitId],
+        activation_ms: UnixMs,
+        seed: &[u8; 32],
+    ) -> Result<Vec<Record>, AuthorityError> {
+        let keys = units
+            .iter()
+            .map(|&unit| Ok(self.get_certificate(unit)?.key))
+            .collect::<Result<BTreeSet<_>, _>>()?;
+        let mut issued = Vec::new();
+        for key in keys {
+            let record = self.to_record(RecordData::Revocation(self.sign(Domain::Revocation, key)));
+            if !self.is_revoked(key) {
+                self.records.push(record.clone());
+            }
+            issued.push(record);
+        }
+        issued.extend(self.replace_hop_key(activation_ms, seed));
+        Ok(issued)
+    }
+
+    /// Issues the next perimeter version, starting at 1.
+    pub fn sign_perimeter(&mut self, payload: Vec<u8>) -> Result<Record, AuthorityError> {
+        if payload.len() > MAX_PERIMETER_BYTES {
+            return Err(AuthorityError::PerimeterTooLarge(payload.len()));
+        }
+        let mut version = 1;
+        self.records.retain(|record| match record {
+            Record::Perimeter(previous) => {
+                version = previous.version + 1;
+                false
+            }
+            _ => true,
+        });
+        let signed = self.sign(Domain::Perimeter, (version, payload));
+        let record = self.to_record(RecordData::Perimeter(signed));
+        self.records.push(record.clone());
+        Ok(record)
+    }
+
+    pub fn build_roster(&self) -> Roster {
+        let (certificates, records) = (self.certificates.concat(), self.records.clone());
+        Roster::sign(&self.incident, certificates, records, &self.signing_key)
+    }
+
+    /// The result is secret. It holds no unit's secret keys.
+    pub fn encode(&self) -> Vec<u8> {
+        FORMAT.encode(&AuthorityData {
+            seed: self.seed,
+            hop_key: self.hop_key,
+            hop_key_epoch: self.hop_key_epoch,
+            roster: self.build_roster().encode(),
+        })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let data: AuthorityData = FORMAT.decode(bytes)?;
+        let roster = Roster::decode(&data.roster)?;
+        let mut authority = Self {
+            records: roster.records,
+            hop_key: data.hop_key,
+            hop_key_epoch: data.hop_key_epoch,
+            ..Self::new(&data.seed, roster.incident.slot_ms)
+        };
+        if authority.incident != roster.incident {
+            return Err(DecodeError::Corrupt(FORMAT.name));
+        }
+        for certificate in roster.certificates {
+            authority.insert_certificate(certificate);
+        }
+        Ok(authority)
+    }
+
+    fn get_certificate(&self, unit: UnitId) -> Result<&Arc<Certificate>, AuthorityError> {
+        let epochs = self.certificates.get(unit.to_index());
+        epochs
+            .and_then(|epochs| epochs.last())
+            .ok_or(AuthorityError::UnknownUnit(unit))
+    }
+
+    fn issue_identity(
+        &mut self,
+        key: KeyId,
+        first_slot: Slot,
+        callsign: &str,
+        kind: UnitKind,
+        seed: &[u8; 32],
+    ) -> Result<Identity, AuthorityError> {
+        let secrets = Secrets::from_seed(seed);
+        let public_keys = secrets.derive_public_keys();
+        self.check_aggregate_key(key, &public_keys, &secrets)?;
+        let data = CertificateData {
+            key,
+            first_slot,
+            kind,
+            callsign: callsign.to_owned(),
+            public_keys,
+        };
+        let signed = self.sign(Domain::Certificate, data);
+        let certificate = Certificate::from_authentic(signed, &self.incident)
+            .expect("the unit id and the aggregate key have been validated");
+        self.insert_certificate(certificate.clone());
+        Ok(Identity {
+            incident: self.incident.clone(),
+            certificate,
+            hop_key: self.hop_key,
+            hop_key_epoch: self.hop_key_epoch,
+            fallback_hop_key: HopKey(blake3::derive_key(
+                "firemesh v1 fallback hop key",
+                &self.seed,
+            )),
+            secrets,
+        })
+    }
+
+    /// Enforces the two conditions under which aggregates are unforgeable.
+    fn check_aggregate_key(
+        &self,
+        key: KeyId,
+        public_keys: &PublicKeys,
+        secrets: &Secrets,
+    ) -> Result<(), AuthorityError> {
+        let unit = key.unit;
+        let context = public_keys.compute_digest(&self.incident, key);
+        let proof = secrets.aggregate.prove_possession(&context);
+        let aggregate_key = aggsig::PublicKey::from_bytes(&public_keys.aggregate)
+            .ok()
+            .filter(|aggregate_key| aggregate_key.verify_possession(&context, &proof).is_ok())
+            .ok_or(AuthorityError::NoPossession(unit))?;
+        for component in aggregate_key.get_components() {
+            if let Some(&existing_unit) = self.units_by_key_component.get(component) {
+                return Err(AuthorityError::RepeatedKey {
+                    unit,
+                    existing_unit,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Certificates arrive in key order for each unit, and first epochs in unit order.
+    fn insert_certificate(&mut self, certificate: Arc<Certificate>) {
+        let unit = certificate.key.unit;
+        let callsign = certificate.callsign.to_lowercase();
+        self.units_by_callsign.insert(callsign, unit);
+        for component in certificate.aggregate_key.get_components() {
+            self.units_by_key_component.insert(component.to_vec(), unit);
+        }
+        match self.certificates.get_mut(unit.to_index()) {
+            Some(epochs) => epochs.push(certificate),
+            None => self.certificates.push(vec![certificate]),
+        }
+    }
+
+    fn replace_hop_key(&mut self, activation_ms: UnixMs, seed: &[u8; 32]) -> Vec<Record> {
+        let epoch = self.hop_key_epoch + 1;
+        let material = serialize(&(self.seed, seed, epoch));
+        let hop_key = HopKey(blake3::derive_key("firemesh v1 hop key", &material));
+        let ephemeral_secret = blake3::derive_key("firemesh v1 hop key wrap", &material).into();
+        let recipients: Vec<&Certificate> = self
+            .iter_certificates()
+            .filter(|certificate| !self.is_revoked(certificate.key))
+            .map(Arc::as_ref)
+            .collect();
+        let compute_index =
+            |recipient: &Certificate| HopKeyChunk::compute_index(recipient.key.unit);
+        let chunks: Vec<Record> = recipients
+            .chunk_by(|left, right| compute_index(left) == compute_index(right))
+            .map(|group| {
+                HopKeyChunkData::wrap_key(&hop_key, epoch, activation_ms, &ephemeral_secret, group)
+            })
+            .map(|data| RecordData::HopKey(Box::new(self.sign(Domain::HopKeyChunk, data))))
+            .map(|data| self.to_record(data))
+            .collect();
+        // The previous key stays in the roster, because it is in use until `activation_ms`.
+        self.records
+            .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch + 1 < epoch));
+        self.records.extend(chunks.iter().cloned());
+        self.hop_key = hop_key;
+        self.hop_key_epoch = epoch;
+        chunks
+    }
+
+    fn sign<Body: Serialize>(&self, domain: Domain, body: Body) -> Signed<Body> {
+        Signed::sign(domain, body, &self.signing_key, &self.incident)
+    }
+
+    fn to_record(&self, data: RecordData) -> Record {
+        Record::from_authentic(data, &self.incident).expect("only a certificate can be malformed")
+    }
+}
+
+const FORMAT: FileFormat = FileFormat {
+    name: "authority file",
+    magic: *b"FMAU",
+    version: 1,
+};
+
+#[derive(Serialize, Deserialize)]
+struct AuthorityData {
+    seed: [u8; 32],
+    hop_key: HopKey,
+    hop_key_epoch: u32,
+    #[serde(with = "serde_bytes")]
+    roster: Vec<u8>,
+}

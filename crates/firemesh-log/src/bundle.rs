@@ -1,0 +1,226 @@
+//! Runs of updates from several units under one signature.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use firemesh_types::{KeyId, Slot};
+use smallvec::SmallVec;
+
+use crate::format::truncate_hash;
+use crate::{Certificate, HashedUpdate, aggsig};
+
+/// An aggregate cannot be split, so this also bounds the size of a proof.
+pub const MAX_BUNDLE_MEMBERS: usize = 128;
+pub const MAX_RUN_LENGTH: usize = 16;
+
+/// The signature over the heads of a bundle's runs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Seal {
+    Aggregate(aggsig::Signature),
+    /// For exactly one member.
+    Ed25519([u8; 64]),
+}
+
+impl Seal {
+    pub fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Aggregate(signature) => &signature.0,
+            Self::Ed25519(signature) => signature,
+        }
+    }
+
+    /// Tells the scheme from the length.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        match bytes.try_into() {
+            Ok(signature) => Some(Self::Aggregate(aggsig::Signature(signature))),
+            Err(_) => bytes.try_into().ok().map(Self::Ed25519),
+        }
+    }
+}
+
+/// Consecutive updates of one key, oldest first. The last is signed, and vouches for the others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub certificate: Arc<Certificate>,
+    pub updates: SmallVec<[HashedUpdate; 2]>,
+}
+
+impl Run {
+    /// # Panics
+    /// If `updates` is empty, which it never is inside a [`Bundle`].
+    pub fn head(&self) -> &HashedUpdate {
+        self.updates.last().expect("a run has at least one update")
+    }
+
+    pub(crate) fn validate(&self, slot: Slot) -> Result<(), BundleError> {
+        let key = self.certificate.key;
+        if !(1..=MAX_RUN_LENGTH).contains(&self.updates.len()) {
+            return Err(BundleError::RunLength(key));
+        }
+        let mut updates = self.updates.iter();
+        if !updates.all(|update| update.is_hashed_for(&self.certificate)) {
+            return Err(BundleError::WrongCertificate(key));
+        }
+        let oldest = self.updates[0].update();
+        let is_chain = oldest.previous.is_none_or(|link| link.slot < oldest.slot)
+            && self.updates.windows(2).all(|pair| {
+                pair[0].slot() < pair[1].slot()
+                    && pair[1].update().previous == Some(pair[0].to_link())
+            });
+        if !is_chain {
+            return Err(BundleError::BrokenChain(key));
+        }
+        if self.head().slot() != slot || slot < self.certificate.first_slot {
+            return Err(BundleError::WrongSlot(key));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BundleError {
+    #[error("a bundle has {0} members; expected 1 to {MAX_BUNDLE_MEMBERS}, or 1 under Ed25519")]
+    MemberCount(usize),
+    #[error("the members are not in strictly increasing unit order")]
+    MemberOrder,
+    #[error("the members belong to different incidents")]
+    MixedIncidents,
+    #[error("the run of unit {} does not have 1 to {MAX_RUN_LENGTH} updates", .0.unit)]
+    RunLength(KeyId),
+    #[error("an update of unit {} was hashed for another certificate", .0.unit)]
+    WrongCertificate(KeyId),
+    #[error("an update of unit {} does not link to an earlier one in its run", .0.unit)]
+    BrokenChain(KeyId),
+    #[error("the head of unit {} is not in the bundle's slot, or precedes first_slot", .0.unit)]
+    WrongSlot(KeyId),
+    #[error("only aggregate seals can be merged")]
+    NotAggregate,
+}
+
+/// A bundle whose structure is valid and whose seal has not been checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bundle {
+    slot: Slot,
+    runs: Vec<Run>,
+    seal: Seal,
+    /// A hash of exactly what the seal's validity depends on.
+    digest: blake3::Hash,
+}
+
+impl Bundle {
+    pub fn new(slot: Slot, runs: Vec<Run>, seal: Seal) -> Result<Self, BundleError> {
+        validate_members(&seal, runs.iter().map(|run| &*run.certificate))?;
+        let mut content = Vec::with_capacity(73 + 20 * runs.len());
+        content.extend(slot.to_le_bytes());
+        content.push(seal.as_bytes().len() as u8);
+        content.extend(seal.as_bytes());
+        for run in &runs {
+            run.validate(slot)?;
+            content.extend(run.certificate.key.unit.0.to_le_bytes());
+            content.extend(run.certificate.key.epoch.to_le_bytes());
+            content.extend(run.head().hash());
+        }
+        Ok(Self {
+            slot,
+            runs,
+            seal,
+            digest: blake3::keyed_hash(b"firemesh v1 bundle identifier   ", &content),
+        })
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    /// In increasing unit order.
+    pub fn runs(&self) -> &[Run] {
+        &self.runs
+    }
+
+    pub fn seal(&self) -> &Seal {
+        &self.seal
+    }
+
+    /// Covers the slot, the seal, and each member's key and head, but not the runs' lengths.
+    pub fn id(&self) -> [u8; 16] {
+        truncate_hash(self.digest)
+    }
+
+    pub fn find_run(&self, key: KeyId) -> Option<&Run> {
+        let index = self
+            .runs
+            .binary_search_by_key(&key, |run| run.certificate.key);
+        index.ok().map(|index| &self.runs[index])
+    }
+
+    /// The untruncated `id`. A sender chooses both sides of a collision, so 128 bits are too few
+    /// to carry a verdict from one bundle to another.
+    pub(crate) fn digest(&self) -> &blake3::Hash {
+        &self.digest
+    }
+}
+
+/// Evidence that each update in the bundle was signed, directly or through the chain, by its key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedBundle(Arc<Bundle>);
+
+impl VerifiedBundle {
+    /// Sums aggregate bundles of one slot that have no unit in common.
+    pub fn merge(bundles: &[Self]) -> Result<Self, BundleError> {
+        let first = bundles.first().ok_or(BundleError::MemberCount(0))?;
+        let signatures = bundles
+            .iter()
+            .map(|bundle| match bundle.seal {
+                Seal::Aggregate(signature) => Ok(signature),
+                Seal::Ed25519(_) => Err(BundleError::NotAggregate),
+            })
+            .collect::<Result<Vec<_>, _>>()?;
+        let sum = aggsig::add_signatures(&signatures).map_err(|_| BundleError::NotAggregate)?;
+        let mut runs: Vec<Run> = bundles
+            .iter()
+            .flat_map(|bundle| bundle.runs.iter().cloned())
+            .collect();
+        runs.sort_by_key(|run| run.certificate.key);
+        Bundle::new(first.slot, runs, Seal::Aggregate(sum)).map(Self::from_authentic)
+    }
+
+    /// Extends this verdict to `other` if it has the same seal and heads. Its runs may be longer.
+    pub fn adopt(&self, other: Bundle) -> Option<Self> {
+        (other.digest == self.digest).then(|| Self::from_authentic(other))
+    }
+
+    pub(crate) fn from_authentic(bundle: Bundle) -> Self {
+        Self(Arc::new(bundle))
+    }
+}
+
+impl Deref for VerifiedBundle {
+    type Target = Bundle;
+
+    fn deref(&self) -> &Bundle {
+        &self.0
+    }
+}
+
+/// Strict order keeps a key from appearing twice in one equation, which would allow forgery.
+pub(crate) fn validate_members<'a>(
+    seal: &Seal,
+    members: impl ExactSizeIterator<Item = &'a Certificate> + Clone,
+) -> Result<(), BundleError> {
+    let max_member_count = match seal {
+        Seal::Aggregate(_) => MAX_BUNDLE_MEMBERS,
+        Seal::Ed25519(_) => 1,
+    };
+    if !(1..=max_member_count).contains(&members.len()) {
+        return Err(BundleError::MemberCount(members.len()));
+    }
+    for (left, right) in members.clone().zip(members.skip(1)) {
+        if left.key.unit >= right.key.unit {
+            return Err(BundleError::MemberOrder);
+        }
+        if left.incident_id != right.incident_id {
+            return Err(BundleError::MixedIncidents);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! The authority's statement that a set of public keys belongs to a unit.
+
+use std::fmt;
+use std::sync::Arc;
+
+use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitKind, UnitProfile};
+use serde::{Deserialize, Serialize};
+
+use crate::format::{Domain, serialize};
+use crate::incident::Signed;
+use crate::{DecodeError, Incident, aggsig};
+
+/// Keeps an encoded certificate under 700 bytes.
+pub const MAX_CALLSIGN_BYTES: usize = 64;
+
+/// Only the authority and verification construct one.
+pub struct Certificate {
+    pub incident_id: [u8; 16],
+    pub slot_ms: u32,
+    pub key: KeyId,
+    /// The key signs no earlier slot.
+    pub first_slot: Slot,
+    pub kind: UnitKind,
+    pub callsign: String,
+    pub(crate) ed25519_key: [u8; 32],
+    pub(crate) x25519_key: [u8; 32],
+    pub(crate) aggregate_key: aggsig::PublicKey,
+    /// A hash of the incident, `key` and the public keys. It keys the hash of every update.
+    pub(crate) digest: [u8; 32],
+    signature: [u8; 64],
+}
+
+impl Certificate {
+    /// Checks a signature made by [`crate::Identity::sign_frame`].
+    pub fn verify_frame(&self, message: &[u8], signature: &[u8; 64]) -> bool {
+        Domain::Frame.verify_strict(&self.ed25519_key, &self.digest, message, signature)
+    }
+
+    pub fn get_profile(&self) -> UnitProfile {
+        UnitProfile {
+            unit: self.key.unit,
+            callsign: self.callsign.clone(),
+            kind: self.kind,
+        }
+    }
+
+    pub(crate) fn verify(
+        signed: Signed<CertificateData>,
+        incident: &Incident,
+    ) -> Result<Arc<Self>, DecodeError> {
+        if !signed.is_authentic(Domain::Certificate, incident) {
+            return Err(DecodeError::InvalidSignature(FORMAT_NAME));
+        }
+        Self::from_authentic(signed, incident)
+    }
+
+    /// The caller has authenticated `signed`, or the file that contains it.
+    pub(crate) fn from_authentic(
+        signed: Signed<CertificateData>,
+        incident: &Incident,
+    ) -> Result<Arc<Self>, DecodeError> {
+        let data = signed.body;
+        if data.key.unit.to_index() >= MAX_UNIT_COUNT {
+            return Err(DecodeError::Corrupt(FORMAT_NAME));
+        }
+        let aggregate_key = aggsig::PublicKey::from_certified_bytes(&data.public_keys.aggregate)
+            .map_err(|_| DecodeError::Corrupt(FORMAT_NAME))?;
+        Ok(Arc::new(Self {
+            incident_id: incident.id,
+            slot_ms: incident.slot_ms,
+            key: data.key,
+            first_slot: data.first_slot,
+            kind: data.kind,
+            callsign: data.callsign,
+            ed25519_key: data.public_keys.ed25519,
+            x25519_key: data.public_keys.x25519,
+            aggregate_key,
+            digest: data.public_keys.compute_digest(incident, data.key),
+            signature: signed.signature,
+        }))
+    }
+
+    pub(crate) fn to_signed(&self) -> Signed<CertificateData> {
+        Signed {
+            body: CertificateData {
+                key: self.key,
+                first_slot: self.first_slot,
+                kind: self.kind,
+                callsign: self.callsign.clone(),
+                public_keys: PublicKeys {
+                    ed25519: self.ed25519_key,
+                    x25519: self.x25519_key,
+                    aggregate: self.aggregate_key.to_bytes(),
+                },
+            },
+            signature: self.signature,
+        }
+    }
+}
+
+impl PartialEq for Certificate {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest && self.signature == other.signature
+    }
+}
+
+impl Eq for Certificate {}
+
+impl fmt::Debug for Certificate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Certificate")
+            .field("key", &self.key)
+            .field("callsign", &self.callsign)
+            .finish_non_exhaustive()
+    }
+}
+
+const FORMAT_NAME: &str = "certificate";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CertificateData {
+    pub key: KeyId,
+    pub first_slot: Slot,
+    pub kind: UnitKind,
+    pub callsign: String,
+    pub public_keys: PublicKeys,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PublicKeys {
+    #[serde(with = "serde_bytes")]
+    pub ed25519: [u8; 32],
+    #[serde(with = "serde_bytes")]
+    pub x25519: [u8; 32],
+    #[serde(with = "serde_bytes")]
+    pub aggregate: [u8; 384],
+}
+
+impl PublicKeys {
+    pub fn compute_digest(&self, incident: &Incident, key: KeyId) -> [u8; 32] {
+        let material = serialize(&(incident.id, key, self));
+        blake3::derive_key("firemesh v1 key digest", &material)
+    }
+}

@@ -1,0 +1,122 @@
+//! The envelope of every stored format, and the domains that separate Ed25519 signatures.
+
+use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Why bytes were refused. Each variant names the format that was expected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("not a firemesh {0}")]
+    WrongFormat(&'static str),
+    #[error("the {name} has format version {version}, which this program does not support")]
+    UnsupportedVersion { name: &'static str, version: u8 },
+    #[error("the {0} is truncated or corrupt")]
+    Corrupt(&'static str),
+    #[error("the {0} was not signed by this incident's authority")]
+    InvalidSignature(&'static str),
+}
+
+/// A file format: magic, version, a postcard body and a checksum of all three.
+pub(crate) struct FileFormat {
+    pub name: &'static str,
+    pub magic: [u8; 4],
+    pub version: u8,
+}
+
+const CHECKSUM_BYTES: usize = 8;
+
+impl FileFormat {
+    pub fn encode(&self, body: &impl Serialize) -> Vec<u8> {
+        let mut bytes = [&self.magic[..], &[self.version], &serialize(body)].concat();
+        let checksum: [u8; CHECKSUM_BYTES] = truncate_hash(blake3::hash(&bytes));
+        bytes.extend(checksum);
+        bytes
+    }
+
+    pub fn decode<Body: DeserializeOwned>(&self, bytes: &[u8]) -> Result<Body, DecodeError> {
+        let versioned = bytes
+            .strip_prefix(&self.magic)
+            .ok_or(DecodeError::WrongFormat(self.name))?;
+        let (body, checksum) = strip_version(self.name, self.version, versioned)?
+            .split_last_chunk::<CHECKSUM_BYTES>()
+            .ok_or(DecodeError::Corrupt(self.name))?;
+        if *checksum != truncate_hash(blake3::hash(&bytes[..bytes.len() - CHECKSUM_BYTES])) {
+            return Err(DecodeError::Corrupt(self.name));
+        }
+        deserialize(self.name, body)
+    }
+}
+
+/// Returns what follows the version byte.
+pub(crate) fn strip_version<'a>(
+    name: &'static str,
+    expected_version: u8,
+    bytes: &'a [u8],
+) -> Result<&'a [u8], DecodeError> {
+    match bytes.split_first() {
+        None => Err(DecodeError::Corrupt(name)),
+        Some((&version, body)) if version == expected_version => Ok(body),
+        Some((&version, _)) => Err(DecodeError::UnsupportedVersion { name, version }),
+    }
+}
+
+pub(crate) fn serialize(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("every sequence in this crate has a known length")
+}
+
+/// Refuses trailing bytes.
+pub(crate) fn deserialize<Value: DeserializeOwned>(
+    name: &'static str,
+    bytes: &[u8],
+) -> Result<Value, DecodeError> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(DecodeError::Corrupt(name)),
+    }
+}
+
+pub(crate) fn truncate_hash<const LENGTH: usize>(hash: blake3::Hash) -> [u8; LENGTH] {
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+/// The first byte of every Ed25519 message, so that no signature is valid for a second purpose.
+#[derive(Clone, Copy)]
+pub(crate) enum Domain {
+    Update = 1,
+    Frame = 2,
+    Certificate = 3,
+    Revocation = 4,
+    HopKeyChunk = 5,
+    Perimeter = 6,
+    Roster = 7,
+}
+
+impl Domain {
+    /// Hashes with BLAKE3 first, which is several times faster than Ed25519's SHA-512.
+    pub fn build_message(self, context: &[u8], payload: &[u8]) -> [u8; 33] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&[context.len() as u8]);
+        hasher.update(context).update(payload);
+        let mut message = [self as u8; 33];
+        message[1..].copy_from_slice(hasher.finalize().as_bytes());
+        message
+    }
+
+    pub fn sign(self, key: &SigningKey, context: &[u8], payload: &[u8]) -> [u8; 64] {
+        key.sign(&self.build_message(context, payload)).to_bytes()
+    }
+
+    pub fn verify_strict(
+        self,
+        public_key: &[u8; 32],
+        context: &[u8],
+        payload: &[u8],
+        signature: &[u8; 64],
+    ) -> bool {
+        let message = self.build_message(context, payload);
+        VerifyingKey::from_bytes(public_key)
+            .and_then(|key| key.verify_strict(&message, &signature.into()))
+            .is_ok()
+    }
+}

@@ -1,0 +1,180 @@
+//! A unit's secrets, and everything that it does with them.
+
+use std::fmt;
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use firemesh_types::HopKey;
+use serde::{Deserialize, Serialize};
+use x25519_dalek::StaticSecret;
+
+use crate::certificate::{CertificateData, PublicKeys};
+use crate::format::{Domain, FileFormat, truncate_hash};
+use crate::incident::Signed;
+use crate::{Certificate, DecodeError, HashedUpdate, HopKeyChunk, Incident, Seal, aggsig};
+
+pub struct Identity {
+    pub incident: Incident,
+    pub certificate: Arc<Certificate>,
+    /// The newest hop key when this identity was issued.
+    pub hop_key: HopKey,
+    pub hop_key_epoch: u32,
+    /// Never changes, so a unit that missed a new hop key can still ask for it.
+    pub fallback_hop_key: HopKey,
+    pub(crate) secrets: Secrets,
+}
+
+/// The signature scheme of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scheme {
+    Aggregate,
+    Ed25519,
+}
+
+/// MAC keys shared with one peer. One side's `send` is the other's `receive`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct PairKeys {
+    pub send: [u8; 16],
+    pub receive: [u8; 16],
+}
+
+impl Identity {
+    /// The result is secret.
+    pub fn encode(&self) -> Vec<u8> {
+        FORMAT.encode(&IdentityData {
+            incident: self.incident.clone(),
+            certificate: self.certificate.to_signed(),
+            hop_key: self.hop_key,
+            hop_key_epoch: self.hop_key_epoch,
+            fallback_hop_key: self.fallback_hop_key,
+            seed: self.secrets.seed,
+        })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let data: IdentityData = FORMAT.decode(bytes)?;
+        let secrets = Secrets::from_seed(&data.seed);
+        if secrets.derive_public_keys() != data.certificate.body.public_keys {
+            return Err(DecodeError::Corrupt(FORMAT.name));
+        }
+        Ok(Self {
+            certificate: Certificate::verify(data.certificate, &data.incident)?,
+            incident: data.incident,
+            hop_key: data.hop_key,
+            hop_key_epoch: data.hop_key_epoch,
+            fallback_hop_key: data.fallback_hop_key,
+            secrets,
+        })
+    }
+
+    pub fn sign_frame(&self, message: &[u8]) -> [u8; 64] {
+        Domain::Frame.sign(&self.secrets.ed25519, &self.certificate.digest, message)
+    }
+
+    /// Costs one X25519 multiplication, so callers cache the result.
+    pub fn derive_pair_keys(&self, peer: &Certificate) -> PairKeys {
+        let shared_secret = self.secrets.x25519.diffie_hellman(&peer.x25519_key.into());
+        let derive_key = |sender: &Certificate, receiver: &Certificate| {
+            let mut hasher = blake3::Hasher::new_derive_key("firemesh v1 pair key");
+            hasher.update(shared_secret.as_bytes());
+            hasher.update(&sender.digest).update(&receiver.digest);
+            truncate_hash(hasher.finalize())
+        };
+        PairKeys {
+            send: derive_key(&self.certificate, peer),
+            receive: derive_key(peer, &self.certificate),
+        }
+    }
+
+    /// Returns `None` unless `chunk` wraps the hop key for this very key set.
+    pub fn unwrap_hop_key(&self, chunk: &HopKeyChunk) -> Option<HopKey> {
+        chunk.unwrap_key(&self.certificate, &self.secrets.x25519)
+    }
+
+    /// Signs without any guard. Two aggregate signatures in one slot let anyone forge that slot,
+    /// so honest nodes sign only through [`crate::Signer`].
+    pub fn sign_update(&self, scheme: Scheme, update: &HashedUpdate) -> Seal {
+        let (slot, hash) = (update.slot(), update.hash());
+        match scheme {
+            Scheme::Aggregate => {
+                let period = aggsig::Period::new(&self.incident.id, slot);
+                Seal::Aggregate(self.secrets.aggregate.sign(&period, hash))
+            }
+            Scheme::Ed25519 => {
+                Seal::Ed25519(Domain::Update.sign(&self.secrets.ed25519, &slot.to_le_bytes(), hash))
+            }
+        }
+    }
+}
+
+impl Clone for Identity {
+    fn clone(&self) -> Self {
+        Self {
+            incident: self.incident.clone(),
+            certificate: self.certificate.clone(),
+            secrets: Secrets::from_seed(&self.secrets.seed),
+            ..*self
+        }
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Identity")
+            .field("certificate", &self.certificate)
+            .finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for PairKeys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("PairKeys(redacted)")
+    }
+}
+
+/// Three independent secret keys, derived from one stored seed.
+pub(crate) struct Secrets {
+    seed: [u8; 32],
+    ed25519: SigningKey,
+    x25519: StaticSecret,
+    pub aggregate: aggsig::SecretKey,
+}
+
+impl Secrets {
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self {
+            seed: *seed,
+            ed25519: blake3::derive_key("firemesh v1 unit ed25519 key", seed).into(),
+            x25519: blake3::derive_key("firemesh v1 unit x25519 key", seed).into(),
+            aggregate: aggsig::SecretKey::from_seed(&blake3::derive_key(
+                "firemesh v1 unit aggregate key",
+                seed,
+            )),
+        }
+    }
+
+    pub fn derive_public_keys(&self) -> PublicKeys {
+        PublicKeys {
+            ed25519: self.ed25519.verifying_key().to_bytes(),
+            x25519: x25519_dalek::PublicKey::from(&self.x25519).to_bytes(),
+            aggregate: self.aggregate.derive_public_key().to_bytes(),
+        }
+    }
+}
+
+const FORMAT: FileFormat = FileFormat {
+    name: "identity file",
+    magic: *b"FMID",
+    version: 1,
+};
+
+#[derive(Serialize, Deserialize)]
+struct IdentityData {
+    incident: Incident,
+    certificate: Signed<CertificateData>,
+    hop_key: HopKey,
+    hop_key_epoch: u32,
+    fallback_hop_key: HopKey,
+    seed: [u8; 32],
+}

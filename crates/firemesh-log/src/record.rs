@@ -1,0 +1,136 @@
+//! The authority's signed statements, which any node may pass on.
+
+use std::sync::Arc;
+
+use firemesh_types::KeyId;
+pub use firemesh_types::MAX_PERIMETER_BYTES;
+use serde::{Deserialize, Serialize};
+
+use crate::certificate::CertificateData;
+use crate::format::{Domain, FileFormat, deserialize, serialize, strip_version};
+use crate::hop_key::HopKeyChunkData;
+use crate::incident::Signed;
+use crate::{Certificate, DecodeError, HopKeyChunk, Incident};
+
+/// Upper bound of [`Record::encode`]'s length.
+pub const MAX_RECORD_BYTES: usize = MAX_PERIMETER_BYTES + 80;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    Certificate(Arc<Certificate>),
+    Revocation(Revocation),
+    HopKey(HopKeyChunk),
+    Perimeter(Perimeter),
+}
+
+/// Withdraws `key` and the unit's earlier keys. A later epoch enrols the unit again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revocation {
+    pub key: KeyId,
+    signature: [u8; 64],
+}
+
+/// The fire perimeter. The highest version wins, and this crate does not interpret `payload`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Perimeter {
+    pub version: u32,
+    pub payload: Vec<u8>,
+    signature: [u8; 64],
+}
+
+impl Record {
+    /// Equal records have equal encodings.
+    pub fn encode(&self) -> Vec<u8> {
+        serialize(&(RECORD_VERSION, self.to_data()))
+    }
+
+    /// Verifies the authority's signature.
+    pub fn decode(bytes: &[u8], incident: &Incident) -> Result<Self, DecodeError> {
+        if bytes.len() > MAX_RECORD_BYTES {
+            return Err(DecodeError::Corrupt(RECORD_NAME));
+        }
+        let body = strip_version(RECORD_NAME, RECORD_VERSION, bytes)?;
+        Self::verify(deserialize(RECORD_NAME, body)?, incident)
+    }
+
+    /// The caller has authenticated `data`, or the file that contains it.
+    pub(crate) fn from_authentic(
+        data: RecordData,
+        incident: &Incident,
+    ) -> Result<Self, DecodeError> {
+        Ok(match data {
+            RecordData::Certificate(signed) => {
+                Self::Certificate(Certificate::from_authentic(*signed, incident)?)
+            }
+            RecordData::Revocation(signed) => Self::Revocation(Revocation {
+                key: signed.body,
+                signature: signed.signature,
+            }),
+            RecordData::HopKey(signed) => Self::HopKey(HopKeyChunk::from_authentic(signed)),
+            RecordData::Perimeter(signed) => Self::Perimeter(Perimeter {
+                version: signed.body.0,
+                payload: signed.body.1,
+                signature: signed.signature,
+            }),
+        })
+    }
+
+    pub(crate) fn to_data(&self) -> RecordData {
+        match self {
+            Self::Certificate(certificate) => {
+                RecordData::Certificate(Box::new(certificate.to_signed()))
+            }
+            Self::Revocation(revocation) => RecordData::Revocation(Signed {
+                body: revocation.key,
+                signature: revocation.signature,
+            }),
+            Self::HopKey(chunk) => RecordData::HopKey(chunk.signed.clone()),
+            Self::Perimeter(perimeter) => RecordData::Perimeter(Signed {
+                body: (perimeter.version, perimeter.payload.clone()),
+                signature: perimeter.signature,
+            }),
+        }
+    }
+
+    fn verify(data: RecordData, incident: &Incident) -> Result<Self, DecodeError> {
+        let is_authentic = match &data {
+            RecordData::Certificate(signed) => signed.is_authentic(Domain::Certificate, incident),
+            RecordData::Revocation(signed) => signed.is_authentic(Domain::Revocation, incident),
+            RecordData::HopKey(signed) => signed.is_authentic(Domain::HopKeyChunk, incident),
+            RecordData::Perimeter(signed) => signed.is_authentic(Domain::Perimeter, incident),
+        };
+        if !is_authentic {
+            return Err(DecodeError::InvalidSignature(RECORD_NAME));
+        }
+        Self::from_authentic(data, incident)
+    }
+}
+
+pub fn encode_record_file(records: &[Record]) -> Vec<u8> {
+    FILE_FORMAT.encode(&records.iter().map(Record::to_data).collect::<Vec<_>>())
+}
+
+/// Verifies every record, and refuses the whole file if one fails.
+pub fn decode_record_file(bytes: &[u8], incident: &Incident) -> Result<Vec<Record>, DecodeError> {
+    FILE_FORMAT
+        .decode::<Vec<RecordData>>(bytes)?
+        .into_iter()
+        .map(|data| Record::verify(data, incident))
+        .collect()
+}
+
+const RECORD_NAME: &str = "record";
+const RECORD_VERSION: u8 = 1;
+const FILE_FORMAT: FileFormat = FileFormat {
+    name: "record file",
+    magic: *b"FMRC",
+    version: 1,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RecordData {
+    Certificate(Box<Signed<CertificateData>>),
+    Revocation(Signed<KeyId>),
+    HopKey(Box<Signed<HopKeyChunkData>>),
+    Perimeter(Signed<(u32, Vec<u8>)>),
+}

@@ -1,0 +1,177 @@
+//! The only path by which an honest node signs its log.
+//!
+//! Slots are reserved on disk ahead of time, so the write is off the critical path. A boot signs
+//! only slots that it has durably reserved and that no earlier boot reserved. No link spans an
+//! earlier boot's slots either, because that would deny the updates in them.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use firemesh_types::Slot;
+
+use crate::format::FileFormat;
+use crate::slot_ranges::SlotRanges;
+use crate::{
+    Bundle, BundleError, HashedUpdate, Identity, Run, Scheme, VerifiedBundle, is_conflict,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SignError {
+    #[error("slot {0} is not durably reserved, may have been signed before, or is too old")]
+    SlotUnavailable(Slot),
+    #[error("the link of the update in slot {0} contradicts an update that may have been signed")]
+    UnsafeLink(Slot),
+    #[error(transparent)]
+    Run(#[from] BundleError),
+}
+
+#[derive(Debug)]
+pub struct Signer {
+    identity: Arc<Identity>,
+    scheme: Scheme,
+    /// Reserved by earlier boots, or by this one before its clock jumped.
+    retired: SlotRanges,
+    /// Durably reserved by this boot. It may overlap `retired`, which takes precedence.
+    reserved: Option<RangeInclusive<Slot>>,
+    in_flight: Option<RangeInclusive<Slot>>,
+    last_request_slot: Option<Slot>,
+    /// No update, and no link, may use a lower slot.
+    min_slot: Slot,
+    last_signed: Option<HashedUpdate>,
+}
+
+impl Signer {
+    /// A missing or corrupt `stored_counter` counts as empty. GNSS time then protects the past.
+    pub fn new(identity: Arc<Identity>, stored_counter: &[u8], scheme: Scheme) -> Self {
+        Self {
+            identity,
+            scheme,
+            retired: COUNTER_FORMAT.decode(stored_counter).unwrap_or_default(),
+            reserved: None,
+            in_flight: None,
+            last_request_slot: None,
+            min_slot: 0,
+            last_signed: None,
+        }
+    }
+
+    /// Changes keys. The next update starts a segment, because links never cross keys.
+    pub fn set_identity(&mut self, identity: Arc<Identity>) {
+        if let Some(last_signed) = self.last_signed.take() {
+            self.min_slot = self.min_slot.max(last_signed.slot().saturating_add(1));
+        }
+        self.identity = identity;
+    }
+
+    /// Returns a counter to store durably, when the reservation is about to run out. The caller
+    /// reports the result to `confirm_reservation`. A failed write is retried in the next slot.
+    pub fn request_reservation(&mut self, current_slot: Slot) -> Option<Vec<u8>> {
+        if self.in_flight.is_some() || self.last_request_slot == Some(current_slot) {
+            return None;
+        }
+        let slot_ms = u64::from(self.identity.incident.slot_ms);
+        let add_ms = |slot: Slot, duration_ms: u64| slot.saturating_add(duration_ms / slot_ms);
+        let has_clock_jumped = |range: &mut RangeInclusive<Slot>| {
+            current_slot < *range.start() || current_slot > add_ms(*range.end(), MAX_GAP_MS)
+        };
+        if let Some(range) = self.reserved.take_if(has_clock_jumped) {
+            self.retired.insert(range);
+            self.last_signed = None;
+        }
+        // At least one slot ahead, however long slots are.
+        let last_slot = add_ms(current_slot, RESERVATION_MS.max(slot_ms));
+        let first_slot = match &self.reserved {
+            Some(range) if add_ms(*range.end(), RENEWAL_MS.max(slot_ms)) > last_slot => {
+                return None;
+            }
+            Some(range) => *range.start(),
+            None => current_slot,
+        };
+        let mut counter = self.retired.clone();
+        counter.insert(first_slot..=last_slot);
+        self.in_flight = Some(first_slot..=last_slot);
+        self.last_request_slot = Some(current_slot);
+        Some(COUNTER_FORMAT.encode(&counter))
+    }
+
+    pub fn confirm_reservation(&mut self, is_durable: bool) {
+        if let Some(range) = self.in_flight.take()
+            && is_durable
+        {
+            self.reserved = Some(range);
+        }
+    }
+
+    /// Returns whether the log may have an update in `slot`, signed directly or by a later link.
+    pub fn can_sign(&self, slot: Slot) -> bool {
+        self.is_span_available(slot, slot) && self.is_unsigned(slot)
+    }
+
+    /// Returns whether an update in `slot` may link to the log's newest, in `previous_slot`.
+    /// If not, the update must start a segment.
+    pub fn can_link(&self, previous_slot: Slot, slot: Slot) -> bool {
+        previous_slot < slot && self.is_span_available(previous_slot, slot)
+    }
+
+    /// Signs the last of `run_updates`. They should include every update not yet signed.
+    pub fn sign(&mut self, run_updates: &[HashedUpdate]) -> Result<VerifiedBundle, SignError> {
+        let run = Run {
+            certificate: self.identity.certificate.clone(),
+            updates: run_updates.into(),
+        };
+        let slot = run_updates.last().map_or(0, HashedUpdate::slot);
+        run.validate(slot)?;
+        if !self.can_sign(slot) {
+            return Err(SignError::SlotUnavailable(slot));
+        }
+        for update in run_updates {
+            let link = update.update().previous;
+            let span_start = link.map_or(update.slot(), |link| link.slot);
+            let is_unavailable = self.is_unsigned(update.slot())
+                && !self.is_span_available(span_start, update.slot());
+            let is_fork = self
+                .last_signed
+                .is_some_and(|last_signed| is_conflict(&last_signed, update));
+            if is_unavailable || is_fork {
+                return Err(SignError::UnsafeLink(update.slot()));
+            }
+        }
+        let head = *run.head();
+        self.last_signed = Some(head);
+        let seal = self.identity.sign_update(self.scheme, &head);
+        let bundle = Bundle::new(slot, vec![run], seal)?;
+        Ok(VerifiedBundle::from_authentic(bundle))
+    }
+
+    /// Gives up every slot through `slot`, in which peers hold a verified update of this unit.
+    /// Hearing what this boot has signed changes nothing.
+    pub fn skip_through(&mut self, slot: Slot) {
+        if self.is_unsigned(slot) {
+            self.min_slot = self.min_slot.max(slot.saturating_add(1));
+        }
+    }
+
+    fn is_unsigned(&self, slot: Slot) -> bool {
+        self.last_signed.is_none_or(|last| last.slot() < slot)
+    }
+
+    fn is_span_available(&self, first: Slot, last: Slot) -> bool {
+        let is_reserved =
+            |range: &RangeInclusive<Slot>| range.contains(&first) && range.contains(&last);
+        first >= self.min_slot.max(self.identity.certificate.first_slot)
+            && self.reserved.as_ref().is_some_and(is_reserved)
+            && !self.retired.overlaps(first, last)
+    }
+}
+
+/// How far ahead slots are reserved, which is also the longest silence after a restart.
+const RESERVATION_MS: u64 = 2500;
+const RENEWAL_MS: u64 = 1000;
+/// A longer gap starts a new range, so that a clock which was wrong blocks few correct slots.
+const MAX_GAP_MS: u64 = 10_000;
+
+const COUNTER_FORMAT: FileFormat = FileFormat {
+    name: "slot counter",
+    magic: *b"FMCT",
+    version: 1,
+};

@@ -1,0 +1,126 @@
+//! One entry of a unit's log, its hash, and when two entries contradict each other.
+
+use firemesh_types::{KeyId, Report, Slot, UpdateHash};
+use serde::{Deserialize, Serialize};
+
+use crate::Certificate;
+use crate::format::truncate_hash;
+
+/// Names the preceding update, and so claims that none lies between the two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    pub slot: Slot,
+    pub hash: UpdateHash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Update {
+    pub slot: Slot,
+    pub report: Report,
+    /// `None` starts a segment, as after a boot or a key change.
+    pub previous: Option<Link>,
+}
+
+/// An update with its hash under one key. That alone says nothing about who made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct HashedUpdate {
+    key: KeyId,
+    update: Update,
+    hash: UpdateHash,
+    /// Tells apart certificates that share `key`, such as those of two incidents.
+    certificate_tag: u64,
+}
+
+impl HashedUpdate {
+    pub fn new(certificate: &Certificate, update: Update) -> Self {
+        let hash = blake3::keyed_hash(&certificate.digest, &encode_canonical(&update));
+        Self {
+            key: certificate.key,
+            update,
+            hash: truncate_hash(hash),
+            certificate_tag: compute_certificate_tag(certificate),
+        }
+    }
+
+    pub fn key(&self) -> KeyId {
+        self.key
+    }
+
+    pub fn update(&self) -> &Update {
+        &self.update
+    }
+
+    pub fn hash(&self) -> &UpdateHash {
+        &self.hash
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.update.slot
+    }
+
+    pub fn to_link(&self) -> Link {
+        Link {
+            slot: self.slot(),
+            hash: self.hash,
+        }
+    }
+
+    pub(crate) fn is_hashed_for(&self, certificate: &Certificate) -> bool {
+        self.certificate_tag == compute_certificate_tag(certificate)
+    }
+}
+
+/// Returns whether no honest log can contain both updates. They conflict if they are under one
+/// key, and either share a slot and differ, or one names the other's slot with another hash, or
+/// one lies strictly inside the other's link. A missing link contradicts nothing.
+pub fn is_conflict(a: &HashedUpdate, b: &HashedUpdate) -> bool {
+    if a.certificate_tag != b.certificate_tag {
+        return false;
+    }
+    if a.slot() == b.slot() {
+        return a.hash != b.hash;
+    }
+    let (older, newer) = if a.slot() < b.slot() { (a, b) } else { (b, a) };
+    newer
+        .update
+        .previous
+        .is_some_and(|link| link.slot <= older.slot() && link != older.to_link())
+}
+
+fn compute_certificate_tag(certificate: &Certificate) -> u64 {
+    u64::from_le_bytes(truncate_hash(certificate.digest.into()))
+}
+
+/// Little-endian fields at fixed offsets, in one BLAKE3 block. An absent field is zero, and a
+/// flag tells it from a present zero.
+fn encode_canonical(update: &Update) -> [u8; 57] {
+    let mut bytes = [0; 57];
+    let mut flags = u8::from(update.report.has_fix);
+    bytes[1..9].copy_from_slice(&update.slot.to_le_bytes());
+    if let Some(link) = &update.previous {
+        flags |= 1 << 1;
+        bytes[9..17].copy_from_slice(&link.slot.to_le_bytes());
+        bytes[17..33].copy_from_slice(&link.hash);
+    }
+    if let Some(fix) = &update.report.fix {
+        flags |= 1 << 2;
+        bytes[33..41].copy_from_slice(&fix.time_ms.to_le_bytes());
+        bytes[41..45].copy_from_slice(&fix.latitude.to_le_bytes());
+        bytes[45..49].copy_from_slice(&fix.longitude.to_le_bytes());
+        if let Some(altitude) = fix.altitude_hae_m {
+            flags |= 1 << 3;
+            bytes[49..51].copy_from_slice(&altitude.to_le_bytes());
+        }
+        if let Some([north, east]) = fix.ground_velocity {
+            flags |= 1 << 4;
+            bytes[51..53].copy_from_slice(&north.to_le_bytes());
+            bytes[53..55].copy_from_slice(&east.to_le_bytes());
+        }
+        if let Some(climb) = fix.climb {
+            flags |= 1 << 5;
+            bytes[55..57].copy_from_slice(&climb.to_le_bytes());
+        }
+    }
+    bytes[0] = flags;
+    bytes
+}

@@ -1,0 +1,190 @@
+//! Signature checks, packaged so that another thread can run them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt;
+use std::sync::{Mutex, PoisonError};
+
+use ed25519_zebra::batch;
+use firemesh_types::{Slot, UpdateHash};
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::SeedableRng;
+
+use crate::format::Domain;
+use crate::{Bundle, Certificate, Seal, VerifiedBundle, aggsig};
+
+/// `Err` returns a bundle whose seal is invalid.
+pub type Verdict = Result<VerifiedBundle, Bundle>;
+
+pub struct VerifyJob {
+    pub bundles: Vec<Bundle>,
+    /// Secret and fresh for each job. It keeps the errors of two bundles from cancelling.
+    pub weight_seed: [u8; 32],
+}
+
+impl VerifyJob {
+    /// Returns one verdict for each bundle, in order.
+    pub fn run(self) -> Vec<Verdict> {
+        let claims: Vec<_> = self.bundles.iter().map(SealClaim::from_bundle).collect();
+        let validities = verify_seals(&claims, &self.weight_seed);
+        self.into_verdicts(validities)
+    }
+
+    /// Like `run`, but skips bundles that any user of `cache` has checked. For simulation only.
+    pub fn run_cached(self, cache: &VerdictCache) -> Vec<Verdict> {
+        let mut validities: Vec<_> = self.bundles.iter().map(|item| cache.get(item)).collect();
+        let missing_indexes: Vec<_> = (0..validities.len())
+            .filter(|&index| validities[index].is_none())
+            .collect();
+        let claims: Vec<_> = missing_indexes
+            .iter()
+            .map(|&index| SealClaim::from_bundle(&self.bundles[index]))
+            .collect();
+        let results = verify_seals(&claims, &self.weight_seed);
+        for (index, is_valid) in missing_indexes.into_iter().zip(results) {
+            cache.insert(&self.bundles[index], is_valid);
+            validities[index] = Some(is_valid);
+        }
+        self.into_verdicts(validities.into_iter().flatten())
+    }
+
+    /// Estimates the CPU time of `run` if every seal is valid.
+    pub fn estimate_micros(&self) -> u64 {
+        let (aggregates, singles): (Vec<_>, Vec<_>) = self
+            .bundles
+            .iter()
+            .partition(|bundle| matches!(bundle.seal(), Seal::Aggregate(_)));
+        let mut micros = 0;
+        if !aggregates.is_empty() {
+            let member_count = aggregates.iter().map(|bundle| bundle.runs().len()).sum();
+            let slots: BTreeSet<_> = aggregates.iter().map(|bundle| bundle.slot()).collect();
+            micros += aggsig::estimate_verify_micros(aggregates.len(), member_count, slots.len());
+        }
+        if !singles.is_empty() {
+            micros += ED25519_BATCH_MICROS + ED25519_ITEM_MICROS * singles.len() as u64;
+        }
+        micros
+    }
+
+    fn into_verdicts(self, validities: impl IntoIterator<Item = bool>) -> Vec<Verdict> {
+        let mut verdicts = Vec::with_capacity(self.bundles.len());
+        for (bundle, is_valid) in self.bundles.into_iter().zip(validities) {
+            verdicts.push(match is_valid {
+                true => Ok(VerifiedBundle::from_authentic(bundle)),
+                false => Err(bundle),
+            });
+        }
+        verdicts
+    }
+}
+
+impl fmt::Debug for VerifyJob {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("VerifyJob")
+            .field("bundles", &self.bundles)
+            .finish_non_exhaustive()
+    }
+}
+
+/// The validity of recently checked bundles, shared by the nodes of one simulation.
+#[derive(Debug, Default)]
+pub struct VerdictCache {
+    /// The current generation and the one before, which is dropped when the current one fills.
+    generations: Mutex<[HashMap<blake3::Hash, bool>; 2]>,
+}
+
+impl VerdictCache {
+    const GENERATION_CAPACITY: usize = 1 << 17;
+
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    fn get(&self, bundle: &Bundle) -> Option<bool> {
+        let generations = self.generations.lock();
+        let generations = generations.unwrap_or_else(PoisonError::into_inner);
+        generations
+            .iter()
+            .find_map(|generation| generation.get(bundle.digest()).copied())
+    }
+
+    fn insert(&self, bundle: &Bundle, is_valid: bool) {
+        let generations = self.generations.lock();
+        let mut generations = generations.unwrap_or_else(PoisonError::into_inner);
+        if generations[0].len() >= Self::GENERATION_CAPACITY {
+            generations.swap(0, 1);
+            generations[0].clear();
+        }
+        generations[0].insert(*bundle.digest(), is_valid);
+    }
+}
+
+const ED25519_BATCH_MICROS: u64 = 35;
+const ED25519_ITEM_MICROS: u64 = 22;
+
+/// What a seal asserts. The members have passed `validate_members`.
+pub(crate) struct SealClaim<'a> {
+    pub slot: Slot,
+    pub seal: &'a Seal,
+    pub members: Vec<(&'a Certificate, &'a UpdateHash)>,
+}
+
+impl<'a> SealClaim<'a> {
+    fn from_bundle(bundle: &'a Bundle) -> Self {
+        let runs = bundle.runs().iter();
+        Self {
+            slot: bundle.slot(),
+            seal: bundle.seal(),
+            members: runs
+                .map(|run| (&*run.certificate, run.head().hash()))
+                .collect(),
+        }
+    }
+}
+
+pub(crate) fn verify_seals(claims: &[SealClaim<'_>], weight_seed: &[u8; 32]) -> Vec<bool> {
+    let mut aggregates_by_incident: BTreeMap<_, (Vec<_>, Vec<_>)> = BTreeMap::new();
+    let mut singles = Vec::new();
+    for (index, claim) in claims.iter().enumerate() {
+        let (certificate, hash) = claim.members[0];
+        match claim.seal {
+            Seal::Aggregate(signature) => {
+                let group = aggregates_by_incident.entry(certificate.incident_id);
+                let (indexes, aggregates) = group.or_default();
+                let members = claim.members.iter();
+                indexes.push(index);
+                aggregates.push(aggsig::Claim {
+                    slot: claim.slot,
+                    signature,
+                    members: members
+                        .map(|(certificate, hash)| (&certificate.aggregate_key, *hash))
+                        .collect(),
+                });
+            }
+            Seal::Ed25519(signature) => {
+                let message = Domain::Update.build_message(&claim.slot.to_le_bytes(), hash);
+                let item = (certificate.ed25519_key.into(), signature.into(), &message);
+                singles.push((index, batch::Item::from(item)));
+            }
+        }
+    }
+    let mut validities = vec![false; claims.len()];
+    for (incident_id, (indexes, aggregates)) in aggregates_by_incident {
+        let results = aggsig::verify_claims(&incident_id, &aggregates, weight_seed);
+        for (index, is_valid) in indexes.into_iter().zip(results) {
+            validities[index] = is_valid;
+        }
+    }
+    let is_batch_valid = singles.len() > 1 && {
+        let mut verifier = batch::Verifier::new();
+        for (_, item) in &singles {
+            verifier.queue(item.clone());
+        }
+        let seed = blake3::derive_key("firemesh v1 ed25519 batch weights", weight_seed);
+        verifier.verify(ChaCha8Rng::from_seed(seed)).is_ok()
+    };
+    for (index, item) in singles {
+        validities[index] = is_batch_valid || item.verify_single().is_ok();
+    }
+    validities
+}
