@@ -1,10 +1,16 @@
-//! The node's monotonic clock.
+//! The node's clocks.
 
-use firemesh_types::Monotonic;
+use firemesh_types::{Monotonic, UnixMs};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Reads `CLOCK_BOOTTIME`, which counts suspended time, so that ages stay true after a suspend.
 pub fn read_monotonic_clock() -> Monotonic {
     let time = clock_gettime(ClockId::Boottime);
     Monotonic::from_micros(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
+}
+
+/// Reads `CLOCK_REALTIME`, which may be wrong and may step.
+pub fn read_wall_clock_ms() -> UnixMs {
+    let time = clock_gettime(ClockId::Realtime);
+    time.tv_sec * 1000 + time.tv_nsec / 1_000_000
 }

@@ -1,6 +1,9 @@
 //! The one interface between the node and its radio.
 
+pub mod stand_in;
+
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
 use firemesh_types::{FeedEvent, FrameType, GnssEpoch, HopKey, Monotonic, RadioProfile};
@@ -11,7 +14,7 @@ use serde::Deserialize;
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum RadioConfig {
     /// The simulated channel of `firemesh run`.
-    StandIn {},
+    StandIn(stand_in::StandInConfig),
 }
 
 /// A broadcast radio. The protocol thread calls every method, so none may wait for the air.
@@ -42,6 +45,14 @@ pub trait Radio {
     /// Sends what is due at `now`.
     fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome>;
 
+    /// Returns the simulated error of the wall clock. Only the stand-in has one.
+    fn get_wall_clock_offset_ms(&self) -> i64 {
+        0
+    }
+
+    /// Reports that the API is listening. Only the stand-in passes it on.
+    fn report_ready(&mut self, _api_address: SocketAddr) {}
+
     /// Reports the events that the API has served since `time`. Only the stand-in records them.
     fn record_feed(&mut self, _time: Monotonic, _events: &[FeedEvent]) {}
 
@@ -56,6 +67,8 @@ pub enum RadioEvent<'a> {
     FramesSent(usize),
     /// An epoch of the radio's built-in GNSS receiver.
     Gnss(GnssEpoch),
+    /// An encoded record from the stand-in's authority.
+    Record(&'a [u8]),
     /// A stand-in message for the harness's wrapper.
     Harness(&'a [u8]),
 }

@@ -1,0 +1,130 @@
+//! Builds a node from its configuration.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use firemesh_proto::{Boot, Protocol};
+
+use crate::airtime::AirtimeMeter;
+use crate::api;
+use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
+use crate::config::NodeConfig;
+use crate::credentials::Credentials;
+use crate::event_loop::EventLoop;
+use crate::handle::NodeHandle;
+use crate::inbox::{Message, create_inbox};
+use crate::radio::stand_in::StandInRadio;
+use crate::radio::{Radio, RadioConfig};
+use crate::shared::NodeState;
+use crate::storage::{DiskObserver, DiskQueue, StateDirectory};
+use crate::verifier::Verifier;
+
+/// A node that has booted. It needs no shutdown, because it is safe to kill at any instant.
+pub struct Daemon {
+    event_loop: EventLoop,
+    api_address: SocketAddr,
+}
+
+impl Daemon {
+    /// Opens the configured radio and boots the protocol that `start_protocol` returns.
+    pub fn start(
+        config: &NodeConfig,
+        disk_observer: Option<Arc<dyn DiskObserver>>,
+        start_protocol: impl FnOnce(Boot) -> Box<dyn Protocol>,
+    ) -> anyhow::Result<Self> {
+        Self::start_with_radio(
+            config,
+            open_radio(&config.radio)?,
+            disk_observer,
+            start_protocol,
+        )
+    }
+
+    /// As [`Daemon::start`], for a radio that the configuration cannot name.
+    pub fn start_with_radio(
+        config: &NodeConfig,
+        mut radio: Box<dyn Radio>,
+        disk_observer: Option<Arc<dyn DiskObserver>>,
+        start_protocol: impl FnOnce(Boot) -> Box<dyn Protocol>,
+    ) -> anyhow::Result<Self> {
+        let is_reload_requested = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(
+            signal_hook::consts::SIGHUP,
+            Arc::clone(&is_reload_requested),
+        )?;
+        let credentials = Credentials::load(&config.identity_file)?;
+        let roster = credentials.load_roster(&config.roster_file)?;
+        let state = StateDirectory::open(&config.state_directory, disk_observer)?;
+
+        let (sender, inbox) = create_inbox()?;
+        let [command_sender, counter_sender, disk_sender] = std::array::from_fn(|_| sender.clone());
+        let identity = Arc::clone(&credentials.identity);
+        let handle = NodeHandle::new(
+            NodeState::new(identity.certificate.key.unit, identity.incident.slot_ms),
+            move |command| command_sender.send_command(command),
+        );
+        let api_address = start_services(config, &handle)?;
+        radio.report_ready(api_address);
+
+        let mut seed = [0; 32];
+        getrandom::fill(&mut seed)?;
+        let (profile, now) = (radio.get_profile(), read_monotonic_clock());
+        let protocol = start_protocol(Boot {
+            identity,
+            roster: Arc::new(roster),
+            radio: profile,
+            may_relay: radio.may_relay(),
+            seed,
+            now,
+            wall_clock_ms: read_wall_clock_ms() + radio.get_wall_clock_offset_ms(),
+            stored: state.stored,
+        });
+        let event_loop = EventLoop {
+            protocol,
+            radio,
+            handle,
+            inbox,
+            verifier: Verifier::start(move |job_id, verdicts| {
+                sender.send_reply(Message::Verified { job_id, verdicts });
+            })?,
+            counter_queue: DiskQueue::start_for_counter(state.counter, move |replies| {
+                counter_sender.send_reply(Message::CounterReplies(replies));
+            })?,
+            disk_queue: DiskQueue::start_for_directory(state.directory, move |replies| {
+                disk_sender.send_reply(Message::DiskReplies(replies));
+            })?,
+            credentials,
+            is_reload_requested,
+            sent_airtime: AirtimeMeter::new(profile, now),
+            heard_airtime: AirtimeMeter::new(profile, now),
+            outputs: Vec::new(),
+            feed: Vec::new(),
+        };
+        Ok(Self {
+            event_loop,
+            api_address,
+        })
+    }
+
+    pub fn get_api_address(&self) -> SocketAddr {
+        self.api_address
+    }
+
+    /// Runs the protocol on the calling thread. Returns only if the radio fails.
+    pub fn run(self) -> anyhow::Result<Infallible> {
+        self.event_loop.run()
+    }
+}
+
+fn open_radio(config: &RadioConfig) -> anyhow::Result<Box<dyn Radio>> {
+    Ok(match config {
+        RadioConfig::StandIn(config) => Box::new(StandInRadio::open(config)?),
+    })
+}
+
+/// Starts the threads that reach the protocol through `handle`. Returns the API's address.
+fn start_services(config: &NodeConfig, handle: &NodeHandle) -> anyhow::Result<SocketAddr> {
+    api::start(&config.api, handle.clone())
+}

@@ -1,0 +1,241 @@
+//! The protocol thread: it waits for input, runs the protocol and dispatches its outputs.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use firemesh_log::decode_record_file;
+use firemesh_proto::{Input, Output, Protocol, StateFile};
+use firemesh_types::{FeedEvent, Monotonic};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+
+use crate::airtime::AirtimeMeter;
+use crate::clock::read_monotonic_clock;
+use crate::credentials::Credentials;
+use crate::handle::{Command, NodeHandle};
+use crate::inbox::{Inbox, Message};
+use crate::radio::{Radio, RadioEvent};
+use crate::storage::{DiskQueue, DiskReply, DiskRequest};
+use crate::verifier::Verifier;
+
+pub(crate) struct EventLoop {
+    pub protocol: Box<dyn Protocol>,
+    pub radio: Box<dyn Radio>,
+    pub handle: NodeHandle,
+    pub inbox: Inbox,
+    pub verifier: Verifier,
+    pub counter_queue: DiskQueue,
+    pub disk_queue: DiskQueue,
+    pub credentials: Credentials,
+    /// Set by SIGHUP.
+    pub is_reload_requested: Arc<AtomicBool>,
+    pub sent_airtime: AirtimeMeter,
+    pub heard_airtime: AirtimeMeter,
+    pub outputs: Vec<Output>,
+    pub feed: Vec<FeedEvent>,
+}
+
+/// How often the status is published and deferred appends are written.
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+
+impl EventLoop {
+    /// Returns only if the radio fails. A turn with only frames costs two system calls.
+    pub fn run(mut self) -> anyhow::Result<std::convert::Infallible> {
+        let mut next_status = Monotonic::default();
+        loop {
+            let now = read_monotonic_clock();
+            let next_poll = self.protocol.poll(now, &mut self.outputs);
+            self.dispatch_outputs();
+            let outcome = self.radio.flush(now).context("cannot write to the radio")?;
+
+            let is_status_due = now >= next_status;
+            if is_status_due {
+                next_status = now + STATUS_INTERVAL;
+                self.publish_status(now);
+            }
+            self.counter_queue.submit_batch(is_status_due);
+            self.disk_queue.submit_batch(is_status_due);
+
+            let mut deadline = next_poll.min(outcome.next_flush.unwrap_or(next_poll));
+            if outcome.sent_frame_count > 0 {
+                self.handle_input(Input::FramesSent(outcome.sent_frame_count));
+                deadline = now;
+            }
+            self.receive_inputs(deadline.min(next_status))?;
+        }
+    }
+
+    fn receive_inputs(&mut self, deadline: Monotonic) -> anyhow::Result<()> {
+        let [has_radio_events, has_messages] = self.wait_until(deadline)?;
+        if has_radio_events {
+            self.receive_radio_events()
+                .context("cannot read from the radio")?;
+        }
+        if has_messages {
+            for message in self.inbox.take_messages() {
+                self.handle_message(message);
+            }
+        }
+        if self.is_reload_requested.swap(false, Ordering::Relaxed) {
+            match self.credentials.reload_identity() {
+                Ok(Some(identity)) => self.handle_input(Input::Identity(identity)),
+                Ok(None) => {}
+                Err(error) => eprintln!("warning: the node keeps its keys: {error:#}"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the radio and the inbox are readable.
+    fn wait_until(&self, deadline: Monotonic) -> io::Result<[bool; 2]> {
+        let timeout =
+            Timespec::try_from(deadline - read_monotonic_clock()).map_err(io::Error::other)?;
+        let mut descriptors = [self.radio.get_socket(), self.inbox.get_waker()]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        match poll(&mut descriptors, Some(&timeout)) {
+            Ok(_) | Err(Errno::INTR) => {
+                Ok(descriptors.map(|descriptor| !descriptor.revents().is_empty()))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn receive_radio_events(&mut self) -> io::Result<()> {
+        let now = read_monotonic_clock();
+        self.radio.receive(&mut |event| {
+            let input = match event {
+                RadioEvent::Frame(frame) => {
+                    self.heard_airtime.count_frame(frame);
+                    Input::Frame(frame)
+                }
+                RadioEvent::FramesSent(frame_count) => Input::FramesSent(frame_count),
+                RadioEvent::Gnss(epoch) => Input::Gnss(epoch),
+                RadioEvent::Record(record) => Input::Record(record),
+                RadioEvent::Harness(message) => Input::Harness(message),
+            };
+            self.protocol.handle_input(now, input, &mut self.outputs);
+        })
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        match message {
+            Message::Command(command) => self.handle_command(command),
+            Message::CounterReplies(replies) => {
+                self.counter_queue.finish_batch();
+                self.handle_disk_replies(&replies);
+            }
+            Message::DiskReplies(replies) => {
+                self.disk_queue.finish_batch();
+                self.handle_disk_replies(&replies);
+            }
+            Message::Verified { job_id, verdicts } => {
+                self.handle_input(Input::Verified { job_id, verdicts });
+            }
+        }
+    }
+
+    fn handle_disk_replies(&mut self, replies: &[DiskReply]) {
+        for reply in replies {
+            self.handle_input(match *reply {
+                DiskReply::Stored { file, is_durable } => Input::Stored { file, is_durable },
+                DiskReply::Loaded { file, ref bytes } => Input::Loaded { file, bytes },
+            });
+        }
+    }
+
+    /// A reply fails only if its client has gone.
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Gnss(epoch) => self.handle_input(Input::Gnss(epoch)),
+            Command::SubmitRecords { file, reply } => {
+                let _ = reply.try_send(self.submit_records(&file));
+            }
+            Command::ExportProof { key, reply } => {
+                let _ = reply.try_send(self.protocol.export_proof(key));
+            }
+        }
+    }
+
+    fn submit_records(&mut self, file: &[u8]) -> Result<usize, String> {
+        let records = decode_record_file(file, &self.credentials.identity.incident)
+            .map_err(|error| error.to_string())?;
+        for record in &records {
+            self.handle_input(Input::Record(&record.encode()));
+        }
+        Ok(records.len())
+    }
+
+    fn handle_input(&mut self, input: Input<'_>) {
+        self.protocol
+            .handle_input(read_monotonic_clock(), input, &mut self.outputs);
+    }
+
+    fn dispatch_outputs(&mut self) {
+        let mut outputs = std::mem::take(&mut self.outputs);
+        // The feed goes first, so that the record holds an update before any frame that carries it.
+        let events = outputs.extract_if(.., |output| matches!(output, Output::Feed(_)));
+        self.feed.extend(events.filter_map(|output| match output {
+            Output::Feed(event) => Some(event),
+            _ => None,
+        }));
+        self.publish_feed();
+        for output in outputs.drain(..) {
+            match output {
+                Output::Transmit { frame, frame_type } => {
+                    self.sent_airtime.count_frame(&frame);
+                    self.radio.transmit(frame, frame_type);
+                }
+                Output::LoadHopKey(hop_key) => self.radio.load_hop_key(hop_key),
+                Output::Store { file, bytes } => {
+                    self.push_disk_request(file, DiskRequest::Store(bytes))
+                }
+                Output::Append { file, bytes } => {
+                    self.push_disk_request(file, DiskRequest::Append(bytes))
+                }
+                Output::Load(file) => self.push_disk_request(file, DiskRequest::Load),
+                Output::Remove(file) => self.push_disk_request(file, DiskRequest::Remove),
+                Output::Verify {
+                    job_id,
+                    job,
+                    is_urgent,
+                } => self.verifier.submit_job(job_id, job, is_urgent),
+                Output::Harness(message) => self.radio.send_harness_message(&message),
+                Output::Feed(_) => unreachable!("feed events were extracted above"),
+            }
+        }
+        self.outputs = outputs;
+    }
+
+    fn push_disk_request(&mut self, file: StateFile, request: DiskRequest) {
+        match file {
+            StateFile::Counter => self.counter_queue.push_request(file, request),
+            _ => self.disk_queue.push_request(file, request),
+        }
+    }
+
+    fn publish_feed(&mut self) {
+        if self.feed.is_empty() {
+            return;
+        }
+        let mut time = Monotonic::default();
+        self.handle.update_state(|state| {
+            self.feed.iter().for_each(|event| state.apply_event(event));
+            // Read under the lock, so that the API serves the events to exactly the later requests.
+            time = read_monotonic_clock();
+        });
+        self.radio.record_feed(time, &self.feed);
+        self.feed.clear();
+    }
+
+    fn publish_status(&mut self, now: Monotonic) {
+        let status = self.protocol.get_status(now);
+        self.handle.update_state(|state| {
+            state.status = status;
+            state.sent_airtime_fraction = self.sent_airtime.take_fraction(now);
+            state.heard_airtime_fraction = self.heard_airtime.take_fraction(now);
+        });
+    }
+}

@@ -1,0 +1,118 @@
+//! The radio of `firemesh run`: a socket to the machine's hub, inherited as standard input.
+
+pub mod wire;
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+
+use anyhow::Context;
+use firemesh_types::{FeedEvent, FrameType, HopKey, Monotonic, RadioProfile};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+
+use self::wire::{FromNode, MessageReader, ToNode, append_message};
+use super::{FlushOutcome, Radio, RadioEvent};
+use crate::clock::read_monotonic_clock;
+
+/// The `[radio.stand_in]` table, which `firemesh run` writes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StandInConfig {
+    /// The simulated error of the node's wall clock.
+    pub wall_clock_offset_ms: i64,
+    /// Whether the harness tracks which writes would survive a power loss.
+    pub tracks_synced_writes: bool,
+    pub profile: RadioProfile,
+}
+
+pub struct StandInRadio {
+    config: StandInConfig,
+    socket: UnixStream,
+    reader: MessageReader,
+    outgoing: Vec<u8>,
+    encoded_events: Vec<u8>,
+}
+
+impl StandInRadio {
+    pub fn open(config: &StandInConfig) -> anyhow::Result<Self> {
+        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        socket.peer_addr().context(
+            "[radio.stand_in] needs the socket that `firemesh run` passes as standard input",
+        )?;
+        // A running node exits when the socket closes, but a stopped one needs the signal.
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        Ok(Self {
+            config: config.clone(),
+            socket,
+            reader: MessageReader::default(),
+            outgoing: Vec::new(),
+            encoded_events: Vec::new(),
+        })
+    }
+}
+
+impl Radio for StandInRadio {
+    fn get_profile(&self) -> RadioProfile {
+        self.config.profile
+    }
+
+    fn get_wall_clock_offset_ms(&self) -> i64 {
+        self.config.wall_clock_offset_ms
+    }
+
+    fn get_socket(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()> {
+        self.reader.read_from(&self.socket)?;
+        while let Some(message) = self.reader.take_message()? {
+            deliver(match message {
+                ToNode::Frame(frame) => RadioEvent::Frame(frame),
+                ToNode::FramesSent(frame_count) => RadioEvent::FramesSent(frame_count),
+                ToNode::Gnss(epoch) => RadioEvent::Gnss(epoch),
+                ToNode::Record(record) => RadioEvent::Record(record),
+                ToNode::Harness(message) => RadioEvent::Harness(message),
+            });
+        }
+        Ok(())
+    }
+
+    fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) {
+        let message = FromNode::Transmit {
+            time: read_monotonic_clock(),
+            frame: &frame,
+            frame_type,
+        };
+        append_message(&mut self.outgoing, &message);
+    }
+
+    fn load_hop_key(&mut self, hop_key: HopKey) {
+        append_message(&mut self.outgoing, &FromNode::LoadHopKey(hop_key));
+    }
+
+    fn flush(&mut self, _now: Monotonic) -> io::Result<FlushOutcome> {
+        // The hub reads continuously, so this write waits only if the harness is overloaded.
+        self.socket.write_all(&self.outgoing)?;
+        self.outgoing.clear();
+        Ok(FlushOutcome::default())
+    }
+
+    fn report_ready(&mut self, api_address: SocketAddr) {
+        let pid = std::process::id();
+        append_message(&mut self.outgoing, &FromNode::Ready { pid, api_address });
+    }
+
+    fn record_feed(&mut self, time: Monotonic, events: &[FeedEvent]) {
+        self.encoded_events.clear();
+        append_message(&mut self.encoded_events, &events);
+        let events = &self.encoded_events;
+        append_message(&mut self.outgoing, &FromNode::Feed { time, events });
+    }
+
+    fn send_harness_message(&mut self, message: &[u8]) {
+        append_message(&mut self.outgoing, &FromNode::Harness(message));
+    }
+}

@@ -1,0 +1,92 @@
+//! The counter file: two checksummed copies that are overwritten in turn.
+//!
+//! An overwrite changes no metadata that `fdatasync` must save, so a store costs one block write
+//! and no journal commit. A torn write damages only the older copy.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+
+use super::disk::Disk;
+
+pub struct CounterFile {
+    disk: Arc<Disk>,
+    /// `None` until the file is known to be complete and durable.
+    file: Option<File>,
+    /// Of the newest valid copy, which is in block `generation % 2`.
+    generation: u64,
+}
+
+pub(super) const COUNTER_FILE_NAME: &str = "counter";
+/// Each copy has a file system block of its own.
+const BLOCK_BYTES: usize = 4096;
+
+impl CounterFile {
+    /// Returns the file and the newest valid contents, which are empty if no copy is valid.
+    pub(super) fn open(disk: Arc<Disk>) -> io::Result<(Self, Vec<u8>)> {
+        let file_bytes = disk.read_file(COUNTER_FILE_NAME)?;
+        let newest = file_bytes.chunks(BLOCK_BYTES).filter_map(decode_copy).max();
+        // A killed process may have left the newest copy unsynced. It must be durable before the
+        // other copy is overwritten.
+        let file = newest.and_then(|_| open_and_sync(&disk).ok());
+        let (generation, contents) = newest.unwrap_or_default();
+        let counter_file = Self {
+            disk,
+            file,
+            generation,
+        };
+        Ok((counter_file, contents.to_vec()))
+    }
+
+    /// Returns once `contents` is durable. After an error or a crash, the file holds `contents`
+    /// or what the last successful call stored.
+    pub fn store(&mut self, contents: &[u8]) -> io::Result<()> {
+        let generation = self.generation.wrapping_add(1);
+        let block = encode_copy(generation, contents)?;
+        let offset = (generation % 2) as usize * BLOCK_BYTES;
+        // A failed sync leaves the state of the file unknown, so the next store replaces the file.
+        self.file = Some(match self.file.take() {
+            Some(file) => {
+                self.disk
+                    .write_durably(COUNTER_FILE_NAME, &file, &block, offset as u64)?;
+                file
+            }
+            None => {
+                let mut file_bytes = vec![0; 2 * BLOCK_BYTES];
+                file_bytes[offset..][..BLOCK_BYTES].copy_from_slice(&block);
+                self.disk.replace_file(COUNTER_FILE_NAME, &file_bytes)?;
+                self.disk
+                    .open_file(COUNTER_FILE_NAME, &mut File::options())?
+            }
+        });
+        self.generation = generation;
+        Ok(())
+    }
+}
+
+fn open_and_sync(disk: &Disk) -> io::Result<File> {
+    let file = disk.open_file(COUNTER_FILE_NAME, &mut File::options())?;
+    disk.sync_file(COUNTER_FILE_NAME, &file)?;
+    disk.sync_directory()?;
+    Ok(file)
+}
+
+/// A copy is postcard `(generation, contents)`, the BLAKE3 hash of those bytes, and zero padding.
+fn encode_copy(generation: u64, contents: &[u8]) -> io::Result<Vec<u8>> {
+    let mut block = postcard::to_stdvec(&(generation, contents)).map_err(io::Error::other)?;
+    block.extend(blake3::hash(&block).as_bytes());
+    if block.len() > BLOCK_BYTES {
+        return Err(io::Error::other(format!(
+            "a counter of {} bytes does not fit a block of {BLOCK_BYTES} bytes",
+            contents.len()
+        )));
+    }
+    block.resize(BLOCK_BYTES, 0);
+    Ok(block)
+}
+
+fn decode_copy(block: &[u8]) -> Option<(u64, &[u8])> {
+    let (copy, remainder) = postcard::take_from_bytes(block).ok()?;
+    let checksum = blake3::hash(&block[..block.len() - remainder.len()]);
+    remainder.starts_with(checksum.as_bytes()).then_some(copy)
+}

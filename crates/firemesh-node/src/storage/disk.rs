@@ -1,0 +1,98 @@
+//! The file operations of the state directory, one observable step each.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// A completed operation on the named file of the state directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskStep<'a> {
+    Created(&'a str),
+    Written(&'a str),
+    FileSynced(&'a str),
+    Renamed { from: &'a str, to: &'a str },
+    DirectorySynced,
+}
+
+/// Follows the steps of every write, to model power loss or to inject faults.
+pub trait DiskObserver: Send + Sync {
+    /// An error becomes the result of `step`.
+    fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()>;
+}
+
+pub(super) struct Disk {
+    pub path: PathBuf,
+    /// Holds the exclusive lock.
+    pub directory: File,
+    pub observer: Option<Arc<dyn DiskObserver>>,
+}
+
+/// The records file holds hop keys, and the others hold positions.
+const FILE_MODE: u32 = 0o600;
+
+impl Disk {
+    /// A missing file is empty.
+    pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        match fs::read(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
+    /// After a crash, `name` holds either its previous contents or `bytes`.
+    pub fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let temporary_name = format!("{name}.tmp");
+        let file = self.open_file(&temporary_name, File::options().create(true).truncate(true))?;
+        self.report_step(DiskStep::Created(&temporary_name))?;
+        self.write_durably(&temporary_name, &file, bytes, 0)?;
+        fs::rename(self.path.join(&temporary_name), self.path.join(name))?;
+        self.report_step(DiskStep::Renamed {
+            from: &temporary_name,
+            to: name,
+        })?;
+        self.sync_directory()
+    }
+
+    pub fn write_durably(
+        &self,
+        name: &str,
+        file: &File,
+        bytes: &[u8],
+        offset: u64,
+    ) -> io::Result<()> {
+        file.write_all_at(bytes, offset)?;
+        self.report_step(DiskStep::Written(name))?;
+        self.sync_file(name, file)
+    }
+
+    pub fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.open_file(name, File::options().create(true).append(true))?;
+        file.write_all(bytes)?;
+        self.report_step(DiskStep::Written(name))
+    }
+
+    pub fn open_file(&self, name: &str, options: &mut OpenOptions) -> io::Result<File> {
+        options
+            .write(true)
+            .mode(FILE_MODE)
+            .open(self.path.join(name))
+    }
+
+    pub fn sync_file(&self, name: &str, file: &File) -> io::Result<()> {
+        file.sync_data()?;
+        self.report_step(DiskStep::FileSynced(name))
+    }
+
+    pub fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()?;
+        self.report_step(DiskStep::DirectorySynced)
+    }
+
+    fn report_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+        self.observer
+            .as_ref()
+            .map_or(Ok(()), |observer| observer.observe_step(step))
+    }
+}

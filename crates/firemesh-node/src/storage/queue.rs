@@ -1,0 +1,210 @@
+//! A disk thread, and the requests that wait for it. The protocol thread never waits for either.
+
+use std::io;
+use std::sync::mpsc::{self, Sender};
+use std::thread;
+
+use firemesh_proto::StateFile;
+
+use super::{CounterFile, StateDirectory};
+
+pub(crate) enum DiskRequest {
+    Store(Vec<u8>),
+    Append(Vec<u8>),
+    Load,
+    Remove,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum DiskReply {
+    Stored { file: StateFile, is_durable: bool },
+    Loaded { file: StateFile, bytes: Vec<u8> },
+}
+
+/// The thread works on one batch at a time. Meanwhile requests merge, so a hung disk costs a
+/// bounded amount of memory, and replies keep their order.
+pub(crate) struct DiskQueue {
+    batches: Sender<Vec<Entry>>,
+    pending: Vec<Entry>,
+    pending_append_bytes: usize,
+    is_busy: bool,
+}
+
+struct Entry {
+    file: StateFile,
+    request: DiskRequest,
+    /// The number of requests that were merged into this one.
+    request_count: usize,
+}
+
+/// Appends beyond this are dropped, as a crash may drop them.
+const MAX_PENDING_APPEND_BYTES: usize = 4 << 20;
+
+impl DiskQueue {
+    /// `deliver` receives the replies of each batch, after which `finish_batch` must be called.
+    pub fn start_for_counter(
+        mut counter: CounterFile,
+        deliver: impl Fn(Vec<DiskReply>) + Send + 'static,
+    ) -> io::Result<Self> {
+        Self::start("counter", deliver, move |_, request| match request {
+            DiskRequest::Store(bytes) => counter.store(bytes).map(|()| Vec::new()),
+            _ => Err(io::ErrorKind::Unsupported.into()),
+        })
+    }
+
+    /// As `start_for_counter`, for all other files.
+    pub fn start_for_directory(
+        directory: StateDirectory,
+        deliver: impl Fn(Vec<DiskReply>) + Send + 'static,
+    ) -> io::Result<Self> {
+        Self::start("disk", deliver, move |file, request| {
+            match request {
+                DiskRequest::Store(bytes) => directory.store_file(file, bytes)?,
+                DiskRequest::Append(bytes) => directory.append_to_file(file, bytes)?,
+                DiskRequest::Remove => directory.remove_file(file)?,
+                DiskRequest::Load => return directory.load_file(file),
+            }
+            Ok(Vec::new())
+        })
+    }
+
+    pub fn push_request(&mut self, file: StateFile, request: DiskRequest) {
+        if let DiskRequest::Append(bytes) = &request {
+            if self.pending_append_bytes + bytes.len() > MAX_PENDING_APPEND_BYTES {
+                return;
+            }
+            self.pending_append_bytes += bytes.len();
+        }
+        let previous = self.pending.iter_mut().rfind(|entry| entry.file == file);
+        let unmerged = match previous {
+            Some(entry) => entry.merge_request(request),
+            None => Some(request),
+        };
+        self.pending.extend(unmerged.map(|request| Entry {
+            file,
+            request,
+            request_count: 1,
+        }));
+    }
+
+    /// Hands the pending requests to an idle thread. Appends and removals have no reply, so they
+    /// wake the thread only if `includes_deferred` is true.
+    pub fn submit_batch(&mut self, includes_deferred: bool) {
+        let is_due = |entry: &Entry| {
+            includes_deferred || matches!(entry.request, DiskRequest::Store(_) | DiskRequest::Load)
+        };
+        if !self.is_busy && self.pending.iter().any(is_due) {
+            self.is_busy = true;
+            self.pending_append_bytes = 0;
+            self.batches
+                .send(std::mem::take(&mut self.pending))
+                .expect("the disk thread runs until its queue is dropped");
+        }
+    }
+
+    pub fn finish_batch(&mut self) {
+        self.is_busy = false;
+    }
+
+    fn start(
+        name: &str,
+        deliver: impl Fn(Vec<DiskReply>) + Send + 'static,
+        mut execute: impl FnMut(StateFile, &DiskRequest) -> io::Result<Vec<u8>> + Send + 'static,
+    ) -> io::Result<Self> {
+        let (batches, receiver) = mpsc::channel::<Vec<Entry>>();
+        thread::Builder::new()
+            .name(name.to_owned())
+            .spawn(move || {
+                let mut reported_error = None;
+                for batch in receiver {
+                    let mut replies = Vec::new();
+                    for entry in batch {
+                        let result = execute(entry.file, &entry.request);
+                        if let Err(error) = &result
+                            && reported_error.replace(error.kind()) != Some(error.kind())
+                        {
+                            eprintln!("warning: state file {:?}: {error}", entry.file);
+                        }
+                        if let Some(reply) = entry.build_reply(result) {
+                            replies.extend(std::iter::repeat_n(reply, entry.request_count));
+                        }
+                    }
+                    deliver(replies);
+                }
+            })?;
+        Ok(Self {
+            batches,
+            pending: Vec::new(),
+            pending_append_bytes: 0,
+            is_busy: false,
+        })
+    }
+}
+
+impl Entry {
+    /// Returns `request` if it is of another kind.
+    fn merge_request(&mut self, request: DiskRequest) -> Option<DiskRequest> {
+        match (&mut self.request, request) {
+            (DiskRequest::Store(bytes), DiskRequest::Store(newer)) => *bytes = newer,
+            (DiskRequest::Append(bytes), DiskRequest::Append(more)) => bytes.extend(more),
+            (DiskRequest::Load, DiskRequest::Load) | (DiskRequest::Remove, DiskRequest::Remove) => {
+            }
+            (_, request) => return Some(request),
+        }
+        self.request_count += 1;
+        None
+    }
+
+    fn build_reply(&self, result: io::Result<Vec<u8>>) -> Option<DiskReply> {
+        let file = self.file;
+        match self.request {
+            DiskRequest::Store(_) => Some(DiskReply::Stored {
+                file,
+                is_durable: result.is_ok(),
+            }),
+            DiskRequest::Load => Some(DiskReply::Loaded {
+                file,
+                bytes: result.unwrap_or_default(),
+            }),
+            DiskRequest::Append(_) | DiskRequest::Remove => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hung_disk_merges_requests_and_answers_each_in_order() {
+        let (release, released) = mpsc::channel();
+        let (reply_sender, replies) = mpsc::channel();
+        let (executed_sender, executed) = mpsc::channel();
+        let deliver = move |batch| reply_sender.send(batch).unwrap();
+        let mut queue = DiskQueue::start("test", deliver, move |_, request| {
+            if let DiskRequest::Store(bytes) | DiskRequest::Append(bytes) = request {
+                executed_sender.send((bytes[0], bytes.len())).unwrap();
+            }
+            released.recv().unwrap()
+        })
+        .unwrap();
+        let file = StateFile::Records;
+        for version in 0..100 {
+            queue.push_request(file, DiskRequest::Store(vec![version]));
+            queue.push_request(StateFile::History(1), DiskRequest::Append(vec![7; 1 << 20]));
+            queue.submit_batch(false);
+        }
+        release
+            .send(Err(io::ErrorKind::StorageFull.into()))
+            .unwrap();
+        (0..3).for_each(|_| release.send(Ok(Vec::new())).unwrap());
+
+        let stored = |is_durable| DiskReply::Stored { file, is_durable };
+        assert_eq!(replies.recv().unwrap(), [stored(false)]);
+        queue.finish_batch();
+        queue.submit_batch(false);
+        assert_eq!(replies.recv().unwrap(), vec![stored(true); 99]);
+        let expected = [(0, 1), (7, 1 << 20), (99, 1), (7, MAX_PENDING_APPEND_BYTES)];
+        assert_eq!(executed.try_iter().collect::<Vec<_>>(), expected);
+    }
+}

@@ -1,0 +1,182 @@
+//! The state directory under crashes, torn writes, full disks and a second node.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering};
+use std::{fs, io};
+
+use firemesh_node::storage::{DiskObserver, DiskStep, OpenedState, StateDirectory};
+use firemesh_proto::StateFile;
+
+/// Fails one step. No store cleans up after an error, so the files are as a kill leaves them.
+struct FailingStep(AtomicIsize);
+
+impl DiskObserver for FailingStep {
+    fn observe_step(&self, _: DiskStep<'_>) -> io::Result<()> {
+        match self.0.fetch_sub(1, Ordering::Relaxed) {
+            0 => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn open_state(path: &Path) -> OpenedState {
+    StateDirectory::open(path, None).unwrap()
+}
+
+fn open_with_failing_step(path: &Path, step_index: isize) -> OpenedState {
+    let observer = Arc::new(FailingStep(AtomicIsize::new(step_index)));
+    StateDirectory::open(path, Some(observer)).unwrap()
+}
+
+#[test]
+fn kill_at_each_step_keeps_the_last_confirmed_or_the_attempted_store() {
+    let mut interrupted_count = 0;
+    for step_index in 0..40 {
+        let directory = tempfile::tempdir().unwrap();
+        let mut state = open_with_failing_step(directory.path(), step_index);
+        let mut confirmed = [Vec::new(), Vec::new()];
+        let mut attempted = confirmed.clone();
+        for store_index in 0..8 {
+            let file_index = store_index % 2;
+            let bytes = vec![store_index as u8; 100];
+            let result = match file_index {
+                0 => state.counter.store(&bytes),
+                _ => state.directory.store_file(StateFile::Records, &bytes),
+            };
+            attempted[file_index] = bytes.clone();
+            if result.is_err() {
+                interrupted_count += 1;
+                break;
+            }
+            confirmed[file_index] = bytes;
+        }
+        drop(state);
+
+        let stored = open_state(directory.path()).stored;
+        for (file_index, found) in [stored.counter, stored.records].into_iter().enumerate() {
+            let is_expected = found == confirmed[file_index] || found == attempted[file_index];
+            assert!(
+                is_expected,
+                "step {step_index}, file {file_index}: {found:?}"
+            );
+        }
+    }
+    // Five steps for the counter's creation and each records store, and two for each overwrite.
+    assert_eq!(interrupted_count, 5 + 4 * 5 + 3 * 2);
+}
+
+#[test]
+fn torn_counter_write_keeps_the_previous_or_the_new_contents() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("counter");
+    let mut state = open_state(directory.path());
+    state.counter.store(&[1; 50]).unwrap();
+    state.counter.store(&[2; 50]).unwrap();
+    let before = fs::read(&path).unwrap();
+    state.counter.store(&[3; 50]).unwrap();
+    let after = fs::read(&path).unwrap();
+    drop(state);
+
+    for length in (0..before.len()).filter(|&index| before[index] != after[index]) {
+        fs::write(&path, [&after[..length], &before[length..]].concat()).unwrap();
+        assert_eq!(open_state(directory.path()).stored.counter, [2; 50]);
+    }
+    fs::write(&path, after).unwrap();
+    assert_eq!(open_state(directory.path()).stored.counter, [3; 50]);
+}
+
+#[test]
+fn unreadable_counter_is_empty_and_is_replaced_by_the_next_store() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("counter"), [0xff; 5000]).unwrap();
+    let mut state = open_state(directory.path());
+    assert!(state.stored.counter.is_empty());
+    state.counter.store(b"new").unwrap();
+    drop(state);
+    assert_eq!(open_state(directory.path()).stored.counter, b"new");
+}
+
+#[test]
+fn counter_recovers_after_a_failure_at_each_step() {
+    for step_index in 0..12 {
+        let directory = tempfile::tempdir().unwrap();
+        let mut state = open_with_failing_step(directory.path(), step_index);
+        let failure_count = (0..6)
+            .filter(|&value| state.counter.store(&[value]).is_err())
+            .count();
+        assert!(failure_count <= 1);
+        drop(state);
+        assert_eq!(open_state(directory.path()).stored.counter, [5]);
+    }
+}
+
+#[test]
+fn full_disk_fails_the_store_and_keeps_the_previous_contents() {
+    let directory = tempfile::tempdir().unwrap();
+    let state = open_state(directory.path());
+    state
+        .directory
+        .store_file(StateFile::Records, b"old")
+        .unwrap();
+    std::os::unix::fs::symlink("/dev/full", directory.path().join("records.tmp")).unwrap();
+    let error = state
+        .directory
+        .store_file(StateFile::Records, b"new")
+        .unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    assert_eq!(
+        state.directory.load_file(StateFile::Records).unwrap(),
+        b"old"
+    );
+}
+
+#[test]
+fn second_node_is_refused_until_the_first_exits() {
+    let directory = tempfile::tempdir().unwrap();
+    let first = open_state(directory.path());
+    let error = StateDirectory::open(directory.path(), None).err().unwrap();
+    assert!(
+        format!("{error:#}").contains("another node is using it"),
+        "{error:#}"
+    );
+    drop(first);
+    open_state(directory.path());
+}
+
+#[test]
+fn later_version_is_refused_and_left_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("version");
+    fs::write(&path, "firemesh state 2\n").unwrap();
+    let error = StateDirectory::open(directory.path(), None).err().unwrap();
+    assert!(
+        format!("{error:#}").contains("firemesh state 2"),
+        "{error:#}"
+    );
+    assert_eq!(fs::read_to_string(path).unwrap(), "firemesh state 2\n");
+}
+
+#[test]
+fn history_segments_are_appended_listed_and_removed() {
+    let directory = tempfile::tempdir().unwrap();
+    let state = open_state(directory.path());
+    for (segment, bytes) in [(10, b"a"), (9, b"b"), (10, b"c"), (8, b"d")] {
+        state
+            .directory
+            .append_to_file(StateFile::History(segment), bytes)
+            .unwrap();
+    }
+    state.directory.remove_file(StateFile::History(8)).unwrap();
+    drop(state);
+    let state = open_state(directory.path());
+    assert_eq!(state.stored.history_segments, [9, 10]);
+    assert_eq!(
+        state.directory.load_file(StateFile::History(10)).unwrap(),
+        b"ac"
+    );
+    assert_eq!(
+        state.directory.load_file(StateFile::History(8)).unwrap(),
+        b""
+    );
+}
