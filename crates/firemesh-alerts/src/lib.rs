@@ -1,8 +1,17 @@
 //! Drone conflict, burned ground and overdue alerts, as functions of the picture.
 
 mod age;
-#[allow(dead_code)]
 mod approach;
+mod burned_ground;
+mod config;
+mod conflict;
+mod monitor;
 
 pub use age::*;
 pub use approach::{AgedFix, Approach, Separation, compute_closest_approach};
+pub use burned_ground::*;
+pub use config::*;
+pub use monitor::*;
+
+/// A raised alert clears only outside thresholds that are this much wider.
+const CLEAR_THRESHOLD_FACTOR: f64 = 1.25;

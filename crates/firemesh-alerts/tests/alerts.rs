@@ -1,0 +1,299 @@
+mod common;
+
+use std::collections::BTreeSet;
+
+use common::*;
+use firemesh_alerts::*;
+use firemesh_types::{PictureEntry, Trust, UnitKind, UnixMs};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const SQUARE_M: &[[f64; 2]] = &[[0.0, 0.0], [0.0, 1000.0], [1000.0, 1000.0], [1000.0, 0.0]];
+
+fn run_pass(
+    monitor: &mut AlertMonitor,
+    kind: UnitKind,
+    entries: &[PictureEntry],
+    now_ms: UnixMs,
+) -> Vec<Alert> {
+    let burned_ground = BurnedGround::new(&make_perimeter(&[SQUARE_M]));
+    let units = entries.iter().map(|entry| (kind, entry));
+    monitor.update_alerts(units, Some(&burned_ground), SLOT_MS, now_ms)
+}
+
+fn find_causes(kind: UnitKind, entries: &[PictureEntry]) -> Vec<Cause> {
+    let alerts = run_pass(
+        &mut AlertMonitor::new(AlertConfig::default()),
+        kind,
+        entries,
+        NOW_MS,
+    );
+    alerts.iter().map(|alert| alert.cause).collect()
+}
+
+/// Drone 0 flies east from the origin at 100 m and 20 m/s.
+fn make_pair(age_ms: i64, position_m: [f64; 3], velocity_mps: [f64; 3]) -> [PictureEntry; 2] {
+    [
+        make_entry(0, NOW_MS, [0.0, 0.0, 100.0], [0.0, 20.0, 0.0]),
+        make_entry(1, NOW_MS - age_ms, position_m, velocity_mps),
+    ]
+}
+
+fn has_conflict(pair: [PictureEntry; 2]) -> bool {
+    (find_causes(UnitKind::Drone, &pair).iter())
+        .any(|cause| matches!(cause, Cause::DroneConflict { .. }))
+}
+
+#[test]
+fn head_on_drones_conflict_at_the_computed_time() {
+    let causes = find_causes(
+        UnitKind::Drone,
+        &make_pair(0, [30.0, 400.0, 110.0], [0.0, -20.0, 0.0]),
+    );
+    let [Cause::DroneConflict { approach, .. }] = causes[..] else {
+        panic!("expected one conflict, got {causes:?}");
+    };
+    assert!((approach.time_s - 10.0).abs() < 0.05);
+    assert!((approach.horizontal_m - 30.0).abs() < 1.0);
+    assert_eq!(approach.vertical_m, Some(10.0));
+}
+
+#[test]
+fn separated_drones_do_not_conflict() {
+    let cases = [
+        ("abeam", [70.0, 400.0, 100.0], [0.0, -20.0, 0.0]),
+        ("above", [0.0, 400.0, 135.0], [0.0, -20.0, 0.0]),
+        ("beyond the window", [0.0, 900.0, 100.0], [0.0, -20.0, 0.0]),
+        ("diverging", [0.0, -70.0, 100.0], [0.0, -20.0, 0.0]),
+        ("climbing clear", [0.0, 400.0, 100.0], [0.0, -20.0, 5.0]),
+    ];
+    for (name, position_m, velocity_mps) in cases {
+        assert!(
+            !has_conflict(make_pair(0, position_m, velocity_mps)),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn descent_onto_a_drone_in_formation_conflicts() {
+    assert!(has_conflict(make_pair(
+        0,
+        [0.0, 0.0, 180.0],
+        [0.0, 20.0, -4.0]
+    )));
+}
+
+#[test]
+fn age_widens_the_separation_until_the_position_is_too_old() {
+    let has_conflict_at =
+        |age_ms| has_conflict(make_pair(age_ms, [100.0, 400.0, 100.0], [0.0, -20.0, 0.0]));
+    assert_eq!(
+        [1000, 3000, 11_000].map(has_conflict_at),
+        [false, true, false]
+    );
+}
+
+#[test]
+fn unknown_altitude_counts_as_the_same_level() {
+    let mut pair = make_pair(0, [0.0, 400.0, 900.0], [0.0, -20.0, 0.0]);
+    pair[1].report.fix.as_mut().unwrap().altitude_hae_m = None;
+    assert!(has_conflict(pair));
+}
+
+#[test]
+fn conflict_is_found_across_the_antimeridian() {
+    let seam_m = 180.0 * METRES_PER_DEGREE;
+    assert!(has_conflict([
+        make_entry(0, NOW_MS, [0.0, seam_m - 200.0, 100.0], [0.0, 20.0, 0.0]),
+        make_entry(1, NOW_MS, [0.0, 200.0 - seam_m, 100.0], [0.0, -20.0, 0.0]),
+    ]));
+}
+
+#[test]
+fn untrusted_drone_conflicts_and_revoked_drone_does_not() {
+    let has_conflict_with = |trust| {
+        let mut pair = make_pair(0, [0.0, 400.0, 100.0], [0.0, -20.0, 0.0]);
+        pair[1].trust = trust;
+        has_conflict(pair)
+    };
+    assert_eq!(
+        [Trust::Untrusted, Trust::Revoked].map(has_conflict_with),
+        [true, false]
+    );
+}
+
+#[test]
+fn conflict_clears_only_beyond_the_wider_threshold_and_the_delay() {
+    let mut monitor = AlertMonitor::new(AlertConfig::default());
+    let steps = [
+        (0, 65.0, 0),
+        (1, 55.0, 1),
+        (9, 70.0, 1),
+        (11, 80.0, 1),
+        (13, 80.0, 0),
+        (14, 70.0, 0),
+    ];
+    for (time_s, distance_m, expected_count) in steps {
+        let now_ms = NOW_MS + time_s * 1000;
+        let pair = [(0, 0.0), (1, distance_m)]
+            .map(|(unit, north_m)| make_entry(unit, now_ms, [north_m, 0.0, 100.0], [0.0; 3]));
+        let alerts = run_pass(&mut monitor, UnitKind::Drone, &pair, now_ms);
+        assert_eq!(alerts.len(), expected_count, "at {time_s} s");
+        assert!(alerts.iter().all(|alert| alert.raised_ms == NOW_MS + 1000));
+    }
+}
+
+#[test]
+fn indexed_search_matches_a_comparison_of_all_pairs() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let entries: Vec<_> = (0..400)
+        .map(|unit| {
+            let position_m =
+                [15_000.0, 15_000.0, 200.0].map(|limit| random.random_range(0.0..limit));
+            let velocity_mps = [30.0, 30.0, 4.0].map(|limit| random.random_range(-limit..limit));
+            make_entry(
+                unit,
+                NOW_MS - random.random_range(0..3000),
+                position_m,
+                velocity_mps,
+            )
+        })
+        .collect();
+    let to_aged_fix = |entry: &PictureEntry| AgedFix {
+        fix: entry.report.fix.unwrap(),
+        age_ms: compute_fix_age_ms(entry, SLOT_MS, NOW_MS).unwrap(),
+    };
+    let mut expected_pairs = BTreeSet::new();
+    for (index, first) in entries.iter().enumerate() {
+        for second in &entries[index + 1..] {
+            let approach = compute_closest_approach(
+                &to_aged_fix(first),
+                &to_aged_fix(second),
+                &Separation::default(),
+            );
+            if approach.separation_ratio < 1.0 {
+                expected_pairs.insert((first.key.unit, second.key.unit));
+            }
+        }
+    }
+    let alerts = run_pass(
+        &mut AlertMonitor::new(AlertConfig::default()),
+        UnitKind::Drone,
+        &entries,
+        NOW_MS,
+    );
+    let pairs = alerts.iter().filter_map(|alert| match alert.cause {
+        Cause::DroneConflict { other_unit, .. } => Some((alert.unit, other_unit)),
+        _ => None,
+    });
+    assert!(expected_pairs.len() > 20);
+    assert_eq!(pairs.collect::<BTreeSet<_>>(), expected_pairs);
+}
+
+#[test]
+fn drones_on_one_pad_raise_a_linear_number_of_alerts() {
+    let entries: Vec<_> = (0..100)
+        .map(|unit| make_entry(unit, NOW_MS, [0.0; 3], [0.0; 3]))
+        .collect();
+    assert!((50..=300).contains(&find_causes(UnitKind::Drone, &entries).len()));
+}
+
+#[test]
+fn crew_is_inside_near_or_clear_of_burned_ground() {
+    let find_crew_causes = |east_m, east_mps| {
+        find_causes(
+            UnitKind::Crew,
+            &[make_entry(
+                0,
+                NOW_MS,
+                [500.0, east_m, 0.0],
+                [0.0, east_mps, 0.0],
+            )],
+        )
+    };
+    assert_eq!(find_crew_causes(500.0, 0.0), [Cause::InsideBurnedGround]);
+    assert!(
+        matches!(find_crew_causes(-80.0, 0.0)[..], [Cause::NearBurnedGround { distance_m }] if (distance_m - 80.0).abs() < 1.0)
+    );
+    assert!(matches!(
+        find_crew_causes(-300.0, 12.0)[..],
+        [Cause::NearBurnedGround { .. }]
+    ));
+    assert_eq!(find_crew_causes(-300.0, -12.0), []);
+    assert_eq!(find_crew_causes(1120.0, 0.0), []);
+}
+
+#[test]
+fn crew_on_the_edge_does_not_flap() {
+    let mut monitor = AlertMonitor::new(AlertConfig::default());
+    let is_inside = [3.0, -3.0, 3.0, -20.0].map(|east_m| {
+        let crew = make_entry(0, NOW_MS, [500.0, east_m, 0.0], [0.0; 3]);
+        run_pass(&mut monitor, UnitKind::Crew, &[crew], NOW_MS)[0].cause
+            == Cause::InsideBurnedGround
+    });
+    assert_eq!(is_inside, [true, true, true, false]);
+}
+
+#[test]
+fn overlapping_polygons_of_either_direction_form_a_union() {
+    let diamond_m: &[[f64; 2]] = &[
+        [500.0, 600.0],
+        [900.0, 1000.0],
+        [900.0, 1000.0],
+        [500.0, 1400.0],
+        [100.0, 1000.0],
+    ];
+    let burned_ground = BurnedGround::new(&make_perimeter(&[SQUARE_M, diamond_m]));
+    // The ray from each probe passes through two vertices of the diamond.
+    let is_burned = [-100.0, 300.0, 800.0, 1200.0, 1500.0].map(|east_m| {
+        let fix = make_entry(0, NOW_MS, [500.0, east_m, 0.0], [0.0; 3])
+            .report
+            .fix
+            .unwrap();
+        burned_ground.contains(&fix, [0.0; 2])
+    });
+    assert_eq!(is_burned, [false, true, true, true, false]);
+}
+
+#[test]
+fn unit_that_is_heard_without_a_new_position_is_overdue() {
+    let mut entry = make_entry(0, NOW_MS - 20_000, [-5000.0, 0.0, 0.0], [0.0; 3]);
+    entry.sequence += 40;
+    assert_eq!(find_causes(UnitKind::Crew, &[entry]), []);
+    assert_eq!(
+        find_causes(UnitKind::Drone, &[entry]),
+        [Cause::Overdue { age_ms: 20_000 }]
+    );
+}
+
+#[test]
+fn age_is_never_negative_or_younger_than_the_slot() {
+    let compute_age_ms = |slot_time_ms: i64, fix_time_ms| {
+        let mut entry = make_entry(0, NOW_MS + slot_time_ms, [0.0; 3], [0.0; 3]);
+        entry.report.fix.as_mut().unwrap().time_ms = NOW_MS + fix_time_ms;
+        compute_fix_age_ms(&entry, SLOT_MS, NOW_MS)
+    };
+    assert_eq!(compute_age_ms(0, -700), Some(700));
+    assert_eq!(compute_age_ms(0, 100), Some(0));
+    assert_eq!(compute_age_ms(-60_000, 0), Some(59_500));
+    assert_eq!(compute_age_ms(3_600_000, 3_600_000), None);
+}
+
+#[test]
+fn impossible_threshold_is_refused_by_name() {
+    assert_eq!(AlertConfig::default().validate(), Ok(()));
+    for crew_overdue_s in [0.0, f64::NAN, f64::INFINITY] {
+        let config = AlertConfig {
+            crew_overdue_s,
+            ..AlertConfig::default()
+        };
+        assert!(
+            config
+                .validate()
+                .unwrap_err()
+                .to_string()
+                .starts_with("crew_overdue_s is")
+        );
+    }
+}
