@@ -72,18 +72,17 @@ struct Transmission<P> {
 }
 
 impl<P> Channel<P> {
-    /// `kinds` and `positions` have one element for each radio.
+    /// `kinds` has one element for each radio. No radio is in range until it has a position.
     pub fn new(
         config: ChannelConfig,
         jammers: Vec<JammerConfig>,
         kinds: Vec<UnitKind>,
-        positions: &[Position],
         seed: [u8; 32],
     ) -> Self {
         let radio_count = kinds.len();
         let mut rng = ChaCha8Rng::from_seed(seed);
         let dwell = Duration::from_millis(config.radio.dwell_ms.into());
-        let mut channel = Self {
+        Self {
             now: Duration::ZERO,
             dwell_phase: rng.random_range(Duration::ZERO..dwell),
             topology: Topology::new(kinds),
@@ -98,9 +97,7 @@ impl<P> Channel<P> {
             next_frame: None,
             on_air: Vec::new(),
             config,
-        };
-        channel.set_positions(positions);
-        channel
+        }
     }
 
     /// Moves time forward to `now`, and appends the frames whose airtime has ended, in order.
@@ -146,6 +143,12 @@ impl<P> Channel<P> {
         neighbors
     }
 
+    /// Returns the radios in range of `radio`, itself included, whatever their state or side.
+    pub fn get_coverage(&self, radio: usize) -> &RadioSet {
+        self.topology.get_coverage(radio)
+    }
+
+    /// `positions` has one element for each radio.
     pub fn set_positions(&mut self, positions: &[Position]) {
         self.topology.set_positions(&self.config, positions);
         for jammer in &mut self.jammers {

@@ -1,1 +1,9 @@
-//! Scenarios, motion, the process launcher, the simulator and rogues.
+//! Scenarios, motion, the process launcher, the virtual-time simulator and rogues.
+
+pub mod director;
+pub mod fleet;
+mod motion;
+pub mod rogue;
+pub mod scenario;
+mod seed;
+pub mod sim;

@@ -184,7 +184,13 @@ impl Authority {
     }
 
     pub fn build_roster(&self) -> Roster {
-        let (certificates, records) = (self.certificates.concat(), self.records.clone());
+        self.build_partial_roster(|_| true)
+    }
+
+    /// Leaves out the other units' certificates, which nodes then learn over the air.
+    pub fn build_partial_roster(&self, is_listed: impl Fn(UnitId) -> bool) -> Roster {
+        let (mut certificates, records) = (self.certificates.concat(), self.records.clone());
+        certificates.retain(|certificate| is_listed(certificate.key.unit));
         Roster::sign(&self.incident, certificates, records, &self.signing_key)
     }
 

@@ -1,0 +1,154 @@
+//! Frames on their way through the channel, and the airtime that they use.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use firemesh_channel::{Delivery, Frame, RadioSet, Refusal};
+use firemesh_check::record::TruthEvent;
+use firemesh_types::FrameType;
+
+use super::{Command, Director, NodeCommand};
+use crate::rogue::Label;
+
+/// The interval over which `select = "busiest"` compares airtime.
+const BUSIEST_WINDOW: Duration = Duration::from_secs(5);
+
+pub(super) struct Payload {
+    pub bytes: Vec<u8>,
+    pub frame_type: FrameType,
+    /// `Some` marks the frame as misbehaviour, and lists the conflicting updates in it.
+    pub labels: Option<Vec<Label>>,
+}
+
+#[derive(Default)]
+pub(super) struct AirtimeLedger {
+    /// The end, transmitter and airtime of each frame within [`BUSIEST_WINDOW`].
+    recent: VecDeque<(Duration, usize, Duration)>,
+    unrecorded: BTreeMap<FrameType, Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
+    frame_count: u64,
+    bit_count: u64,
+    airtime: Duration,
+}
+
+impl Director {
+    pub(super) fn transmit_honest_frame(
+        &mut self,
+        radio: usize,
+        bytes: Vec<u8>,
+        frame_type: FrameType,
+    ) {
+        // Only a bridging rogue's lies cross a partition. Its relaying must not heal it.
+        let audience = self.is_bridge(radio).then(|| self.find_own_side(radio));
+        self.enqueue_frame(
+            radio,
+            audience,
+            Payload {
+                bytes,
+                frame_type,
+                labels: None,
+            },
+        );
+    }
+
+    pub(super) fn enqueue_frame(
+        &mut self,
+        radio: usize,
+        audience: Option<RadioSet>,
+        payload: Payload,
+    ) {
+        let frame = Frame {
+            length: payload.bytes.len(),
+            audience,
+            payload,
+        };
+        if let Err(Refusal::QueueFull | Refusal::TooLong) = self.channel.enqueue_frame(radio, frame)
+        {
+            self.send_command(radio, NodeCommand::FramesSent(1));
+        }
+    }
+
+    pub(super) fn advance_channel(&mut self, now: Duration) {
+        let mut deliveries = Vec::new();
+        self.channel.advance(now, &mut deliveries);
+        for delivery in deliveries {
+            self.now = delivery.end;
+            self.account_airtime(&delivery);
+            self.deliver_frame(delivery);
+        }
+        self.now = self.now.max(now);
+    }
+
+    /// Returns each radio's airtime within the last [`BUSIEST_WINDOW`].
+    pub(super) fn sum_recent_airtime(&self) -> Vec<Duration> {
+        let mut sums = vec![Duration::ZERO; self.radios.len()];
+        for &(end, radio, airtime) in &self.airtime.recent {
+            if end + BUSIEST_WINDOW >= self.now {
+                sums[radio] += airtime;
+            }
+        }
+        sums
+    }
+
+    pub(super) fn record_airtime(&mut self) {
+        for (frame_type, usage) in std::mem::take(&mut self.airtime.unrecorded) {
+            self.record(TruthEvent::Airtime {
+                frame_type,
+                frame_count: usage.frame_count,
+                bit_count: usage.bit_count,
+                busy_micros: usage.airtime.as_micros() as u64,
+            });
+        }
+    }
+
+    fn account_airtime(&mut self, delivery: &Delivery<Payload>) {
+        let airtime = delivery.end - delivery.start;
+        let overhead_bytes = u64::from(self.scenario.channel.frame_overhead_bytes);
+        let usage = self
+            .airtime
+            .unrecorded
+            .entry(delivery.payload.frame_type)
+            .or_default();
+        usage.frame_count += 1;
+        usage.bit_count += (delivery.payload.bytes.len() as u64 + overhead_bytes) * 8;
+        usage.airtime += airtime;
+        let recent = &mut self.airtime.recent;
+        recent.push_back((delivery.end, delivery.transmitter, airtime));
+        while recent
+            .pop_front_if(|(end, ..)| *end + BUSIEST_WINDOW < delivery.end)
+            .is_some()
+        {}
+    }
+
+    fn deliver_frame(&mut self, delivery: Delivery<Payload>) {
+        let Delivery {
+            transmitter,
+            mut receivers,
+            payload,
+            ..
+        } = delivery;
+        if !delivery.is_orphaned {
+            self.send_command(transmitter, NodeCommand::FramesSent(1));
+        }
+        if let Some(labels) = &payload.labels {
+            self.account_misbehavior(
+                transmitter,
+                &receivers,
+                std::slice::from_ref(&payload.bytes),
+                labels,
+            );
+        } else {
+            self.share_with_rogues(transmitter, &mut receivers, &payload.bytes);
+        }
+        if !receivers.is_clear() {
+            self.commands.push(Command::Deliver {
+                receivers,
+                frames: Arc::new([payload.bytes]),
+            });
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Builds the director's initial state, its script and the record's header from a scenario.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firemesh_channel::{Area, Channel, JamPattern, JammerConfig};
+use firemesh_check::record::{self, Header, Mode, TruthEvent};
+use firemesh_types::HopKey;
+use rand::Rng;
+
+use super::air::AirtimeLedger;
+use super::{Director, ProcessState, RadioState, Step};
+use crate::fleet::Fleet;
+use crate::motion::Track;
+use crate::scenario::{Action, DiskMode, Pattern, Scenario};
+use crate::seed::{derive_rng, derive_seed};
+
+/// The age of the copy that [`DiskMode::Old`] restores.
+const OLD_DISK_AGE: Duration = Duration::from_secs(20);
+
+impl Director {
+    /// Enrols the fleet, and queues the commands that start the groups with `start_s = 0`.
+    pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
+        let fleet = Fleet::enroll(&scenario)?;
+        let radios = create_radios(&scenario);
+        let tracks = (scenario.groups.iter())
+            .flat_map(|group| (0..group.count).map(move |index| (group, index)))
+            .enumerate()
+            .map(|(node, (group, index))| {
+                Track::new(group, index, derive_rng(scenario.seed, "motion", node))
+            })
+            .collect();
+        let channel = Channel::new(
+            scenario.channel.to_config(),
+            (0..scenario.jammers.len())
+                .map(|index| create_jammer(&scenario, index, fleet.initial_hop_key))
+                .collect(),
+            radios
+                .iter()
+                .map(|radio| scenario.groups[radio.group_index].kind)
+                .collect(),
+            derive_seed(scenario.seed, "channel", 0),
+        );
+        let mut director = Self {
+            fleet,
+            channel,
+            airtime: AirtimeLedger::default(),
+            radios,
+            tracks,
+            rogues: BTreeMap::new(),
+            partitions: BTreeMap::new(),
+            script: BTreeMap::new(),
+            gnss_rng: derive_rng(scenario.seed, "gnss", 0),
+            start_unix_ms: 0,
+            now: Duration::ZERO,
+            commands: Vec::new(),
+            truth: Vec::new(),
+            scenario,
+        };
+        director.update_positions();
+        director.select_random_rogues();
+        for group_index in 0..director.scenario.groups.len() {
+            if director.scenario.groups[group_index].start_s == 0.0 {
+                director.start_group(group_index);
+            }
+        }
+        for jammer_index in 0..director.scenario.jammers.len() {
+            if director.scenario.jammers[jammer_index].pattern == Pattern::Keyed {
+                let key = (&director.fleet.initial_hop_key).into();
+                director.record(TruthEvent::JammerKeyed {
+                    jammer_index: jammer_index as u32,
+                    key,
+                });
+            }
+        }
+        Ok(director)
+    }
+
+    /// Call this only after [`Director::begin`].
+    pub fn build_header(&self, mode: Mode, protocol: String) -> Header {
+        let scenario = &self.scenario;
+        Header {
+            scenario: scenario.name.clone(),
+            mode,
+            protocol,
+            seed: scenario.seed,
+            start_unix_ms: self.start_unix_ms,
+            duration_s: scenario.duration_s,
+            warmup_s: scenario.warmup_s,
+            informational: scenario.informational.clone(),
+            slot_length_ms: scenario.get_slot_ms(),
+            clock_skew_ms: scenario.clock_skew_ms,
+            range_ground_ground_m: scenario.channel.range_ground_ground_m,
+            range_air_ground_m: scenario.channel.range_air_ground_m,
+            range_air_air_m: scenario.channel.range_air_air_m,
+            fading_loss: scenario.channel.fading_loss,
+            jammers: (0..scenario.jammers.len())
+                .map(|index| describe_jammer(scenario, index))
+                .collect(),
+            nodes: (self.fleet.members.iter())
+                .map(|member| record::Node {
+                    callsign: member.callsign.clone(),
+                    group: scenario.groups[member.group_index].name.clone(),
+                    kind: scenario.groups[member.group_index].kind,
+                })
+                .collect(),
+        }
+    }
+
+    pub(super) fn schedule_script(&mut self) {
+        let mut steps = Vec::new();
+        for (index, group) in self.scenario.groups.iter().enumerate() {
+            if group.start_s > 0.0 {
+                steps.push((group.start_s, Step::StartGroup(index)));
+            }
+        }
+        for (index, rogue) in self.scenario.rogues.iter().enumerate() {
+            steps.push((rogue.start_s, Step::StartRogues(index)));
+            steps.extend(rogue.end_s.map(|end_s| (end_s, Step::EndRogues(index))));
+        }
+        for (index, event) in self.scenario.events.iter().enumerate() {
+            let snapshot_s = event.at_s - OLD_DISK_AGE.as_secs_f64();
+            if event.disk == Some(DiskMode::Old) && snapshot_s > 0.0 {
+                steps.push((snapshot_s, Step::SnapshotDisks(index)));
+            }
+            steps.push((event.at_s, Step::StartEvent(index)));
+        }
+        for (time_s, step) in steps {
+            self.schedule_step(Duration::from_secs_f64(time_s), step);
+        }
+    }
+}
+
+/// Returns a radio for each node, then one for each key that the script can rotate.
+fn create_radios(scenario: &Scenario) -> Vec<RadioState> {
+    let nodes = scenario.groups.iter().map(|group| group.count).enumerate();
+    let thieves = (scenario.events.iter())
+        .filter(|event| event.action == Action::RotateKey)
+        .filter_map(|event| {
+            let group_index = scenario.find_group_index(event.group.as_ref()?)?;
+            Some((
+                group_index,
+                event.count.unwrap_or(scenario.groups[group_index].count),
+            ))
+        });
+    let mut rng = derive_rng(scenario.seed, "clock skew", 0);
+    let skew_ms = scenario.clock_skew_ms as i64;
+    (nodes.chain(thieves))
+        .flat_map(|(group_index, count)| std::iter::repeat_n(group_index, count))
+        .map(|group_index| RadioState {
+            group_index,
+            process: ProcessState::NotStarted,
+            boot_count: 0,
+            wall_clock_offset_ms: rng.random_range(-skew_ms..=skew_ms),
+            gnss_loss_count: 0,
+            is_revoked: false,
+            victim: None,
+        })
+        .collect()
+}
+
+fn create_jammer(scenario: &Scenario, index: usize, initial_hop_key: HopKey) -> JammerConfig {
+    let jammer = describe_jammer(scenario, index);
+    let loss = jammer.loss;
+    JammerConfig {
+        pattern: match jammer.pattern {
+            record::JammerPattern::Random => JamPattern::Random { loss },
+            record::JammerPattern::Sweep => JamPattern::Sweep { loss },
+            record::JammerPattern::Burst {
+                period_ms,
+                first_burst_s,
+            } => JamPattern::Burst {
+                loss,
+                period: Duration::from_secs_f64(period_ms / 1000.0),
+                phase: Duration::from_secs_f64(first_burst_s),
+            },
+            record::JammerPattern::Keyed => JamPattern::Keyed(initial_hop_key),
+        },
+        active: Duration::from_secs_f64(jammer.start_s)
+            ..jammer.end_s.map_or(Duration::MAX, Duration::from_secs_f64),
+        area: jammer.area.map(|area| Area {
+            center_m: area.center_m,
+            radius_m: area.radius_m,
+        }),
+    }
+}
+
+fn describe_jammer(scenario: &Scenario, index: usize) -> record::Jammer {
+    let jammer = &scenario.jammers[index];
+    let period_ms = jammer.get_period_ms();
+    let phase: f64 = derive_rng(scenario.seed, "burst phase", index).random();
+    let (pattern, loss) = match jammer.pattern {
+        Pattern::Random => (record::JammerPattern::Random, jammer.loss),
+        Pattern::Sweep => (record::JammerPattern::Sweep, jammer.loss),
+        Pattern::Burst => {
+            let first_burst_s = phase * period_ms / 1000.0;
+            (
+                record::JammerPattern::Burst {
+                    period_ms,
+                    first_burst_s,
+                },
+                jammer.loss,
+            )
+        }
+        Pattern::Keyed => (record::JammerPattern::Keyed, None),
+    };
+    record::Jammer {
+        pattern,
+        loss: loss.unwrap_or(1.0),
+        start_s: jammer.start_s,
+        end_s: jammer.end_s,
+        area: (jammer.center_m.zip(jammer.radius_m))
+            .map(|(center_m, radius_m)| record::JammerArea { center_m, radius_m }),
+    }
+}

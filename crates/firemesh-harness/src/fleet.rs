@@ -1,0 +1,112 @@
+//! The enrolled units of a scenario, and the authority that certifies them.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use firemesh_log::{Authority, AuthorityError, MAX_CALLSIGN_BYTES, Record, Roster};
+use firemesh_types::{HopKey, KeyId, Slot, UnitId, UnixMs};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::scenario::{Enrolment, Scenario};
+use crate::seed::derive_rng;
+
+/// Every key follows from the scenario's seed, so none of them is fit for use in the field.
+pub struct Fleet {
+    /// Indexed by `UnitId`, group by group.
+    pub members: Vec<Member>,
+    /// Every node starts with this roster. It lacks the groups with `enrolled = "late"`.
+    pub roster: Arc<Roster>,
+    pub initial_hop_key: HopKey,
+    authority: Authority,
+    hop_key_epoch: u32,
+    rng: ChaCha8Rng,
+}
+
+pub struct Member {
+    pub callsign: String,
+    pub group_index: usize,
+    pub key: KeyId,
+    /// The unit's current `Identity`, encoded.
+    pub identity: Vec<u8>,
+}
+
+pub struct Revocation {
+    pub keys: Vec<KeyId>,
+    pub hop_key_epoch: u32,
+    /// The encoded records that carry the revocations and the new hop key.
+    pub records: Vec<Vec<u8>>,
+}
+
+impl Fleet {
+    pub fn enroll(scenario: &Scenario) -> anyhow::Result<Self> {
+        let mut rng = derive_rng(scenario.seed, "keys", 0);
+        let mut authority = Authority::new(&rng.random(), scenario.get_slot_ms());
+        let mut members = Vec::new();
+        let mut initial_hop_key = None;
+        for (group_index, group) in scenario.groups.iter().enumerate() {
+            for _ in 0..group.count {
+                let callsign = format_callsign(&group.name, members.len());
+                let identity = authority.enroll(&callsign, group.kind, &rng.random())?;
+                initial_hop_key = Some(identity.hop_key);
+                members.push(Member {
+                    callsign,
+                    group_index,
+                    key: identity.certificate.key,
+                    identity: identity.encode(),
+                });
+            }
+        }
+        let roster = authority.build_partial_roster(|unit| {
+            scenario.groups[members[unit.to_index()].group_index].enrolled == Enrolment::Roster
+        });
+        Ok(Self {
+            members,
+            roster: Arc::new(roster),
+            initial_hop_key: initial_hop_key.context("the scenario has no unit")?,
+            authority,
+            hop_key_epoch: 0,
+            rng,
+        })
+    }
+
+    /// Replaces the member's identity, and returns its new key.
+    pub fn rotate_key(&mut self, unit: UnitId, first_slot: Slot) -> Result<KeyId, AuthorityError> {
+        let identity = self
+            .authority
+            .rotate(unit, first_slot, &self.rng.random())?;
+        let member = &mut self.members[unit.to_index()];
+        member.key = identity.certificate.key;
+        member.identity = identity.encode();
+        Ok(member.key)
+    }
+
+    pub fn revoke_units(
+        &mut self,
+        units: &[UnitId],
+        activation_ms: UnixMs,
+    ) -> Result<Revocation, AuthorityError> {
+        let records = self
+            .authority
+            .revoke(units, activation_ms, &self.rng.random())?;
+        self.hop_key_epoch += 1;
+        Ok(Revocation {
+            keys: units
+                .iter()
+                .map(|unit| self.members[unit.to_index()].key)
+                .collect(),
+            hop_key_epoch: self.hop_key_epoch,
+            records: records.iter().map(Record::encode).collect(),
+        })
+    }
+}
+
+/// The unit id makes the callsign unique, however much of the group's name is cut off.
+fn format_callsign(group_name: &str, unit_index: usize) -> String {
+    let suffix = format!("-{unit_index}");
+    let name = group_name.trim_start();
+    format!(
+        "{}{suffix}",
+        &name[..name.floor_char_boundary(MAX_CALLSIGN_BYTES - suffix.len())]
+    )
+}

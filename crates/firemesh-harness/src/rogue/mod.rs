@@ -1,0 +1,11 @@
+//! Rogues: a wrapper around a node's honest protocol, and the behaviours that it can start.
+
+pub mod behavior;
+mod flood;
+mod message;
+mod replay;
+mod thief;
+mod wrapper;
+
+pub use message::*;
+pub use wrapper::{ProtocolFactory, wrap};

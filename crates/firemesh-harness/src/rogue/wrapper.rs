@@ -1,0 +1,200 @@
+//! The protocol that every node runs under the stand-in. It is transparent until told otherwise.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
+use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::behavior::{Behavior, Context, FrameOwner};
+use super::flood::Flood;
+use super::replay::Replay;
+use super::thief::Thief;
+use super::{FromRogue, Role, Situation, ToRogue};
+use crate::scenario::BehaviorKind;
+
+/// Starts an honest protocol.
+pub type ProtocolFactory = Arc<dyn Fn(Boot) -> Box<dyn Protocol> + Send + Sync>;
+
+/// Starts the honest protocol inside a wrapper that obeys the director's messages.
+pub fn wrap(factory: ProtocolFactory, mut boot: Boot) -> Box<dyn Protocol> {
+    let inner = factory(boot.clone());
+    boot.stored = StoredState::default();
+    let context = Context {
+        now: boot.now,
+        time_base: None,
+        situation: Situation::default(),
+        rng: ChaCha8Rng::from_seed(boot.seed),
+        messages: Vec::new(),
+        queued_frames: VecDeque::new(),
+        boot,
+    };
+    Box::new(Wrapper {
+        factory,
+        inner,
+        behavior: None,
+        context,
+        inner_outputs: Vec::new(),
+        withheld_frame_count: 0,
+    })
+}
+
+struct Wrapper {
+    factory: ProtocolFactory,
+    inner: Box<dyn Protocol>,
+    behavior: Option<Box<dyn Behavior>>,
+    context: Context,
+    inner_outputs: Vec<Output>,
+    /// Frames of the honest protocol that the behaviour dropped, and that it has yet to see sent.
+    withheld_frame_count: usize,
+}
+
+impl Protocol for Wrapper {
+    fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
+        self.context.now = now;
+        match input {
+            Input::Harness(message) => self.handle_message(message),
+            Input::FramesSent(count) => {
+                let queued = &mut self.context.queued_frames;
+                let sent = queued.drain(..count.min(queued.len()));
+                let inner_count = sent.filter(|&owner| owner == FrameOwner::Protocol).count();
+                self.report_frames_sent(inner_count);
+            }
+            input => {
+                match (&input, &mut self.behavior) {
+                    (Input::Frame(frame), Some(behavior)) => {
+                        behavior.observe_frame(&mut self.context, frame)
+                    }
+                    (Input::Identity(identity), _) => self.context.boot.identity = identity.clone(),
+                    _ => {}
+                }
+                self.inner.handle_input(now, input, &mut self.inner_outputs);
+            }
+        }
+        self.forward_outputs(outputs);
+    }
+
+    fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
+        self.context.now = now;
+        let withheld_count = std::mem::take(&mut self.withheld_frame_count);
+        self.report_frames_sent(withheld_count);
+        let mut next_poll = self.inner.poll(now, &mut self.inner_outputs);
+        self.forward_outputs(outputs);
+        if let Some(behavior) = &mut self.behavior {
+            next_poll = next_poll.min(now + behavior.poll(&mut self.context));
+            self.forward_messages(outputs);
+        }
+        next_poll
+    }
+
+    fn get_status(&self, now: Monotonic) -> ProtocolStatus {
+        self.inner.get_status(now)
+    }
+
+    fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {
+        self.inner.export_proof(key)
+    }
+}
+
+impl Wrapper {
+    fn handle_message(&mut self, message: &[u8]) {
+        match ToRogue::decode(message) {
+            Ok(ToRogue::Start(role)) => {
+                self.context.rng = ChaCha8Rng::from_seed(role.seed);
+                match create_behavior(&role, &mut self.context) {
+                    Ok(behavior) => self.behavior = Some(behavior),
+                    Err(error) => self
+                        .context
+                        .messages
+                        .push(FromRogue::Failure(format!("{error:#}"))),
+                }
+            }
+            Ok(ToRogue::StartThief) => {
+                let placeholder = (self.factory)(self.context.boot.clone());
+                let protocol = std::mem::replace(&mut self.inner, placeholder);
+                self.inner = Box::new(Thief::new(
+                    protocol,
+                    self.factory.clone(),
+                    self.context.boot.clone(),
+                ));
+            }
+            Ok(ToRogue::Stop) => self.behavior = None,
+            Ok(ToRogue::Situation(situation)) => self.context.situation = situation,
+            Ok(ToRogue::Overheard(frame)) => {
+                if let Some(behavior) = &mut self.behavior {
+                    behavior.observe_frame(&mut self.context, &frame);
+                }
+            }
+            Err(error) => self
+                .context
+                .messages
+                .push(FromRogue::Failure(format!("bad message: {error}"))),
+        }
+    }
+
+    fn report_frames_sent(&mut self, count: usize) {
+        if count > 0 {
+            self.inner.handle_input(
+                self.context.now,
+                Input::FramesSent(count),
+                &mut self.inner_outputs,
+            );
+        }
+    }
+
+    /// Keeps `queued_frames` in the order in which the frames reach the radio.
+    fn forward_outputs(&mut self, outputs: &mut Vec<Output>) {
+        self.forward_messages(outputs);
+        let mut inner_outputs = std::mem::take(&mut self.inner_outputs);
+        for output in inner_outputs.drain(..) {
+            if let Output::Feed(FeedEvent::TimeSet(time_base)) = output {
+                self.context.time_base = Some(time_base);
+            }
+            let output = self.apply_behavior(output);
+            self.forward_messages(outputs);
+            if let Some(Output::Transmit { .. }) = output {
+                self.context.queued_frames.push_back(FrameOwner::Protocol);
+            }
+            outputs.extend(output);
+        }
+        self.inner_outputs = inner_outputs;
+    }
+
+    fn apply_behavior(&mut self, output: Output) -> Option<Output> {
+        let Some(behavior) = &mut self.behavior else {
+            return Some(output);
+        };
+        let is_frame = matches!(output, Output::Transmit { .. });
+        let queued_count = self.context.queued_frames.len();
+        let output = behavior.filter_output(&mut self.context, output);
+        if is_frame && output.is_none() {
+            // The protocol paces itself by the frame that the behaviour sent in its place, if any.
+            match self.context.queued_frames.get_mut(queued_count) {
+                Some(owner) => *owner = FrameOwner::Protocol,
+                None => self.withheld_frame_count += 1,
+            }
+        }
+        output
+    }
+
+    fn forward_messages(&mut self, outputs: &mut Vec<Output>) {
+        if !self.context.messages.is_empty() {
+            outputs.extend(
+                self.context
+                    .messages
+                    .drain(..)
+                    .map(|message| Output::Harness(message.encode())),
+            );
+        }
+    }
+}
+
+fn create_behavior(role: &Role, context: &mut Context) -> anyhow::Result<Box<dyn Behavior>> {
+    Ok(match role.entry.behavior {
+        BehaviorKind::Flood => Box::new(Flood::new(role, context)),
+        BehaviorKind::Replay => Box::new(Replay::new(context)),
+        other => anyhow::bail!("behavior \"{other}\" is not implemented for this protocol"),
+    })
+}

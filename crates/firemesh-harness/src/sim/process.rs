@@ -1,0 +1,203 @@
+//! One simulated process: a protocol, its clock, its verifier thread and its feed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use firemesh_check::record::FeedWriter;
+use firemesh_log::VerifyJob;
+use firemesh_proto::{Input, Output, Protocol, StateFile};
+use firemesh_types::Monotonic;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::Environment;
+use super::disk::Disk;
+use crate::director::NodeOutput;
+
+const STORE_DELAY: std::ops::Range<Duration> = Duration::from_millis(1)..Duration::from_millis(8);
+const LOAD_DELAY: Duration = Duration::from_millis(1);
+/// The least time between two polls without input, so that time advances whatever a poll returns.
+const MIN_POLL_INTERVAL: Duration = Duration::from_micros(100);
+
+pub struct Process {
+    protocol: Box<dyn Protocol>,
+    /// The process's monotonic clock at time 0 of the run.
+    clock_origin: Monotonic,
+    /// `None` for a thief.
+    feed: Option<FeedWriter>,
+    next_poll: Duration,
+    outputs: Vec<Output>,
+    /// Stores and loads with their completion times. They complete in order.
+    disk_requests: VecDeque<(Duration, DiskRequest)>,
+    verifier: Verifier,
+}
+
+/// What a process uses of its node and of the run.
+pub struct Host<'a> {
+    pub environment: &'a Environment,
+    pub disk: &'a mut Disk,
+    pub rng: &'a mut ChaCha8Rng,
+    pub outbox: &'a mut Vec<(Duration, NodeOutput)>,
+}
+
+enum DiskRequest {
+    Store(StateFile),
+    Load(StateFile),
+}
+
+/// One thread that runs a job at a time, for the modelled time, and takes urgent jobs first.
+#[derive(Default)]
+struct Verifier {
+    running: Option<(Duration, u64, VerifyJob)>,
+    urgent: VecDeque<(u64, VerifyJob)>,
+    ordinary: VecDeque<(u64, VerifyJob)>,
+}
+
+impl Process {
+    pub fn new(
+        protocol: Box<dyn Protocol>,
+        clock_origin: Monotonic,
+        feed: Option<FeedWriter>,
+    ) -> Self {
+        Self {
+            protocol,
+            clock_origin,
+            feed,
+            next_poll: Duration::ZERO,
+            outputs: Vec::new(),
+            disk_requests: VecDeque::new(),
+            verifier: Verifier::default(),
+        }
+    }
+
+    /// Hands over an input. Its outputs are carried out by the next [`Process::run`].
+    pub fn handle_input(&mut self, now: Duration, input: Input<'_>) {
+        self.protocol
+            .handle_input(self.clock_origin + now, input, &mut self.outputs);
+        self.next_poll = now;
+    }
+
+    /// Returns when the process next has work without any input from outside.
+    pub fn get_wake_time(&self) -> Duration {
+        let disk_time = self.disk_requests.front().map(|request| request.0);
+        let verifier_time = self.verifier.running.as_ref().map(|job| job.0);
+        [disk_time, verifier_time]
+            .into_iter()
+            .flatten()
+            .fold(self.next_poll, Duration::min)
+    }
+
+    /// Hands over the answers that are ready at `now`, polls, and carries out the outputs.
+    pub fn run(&mut self, now: Duration, host: &mut Host<'_>) -> std::io::Result<()> {
+        while let Some((_, request)) = self.disk_requests.pop_front_if(|request| request.0 <= now) {
+            match request {
+                DiskRequest::Store(file) => {
+                    host.disk.finish_store();
+                    self.handle_input(
+                        now,
+                        Input::Stored {
+                            file,
+                            is_durable: true,
+                        },
+                    );
+                }
+                DiskRequest::Load(file) => {
+                    let bytes = host.disk.read_file(file, &host.environment.spill)?;
+                    self.handle_input(
+                        now,
+                        Input::Loaded {
+                            file,
+                            bytes: &bytes,
+                        },
+                    );
+                }
+            }
+        }
+        if let Some((_, job_id, job)) = self.verifier.running.take_if(|job| job.0 <= now) {
+            let verdicts = job.run_cached(&host.environment.verdicts);
+            self.handle_input(now, Input::Verified { job_id, verdicts });
+        }
+        let clock = self.clock_origin + now;
+        let wait = self.protocol.poll(clock, &mut self.outputs) - clock;
+        self.next_poll = now + wait.max(MIN_POLL_INTERVAL);
+        let mut outputs = std::mem::take(&mut self.outputs);
+        for output in outputs.drain(..) {
+            self.apply_output(now, output, host)?;
+        }
+        self.outputs = outputs;
+        self.verifier.start_next_job(now);
+        Ok(())
+    }
+
+    pub fn flush_feed(&mut self) -> std::io::Result<()> {
+        self.feed.as_mut().map_or(Ok(()), FeedWriter::flush)
+    }
+
+    fn apply_output(
+        &mut self,
+        now: Duration,
+        output: Output,
+        host: &mut Host<'_>,
+    ) -> std::io::Result<()> {
+        match output {
+            Output::Transmit { frame, frame_type } => host
+                .outbox
+                .push((now, NodeOutput::Transmit { frame, frame_type })),
+            Output::LoadHopKey(key) => host.outbox.push((now, NodeOutput::LoadHopKey(key))),
+            Output::Harness(message) => host.outbox.push((now, NodeOutput::Harness(message))),
+            Output::Store { file, bytes } => {
+                host.disk.begin_store(file, bytes);
+                self.queue_disk_request(
+                    now,
+                    host.rng.random_range(STORE_DELAY),
+                    DiskRequest::Store(file),
+                );
+            }
+            Output::Load(file) => self.queue_disk_request(now, LOAD_DELAY, DiskRequest::Load(file)),
+            Output::Append { file, bytes } => {
+                host.disk
+                    .append(now, file, &bytes, &host.environment.spill)?
+            }
+            Output::Remove(file) => host.disk.remove_file(file),
+            Output::Verify {
+                job_id,
+                job,
+                is_urgent: true,
+            } => self.verifier.urgent.push_back((job_id, job)),
+            Output::Verify {
+                job_id,
+                job,
+                is_urgent: false,
+            } => self.verifier.ordinary.push_back((job_id, job)),
+            Output::Feed(event) => {
+                if let Some(feed) = &mut self.feed {
+                    let time = host.environment.start_unix_ms * 1000 + now.as_micros() as i64;
+                    feed.push(time, self.clock_origin + now, &event)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn queue_disk_request(&mut self, now: Duration, delay: Duration, request: DiskRequest) {
+        let start = self
+            .disk_requests
+            .back()
+            .map_or(now, |last| last.0.max(now));
+        self.disk_requests.push_back((start + delay, request));
+    }
+}
+
+impl Verifier {
+    fn start_next_job(&mut self, now: Duration) {
+        if self.running.is_none()
+            && let Some((job_id, job)) = self
+                .urgent
+                .pop_front()
+                .or_else(|| self.ordinary.pop_front())
+        {
+            let duration = Duration::from_micros(job.estimate_micros().max(1));
+            self.running = Some((now + duration, job_id, job));
+        }
+    }
+}
