@@ -1,7 +1,7 @@
 //! Safe wrappers for blst. This module holds all `unsafe` code and implements no arithmetic.
 //!
 //! Every blst type used here is a plain array of integers, so each bit pattern is a valid value
-//! and `Default` (all zeros) encodes the identity. blst retains no pointer after a call, and
+//! and `Default` encodes the identity. blst retains no pointer after a call, and
 //! permits an output to alias an input.
 
 use std::ops::{Add, AddAssign, Mul, Neg};
@@ -53,17 +53,18 @@ macro_rules! define_group {
     (
         $point:ident($raw_point:ty), $affine:ident($raw_affine:ty),
         $add:ident, $multiply:ident, $negate:ident, $from_affine:ident, $to_affine:ident,
-        $is_identity:ident, $in_subgroup:ident, $decode:ident, $encode:ident, $encoded_bytes:literal
+        $is_identity:ident, $in_subgroup:ident, $decode:ident, $encode:ident, $encoded_bytes:literal,
+        $multiply_batch:ident, $scratch_bytes:ident
     ) => {
         /// A point in Jacobian coordinates. The default is the identity.
         #[derive(Clone, Copy, Default)]
         #[repr(transparent)]
-        pub struct $point($raw_point);
+        pub struct $point(pub $raw_point);
 
         /// A point in affine coordinates. The default is the identity.
         #[derive(Clone, Copy, Default, PartialEq)]
         #[repr(transparent)]
-        pub struct $affine($raw_affine);
+        pub struct $affine(pub $raw_affine);
 
         impl $point {
             pub fn to_affine(self) -> $affine {
@@ -73,13 +74,28 @@ macro_rules! define_group {
                 affine
             }
 
-            /// Multiplies by a little-endian integer, in time that depends only on its length.
-            fn multiply_bytes(self, scalar: &[u8], bit_count: usize) -> Self {
-                assert!(bit_count <= scalar.len() * 8);
-                let mut product = Self::default();
-                // SAFETY: blst reads `bit_count` bits, which the assertion keeps inside `scalar`.
-                unsafe { $multiply(&mut product.0, &self.0, scalar.as_ptr(), bit_count) };
-                product
+            /// Returns the sum of `scalars[i] * points[i]`, for little-endian scalars.
+            pub fn sum_products<const N: usize>(points: &[$affine], scalars: &[[u8; N]]) -> Self {
+                const { assert!(N > 0) };
+                assert_eq!(points.len(), scalars.len());
+                let mut sum = Self::default();
+                if points.is_empty() {
+                    return sum;
+                }
+                // SAFETY: both arrays hold `points.len()` elements, which is at least 1. A scalar
+                // has `8 * N` bits, and the scratch buffer has the size that blst asks for.
+                unsafe {
+                    let mut scratch = vec![0; $scratch_bytes(points.len()) / size_of::<limb_t>()];
+                    $multiply_batch(
+                        &mut sum.0,
+                        describe_array(points).as_ptr(),
+                        points.len(),
+                        describe_array(scalars).as_ptr(),
+                        8 * N,
+                        scratch.as_mut_ptr(),
+                    );
+                }
+                sum
             }
         }
 
@@ -153,14 +169,10 @@ macro_rules! define_group {
         impl Mul<&Scalar> for $point {
             type Output = Self;
             fn mul(self, scalar: &Scalar) -> Self {
-                self.multiply_bytes(scalar.as_le_bytes(), 255)
-            }
-        }
-
-        impl Mul<u64> for $point {
-            type Output = Self;
-            fn mul(self, weight: u64) -> Self {
-                self.multiply_bytes(&weight.to_le_bytes(), 64)
+                let mut product = Self::default();
+                // SAFETY: blst reads 255 bits of the 32-byte scalar. The call is constant-time.
+                unsafe { $multiply(&mut product.0, &self.0, scalar.0.b.as_ptr(), 255) };
+                product
             }
         }
     };
@@ -169,13 +181,15 @@ macro_rules! define_group {
 define_group! {
     G1(blst_p1), G1Affine(blst_p1_affine),
     blst_p1_add_or_double, blst_p1_mult, blst_p1_cneg, blst_p1_from_affine, blst_p1_to_affine,
-    blst_p1_affine_is_inf, blst_p1_affine_in_g1, blst_p1_uncompress, blst_p1_affine_compress, 48
+    blst_p1_affine_is_inf, blst_p1_affine_in_g1, blst_p1_uncompress, blst_p1_affine_compress, 48,
+    blst_p1s_mult_pippenger, blst_p1s_mult_pippenger_scratch_sizeof
 }
 
 define_group! {
     G2(blst_p2), G2Affine(blst_p2_affine),
     blst_p2_add_or_double, blst_p2_mult, blst_p2_cneg, blst_p2_from_affine, blst_p2_to_affine,
-    blst_p2_affine_is_inf, blst_p2_affine_in_g2, blst_p2_deserialize, blst_p2_affine_serialize, 192
+    blst_p2_affine_is_inf, blst_p2_affine_in_g2, blst_p2_deserialize, blst_p2_affine_serialize, 192,
+    blst_p2s_mult_pippenger, blst_p2s_mult_pippenger_scratch_sizeof
 }
 
 impl G1 {
@@ -198,17 +212,92 @@ impl G1 {
     }
 }
 
+impl G2 {
+    /// Converts all points with one shared field inversion.
+    pub fn to_affine_batch(points: &[Self]) -> Vec<G2Affine> {
+        let mut output = vec![G2Affine::default(); points.len()];
+        let input = describe_array(points);
+        // SAFETY: both arrays hold `points.len()` transparent wrappers of blst points.
+        unsafe {
+            blst_p2s_to_affine(output.as_mut_ptr().cast(), input.as_ptr(), points.len());
+        }
+        output
+    }
+
+    pub fn double(mut self) -> Self {
+        let point = &raw mut self.0;
+        // SAFETY: the pointer refers to a live point.
+        unsafe { blst_p2_double(point, point) };
+        self
+    }
+
+    pub fn add_affine(mut self, other: &G2Affine) -> Self {
+        let sum = &raw mut self.0;
+        // SAFETY: all pointers refer to live points.
+        unsafe { blst_p2_add_or_double_affine(sum, sum, &other.0) };
+        self
+    }
+
+    /// Sums in affine coordinates with shared inversions. Equal and opposite points are allowed.
+    pub fn sum_affine(points: &[G2Affine]) -> Self {
+        let mut sum = Self::default();
+        // SAFETY: the array holds `points.len()` transparent wrappers of blst points.
+        unsafe { blst_p2s_add(&mut sum.0, describe_array(points).as_ptr(), points.len()) };
+        sum
+    }
+}
+
 impl G2Affine {
     pub fn get_generator() -> Self {
         // SAFETY: blst returns a pointer to a constant.
         Self(unsafe { *blst_p2_affine_generator() })
     }
+
+    pub fn negate_if(&mut self, condition: bool) {
+        let y = &raw mut self.0.y;
+        // SAFETY: the pointer refers to a live field element.
+        unsafe { blst_fp2_cneg(y, y, condition) };
+    }
 }
 
-pub fn is_pairing_product_one(pairs: &[(G1Affine, G2Affine)]) -> bool {
-    let mut product = blst_fp12::default();
-    for (p, q) in pairs {
-        product *= blst_fp12::miller_loop(&q.0, &p.0);
+/// An element of the pairing's target group.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Gt(blst_fp12);
+
+impl Gt {
+    /// Returns the product of the pairings, with one Miller loop and one final exponentiation.
+    pub fn multiply_pairings(pairs: &[(G1Affine, G2Affine)]) -> Self {
+        // A pairing with the identity is 1, and blst's shared Miller loop does not accept one.
+        let (g1_points, g2_points): (Vec<G1Affine>, Vec<G2Affine>) = pairs
+            .iter()
+            .filter(|(p, q)| !p.is_identity() && !q.is_identity())
+            .copied()
+            .unzip();
+        let mut product = blst_fp12::default();
+        // SAFETY: both arrays hold `g1_points.len()` points. With none, `product` stays 1.
+        unsafe {
+            blst_miller_loop_n(
+                &mut product,
+                describe_array(&g2_points).as_ptr(),
+                describe_array(&g1_points).as_ptr(),
+                g1_points.len(),
+            );
+        }
+        Self(product.final_exp())
     }
-    product.final_exp() == blst_fp12::default()
+
+    pub fn is_one(&self) -> bool {
+        self.0 == blst_fp12::default()
+    }
+
+    pub fn divide(self, mut divisor: Self) -> Self {
+        // SAFETY: the pointer refers to a live element. In this group the conjugate is the inverse.
+        unsafe { blst_fp12_conjugate(&mut divisor.0) };
+        Self(self.0 * divisor.0)
+    }
+}
+
+/// Builds blst's pointer list for a contiguous array: its first element, then null.
+fn describe_array<Element, Raw>(array: &[Element]) -> [*const Raw; 2] {
+    [array.as_ptr().cast(), ptr::null()]
 }

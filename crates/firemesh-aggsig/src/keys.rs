@@ -1,10 +1,12 @@
 //! Key derivation, encoding, validation and signing.
 
 use std::fmt;
+use std::sync::{Arc, OnceLock};
 
 use zeroize::Zeroizing;
 
 use crate::curve::{G2Affine, Scalar};
+use crate::table::KeyTable;
 use crate::{Error, Message, Period, Signature};
 
 /// X followed by Y. Both are uncompressed, so loading a key needs no square root.
@@ -14,11 +16,12 @@ pub const PUBLIC_KEY_BYTES: usize = 2 * COMPONENT_BYTES;
 #[derive(Clone)]
 pub struct SecretKey(pub(crate) [Scalar; 2]);
 
-/// The points `[X, Y]`. Clones and comparisons are cheap.
+/// The points `[X, Y]`. The first verification builds a table for the key, which its clones share.
 #[derive(Clone)]
 pub struct PublicKey {
     bytes: [u8; PUBLIC_KEY_BYTES],
     pub(crate) points: [G2Affine; 2],
+    table: Arc<OnceLock<KeyTable>>,
 }
 
 impl SecretKey {
@@ -75,10 +78,18 @@ impl PublicKey {
         self.bytes.split_at(COMPONENT_BYTES).into()
     }
 
+    pub(crate) fn get_table(&self) -> &KeyTable {
+        self.table.get_or_init(|| KeyTable::new(&self.points))
+    }
+
     fn from_points(points: [G2Affine; 2]) -> Self {
         let mut bytes = [0; PUBLIC_KEY_BYTES];
         bytes.copy_from_slice(points.map(|point| point.encode()).as_flattened());
-        Self { bytes, points }
+        Self {
+            bytes,
+            points,
+            table: Arc::default(),
+        }
     }
 }
 

@@ -13,9 +13,11 @@
 
 #[allow(unsafe_code)]
 mod curve;
+pub mod half_aggregate;
 mod keys;
 mod possession;
 mod signature;
+mod table;
 mod verify;
 
 pub use keys::{PUBLIC_KEY_BYTES, PublicKey, SecretKey};

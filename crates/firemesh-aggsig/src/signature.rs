@@ -23,7 +23,7 @@ pub fn add_signatures(signatures: &[Signature]) -> Result<Signature, Error> {
     }
     let mut sum = G1::default();
     for signature in signatures {
-        sum += signature.decode()?;
+        sum += signature.decode()?.to_jacobian();
     }
     let sum = sum.to_affine();
     if sum.is_identity() {
@@ -41,10 +41,10 @@ impl Period {
 
 impl Signature {
     /// Decodes a non-identity point of the prime-order subgroup.
-    pub(crate) fn decode(&self) -> Result<G1, Error> {
+    pub(crate) fn decode(&self) -> Result<G1Affine, Error> {
         let point = G1Affine::decode(&self.0)?;
         point.check_subgroup()?;
-        Ok(point.to_jacobian())
+        Ok(point)
     }
 }
 

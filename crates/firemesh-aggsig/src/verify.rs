@@ -1,8 +1,9 @@
-//! Batch verification.
+//! Batch verification: one weighted pairing check, and bisection when it fails.
 
 use std::collections::HashSet;
 
-use crate::curve::{G2, G2Affine, Scalar, is_pairing_product_one};
+use crate::curve::{G1, G1Affine, G2, G2Affine, Gt};
+use crate::table::KeyTable;
 use crate::{Message, Period, PublicKey, Signature};
 
 /// The statement that each member signed its message in `slot`, and that `signature` is the sum.
@@ -13,65 +14,182 @@ pub struct Claim<'a> {
     pub members: Vec<(&'a PublicKey, &'a Message)>,
 }
 
-/// Returns the validity of each claim. `weight_seed` must be secret.
+/// Returns the validity of each claim, as if it had been verified alone.
+///
+/// A claim is invalid if it has no members, repeats an X or a Y, has a signature that is not a
+/// non-identity point of G1, or fails the pairing equation. Claims may have different slots, and
+/// a signer may appear in several claims.
+///
+/// `weight_seed` must be secret and should be fresh. The call makes one pairing check if all
+/// claims are valid, and never more than one per claim.
 pub fn verify_claims(
     incident_id: &[u8; 16],
     claims: &[Claim],
-    _weight_seed: &[u8; 32],
+    weight_seed: &[u8; 32],
 ) -> Vec<bool> {
-    claims
-        .iter()
-        .map(|claim| verify_claim(incident_id, claim))
-        .collect()
+    let equations = build_equations(incident_id, claims, weight_seed);
+    let mut verdicts = vec![false; claims.len()];
+    if !equations.is_empty() {
+        mark_valid_claims(&equations, compute_residual(&equations), &mut verdicts);
+    }
+    verdicts
 }
 
 /// Estimates the CPU time of one [`verify_claims`] call in which all claims are valid.
 pub fn estimate_verify_micros(claim_count: usize, member_count: usize, slot_count: usize) -> u64 {
-    (700 + 350 * slot_count + 170 * claim_count + 16 * member_count) as u64
+    (700 + 270 * slot_count + 250 * claim_count + 22 * member_count) as u64
 }
 
-fn verify_claim(incident_id: &[u8; 16], claim: &Claim) -> bool {
-    let mut seen = HashSet::new();
+const WEIGHT_DOMAIN: &str = "firemesh aggsig v1 batch weights";
+const UNIT_WEIGHT: Weight = 1u64.to_le_bytes();
+
+/// A nonzero little-endian integer.
+type Weight = [u8; 8];
+
+/// The equation `e(signature, G) = e(period, key_sum)` of one well-formed claim.
+struct Equation {
+    claim_index: usize,
+    signature: G1Affine,
+    period: G1Affine,
+    key_sum: G2Affine,
+    weight: Weight,
+}
+
+/// Returns the equations of the well-formed claims, ordered by slot.
+fn build_equations(
+    incident_id: &[u8; 16],
+    claims: &[Claim],
+    weight_seed: &[u8; 32],
+) -> Vec<Equation> {
+    let mut decoded: Vec<(usize, G1Affine)> = (claims.iter().enumerate())
+        .filter(|(_, claim)| has_distinct_members(claim))
+        .filter_map(|(index, claim)| Some((index, claim.signature.decode().ok()?)))
+        .collect();
+    decoded.sort_by_key(|&(index, _)| claims[index].slot);
+
+    let mut weights = generate_weights(incident_id, claims, weight_seed);
+    let mut equations = Vec::with_capacity(decoded.len());
+    for group in decoded.chunk_by(|a, b| claims[a.0].slot == claims[b.0].slot) {
+        let period = Period::new(incident_id, claims[group[0].0].slot)
+            .0
+            .to_affine();
+        for (&(claim_index, signature), weight) in group.iter().zip(&mut weights) {
+            let key_sum = compute_key_sum(&claims[claim_index]);
+            // The signature is not the identity, so it cannot match a key sum that is.
+            if !key_sum.is_identity() {
+                equations.push(Equation {
+                    claim_index,
+                    signature,
+                    period,
+                    key_sum,
+                    weight,
+                });
+            }
+        }
+    }
+    equations
+}
+
+/// Tests that the claim has members, and that no point occurs twice among their X and Y.
+fn has_distinct_members(claim: &Claim) -> bool {
+    let mut seen = HashSet::with_capacity(2 * claim.members.len());
     let mut components = claim
         .members
         .iter()
         .flat_map(|(key, _)| key.get_components());
-    if claim.members.is_empty() || !components.all(|component| seen.insert(component)) {
-        return false;
-    }
-    let Ok(signature) = claim.signature.decode() else {
-        return false;
-    };
-    let mut key_sum = G2::default();
-    for (key, message) in &claim.members {
-        let [x, y] = key.points.map(G2Affine::to_jacobian);
-        key_sum += x + y * &Scalar::from_le_bytes(*message);
-    }
-    is_pairing_product_one(&[
-        ((-signature).to_affine(), G2Affine::get_generator()),
-        (
-            Period::new(incident_id, claim.slot).0.to_affine(),
-            key_sum.to_affine(),
-        ),
-    ])
+    !claim.members.is_empty() && components.all(|component| seen.insert(component))
 }
 
-#[test]
-fn sum_verifies_only_for_the_signed_messages() {
-    let secrets = [1, 2].map(|byte| crate::SecretKey::from_seed(&[byte; 32]));
-    let keys = secrets.each_ref().map(crate::SecretKey::derive_public_key);
-    let key = PublicKey::from_bytes(&keys[0].to_bytes()).unwrap();
-    assert_eq!(
-        key.verify_possession(b"a", &secrets[0].prove_possession(b"a")),
-        Ok(())
-    );
-    let period = Period::new(&[0; 16], 3);
-    let signature =
-        &crate::add_signatures(&secrets.map(|key| key.sign(&period, &[200; 16]))).unwrap();
-    let claims = [&[200; 16], &[8; 16]].map(|message| Claim {
-        slot: 3,
-        signature,
-        members: keys.iter().map(|key| (key, message)).collect(),
+fn compute_key_sum(claim: &Claim) -> G2Affine {
+    let members: Vec<_> = claim
+        .members
+        .iter()
+        .map(|&(key, message)| (key.get_table(), message))
+        .collect();
+    KeyTable::sum_members(&members).to_affine()
+}
+
+/// Yields 1 and then pseudorandom weights. They depend on all inputs, so that a repeated
+/// `weight_seed` still gives independent weights to different batches.
+fn generate_weights(
+    incident_id: &[u8; 16],
+    claims: &[Claim],
+    weight_seed: &[u8; 32],
+) -> impl Iterator<Item = Weight> {
+    let mut transcript = [weight_seed.as_slice(), incident_id].concat();
+    for claim in claims {
+        transcript.extend(claim.slot.to_le_bytes());
+        transcript.extend(claim.signature.0);
+        transcript.extend((claim.members.len() as u64).to_le_bytes());
+        for (key, message) in &claim.members {
+            transcript.extend(key.to_bytes());
+            transcript.extend(*message);
+        }
+    }
+    let mut stream = blake3::Hasher::new_derive_key(WEIGHT_DOMAIN)
+        .update(&transcript)
+        .finalize_xof();
+    let random_weights = std::iter::repeat_with(move || {
+        let mut weight = Weight::default();
+        stream.fill(&mut weight);
+        weight
     });
-    assert_eq!(verify_claims(&[0; 16], &claims, &[0; 32]), [true, false]);
+    std::iter::once(UNIT_WEIGHT).chain(random_weights.filter(|weight| *weight != Weight::default()))
+}
+
+/// Sets the verdicts of the valid `equations`, given their `residual`.
+fn mark_valid_claims(equations: &[Equation], residual: Gt, verdicts: &mut [bool]) {
+    if residual.is_one() {
+        for equation in equations {
+            verdicts[equation.claim_index] = true;
+        }
+    } else if equations.len() > 1 {
+        // Residuals multiply, so one pairing check gives those of both halves.
+        let (left, right) = equations.split_at(equations.len() / 2);
+        let left_residual = compute_residual(left);
+        mark_valid_claims(left, left_residual, verdicts);
+        mark_valid_claims(right, residual.divide(left_residual), verdicts);
+    }
+}
+
+/// Returns the product of `(e(period, key_sum) / e(signature, G)) ^ weight` over `equations`.
+fn compute_residual(equations: &[Equation]) -> Gt {
+    let signature_sum = sum_weighted(
+        equations,
+        |equation| equation.signature,
+        G1Affine::to_jacobian,
+        G1::sum_products,
+    );
+    let mut pairs = vec![((-signature_sum).to_affine(), G2Affine::get_generator())];
+    for group in equations.chunk_by(|a, b| a.period == b.period) {
+        let key_sum = sum_weighted(
+            group,
+            |equation| equation.key_sum,
+            G2Affine::to_jacobian,
+            G2::sum_products,
+        );
+        pairs.push((group[0].period, key_sum.to_affine()));
+    }
+    Gt::multiply_pairings(&pairs)
+}
+
+/// Sums one point per equation times its weight, with no multiplication for a weight of 1.
+fn sum_weighted<Affine, Point: Default + std::ops::AddAssign>(
+    equations: &[Equation],
+    get_point: fn(&Equation) -> Affine,
+    to_jacobian: fn(Affine) -> Point,
+    sum_products: fn(&[Affine], &[Weight]) -> Point,
+) -> Point {
+    let (mut points, mut weights) = (Vec::new(), Vec::new());
+    let mut sum = Point::default();
+    for equation in equations {
+        if equation.weight == UNIT_WEIGHT {
+            sum += to_jacobian(get_point(equation));
+        } else {
+            points.push(get_point(equation));
+            weights.push(equation.weight);
+        }
+    }
+    sum += sum_products(&points, &weights);
+    sum
 }

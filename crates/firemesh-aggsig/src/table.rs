@@ -1,0 +1,167 @@
+//! Per-key tables of `2^i Y`, which compute `sum X + sum c*Y` with no doubling per member.
+//!
+//! Each `c` is recoded into sparse, odd, signed digits (a width-w non-adjacent form). The point
+//! for a digit's position goes into the bucket for the digit's magnitude, and blst sums each bucket
+//! in affine coordinates. All inputs are public, so the time may depend on them.
+
+use crate::Message;
+use crate::curve::{G2, G2Affine};
+
+/// The table that verification uses: 110 points, or 12.1 MiB for 600 keys.
+/// `journal/aggregate-verification-cost.md` compares the alternatives.
+pub type KeyTable = PowerTable<6>;
+
+/// To save memory, the table omits the last of every `GROUP` consecutive powers.
+pub struct PowerTable<const GROUP: u32> {
+    /// `X - Y` and `X`, to which `(c | 1) Y` is added for an even and an odd `c`.
+    offsets: [G2Affine; 2],
+    powers: Box<[G2Affine]>,
+}
+
+impl<const GROUP: u32> PowerTable<GROUP> {
+    pub fn new([x, y]: &[G2Affine; 2]) -> Self {
+        const { assert!(GROUP >= 2 && Self::is_stored(MAX_EXPONENT)) };
+        let y = y.to_jacobian();
+        let powers: Vec<G2> = (0..=MAX_EXPONENT)
+            .zip(std::iter::successors(Some(y), |power| Some(power.double())))
+            .filter_map(|(exponent, power)| Self::is_stored(exponent).then_some(power))
+            .collect();
+        Self {
+            offsets: [(-y).add_affine(x).to_affine(), *x],
+            powers: G2::to_affine_batch(&powers).into(),
+        }
+    }
+
+    /// Returns the sum of `X + c*Y` over `members`.
+    pub fn sum_members(members: &[(&Self, &Message)]) -> G2 {
+        // A wider window needs fewer additions per member but more buckets, at 20 additions each.
+        let window_bits = match members.len() {
+            0..24 => 4,
+            24..72 => 5,
+            _ => 6,
+        };
+        Self::sum_with_window(members, window_bits)
+    }
+
+    pub fn sum_with_window(members: &[(&Self, &Message)], window_bits: u32) -> G2 {
+        // Bucket k holds the points of magnitude 2k + 1, each with whether to negate it.
+        let mut buckets = vec![Vec::new(); 1 << (window_bits - 2)];
+        for (table, message) in members {
+            let scalar = u128::from_le_bytes(**message);
+            buckets[0].push((&table.offsets[(scalar & 1) as usize], false));
+            for (exponent, digit) in Self::recode_scalar(scalar | 1, window_bits) {
+                let point = &table.powers[Self::get_index(exponent)];
+                buckets[digit.unsigned_abs() as usize / 2].push((point, digit < 0));
+            }
+        }
+        // The sum of (2k + 1) B[k] is twice the sum of k B[k], plus the sum of B[k].
+        let (mut bucket_sum, mut indexed_sum) = (G2::default(), G2::default());
+        let mut points = Vec::new();
+        for bucket in buckets.iter().rev() {
+            // Copying in a loop of its own lets the processor overlap the cache misses.
+            points.clear();
+            points.extend(bucket.iter().map(|&(point, _)| *point));
+            for (point, &(_, is_negative)) in points.iter_mut().zip(bucket) {
+                point.negate_if(is_negative);
+            }
+            indexed_sum += bucket_sum;
+            bucket_sum += G2::sum_affine(&points);
+        }
+        indexed_sum.double() + bucket_sum
+    }
+
+    /// Yields pairs `(exponent, digit)` whose terms `digit * 2^exponent` sum to `odd_scalar`. Each
+    /// exponent is stored, and each digit is odd with a magnitude below `2^(window_bits - 1)`.
+    fn recode_scalar(odd_scalar: u128, window_bits: u32) -> impl Iterator<Item = (u32, i32)> {
+        let mut state = Some((0, odd_scalar));
+        std::iter::from_fn(move || {
+            let (exponent, scalar) = state?;
+            // Returns the next state. Halving both odd operands first avoids an overflow.
+            let subtract_digit = |digit: i32| {
+                let half = (scalar >> 1).wrapping_add_signed((-(digit >> 1)).into());
+                let shift = half.trailing_zeros();
+                (half != 0).then(|| (exponent + 1 + shift, half >> shift))
+            };
+            let unused_bits = i32::BITS - window_bits;
+            let mut digit = (scalar as i32) << unused_bits >> unused_bits;
+            state = subtract_digit(digit);
+            if state.is_some_and(|(next_exponent, _)| !Self::is_stored(next_exponent)) {
+                // Leave a set bit at the highest stored position inside the window instead.
+                let is_top_stored = Self::is_stored(exponent + window_bits - 1);
+                digit -= digit.signum() << (window_bits - if is_top_stored { 1 } else { 2 });
+                state = subtract_digit(digit);
+            }
+            Some((exponent, digit))
+        })
+    }
+
+    const fn is_stored(exponent: u32) -> bool {
+        exponent % GROUP != GROUP - 1
+    }
+
+    const fn get_index(exponent: u32) -> usize {
+        (exponent - exponent / GROUP) as usize
+    }
+}
+
+/// A negative digit can carry into the position above the scalar's highest bit.
+const MAX_EXPONENT: u32 = u128::BITS;
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::curve::Scalar;
+
+    /// Random scalars, and scalars with long runs of equal bits, which produce the rare carries.
+    fn generate_scalar() -> impl Strategy<Value = u128> {
+        (any::<u128>(), 0..=128u32, 0..=128u32, any::<bool>()).prop_flat_map(
+            |(bits, left, right, is_inverted)| {
+                let sparse = bits.unbounded_shl(left).unbounded_shr(right);
+                prop_oneof![Just(bits), Just(if is_inverted { !sparse } else { sparse })]
+            },
+        )
+    }
+
+    fn configure_cases(cases: u32) -> ProptestConfig {
+        ProptestConfig {
+            cases,
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..ProptestConfig::default()
+        }
+    }
+
+    proptest! {
+        #![proptest_config(configure_cases(50_000))]
+        #[test]
+        fn digits_are_in_range_and_sum_to_the_scalar(scalar in generate_scalar(), window_bits in 4..=6u32) {
+            // The high and low 64 bits are summed separately, so that no carry is lost.
+            let (mut low, mut high) = (0i128, 0i128);
+            for (exponent, digit) in KeyTable::recode_scalar(scalar | 1, window_bits) {
+                prop_assert!(exponent <= MAX_EXPONENT && KeyTable::is_stored(exponent));
+                prop_assert!(digit % 2 != 0 && digit.abs() < 1 << (window_bits - 1));
+                match exponent.checked_sub(64) {
+                    Some(high_exponent) => high += i128::from(digit) << high_exponent,
+                    None => low += i128::from(digit) << exponent,
+                }
+            }
+            prop_assert_eq!((high + (low >> 64), low as u64), ((scalar >> 64) as i128, scalar as u64 | 1));
+        }
+    }
+
+    proptest! {
+        #![proptest_config(configure_cases(48))]
+        /// One table serves all members, so the buckets contain equal and opposite points.
+        #[test]
+        fn sum_equals_scalar_multiplication(scalars in prop::collection::vec(generate_scalar(), 1..100)) {
+            let y = G2Affine::get_generator().to_jacobian();
+            let x = -y.double();
+            let table = KeyTable::new(&[x.to_affine(), y.to_affine()]);
+            let messages: Vec<Message> = scalars.iter().map(|scalar| scalar.to_le_bytes()).collect();
+            let members: Vec<_> = messages.iter().map(|message| (&table, message)).collect();
+            let expected = messages.iter().fold(G2::default(), |sum, message| sum + x + y * &Scalar::from_le_bytes(message));
+            prop_assert!(KeyTable::sum_members(&members).to_affine() == expected.to_affine());
+        }
+    }
+}
