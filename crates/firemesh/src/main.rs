@@ -1,5 +1,8 @@
 //! The firemesh command line.
 
+mod authority;
+mod proof;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -16,13 +19,22 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
-
-fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+enum Command {
+    /// Issue and withdraw an incident's keys, offline.
+    #[command(subcommand)]
+    Authority(authority::AuthorityCommand),
+    /// Handle proofs that a key signed conflicting updates.
+    #[command(subcommand)]
+    Proof(proof::ProofCommand),
 }
 
-#[allow(unreachable_code)]
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Authority(command) => authority::run_authority_command(command),
+        Command::Proof(command) => proof::run_proof_command(command),
+    }
+}
+
 fn main() -> ExitCode {
     run_command(Arguments::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

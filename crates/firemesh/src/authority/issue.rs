@@ -1,0 +1,129 @@
+//! The files that one authority command issues.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use firemesh_log::{Certificate, Identity, Record, encode_record_file};
+
+use super::directory::{AuthorityDirectory, create_private_directory};
+
+pub struct Issue {
+    pub(super) identities: Vec<Identity>,
+    records: Vec<Record>,
+    node_config: String,
+}
+
+pub(super) const RECORD_FILE_NAME: &str = "records.bin";
+const ROSTER_FILE_NAME: &str = "roster.bin";
+const SECRET_MODE: u32 = 0o600;
+const PUBLIC_MODE: u32 = 0o644;
+
+impl Issue {
+    pub fn from_records(records: Vec<Record>) -> Self {
+        Self {
+            identities: Vec::new(),
+            records,
+            node_config: String::new(),
+        }
+    }
+
+    pub fn from_identities(identities: Vec<Identity>, node_config: String) -> Self {
+        Self {
+            records: identities
+                .iter()
+                .map(|identity| Record::Certificate(identity.certificate.clone()))
+                .collect(),
+            identities,
+            node_config,
+        }
+    }
+
+    /// Stages the files, saves the authority, and only then gives the files their final name.
+    /// Keys that the saved authority does not know must never be handed out, because it would
+    /// issue their unit ids again.
+    pub(super) fn publish(
+        &self,
+        directory: &AuthorityDirectory,
+        output_directory: &Path,
+    ) -> anyhow::Result<()> {
+        let output_name = output_directory.display();
+        ensure!(
+            fs::symlink_metadata(output_directory).is_err(),
+            "{output_name} already exists; --output must name a new directory"
+        );
+        let describe_error = || format!("cannot write {output_name}");
+        let absolute_path = std::path::absolute(output_directory)?;
+        let parent = absolute_path.parent().with_context(describe_error)?;
+        let staging_directory = absolute_path.with_added_extension("partial");
+        let staging_name = staging_directory.display();
+        create_private_directory(parent).with_context(describe_error)?;
+        DirBuilder::new()
+            .mode(0o700)
+            .create(&staging_directory)
+            .with_context(|| format!("cannot create {staging_name}"))?;
+
+        let roster = directory.authority.build_roster().encode();
+        let result = self
+            .write_files(&staging_directory, &roster)
+            .and_then(|()| sync_directory(parent))
+            .with_context(describe_error)
+            .and_then(|()| directory.replace_file());
+        if result.is_err() {
+            // The first error is the one to report.
+            let _ = fs::remove_dir_all(&staging_directory);
+            return result;
+        }
+        directory
+            .sync_directory()
+            .and_then(|()| fs::rename(&staging_directory, output_directory))
+            .and_then(|()| sync_directory(parent))
+            .with_context(|| format!("the authority has changed; its output is in {staging_name}"))
+    }
+
+    fn write_files(&self, directory: &Path, roster: &[u8]) -> io::Result<()> {
+        let roster_file = directory.join(ROSTER_FILE_NAME);
+        let record_file = directory.join(RECORD_FILE_NAME);
+        write_file(&roster_file, roster, PUBLIC_MODE)?;
+        write_file(
+            &record_file,
+            &encode_record_file(&self.records),
+            PUBLIC_MODE,
+        )?;
+        for identity in &self.identities {
+            let unit_directory = directory.join(format_directory_name(&identity.certificate));
+            let identity_file = unit_directory.join("identity.key");
+            let config_file = unit_directory.join("node.toml");
+            create_private_directory(&unit_directory)?;
+            // A copy for each unit would grow with the square of the fleet.
+            fs::hard_link(&roster_file, unit_directory.join(ROSTER_FILE_NAME))?;
+            write_file(&identity_file, &identity.encode(), SECRET_MODE)?;
+            write_file(&config_file, self.node_config.as_bytes(), PUBLIC_MODE)?;
+            sync_directory(&unit_directory)?;
+        }
+        sync_directory(directory)
+    }
+}
+
+/// The unit id makes the name unique, so the callsign can be reduced to safe characters.
+fn format_directory_name(certificate: &Certificate) -> String {
+    let is_separator = |character: char| !character.is_ascii_alphanumeric();
+    let unit = format!("{:04}", certificate.key.unit);
+    let words = certificate.callsign.split(is_separator);
+    let mut parts = vec![unit.as_str()];
+    parts.extend(words.filter(|word| !word.is_empty()));
+    parts.join("-").to_ascii_lowercase()
+}
+
+fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let mut options = File::options();
+    let mut file = options.write(true).create_new(true).mode(mode).open(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,238 @@
+//! `firemesh authority`: the offline commands that issue and withdraw keys.
+
+mod directory;
+mod issue;
+mod unit_list;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use firemesh_log::{Authority, Identity, Record};
+use firemesh_node::config::NodeConfig;
+use firemesh_types::{UnitId, UnitKind};
+use jiff::{SignedDuration, Timestamp};
+
+pub use directory::AuthorityDirectory;
+pub use issue::Issue;
+
+#[derive(Subcommand)]
+pub enum AuthorityCommand {
+    /// Create the authority of a new incident.
+    Init {
+        directory: PathBuf,
+        /// The interval between a unit's updates. It cannot be changed later.
+        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(50..=10_000))]
+        slot_ms: u32,
+    },
+    /// Issue keys to new units, before or during the incident.
+    Enroll {
+        #[command(flatten)]
+        target: Target,
+        /// A CSV file with the columns callsign and kind (crew or drone).
+        unit_list: PathBuf,
+        /// The node.toml to give to each unit.
+        #[arg(long)]
+        config: Option<PathBuf>,
+    },
+    /// Issue new keys to enrolled units. This also readmits a wiped or revoked unit.
+    Rotate {
+        #[command(flatten)]
+        target: Target,
+        #[arg(required = true)]
+        callsigns: Vec<String>,
+        /// The node.toml to give to each unit.
+        #[arg(long)]
+        config: Option<PathBuf>,
+        /// When the new keys may first sign, in RFC 3339 [default: now].
+        #[arg(long)]
+        at: Option<Timestamp>,
+    },
+    /// Withdraw units' keys, and replace the hop key for all other units.
+    Revoke {
+        #[command(flatten)]
+        target: Target,
+        #[arg(required = true)]
+        callsigns: Vec<String>,
+        /// When radios change to the new hop key, in RFC 3339 [default: in 2 minutes].
+        #[arg(long)]
+        at: Option<Timestamp>,
+    },
+    /// Print every enrolled unit.
+    List { directory: PathBuf },
+    /// Print the public key that verifies this incident's proofs.
+    PublicKey { directory: PathBuf },
+}
+
+/// The arguments of every command that changes an authority.
+#[derive(Args)]
+pub struct Target {
+    /// The authority's directory.
+    pub directory: PathBuf,
+    /// A new directory for the issued files [default: DIRECTORY/issued/NUMBER].
+    #[arg(long)]
+    pub output: Option<PathBuf>,
+}
+
+impl Target {
+    /// Locks the authority, applies `change`, and saves the result with what `change` issued.
+    /// On an error, nothing is saved.
+    pub fn apply_change(
+        &self,
+        change: impl FnOnce(&mut Authority) -> anyhow::Result<Issue>,
+    ) -> anyhow::Result<()> {
+        let mut directory = AuthorityDirectory::open(&self.directory)?;
+        let issue = change(&mut directory.authority)?;
+        let output_directory = match &self.output {
+            Some(path) => path.clone(),
+            None => directory.choose_output_directory()?,
+        };
+        issue.publish(&directory, &output_directory)?;
+        let mut stdout = io::stdout();
+        if !issue.identities.is_empty() {
+            let (count, path) = (issue.identities.len(), output_directory.display());
+            writeln!(stdout, "Unit directories in {path}: {count}")?;
+        }
+        let record_file = output_directory.join(issue::RECORD_FILE_NAME);
+        let path = record_file.display();
+        Ok(writeln!(stdout, "Submit {path} to any one running node.")?)
+    }
+}
+
+pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCode> {
+    match command {
+        AuthorityCommand::Init { directory, slot_ms } => {
+            let authority = Authority::new(&generate_seed()?, slot_ms);
+            print_public_key(&AuthorityDirectory::create(&directory, authority)?.authority)?;
+        }
+        AuthorityCommand::Enroll {
+            target,
+            unit_list,
+            config,
+        } => {
+            let units = unit_list::read_unit_list(&unit_list)?;
+            let node_config = read_node_config(config)?;
+            target.apply_change(|authority| {
+                let mut identities = Vec::new();
+                for unit in units {
+                    let identity = authority.enroll(&unit.callsign, unit.kind, &generate_seed()?);
+                    let describe_row = || format!("{}:{}", unit_list.display(), unit.line);
+                    identities.push(identity.with_context(describe_row)?);
+                }
+                Ok(Issue::from_identities(identities, node_config))
+            })?;
+        }
+        AuthorityCommand::Rotate {
+            target,
+            callsigns,
+            config,
+            at,
+        } => {
+            let node_config = read_node_config(config)?;
+            let first_time = at.unwrap_or_else(Timestamp::now);
+            target.apply_change(|authority| {
+                let identities = rotate_units(authority, &callsigns, first_time)?;
+                Ok(Issue::from_identities(identities, node_config))
+            })?;
+            writeln!(io::stdout(), "The new keys sign from {first_time:.0}.")?;
+        }
+        AuthorityCommand::Revoke {
+            target,
+            callsigns,
+            at,
+        } => {
+            let activation_time = at.unwrap_or_else(|| Timestamp::now() + HOP_KEY_DELAY);
+            target.apply_change(|authority| {
+                revoke_units(authority, &callsigns, activation_time).map(Issue::from_records)
+            })?;
+            writeln!(io::stdout(), "The hop key changes at {activation_time:.0}.")?;
+        }
+        AuthorityCommand::List { directory } => {
+            print_units(&AuthorityDirectory::open(&directory)?.authority)?;
+        }
+        AuthorityCommand::PublicKey { directory } => {
+            print_public_key(&AuthorityDirectory::open(&directory)?.authority)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Time for the operator to carry the record file to a node, and for the mesh to spread it.
+const HOP_KEY_DELAY: SignedDuration = SignedDuration::from_mins(2);
+
+fn rotate_units(
+    authority: &mut Authority,
+    callsigns: &[String],
+    first_time: Timestamp,
+) -> anyhow::Result<Vec<Identity>> {
+    let first_slot = authority.incident().to_slot(first_time.as_millisecond());
+    find_units(authority, callsigns)?
+        .into_iter()
+        .map(|unit| Ok(authority.rotate(unit, first_slot, &generate_seed()?)?))
+        .collect()
+}
+
+fn revoke_units(
+    authority: &mut Authority,
+    callsigns: &[String],
+    activation_time: Timestamp,
+) -> anyhow::Result<Vec<Record>> {
+    let units = find_units(authority, callsigns)?;
+    Ok(authority.revoke(&units, activation_time.as_millisecond(), &generate_seed()?)?)
+}
+
+fn find_units(authority: &Authority, callsigns: &[String]) -> anyhow::Result<Vec<UnitId>> {
+    let mut units = Vec::new();
+    for callsign in callsigns {
+        let unit = authority.find_unit(callsign.trim());
+        units.push(unit.with_context(|| format!("no unit has callsign {callsign:?}"))?);
+    }
+    units.sort();
+    units.dedup();
+    Ok(units)
+}
+
+fn read_node_config(path: Option<PathBuf>) -> anyhow::Result<String> {
+    match path {
+        Some(path) => {
+            NodeConfig::load(&path)?;
+            Ok(std::fs::read_to_string(path)?)
+        }
+        None => Ok(include_str!("node.toml").to_owned()),
+    }
+}
+
+fn print_units(authority: &Authority) -> io::Result<()> {
+    let mut stdout = io::stdout().lock();
+    writeln!(stdout, "  id  kind   epoch  status   callsign")?;
+    for certificate in authority.iter_certificates() {
+        let kind = match certificate.kind {
+            UnitKind::Crew => "crew",
+            UnitKind::Drone => "drone",
+        };
+        let status = match authority.is_revoked(certificate.key) {
+            true => "revoked",
+            false => "active",
+        };
+        let (unit, epoch) = (certificate.key.unit, certificate.key.epoch);
+        let callsign = &certificate.callsign;
+        writeln!(
+            stdout,
+            "{unit:4}  {kind:5}  {epoch:5}  {status:7}  {callsign}"
+        )?;
+    }
+    Ok(())
+}
+
+fn print_public_key(authority: &Authority) -> io::Result<()> {
+    let public_key = hex::encode(authority.incident().authority_public_key);
+    writeln!(io::stdout(), "{public_key}")
+}
+
+fn generate_seed() -> anyhow::Result<[u8; 32]> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).context("cannot read the system's random number generator")?;
+    Ok(seed)
+}

@@ -1,0 +1,181 @@
+//! The CSV file of units to enrol, as spreadsheets save it.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use firemesh_types::{MAX_UNIT_COUNT, UnitKind};
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct UnitRow {
+    pub line: usize,
+    pub callsign: String,
+    pub kind: UnitKind,
+}
+
+/// An error names the file, the line and the cause.
+pub fn read_unit_list(path: &Path) -> anyhow::Result<Vec<UnitRow>> {
+    let name = path.display().to_string();
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {name}"))?;
+    ensure!(
+        bytes.len() as u64 <= MAX_FILE_BYTES,
+        "{name} is larger than {MAX_FILE_BYTES} bytes"
+    );
+    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!has_errors, "{name} is not UTF-8; save it as \"CSV UTF-8\"");
+    parse_unit_list(&name, &text)
+}
+
+const MAX_FILE_BYTES: u64 = 4 << 20;
+
+/// A row that has at least one field with text.
+struct Row {
+    line: usize,
+    fields: Vec<String>,
+}
+
+struct Table {
+    rows: Vec<Row>,
+    callsign_column: usize,
+    kind_column: usize,
+}
+
+fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<UnitRow>> {
+    let table = [b',', b';', b'\t']
+        .into_iter()
+        .find_map(|delimiter| find_table(split_rows(text, delimiter)))
+        .with_context(|| format!("{name}:1: expected a header with columns callsign and kind"))?;
+    ensure!(!table.rows.is_empty(), "{name} lists no unit");
+    ensure!(
+        table.rows.len() <= MAX_UNIT_COUNT,
+        "{name} lists more than {MAX_UNIT_COUNT} units"
+    );
+    let mut lines_by_callsign = HashMap::new();
+    let mut units = Vec::new();
+    for Row { line, fields } in table.rows {
+        let get_field = |column: usize| fields.get(column).map_or("", String::as_str);
+        let (callsign, kind) = (
+            get_field(table.callsign_column),
+            get_field(table.kind_column),
+        );
+        let kind = parse_kind(kind)
+            .ok_or_else(|| anyhow!("{name}:{line}: kind is {kind:?}; expected crew or drone"))?;
+        if let Some(first_line) = lines_by_callsign.insert(callsign.to_lowercase(), line) {
+            bail!("{name}:{line}: callsign {callsign:?} is also on line {first_line}");
+        }
+        units.push(UnitRow {
+            line,
+            callsign: callsign.to_owned(),
+            kind,
+        });
+    }
+    Ok(units)
+}
+
+fn split_rows(text: &str, delimiter: u8) -> Vec<Row> {
+    let line_ends: Vec<usize> = text.match_indices('\n').map(|(offset, _)| offset).collect();
+    let mut builder = csv::ReaderBuilder::new();
+    builder
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true);
+    let records = builder.from_reader(text.as_bytes()).into_records();
+    // A flexible reader of valid UTF-8 in memory has no errors.
+    let rows = records.flatten().map(|record| {
+        // A record's position includes the line ends that precede it.
+        let offset = record.position().map_or(0, |position| position.byte());
+        let start = text.len()
+            - text[offset as usize..]
+                .trim_start_matches(['\r', '\n'])
+                .len();
+        Row {
+            line: 1 + line_ends.partition_point(|&line_end| line_end < start),
+            fields: record.iter().map(|field| field.trim().to_owned()).collect(),
+        }
+    });
+    rows.filter(|row| row.fields.iter().any(|field| !field.is_empty()))
+        .collect()
+}
+
+/// Skips any title above the header. Without a header, the columns are callsign and kind.
+fn find_table(mut rows: Vec<Row>) -> Option<Table> {
+    let find_column = |row: &Row, name: &str| {
+        let mut headings = row.fields.iter();
+        headings.position(|heading| heading.replace([' ', '_'], "").eq_ignore_ascii_case(name))
+    };
+    for (index, row) in rows.iter().enumerate() {
+        if let Some((callsign_column, kind_column)) =
+            find_column(row, "callsign").zip(find_column(row, "kind"))
+        {
+            return Some(Table {
+                rows: rows.split_off(index + 1),
+                callsign_column,
+                kind_column,
+            });
+        }
+        // A unit above a header is not a title, and must not be dropped as one.
+        if row.fields.iter().any(|field| parse_kind(field).is_some()) {
+            break;
+        }
+    }
+    let is_headerless =
+        matches!(&rows.first()?.fields[..], [_, kind] if parse_kind(kind).is_some());
+    is_headerless.then_some(Table {
+        rows,
+        callsign_column: 0,
+        kind_column: 1,
+    })
+}
+
+fn parse_kind(text: &str) -> Option<UnitKind> {
+    match text.to_ascii_lowercase().as_str() {
+        "crew" => Some(UnitKind::Crew),
+        "drone" => Some(UnitKind::Drone),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spreadsheet_variants_give_the_same_units() {
+        for text in [
+            "callsign,kind\nEngine 7,crew\n007,drone",
+            "Engine 7,crew\n007,drone\n",
+            "sep=;\r\nDivision A;\r\n\r\nKind;Call Sign;Notes\r\nCREW; Engine 7 ;a,b\r\n;;\r\nDrone;007",
+            "callsign\tkind\r\"Engine 7\"\tcrew\r007\u{a0}\tdrone\r",
+        ] {
+            let units = parse_unit_list("units.csv", text).unwrap();
+            let units: Vec<_> = units
+                .iter()
+                .map(|unit| (&*unit.callsign, unit.kind))
+                .collect();
+            let expected = [("Engine 7", UnitKind::Crew), ("007", UnitKind::Drone)];
+            assert_eq!(units, expected, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn errors_name_the_line_and_cause() {
+        for (text, expected) in [
+            ("callsign,kind\r\n\r\nA,truck", ":3: kind is \"truck\""),
+            (
+                "callsign,kind\nA,crew\n\na,drone",
+                ":4: callsign \"a\" is also on line 2",
+            ),
+            ("A,crew\ncallsign,kind\nB,crew", ":2: kind is \"kind\""),
+            ("name,type\nA,crew", ":1: expected a header"),
+            ("callsign,kind\n", "lists no unit"),
+        ] {
+            let error = parse_unit_list("units.csv", text).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! `firemesh proof`: evidence that a key signed two conflicting updates.
+
+mod verify;
+
+use std::process::ExitCode;
+
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub enum ProofCommand {
+    /// Check an exported proof offline. Exits 0 if it is valid and 1 if it is not.
+    Verify(verify::VerifyArguments),
+}
+
+pub fn run_proof_command(command: ProofCommand) -> anyhow::Result<ExitCode> {
+    match command {
+        ProofCommand::Verify(arguments) => verify::verify_proof(&arguments),
+    }
+}
