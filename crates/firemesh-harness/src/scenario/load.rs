@@ -66,6 +66,10 @@ impl Scenario {
             .map_err(|invalid| locate_error(&files, invalid))?;
         Ok(scenario)
     }
+
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
 }
 
 impl SourceFile {

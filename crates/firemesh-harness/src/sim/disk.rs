@@ -203,3 +203,81 @@ impl Content {
         self.tail.truncate(length);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::seed::derive_rng;
+
+    const FIRST_SEGMENT: StateFile = StateFile::History(1);
+
+    fn create_spill_file() -> SpillFile {
+        SpillFile::create(&std::env::temp_dir()).unwrap()
+    }
+
+    #[test]
+    fn a_power_loss_undoes_only_unacknowledged_stores() {
+        let (mut disk, spill) = (Disk::default(), create_spill_file());
+        disk.begin_store(StateFile::Counter, vec![1]);
+        disk.finish_store();
+        disk.begin_store(StateFile::Counter, vec![2]);
+        disk.begin_store(StateFile::Counter, vec![3]);
+        disk.begin_store(StateFile::Heads, vec![4]);
+        disk.lose_power(&mut derive_rng(1, "test", 0));
+        let stored = disk.read_stored_state(&spill).unwrap();
+        assert_eq!((stored.counter, stored.heads), (vec![1], vec![]));
+    }
+
+    #[test]
+    fn a_power_loss_can_cut_anywhere_in_the_unsynced_tail_and_nowhere_else() {
+        let spill = create_spill_file();
+        let survivors: BTreeSet<Vec<u8>> = (0..100)
+            .map(|seed| {
+                let mut disk = Disk::default();
+                for (time_s, file, bytes) in [
+                    (0, FIRST_SEGMENT, [1, 2]),
+                    (40, FIRST_SEGMENT, [3, 4]),
+                    (41, StateFile::History(2), [9, 9]),
+                    (42, FIRST_SEGMENT, [5, 6]),
+                ] {
+                    disk.append(Duration::from_secs(time_s), file, &bytes, &spill)
+                        .unwrap();
+                }
+                disk.lose_power(&mut derive_rng(seed, "test", 0));
+                disk.read_file(FIRST_SEGMENT, &spill).unwrap()
+            })
+            .collect();
+        assert_eq!(
+            survivors,
+            (2..=6).map(|length| (1..=length).collect()).collect()
+        );
+    }
+
+    #[test]
+    fn a_snapshot_restores_spilled_history_and_a_missing_one_empties_the_disk() {
+        let (mut disk, spill) = (Disk::default(), create_spill_file());
+        disk.append(Duration::ZERO, FIRST_SEGMENT, &[1], &spill)
+            .unwrap();
+        disk.append(Duration::ZERO, StateFile::History(2), &[2], &spill)
+            .unwrap();
+        disk.take_snapshot(7);
+        disk.remove_file(FIRST_SEGMENT);
+        disk.append(Duration::ZERO, StateFile::History(3), &[3], &spill)
+            .unwrap();
+        disk.restore_snapshot(Some(7));
+        assert_eq!(
+            disk.read_stored_state(&spill).unwrap().history_segments,
+            [1, 2]
+        );
+        assert_eq!(disk.read_file(FIRST_SEGMENT, &spill).unwrap(), [1]);
+        disk.restore_snapshot(Some(8));
+        assert!(
+            disk.read_stored_state(&spill)
+                .unwrap()
+                .history_segments
+                .is_empty()
+        );
+    }
+}

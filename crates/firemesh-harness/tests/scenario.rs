@@ -1,0 +1,213 @@
+//! Reading scenario files: defaults, `extends`, and the location of errors.
+
+use std::fs;
+use std::path::Path;
+
+use firemesh_harness::scenario::{Overrides, Scenario};
+
+const BASE: &str = r#"name = "base"
+duration_s = 30
+
+[channel]
+fading_loss = 0.1
+dwell_ms = 5
+
+[[group]]
+name = "crews"
+kind = "crew"
+count = 4
+layout = { shape = "disc", center_m = [0, 0], radius_m = 100 }
+"#;
+
+fn parse_text(text: &str) -> Result<Scenario, String> {
+    Scenario::parse(Path::new("test.toml"), text.into(), Overrides::default())
+        .map_err(|error| error.to_string())
+}
+
+fn load_files(files: &[(&str, &str)]) -> Result<Scenario, String> {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, text) in files {
+        fs::write(directory.path().join(name), text).unwrap();
+    }
+    let prefix = format!("{}/", directory.path().display());
+    Scenario::load(&directory.path().join(files[0].0), Overrides::default())
+        .map_err(|error| error.to_string().replace(&prefix, ""))
+}
+
+#[test]
+fn every_shipped_scenario_loads() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    let paths: Vec<_> = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
+    assert!(paths.len() >= 15);
+    for path in paths.iter().filter(|path| path.is_file()) {
+        let scenario = Scenario::load(path, Overrides::default()).unwrap();
+        assert_eq!(Some(scenario.name.as_ref()), path.file_stem());
+    }
+}
+
+#[test]
+fn missing_keys_take_their_defaults() {
+    let scenario = parse_text(BASE).unwrap();
+    assert_eq!(
+        (scenario.seed, scenario.warmup_s, scenario.get_slot_ms()),
+        (1, 10.0, 500)
+    );
+    assert_eq!(
+        (
+            scenario.origin_deg,
+            scenario.gnss_noise_m,
+            scenario.clock_skew_ms
+        ),
+        ([39.9, -121.2], 0.5, 50.0)
+    );
+    let group = &scenario.groups[0];
+    assert_eq!(
+        (
+            group.speed_mps,
+            group.roam_m,
+            group.get_altitude_m(),
+            group.start_s
+        ),
+        (0.0, 300.0, 0.0, 0.0)
+    );
+}
+
+#[test]
+fn a_top_level_key_replaces_the_whole_value_of_the_base() {
+    let child = "extends = \"base.toml\"\nseed = 9\n[channel]\nfading_loss = 0.3\n";
+    let scenario = load_files(&[("child.toml", child), ("base.toml", BASE)]).unwrap();
+    assert_eq!(
+        (
+            scenario.name.as_str(),
+            scenario.seed,
+            scenario.get_node_count()
+        ),
+        ("base", 9, 4)
+    );
+    assert_eq!(
+        (scenario.channel.fading_loss, scenario.channel.dwell_ms),
+        (0.3, 10)
+    );
+}
+
+#[test]
+fn an_error_in_a_base_names_the_base() {
+    let base = BASE.replace("count = 4", "count = 0");
+    let error = load_files(&[
+        ("child.toml", "extends = \"base.toml\""),
+        ("base.toml", &base),
+    ]);
+    assert_eq!(error.unwrap_err(), "base.toml:11: count must be at least 1");
+}
+
+#[test]
+fn a_cycle_and_a_missing_base_are_refused() {
+    let cycle = load_files(&[("a.toml", "\nextends = \"a.toml\"")]).unwrap_err();
+    assert!(
+        cycle.starts_with("a.toml:2: extends forms a cycle"),
+        "{cycle}"
+    );
+    let missing = load_files(&[("a.toml", "extends = \"b.toml\"")]).unwrap_err();
+    assert!(
+        missing.starts_with("a.toml:1: extends: cannot read b.toml"),
+        "{missing}"
+    );
+}
+
+#[test]
+fn bad_values_are_refused_with_line_and_cause() {
+    let kill = "[[event]]\nat_s = 1\naction = \"kill\"\n";
+    let replay = "[[rogue]]\ngroup = \"crews\"\nbehavior = \"replay\"\n";
+    for (addition, expected) in [
+        ("colour = 1".to_owned(), "13: unknown field `colour`"),
+        (
+            "speed_mps = nan".into(),
+            "13: speed_mps must be from 0 to 1000, not NaN",
+        ),
+        (
+            "start_s = 30".into(),
+            "13: start_s is 30, but the run ends at 30 s",
+        ),
+        (
+            "[[jammer]]\npattern = \"random\"".into(),
+            "13: loss is required",
+        ),
+        (
+            "[[jammer]]\npattern = \"random\"\nloss = 1.5".into(),
+            "15: loss must be from 0 to 1",
+        ),
+        (
+            "[[jammer]]\npattern = \"keyed\"\nradius_m = 5".into(),
+            "15: radius_m needs center_m",
+        ),
+        (
+            format!("{kill}group = \"drones\""),
+            "16: group names \"drones\", but the groups are",
+        ),
+        (
+            format!("{kill}group = \"crews\"\ncount = 5"),
+            "17: count is 5, but group \"crews\" has 4",
+        ),
+        (
+            format!("{kill}group = \"crews\"\noffset_ms = 5"),
+            "17: offset_ms does not apply to action",
+        ),
+        (kill.into(), "13: group is required for action \"kill\""),
+        (
+            format!("{replay}fraction = 0.5"),
+            "16: fraction applies only to behavior \"censor\"",
+        ),
+        (
+            format!("{replay}start_s = 5\nend_s = 5"),
+            "17: end_s must be after start_s",
+        ),
+        (
+            format!("{replay}count = 3\n{replay}count = 2"),
+            "20: count is 2, but group \"crews\" has 1",
+        ),
+        (
+            "[[event]]\nat_s = 1\naction = \"partition\"\nduration_s = 1\nsides = [[\"crews\"]]"
+                .into(),
+            "17: sides must split the groups",
+        ),
+    ] {
+        let error = parse_text(&format!("{BASE}{addition}")).unwrap_err();
+        assert!(
+            error.starts_with(&format!("test.toml:{expected}")),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn a_fleet_past_the_limit_is_refused() {
+    let error = parse_text(&BASE.replace("count = 4", "count = 9_000_000_000")).unwrap_err();
+    assert!(error.contains("above the limit of 8192 units"), "{error}");
+}
+
+#[test]
+fn a_byte_order_mark_and_crlf_change_nothing() {
+    assert_eq!(
+        parse_text(&format!("\u{feff}{}", BASE.replace('\n', "\r\n"))).unwrap(),
+        parse_text(BASE).unwrap()
+    );
+}
+
+#[test]
+fn generated_scenarios_are_valid_and_survive_being_written() {
+    for seed in 0..500 {
+        let scenario = Scenario::generate(seed);
+        assert!(
+            (20..=150).contains(&scenario.get_node_count()),
+            "seed {seed}"
+        );
+        assert_eq!(
+            parse_text(&scenario.to_toml().unwrap()),
+            Ok(scenario),
+            "seed {seed}"
+        );
+    }
+}
