@@ -1,6 +1,7 @@
 //! The firemesh command line.
 
 mod authority;
+mod check;
 mod proof;
 
 use std::process::ExitCode;
@@ -20,6 +21,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Rebuild the reports of a run from its record.
+    Check(check::CheckArguments),
     /// Issue and withdraw an incident's keys, offline.
     #[command(subcommand)]
     Authority(authority::AuthorityCommand),
@@ -30,6 +33,7 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Check(arguments) => check::check_directory(&arguments.output_directory),
         Command::Authority(command) => authority::run_authority_command(command),
         Command::Proof(command) => proof::run_proof_command(command),
     }

@@ -3,10 +3,16 @@
 use std::path::Path;
 use std::{fs, io};
 
-use firemesh_types::{UnitKind, UnixMs};
+use anyhow::{Context, ensure};
+use firemesh_types::{MAX_UNIT_COUNT, UnitKind, UnixMs};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::{RECORD_VERSION, get_record_directory};
+
+const MAX_DURATION_S: f64 = 1e6;
+/// The checker holds about 250 bytes for each update.
+const MAX_UPDATE_COUNT: f64 = 1e8;
 
 /// Which nodes are ever rogue or revoked follows from the [`super::TruthEvent`]s, because a
 /// scenario can select them by their airtime.
@@ -106,5 +112,70 @@ impl Header {
         };
         let path = get_record_directory(output_directory).join("header.json");
         fs::write(path, serde_json::to_vec_pretty(&file)?)
+    }
+
+    pub(crate) fn read(output_directory: &Path) -> anyhow::Result<Self> {
+        let path = get_record_directory(output_directory).join("header.json");
+        let parse = || {
+            let bytes = fs::read(&path)?;
+            let version = serde_json::from_slice::<HeaderFile<IgnoredAny>>(&bytes)?.version;
+            ensure!(
+                version == RECORD_VERSION,
+                "record version is {version}, expected {RECORD_VERSION}"
+            );
+            let header = serde_json::from_slice::<HeaderFile<Self>>(&bytes)?.header;
+            header.validate()?;
+            Ok(header)
+        };
+        parse().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Refuses the values that would overflow the checker's arithmetic or exhaust its memory.
+    fn validate(&self) -> anyhow::Result<()> {
+        let node_count = self.nodes.len();
+        ensure!(
+            (1..=MAX_UNIT_COUNT).contains(&node_count),
+            "nodes has {node_count} items, expected 1 to {MAX_UNIT_COUNT}"
+        );
+        ensure!(self.slot_length_ms > 0, "slot_length_ms is 0");
+        ensure!(
+            (0..1 << 46).contains(&self.start_unix_ms),
+            "start_unix_ms {} is out of range",
+            self.start_unix_ms
+        );
+        for (name, value) in [("duration_s", self.duration_s), ("warmup_s", self.warmup_s)] {
+            ensure!(
+                (0.0..=MAX_DURATION_S).contains(&value),
+                "{name} is {value}, expected 0 to {MAX_DURATION_S}"
+            );
+        }
+        let update_count =
+            self.duration_s * 1000.0 / f64::from(self.slot_length_ms) * node_count as f64;
+        ensure!(
+            update_count <= MAX_UPDATE_COUNT,
+            "the run has {update_count:.0} updates, expected at most {MAX_UPDATE_COUNT}"
+        );
+        Ok(())
+    }
+}
+
+impl Promise {
+    pub const ALL: [Self; 5] = [
+        Self::Authenticity,
+        Self::Monotonicity,
+        Self::Delivery,
+        Self::Accountability,
+        Self::Overload,
+    ];
+
+    /// Returns the promise's key in scenario files and reports.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Authenticity => "authenticity",
+            Self::Monotonicity => "monotonicity",
+            Self::Delivery => "delivery",
+            Self::Accountability => "accountability",
+            Self::Overload => "overload",
+        }
     }
 }

@@ -10,6 +10,7 @@
 
 mod chunk;
 mod feed;
+mod feed_reader;
 mod header;
 mod truth;
 
@@ -17,6 +18,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 pub use feed::FeedWriter;
+pub(crate) use feed::compute_fingerprint;
+pub(crate) use feed_reader::*;
 pub use header::*;
 pub use truth::*;
 
@@ -38,4 +41,10 @@ pub fn create_record_directory(output_directory: &Path) -> io::Result<()> {
 /// Returns the directory that holds the record's files.
 pub fn get_record_directory(output_directory: &Path) -> PathBuf {
     output_directory.join("record")
+}
+
+/// Refuses a time that would overflow the checker's arithmetic.
+fn validate_time(time: HarnessMicros) -> anyhow::Result<HarnessMicros> {
+    anyhow::ensure!((0..1 << 57).contains(&time), "time {time} is out of range");
+    Ok(time)
 }

@@ -1,12 +1,13 @@
 //! The ground truth: what the harness did and measured.
 
-use std::io;
 use std::path::Path;
+use std::{fs, io};
 
+use anyhow::Context;
 use firemesh_types::{FrameType, GnssEpoch, HopKey, KeyId, Report, Slot, UnitId, UpdateHash};
 use serde::{Deserialize, Serialize};
 
-use super::chunk::ChunkWriter;
+use super::chunk::{ChunkReader, ChunkWriter, decode_items};
 use super::{HarnessMicros, get_record_directory};
 
 /// Appends [`TruthEvent`]s to one part of the record. The checker sorts all parts by time, so
@@ -192,4 +193,34 @@ impl TruthWriter {
         self.buffer.clear();
         Ok(())
     }
+}
+
+/// Passes every event of every part to `visit`, in the order of the file names, and returns the
+/// names of the parts that end torn.
+pub(crate) fn read_truth(
+    output_directory: &Path,
+    mut visit: impl FnMut(HarnessMicros, TruthEvent) -> anyhow::Result<()>,
+) -> anyhow::Result<Vec<String>> {
+    let directory = get_record_directory(output_directory);
+    let mut names = Vec::new();
+    for entry in fs::read_dir(&directory)? {
+        names.extend(entry?.file_name().into_string());
+    }
+    names.retain(|name| name.starts_with("truth-") && name.ends_with(".bin"));
+    names.sort();
+    let mut torn_names = Vec::new();
+    for name in names {
+        let path = directory.join(&name);
+        let mut read_part = || {
+            let mut reader = ChunkReader::open(&path)?;
+            while let Some(payload) = reader.read_chunk()? {
+                decode_items(payload, &mut visit)?;
+            }
+            anyhow::Ok(reader.is_torn())
+        };
+        if read_part().with_context(|| format!("cannot read {}", path.display()))? {
+            torn_names.push(name);
+        }
+    }
+    Ok(torn_names)
 }

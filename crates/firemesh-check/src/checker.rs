@@ -1,0 +1,150 @@
+//! Runs the passes in order and assembles the report.
+
+use std::cmp::Reverse;
+
+use crate::findings::Findings;
+use crate::measurements;
+use crate::network::Network;
+use crate::promises::deadline::{Latencies, Obligations};
+use crate::promises::{Evidence, accountability, keys, picture, restart, silence};
+use crate::record::Promise;
+use crate::report::{Example, Heal, LateNode, LatePairs, PromiseReport, Report, TimelineSecond};
+use crate::summary::NodeSummary;
+use crate::updates::UnitLog;
+use crate::world::World;
+
+const TOP_NODE_COUNT: usize = 10;
+
+pub fn check_world(world: &World) -> anyhow::Result<Report> {
+    let mut summaries = NodeSummary::read_all(world)?;
+    let logs = UnitLog::build_all(world, &mut summaries);
+    let mut evidence = Evidence {
+        world,
+        network: Network::new(world),
+        summaries,
+        logs,
+    };
+    let hop_key_findings = keys::check_hop_keys(&evidence);
+    keys::exclude_stragglers(&mut evidence);
+
+    let obligations = Obligations::build(&evidence);
+    let replay = picture::replay_pictures(&evidence, &obligations)?;
+    let (conflict_findings, detection_ms_max) =
+        accountability::check_conflicts(&evidence, replay.receipts);
+    let mut findings = replay
+        .findings
+        .merge(hop_key_findings)
+        .merge(conflict_findings)
+        .merge(keys::check_key_changes(&evidence))
+        .merge(accountability::check_marks(&evidence))
+        .merge(restart::check_regressions(&evidence, &replay.regressions)?)
+        .merge(silence::check_silent_units(&evidence, replay.stale_spans));
+
+    let latencies = replay.latencies;
+    let pair_count = latencies.connected.count_samples();
+    findings.add_checked(Promise::Delivery, pair_count);
+    findings.add_checked(Promise::Overload, latencies.flooded_count);
+    let node = measurements::measure_resources(world, &mut findings);
+    let harness = measurements::assess_harness(world, replay.torn_files);
+    let promises =
+        Promise::ALL.map(|promise| (promise, build_promise_report(world, &findings, promise)));
+    let mut all_pairs = latencies.connected.clone();
+    all_pairs.merge(&latencies.lossy);
+    let header = &world.header;
+    Ok(Report {
+        scenario: header.scenario.clone(),
+        mode: header.mode,
+        protocol: header.protocol.clone(),
+        seed: header.seed,
+        node_count: header.nodes.len(),
+        duration_s: header.duration_s,
+        passed: harness.failures.is_empty()
+            && promises
+                .iter()
+                .all(|(_, promise)| promise.informational || promise.violations == 0),
+        promises: promises.into(),
+        latency_ms: latencies.connected.compute_percentiles(),
+        latency_all_pairs_ms: all_pairs.compute_percentiles(),
+        latency_near_ms: latencies.near.compute_percentiles(),
+        latency_near_drones_ms: latencies.near_drones.compute_percentiles(),
+        connected_pair_fraction: divide(pair_count, obligations.running_pair_count),
+        exact_delivery_fraction: divide(latencies.exact_count, pair_count),
+        detection_ms_max,
+        heal: Heal {
+            convergence_ms_max: latencies.convergence_ms_max,
+            stale_updates_sent: measurements::count_stale_updates(&evidence),
+        },
+        airtime: measurements::measure_airtime(world),
+        node,
+        harness,
+        late_pairs: build_late_pairs(world, &latencies),
+        rogues: measurements::list_rogues(world),
+        timeline: build_timeline(&latencies),
+    })
+}
+
+fn build_promise_report(world: &World, findings: &Findings, promise: Promise) -> PromiseReport {
+    let violations_by_clause = findings.count_violations(promise);
+    let examples = findings
+        .list_examples(promise)
+        .into_iter()
+        .map(|(violation, cause)| Example {
+            clause: violation.clause,
+            time_s: world.to_seconds(violation.time),
+            origin: violation.origin,
+            observer: violation.observer,
+            sequence: violation.sequence,
+            cause: cause.clone(),
+        });
+    PromiseReport {
+        checked: findings.get_checked_count(promise),
+        violations: violations_by_clause.values().sum(),
+        informational: world.header.informational.contains(&promise),
+        violations_by_clause,
+        examples: examples.collect(),
+    }
+}
+
+fn build_late_pairs(world: &World, latencies: &Latencies) -> LatePairs {
+    let list_top_nodes = |counts: &[u64]| {
+        let mut ids: Vec<usize> = (0..counts.len()).filter(|&id| counts[id] > 0).collect();
+        ids.sort_by_key(|&id| Reverse(counts[id]));
+        let top_ids = ids.into_iter().take(TOP_NODE_COUNT);
+        top_ids
+            .map(|id| LateNode {
+                id,
+                callsign: world.header.nodes[id].callsign.clone(),
+                count: counts[id],
+            })
+            .collect()
+    };
+    let count = latencies.late_counts_by_origin.iter().sum();
+    LatePairs {
+        count,
+        fraction: divide(count, latencies.connected.count_samples()),
+        top_origins: list_top_nodes(&latencies.late_counts_by_origin),
+        top_observers: list_top_nodes(&latencies.late_counts_by_observer),
+    }
+}
+
+fn build_timeline(latencies: &Latencies) -> Vec<TimelineSecond> {
+    let seconds = latencies.seconds.iter().enumerate();
+    seconds
+        .filter_map(|(time_s, second)| {
+            let percentiles = second.histogram.compute_percentiles()?;
+            Some(TimelineSecond {
+                time_s,
+                pairs: second.histogram.count_samples(),
+                late_pairs: second.late_count,
+                p50_ms: percentiles.p50,
+                p99_ms: percentiles.p99,
+                max_ms: percentiles.max,
+            })
+        })
+        .collect()
+}
+
+/// A share of nothing is 0, so that a run that checked nothing never looks perfect.
+fn divide(part: u64, total: u64) -> f64 {
+    part as f64 / total.max(1) as f64
+}

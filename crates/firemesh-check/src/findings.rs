@@ -1,0 +1,191 @@
+//! Counts of checks and violations, with a bounded sample of examples.
+
+use std::collections::BTreeMap;
+
+use firemesh_types::Slot;
+use serde::Serialize;
+
+use crate::interval::SECOND;
+use crate::record::{HarnessMicros, Promise};
+
+/// Examples that are kept for each clause, besides its earliest violation.
+const SAMPLE_SIZE: usize = 9;
+
+/// One way to break a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Clause {
+    UnsignedEntry,
+    InaccurateEntry,
+    ShownUnderRetiredKey,
+    KeyChangeNotLearned,
+    HopKeyNotAdopted,
+    ReplayAccepted,
+    SequenceDecreased,
+    SequenceDecreasedAfterRestart,
+    WrongAge,
+    LateUpdate,
+    MissingUpdate,
+    UnlistedUnit,
+    SilentUnitNotShown,
+    ConflictNotMarked,
+    MarkNotShown,
+    MarkLost,
+    HonestKeyMarked,
+    LateDuringFlood,
+    MemoryExceeded,
+}
+
+const CLAUSE_COUNT: usize = Clause::MemoryExceeded as usize + 1;
+
+impl Clause {
+    pub fn get_promise(self) -> Promise {
+        match self {
+            Self::UnsignedEntry
+            | Self::InaccurateEntry
+            | Self::ShownUnderRetiredKey
+            | Self::KeyChangeNotLearned
+            | Self::HopKeyNotAdopted
+            | Self::ReplayAccepted => Promise::Authenticity,
+            Self::SequenceDecreased | Self::SequenceDecreasedAfterRestart | Self::WrongAge => {
+                Promise::Monotonicity
+            }
+            Self::LateUpdate
+            | Self::MissingUpdate
+            | Self::UnlistedUnit
+            | Self::SilentUnitNotShown => Promise::Delivery,
+            Self::ConflictNotMarked
+            | Self::MarkNotShown
+            | Self::MarkLost
+            | Self::HonestKeyMarked => Promise::Accountability,
+            Self::LateDuringFlood | Self::MemoryExceeded => Promise::Overload,
+        }
+    }
+}
+
+/// Where and when a promise was broken.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Violation {
+    pub time: HarnessMicros,
+    pub origin: Option<usize>,
+    pub observer: usize,
+    pub sequence: Option<Slot>,
+    pub clause: Clause,
+}
+
+/// The result does not depend on the order of additions and merges, so reports are reproducible.
+#[derive(Default)]
+pub struct Findings {
+    checked_counts: [u64; Promise::ALL.len()],
+    clauses: [ClauseFindings; CLAUSE_COUNT],
+}
+
+#[derive(Default)]
+struct ClauseFindings {
+    count: u64,
+    earliest: Option<(Violation, String)>,
+    /// The strata with the lowest hashes, each with its lowest-ranked violation.
+    sample: BTreeMap<u64, (Violation, String)>,
+}
+
+impl Findings {
+    pub fn add_checked(&mut self, promise: Promise, count: u64) {
+        self.checked_counts[promise as usize] += count;
+    }
+
+    /// Calls `describe` only if the violation is kept as an example.
+    pub fn add_violation(&mut self, violation: Violation, describe: impl Fn() -> String) {
+        let clause = &mut self.clauses[violation.clause as usize];
+        clause.count += 1;
+        clause.offer_example(violation, describe);
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        for promise in Promise::ALL {
+            self.add_checked(promise, other.get_checked_count(promise));
+        }
+        for (clause, other) in self.clauses.iter_mut().zip(other.clauses) {
+            clause.count += other.count;
+            for (violation, cause) in other.earliest.into_iter().chain(other.sample.into_values()) {
+                clause.offer_example(violation, || cause.clone());
+            }
+        }
+        self
+    }
+
+    pub fn get_checked_count(&self, promise: Promise) -> u64 {
+        self.checked_counts[promise as usize]
+    }
+
+    pub fn count_violations(&self, promise: Promise) -> BTreeMap<Clause, u64> {
+        let counts = self
+            .clauses
+            .iter()
+            .filter_map(|findings| Some((findings.earliest.as_ref()?.0.clause, findings.count)));
+        counts
+            .filter(|(clause, _)| clause.get_promise() == promise)
+            .collect()
+    }
+
+    /// Returns the examples of `promise` with their causes, earliest first.
+    pub fn list_examples(&self, promise: Promise) -> Vec<&(Violation, String)> {
+        let examples = self
+            .clauses
+            .iter()
+            .flat_map(|findings| findings.earliest.iter().chain(findings.sample.values()));
+        let mut examples: Vec<_> = examples
+            .filter(|(violation, _)| violation.clause.get_promise() == promise)
+            .collect();
+        examples.sort();
+        examples.dedup();
+        examples
+    }
+}
+
+impl ClauseFindings {
+    fn offer_example(&mut self, violation: Violation, describe: impl Fn() -> String) {
+        if self
+            .earliest
+            .as_ref()
+            .is_none_or(|(earliest, _)| violation < *earliest)
+        {
+            self.earliest = Some((violation, describe()));
+        }
+        // One example for each second and quarter of the origins spreads the sample over both.
+        let stratum = hash_pair(
+            (violation.time / SECOND) as u64,
+            violation.origin.unwrap_or(violation.observer) as u64 % 4,
+        );
+        if self.sample.len() == SAMPLE_SIZE
+            && self
+                .sample
+                .last_key_value()
+                .is_some_and(|(&last, _)| last < stratum)
+        {
+            return;
+        }
+        let rank = |violation: &Violation| {
+            (
+                hash_pair(
+                    stratum ^ violation.origin.unwrap_or(0) as u64,
+                    violation.observer as u64,
+                ),
+                *violation,
+            )
+        };
+        if self
+            .sample
+            .get(&stratum)
+            .is_none_or(|(kept, _)| rank(&violation) < rank(kept))
+        {
+            self.sample.insert(stratum, (violation, describe()));
+            if self.sample.len() > SAMPLE_SIZE {
+                self.sample.pop_last();
+            }
+        }
+    }
+}
+
+fn hash_pair(first: u64, second: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&first.to_le_bytes(), second)
+}

@@ -1,0 +1,188 @@
+//! Which nodes are connected over an interval.
+
+use firemesh_types::UnitKind;
+use rayon::prelude::*;
+
+use crate::interval::{FOREVER, IntervalSet, Window};
+use crate::jamming::Jamming;
+use crate::record::HarnessMicros;
+use crate::world::{STARTUP_MICROS, World};
+
+/// Which jamming breaks a link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LinkRule {
+    /// The definition of "connected".
+    Promised,
+    /// Without the limit on nominal loss.
+    AnyLoss,
+    /// Without keyed jammers, which a new hop key has to escape.
+    IgnoreKeyed,
+}
+
+pub struct Network<'a> {
+    world: &'a World<'a>,
+    /// Empty for a node that is not honest.
+    running: Vec<IntervalSet>,
+    jamming: Vec<Jamming>,
+}
+
+/// The connected components of the links that hold throughout a window.
+#[derive(Clone)]
+pub struct Components {
+    labels: Vec<Option<u16>>,
+    pub count: usize,
+}
+
+impl Components {
+    /// Returns `None` for a node that is not honest, running and able to hear throughout.
+    pub fn get_label(&self, node_index: usize) -> Option<usize> {
+        self.labels[node_index].map(usize::from)
+    }
+
+    pub fn are_connected(&self, first_index: usize, second_index: usize) -> bool {
+        self.labels[first_index].is_some() && self.labels[first_index] == self.labels[second_index]
+    }
+
+    /// Returns, for each component, the first of `node_indexes` that is in it.
+    pub fn find_members(&self, node_indexes: impl Iterator<Item = usize>) -> Vec<Option<usize>> {
+        let mut members = vec![None; self.count];
+        for node_index in node_indexes {
+            if let Some(label) = self.get_label(node_index) {
+                members[label].get_or_insert(node_index);
+            }
+        }
+        members
+    }
+}
+
+impl<'a> Network<'a> {
+    pub fn new(world: &'a World<'a>) -> Self {
+        let running = world.nodes.iter().map(|node| {
+            let spans = node.active.iter().filter(|_| node.is_honest());
+            spans
+                .map(|(start, end)| (start + STARTUP_MICROS, end))
+                .collect()
+        });
+        let jamming = (0..world.nodes.len())
+            .into_par_iter()
+            .map(|index| Jamming::compute(world, index));
+        Self {
+            world,
+            running: running.collect(),
+            jamming: jamming.collect(),
+        }
+    }
+
+    /// Declares that the node is not running at these times.
+    pub fn exclude(&mut self, node_index: usize, times: &IntervalSet) {
+        self.running[node_index] = self.running[node_index].subtract(times);
+    }
+
+    /// Returns whether the node is honest, and running throughout `window`.
+    pub fn is_running(&self, node_index: usize, window: Window) -> bool {
+        self.running[node_index].covers(window)
+    }
+
+    /// Returns the sorted times at which a path can come up, together with `extra_times`. The
+    /// earliest window in which any two nodes are connected starts at one of them.
+    pub fn list_window_starts(
+        &self,
+        extra_times: impl IntoIterator<Item = HarnessMicros>,
+    ) -> Vec<HarnessMicros> {
+        let mut times: Vec<_> = extra_times.into_iter().collect();
+        times.extend(self.world.position_samples.iter().map(|&(time, _)| time));
+        times.extend(self.world.partitions.iter().map(|partition| partition.end));
+        for (running, jamming) in self.running.iter().zip(&self.jamming) {
+            times.extend(running.iter().map(|(start, _)| start));
+            times.extend(jamming.list_ends());
+        }
+        times.retain(|&time| time < FOREVER);
+        times.sort_unstable();
+        times.dedup();
+        times
+    }
+
+    pub fn compute_components(&self, window: Window, rule: LinkRule) -> Components {
+        self.compute_components_with(window, rule, |_| false)
+    }
+
+    /// Also admits the honest nodes for which `is_admitted` holds from the moment they start.
+    pub fn compute_components_with(
+        &self,
+        window: Window,
+        rule: LinkRule,
+        is_admitted: impl Fn(usize) -> bool,
+    ) -> Components {
+        let world = self.world;
+        let mut unvisited: Vec<usize> = (0..world.nodes.len())
+            .filter(|&index| {
+                let is_present = self.is_running(index, window)
+                    || is_admitted(index) && world.nodes[index].active.covers(window);
+                is_present && !self.jamming[index].breaks_links(window, rule)
+            })
+            .collect();
+        let links = Links::new(world, window);
+        let mut components = Components {
+            labels: vec![None; world.nodes.len()],
+            count: 0,
+        };
+        let mut frontier = Vec::new();
+        while let Some(seed) = unvisited.pop() {
+            frontier.push(seed);
+            while let Some(node_index) = frontier.pop() {
+                components.labels[node_index] = Some(components.count as u16);
+                frontier
+                    .extend(unvisited.extract_if(.., |&mut other| links.is_up(node_index, other)));
+            }
+            components.count += 1;
+        }
+        components
+    }
+}
+
+/// The geometry and partitions of one window.
+struct Links<'a> {
+    world: &'a World<'a>,
+    samples: &'a [(HarnessMicros, Vec<[f32; 2]>)],
+    partition_sides: Vec<&'a [u8]>,
+    /// Indexed by the number of drones at the link's ends.
+    squared_ranges: [f32; 3],
+}
+
+impl<'a> Links<'a> {
+    fn new(world: &'a World<'a>, window: Window) -> Self {
+        let header = &world.header;
+        let partitions = world
+            .partitions
+            .iter()
+            .filter(|partition| partition.start <= window.end && window.start < partition.end);
+        Self {
+            world,
+            samples: &world.position_samples
+                [world.find_sample_index(window.start)..=world.find_sample_index(window.end)],
+            partition_sides: partitions.map(|partition| &partition.sides[..]).collect(),
+            squared_ranges: [
+                header.range_ground_ground_m,
+                header.range_air_ground_m,
+                header.range_air_air_m,
+            ]
+            .map(|range| (range * range) as f32),
+        }
+    }
+
+    fn is_up(&self, first: usize, second: usize) -> bool {
+        let count_drones =
+            |index: usize| usize::from(self.world.header.nodes[index].kind == UnitKind::Drone);
+        let squared_range = self.squared_ranges[count_drones(first) + count_drones(second)];
+        self.partition_sides
+            .iter()
+            .all(|sides| sides[first] == sides[second])
+            && self.samples.iter().all(|(_, positions)| {
+                compute_squared_distance(positions[first], positions[second]) <= squared_range
+            })
+    }
+}
+
+pub fn compute_squared_distance(first: [f32; 2], second: [f32; 2]) -> f32 {
+    (first[0] - second[0]).powi(2) + (first[1] - second[1]).powi(2)
+}

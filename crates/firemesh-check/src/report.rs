@@ -1,0 +1,145 @@
+//! The contents of `report.json`.
+
+use std::collections::BTreeMap;
+
+use firemesh_types::{FrameType, Slot};
+use serde::Serialize;
+
+use crate::Clause;
+use crate::record::{Mode, Promise};
+
+/// How an infinite latency is written.
+pub const INFINITE_MS: u64 = 1_000_000_000;
+
+/// Times named `time_s` are scenario seconds. A figure is `None` if nothing was there to measure.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    pub scenario: String,
+    pub mode: Mode,
+    pub protocol: String,
+    pub seed: u64,
+    pub node_count: usize,
+    pub duration_s: f64,
+    /// Every promise that is not informational held, and the harness did not fail.
+    pub passed: bool,
+    pub promises: BTreeMap<Promise, PromiseReport>,
+    pub latency_ms: Option<Percentiles>,
+    pub latency_all_pairs_ms: Option<Percentiles>,
+    pub latency_near_ms: Option<Percentiles>,
+    pub latency_near_drones_ms: Option<Percentiles>,
+    pub connected_pair_fraction: f64,
+    pub exact_delivery_fraction: f64,
+    pub detection_ms_max: Option<u64>,
+    pub heal: Heal,
+    pub airtime: Airtime,
+    pub node: Option<NodeResources>,
+    pub harness: Harness,
+    pub late_pairs: LatePairs,
+    pub rogues: Vec<Rogue>,
+    pub timeline: Vec<TimelineSecond>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct PromiseReport {
+    pub checked: u64,
+    pub violations: u64,
+    pub informational: bool,
+    pub violations_by_clause: BTreeMap<Clause, u64>,
+    pub examples: Vec<Example>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Example {
+    pub clause: Clause,
+    pub time_s: f64,
+    pub origin: Option<usize>,
+    pub observer: usize,
+    pub sequence: Option<Slot>,
+    pub cause: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Percentiles {
+    pub p50: u64,
+    pub p99: u64,
+    pub p999: u64,
+    pub max: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Heal {
+    pub convergence_ms_max: Option<u64>,
+    pub stale_updates_sent: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Airtime {
+    pub utilization: f64,
+    pub bits_per_second_by_frame_type: BTreeMap<FrameType, u64>,
+    pub utilization_by_frame_type: BTreeMap<FrameType, f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct NodeResources {
+    pub cpu_cores_mean: f64,
+    pub cpu_cores_max: f64,
+    pub rss_mib_max: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Harness {
+    pub lag_ms_max: u64,
+    pub dropped_frames: u64,
+    pub clock_offset_bound_ms: Option<f64>,
+    pub spot_checks: u64,
+    /// Files of the record whose tail was lost.
+    pub torn_files: Vec<String>,
+    /// Why the run proves nothing. Any item makes the exit status 2.
+    pub failures: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct LatePairs {
+    pub count: u64,
+    pub fraction: f64,
+    pub top_origins: Vec<LateNode>,
+    pub top_observers: Vec<LateNode>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct LateNode {
+    pub id: usize,
+    pub callsign: String,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Rogue {
+    pub id: usize,
+    pub behavior: String,
+    pub start_s: f64,
+    pub frames_sent: u64,
+    pub bytes_sent: u64,
+}
+
+/// The pairs whose update was made in one second of the run. Percentiles are up to 3% too high.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct TimelineSecond {
+    pub time_s: usize,
+    pub pairs: u64,
+    pub late_pairs: u64,
+    pub p50_ms: u64,
+    pub p99_ms: u64,
+    pub max_ms: u64,
+}
+
+impl Report {
+    /// Returns 0 if every promise held, 1 if one did not, and 2 if the harness failed.
+    pub fn get_exit_status(&self) -> u8 {
+        if self.harness.failures.is_empty() {
+            u8::from(!self.passed)
+        } else {
+            2
+        }
+    }
+}

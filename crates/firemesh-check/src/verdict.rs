@@ -1,0 +1,208 @@
+//! The report as one screen of text.
+
+use std::fmt::Write;
+
+use serde::Serialize;
+
+use crate::report::{Example, INFINITE_MS, LateNode, Percentiles, PromiseReport, Report};
+
+const EXAMPLES_PER_PROMISE: usize = 3;
+const LISTED_NODE_COUNT: usize = 4;
+
+impl Report {
+    /// Returns the verdict for a terminal, with a final newline.
+    pub fn format_verdict(&self) -> String {
+        let mut lines = vec![self.format_title(), String::new()];
+        for (promise, report) in &self.promises {
+            lines.push(format!(
+                "{:<16}{:<24}{} violations in {} checks",
+                promise.get_name(),
+                report.get_outcome(),
+                report.violations,
+                report.checked
+            ));
+            let step = report.examples.len().div_ceil(EXAMPLES_PER_PROMISE).max(1);
+            lines.extend(
+                report
+                    .examples
+                    .iter()
+                    .step_by(step)
+                    .map(|example| format!("    {}", example.format_line())),
+            );
+        }
+        lines.push(String::new());
+        lines.extend(
+            self.list_figures()
+                .into_iter()
+                .map(|(name, value)| format!("{name:<16}{value}")),
+        );
+        lines.extend(
+            self.harness
+                .failures
+                .iter()
+                .take(EXAMPLES_PER_PROMISE)
+                .map(|failure| format!("harness failure: {failure}")),
+        );
+        lines.extend([String::new(), self.get_outcome().to_owned()]);
+        // Names come from scenario files, and must not reach the terminal as control sequences.
+        lines
+            .iter()
+            .map(|line| line.replace(char::is_control, "\u{fffd}") + "\n")
+            .collect()
+    }
+
+    pub(crate) fn format_title(&self) -> String {
+        let Self {
+            scenario,
+            protocol,
+            seed,
+            node_count,
+            duration_s,
+            ..
+        } = self;
+        format!(
+            "{scenario}: {} of {protocol}, {node_count} nodes, {duration_s} s, seed {seed}",
+            format_name(self.mode)
+        )
+    }
+
+    pub(crate) fn get_outcome(&self) -> &'static str {
+        ["PASSED", "FAILED", "INVALID: the harness failed"][usize::from(self.get_exit_status())]
+    }
+
+    /// Returns the name and value of each figure that the run has.
+    pub(crate) fn list_figures(&self) -> Vec<(&'static str, String)> {
+        let late = &self.late_pairs;
+        let pairs = format!(
+            "{:.2}% connected, {:.2}% received exactly, {} late ({:.4}%)",
+            100.0 * self.connected_pair_fraction,
+            100.0 * self.exact_delivery_fraction,
+            late.count,
+            100.0 * late.fraction
+        );
+        let mut airtime = format!("{:.1}%", 100.0 * self.airtime.utilization);
+        for (frame_type, utilization) in &self.airtime.utilization_by_frame_type {
+            let _ = write!(
+                airtime,
+                ", {} {:.1}%",
+                format_name(frame_type),
+                100.0 * utilization
+            );
+        }
+        let heal = self.heal.convergence_ms_max.map(|convergence_ms| {
+            format!(
+                "converged in {}, {} stale updates sent",
+                format_ms(convergence_ms),
+                self.heal.stale_updates_sent.unwrap_or(0)
+            )
+        });
+        let node = self.node.as_ref().map(|node| {
+            format!(
+                "{:.4} cores mean, {:.4} max; {:.1} MiB max",
+                node.cpu_cores_mean, node.cpu_cores_max, node.rss_mib_max
+            )
+        });
+        let harness = self.node.as_ref().map(|_| {
+            format!(
+                "lag {} ms max, {} dropped frames, {} spot checks",
+                self.harness.lag_ms_max, self.harness.dropped_frames, self.harness.spot_checks
+            )
+        });
+        let figures = [
+            (
+                "latency",
+                Some(
+                    self.latency_ms
+                        .map_or("no connected pairs".to_owned(), format_percentiles),
+                ),
+            ),
+            (
+                "  at any loss",
+                self.latency_all_pairs_ms
+                    .filter(|&all| Some(all) != self.latency_ms)
+                    .map(format_percentiles),
+            ),
+            (
+                "  within 1 km",
+                self.latency_near_ms.map(format_percentiles),
+            ),
+            (
+                "  near drones",
+                self.latency_near_drones_ms.map(format_percentiles),
+            ),
+            ("pairs", Some(pairs)),
+            ("late origins", format_late_nodes(&late.top_origins)),
+            ("late observers", format_late_nodes(&late.top_observers)),
+            ("detection", self.detection_ms_max.map(format_ms)),
+            ("heal", heal),
+            ("airtime", Some(airtime)),
+            ("node", node),
+            ("harness", harness),
+        ];
+        figures
+            .into_iter()
+            .filter_map(|(name, value)| Some((name, value?)))
+            .collect()
+    }
+}
+
+impl PromiseReport {
+    pub(crate) fn get_outcome(&self) -> &'static str {
+        match (self.violations, self.informational) {
+            (0, _) => "held",
+            (_, true) => "broken (informational)",
+            (_, false) => "BROKEN",
+        }
+    }
+}
+
+impl Example {
+    fn format_line(&self) -> String {
+        let origin = self
+            .origin
+            .map_or(String::new(), |origin| format!(" origin {origin}"));
+        let sequence = self
+            .sequence
+            .map_or(String::new(), |sequence| format!(" sequence {sequence}"));
+        format!(
+            "{:.3} s{origin} observer {}{sequence}: {}",
+            self.time_s, self.observer, self.cause
+        )
+    }
+}
+
+/// Returns the name that `report.json` gives to a variant.
+pub(crate) fn format_name(variant: impl Serialize) -> String {
+    serde_json::json!(variant)
+        .as_str()
+        .unwrap_or_default()
+        .to_owned()
+}
+
+fn format_ms(milliseconds: u64) -> String {
+    if milliseconds == INFINITE_MS {
+        "infinite".to_owned()
+    } else {
+        format!("{milliseconds} ms")
+    }
+}
+
+fn format_percentiles(percentiles: Percentiles) -> String {
+    let [p50, p99, p999, max] = [
+        percentiles.p50,
+        percentiles.p99,
+        percentiles.p999,
+        percentiles.max,
+    ]
+    .map(format_ms);
+    format!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+}
+
+fn format_late_nodes(nodes: &[LateNode]) -> Option<String> {
+    let items: Vec<_> = nodes
+        .iter()
+        .take(LISTED_NODE_COUNT)
+        .map(|node| format!("{} {} ({})", node.id, node.callsign, node.count))
+        .collect();
+    (!items.is_empty()).then(|| items.join(", "))
+}
