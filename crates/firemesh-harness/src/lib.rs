@@ -4,6 +4,7 @@ pub mod director;
 pub mod fleet;
 mod motion;
 pub mod rogue;
+pub mod run;
 pub mod scenario;
 mod seed;
 pub mod sim;

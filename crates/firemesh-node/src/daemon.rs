@@ -78,7 +78,7 @@ impl Daemon {
             may_relay: radio.may_relay(),
             seed,
             now,
-            wall_clock_ms: read_wall_clock_ms() + radio.get_wall_clock_offset_ms(),
+            wall_clock_ms: read_wall_clock_ms(),
             stored: state.stored,
         });
         let event_loop = EventLoop {

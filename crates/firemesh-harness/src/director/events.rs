@@ -56,11 +56,7 @@ impl Director {
             let unit = to_unit(node);
             match event.action {
                 Action::Kill => self.start_node(node, event.disk.unwrap_or_default()),
-                Action::Pause => {
-                    self.radios[node].process = ProcessState::Running;
-                    self.send_command(node, NodeCommand::Resume);
-                    self.record(TruthEvent::Resumed { unit });
-                }
+                Action::Pause => self.resume_node(node),
                 Action::ClockStep => self.step_clock(node, -event.offset_ms.unwrap_or(0)),
                 Action::GnssLoss => {
                     self.radios[node].gnss_loss_count -= 1;
@@ -218,7 +214,11 @@ impl Director {
         nodes
     }
 
-    fn start_node(&mut self, node: usize, disk: DiskMode) {
+    pub(super) fn start_node(&mut self, node: usize, disk: DiskMode) {
+        if let Some(outage) = &mut self.radios[node].outage {
+            outage.pending_start = Some(disk);
+            return;
+        }
         let boot_index = self.start_process(node, self.fleet.members[node].identity.clone());
         let disk = match disk {
             DiskMode::Intact => record::DiskMode::Intact,
@@ -239,6 +239,7 @@ impl Director {
         let state = &mut self.radios[radio];
         let (boot_index, wall_clock_offset_ms) = (state.boot_count, state.wall_clock_offset_ms);
         state.boot_count += 1;
+        state.running_since = self.now;
         state.process = ProcessState::Running;
         self.channel.switch_on(radio);
         self.send_command(

@@ -11,6 +11,7 @@
 mod air;
 mod command;
 mod events;
+mod outages;
 mod rogues;
 mod setup;
 
@@ -26,6 +27,7 @@ pub use command::*;
 
 use self::air::{AirtimeLedger, Payload};
 use self::events::Partition;
+use self::outages::Outage;
 use self::rogues::RogueState;
 use crate::fleet::Fleet;
 use crate::motion::{Track, draw_gnss_error};
@@ -57,6 +59,9 @@ pub struct Director {
 struct RadioState {
     group_index: usize,
     process: ProcessState,
+    /// When the process last started or resumed.
+    running_since: Duration,
+    outage: Option<Outage>,
     boot_count: u32,
     wall_clock_offset_ms: i64,
     /// The number of `gnss_loss` events in force.

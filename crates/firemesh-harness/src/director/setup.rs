@@ -150,6 +150,8 @@ fn create_radios(scenario: &Scenario) -> Vec<RadioState> {
         .map(|group_index| RadioState {
             group_index,
             process: ProcessState::NotStarted,
+            running_since: Duration::ZERO,
+            outage: None,
             boot_count: 0,
             wall_clock_offset_ms: rng.random_range(-skew_ms..=skew_ms),
             gnss_loss_count: 0,

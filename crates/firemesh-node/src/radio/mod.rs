@@ -45,11 +45,6 @@ pub trait Radio {
     /// Sends what is due at `now`.
     fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome>;
 
-    /// Returns the simulated error of the wall clock. Only the stand-in has one.
-    fn get_wall_clock_offset_ms(&self) -> i64 {
-        0
-    }
-
     /// Reports that the API is listening. Only the stand-in passes it on.
     fn report_ready(&mut self, _api_address: SocketAddr) {}
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use self::wire::{FromNode, MessageReader, ToNode, append_message};
 use super::{FlushOutcome, Radio, RadioEvent};
-use crate::clock::read_monotonic_clock;
+use crate::clock::{read_monotonic_clock, set_wall_clock_offset_ms};
 
 /// The `[radio.stand_in]` table, which `firemesh run` writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub struct StandInConfig {
 }
 
 pub struct StandInRadio {
-    config: StandInConfig,
+    profile: RadioProfile,
     socket: UnixStream,
     reader: MessageReader,
     outgoing: Vec<u8>,
@@ -43,8 +43,9 @@ impl StandInRadio {
         )?;
         // A running node exits when the socket closes, but a stopped one needs the signal.
         set_parent_process_death_signal(Some(Signal::KILL))?;
+        set_wall_clock_offset_ms(config.wall_clock_offset_ms);
         Ok(Self {
-            config: config.clone(),
+            profile: config.profile,
             socket,
             reader: MessageReader::default(),
             outgoing: Vec::new(),
@@ -55,11 +56,7 @@ impl StandInRadio {
 
 impl Radio for StandInRadio {
     fn get_profile(&self) -> RadioProfile {
-        self.config.profile
-    }
-
-    fn get_wall_clock_offset_ms(&self) -> i64 {
-        self.config.wall_clock_offset_ms
+        self.profile
     }
 
     fn get_socket(&self) -> BorrowedFd<'_> {
@@ -75,6 +72,10 @@ impl Radio for StandInRadio {
                 ToNode::Gnss(epoch) => RadioEvent::Gnss(epoch),
                 ToNode::Record(record) => RadioEvent::Record(record),
                 ToNode::Harness(message) => RadioEvent::Harness(message),
+                ToNode::WallClockOffset { offset_ms } => {
+                    set_wall_clock_offset_ms(offset_ms);
+                    continue;
+                }
             });
         }
         Ok(())

@@ -16,6 +16,7 @@ pub enum ToNode<'a> {
     Frame(#[serde(with = "serde_bytes")] &'a [u8]),
     FramesSent(usize),
     Gnss(GnssEpoch),
+    WallClockOffset { offset_ms: i64 },
     Record(#[serde(with = "serde_bytes")] &'a [u8]),
     Harness(#[serde(with = "serde_bytes")] &'a [u8]),
 }

@@ -1,0 +1,144 @@
+//! One machine's share of a run: its node processes, their sockets and their disks.
+
+mod directories;
+mod shard;
+mod spot_check;
+mod supervisor;
+
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::Arc;
+
+use firemesh_node::radio::stand_in::wire::{ToNode, append_message};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+pub use self::directories::NodeDirectories;
+use self::shard::{Shard, ShardBatch, SocketCommand};
+use self::spot_check::SpotChecker;
+use self::supervisor::{ProcessCommand, Supervisor};
+use super::messages::{Batch, HubSetup, Report};
+use crate::director::NodeCommand;
+
+/// Called from the hub's threads. It may wait, which shows as lag.
+pub type ReportSink = Arc<dyn Fn(Report) + Send + Sync>;
+
+/// Dropping it kills the nodes, and returns once all their reports are in the sink.
+pub struct Hub {
+    // The fields are dropped in this order, which is the order in which reports flow.
+    supervisor: Supervisor,
+    shards: Vec<Shard>,
+    _spot_checker: SpotChecker,
+    /// Each radio's shard. Radios are dealt to the shards as they start.
+    shard_indexes: std::collections::BTreeMap<usize, usize>,
+}
+
+/// A shard needs about a millisecond for each tick's writes on a machine that is fully loaded.
+const CORES_PER_SHARD: usize = 4;
+
+impl Hub {
+    /// `executable` is this program, which each node runs.
+    pub fn start(
+        setup: HubSetup,
+        executable: &Path,
+        directories: NodeDirectories,
+        report: ReportSink,
+    ) -> anyhow::Result<Self> {
+        // Each node needs a descriptor, and the usual soft limit is 1024.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        )?;
+        let (spot_checker, report) = SpotChecker::start(report)?;
+        let shard_count = std::thread::available_parallelism()?
+            .get()
+            .div_ceil(CORES_PER_SHARD);
+        Ok(Self {
+            supervisor: Supervisor::start(setup, executable, directories, Arc::clone(&report))?,
+            shards: (0..shard_count)
+                .map(|_| Shard::start(Arc::clone(&report)))
+                .collect::<Result<_, _>>()?,
+            _spot_checker: spot_checker,
+            shard_indexes: Default::default(),
+        })
+    }
+
+    /// Hands `batch` to the hub's threads without waiting for them.
+    pub fn dispatch_batch(&mut self, batch: Batch) -> std::io::Result<()> {
+        let mut socket_commands: Vec<Vec<_>> = self.shards.iter().map(|_| Vec::new()).collect();
+        let mut process_commands = Vec::new();
+        for (radio, command) in batch.commands {
+            let (socket_command, process_command) = split_command(command)?;
+            let next_index = self.shard_indexes.len() % self.shards.len();
+            let shard_index = *self.shard_indexes.entry(radio).or_insert(next_index);
+            socket_commands[shard_index].extend(socket_command.map(|command| (radio, command)));
+            process_commands.extend(process_command.map(|command| (radio, command)));
+        }
+        if !process_commands.is_empty() {
+            self.supervisor.send_commands(process_commands);
+        }
+        for (shard, commands) in self.shards.iter().zip(socket_commands) {
+            shard.send_batch(ShardBatch {
+                tick: batch.tick,
+                transmissions: Arc::clone(&batch.transmissions),
+                commands,
+            });
+        }
+        Ok(())
+    }
+}
+
+fn split_command(
+    command: NodeCommand,
+) -> std::io::Result<(Option<SocketCommand>, Option<ProcessCommand>)> {
+    let send = |message: ToNode<'_>| {
+        let is_perishable = matches!(message, ToNode::Gnss(_));
+        let mut bytes = Vec::new();
+        append_message(&mut bytes, &message);
+        (
+            Some(SocketCommand::Send {
+                message: bytes,
+                is_perishable,
+            }),
+            None,
+        )
+    };
+    Ok(match command {
+        NodeCommand::Start(start) => {
+            let (socket, node_socket) = UnixStream::pair()?;
+            let attach = SocketCommand::Attach {
+                boot_index: start.boot_index,
+                socket,
+            };
+            (
+                Some(attach),
+                Some(ProcessCommand::Start(start, node_socket)),
+            )
+        }
+        NodeCommand::SnapshotDisk { event_index } => {
+            (None, Some(ProcessCommand::SnapshotDisk { event_index }))
+        }
+        NodeCommand::Kill { disk, event_index } => {
+            (None, Some(ProcessCommand::Kill { disk, event_index }))
+        }
+        NodeCommand::Pause => (
+            Some(SocketCommand::SetPaused(true)),
+            Some(ProcessCommand::Pause),
+        ),
+        NodeCommand::Resume => (
+            Some(SocketCommand::SetPaused(false)),
+            Some(ProcessCommand::Resume),
+        ),
+        NodeCommand::Identity(identity) => (None, Some(ProcessCommand::ReplaceIdentity(identity))),
+        NodeCommand::SetWallClockOffset { offset_ms } => {
+            send(ToNode::WallClockOffset { offset_ms })
+        }
+        NodeCommand::FramesSent(frame_count) => send(ToNode::FramesSent(frame_count)),
+        NodeCommand::Gnss(epoch) => send(ToNode::Gnss(epoch)),
+        NodeCommand::Record(record) => send(ToNode::Record(&record)),
+        NodeCommand::Harness(message) => send(ToNode::Harness(&message)),
+    })
+}

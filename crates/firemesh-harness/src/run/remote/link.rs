@@ -1,0 +1,108 @@
+//! The TCP link between the first machine and another: typed messages in a zstd stream.
+//!
+//! The nodes of a machine show the same updates, so their feeds compress well together.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::net::TcpStream;
+
+use firemesh_check::record::HarnessMicros;
+use firemesh_types::Monotonic;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::run::messages::{Batch, HubSetup, Report};
+
+/// The first message of a joining machine.
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    /// Must equal [`LINK_VERSION`].
+    pub version: String,
+    pub machine_index: usize,
+    /// The run whose nodes' state the machine still has.
+    pub stored_run_id: Option<u64>,
+}
+
+/// The answer to [`Hello`], or the reason for refusal.
+pub type Welcome = Result<HubSetup, String>;
+
+#[derive(Serialize, Deserialize)]
+pub enum ToMachine {
+    Batch {
+        send_time: HarnessMicros,
+        batch: Batch,
+    },
+    /// The run has ended.
+    Finish,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum FromMachine {
+    Report(Report),
+    /// The answer to each batch. It shows that the machine is alive, and what its clock read.
+    Echo {
+        send_time: HarnessMicros,
+        receive_time: Monotonic,
+    },
+    /// The machine has sent every report.
+    Finished,
+}
+
+pub const LINK_VERSION: &str = concat!("firemesh ", env!("CARGO_PKG_VERSION"), " link 1");
+const MAX_MESSAGE_BYTES: u32 = 64 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
+
+pub struct LinkWriter(zstd::Encoder<'static, BufWriter<TcpStream>>);
+pub struct LinkReader(BufReader<zstd::Decoder<'static, BufReader<TcpStream>>>);
+
+pub fn open_link(stream: &TcpStream) -> io::Result<(LinkWriter, LinkReader)> {
+    stream.set_nodelay(true)?;
+    let encoder = zstd::Encoder::new(BufWriter::new(stream.try_clone()?), COMPRESSION_LEVEL)?;
+    let decoder = zstd::Decoder::new(stream.try_clone()?)?;
+    Ok((LinkWriter(encoder), LinkReader(BufReader::new(decoder))))
+}
+
+impl LinkWriter {
+    pub fn send_messages<T: Serialize>(
+        &mut self,
+        messages: impl IntoIterator<Item = T>,
+    ) -> io::Result<()> {
+        for message in messages {
+            let bytes = postcard::to_stdvec(&message).map_err(io::Error::other)?;
+            self.0.write_all(&(bytes.len() as u32).to_le_bytes())?;
+            self.0.write_all(&bytes)?;
+        }
+        self.0.flush()
+    }
+
+    /// Sends each message of `queue` until it closes. Messages that wait share one packet.
+    pub fn send_queue<T: Serialize>(
+        &mut self,
+        queue: &std::sync::mpsc::Receiver<T>,
+    ) -> io::Result<()> {
+        const MAX_MESSAGES_PER_FLUSH: usize = 32;
+        while let Ok(first) = queue.recv() {
+            self.send_messages(
+                std::iter::once(first)
+                    .chain(queue.try_iter())
+                    .take(MAX_MESSAGES_PER_FLUSH),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl LinkReader {
+    pub fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut length = [0; 4];
+        self.0.read_exact(&mut length)?;
+        let length = u32::from_le_bytes(length);
+        if length > MAX_MESSAGE_BYTES {
+            return Err(io::Error::other(format!(
+                "a message of {length} bytes exceeds {MAX_MESSAGE_BYTES}"
+            )));
+        }
+        let mut bytes = vec![0; length as usize];
+        self.0.read_exact(&mut bytes)?;
+        postcard::from_bytes(&bytes).map_err(io::Error::other)
+    }
+}
