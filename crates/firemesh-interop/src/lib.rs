@@ -1,1 +1,13 @@
-//! NMEA, gpsd, MAVLink, Cursor-on-Target and perimeter formats.
+//! NMEA, gpsd, MAVLink, Cursor-on-Target and perimeter formats, without I/O.
+
+pub mod cot;
+mod epoch;
+pub mod geoid;
+pub mod gpsd;
+pub mod mavlink;
+pub mod nmea;
+pub mod perimeter;
+pub mod time;
+mod velocity;
+
+pub use epoch::ReceiverEpoch;

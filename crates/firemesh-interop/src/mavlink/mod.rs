@@ -1,0 +1,53 @@
+//! MAVLink: an autopilot's position in, and traffic reports out.
+
+mod position;
+mod traffic;
+
+use mavlink::dialects::common::{HEARTBEAT_DATA, MavAutopilot, MavState, MavType};
+use mavlink::{MAVLinkV2MessageRaw, MavHeader};
+
+pub use mavlink::MavlinkReader;
+pub use mavlink::dialects::common::MavMessage;
+pub use mavlink::error::MessageReadError;
+pub use position::{MavlinkDecoder, make_stream_requests};
+pub use traffic::make_adsb_vehicle;
+
+/// `MAV_COMP_ID_ADSB`: the node is a traffic receiver on board the vehicle.
+const OWN_COMPONENT_ID: u8 = 156;
+
+/// Numbers and serializes the MAVLink 2 frames of one link.
+#[derive(Debug)]
+pub struct MavlinkEncoder {
+    header: MavHeader,
+}
+
+impl MavlinkEncoder {
+    /// `system_id` is the vehicle's.
+    pub fn new(system_id: u8) -> Self {
+        Self {
+            header: MavHeader {
+                system_id: system_id.into(),
+                component_id: OWN_COMPONENT_ID,
+                sequence: 0,
+            },
+        }
+    }
+
+    pub fn encode(&mut self, message: &MavMessage) -> Vec<u8> {
+        let mut frame = MAVLinkV2MessageRaw::new();
+        frame.serialize_message(self.header, message);
+        self.header.sequence = self.header.sequence.wrapping_add(1);
+        frame.raw_bytes().to_vec()
+    }
+}
+
+/// Returns the message that announces the node to autopilots and routers.
+pub fn make_heartbeat() -> MavMessage {
+    MavMessage::HEARTBEAT(HEARTBEAT_DATA {
+        mavtype: MavType::MAV_TYPE_ADSB,
+        autopilot: MavAutopilot::MAV_AUTOPILOT_INVALID,
+        system_status: MavState::MAV_STATE_ACTIVE,
+        mavlink_version: 3,
+        ..HEARTBEAT_DATA::default()
+    })
+}

@@ -1,0 +1,215 @@
+//! Fire perimeters as agencies publish them: GeoJSON, KML and KMZ.
+
+mod geojson;
+mod kml;
+mod outline;
+
+use firemesh_types::{Perimeter, UnixMs};
+use geo::orient::Direction;
+use geo::{
+    BooleanOps, BoundingRect, Coord, GeodesicArea, Intersects, LineString, MultiPolygon, Orient,
+    Polygon, unary_union,
+};
+
+/// Upper bound of a file, and of the KML inside a KMZ.
+pub const MAX_FILE_BYTES: usize = 64 << 20;
+pub const MAX_VERTEX_COUNT: usize = 500_000;
+
+const SQUARE_METRES_PER_ACRE: f64 = 4_046.856_422_4;
+
+/// The polygon features of a file.
+#[derive(Debug, Default)]
+pub struct PerimeterFile {
+    pub features: Vec<Feature>,
+    /// Points and lines, which enclose nothing.
+    pub ignored_geometry_count: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Feature {
+    pub name: Option<String>,
+    pub mapped_time_ms: Option<UnixMs>,
+    /// Closed, with x as longitude. Shells and holes are not told apart, because published files
+    /// list detached burns as holes and islands as shells.
+    pub rings: Vec<LineString>,
+}
+
+/// The burned ground of a file, without its unburned islands.
+#[derive(Debug)]
+pub struct BurnedArea(MultiPolygon);
+
+/// A perimeter that fits the signed payload.
+#[derive(Debug)]
+pub struct SimplifiedPerimeter {
+    pub perimeter: Perimeter,
+    pub payload: Vec<u8>,
+    /// The outline lies at most this far outside the mapped one, apart from what it encloses.
+    pub max_growth_m: f64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("the file is over the limit of {} MiB", MAX_FILE_BYTES >> 20)]
+    FileTooLarge,
+    #[error("the file has {0} vertices, over the limit of {MAX_VERTEX_COUNT}")]
+    TooManyVertices(usize),
+    #[error("expected GeoJSON, KML or KMZ")]
+    UnknownFormat,
+    #[error("invalid GeoJSON: {0}")]
+    GeoJson(#[from] serde_json::Error),
+    #[error("the download is incomplete: the server set exceededTransferLimit")]
+    IncompleteDownload,
+    #[error("invalid KML: {0}")]
+    Xml(#[from] roxmltree::Error),
+    #[error("line {line}: coordinate {tuple:?} is not longitude,latitude[,altitude]")]
+    KmlCoordinate { line: u32, tuple: String },
+    #[error("the KML has a NetworkLink, so its content is elsewhere; download the linked file")]
+    NetworkLink,
+    #[error("invalid KMZ: {0}")]
+    Zip(#[from] zip::result::ZipError),
+    #[error("the archive holds no .kml file; convert a shapefile to GeoJSON first")]
+    NoKmlInArchive,
+    #[error("the file holds no polygon")]
+    NoPolygon,
+    #[error(
+        "coordinate {0},{1} is not longitude,latitude in degrees; \
+         reproject the file to WGS84 (EPSG:4326) with longitude first"
+    )]
+    NotDegrees(f64, f64),
+    #[error("a ring spans over 180 degrees of longitude; split it at the antimeridian")]
+    CrossesAntimeridian,
+    #[error("no feature is named {name:?}; the names are {known_names:?}")]
+    UnknownName {
+        name: String,
+        known_names: Vec<String>,
+    },
+    #[error("the perimeter does not fit the signed payload even when grown by {0:.0} m")]
+    TooComplex(f64),
+}
+
+impl PerimeterFile {
+    /// Tells the format from the content.
+    pub fn parse(bytes: &[u8]) -> Result<Self, ImportError> {
+        if bytes.len() > MAX_FILE_BYTES {
+            return Err(ImportError::FileTooLarge);
+        }
+        let mut file = if bytes.starts_with(b"PK") {
+            kml::parse_archive(bytes)?
+        } else {
+            let text = decode_text(bytes);
+            match text.trim_start().chars().next() {
+                Some('{') => geojson::parse(&text)?,
+                Some('<') => kml::parse(&text)?,
+                _ => return Err(ImportError::UnknownFormat),
+            }
+        };
+        for feature in &mut file.features {
+            feature.rings.retain(|ring| !ring.0.is_empty());
+            feature.rings.iter_mut().for_each(LineString::close);
+        }
+        file.features.retain(|feature| !feature.rings.is_empty());
+        file.validate()?;
+        Ok(file)
+    }
+
+    /// Keeps only the features called `name`, in any letter case.
+    pub fn select_fire(&mut self, name: &str) -> Result<(), ImportError> {
+        let known_names = self.list_names();
+        self.features.retain(|feature| {
+            (feature.name.as_ref()).is_some_and(|known| known.eq_ignore_ascii_case(name.trim()))
+        });
+        if self.features.is_empty() {
+            let name = name.to_owned();
+            return Err(ImportError::UnknownName { name, known_names });
+        }
+        Ok(())
+    }
+
+    /// Returns the distinct feature names, sorted.
+    pub fn list_names(&self) -> Vec<String> {
+        let names = self
+            .features
+            .iter()
+            .filter_map(|feature| feature.name.clone());
+        Vec::from_iter(std::collections::BTreeSet::from_iter(names))
+    }
+
+    /// Returns the oldest feature's mapping time, or `None` if any feature has none.
+    pub fn get_mapped_time_ms(&self) -> Option<UnixMs> {
+        (self.features.iter().map(|feature| feature.mapped_time_ms)).min()?
+    }
+
+    pub fn count_vertices(&self) -> usize {
+        self.iterate_rings().map(|ring| ring.0.len()).sum()
+    }
+
+    /// Applies the even-odd rule to each feature's rings, and unites the features.
+    pub fn compute_burned_area(&self) -> BurnedArea {
+        let areas: Vec<_> = (self.features.iter())
+            .map(|feature| {
+                let rings = feature.rings.iter();
+                MultiPolygon::from_iter(rings.map(|ring| Polygon::new(ring.clone(), Vec::new())))
+                    .union(&MultiPolygon::empty())
+            })
+            .collect();
+        BurnedArea(unary_union(&areas))
+    }
+
+    /// Returns the finest outline that encloses every ring and fits the signed payload.
+    pub fn simplify_outward(
+        &self,
+        name: &str,
+        mapped_time_ms: Option<UnixMs>,
+        signed_time_ms: UnixMs,
+    ) -> Result<SimplifiedPerimeter, ImportError> {
+        let perimeter = Perimeter {
+            name: name.to_owned(),
+            mapped_time_ms,
+            signed_time_ms,
+            polygons: Vec::new(),
+        };
+        outline::fit_outline(&Vec::from_iter(self.iterate_rings()), perimeter)
+    }
+
+    fn iterate_rings(&self) -> impl Iterator<Item = &LineString> {
+        self.features.iter().flat_map(|feature| &feature.rings)
+    }
+
+    fn validate(&self) -> Result<(), ImportError> {
+        match self.count_vertices() {
+            0 => return Err(ImportError::NoPolygon),
+            1..=MAX_VERTEX_COUNT => {}
+            vertex_count => return Err(ImportError::TooManyVertices(vertex_count)),
+        }
+        let is_degrees = |vertex: &Coord| vertex.x.abs() <= 180.0 && vertex.y.abs() <= 90.0;
+        for ring in self.iterate_rings() {
+            if let Some(vertex) = ring.coords().find(|vertex| !is_degrees(vertex)) {
+                return Err(ImportError::NotDegrees(vertex.x, vertex.y));
+            }
+            if ring
+                .bounding_rect()
+                .is_some_and(|bounds| bounds.width() > 180.0)
+            {
+                return Err(ImportError::CrossesAntimeridian);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl BurnedArea {
+    /// Returns the area on the WGS84 ellipsoid.
+    pub fn compute_acres(&self) -> f64 {
+        self.0.orient(Direction::Default).geodesic_area_signed() / SQUARE_METRES_PER_ACRE
+    }
+
+    pub fn contains_point(&self, latitude_deg: f64, longitude_deg: f64) -> bool {
+        self.0
+            .intersects(&Coord::from([longitude_deg, latitude_deg]))
+    }
+}
+
+/// Decodes UTF-8, or the encoding that a byte-order mark names.
+fn decode_text(bytes: &[u8]) -> std::borrow::Cow<'_, str> {
+    encoding_rs::UTF_8.decode(bytes).0
+}

@@ -1,0 +1,198 @@
+//! Perimeter import and outward simplification.
+
+mod samples;
+
+use std::f64::consts::TAU;
+use std::io::{Cursor, Write};
+
+use firemesh_interop::perimeter::{Feature, PerimeterFile};
+use firemesh_types::Perimeter;
+use geo::{Area, BooleanOps, LineString, MultiPolygon, Polygon};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+const SQUARE_KML: &str = "<kml><Folder><Placemark><name>Oak</name><MultiGeometry><Polygon>\
+    <outerBoundaryIs><LinearRing><coordinates>-120, 37,5 -119.99,37 <!-- x --> -119.99,37.01\r\n\
+    -120,37.01</coordinates></LinearRing></outerBoundaryIs></Polygon></MultiGeometry></Placemark>\
+    </Folder></kml>";
+const SQUARE_GEOJSON: &str =
+    r#"{"type":"Polygon","coordinates":[[[-120,37],[-119.99,37],[-119.99,37.01],[-120,37.01]]]}"#;
+
+fn make_archive(member_name: &str, content: &[u8]) -> Vec<u8> {
+    let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    let options = zip::write::SimpleFileOptions::default();
+    writer.start_file(member_name, options).unwrap();
+    writer.write_all(content).unwrap();
+    writer.finish().unwrap().into_inner()
+}
+
+/// Returns the decoded payload, after checking that it contains every ring of `file`.
+fn simplify_and_check_containment(file: &PerimeterFile) -> (MultiPolygon, f64) {
+    let simplified = file.simplify_outward("Test", None, 0).unwrap();
+    let outline: MultiPolygon = (Perimeter::decode(&simplified.payload).unwrap().polygons)
+        .iter()
+        .map(|polygon| {
+            let vertices = polygon.iter().map(|vertex| vertex.to_degrees());
+            Polygon::new(vertices.collect(), Vec::new())
+        })
+        .collect();
+    let indexed_outline = geo::indexed::IntervalTreeMultiPolygon::new(&outline);
+    for ring in file.features.iter().flat_map(|feature| &feature.rings) {
+        let outside = Polygon::new(ring.clone(), Vec::new()).difference(&outline);
+        assert_eq!(outside.unsigned_area(), 0.0);
+        // A ring without area has no difference, so test its vertices too.
+        for vertex in ring {
+            assert!(geo::Contains::contains(&indexed_outline, vertex));
+        }
+    }
+    (outline, simplified.max_growth_m)
+}
+
+#[test]
+fn published_perimeters_give_their_area_and_probe_results() {
+    let oak_probes = [
+        (37.542010, -119.864070, true),
+        (37.540656, -119.864701, false),
+    ];
+    let eaton_probes = [
+        (34.199267, -118.097835, true),
+        (34.184412, -118.136469, true),
+    ];
+    let moose_probes = [
+        (46.801768, -115.210871, true),
+        (46.801293, -115.150746, false),
+    ];
+    for (name, expected_acres, probes) in [
+        ("eaton_2025.geojson", 13911.9, eaton_probes),
+        ("moose_mountain_2026.geojson", 5831.7, moose_probes),
+        ("oak_2022.geojson", 19243.9, oak_probes),
+        ("oak_2022.derived.kml", 19243.9, oak_probes),
+    ] {
+        let Some(bytes) = samples::read_sample(&format!("perimeters/{name}")) else {
+            return;
+        };
+        let file = PerimeterFile::parse(&bytes).unwrap();
+        let area = file.compute_burned_area();
+        let acres = area.compute_acres();
+        assert!((acres - expected_acres).abs() < 0.15, "{name}: {acres}");
+        let (outline, max_growth_m) = simplify_and_check_containment(&file);
+        assert!(max_growth_m < 20.0, "{name}: {max_growth_m}");
+        for (latitude_deg, longitude_deg, is_burned) in probes {
+            assert_eq!(area.contains_point(latitude_deg, longitude_deg), is_burned);
+            // Islands are unburned, but inside the outline that alerts use.
+            let point = geo::Point::new(longitude_deg, latitude_deg);
+            assert!(geo::Contains::contains(&outline, &point), "{name}");
+        }
+        let expected_time_ms = name.starts_with("moose").then_some(1_788_552_720_000);
+        assert_eq!(file.get_mapped_time_ms(), expected_time_ms);
+    }
+}
+
+#[test]
+fn all_formats_and_encodings_give_the_same_area() {
+    let utf16 = format!("\u{FEFF}{SQUARE_GEOJSON}");
+    for bytes in [
+        SQUARE_GEOJSON.into(),
+        format!("\u{FEFF}\r\n{SQUARE_GEOJSON}").into_bytes(),
+        utf16.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        SQUARE_KML.into(),
+        make_archive("files/Fire.KML", SQUARE_KML.as_bytes()),
+    ] {
+        let area = PerimeterFile::parse(&bytes).unwrap().compute_burned_area();
+        // 890.1 m by 1109.8 m.
+        assert!((area.compute_acres() - 244.1).abs() < 0.1);
+        assert!(area.contains_point(37.005, -119.995));
+        assert!(!area.contains_point(37.015, -119.995));
+    }
+}
+
+#[test]
+fn overlapping_features_are_united() {
+    let feature = format!(r#"{{"type":"Feature","properties":null,"geometry":{SQUARE_GEOJSON}}}"#);
+    let text = format!(r#"{{"type":"FeatureCollection","features":[{feature},{feature}]}}"#);
+    let file = PerimeterFile::parse(text.as_bytes()).unwrap();
+    assert!((file.compute_burned_area().compute_acres() - 244.1).abs() < 0.1);
+}
+
+#[test]
+fn unusable_files_are_refused_with_their_cause() {
+    let incomplete =
+        r#"{"type":"FeatureCollection","properties":{"exceededTransferLimit":true},"features":[]}"#;
+    let cases: [(Vec<u8>, &str); 10] = [
+        (Vec::new(), "expected GeoJSON, KML or KMZ"),
+        (SQUARE_GEOJSON[..40].into(), "line 1"),
+        (SQUARE_GEOJSON.replace("-120", "500000").into(), "reproject"),
+        (SQUARE_GEOJSON.replace("-120", "170").into(), "antimeridian"),
+        (
+            r#"{"type":"Point","coordinates":[1,2]}"#.into(),
+            "no polygon",
+        ),
+        (incomplete.into(), "incomplete"),
+        ("<kml><NetworkLink/></kml>".into(), "NetworkLink"),
+        (SQUARE_KML.replace("37,5", "north").into(), "line 1"),
+        (make_archive("fire.shp", b""), "no .kml file"),
+        (make_archive("doc.kml", &vec![b' '; 65 << 20]), "64 MiB"),
+    ];
+    for (bytes, expected_text) in cases {
+        let message = PerimeterFile::parse(&bytes).unwrap_err().to_string();
+        assert!(message.contains(expected_text), "{message}");
+    }
+}
+
+/// Returns a ring that may be a point, a line, spiky or self-intersecting, in either direction.
+fn generate_ring(rng: &mut ChaCha8Rng, vertex_count: usize, radius_deg: f64) -> LineString {
+    let centre = [-120.0, 37.0].map(|degrees| degrees + rng.random_range(-0.05..0.05));
+    let direction = if rng.random() { TAU } else { -TAU };
+    let noise_deg = radius_deg * rng.random_range(0.1..20.0) / vertex_count as f64;
+    let mut radius_factor: f64 = 1.0;
+    let mut ring: LineString = (0..vertex_count)
+        .map(|index| {
+            radius_factor = (radius_factor + rng.random_range(-0.01..0.01)).clamp(0.3, 1.5);
+            let angle = direction * index as f64 / vertex_count as f64;
+            [(centre[0], angle.cos()), (centre[1], angle.sin())].map(|(centre_deg, axis)| {
+                let noise = rng.random_range(-noise_deg..noise_deg);
+                centre_deg + radius_deg * radius_factor * axis + noise
+            })
+        })
+        .collect();
+    ring.close();
+    ring
+}
+
+fn make_file(rings: Vec<LineString>) -> PerimeterFile {
+    let mut file = PerimeterFile::default();
+    file.features.push(Feature {
+        rings,
+        ..Feature::default()
+    });
+    file
+}
+
+#[test]
+fn outline_of_50_000_vertices_fits_the_payload_and_contains_the_original() {
+    let ring = generate_ring(&mut ChaCha8Rng::seed_from_u64(1), 50_000, 0.1);
+    let (_, max_growth_m) = simplify_and_check_containment(&make_file(vec![ring]));
+    assert!(max_growth_m < 300.0, "{max_growth_m}");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 96,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn outline_contains_every_ring(seed: u64, ring_count in 1..8_usize) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let rings = (0..ring_count).map(|_| {
+            let vertex_count = 2_f64.powf(rng.random_range(0.0..12.5)) as usize;
+            let radius_deg = 10_f64.powf(rng.random_range(-6.0..-1.3));
+            generate_ring(&mut rng, vertex_count, radius_deg)
+        });
+        simplify_and_check_containment(&make_file(rings.collect()));
+    }
+}

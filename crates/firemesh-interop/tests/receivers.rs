@@ -1,0 +1,222 @@
+//! NMEA and gpsd decoding, against receivers' logs and gpsd's own reading of them.
+
+mod samples;
+
+use firemesh_interop::ReceiverEpoch;
+use firemesh_interop::geoid::Geoid;
+use firemesh_interop::gpsd::GpsdDecoder;
+use firemesh_interop::nmea::NmeaDecoder;
+use firemesh_interop::time::{WEEK_ROLLOVER_MS, format_time, parse_time};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+const GGA: &str = "GPGGA,235959.00,4404.1305,N,12118.8515,W,1,11,0.8,1127.4,M,-19.6,M,,";
+const RMC: &str = "GNRMC,235959.00,A,4404.1305,N,12118.8515,W,10.0,90.0,311226,,,A";
+
+fn append_checksum(body: &[u8]) -> Vec<u8> {
+    let checksum = body.iter().fold(0, |checksum, byte| checksum ^ byte);
+    [b"$", body, format!("*{checksum:02X}\r\n").as_bytes()].concat()
+}
+
+fn decode_sentence(decoder: &mut NmeaDecoder, body: &str) -> Vec<ReceiverEpoch> {
+    decoder.decode_line(&append_checksum(body.as_bytes()))
+}
+
+fn decode_log(log: &[u8]) -> Vec<ReceiverEpoch> {
+    let mut decoder = NmeaDecoder::default();
+    let lines = log.split(|&byte| byte == b'\n');
+    let mut epochs = Vec::from_iter(lines.flat_map(|line| decoder.decode_line(line)));
+    epochs.extend(decoder.finish());
+    epochs
+}
+
+#[test]
+fn epoch_is_emitted_with_its_last_sentence_and_only_once() {
+    for [first, second] in [[GGA, RMC], [RMC, GGA]] {
+        let mut decoder = NmeaDecoder::default();
+        assert_eq!(decode_sentence(&mut decoder, first), []);
+        let epoch = decode_sentence(&mut decoder, second)[0].epoch;
+        assert_eq!(format_time(epoch.time_ms), "2026-12-31T23:59:59.000Z");
+        let fix = epoch.fix.unwrap();
+        assert!((fix.longitude_deg + 121.314_191_67).abs() < 1e-8);
+        assert!((fix.altitude_hae_m.unwrap() - 1107.8).abs() < 1e-3);
+        let [north_mps, east_mps] = fix.ground_velocity_mps.unwrap();
+        assert!(north_mps.abs() < 1e-6 && (east_mps - 5.144).abs() < 1e-3);
+        assert_eq!(decode_sentence(&mut decoder, second), []);
+        assert_eq!(decoder.finish(), None);
+    }
+}
+
+#[test]
+fn receiver_without_gga_is_not_waited_for() {
+    let mut decoder = NmeaDecoder::default();
+    let mut last_time_ms = None;
+    for second in 0..5 {
+        let epochs = decode_sentence(
+            &mut decoder,
+            &RMC.replace("235959", &format!("12000{second}")),
+        );
+        last_time_ms = epochs.last().map(|epoch| epoch.epoch.time_ms);
+    }
+    assert_eq!(last_time_ms, parse_time("2026-12-31T12:00:04Z").ok());
+}
+
+#[test]
+fn gga_after_midnight_gets_the_next_date() {
+    let mut decoder = NmeaDecoder::default();
+    for body in [GGA, RMC, &GGA.replace("235959", "000000")] {
+        decode_sentence(&mut decoder, body);
+    }
+    let time_ms = decoder.finish().unwrap().epoch.time_ms;
+    assert_eq!(format_time(time_ms), "2027-01-01T00:00:00.000Z");
+}
+
+#[test]
+fn unmeasured_positions_are_not_fixes_and_need_an_earlier_fix_for_their_time() {
+    for quality in ["0", "6", "7", "8"] {
+        let unmeasured = GGA.replace(",W,1,", &format!(",W,{quality},"));
+        let mut decoder = NmeaDecoder::default();
+        assert_eq!(decode_sentence(&mut decoder, &unmeasured), []);
+        assert_eq!(decode_sentence(&mut decoder, RMC), []);
+        for body in [GGA, RMC] {
+            decode_sentence(&mut decoder, &body.replace("235959", "235958"));
+        }
+        assert_eq!(
+            decode_sentence(&mut decoder, &unmeasured)[0].epoch.fix,
+            None
+        );
+    }
+}
+
+#[test]
+fn missing_separation_comes_from_the_geoid_model() {
+    let mut decoder = NmeaDecoder::default();
+    decode_sentence(&mut decoder, RMC);
+    let epoch = decode_sentence(&mut decoder, &GGA.replace("-19.6", ""))[0];
+    assert!((epoch.epoch.fix.unwrap().altitude_hae_m.unwrap() - 1107.8).abs() < 1.0);
+}
+
+#[test]
+fn geoid_model_agrees_with_receivers_on_four_continents() {
+    for (latitude_deg, longitude_deg, receiver_separation_m) in [
+        (41.575, -93.751, -31.4),
+        (55.687, 37.621, 14.5),
+        (31.248, 121.587, 8.3),
+        (-33.681, 151.289, 22.4),
+    ] {
+        let separation_m = Geoid::default().compute_separation_m(latitude_deg, longitude_deg);
+        assert!(
+            (separation_m - receiver_separation_m).abs() < 3.0,
+            "{separation_m}"
+        );
+    }
+}
+
+#[test]
+fn nmea_logs_and_gpsd_reports_of_them_give_the_same_fixes() {
+    for name in [
+        "beidou-gb",
+        "bu353-glonass",
+        "gp-320fw-2019-04-07-coldboot",
+        "mt3339",
+        "mtk-3301",
+        "neo-m8n",
+        "nmea-rtk",
+        "sl869",
+    ] {
+        let Some(log) = samples::read_sample(&format!("nmea/{name}.log")) else {
+            return;
+        };
+        let nmea_epochs = decode_log(&log);
+        assert!(
+            nmea_epochs[0].epoch.fix.is_some(),
+            "{name}: cold-start time"
+        );
+        let reports = samples::read_sample(&format!("nmea/{name}.log.chk")).unwrap();
+        let mut decoder = GpsdDecoder::default();
+        let mut compared_count = 0;
+        for expected in
+            (reports.split(|&byte| byte == b'\n')).flat_map(|line| decoder.decode_line(line))
+        {
+            let Some(expected_fix) = expected.epoch.fix else {
+                continue;
+            };
+            let is_same_time = |actual: &&ReceiverEpoch| {
+                (actual.epoch.time_ms - expected.epoch.time_ms) % WEEK_ROLLOVER_MS == 0
+            };
+            let actual = nmea_epochs.iter().find(is_same_time);
+            let context = format!("{name}: {actual:?}, {expected:?}");
+            let fix = actual.and_then(|actual| actual.epoch.fix).expect(&context);
+            assert!(
+                (fix.latitude_deg - expected_fix.latitude_deg).abs() < 1e-7,
+                "{context}"
+            );
+            assert!(
+                (fix.longitude_deg - expected_fix.longitude_deg).abs() < 1e-7,
+                "{context}"
+            );
+            if let Some((actual_m, expected_m)) =
+                fix.altitude_hae_m.zip(expected_fix.altitude_hae_m)
+            {
+                assert!((actual_m - expected_m).abs() < 0.01, "{context}");
+            }
+            compared_count += 1;
+        }
+        // The cold start has too few 3D fixes for gpsd's time to settle.
+        assert!(compared_count > 0 || name == "mtk-3301", "{name}");
+    }
+}
+
+#[test]
+fn gpsd_time_settles_and_partial_reports_merge() {
+    let mut decoder = GpsdDecoder::default();
+    let mut decode_report = |second: u8, fields: &str| {
+        let line = format!(
+            r#"{{"class":"TPV","time":"2027-01-01T00:00:0{second}.000Z","lat":44,"lon":-121,{fields}}}"#
+        );
+        decoder.decode_line(line.as_bytes())
+    };
+    for second in [0, 1] {
+        assert_eq!(
+            decode_report(second, r#""mode":3,"altHAE":80,"speed":0"#),
+            []
+        );
+    }
+    assert_eq!(decode_report(2, r#""mode":3,"altHAE":80,"altMSL":100"#), []);
+    let merged = decode_report(2, r#""mode":3,"speed":2,"track":0"#)[0];
+    assert_eq!(merged.geoid_separation_m, Some(-20.0));
+    assert_eq!(
+        merged.epoch.fix.unwrap().ground_velocity_mps,
+        Some([2.0, 0.0])
+    );
+    assert_eq!(
+        decode_report(3, r#""mode":3,"status":5"#)[0].epoch.fix,
+        None
+    );
+    assert_eq!(decode_report(4, r#""mode":1"#)[0].epoch.fix, None);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 4096,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn damaged_sentences_never_give_a_position_off_the_earth(
+        edits in prop::collection::vec((0..3_usize, 0..35_usize, "[-0-9.,*$eEnNAV\u{e9}]{0,3}"), 1..4),
+    ) {
+        let mut bodies = [GGA, RMC, "GPZDA,235959.00,31,12,2026,00,00"].map(Vec::from);
+        for (body_index, index, text) in edits {
+            let body = &mut bodies[body_index];
+            let index = index * 2 % body.len();
+            body.splice(index..=index, text.into_bytes());
+        }
+        let log = bodies.map(|body| append_checksum(&body)).concat();
+        for fix in decode_log(&log).iter().filter_map(|epoch| epoch.epoch.fix) {
+            prop_assert!(fix.latitude_deg.abs() < 90.0 && fix.longitude_deg.abs() <= 180.0);
+        }
+    }
+}
