@@ -38,6 +38,7 @@ impl Default for CotStyle {
 
 impl CotStyle {
     /// Returns the event for `entry`, or `None` if the unit has never had a position.
+    /// `age_ms` is the age of the position, if known.
     ///
     /// ATAK times a marker from its arrival, by `stale - start`. So `stale` is tied to the fix, and
     /// equals `start` for any position that must not look current. The label gives the reason.
@@ -45,21 +46,22 @@ impl CotStyle {
         &self,
         profile: &UnitProfile,
         entry: &PictureEntry,
+age_ms: Option<u64>,
         now_ms: UnixMs,
     ) -> Option<String> {
         let fix = entry.report.fix?;
-        let time_ms = fix.time_ms.min(now_ms);
-        let age_s = now_ms.saturating_sub(time_ms) / 1000;
+        let time_ms = now_ms.saturating_sub_unsigned(age_ms.unwrap_or(0));
+let age = age_ms.map_or("?".into(), |age_ms| format!("{}s", age_ms / 1000));
         let expiry_ms = time_ms + i64::from(self.stale_after_s) * 1000;
         let warning = match entry.trust {
             Trust::Untrusted => Some("UNTRUSTED"),
             Trust::Revoked => Some("REVOKED"),
             Trust::Trusted if !entry.report.has_fix => Some("NO FIX"),
-            Trust::Trusted if expiry_ms <= now_ms => Some("STALE"),
+            Trust::Trusted if age_ms.is_none() || expiry_ms <= now_ms => Some("STALE"),
             Trust::Trusted => entry.suspicion.map(|_| "SUSPECT"),
         };
         let (label, stale_ms) = match warning {
-            Some(warning) => (format!("{} [{warning} {age_s}s]", profile.callsign), now_ms),
+            Some(warning) => (format!("{} [{warning} {age}]", profile.callsign), now_ms),
             None => (profile.callsign.clone(), expiry_ms),
         };
         let mut event_type = match profile.kind {

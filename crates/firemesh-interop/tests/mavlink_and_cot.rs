@@ -122,7 +122,7 @@ fn make_profile() -> UnitProfile {
 #[test]
 fn adsb_vehicle_has_sea_level_altitude_and_its_age_rounded_up() {
     let make_report =
-        |fix: &Fix| match make_adsb_vehicle(&make_profile(), fix, &FIX, -19.6, BOOT_TIME_MS + 1001)
+        |fix: &Fix| match make_adsb_vehicle(&make_profile(), fix, &FIX, -19.6, 1001)
         {
             MavMessage::ADSB_VEHICLE(report) => report,
             other => panic!("unexpected message {other:?}"),
@@ -171,7 +171,7 @@ fn cot_event_looks_current_only_for_a_fresh_trusted_fix() {
         (revoked, 2000, " [REVOKED 2s]"),
         (suspect, 2000, " [SUSPECT 2s]"),
     ] {
-        let text = CotStyle::default().encode_event(&make_profile(), &entry, FIX.time_ms + age_ms);
+        let text = CotStyle::default().encode_event(&make_profile(), &entry, Some(age_ms as u64), FIX.time_ms + age_ms);
         let document = roxmltree::Document::parse(text.as_ref().unwrap()).unwrap();
         let get_attribute =
             |name: &str| document.descendants().find_map(|node| node.attribute(name));

@@ -97,18 +97,16 @@ fn missing_separation_comes_from_the_geoid_model() {
 }
 
 #[test]
-fn geoid_model_agrees_with_receivers_on_four_continents() {
-    for (latitude_deg, longitude_deg, receiver_separation_m) in [
-        (41.575, -93.751, -31.4),
-        (55.687, 37.621, 14.5),
-        (31.248, 121.587, 8.3),
-        (-33.681, 151.289, 22.4),
+fn geoid_model_agrees_with_the_egm96_grid_of_proj() {
+    // From `cct +proj=vgridshift +grids=egm96_15.gtx +multiplier=1`.
+    for (latitude_deg, longitude_deg, expected_m) in [
+        (41.57, -93.75, -31.389),
+        (55.69, 37.62, 14.417),
+        (31.25, 121.59, 11.561),
+        (-33.68, 151.29, 23.084),
     ] {
         let separation_m = Geoid::default().compute_separation_m(latitude_deg, longitude_deg);
-        assert!(
-            (separation_m - receiver_separation_m).abs() < 3.0,
-            "{separation_m}"
-        );
+        assert!((separation_m - expected_m).abs() < 0.2, "{separation_m}");
     }
 }
 
@@ -162,8 +160,9 @@ fn nmea_logs_and_gpsd_reports_of_them_give_the_same_fixes() {
             }
             compared_count += 1;
         }
-        // The cold start has too few 3D fixes for gpsd's time to settle.
-        assert!(compared_count > 0 || name == "mtk-3301", "{name}");
+        // These two logs have too few dated 3D fixes for gpsd's time to settle.
+let is_short = ["beidou-gb", "gp-320fw-2019-04-07-coldboot"].contains(&name);
+assert!(compared_count > 0 || is_short, "{name}");
     }
 }
 

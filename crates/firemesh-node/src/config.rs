@@ -6,6 +6,8 @@ use anyhow::Context;
 use serde::Deserialize;
 
 use crate::api::ApiConfig;
+use crate::output::OutputConfig;
+use crate::position::PositionConfig;
 use crate::radio::RadioConfig;
 
 /// Relative paths in the file are relative to its directory.
@@ -21,6 +23,9 @@ pub struct NodeConfig {
     pub radio: RadioConfig,
     #[serde(default)]
     pub api: ApiConfig,
+    pub position: Option<PositionConfig>,
+    #[serde(default)]
+    pub output: OutputConfig,
 }
 
 impl NodeConfig {
@@ -39,6 +44,7 @@ impl NodeConfig {
         resolve(&mut self.roster_file);
         resolve(&mut self.state_directory);
         self.api.resolve_paths(base_directory);
+if let Some(position) = &mut self.position { position.resolve_paths(base_directory); }
     }
 }
 

@@ -16,6 +16,8 @@ use crate::event_loop::EventLoop;
 use crate::handle::NodeHandle;
 use crate::inbox::{Message, create_inbox};
 use crate::radio::stand_in::StandInRadio;
+use crate::radio::udp::UdpRadio;
+use crate::{output, position};
 use crate::radio::{Radio, RadioConfig};
 use crate::shared::NodeState;
 use crate::storage::{DiskObserver, DiskQueue, StateDirectory};
@@ -121,10 +123,13 @@ impl Daemon {
 fn open_radio(config: &RadioConfig) -> anyhow::Result<Box<dyn Radio>> {
     Ok(match config {
         RadioConfig::StandIn(config) => Box::new(StandInRadio::open(config)?),
+RadioConfig::Udp(config) => Box::new(UdpRadio::open(config)?),
     })
 }
 
 /// Starts the threads that reach the protocol through `handle`. Returns the API's address.
 fn start_services(config: &NodeConfig, handle: &NodeHandle) -> anyhow::Result<SocketAddr> {
+    let source = position::start(config.position.as_ref(), handle)?;
+    output::start(&config.output, handle, source)?;
     api::start(&config.api, handle.clone())
 }

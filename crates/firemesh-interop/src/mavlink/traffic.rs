@@ -1,6 +1,6 @@
 //! Other drones as ADSB_VEHICLE reports.
 
-use firemesh_types::{Fix, UnitProfile, UnixMs};
+use firemesh_types::{Fix, UnitProfile};
 use mavlink::dialects::common::{
     ADSB_VEHICLE_DATA, AdsbAltitudeType, AdsbEmitterType, AdsbFlags, MavMessage,
 };
@@ -21,7 +21,7 @@ pub fn make_adsb_vehicle(
     fix: &Fix,
     own_fix: &Fix,
     geoid_separation_m: f64,
-    now_ms: UnixMs,
+    age_ms: u64,
 ) -> MavMessage {
     let position = fix.to_gnss_fix();
     let mut flags = AdsbFlags::ADSB_FLAGS_VALID_COORDS | AdsbFlags::ADSB_FLAGS_VALID_CALLSIGN;
@@ -43,7 +43,6 @@ pub fn make_adsb_vehicle(
     let altitude_mm = (fix.altitude_hae_m.or(own_fix.altitude_hae_m)).map_or(i32::MAX, |hae_m| {
         ((f64::from(hae_m) - geoid_separation_m) * 1000.0).round() as i32
     });
-    let age_ms = u64::try_from(now_ms.saturating_sub(fix.time_ms)).unwrap_or(0);
     MavMessage::ADSB_VEHICLE(ADSB_VEHICLE_DATA {
         ICAO_address: ICAO_ADDRESS_BASE + u32::from(profile.unit.0),
         lat: (position.latitude_deg * 1e7).round() as i32,

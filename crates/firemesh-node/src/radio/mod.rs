@@ -1,6 +1,7 @@
 //! The one interface between the node and its radio.
 
 pub mod stand_in;
+pub mod udp;
 
 use std::io;
 use std::net::SocketAddr;
@@ -13,6 +14,8 @@ use serde::Deserialize;
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum RadioConfig {
+    /// An IP radio.
+    Udp(udp::UdpConfig),
     /// The simulated channel of `firemesh run`.
     StandIn(stand_in::StandInConfig),
 }
@@ -41,6 +44,11 @@ pub trait Radio {
     fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType);
 
     fn load_hop_key(&mut self, hop_key: HopKey);
+
+    /// Tunes to the fallback key, which revoked units hold too, until the next `load_hop_key`.
+    fn load_fallback_hop_key(&mut self, hop_key: HopKey) {
+        self.load_hop_key(hop_key);
+    }
 
     /// Sends what is due at `now`.
     fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome>;

@@ -1,0 +1,70 @@
+//! Hands epochs to the protocol thread.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use firemesh_interop::ReceiverEpoch;
+use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, format_time};
+
+use crate::clock::read_wall_clock_ms;
+use crate::handle::{Command, NodeHandle};
+use crate::warning::ThrottledWarning;
+
+/// The latest geoid separation that the unit's own receiver used.
+#[derive(Clone, Default)]
+pub(crate) struct GeoidSeparation(Arc<Mutex<Option<f64>>>);
+
+impl GeoidSeparation {
+    pub fn get_metres(&self) -> Option<f64> {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn set_metres(&self, separation_m: f64) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(separation_m);
+    }
+}
+
+pub(crate) struct EpochSink {
+    handle: NodeHandle,
+    geoid_separation: GeoidSeparation,
+    warning: ThrottledWarning,
+}
+
+impl EpochSink {
+    pub(super) fn new(handle: NodeHandle, geoid_separation: GeoidSeparation) -> Self {
+        Self {
+            handle,
+            geoid_separation,
+            warning: ThrottledWarning::default(),
+        }
+    }
+
+    pub fn send_epochs(&mut self, epochs: impl IntoIterator<Item = ReceiverEpoch>) {
+        for ReceiverEpoch {
+            mut epoch,
+            geoid_separation_m,
+        } in epochs
+        {
+            let reported_ms = epoch.time_ms;
+            if reported_ms < EARLIEST_LIVE_TIME_MS {
+                // The system clock only selects the 19.6-year period. It never supplies the time.
+                epoch.time_ms = correct_week_rollover(reported_ms, read_wall_clock_ms());
+                let is_corrected = epoch.time_ms >= EARLIEST_LIVE_TIME_MS;
+                self.warning.print(format_args!(
+                    "the receiver reports {}: {}",
+                    format_time(reported_ms),
+                    match is_corrected {
+                        true => "corrected for the GPS week rollover",
+                        false => "ignored; to correct a week rollover, set the system clock",
+                    }
+                ));
+                if !is_corrected {
+                    continue;
+                }
+            }
+            if let Some(separation_m) = geoid_separation_m {
+                self.geoid_separation.set_metres(separation_m);
+            }
+            self.handle.send_command(Command::Gnss(epoch));
+        }
+    }
+}

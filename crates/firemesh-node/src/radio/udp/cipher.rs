@@ -1,0 +1,167 @@
+//! The datagram format: version, 12-byte nonce, then the frame under ChaCha20-Poly1305.
+//!
+//! The nonce is 8 random bytes, drawn at each start, and a 32-bit counter. The random part also
+//! identifies the node's own echoes.
+
+use std::io;
+use std::time::Duration;
+
+use chacha20poly1305::aead::{Aead, Payload};
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+use firemesh_types::{FrameType, HopKey, Monotonic};
+
+pub(super) const CIPHER_OVERHEAD_BYTES: usize = 1 + NONCE_BYTES + TAG_BYTES;
+
+const FORMAT_VERSION: u8 = 1;
+const SENDER_ID_BYTES: usize = 8;
+const NONCE_BYTES: usize = SENDER_ID_BYTES + size_of::<u32>();
+const TAG_BYTES: usize = 16;
+const KEY_CONTEXT: &str = "firemesh 2027-01 UDP radio datagram key";
+/// Nodes change keys by their own clocks, so the replaced key is still heard for a moment.
+const REPLACED_KEY_LIFETIME: Duration = Duration::from_secs(10);
+
+pub(super) struct DatagramCipher {
+    sender_id: [u8; SENDER_ID_BYTES],
+    counter: u32,
+    current_key: Option<HopKey>,
+    replaced_key: Option<(HopKey, Monotonic)>,
+    fallback_key: Option<HopKey>,
+    is_on_fallback: bool,
+}
+
+impl DatagramCipher {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            sender_id: getrandom::u64()?.to_le_bytes(),
+            counter: 0,
+            current_key: None,
+            replaced_key: None,
+            fallback_key: None,
+            is_on_fallback: false,
+        })
+    }
+
+    pub fn load_current_key(&mut self, hop_key: HopKey, now: Monotonic) {
+        let key = derive_key(hop_key);
+        if let Some(previous) = self.current_key.replace(key).filter(|&previous| previous != key) {
+            self.replaced_key = Some((previous, now + REPLACED_KEY_LIFETIME));
+        }
+        self.is_on_fallback = false;
+    }
+
+    pub fn load_fallback_key(&mut self, hop_key: HopKey) {
+        self.fallback_key = Some(derive_key(hop_key));
+        self.is_on_fallback = true;
+    }
+
+    /// Returns `None` while there is no key. Revoked units hold the fallback key, so it protects
+    /// only records, and everything with a position stays under the current key.
+    pub fn encrypt(&mut self, frame: &[u8], frame_type: FrameType) -> Option<Vec<u8>> {
+        let key = match frame_type {
+            FrameType::Record if self.is_on_fallback => self.fallback_key?,
+            _ => self.current_key?,
+        };
+        if self.counter == u32::MAX {
+            self.sender_id = getrandom::u64().ok()?.to_le_bytes();
+        }
+        self.counter = self.counter.wrapping_add(1);
+        let mut nonce = [0; NONCE_BYTES];
+        nonce[..SENDER_ID_BYTES].copy_from_slice(&self.sender_id);
+        nonce[SENDER_ID_BYTES..].copy_from_slice(&self.counter.to_le_bytes());
+        let cipher = ChaCha20Poly1305::new(&key.0.into());
+        let ciphertext = cipher.encrypt(&nonce.into(), make_payload(frame)).ok()?;
+        Some([&[FORMAT_VERSION][..], &nonce, &ciphertext].concat())
+    }
+
+    /// Returns `None` for an echo, another version, and a datagram that no key in use verifies.
+    pub fn decrypt(&self, datagram: &[u8], now: Monotonic) -> Option<Vec<u8>> {
+        let body = datagram.strip_prefix(&[FORMAT_VERSION])?;
+        let (nonce, ciphertext) = body.split_first_chunk::<NONCE_BYTES>()?;
+        if nonce.starts_with(&self.sender_id) {
+            return None;
+        }
+        let replaced_key = (self.replaced_key).and_then(|(key, expiry)| (now < expiry).then_some(key));
+        let mut keys = [self.current_key, self.fallback_key, replaced_key].into_iter().flatten();
+        keys.find_map(|key| {
+            let cipher = ChaCha20Poly1305::new(&key.0.into());
+            cipher.decrypt(nonce.into(), make_payload(ciphertext)).ok()
+        })
+    }
+}
+
+fn derive_key(hop_key: HopKey) -> HopKey {
+    HopKey(blake3::derive_key(KEY_CONTEXT, &hop_key.0))
+}
+
+fn make_payload(message: &[u8]) -> Payload<'_, 'static> {
+    Payload {
+        msg: message,
+        aad: &[FORMAT_VERSION],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLD_KEY: HopKey = HopKey([1; 32]);
+    const NEW_KEY: HopKey = HopKey([2; 32]);
+    const FALLBACK_KEY: HopKey = HopKey([3; 32]);
+    const START: Monotonic = Monotonic::from_micros(0);
+    const FRAME: &[u8] = b"44.06884,-121.31419";
+
+    fn make_cipher(current_key: HopKey) -> DatagramCipher {
+        let mut cipher = DatagramCipher::new().unwrap();
+        cipher.load_fallback_key(FALLBACK_KEY);
+        cipher.load_current_key(current_key, START);
+        cipher
+    }
+
+    #[test]
+    fn only_an_intact_datagram_of_another_sender_decrypts() {
+        let (mut sender, receiver) = (make_cipher(OLD_KEY), make_cipher(OLD_KEY));
+        let datagram = sender.encrypt(FRAME, FrameType::Uplink).unwrap();
+        assert_eq!(datagram.len(), FRAME.len() + CIPHER_OVERHEAD_BYTES);
+        assert_eq!(receiver.decrypt(&datagram, START).unwrap(), FRAME);
+        assert_eq!(sender.decrypt(&datagram, START), None);
+        for index in 0..datagram.len() {
+            let mut damaged = datagram.clone();
+            damaged[index] ^= 1;
+            assert_eq!(receiver.decrypt(&damaged, START), None);
+            assert_eq!(receiver.decrypt(&datagram[..index], START), None);
+        }
+    }
+
+    #[test]
+    fn revoked_unit_reads_only_records_of_the_fallback_window() {
+        let (mut sender, revoked) = (make_cipher(NEW_KEY), make_cipher(OLD_KEY));
+        let record = sender.encrypt(FRAME, FrameType::Record).unwrap();
+        assert_eq!(revoked.decrypt(&record, START), None);
+        sender.load_fallback_key(FALLBACK_KEY);
+        for frame_type in [FrameType::Uplink, FrameType::Relay, FrameType::Record] {
+            let datagram = sender.encrypt(FRAME, frame_type).unwrap();
+            let is_readable = revoked.decrypt(&datagram, START).is_some();
+            assert_eq!(is_readable, frame_type == FrameType::Record);
+            assert!(make_cipher(NEW_KEY).decrypt(&datagram, START).is_some());
+        }
+    }
+
+    #[test]
+    fn replaced_key_is_accepted_for_a_limited_time() {
+        let datagram = make_cipher(OLD_KEY).encrypt(FRAME, FrameType::Uplink).unwrap();
+        let mut receiver = make_cipher(OLD_KEY);
+        receiver.load_current_key(NEW_KEY, START);
+        receiver.load_current_key(NEW_KEY, START + Duration::from_secs(1));
+        assert!(receiver.decrypt(&datagram, START + Duration::from_secs(9)).is_some());
+        assert_eq!(receiver.decrypt(&datagram, START + REPLACED_KEY_LIFETIME), None);
+    }
+
+    #[test]
+    fn nonce_does_not_repeat_when_the_counter_wraps() {
+        let mut sender = make_cipher(OLD_KEY);
+        let first = sender.encrypt(FRAME, FrameType::Uplink);
+        sender.counter = u32::MAX;
+        sender.encrypt(FRAME, FrameType::Uplink);
+        assert_ne!(sender.encrypt(FRAME, FrameType::Uplink), first);
+    }
+}

@@ -1,0 +1,241 @@
+//! An IP radio, reached by UDP multicast, broadcast or unicast.
+
+mod cipher;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::num::{NonZeroU8, NonZeroU32};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use firemesh_types::{FrameType, HopKey, Monotonic, RADIO_QUEUE_CAPACITY, RadioProfile};
+use serde::Deserialize;
+use socket2::InterfaceIndexOrAddress;
+
+use super::{FlushOutcome, Radio, RadioEvent};
+use crate::clock::read_monotonic_clock;
+use crate::udp_socket::create_udp_socket;
+use crate::warning::ThrottledWarning;
+use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher};
+
+const DEFAULT_DESTINATION: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(239, 255, 70, 77), 7601);
+const MAX_DESTINATION_COUNT: usize = 64;
+const MIN_BITRATE_BPS: u32 = 10_000;
+const IP_AND_UDP_HEADER_BYTES: u16 = 28;
+/// A late wake-up may be made up for by this much, so that it does not lower the bit rate.
+const MAX_BURST: Duration = Duration::from_millis(2);
+/// Datagrams read in one turn of the event loop, so that a flood cannot starve its timers.
+const RECEIVE_BATCH_SIZE: usize = 64;
+const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+
+/// The `[radio.udp]` table.
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct UdpConfig {
+    /// Multicast groups, broadcast addresses or unicast peers. Each gets every frame.
+    pub destinations: Vec<SocketAddrV4>,
+    /// Defaults to every address, with the port of the first destination.
+    pub listen: Option<SocketAddrV4>,
+    /// Defaults to the routing table's choice.
+    pub interface: Option<String>,
+    pub multicast_ttl: NonZeroU8,
+    /// Counts every copy of a frame, with all its headers.
+    pub bitrate_bps: u32,
+    /// What the radio adds to each IP packet.
+    pub link_overhead_bytes: u8,
+    /// False for radios that flood datagrams through the whole mesh by themselves.
+    pub may_relay: bool,
+}
+
+impl Default for UdpConfig {
+    fn default() -> Self {
+        Self {
+            destinations: vec![DEFAULT_DESTINATION],
+            listen: None,
+            interface: None,
+            multicast_ttl: NonZeroU8::MIN,
+            bitrate_bps: RadioProfile::default().bitrate_bps,
+            link_overhead_bytes: 14,
+            may_relay: true,
+        }
+    }
+}
+
+pub struct UdpRadio {
+    socket: UdpSocket,
+    destinations: Vec<SocketAddrV4>,
+    profile: RadioProfile,
+    may_relay: bool,
+    cipher: DatagramCipher,
+    queue: VecDeque<Vec<u8>>,
+    refused_frame_count: usize,
+    /// When the frames sent so far have left the air, at the configured bit rate.
+    idle_at: Monotonic,
+    warning: ThrottledWarning,
+}
+
+impl UdpRadio {
+    pub fn open(config: &UdpConfig) -> anyhow::Result<Self> {
+        let destination_count = config.destinations.len();
+        ensure!(
+            (1..=MAX_DESTINATION_COUNT).contains(&destination_count),
+            "[radio.udp] has {destination_count} destinations; expected 1 to {MAX_DESTINATION_COUNT}"
+        );
+        ensure!(
+            config.bitrate_bps >= MIN_BITRATE_BPS,
+            "[radio.udp] bitrate_bps is {}; expected at least {MIN_BITRATE_BPS}",
+            config.bitrate_bps
+        );
+        Ok(Self {
+            socket: open_socket(config).context("[radio.udp]")?,
+            destinations: config.destinations.clone(),
+            profile: RadioProfile {
+                bitrate_bps: config.bitrate_bps / destination_count as u32,
+                frame_overhead_bytes: CIPHER_OVERHEAD_BYTES as u16
+                    + IP_AND_UDP_HEADER_BYTES
+                    + u16::from(config.link_overhead_bytes),
+                ..RadioProfile::default()
+            },
+            may_relay: config.may_relay,
+            cipher: DatagramCipher::new()?,
+            queue: VecDeque::new(),
+            refused_frame_count: 0,
+            idle_at: Monotonic::default(),
+            warning: ThrottledWarning::default(),
+        })
+    }
+
+    fn compute_airtime(&self, datagram: &[u8]) -> Duration {
+        let frame_bytes = datagram.len() - CIPHER_OVERHEAD_BYTES;
+        let bit_count = 8 * (frame_bytes as u64 + u64::from(self.profile.frame_overhead_bytes));
+        Duration::from_micros((bit_count * 1_000_000).div_ceil(self.profile.bitrate_bps.into()))
+    }
+}
+
+impl Radio for UdpRadio {
+    fn get_profile(&self) -> RadioProfile {
+        self.profile
+    }
+
+    fn may_relay(&self) -> bool {
+        self.may_relay
+    }
+
+    fn get_socket(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+
+    fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()> {
+        let now = read_monotonic_clock();
+        // A longer datagram is cut short, and then fails authentication.
+        let mut buffer = vec![0; usize::from(self.profile.max_frame_bytes) + CIPHER_OVERHEAD_BYTES];
+        for _ in 0..RECEIVE_BATCH_SIZE {
+            let Ok(length) = self.socket.recv(&mut buffer) else {
+                break;
+            };
+            if let Some(frame) = self.cipher.decrypt(&buffer[..length], now) {
+                deliver(RadioEvent::Frame(&frame));
+            }
+        }
+        Ok(())
+    }
+
+    fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) {
+        if self.queue.len() < RADIO_QUEUE_CAPACITY
+            && frame.len() <= usize::from(self.profile.max_frame_bytes)
+            && let Some(datagram) = self.cipher.encrypt(&frame, frame_type)
+        {
+            self.queue.push_back(datagram);
+        } else {
+            self.refused_frame_count += 1;
+        }
+    }
+
+    fn load_hop_key(&mut self, hop_key: HopKey) {
+        self.cipher.load_current_key(hop_key, read_monotonic_clock());
+    }
+
+    fn load_fallback_hop_key(&mut self, hop_key: HopKey) {
+        self.cipher.load_fallback_key(hop_key);
+    }
+
+    fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome> {
+        let mut sent_frame_count = std::mem::take(&mut self.refused_frame_count);
+        let earliest_start = now.micros.saturating_sub(MAX_BURST.as_micros() as u64);
+        self.idle_at = self.idle_at.max(Monotonic::from_micros(earliest_start));
+        while self.idle_at <= now
+            && let Some(datagram) = self.queue.pop_front()
+        {
+            for destination in &self.destinations {
+                // A frame that the interface refuses is lost like a jammed one.
+                if let Err(error) = self.socket.send_to(&datagram, destination) {
+                    (self.warning).print(format_args!("cannot send to {destination}: {error}"));
+                }
+            }
+            self.idle_at = self.idle_at + self.compute_airtime(&datagram);
+            sent_frame_count += 1;
+        }
+        Ok(FlushOutcome {
+            sent_frame_count,
+            next_flush: (!self.queue.is_empty()).then_some(self.idle_at),
+        })
+    }
+}
+
+fn open_socket(config: &UdpConfig) -> anyhow::Result<UdpSocket> {
+    let socket = create_udp_socket(config.interface.as_deref())?;
+    socket.set_nonblocking(true)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    socket.set_multicast_ttl_v4(config.multicast_ttl.get().into())?;
+    let interface_index = socket.device_index_v4()?.map_or(0, NonZeroU32::get);
+    let addresses = config.destinations.iter().map(SocketAddrV4::ip);
+    for group in addresses.filter(|address| address.is_multicast()) {
+        // Several nodes of one machine may then share the group's port.
+        socket.set_reuse_address(true)?;
+        socket
+            .join_multicast_v4_n(group, &InterfaceIndexOrAddress::Index(interface_index))
+            .with_context(|| format!("cannot join {group}; set interface to the radio's"))?;
+    }
+    let default_address = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, config.destinations[0].port());
+    let address = config.listen.unwrap_or(default_address);
+    socket
+        .bind(&address.into())
+        .with_context(|| format!("cannot listen on {address}"))?;
+    Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_are_paced_to_the_bit_rate_and_each_is_counted_once() {
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut radio = UdpRadio::open(&UdpConfig {
+            destinations: vec![SocketAddrV4::new(Ipv4Addr::LOCALHOST, peer.local_addr().unwrap().port())],
+            listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
+            bitrate_bps: 800_000,
+            ..UdpConfig::default()
+        })
+        .unwrap();
+        radio.load_hop_key(HopKey([1; 32]));
+        // With 71 bytes of overhead, each frame takes 10 ms.
+        for _ in 0..RADIO_QUEUE_CAPACITY + 3 {
+            radio.transmit(vec![0; 929], FrameType::Relay);
+        }
+        let (mut now, mut counted_frame_count) = (Monotonic::default(), 0);
+        loop {
+            let outcome = radio.flush(now).unwrap();
+            counted_frame_count += outcome.sent_frame_count;
+            assert_eq!(peer.recv(&mut [0; 2048]).unwrap(), 929 + 29);
+            let Some(next_flush) = outcome.next_flush else {
+                break;
+            };
+            now = next_flush;
+        }
+        assert_eq!(counted_frame_count, RADIO_QUEUE_CAPACITY + 3);
+        assert_eq!(now.micros, 31 * 10_000);
+    }
+}

@@ -1,0 +1,21 @@
+//! Warnings about conditions that last, such as an unplugged device.
+
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Prints at most one warning a minute.
+#[derive(Debug, Default)]
+pub(crate) struct ThrottledWarning {
+    printed_at: Option<Instant>,
+}
+
+impl ThrottledWarning {
+    pub fn print(&mut self, message: impl Display) {
+        if (self.printed_at).is_none_or(|time| time.elapsed() >= REPEAT_INTERVAL) {
+            self.printed_at = Some(Instant::now());
+            eprintln!("warning: {message}");
+        }
+    }
+}
