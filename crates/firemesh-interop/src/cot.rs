@@ -46,12 +46,12 @@ impl CotStyle {
         &self,
         profile: &UnitProfile,
         entry: &PictureEntry,
-age_ms: Option<u64>,
+        age_ms: Option<u64>,
         now_ms: UnixMs,
     ) -> Option<String> {
         let fix = entry.report.fix?;
         let time_ms = now_ms.saturating_sub_unsigned(age_ms.unwrap_or(0));
-let age = age_ms.map_or("?".into(), |age_ms| format!("{}s", age_ms / 1000));
+        let age = age_ms.map_or("?".into(), |age_ms| format!("{}s", age_ms / 1000));
         let expiry_ms = time_ms + i64::from(self.stale_after_s) * 1000;
         let warning = match entry.trust {
             Trust::Untrusted => Some("UNTRUSTED"),

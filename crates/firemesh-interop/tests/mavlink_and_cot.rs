@@ -121,12 +121,10 @@ fn make_profile() -> UnitProfile {
 
 #[test]
 fn adsb_vehicle_has_sea_level_altitude_and_its_age_rounded_up() {
-    let make_report =
-        |fix: &Fix| match make_adsb_vehicle(&make_profile(), fix, &FIX, -19.6, 1001)
-        {
-            MavMessage::ADSB_VEHICLE(report) => report,
-            other => panic!("unexpected message {other:?}"),
-        };
+    let make_report = |fix: &Fix| match make_adsb_vehicle(&make_profile(), fix, &FIX, -19.6, 1001) {
+        MavMessage::ADSB_VEHICLE(report) => report,
+        other => panic!("unexpected message {other:?}"),
+    };
     let report = make_report(&FIX);
     assert_eq!((report.altitude, report.tslc), (1_127_600, 2));
     assert_eq!((report.heading, report.hor_velocity), (27_000, 500));
@@ -171,7 +169,12 @@ fn cot_event_looks_current_only_for_a_fresh_trusted_fix() {
         (revoked, 2000, " [REVOKED 2s]"),
         (suspect, 2000, " [SUSPECT 2s]"),
     ] {
-        let text = CotStyle::default().encode_event(&make_profile(), &entry, Some(age_ms as u64), FIX.time_ms + age_ms);
+        let text = CotStyle::default().encode_event(
+            &make_profile(),
+            &entry,
+            Some(age_ms as u64),
+            FIX.time_ms + age_ms,
+        );
         let document = roxmltree::Document::parse(text.as_ref().unwrap()).unwrap();
         let get_attribute =
             |name: &str| document.descendants().find_map(|node| node.attribute(name));

@@ -2,6 +2,7 @@
 
 mod samples;
 
+use std::error::Error;
 use std::f64::consts::TAU;
 use std::io::{Cursor, Write};
 
@@ -136,7 +137,8 @@ fn unusable_files_are_refused_with_their_cause() {
         (make_archive("doc.kml", &vec![b' '; 65 << 20]), "64 MiB"),
     ];
     for (bytes, expected_text) in cases {
-        let message = PerimeterFile::parse(&bytes).unwrap_err().to_string();
+        let error = PerimeterFile::parse(&bytes).unwrap_err();
+        let message = format!("{error}: {:?}", error.source().map(ToString::to_string));
         assert!(message.contains(expected_text), "{message}");
     }
 }

@@ -161,8 +161,8 @@ fn nmea_logs_and_gpsd_reports_of_them_give_the_same_fixes() {
             compared_count += 1;
         }
         // These two logs have too few dated 3D fixes for gpsd's time to settle.
-let is_short = ["beidou-gb", "gp-320fw-2019-04-07-coldboot"].contains(&name);
-assert!(compared_count > 0 || is_short, "{name}");
+        let is_short = ["beidou-gb", "gp-320fw-2019-04-07-coldboot"].contains(&name);
+        assert!(compared_count > 0 || is_short, "{name}");
     }
 }
 

@@ -44,7 +44,9 @@ impl NodeConfig {
         resolve(&mut self.roster_file);
         resolve(&mut self.state_directory);
         self.api.resolve_paths(base_directory);
-if let Some(position) = &mut self.position { position.resolve_paths(base_directory); }
+        if let Some(position) = &mut self.position {
+            position.resolve_paths(base_directory);
+        }
     }
 }
 

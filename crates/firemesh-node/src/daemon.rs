@@ -17,11 +17,11 @@ use crate::handle::NodeHandle;
 use crate::inbox::{Message, create_inbox};
 use crate::radio::stand_in::StandInRadio;
 use crate::radio::udp::UdpRadio;
-use crate::{output, position};
 use crate::radio::{Radio, RadioConfig};
 use crate::shared::NodeState;
 use crate::storage::{DiskObserver, DiskQueue, StateDirectory};
 use crate::verifier::Verifier;
+use crate::{output, position};
 
 /// A node that has booted. It needs no shutdown, because it is safe to kill at any instant.
 pub struct Daemon {
@@ -123,7 +123,7 @@ impl Daemon {
 fn open_radio(config: &RadioConfig) -> anyhow::Result<Box<dyn Radio>> {
     Ok(match config {
         RadioConfig::StandIn(config) => Box::new(StandInRadio::open(config)?),
-RadioConfig::Udp(config) => Box::new(UdpRadio::open(config)?),
+        RadioConfig::Udp(config) => Box::new(UdpRadio::open(config)?),
     })
 }
 

@@ -27,7 +27,10 @@ const MAX_DATAGRAM_BYTES: usize = 65_536;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
 pub enum LinkAddress {
-    Serial { device: PathBuf, baud_rate: u32 },
+    Serial {
+        device: PathBuf,
+        baud_rate: u32,
+    },
     /// The node connects to `HOST:PORT`.
     Tcp(String),
     /// The node listens, and answers the latest sender.
@@ -118,13 +121,20 @@ impl Link {
 
     /// Sends `bytes`, or drops them if the link is down or full. The reading thread reports failures.
     pub fn send_bytes(&self, bytes: &[u8]) {
-        if let Some(connection) = &*self.connection.lock().unwrap_or_else(PoisonError::into_inner) {
+        if let Some(connection) = &*self
+            .connection
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+        {
             let _ = connection.send_bytes(bytes);
         }
     }
 
     fn set_connection(&self, connection: Option<Arc<Connection>>) {
-        *self.connection.lock().unwrap_or_else(PoisonError::into_inner) = connection;
+        *self
+            .connection
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner) = connection;
     }
 }
 
@@ -225,7 +235,12 @@ mod tests {
             let address = LinkAddress::try_from(text.to_owned()).unwrap();
             assert_eq!(address.to_string(), text);
         }
-        for text in ["/dev/ttyUSB0", "serial:/dev/ttyUSB0", "tcp::1", "udp:127.0.0.1:1"] {
+        for text in [
+            "/dev/ttyUSB0",
+            "serial:/dev/ttyUSB0",
+            "tcp::1",
+            "udp:127.0.0.1:1",
+        ] {
             assert!(LinkAddress::try_from(text.to_owned()).is_err(), "{text}");
         }
     }

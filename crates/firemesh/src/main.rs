@@ -2,6 +2,8 @@
 
 mod authority;
 mod check;
+mod inspect;
+mod perimeter_input;
 mod proof;
 
 use std::process::ExitCode;
@@ -26,6 +28,9 @@ enum Command {
     /// Issue and withdraw an incident's keys, offline.
     #[command(subcommand)]
     Authority(authority::AuthorityCommand),
+    /// Show how a receiver's log or a perimeter file is read.
+    #[command(subcommand)]
+    Inspect(inspect::InspectCommand),
     /// Handle proofs that a key signed conflicting updates.
     #[command(subcommand)]
     Proof(proof::ProofCommand),
@@ -35,6 +40,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Check(arguments) => check::check_directory(&arguments.output_directory),
         Command::Authority(command) => authority::run_authority_command(command),
+        Command::Inspect(command) => inspect::run_inspect_command(command),
         Command::Proof(command) => proof::run_proof_command(command),
     }
 }

@@ -55,17 +55,17 @@ pub enum ImportError {
     TooManyVertices(usize),
     #[error("expected GeoJSON, KML or KMZ")]
     UnknownFormat,
-    #[error("invalid GeoJSON: {0}")]
+    #[error("invalid GeoJSON")]
     GeoJson(#[from] serde_json::Error),
     #[error("the download is incomplete: the server set exceededTransferLimit")]
     IncompleteDownload,
-    #[error("invalid KML: {0}")]
+    #[error("invalid KML")]
     Xml(#[from] roxmltree::Error),
     #[error("line {line}: coordinate {tuple:?} is not longitude,latitude[,altitude]")]
     KmlCoordinate { line: u32, tuple: String },
     #[error("the KML has a NetworkLink, so its content is elsewhere; download the linked file")]
     NetworkLink,
-    #[error("invalid KMZ: {0}")]
+    #[error("invalid KMZ")]
     Zip(#[from] zip::result::ZipError),
     #[error("the archive holds no .kml file; convert a shapefile to GeoJSON first")]
     NoKmlInArchive,
@@ -206,6 +206,15 @@ impl BurnedArea {
     pub fn contains_point(&self, latitude_deg: f64, longitude_deg: f64) -> bool {
         self.0
             .intersects(&Coord::from([longitude_deg, latitude_deg]))
+    }
+}
+
+impl SimplifiedPerimeter {
+    pub fn contains_point(&self, latitude_deg: f64, longitude_deg: f64) -> bool {
+        self.perimeter.polygons.iter().any(|vertices| {
+            let ring = vertices.iter().map(|vertex| vertex.to_degrees()).collect();
+            Polygon::new(ring, Vec::new()).intersects(&Coord::from([longitude_deg, latitude_deg]))
+        })
     }
 }
 

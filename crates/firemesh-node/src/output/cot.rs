@@ -98,11 +98,17 @@ struct EventSource {
 
 impl EventSource {
     /// Calls `send_batch` until it fails. A slow call delays the next batch, and nothing queues.
-    fn send_batches(&self, mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>) -> io::Result<()> {
+    fn send_batches(
+        &self,
+        mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut deadline = Instant::now();
         for batch_index in (0..BATCH_COUNT as usize).cycle() {
             let tracks = self.handle.read_state(|state| {
-                copy_tracks(state, (batch_index..state.units.len()).step_by(BATCH_COUNT as usize))
+                copy_tracks(
+                    state,
+                    (batch_index..state.units.len()).step_by(BATCH_COUNT as usize),
+                )
             });
             let events = tracks.iter().filter_map(|track| {
                 (self.style).encode_event(&track.profile, &track.entry, track.age_ms, track.now_ms)
@@ -115,7 +121,11 @@ impl EventSource {
     }
 }
 
-fn send_datagrams(socket: &UdpSocket, destination: SocketAddrV4, events: &EventSource) -> io::Result<()> {
+fn send_datagrams(
+    socket: &UdpSocket,
+    destination: SocketAddrV4,
+    events: &EventSource,
+) -> io::Result<()> {
     let mut warning = ThrottledWarning::default();
     events.send_batches(|batch| {
         for event in batch {
@@ -132,7 +142,9 @@ fn accept_clients(listener: &TcpListener, events: &Arc<EventSource>) {
     for stream in listener.incoming() {
         // Each client's thread holds one reference, and this thread holds one.
         if Arc::strong_count(events) > MAX_CLIENT_COUNT {
-            warning.print(format_args!("refused a CoT client over the limit of {MAX_CLIENT_COUNT}"));
+            warning.print(format_args!(
+                "refused a CoT client over the limit of {MAX_CLIENT_COUNT}"
+            ));
             continue;
         }
         let events = Arc::clone(events);

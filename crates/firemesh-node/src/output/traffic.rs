@@ -58,18 +58,20 @@ pub(super) fn start(
         receiver_separation: source.geoid_separation,
         geoid: Geoid::default(),
     };
-    thread::Builder::new().name("traffic".into()).spawn(move || {
-        loop {
-            let threat_indexes = sender.rank_threats();
-            // Even pacing keeps a serial link's and the autopilot's queues short.
-            for rank in 0..usize::from(vehicle_count) {
-                if let Some(&unit_index) = threat_indexes.get(rank) {
-                    sender.send_report(unit_index);
+    thread::Builder::new()
+        .name("traffic".into())
+        .spawn(move || {
+            loop {
+                let threat_indexes = sender.rank_threats();
+                // Even pacing keeps a serial link's and the autopilot's queues short.
+                for rank in 0..usize::from(vehicle_count) {
+                    if let Some(&unit_index) = threat_indexes.get(rank) {
+                        sender.send_report(unit_index);
+                    }
+                    thread::sleep(REPORT_INTERVAL / vehicle_count.into());
                 }
-                thread::sleep(REPORT_INTERVAL / vehicle_count.into());
             }
-        }
-    })?;
+        })?;
     Ok(())
 }
 
@@ -88,7 +90,10 @@ impl TrafficSender {
         };
         let tracks = self.handle.read_state(|state| {
             let own_index = state.own_unit.to_index();
-            copy_tracks(state, (0..state.units.len()).filter(|&index| index != own_index))
+            copy_tracks(
+                state,
+                (0..state.units.len()).filter(|&index| index != own_index),
+            )
         });
         let separation = Separation::default();
         let mut threats: Vec<_> = (tracks.iter())
@@ -104,7 +109,10 @@ impl TrafficSender {
 
     fn send_report(&mut self, unit_index: usize) -> Option<()> {
         let own_fix = self.get_own_fix()?.fix;
-        let track = (self.handle.read_state(|state| copy_tracks(state, [unit_index]))).pop()?;
+        let track = (self
+            .handle
+            .read_state(|state| copy_tracks(state, [unit_index])))
+        .pop()?;
         let AgedFix { fix, age_ms } = get_reportable_fix(&track)?;
         // The autopilot compares with its own sea-level height, so its receiver's geoid is the one
         // that keeps the vertical spacing right. Receivers' geoids differ by metres.
@@ -119,7 +127,8 @@ impl TrafficSender {
 
     /// An old own position still says which drones are near, but is not extrapolated far.
     fn get_own_fix(&self) -> Option<AgedFix> {
-        let mut tracks = (self.handle).read_state(|state| copy_tracks(state, [state.own_unit.to_index()]));
+        let mut tracks =
+            (self.handle).read_state(|state| copy_tracks(state, [state.own_unit.to_index()]));
         let track = tracks.pop()?;
         Some(AgedFix {
             fix: track.entry.report.fix?,

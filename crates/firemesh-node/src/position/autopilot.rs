@@ -47,23 +47,25 @@ impl Autopilot {
             encoder: Arc::new(Mutex::new(MavlinkEncoder::new(system_id.get()))),
         };
         let sender = autopilot.clone();
-        thread::Builder::new().name("heartbeat".into()).spawn(move || {
-            let mut warning = ThrottledWarning::default();
-            loop {
-                thread::sleep(HEARTBEAT_INTERVAL);
-                sender.send_message(&make_heartbeat());
-                let elapsed_s = seconds_without_fix.fetch_add(1, Ordering::Relaxed) + 1;
-                if is_position_source && elapsed_s.is_multiple_of(REQUEST_INTERVAL_S) {
-                    for request in make_stream_requests(system_id.get()) {
-                        sender.send_message(&request);
+        thread::Builder::new()
+            .name("heartbeat".into())
+            .spawn(move || {
+                let mut warning = ThrottledWarning::default();
+                loop {
+                    thread::sleep(HEARTBEAT_INTERVAL);
+                    sender.send_message(&make_heartbeat());
+                    let elapsed_s = seconds_without_fix.fetch_add(1, Ordering::Relaxed) + 1;
+                    if is_position_source && elapsed_s.is_multiple_of(REQUEST_INTERVAL_S) {
+                        for request in make_stream_requests(system_id.get()) {
+                            sender.send_message(&request);
+                        }
+                    }
+                    if is_position_source && elapsed_s >= WARNING_DELAY_S {
+                        let address = &sender.link.address;
+                        warning.print(format_args!("{address}: no fix from system_id {system_id}"));
                     }
                 }
-                if is_position_source && elapsed_s >= WARNING_DELAY_S {
-                    let address = &sender.link.address;
-                    warning.print(format_args!("{address}: no fix from system_id {system_id}"));
-                }
-            }
-        })?;
+            })?;
         Ok(autopilot)
     }
 

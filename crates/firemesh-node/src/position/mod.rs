@@ -96,7 +96,11 @@ pub(crate) fn start(
 /// Calls `handle_line` with each line of `reader` until its end, in bounded memory.
 pub fn read_lines(mut reader: impl BufRead, mut handle_line: impl FnMut(&[u8])) -> io::Result<()> {
     let mut line = Vec::new();
-    while (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
+    while (&mut reader)
+        .take(MAX_LINE_BYTES)
+        .read_until(b'\n', &mut line)?
+        > 0
+    {
         handle_line(&line);
         line.clear();
     }

@@ -15,6 +15,7 @@ use firemesh_node::config::NodeConfig;
 use firemesh_types::{UnitId, UnitKind};
 use jiff::{SignedDuration, Timestamp};
 
+use crate::perimeter_input::PerimeterInput;
 pub use directory::AuthorityDirectory;
 pub use issue::Issue;
 
@@ -59,6 +60,13 @@ pub enum AuthorityCommand {
         /// When radios change to the new hop key, in RFC 3339 [default: in 2 minutes].
         #[arg(long)]
         at: Option<Timestamp>,
+    },
+    /// Sign a fire perimeter. It replaces the previous one on every node.
+    Perimeter {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        input: PerimeterInput,
     },
     /// Print every enrolled unit.
     List { directory: PathBuf },
@@ -148,6 +156,18 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
                 revoke_units(authority, &callsigns, activation_time).map(Issue::from_records)
             })?;
             writeln!(io::stdout(), "The hop key changes at {activation_time:.0}.")?;
+        }
+        AuthorityCommand::Perimeter { target, input } => {
+            let (_, simplified) = input.load()?;
+            target.apply_change(|authority| {
+                let record = authority.sign_perimeter(simplified.payload)?;
+                Ok(Issue::from_records(vec![record]))
+            })?;
+            let (name, growth_m) = (simplified.perimeter.name, simplified.max_growth_m.ceil());
+            writeln!(
+                io::stdout(),
+                "The outline of {name:?} grew by at most {growth_m} m."
+            )?;
         }
         AuthorityCommand::List { directory } => {
             print_units(&AuthorityDirectory::open(&directory)?.authority)?;

@@ -43,7 +43,11 @@ impl DatagramCipher {
 
     pub fn load_current_key(&mut self, hop_key: HopKey, now: Monotonic) {
         let key = derive_key(hop_key);
-        if let Some(previous) = self.current_key.replace(key).filter(|&previous| previous != key) {
+        if let Some(previous) = self
+            .current_key
+            .replace(key)
+            .filter(|&previous| previous != key)
+        {
             self.replaced_key = Some((previous, now + REPLACED_KEY_LIFETIME));
         }
         self.is_on_fallback = false;
@@ -80,8 +84,11 @@ impl DatagramCipher {
         if nonce.starts_with(&self.sender_id) {
             return None;
         }
-        let replaced_key = (self.replaced_key).and_then(|(key, expiry)| (now < expiry).then_some(key));
-        let mut keys = [self.current_key, self.fallback_key, replaced_key].into_iter().flatten();
+        let replaced_key =
+            (self.replaced_key).and_then(|(key, expiry)| (now < expiry).then_some(key));
+        let mut keys = [self.current_key, self.fallback_key, replaced_key]
+            .into_iter()
+            .flatten();
         keys.find_map(|key| {
             let cipher = ChaCha20Poly1305::new(&key.0.into());
             cipher.decrypt(nonce.into(), make_payload(ciphertext)).ok()
@@ -148,12 +155,21 @@ mod tests {
 
     #[test]
     fn replaced_key_is_accepted_for_a_limited_time() {
-        let datagram = make_cipher(OLD_KEY).encrypt(FRAME, FrameType::Uplink).unwrap();
+        let datagram = make_cipher(OLD_KEY)
+            .encrypt(FRAME, FrameType::Uplink)
+            .unwrap();
         let mut receiver = make_cipher(OLD_KEY);
         receiver.load_current_key(NEW_KEY, START);
         receiver.load_current_key(NEW_KEY, START + Duration::from_secs(1));
-        assert!(receiver.decrypt(&datagram, START + Duration::from_secs(9)).is_some());
-        assert_eq!(receiver.decrypt(&datagram, START + REPLACED_KEY_LIFETIME), None);
+        assert!(
+            receiver
+                .decrypt(&datagram, START + Duration::from_secs(9))
+                .is_some()
+        );
+        assert_eq!(
+            receiver.decrypt(&datagram, START + REPLACED_KEY_LIFETIME),
+            None
+        );
     }
 
     #[test]

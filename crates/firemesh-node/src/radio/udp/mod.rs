@@ -154,7 +154,8 @@ impl Radio for UdpRadio {
     }
 
     fn load_hop_key(&mut self, hop_key: HopKey) {
-        self.cipher.load_current_key(hop_key, read_monotonic_clock());
+        self.cipher
+            .load_current_key(hop_key, read_monotonic_clock());
     }
 
     fn load_fallback_hop_key(&mut self, hop_key: HopKey) {
@@ -214,7 +215,10 @@ mod tests {
     fn frames_are_paced_to_the_bit_rate_and_each_is_counted_once() {
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
         let mut radio = UdpRadio::open(&UdpConfig {
-            destinations: vec![SocketAddrV4::new(Ipv4Addr::LOCALHOST, peer.local_addr().unwrap().port())],
+            destinations: vec![SocketAddrV4::new(
+                Ipv4Addr::LOCALHOST,
+                peer.local_addr().unwrap().port(),
+            )],
             listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
             bitrate_bps: 800_000,
             ..UdpConfig::default()
