@@ -1,7 +1,5 @@
 //! Batch verification: one weighted pairing check, and bisection when it fails.
 
-use std::collections::HashSet;
-
 use crate::curve::{G1, G1Affine, G2, G2Affine, Gt};
 use crate::table::KeyTable;
 use crate::{Message, Period, PublicKey, Signature};
@@ -36,8 +34,11 @@ pub fn verify_claims(
 }
 
 /// Estimates the CPU time of one [`verify_claims`] call in which all claims are valid.
+///
+/// The model is fitted to 600 verifying processes on 32 EPYC cores. It excludes the table that a
+/// key's first use builds, which costs about 250 microseconds.
 pub fn estimate_verify_micros(claim_count: usize, member_count: usize, slot_count: usize) -> u64 {
-    (700 + 270 * slot_count + 250 * claim_count + 22 * member_count) as u64
+    (700 + 370 * slot_count + 200 * claim_count + 28 * member_count) as u64
 }
 
 const WEIGHT_DOMAIN: &str = "firemesh aggsig v1 batch weights";
@@ -92,12 +93,10 @@ fn build_equations(
 
 /// Tests that the claim has members, and that no point occurs twice among their X and Y.
 fn has_distinct_members(claim: &Claim) -> bool {
-    let mut seen = HashSet::with_capacity(2 * claim.members.len());
-    let mut components = claim
-        .members
-        .iter()
-        .flat_map(|(key, _)| key.get_components());
-    !claim.members.is_empty() && components.all(|component| seen.insert(component))
+    let keys = claim.members.iter().map(|(key, _)| key);
+    let mut components: Vec<_> = keys.flat_map(|key| key.get_components()).collect();
+    components.sort_unstable();
+    !components.is_empty() && components.windows(2).all(|pair| pair[0] != pair[1])
 }
 
 fn compute_key_sum(claim: &Claim) -> G2Affine {
