@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use firemesh_types::{HopKey, KeyId, MAX_UNIT_COUNT, Slot, UnitId, UnitKind, UnixMs};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::{CertificateData, PublicKeys};
@@ -45,7 +46,7 @@ pub enum AuthorityError {
     PerimeterTooLarge(usize),
 }
 
-/// A method that fails changes nothing. Every `seed` must be secret and used once.
+/// A method that fails changes nothing, unless it says so. Every `seed` must be secret and used once.
 pub struct Authority {
     seed: [u8; 32],
     signing_key: SigningKey,
@@ -107,24 +108,26 @@ impl Authority {
         kind: UnitKind,
         seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
-        if self.certificates.len() >= MAX_UNIT_COUNT {
-            return Err(AuthorityError::TooManyUnits);
-        }
-        let unit = UnitId(self.certificates.len() as u16);
-        if !(1..=MAX_CALLSIGN_BYTES).contains(&callsign.len())
-            || callsign.trim() != callsign
-            || callsign.contains(char::is_control)
-        {
-            return Err(AuthorityError::InvalidCallsign(callsign.to_owned()));
-        }
-        if let Some(existing_unit) = self.find_unit(callsign) {
-            return Err(AuthorityError::RepeatedCallsign {
-                callsign: callsign.to_owned(),
-                unit,
-                existing_unit,
-            });
-        }
-        self.issue_identity(KeyId { unit, epoch: 0 }, 0, callsign, kind, seed)
+        let keys = ProvenKeys::generate(&self.incident, self.compute_new_key(0)?, seed)?;
+        self.enroll_with_keys(callsign, kind, keys)
+    }
+
+    /// Like `enroll` for each callsign, kind and seed, with the keys generated on every core.
+    /// After an error, the units that precede the refused one remain enrolled.
+    pub fn enroll_all(
+        &mut self,
+        units: &[(String, UnitKind, [u8; 32])],
+    ) -> Result<Vec<Identity>, AuthorityError> {
+        let all_keys: Vec<_> = units
+            .par_iter()
+            .enumerate()
+            .map(|(index, (_, _, seed))| {
+                ProvenKeys::generate(&self.incident, self.compute_new_key(index)?, seed)
+            })
+            .collect();
+        std::iter::zip(units, all_keys)
+            .map(|((callsign, kind, _), keys)| self.enroll_with_keys(callsign, *kind, keys?))
+            .collect()
     }
 
     /// Issues new keys to a unit, which may have been wiped or revoked.
@@ -137,8 +140,8 @@ impl Authority {
         let current = self.get_certificate(unit)?.clone();
         let epoch = current.key.epoch.checked_add(1);
         let epoch = epoch.ok_or(AuthorityError::TooManyRotations(unit))?;
-        let key = KeyId { unit, epoch };
-        self.issue_identity(key, first_slot, &current.callsign, current.kind, seed)
+        let keys = ProvenKeys::generate(&self.incident, KeyId { unit, epoch }, seed)?;
+        self.issue_identity(keys, first_slot, &current.callsign, current.kind)
     }
 
     /// Returns the revocations, then a new hop key wrapped for every unit that is not revoked.
@@ -229,23 +232,60 @@ impl Authority {
             .ok_or(AuthorityError::UnknownUnit(unit))
     }
 
+    /// Returns the first key of the unit that is enrolled after `offset` others.
+    fn compute_new_key(&self, offset: usize) -> Result<KeyId, AuthorityError> {
+        match self.certificates.len() + offset {
+            index @ ..MAX_UNIT_COUNT => Ok(KeyId {
+                unit: UnitId(index as u16),
+                epoch: 0,
+            }),
+            _ => Err(AuthorityError::TooManyUnits),
+        }
+    }
+
+    fn enroll_with_keys(
+        &mut self,
+        callsign: &str,
+        kind: UnitKind,
+        keys: ProvenKeys,
+    ) -> Result<Identity, AuthorityError> {
+        if !(1..=MAX_CALLSIGN_BYTES).contains(&callsign.len())
+            || callsign.trim() != callsign
+            || callsign.contains(char::is_control)
+        {
+            return Err(AuthorityError::InvalidCallsign(callsign.to_owned()));
+        }
+        if let Some(existing_unit) = self.find_unit(callsign) {
+            return Err(AuthorityError::RepeatedCallsign {
+                callsign: callsign.to_owned(),
+                unit: keys.key.unit,
+                existing_unit,
+            });
+        }
+        self.issue_identity(keys, 0, callsign, kind)
+    }
+
     fn issue_identity(
         &mut self,
-        key: KeyId,
+        keys: ProvenKeys,
         first_slot: Slot,
         callsign: &str,
         kind: UnitKind,
-        seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
-        let secrets = Secrets::from_seed(seed);
-        let public_keys = secrets.derive_public_keys();
-        self.check_aggregate_key(key, &public_keys, &secrets)?;
+        for component in keys.aggregate_key.get_components() {
+            if let Some(&existing_unit) = self.units_by_key_component.get(component) {
+                return Err(AuthorityError::RepeatedKey {
+                    unit: keys.key.unit,
+                    existing_unit,
+                });
+            }
+        }
         let data = CertificateData {
-            key,
+            key: keys.key,
             first_slot,
             kind,
             callsign: callsign.to_owned(),
-            public_keys,
+            public_keys: keys.public_keys,
         };
         let signed = self.sign(Domain::Certificate, data);
         let certificate = Certificate::from_authentic(signed, &self.incident)
@@ -260,33 +300,8 @@ impl Authority {
                 "firemesh v1 fallback hop key",
                 &self.seed,
             )),
-            secrets,
+            secrets: keys.secrets,
         })
-    }
-
-    /// Enforces the two conditions under which aggregates are unforgeable.
-    fn check_aggregate_key(
-        &self,
-        key: KeyId,
-        public_keys: &PublicKeys,
-        secrets: &Secrets,
-    ) -> Result<(), AuthorityError> {
-        let unit = key.unit;
-        let context = public_keys.compute_digest(&self.incident, key);
-        let proof = secrets.aggregate.prove_possession(&context);
-        let aggregate_key = aggsig::PublicKey::from_bytes(&public_keys.aggregate)
-            .ok()
-            .filter(|aggregate_key| aggregate_key.verify_possession(&context, &proof).is_ok())
-            .ok_or(AuthorityError::NoPossession(unit))?;
-        for component in aggregate_key.get_components() {
-            if let Some(&existing_unit) = self.units_by_key_component.get(component) {
-                return Err(AuthorityError::RepeatedKey {
-                    unit,
-                    existing_unit,
-                });
-            }
-        }
-        Ok(())
     }
 
     /// Certificates arrive in key order for each unit, and first epochs in unit order.
@@ -338,6 +353,33 @@ impl Authority {
 
     fn to_record(&self, data: RecordData) -> Record {
         Record::from_authentic(data, &self.incident).expect("only a certificate can be malformed")
+    }
+}
+
+/// New keys whose proof of possession is valid. A key without one could forge for any other.
+struct ProvenKeys {
+    key: KeyId,
+    secrets: Secrets,
+    public_keys: PublicKeys,
+    aggregate_key: aggsig::PublicKey,
+}
+
+impl ProvenKeys {
+    fn generate(incident: &Incident, key: KeyId, seed: &[u8; 32]) -> Result<Self, AuthorityError> {
+        let secrets = Secrets::from_seed(seed);
+        let public_keys = secrets.derive_public_keys();
+        let context = public_keys.compute_digest(incident, key);
+        let proof = secrets.aggregate.prove_possession(&context);
+        let aggregate_key = aggsig::PublicKey::from_bytes(&public_keys.aggregate)
+            .ok()
+            .filter(|aggregate_key| aggregate_key.verify_possession(&context, &proof).is_ok())
+            .ok_or(AuthorityError::NoPossession(key.unit))?;
+        Ok(Self {
+            key,
+            secrets,
+            public_keys,
+            aggregate_key,
+        })
     }
 }
 

@@ -65,6 +65,7 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<UnitRow>> {
         );
         let kind = parse_kind(kind)
             .ok_or_else(|| anyhow!("{name}:{line}: kind is {kind:?}; expected crew or drone"))?;
+        ensure!(!callsign.is_empty(), "{name}:{line}: callsign is empty");
         if let Some(first_line) = lines_by_callsign.insert(callsign.to_lowercase(), line) {
             bail!("{name}:{line}: callsign {callsign:?} is also on line {first_line}");
         }
@@ -95,7 +96,10 @@ fn split_rows(text: &str, delimiter: u8) -> Vec<Row> {
                 .len();
         Row {
             line: 1 + line_ends.partition_point(|&line_end| line_end < start),
-            fields: record.iter().map(|field| field.trim().to_owned()).collect(),
+            fields: record
+                .iter()
+                .map(|field| field.trim().replace('\u{a0}', " "))
+                .collect(),
         }
     });
     rows.filter(|row| row.fields.iter().any(|field| !field.is_empty()))
@@ -150,7 +154,7 @@ mod tests {
             "callsign,kind\nEngine 7,crew\n007,drone",
             "Engine 7,crew\n007,drone\n",
             "sep=;\r\nDivision A;\r\n\r\nKind;Call Sign;Notes\r\nCREW; Engine 7 ;a,b\r\n;;\r\nDrone;007",
-            "callsign\tkind\r\"Engine 7\"\tcrew\r007\u{a0}\tdrone\r",
+            "callsign\tkind\r\"Engine\u{a0}7\"\tcrew\r007\u{a0}\tdrone\r",
         ] {
             let units = parse_unit_list("units.csv", text).unwrap();
             let units: Vec<_> = units

@@ -1,0 +1,7 @@
+//! Tests of the public interface: what is accepted, and above all what is refused.
+
+mod authority;
+mod bundles;
+mod fleet;
+mod proofs;
+mod signer;

@@ -1,0 +1,215 @@
+use std::sync::Arc;
+
+use firemesh_log::*;
+use firemesh_types::Slot;
+use proptest::prelude::*;
+
+use crate::fleet::*;
+
+const HOUR_SLOTS: Slot = 7200;
+
+fn boot_signer(unit: &Arc<Identity>, counter: &[u8], slot: Slot) -> (Signer, Vec<u8>) {
+    let mut signer = Signer::new(unit.clone(), counter, Scheme::Ed25519);
+    let counter = signer.request_reservation(slot).unwrap();
+    signer.confirm_reservation(true);
+    (signer, counter)
+}
+
+fn renew_reservation(signer: &mut Signer, slot: Slot) -> Option<Vec<u8>> {
+    let counter = signer.request_reservation(slot);
+    signer.confirm_reservation(true);
+    counter
+}
+
+#[test]
+fn nothing_is_signed_without_a_durable_reservation() {
+    let unit = &Fleet::new(1).units[0];
+    let chain = build_chain(unit, &[101], 0);
+    let mut signer = Signer::new(unit.clone(), &[], Scheme::Aggregate);
+    assert!(signer.request_reservation(100).is_some());
+    assert_eq!(signer.request_reservation(101), None);
+    assert_eq!(signer.sign(&chain), Err(SignError::SlotUnavailable(101)));
+    signer.confirm_reservation(false);
+    assert_eq!(signer.sign(&chain), Err(SignError::SlotUnavailable(101)));
+    assert_eq!(signer.request_reservation(100), None);
+    renew_reservation(&mut signer, 101).unwrap();
+    let bundle = signer.sign(&chain).unwrap();
+    assert_eq!(build_job(&[(*bundle).clone()]).run(), [Ok(bundle)]);
+    assert_eq!(signer.sign(&chain), Err(SignError::SlotUnavailable(101)));
+    assert!(signer.can_sign(106) && !signer.can_sign(107));
+}
+
+#[test]
+fn reservation_is_renewed_once_a_second_before_it_runs_out() {
+    let (mut signer, _) = boot_signer(&Fleet::new(1).units[0], &[], 100);
+    let mut write_count = 0;
+    for slot in 101..=120 {
+        assert!(signer.can_sign(slot + 3));
+        write_count += usize::from(renew_reservation(&mut signer, slot).is_some());
+    }
+    assert_eq!(write_count, 10);
+}
+
+#[test]
+fn restart_skips_the_reservation_unless_the_counter_is_corrupt() {
+    let unit = &Fleet::new(1).units[0];
+    let (_, counter) = boot_signer(unit, &[], 100);
+    let (signer, _) = boot_signer(unit, &counter, 102);
+    assert!(!signer.can_sign(105) && signer.can_sign(106));
+    for corrupt in iter_corruptions(&counter) {
+        assert!(boot_signer(unit, &corrupt, 102).0.can_sign(102));
+    }
+}
+
+#[test]
+fn corrected_clock_resumes_below_the_future_range_and_later_skips_it() {
+    let unit = &Fleet::new(1).units[0];
+    let future = 100 + HOUR_SLOTS;
+    let (mut same_boot, counter) = boot_signer(unit, &[], future);
+    same_boot.sign(&build_chain(unit, &[future], 0)).unwrap();
+    for mut signer in [
+        same_boot,
+        Signer::new(unit.clone(), &counter, Scheme::Ed25519),
+    ] {
+        for slot in 100..future + 10 {
+            renew_reservation(&mut signer, slot);
+            assert_eq!(
+                signer.can_sign(slot),
+                !(future..=future + 5).contains(&slot)
+            );
+        }
+        assert!(!signer.can_link(future - 1, future + 6));
+        let spanning = build_chain(unit, &[future - 1, future + 6], 0);
+        assert_eq!(
+            signer.sign(&spanning),
+            Err(SignError::UnsafeLink(future + 6))
+        );
+        signer.sign(&build_chain(unit, &[future + 6], 0)).unwrap();
+    }
+}
+
+#[test]
+fn counter_stays_small_and_forgets_no_slot() {
+    let unit = &Fleet::new(1).units[0];
+    let slots = Vec::from_iter((1..40).map(|index| (1 << 40) + index * index * 100));
+    let mut counter = Vec::new();
+    for &slot in &slots {
+        counter = boot_signer(unit, &counter, slot).1;
+        assert!(counter.len() < 200);
+    }
+    for slot in slots {
+        assert!(!boot_signer(unit, &counter, slot).0.can_sign(slot));
+    }
+}
+
+#[test]
+fn fork_of_the_signed_chain_is_refused() {
+    let unit = &Fleet::new(1).units[0];
+    let (mut signer, _) = boot_signer(unit, &[], 100);
+    let chain = build_chain(unit, &[100, 101, 102], 0);
+    signer.sign(&chain[..2]).unwrap();
+    for fork in [
+        build_update(unit, 102, 0, Some(&chain[0])),
+        build_chain(unit, &[101, 102], 1)[1],
+    ] {
+        assert_eq!(signer.sign(&[fork]), Err(SignError::UnsafeLink(102)));
+    }
+    signer.sign(&chain).unwrap();
+}
+
+#[test]
+fn peer_held_head_and_key_change_start_a_segment() {
+    let mut fleet = Fleet::new(1);
+    let unit = &fleet.units[0];
+    let (mut signer, _) = boot_signer(unit, &[], 100);
+    signer.sign(&build_chain(unit, &[100], 0)).unwrap();
+    signer.skip_through(100);
+    assert!(signer.can_link(100, 101));
+    signer.skip_through(101);
+    assert!(!signer.can_sign(101) && signer.can_sign(102) && !signer.can_link(100, 102));
+
+    signer.sign(&build_chain(unit, &[102], 0)).unwrap();
+    let rotated = fleet
+        .authority
+        .rotate(unit.certificate.key.unit, 0, &[99; 32]);
+    signer.set_identity(Arc::new(rotated.unwrap()));
+    assert!(!signer.can_sign(102) && signer.can_sign(103) && !signer.can_link(102, 103));
+    assert!(signer.sign(&build_chain(unit, &[103], 0)).is_err());
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Advance(Slot),
+    SetClock(Slot),
+    /// A write that reports failure may still have reached the disk.
+    FinishWrite {
+        is_durable: bool,
+        is_on_disk: bool,
+    },
+    Restart {
+        is_write_on_disk: bool,
+    },
+    Append {
+        should_sign: bool,
+    },
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        8 => (1..3_u64).prop_map(Step::Advance),
+        1 => (0..150_u64).prop_map(Step::SetClock),
+        8 => (prop::bool::weighted(0.8), any::<bool>())
+            .prop_map(|(is_durable, is_on_disk)| Step::FinishWrite { is_durable, is_on_disk }),
+        1 => any::<bool>().prop_map(|is_write_on_disk| Step::Restart { is_write_on_disk }),
+        12 => any::<bool>().prop_map(|should_sign| Step::Append { should_sign }),
+    ]
+}
+
+proptest! {
+    #![proptest_config(build_config(300))]
+
+    /// The caller ignores `can_link` half of the time, so `sign` alone must prevent a fork.
+    #[test]
+    fn crashes_and_clock_jumps_never_cause_a_conflict(
+        steps in prop::collection::vec(generate_step(), 300),
+        uses_can_link: bool,
+    ) {
+        let unit = &Fleet::new(1).units[0];
+        let mut signer = Signer::new(unit.clone(), &[], Scheme::Ed25519);
+        let (mut slot, mut disk, mut pending_write) = (0, Vec::new(), None);
+        let (mut run, mut signed) = (Vec::<HashedUpdate>::new(), Vec::new());
+        for (step, latitude) in steps.into_iter().zip(0..) {
+            pending_write = signer.request_reservation(slot).or(pending_write);
+            match step {
+                Step::Advance(slot_count) => slot += slot_count,
+                Step::SetClock(new_slot) => slot = new_slot,
+                Step::FinishWrite { is_durable, is_on_disk } => {
+                    disk = pending_write.take().filter(|_| is_durable || is_on_disk).unwrap_or(disk);
+                    signer.confirm_reservation(is_durable);
+                }
+                Step::Restart { is_write_on_disk } => {
+                    disk = pending_write.take().filter(|_| is_write_on_disk).unwrap_or(disk);
+                    signer = Signer::new(unit.clone(), &disk, Scheme::Ed25519);
+                    run.clear();
+                }
+                Step::Append { should_sign } => {
+                    let can_link = run.last().is_some_and(|last| signer.can_link(last.slot(), slot));
+                    if uses_can_link && !can_link {
+                        run.clear();
+                    }
+                    run.push(build_update(unit, slot, latitude, run.last()));
+                    if should_sign && signer.sign(&run).is_ok() {
+                        signed.extend(run.iter().copied());
+                        run.drain(..run.len() - 1);
+                    } else if should_sign {
+                        run.clear();
+                    }
+                }
+            }
+        }
+        prop_assume!(!signed.is_empty());
+        for a in &signed {
+            prop_assert!(!signed.iter().any(|b| is_conflict(a, b)), "{a:?}");
+        }
+    }
+}

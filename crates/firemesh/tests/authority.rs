@@ -1,0 +1,170 @@
+//! The authority and proof commands, run as an operator runs them.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use firemesh_log::{Identity, Record, Roster, decode_record_file};
+use tempfile::TempDir;
+
+/// Files written by the first release, which every later one must open. The keys are test keys.
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
+
+struct Workspace(TempDir);
+
+impl Workspace {
+    fn with_authority() -> Self {
+        let workspace = Self(TempDir::new().unwrap());
+        workspace.run_command(0, "authority init ca");
+        workspace
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.get_path(name), contents).unwrap();
+    }
+
+    fn read_file(&self, name: &str) -> Vec<u8> {
+        fs::read(self.get_path(name)).unwrap()
+    }
+
+    /// Returns standard output followed by standard error.
+    fn run_command(&self, expected_status: i32, arguments: &str) -> String {
+        let output = Command::new(env!("CARGO_BIN_EXE_firemesh"))
+            .args(arguments.split(' '))
+            .current_dir(self.0.path())
+            .output()
+            .unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(expected_status), "{text}");
+        text
+    }
+}
+
+#[test]
+fn lost_device_is_revoked_and_replaced() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file(
+        "units.csv",
+        "\u{feff}Callsign;Kind\r\nE7;crew\r\n../K 1;drone\r\n",
+    );
+    workspace.run_command(0, "authority enroll ca units.csv");
+    workspace.run_command(0, "authority revoke ca e7 --at 2030-01-01T00:00:00Z");
+    assert!(
+        workspace
+            .run_command(0, "authority list ca")
+            .contains("0  revoked  E7")
+    );
+    workspace.run_command(0, "authority rotate ca E7 --output spare");
+    assert!(
+        workspace
+            .run_command(0, "authority list ca")
+            .contains("1  active   E7")
+    );
+
+    let drone_file = "ca/issued/1/0001-k-1/identity.key";
+    let drone = Identity::decode(&workspace.read_file(drone_file)).unwrap();
+    let spare = Identity::decode(&workspace.read_file("spare/0000-e7/identity.key")).unwrap();
+    let records = workspace.read_file("ca/issued/2/records.bin");
+    let records = decode_record_file(&records, &drone.incident).unwrap();
+    let [Record::Revocation(_), Record::HopKey(chunk)] = &records[..] else {
+        panic!("unexpected records {records:?}");
+    };
+    assert_eq!(chunk.activation_ms, 1_893_456_000_000);
+    assert_eq!(drone.unwrap_hop_key(chunk), Some(spare.hop_key));
+    let roster = Roster::decode(&workspace.read_file("spare/0000-e7/roster.bin")).unwrap();
+    assert_eq!((roster.certificates.len(), roster.records), (3, records));
+    for secret_file in ["ca/authority.key", drone_file] {
+        let metadata = fs::metadata(workspace.get_path(secret_file)).unwrap();
+        assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn refused_command_changes_nothing() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("first.csv", "A,crew\n");
+    workspace.write_file("repeat.csv", "callsign,kind\nB,crew\na,drone\n");
+    workspace.write_file("bad.toml", "radio = 1\n");
+    workspace.run_command(0, "authority enroll ca first.csv --output first");
+    let read_state =
+        || ["ca/authority.key", "first/0000-a/identity.key"].map(|name| workspace.read_file(name));
+    let before = read_state();
+    for (arguments, expected) in [
+        ("init ca", "already exists"),
+        (
+            "enroll ca repeat.csv --output new",
+            "repeat.csv:3: callsign \"a\" for unit 2 is already used by unit 0",
+        ),
+        ("rotate ca A --output first", "first already exists"),
+        (
+            "rotate ca A --output first.csv/new",
+            "cannot write first.csv/new",
+        ),
+        ("rotate ca A --config bad.toml --output new", "bad.toml"),
+        ("revoke ca A Z --output new", "no unit has callsign \"Z\""),
+        ("list missing", "cannot read missing/authority.key"),
+    ] {
+        let text = workspace.run_command(2, &format!("authority {arguments}"));
+        assert!(text.contains(expected), "{text}");
+        assert_eq!(read_state(), before);
+        assert!(!workspace.get_path("new").exists());
+    }
+}
+
+#[test]
+fn concurrent_commands_issue_distinct_unit_ids() {
+    let workspace = &Workspace::with_authority();
+    std::thread::scope(|scope| {
+        for index in 0..8 {
+            workspace.write_file(&format!("{index}.csv"), format!("Crew {index},crew"));
+            scope.spawn(move || {
+                workspace.run_command(0, &format!("authority enroll ca {index}.csv"))
+            });
+        }
+    });
+    assert_eq!(
+        workspace
+            .run_command(0, "authority list ca")
+            .matches("active")
+            .count(),
+        8
+    );
+}
+
+#[test]
+fn first_release_files_still_open() {
+    let read_fixture = |name| fs::read(Path::new(FIXTURE_DIRECTORY).join(name)).unwrap();
+    let identity = Identity::decode(&read_fixture("unit/identity.key")).unwrap();
+    let roster = Roster::decode(&read_fixture("unit/roster.bin")).unwrap();
+    assert_eq!(roster.certificates[2], identity.certificate);
+    let records = decode_record_file(&read_fixture("records.bin"), &identity.incident).unwrap();
+    assert!(
+        matches!(&records[1], Record::HopKey(chunk) if identity.unwrap_hop_key(chunk).is_some())
+    );
+
+    let workspace = Workspace::with_authority();
+    let other_key = workspace.run_command(0, "authority public-key ca");
+    workspace.write_file("ca/authority.key", read_fixture("authority/authority.key"));
+    assert!(
+        workspace
+            .run_command(0, "authority list ca")
+            .contains("revoked  Hotshot 2")
+    );
+    let key = workspace.run_command(0, "authority public-key ca");
+    let verify_proof = |expected_status, bytes: &[u8], key: &str| {
+        workspace.write_file("proof.bin", bytes);
+        workspace.run_command(
+            expected_status,
+            &format!("proof verify proof.bin --authority {key}"),
+        )
+    };
+    let proof = read_fixture("proof.bin");
+    assert!(verify_proof(0, &proof, &key).starts_with("valid: key epoch 0 of unit 1"));
+    assert!(verify_proof(1, &proof, &other_key).starts_with("invalid:"));
+    assert!(verify_proof(2, &proof[..100], &key).contains("truncated or corrupt"));
+}
