@@ -189,6 +189,7 @@ impl EventLoop {
                     self.radio.transmit(frame, frame_type);
                 }
                 Output::LoadHopKey(hop_key) => self.radio.load_hop_key(hop_key),
+                Output::LoadFallbackHopKey(hop_key) => self.radio.load_fallback_hop_key(hop_key),
                 Output::Store { file, bytes } => {
                     self.push_disk_request(file, DiskRequest::Store(bytes))
                 }

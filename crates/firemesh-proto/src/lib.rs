@@ -1,5 +1,12 @@
 //! The sans-I/O node: admission, dissemination and the picture.
 
-mod protocol;
+pub mod aggregate;
+pub mod common;
 
+mod kind;
+mod protocol;
+#[cfg(test)]
+mod testing;
+
+pub use kind::ProtocolKind;
 pub use protocol::*;

@@ -65,11 +65,20 @@ pub enum Input<'a> {
     FramesSent(usize),
     Gnss(GnssEpoch),
     /// The answer to each [`Output::Store`], in order per file.
-    Stored { file: StateFile, is_durable: bool },
+    Stored {
+        file: StateFile,
+        is_durable: bool,
+    },
     /// The answer to [`Output::Load`]. A missing or unreadable file is empty.
-    Loaded { file: StateFile, bytes: &'a [u8] },
+    Loaded {
+        file: StateFile,
+        bytes: &'a [u8],
+    },
     /// The answer to [`Output::Verify`], with one verdict for each bundle of the job.
-    Verified { job_id: u64, verdicts: Vec<Verdict> },
+    Verified {
+        job_id: u64,
+        verdicts: Vec<Verdict>,
+    },
     /// An encoded [`firemesh_log::Record`] that an operator hands to this node to spread.
     Record(&'a [u8]),
     /// The unit's new keys after a rotation. The driver has already saved them.
@@ -80,16 +89,31 @@ pub enum Input<'a> {
 
 #[derive(Debug)]
 pub enum Output {
-    Transmit { frame: Vec<u8>, frame_type: FrameType },
+    Transmit {
+        frame: Vec<u8>,
+        frame_type: FrameType,
+    },
     LoadHopKey(HopKey),
+    /// As `LoadHopKey`, for the key that revoked units hold too. It must not protect positions.
+    LoadFallbackHopKey(HopKey),
     /// Replaces the file atomically and durably.
-    Store { file: StateFile, bytes: Vec<u8> },
+    Store {
+        file: StateFile,
+        bytes: Vec<u8>,
+    },
     /// Appends to the file without waiting for the disk. A crash may lose or tear the tail.
-    Append { file: StateFile, bytes: Vec<u8> },
+    Append {
+        file: StateFile,
+        bytes: Vec<u8>,
+    },
     Load(StateFile),
     Remove(StateFile),
     /// Asks for [`VerifyJob::run`] off the protocol's thread. Other nodes wait on an urgent job.
-    Verify { job_id: u64, job: VerifyJob, is_urgent: bool },
+    Verify {
+        job_id: u64,
+        job: VerifyJob,
+        is_urgent: bool,
+    },
     Feed(FeedEvent),
     /// A stand-in message from the harness's wrapper. No protocol emits it.
     Harness(Vec<u8>),

@@ -5,6 +5,7 @@ mod check;
 mod inspect;
 mod perimeter_input;
 mod proof;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -23,6 +24,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a scenario in one process on virtual time.
+    Sim(sim::SimArguments),
     /// Rebuild the reports of a run from its record.
     Check(check::CheckArguments),
     /// Issue and withdraw an incident's keys, offline.
@@ -38,6 +41,7 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Sim(arguments) => sim::run_sim(arguments),
         Command::Check(arguments) => check::check_directory(&arguments.output_directory),
         Command::Authority(command) => authority::run_authority_command(command),
         Command::Inspect(command) => inspect::run_inspect_command(command),

@@ -143,7 +143,9 @@ impl Process {
             Output::Transmit { frame, frame_type } => host
                 .outbox
                 .push((now, NodeOutput::Transmit { frame, frame_type })),
-            Output::LoadHopKey(key) => host.outbox.push((now, NodeOutput::LoadHopKey(key))),
+            Output::LoadHopKey(key) | Output::LoadFallbackHopKey(key) => {
+                host.outbox.push((now, NodeOutput::LoadHopKey(key)))
+            }
             Output::Harness(message) => host.outbox.push((now, NodeOutput::Harness(message))),
             Output::Store { file, bytes } => {
                 host.disk.begin_store(file, bytes);

@@ -1,0 +1,305 @@
+//! Admits received frames. The checks run in order of cost, so junk never reaches a signature
+//! check except through a small budget. No tag or token ever authorises showing or marking.
+
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, RadioProfile, UnitId};
+
+use super::context::ms;
+use super::node::AggregateNode;
+use super::puller::is_subscribed;
+use super::wire::announce::{Announce, Envelope};
+use super::wire::header::{FrameKind, Header, has_valid_tag};
+use super::wire::pull::Pull;
+use super::wire::stream_frame::StreamFrame;
+use super::wire::uplink::Uplink;
+use crate::common::budget::Budget;
+use crate::common::drops::DropReason;
+use crate::common::records::compute_record_id;
+
+/// How far an announce's or pull's time may be from the receiver's.
+const FRESHNESS_MS: u64 = 1500;
+const MAX_UPLINK_AGE_MS: i64 = 2000;
+const FLOOD_MEMORY: Duration = ms(2000);
+/// Shorter than any certificate or hop key chunk.
+const MIN_RECORD_BYTES: usize = 100;
+
+/// Budgets for signature checks that nothing cheaper has justified, in checks per second.
+pub struct Admission {
+    untagged_announces: Budget,
+    tagged_announces: Budget,
+    records: Budget,
+    /// More frames than the channel can carry mean a flood.
+    frames: Budget,
+    flooded_at: Option<Monotonic>,
+    /// The time of each unit's last verified announce.
+    announce_times_ms: Vec<i64>,
+}
+
+impl Admission {
+    pub fn new(radio: &RadioProfile) -> Self {
+        let frame_rate =
+            f64::from(radio.bitrate_bps) / 8.0 / (60.0 + f64::from(radio.frame_overhead_bytes));
+        Self {
+            untagged_announces: Budget::new(100.0, 100.0),
+            tagged_announces: Budget::new(200.0, 50.0),
+            records: Budget::new(60.0, 60.0),
+            frames: Budget::new(frame_rate * 0.75, frame_rate * 0.25),
+            flooded_at: None,
+            announce_times_ms: Vec::new(),
+        }
+    }
+
+    pub fn is_flooded(&self, now: Monotonic) -> bool {
+        self.flooded_at.is_some_and(|at| now - at < FLOOD_MEMORY)
+    }
+}
+
+impl AggregateNode {
+    pub(super) fn admit_frame(&mut self, frame: &[u8]) -> Result<(), DropReason> {
+        let now = self.context.time.now;
+        if !self.admission.frames.try_spend(now, 1.0) {
+            self.admission.flooded_at = Some(now);
+        }
+        let (header, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
+        if !self.admission.is_flooded(now) {
+            self.peers.note_activity(now);
+        }
+        if header.kind == FrameKind::Record {
+            return self.admit_record(body);
+        }
+        if self
+            .context
+            .replica
+            .directory
+            .get_current(header.sender)
+            .is_none()
+        {
+            if header.kind == FrameKind::Announce {
+                self.introduction.note_doubt(now);
+            }
+            return Err(DropReason::UnknownSender);
+        }
+        if header.sender == self.context.get_own_unit() {
+            return Err(DropReason::Duplicate);
+        }
+        match header.kind {
+            FrameKind::Uplink => self.admit_uplink(&header, frame, body),
+            FrameKind::Stream => self.admit_stream_frame(&header, frame, body),
+            FrameKind::Announce => self.admit_announce(&header, frame),
+            FrameKind::Pull => self.admit_pull(&header, frame, body),
+            FrameKind::Record | FrameKind::KeyRequest => {
+                self.admit_key_request(header.sender, body)
+            }
+        }
+    }
+
+    fn admit_uplink(
+        &mut self,
+        header: &Header,
+        frame: &[u8],
+        body: &[u8],
+    ) -> Result<(), DropReason> {
+        let (time, context) = (self.context.time, &mut self.context);
+        let slot = Uplink::peek_slot(body, time.slot).ok_or(DropReason::Malformed)?;
+        if slot > time.slot + 1
+            || time.unix_ms - context.replica.get_incident().to_start_ms(slot + 1)
+                > MAX_UPLINK_AGE_MS
+        {
+            return Err(DropReason::Stale);
+        }
+        self.survey.note_overheard(time.now, header.sender);
+        let relay = self.relay.as_mut().ok_or(DropReason::TagMismatch)?;
+        context
+            .get_receive_key(header.sender)
+            .filter(|key| has_valid_tag(frame, key, slot))
+            .ok_or(DropReason::TagMismatch)?;
+        let uplink = Uplink::decode(header, body, time.slot).ok_or(DropReason::Malformed)?;
+        if uplink.is_dependent {
+            relay.note_dependent(time.now, header.sender);
+        }
+        relay.collector.add_uplink(context, header.sender, uplink)
+    }
+
+    fn admit_pull(&mut self, header: &Header, frame: &[u8], body: &[u8]) -> Result<(), DropReason> {
+        let (now_ms, context) = (self.context.time.unix_ms, &mut self.context);
+        let relay = self.relay.as_mut().ok_or(DropReason::TagMismatch)?;
+        let time_ms = Pull::peek_time_ms(body, now_ms).ok_or(DropReason::Malformed)?;
+        if time_ms.abs_diff(now_ms) > FRESHNESS_MS {
+            return Err(DropReason::Stale);
+        }
+        context
+            .get_receive_key(header.sender)
+            .filter(|key| has_valid_tag(frame, key, time_ms as u64))
+            .ok_or(DropReason::TagMismatch)?;
+        relay.handle_pull(
+            context,
+            header.sender,
+            &Pull::decode(header, body, now_ms).ok_or(DropReason::Malformed)?,
+        )
+    }
+
+    fn admit_stream_frame(
+        &mut self,
+        header: &Header,
+        bytes: &[u8],
+        body: &[u8],
+    ) -> Result<(), DropReason> {
+        let (time, sender) = (self.context.time, header.sender);
+        let is_subscribed = self
+            .peers
+            .heard
+            .get(&sender)
+            .map(|peer| is_subscribed(time.now, sender, peer, &self.get_pull_inputs()));
+        let (is_subscribed, peer) = is_subscribed
+            .zip(self.peers.heard.get_mut(&sender))
+            .ok_or(DropReason::UnknownSender)?;
+        let (index, token) = StreamFrame::peek_token(body).ok_or(DropReason::Malformed)?;
+        peer.admit_token(time.now, self.context.radio.dwell_ms, index, token)?;
+        // The token is new, so each of the relay's frames costs one signature check at most.
+        let certificate = self
+            .context
+            .replica
+            .directory
+            .get_current(sender)
+            .ok_or(DropReason::UnknownSender)?;
+        let signature = StreamFrame::split_signature(header, bytes);
+        let is_signed = signature
+            .is_some_and(|(message, signature)| certificate.verify_frame(message, signature));
+        let was_signing = peer.is_signing(time.now);
+        let is_acceptable =
+            is_signed || signature.is_none() && !was_signing && !peer.has_seen_forgery(time.now);
+        if is_signed {
+            peer.note_signed_frame(time.now);
+            if !was_signing {
+                // What came before may be forged, and must not be held against the relay.
+                peer.reset_stream();
+            }
+        } else if signature.is_some() && was_signing {
+            peer.note_forgery(time.now);
+        }
+        self.peers.note_heard(time.now, sender);
+        if !is_acceptable {
+            return Err(DropReason::BadSignature);
+        }
+        let frame = StreamFrame::decode(header, body, time.unix_ms);
+        let peer = self.peers.heard.get_mut(&sender);
+        let items = frame
+            .as_ref()
+            .zip(peer)
+            .and_then(|(frame, peer)| peer.add_frame(time.now, frame, bytes, is_subscribed).ok());
+        let Some((frame, items)) = frame.zip(items) else {
+            self.peers.report_corruption(time.now, sender, is_signed);
+            return Err(DropReason::Malformed);
+        };
+        if self.origin.get_primary() == Some(sender) {
+            self.origin
+                .handle_relay_frame(&self.context, frame.poll.as_ref());
+        }
+        items
+            .iter()
+            .try_for_each(|item| self.handle_item(sender, is_signed, item))
+            .ok_or_else(|| {
+                self.peers.report_corruption(time.now, sender, is_signed);
+                DropReason::Malformed
+            })
+    }
+
+    fn admit_announce(&mut self, header: &Header, frame: &[u8]) -> Result<(), DropReason> {
+        let (time, sender) = (self.context.time, header.sender);
+        let envelope =
+            Envelope::decode(header, frame, time.unix_ms).ok_or(DropReason::Malformed)?;
+        if envelope.time_ms.abs_diff(time.unix_ms) > FRESHNESS_MS {
+            return Err(DropReason::Stale);
+        }
+        let times_ms = &mut self.admission.announce_times_ms;
+        times_ms.resize(self.context.replica.directory.get_unit_count(), 0);
+        if (0..2 * FRESHNESS_MS as i64).contains(&(times_ms[sender.to_index()] - envelope.time_ms))
+            || self.peers.is_ignored(time.now, sender)
+        {
+            return Err(DropReason::Duplicate);
+        }
+        self.survey.note_overheard(time.now, sender);
+        let dwell_ms = self.context.radio.dwell_ms;
+        let peer_token = self.peers.heard.get_mut(&sender).zip(envelope.token);
+        let has_token = peer_token.is_some_and(|(peer, (index, token))| {
+            peer.admit_token(time.now, dwell_ms, index as u8, token)
+                .is_ok()
+        });
+        let own_unit = self.context.get_own_unit();
+        let has_tag = envelope.has_tags()
+            && self
+                .context
+                .get_receive_key(sender)
+                .is_some_and(|key| envelope.has_tag_for(own_unit, &key));
+        let budget = if has_tag {
+            &mut self.admission.tagged_announces
+        } else {
+            &mut self.admission.untagged_announces
+        };
+        if !has_token && !budget.has_balance(time.now) {
+            return Err(DropReason::OverBudget);
+        }
+        let announce = Announce::decode(header, &envelope).ok_or(DropReason::Malformed)?;
+        if !self.is_announce_relevant(sender, &announce) {
+            return Ok(());
+        }
+        let budget = if has_tag {
+            &mut self.admission.tagged_announces
+        } else {
+            &mut self.admission.untagged_announces
+        };
+        budget.charge(if has_token { 0.0 } else { 1.0 });
+        let certificate = self
+            .context
+            .replica
+            .directory
+            .get_current(sender)
+            .ok_or(DropReason::UnknownSender)?;
+        if !certificate.verify_frame(envelope.signed, envelope.signature) {
+            if !budget.has_balance(time.now) {
+                self.admission.flooded_at = Some(time.now);
+            }
+            // The sender may have a key that this node has not heard of.
+            self.introduction.note_doubt(time.now);
+            return Err(DropReason::BadSignature);
+        }
+        self.admission.announce_times_ms[sender.to_index()] = envelope.time_ms;
+        self.handle_announce(sender, announce, envelope.has_tags());
+        Ok(())
+    }
+
+    fn admit_record(&mut self, body: &[u8]) -> Result<(), DropReason> {
+        let context = &mut self.context;
+        if body.len() < MIN_RECORD_BYTES {
+            return Err(DropReason::Malformed);
+        }
+        if context
+            .replica
+            .records
+            .get(compute_record_id(body))
+            .is_some()
+        {
+            return Err(DropReason::Duplicate);
+        }
+        if !self.admission.records.try_spend(context.time.now, 1.0) {
+            return Err(DropReason::OverBudget);
+        }
+        context
+            .replica
+            .add_held_record(context.time.now, false, body, &mut context.outputs)
+            .map_err(|_| DropReason::BadSignature)
+    }
+
+    fn admit_key_request(&mut self, sender: UnitId, body: &[u8]) -> Result<(), DropReason> {
+        let epoch = u32::from_be_bytes(body.try_into().map_err(|_| DropReason::Malformed)?);
+        let responder_count = if self.relay.is_some() {
+            1
+        } else {
+            self.survey.crew_neighbour_count + self.survey.drone_neighbour_count
+        };
+        self.introduction
+            .answer_key_request(&mut self.context, sender, epoch, responder_count);
+        Ok(())
+    }
+}

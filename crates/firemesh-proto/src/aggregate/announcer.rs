@@ -1,0 +1,244 @@
+//! Decides when to announce, and sends the frame.
+
+use std::time::Duration;
+
+use firemesh_types::{FrameType, Monotonic, UnitId};
+
+use super::context::{Context, Ticket, ms};
+use super::peers::Peers;
+use super::puller::is_repairing;
+use super::relay::Relay;
+use super::survey::Survey;
+use super::wire::announce::{Announce, append_tags};
+use crate::common::budget::Budget;
+
+const RELAY_INTERVAL: Duration = ms(300);
+/// For a relay that lacks something, and for a node without a relay.
+const NEEDY_INTERVAL: Duration = ms(60);
+/// A change of role is announced this many times, in different dwells.
+const BURST_COUNT: u8 = 4;
+/// For a node that has needed a relay for so long that none is likely in range.
+const ISOLATED_INTERVAL: Duration = ms(700);
+const ISOLATION_DELAY: Duration = ms(2500);
+/// The airtime that all non-relays together spend on announces while they miss units, and otherwise.
+const SEARCH_SHARE: f64 = 0.08;
+const BACKGROUND_SHARE: f64 = 0.004;
+const ANNOUNCE_BYTES: f64 = 100.0;
+const TAG_INTERVAL: Duration = ms(2000);
+
+pub struct Announcer {
+    last_sent_at: Monotonic,
+    /// Scales each interval, and is drawn anew after each announce.
+    jitter: f64,
+    burst_count: u8,
+    needy_since: Option<Monotonic>,
+    /// How many other nodes' calls for a relay were heard recently, decaying.
+    rival_count: f64,
+    rival_counted_at: Monotonic,
+    reply_budget: Budget,
+    tag_budget: Budget,
+    are_tags_requested: bool,
+    tagged_at: Monotonic,
+    first_tagged_index: usize,
+    was_in_fallback_window: bool,
+    ticket: Ticket,
+}
+
+/// The parts of the node that an announce depends on.
+pub struct AnnounceInputs<'a> {
+    pub peers: &'a Peers,
+    pub survey: &'a Survey,
+    pub needs_relay: bool,
+    pub is_flooded: bool,
+}
+
+impl Default for Announcer {
+    fn default() -> Self {
+        Self {
+            last_sent_at: Monotonic::default(),
+            jitter: 0.0,
+            burst_count: 0,
+            needy_since: None,
+            rival_count: 0.0,
+            rival_counted_at: Monotonic::default(),
+            reply_budget: Budget::new(4.0, 6.0),
+            tag_budget: Budget::new(2.5, 4.0),
+            are_tags_requested: false,
+            tagged_at: Monotonic::default(),
+            first_tagged_index: 0,
+            was_in_fallback_window: false,
+            ticket: Ticket::default(),
+        }
+    }
+}
+
+impl Announcer {
+    pub fn start_burst(&mut self) {
+        self.burst_count = BURST_COUNT;
+    }
+
+    /// Makes a relay answer a neighbour that needs it.
+    pub fn request_reply(&mut self, now: Monotonic, needs_tags: bool) {
+        self.are_tags_requested |= needs_tags;
+        if self.burst_count == 0 && self.reply_budget.try_spend(now, 1.0) {
+            self.burst_count = 1;
+        }
+    }
+
+    pub fn note_rival(&mut self, now: Monotonic) {
+        self.rival_count = self.count_rivals(now) + 1.0;
+        self.rival_counted_at = now;
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        inputs: &AnnounceInputs,
+        mut relay: Option<&mut Relay>,
+    ) {
+        let now = context.time.now;
+        if self.jitter == 0.0 || inputs.needs_relay && self.needy_since.is_none() {
+            // Neighbours tend to start or lose their relay at the same moment.
+            (self.last_sent_at, self.jitter) = (now, draw_jitter(context) - 0.49);
+        }
+        self.needy_since = inputs.needs_relay.then(|| self.needy_since.unwrap_or(now));
+        let is_in_window = context.replica.hop_schedule.is_in_fallback_window();
+        if !std::mem::replace(&mut self.was_in_fallback_window, is_in_window)
+            && is_in_window
+            && relay.is_some()
+        {
+            // Tells nodes on an older hop key that there is a newer one.
+            self.burst_count = self
+                .burst_count
+                .max(u8::from(context.replica.hop_schedule.get_epoch() > 0));
+        }
+        if relay
+            .as_mut()
+            .is_some_and(|relay| relay.take_state_change())
+        {
+            self.start_burst();
+        }
+        let is_repairing = is_repairing(now, inputs.peers);
+        let interval = self.get_interval(context, inputs, relay.as_deref(), is_repairing);
+        if !context.is_sent(self.ticket) || !context.is_due(self.last_sent_at + interval) {
+            return;
+        }
+        let announce = Announce {
+            time_ms: context.time.unix_ms,
+            needs_relay: inputs.needs_relay,
+            is_repairing,
+            is_catching_up: context.replica.picture.is_holding_back(),
+            digest: inputs.survey.make_digest(context),
+            relay: relay.map(|relay| relay.make_state(context, inputs.peers)),
+        };
+        let mut frame = announce.encode(&context.replica.identity);
+        if self.should_tag(now, inputs, announce.relay.is_some()) {
+            self.add_tags(context, &mut frame);
+        }
+        let is_election = inputs.needs_relay || self.burst_count > 0;
+        self.ticket = context.transmit(
+            frame,
+            if is_election {
+                FrameType::Election
+            } else {
+                FrameType::Digest
+            },
+        );
+        (self.last_sent_at, self.jitter) = (now, draw_jitter(context));
+        self.burst_count = self.burst_count.saturating_sub(1);
+    }
+
+    fn get_interval(
+        &self,
+        context: &Context,
+        inputs: &AnnounceInputs,
+        relay: Option<&Relay>,
+        is_repairing: bool,
+    ) -> Duration {
+        let (now, survey) = (context.time.now, inputs.survey);
+        if let Some(relay) = relay {
+            let is_needy = survey.is_missing_units && !is_repairing && !relay.is_congested();
+            return match self.burst_count {
+                0 => if is_needy {
+                    NEEDY_INTERVAL
+                } else {
+                    RELAY_INTERVAL
+                }
+                .mul_f64(self.jitter),
+                _ => ms(u64::from(context.radio.dwell_ms) + 2),
+            };
+        }
+        let announce_s = (ANNOUNCE_BYTES + f64::from(context.radio.frame_overhead_bytes)) * 8.0
+            / f64::from(context.radio.bitrate_bps);
+        let fleet_s = announce_s * context.replica.directory.get_unit_count() as f64;
+        let is_congested = inputs
+            .peers
+            .heard
+            .values()
+            .any(|peer| peer.state.is_congested);
+        let interval = match self.needy_since {
+            Some(since) if now - since > ISOLATION_DELAY && self.count_rivals(now) < 1.0 => {
+                ISOLATED_INTERVAL
+            }
+            // The more nodes call, the less each must. A new node does not know how many will.
+            Some(_) if context.replica.get_uptime(now) < ms(1200) => {
+                NEEDY_INTERVAL + Duration::from_secs_f64(fleet_s * 3.0)
+            }
+            Some(_) => NEEDY_INTERVAL.mul_f64(1.0 + self.count_rivals(now).min(60.0) / 3.0),
+            None if (survey.is_missing_units || survey.has_unheard_neighbour)
+                && !is_repairing
+                && !is_congested =>
+            {
+                // Each further relay in range makes it less likely that only a non-relay holds the units.
+                let relay_count = inputs.peers.iter_working(now).count().max(1) as f64;
+                Duration::from_secs_f64(fleet_s / SEARCH_SHARE * relay_count / 2.0)
+                    .max(NEEDY_INTERVAL)
+            }
+            None => Duration::from_secs_f64(fleet_s / BACKGROUND_SHARE).max(ms(1000)),
+        };
+        interval.mul_f64(self.jitter)
+    }
+
+    /// Tags cost a byte for each unit, so they are sent only where there is a sign of a flood.
+    fn should_tag(&mut self, now: Monotonic, inputs: &AnnounceInputs, is_relay: bool) -> bool {
+        let is_due = if is_relay {
+            self.are_tags_requested
+                || inputs.is_flooded
+                    && (self.burst_count > 0 || now - self.tagged_at > TAG_INTERVAL)
+        } else {
+            // The neighbours of a node that nobody answers may be flooded without its noticing.
+            inputs.is_flooded && (inputs.needs_relay || inputs.survey.is_missing_units)
+                || self
+                    .needy_since
+                    .is_some_and(|since| (ms(500)..ISOLATION_DELAY).contains(&(now - since)))
+                    && self.count_rivals(now) < 3.0
+        };
+        is_due && self.tag_budget.try_spend(now, 1.0)
+    }
+
+    fn add_tags(&mut self, context: &mut Context, frame: &mut Vec<u8>) {
+        let unit_count = context.replica.directory.get_unit_count();
+        let room = usize::from(context.radio.max_frame_bytes).saturating_sub(frame.len() + 2);
+        let indexes = self.first_tagged_index..unit_count.min(self.first_tagged_index + room);
+        self.first_tagged_index = if indexes.end < unit_count {
+            indexes.end
+        } else {
+            0
+        };
+        append_tags(
+            frame,
+            UnitId(indexes.start as u16),
+            indexes.map(|index| context.get_send_key(UnitId(index as u16))),
+        );
+        (self.tagged_at, self.are_tags_requested) = (context.time.now, false);
+    }
+
+    fn count_rivals(&self, now: Monotonic) -> f64 {
+        const HALF_LIFE_S: f64 = 0.15;
+        self.rival_count * 0.5f64.powf((now - self.rival_counted_at).as_secs_f64() / HALF_LIFE_S)
+    }
+}
+
+fn draw_jitter(context: &mut Context) -> f64 {
+    rand::Rng::random_range(&mut context.replica.rng, 0.5..1.5)
+}

@@ -1,0 +1,414 @@
+//! Thirty minutes of verified updates on disk, and the search in them for hidden forks.
+//!
+//! Two chains of one key that overlap in time differ at the end of the shorter one. So relays
+//! broadcast the ends of the segments that they hold ("tips"), and every listener compares them
+//! with its own history. A mismatch pulls the other half of the proof.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use firemesh_log::{Bundle, Certificate, HashedUpdate};
+use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
+use rand::Rng;
+
+use super::bundle_encoder::{WrittenHeads, encode_bundle};
+use super::context::{Context, ms};
+use super::intake::{Intake, Source};
+use super::survey::get_silence_cutoff;
+use super::wire::bundle::{Resolver, WireBundle};
+use super::wire::item::{Item, MAX_TIP_COUNT, Tip, compute_tip_checksum};
+use crate::common::bits::{BitReader, BitWriter};
+use crate::common::budget::Budget;
+use crate::common::replica::Replica;
+use crate::{Output, StateFile, StoredState};
+
+const FILE_VERSION: u8 = 1;
+const RETENTION_MS: u64 = 31 * 60 * 1000;
+const SEGMENT_MS: u64 = 10_000;
+const APPEND_INTERVAL: Duration = ms(2000);
+/// A bundle is written within this time of its slot.
+const ARRIVAL_MS: u64 = 4000;
+const HEADS_INTERVAL: Duration = ms(5000);
+/// Tips are sent twice after units resume: when their heads have crossed, and once more.
+const SWEEP_DELAY: Duration = ms(1500);
+const SWEEP_SPAN: Duration = ms(6000);
+const SWEEP_INTERVAL: Duration = ms(3000);
+const MAX_LOOKUP_COUNT: usize = 4096;
+
+pub struct History {
+    /// Each is named by the slot in which it was begun.
+    segments: BTreeSet<Slot>,
+    open_segment: Option<(Slot, WrittenHeads)>,
+    unwritten: Vec<u8>,
+    next_append_at: Monotonic,
+    stored_heads: Vec<u8>,
+    silent_heads: Vec<(UnitId, Slot)>,
+    next_heads_at: Monotonic,
+    resumption_count: u64,
+    resumed_at: Option<Monotonic>,
+    next_sweep_at: Monotonic,
+    /// Neighbours' tips that wait for a segment, with the salt and the relay that sent each.
+    lookups: BTreeMap<(Slot, UnitId), (Tip, u32, UnitId)>,
+    /// What the history holds at a tip, so that a repeated tip costs no load.
+    found: HashMap<(Slot, UnitId), Option<HashedUpdate>>,
+    /// The segments still to load for the lookups up to this slot.
+    loading: Option<(Slot, Vec<Slot>)>,
+    is_load_pending: bool,
+    load_budget: Budget,
+}
+
+/// A tip that contradicts this node's history, and the relay that can supply its bundle.
+pub struct Contradiction {
+    pub relay: UnitId,
+    pub tip: Tip,
+}
+
+impl History {
+    pub fn new(stored: &StoredState) -> Self {
+        Self {
+            segments: stored.history_segments.iter().copied().collect(),
+            open_segment: None,
+            unwritten: Vec::new(),
+            next_append_at: Monotonic::default(),
+            stored_heads: stored.heads.clone(),
+            silent_heads: Vec::new(),
+            next_heads_at: Monotonic::default(),
+            resumption_count: 0,
+            resumed_at: None,
+            next_sweep_at: Monotonic::default(),
+            lookups: BTreeMap::new(),
+            found: HashMap::new(),
+            loading: None,
+            is_load_pending: false,
+            load_budget: Budget::new(5.0, 10.0),
+        }
+    }
+
+    pub fn add_bundle(&mut self, context: &mut Context, bundle: &Bundle) {
+        let slot = context.time.slot;
+        if self.open_segment.as_ref().is_none_or(|(first_slot, _)| {
+            first_slot.abs_diff(slot) >= to_slot_count(context, SEGMENT_MS)
+        }) {
+            self.begin_segment(context);
+        }
+        if let Some((_, written_heads)) = &mut self.open_segment
+            && let Some(wire) = written_heads.encode(&context.replica, slot, bundle)
+        {
+            write_bundle(&mut self.unwritten, &wire);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context, intake: &mut Intake) {
+        let now = context.time.now;
+        for bundle in read_bundles(&std::mem::take(&mut self.stored_heads), &context.replica) {
+            intake.add_bundle(context, bundle, Source::StoredHead);
+        }
+        if now >= self.next_append_at {
+            self.next_append_at = now + APPEND_INTERVAL;
+            self.append(context);
+        }
+        if now >= self.next_heads_at && !context.replica.picture.is_holding_back() {
+            self.next_heads_at = now + HEADS_INTERVAL;
+            self.store_silent_heads(context);
+        }
+        if std::mem::replace(
+            &mut self.resumption_count,
+            context.replica.chains.get_resumption_count(),
+        ) != self.resumption_count
+        {
+            self.resumed_at = Some(now);
+            self.next_sweep_at = if self.next_sweep_at + SWEEP_INTERVAL < now {
+                now + SWEEP_DELAY
+            } else {
+                self.next_sweep_at
+            };
+        }
+        self.request_segment(context);
+    }
+
+    /// Returns the items with which a relay broadcasts its tips, when that is due.
+    pub fn take_sweep(&mut self, context: &mut Context) -> Vec<Item<'static>> {
+        let now = context.time.now;
+        if now < self.next_sweep_at || self.resumed_at.is_none_or(|at| now - at > SWEEP_SPAN) {
+            return Vec::new();
+        }
+        self.next_sweep_at = now + SWEEP_INTERVAL;
+        let salt = context.replica.rng.random();
+        let replica = &context.replica;
+        let mut tips: Vec<_> = replica
+            .chains
+            .iter_tips()
+            .filter(|held| {
+                replica.directory.is_current(held.get_key())
+                    && replica.directory.get_proof(held.get_key()).is_none()
+            })
+            .map(|held| Tip {
+                unit: held.get_key().unit,
+                slot: held.slot,
+                checksum: compute_tip_checksum(held.get_update(), salt),
+            })
+            .collect();
+        tips.sort_by_key(|tip| (std::cmp::Reverse(tip.slot), tip.unit));
+        tips.chunks(MAX_TIP_COUNT)
+            .map(|tips| Item::Tips {
+                salt,
+                tips: tips.to_vec(),
+            })
+            .collect()
+    }
+
+    /// Returns the tips that contradict an update in memory. The others are looked up on disk.
+    pub fn check_tips(
+        &mut self,
+        context: &Context,
+        relay: UnitId,
+        salt: u32,
+        tips: &[Tip],
+    ) -> Vec<Contradiction> {
+        let (chains, directory) = (&context.replica.chains, &context.replica.directory);
+        let is_open = |tip: &&Tip| {
+            directory
+                .get_current(tip.unit)
+                .is_some_and(|certificate| directory.get_proof(certificate.key).is_none())
+        };
+        let mut contradictions = Vec::new();
+        for tip in tips.iter().filter(is_open) {
+            let agrees = |update: &HashedUpdate| compute_tip_checksum(update, salt) == tip.checksum;
+            if let Some(held) = chains
+                .get(tip.unit, tip.slot)
+                .or_else(|| chains.get_tip(tip.unit, tip.slot))
+            {
+                contradictions.extend(
+                    (!agrees(held.get_update())).then_some(Contradiction { relay, tip: *tip }),
+                );
+            } else if self
+                .found
+                .get(&(tip.slot, tip.unit))
+                .is_none_or(|found| found.is_some_and(|update| !agrees(&update)))
+                && self.lookups.len() < MAX_LOOKUP_COUNT
+            {
+                self.lookups
+                    .insert((tip.slot, tip.unit), (*tip, salt, relay));
+            }
+        }
+        contradictions
+    }
+
+    /// Searches a loaded segment. The evidence for each contradiction goes to `intake`.
+    pub fn search_segment(
+        &mut self,
+        context: &Context,
+        intake: &mut Intake,
+        bytes: &[u8],
+    ) -> Vec<Contradiction> {
+        self.is_load_pending = false;
+        let mut contradictions = Vec::new();
+        for bundle in read_bundles(bytes, &context.replica) {
+            for update in bundle.runs().iter().flat_map(|run| &run.updates) {
+                let unit = update.key().unit;
+                // A link that spans the tip's slot denies the tip too.
+                let first_slot = update
+                    .update()
+                    .previous
+                    .map_or(update.slot(), |link| link.slot + 1);
+                let spanned = self
+                    .lookups
+                    .range((first_slot, UnitId(0))..=(update.slot(), unit))
+                    .map(|(key, _)| *key);
+                let keys: Vec<_> = if first_slot == update.slot() {
+                    vec![(first_slot, unit)]
+                } else {
+                    spanned.filter(|key| key.1 == unit).collect()
+                };
+                for key in keys
+                    .into_iter()
+                    .filter(|_| context.replica.directory.is_current(update.key()))
+                {
+                    let Some((tip, salt, relay)) = self.lookups.remove(&key) else {
+                        continue;
+                    };
+                    self.found.insert(key, Some(*update));
+                    if compute_tip_checksum(update, salt) != tip.checksum {
+                        intake.add_bundle(
+                            context,
+                            bundle.clone(),
+                            Source::StoredWitness(unit, update.slot()),
+                        );
+                        contradictions.push(Contradiction { relay, tip });
+                    }
+                }
+            }
+        }
+        contradictions
+    }
+
+    /// Loads the segments for the oldest lookups, one at a time.
+    fn request_segment(&mut self, context: &mut Context) {
+        if self.is_load_pending
+            || self.lookups.is_empty()
+            || !self.load_budget.has_balance(context.time.now)
+        {
+            return;
+        }
+        let arrival_slots = to_slot_count(context, ARRIVAL_MS);
+        let (last_slot, segments) = self.loading.get_or_insert_with(|| {
+            let first_slot = self.lookups.keys().next().map_or(0, |(slot, _)| *slot);
+            let last_slot = first_slot + arrival_slots;
+            let covering = self.segments.range(..=first_slot).next_back();
+            (
+                last_slot,
+                self.segments
+                    .range(first_slot + 1..=last_slot + arrival_slots)
+                    .rev()
+                    .chain(covering)
+                    .copied()
+                    .collect(),
+            )
+        });
+        if let Some(segment) = segments.pop() {
+            self.append(context);
+            self.load_budget.charge(1.0);
+            self.is_load_pending = true;
+            context
+                .outputs
+                .push(Output::Load(StateFile::History(segment)));
+            return;
+        }
+        if self.found.len() > MAX_LOOKUP_COUNT {
+            self.found.clear();
+        }
+        let later = self.lookups.split_off(&(*last_slot + 1, UnitId(0)));
+        self.found.extend(
+            std::mem::replace(&mut self.lookups, later)
+                .into_keys()
+                .map(|key| (key, None)),
+        );
+        self.loading = None;
+    }
+
+    fn begin_segment(&mut self, context: &mut Context) {
+        self.append(context);
+        let slot = context.time.slot;
+        let oldest_slot = slot.saturating_sub(to_slot_count(context, RETENTION_MS));
+        let expired = self
+            .segments
+            .extract_if(.., |first_slot| !(oldest_slot..slot).contains(first_slot));
+        context
+            .outputs
+            .extend(expired.map(|first_slot| Output::Remove(StateFile::History(first_slot))));
+        context.replica.chains.remove_tips_before(oldest_slot);
+        self.segments.insert(slot);
+        self.open_segment = Some((slot, WrittenHeads::default()));
+        self.unwritten.push(FILE_VERSION);
+    }
+
+    fn append(&mut self, context: &mut Context) {
+        if let Some((first_slot, _)) = self
+            .open_segment
+            .as_ref()
+            .filter(|_| !self.unwritten.is_empty())
+        {
+            context.outputs.push(Output::Append {
+                file: StateFile::History(*first_slot),
+                bytes: std::mem::take(&mut self.unwritten),
+            });
+        }
+    }
+
+    /// Keeps silent units listed across a restart, even if no neighbour remembers them.
+    fn store_silent_heads(&mut self, context: &mut Context) {
+        let (replica, cutoff) = (
+            &context.replica,
+            get_silence_cutoff(context, context.time.slot),
+        );
+        let is_silent = |unit: &UnitId| {
+            replica
+                .chains
+                .get_head(*unit)
+                .is_some_and(|head| head.slot < cutoff)
+        };
+        let silent: Vec<_> = replica
+            .directory
+            .iter_current()
+            .filter(is_silent)
+            .filter_map(|unit| replica.chains.get_newest(unit))
+            .collect();
+        let silent_heads: Vec<_> = silent
+            .iter()
+            .map(|held| (held.get_key().unit, held.slot))
+            .collect();
+        if silent_heads == self.silent_heads {
+            return;
+        }
+        self.silent_heads = silent_heads;
+        let mut bytes = vec![FILE_VERSION];
+        for bundle in silent
+            .iter()
+            .map(|held| (held.bundle.id(), &held.bundle))
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+        {
+            encode_bundle(replica, context.time.slot, bundle, |_| None)
+                .inspect(|wire| write_bundle(&mut bytes, wire));
+        }
+        context.outputs.push(Output::Store {
+            file: StateFile::Heads,
+            bytes,
+        });
+    }
+}
+
+fn to_slot_count(context: &Context, duration_ms: u64) -> Slot {
+    duration_ms.div_ceil(context.replica.get_incident().slot_ms.into())
+}
+
+/// A file is its version and then bundles in their wire form, with full slot numbers.
+fn write_bundle(file: &mut Vec<u8>, wire: &WireBundle) {
+    let mut writer = BitWriter::default();
+    wire.write(&mut writer, Slot::MAX);
+    file.extend(writer.finish());
+}
+
+/// Returns the bundles up to the first that does not parse. They are not verified, so a damaged
+/// file can lose evidence but not invent any.
+fn read_bundles(file: &[u8], replica: &Replica) -> Vec<Bundle> {
+    let Some((&FILE_VERSION, mut rest)) = file.split_first() else {
+        return Vec::new();
+    };
+    let mut resolver = FileResolver {
+        replica,
+        updates: HashMap::new(),
+    };
+    let mut bundles = Vec::new();
+    loop {
+        let mut reader = BitReader::new(rest);
+        let Some(wire) = WireBundle::read(&mut reader, 0) else {
+            return bundles;
+        };
+        rest = reader.into_remainder();
+        if let Ok(bundle) = wire.resolve(&resolver) {
+            let updates = bundle.runs().iter().flat_map(|run| &run.updates);
+            resolver
+                .updates
+                .extend(updates.map(|update| ((update.key().unit, update.slot()), *update)));
+            bundles.push(bundle);
+        }
+    }
+}
+
+struct FileResolver<'a> {
+    replica: &'a Replica,
+    updates: HashMap<(UnitId, Slot), HashedUpdate>,
+}
+
+impl Resolver for FileResolver<'_> {
+    fn get_base(&self, unit: UnitId, slot: Slot) -> Option<(&Arc<Certificate>, &HashedUpdate)> {
+        let update = self.updates.get(&(unit, slot))?;
+        Some((self.get_certificate(update.key())?, update))
+    }
+
+    fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>> {
+        self.replica.directory.get_certificate(key)
+    }
+}

@@ -1,0 +1,400 @@
+//! Takes bundles from their wire form to a verdict: resolves, deduplicates and batches them.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use firemesh_log::{Bundle, Certificate, HashedUpdate, Seal, Verdict, VerifiedBundle, VerifyJob};
+use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
+use rand::Rng;
+
+use super::bundle_encoder::MAX_BASE_DISTANCE;
+use super::context::{Context, ms};
+use super::survey::get_head_slot;
+use super::wire::bundle::{ResolveError, Resolver, WireBundle};
+use super::wire::pull::{MAX_LIST_LENGTH, Pull};
+use crate::Output;
+use crate::common::replica::Replica;
+
+const SEEN_LIFETIME: Duration = ms(1500);
+const BLOCKED_LIFETIME: Duration = ms(2000);
+const SWEEP_INTERVAL: Duration = ms(250);
+const MAX_BLOCKED_COUNT: usize = 256;
+const MAX_QUEUED_COUNT: usize = 512;
+const MAX_SEEN_COUNT: usize = 8192;
+/// More unexplained failures than this from one relay are not the work of forked members.
+const MAX_OPEN_FAILURE_COUNT: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Relay(Supply),
+    /// One origin's uplink, which this node collected as a relay.
+    Uplink {
+        is_self_contained: bool,
+    },
+    /// The last updates of silent units, from before a restart.
+    StoredHead,
+    /// An update of this unit and slot from the history, which a neighbour's tip contradicts.
+    StoredWitness(UnitId, Slot),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Supply {
+    pub relay: UnitId,
+    pub hop_count: u8,
+    pub was_signed: bool,
+}
+
+/// What the intake has found out, for the node to act on.
+pub enum Finding {
+    Verified(VerifiedBundle, Source),
+    InvalidUplink {
+        origin: UnitId,
+        is_self_contained: bool,
+    },
+    /// No honest relay sends what this one did.
+    Corrupt(Supply),
+    /// No other relay supplied a bundle that this one did.
+    Exclusive(UnitId),
+}
+
+#[derive(Default)]
+pub struct Intake {
+    pub findings: Vec<Finding>,
+    queued: Vec<(Bundle, Entry)>,
+    flush_at: Option<Monotonic>,
+    in_flight: BTreeMap<u64, Vec<Entry>>,
+    next_job_id: u64,
+    /// By bundle id, which covers the whole content, so that a forgery cannot shut out the original.
+    seen: HashMap<[u8; 16], Seen>,
+    /// Spares the parsing of an encoding that another relay has already supplied.
+    encodings: HashMap<Vec<u8>, [u8; 16]>,
+    blocked: Vec<Blocked>,
+    next_sweep_at: Monotonic,
+}
+
+struct Entry {
+    source: Source,
+    /// Kept for an implicit bundle, because its failure may be due to this node's own history.
+    wire: Option<WireBundle>,
+}
+
+struct Seen {
+    at: Monotonic,
+    /// `None` once a second relay has supplied it, or if it is not worth a credit.
+    sole_supply: Option<Supply>,
+}
+
+/// A bundle that waits for a predecessor, a certificate or its self-contained form.
+struct Blocked {
+    wire: WireBundle,
+    supply: Supply,
+    since: Monotonic,
+    has_failed: bool,
+    needs_explicit: bool,
+    missing_keys: Vec<KeyId>,
+}
+
+impl Resolver for Replica {
+    fn get_base(&self, unit: UnitId, slot: Slot) -> Option<(&Arc<Certificate>, &HashedUpdate)> {
+        self.chains
+            .get(unit, slot)
+            .map(|held| (&held.get_run().certificate, held.get_update()))
+    }
+
+    fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>> {
+        self.directory.get_certificate(key)
+    }
+}
+
+impl Intake {
+    /// Returns whether these very bytes were taken recently.
+    pub fn note_encoding(&mut self, encoding: &[u8], supply: Supply) -> bool {
+        self.encodings
+            .get(encoding)
+            .copied()
+            .is_some_and(|id| self.note_duplicate(id, supply))
+    }
+
+    /// `delay` is how long the bundle may wait for others to share its signature check.
+    pub fn add_wire_bundle(
+        &mut self,
+        context: &Context,
+        wire: WireBundle,
+        encoding: &[u8],
+        supply: Supply,
+        delay: Duration,
+    ) {
+        if wire.slot <= context.time.slot + 1
+            && let Some(id) = self.resolve(context, wire, supply, context.time.now, delay)
+            && self.encodings.len() < MAX_SEEN_COUNT
+        {
+            self.encodings.insert(encoding.to_vec(), id);
+        }
+    }
+
+    pub fn add_bundle(&mut self, context: &Context, bundle: Bundle, source: Source) {
+        self.enqueue(bundle, Entry { source, wire: None }, context.time.now);
+    }
+
+    /// Tries the bundles that waited for something, after the replica has changed.
+    pub fn retry_blocked(&mut self, context: &Context) {
+        let retried: Vec<_> = self
+            .blocked
+            .extract_if(.., |blocked| !blocked.has_failed)
+            .collect();
+        for blocked in retried {
+            self.resolve(
+                context,
+                blocked.wire,
+                blocked.supply,
+                blocked.since,
+                Duration::ZERO,
+            );
+        }
+    }
+
+    /// Adds what the bundles from `relay` wait for, apart from newer heads.
+    pub fn fill_pull(&self, relay: UnitId, pull: &mut Pull) {
+        for blocked in self
+            .blocked
+            .iter()
+            .filter(|blocked| blocked.supply.relay == relay)
+        {
+            if blocked.needs_explicit {
+                pull.bundles
+                    .push((blocked.wire.members[0].0, blocked.wire.slot));
+            }
+            pull.certificates.extend(&blocked.missing_keys);
+        }
+        pull.certificates.sort();
+        pull.certificates.dedup();
+        pull.certificates.truncate(MAX_LIST_LENGTH);
+        pull.bundles.truncate(MAX_LIST_LENGTH);
+    }
+
+    pub fn poll(&mut self, context: &mut Context, is_relay: bool) {
+        let now = context.time.now;
+        if now >= self.next_sweep_at {
+            self.next_sweep_at = now + SWEEP_INTERVAL;
+            self.remove_expired(now);
+        }
+        // One job at a time: whatever arrives meanwhile shares the next one.
+        if self.in_flight.is_empty()
+            && self
+                .flush_at
+                .is_some_and(|flush_at| context.is_due(flush_at))
+        {
+            self.flush_at = None;
+            let (bundles, entries) = std::mem::take(&mut self.queued).into_iter().unzip();
+            let job = VerifyJob {
+                bundles,
+                weight_seed: context.replica.rng.random(),
+            };
+            self.next_job_id += 1;
+            self.in_flight.insert(self.next_job_id, entries);
+            context.outputs.push(Output::Verify {
+                job_id: self.next_job_id,
+                job,
+                is_urgent: is_relay,
+            });
+        }
+    }
+
+    pub fn handle_verdicts(&mut self, context: &Context, job_id: u64, verdicts: Vec<Verdict>) {
+        for (entry, verdict) in self
+            .in_flight
+            .remove(&job_id)
+            .into_iter()
+            .flatten()
+            .zip(verdicts)
+        {
+            match (verdict, entry.source) {
+                (Ok(bundle), source) => {
+                    self.blocked.retain(|blocked| {
+                        *bundle.seal() != Seal::Aggregate(blocked.wire.signature)
+                    });
+                    self.findings.push(Finding::Verified(bundle, source));
+                }
+                (Err(bundle), Source::Uplink { is_self_contained }) => {
+                    let origin = bundle.runs()[0].certificate.key.unit;
+                    self.findings.push(Finding::InvalidUplink {
+                        origin,
+                        is_self_contained,
+                    });
+                }
+                (Err(bundle), Source::Relay(supply)) => {
+                    // Another relay's copy must not count as a duplicate of a good bundle.
+                    self.seen.remove(&bundle.id());
+                    self.handle_failure(context.time.now, entry.wire, supply);
+                }
+                (Err(_), _) => {}
+            }
+        }
+    }
+
+    /// An implicit bundle also fails when a member has forked, so the relay may first explain it.
+    fn handle_failure(&mut self, now: Monotonic, wire: Option<WireBundle>, supply: Supply) {
+        let is_open_failure =
+            |blocked: &&Blocked| blocked.has_failed && blocked.supply.relay == supply.relay;
+        match wire.filter(|_| {
+            self.blocked.iter().filter(is_open_failure).count() < MAX_OPEN_FAILURE_COUNT
+        }) {
+            Some(wire) => self.block(Blocked {
+                wire,
+                supply,
+                since: now,
+                has_failed: true,
+                needs_explicit: true,
+                missing_keys: Vec::new(),
+            }),
+            None => self.findings.push(Finding::Corrupt(supply)),
+        }
+    }
+
+    /// Returns the bundle's id if it resolved.
+    fn resolve(
+        &mut self,
+        context: &Context,
+        wire: WireBundle,
+        supply: Supply,
+        since: Monotonic,
+        delay: Duration,
+    ) -> Option<[u8; 16]> {
+        let (replica, now) = (&context.replica, context.time.now);
+        let has_newer_head = || {
+            wire.members
+                .iter()
+                .any(|(unit, _)| get_head_slot(&replica.chains, *unit) < wire.slot)
+        };
+        let bundle = match wire.resolve(replica) {
+            Ok(bundle) => bundle,
+            Err(ResolveError::Invalid) => {
+                let is_self_contained = wire.is_self_contained();
+                self.handle_failure(now, Some(wire).filter(|_| !is_self_contained), supply);
+                return None;
+            }
+            Err(ResolveError::Missing { bases, keys }) => {
+                if has_newer_head() {
+                    // A predecessor behind the head will not come with newer heads.
+                    let needs_explicit = bases
+                        .iter()
+                        .any(|(unit, slot)| get_head_slot(&replica.chains, *unit) >= *slot);
+                    self.block(Blocked {
+                        wire,
+                        supply,
+                        since,
+                        has_failed: false,
+                        needs_explicit,
+                        missing_keys: keys,
+                    });
+                }
+                return None;
+            }
+        };
+        let id = bundle.id();
+        if self.note_duplicate(id, supply) {
+            return Some(id);
+        }
+        let is_recent = bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot;
+        let is_news = bundle
+            .runs()
+            .iter()
+            .any(|run| is_news(replica, &run.updates, is_recent));
+        if self.seen.len() < MAX_SEEN_COUNT {
+            // A relay's own bundles would come from another relay if it retired.
+            let sole_supply = Some(supply).filter(|_| is_news && is_recent && supply.hop_count > 0);
+            self.seen.insert(
+                id,
+                Seen {
+                    at: now,
+                    sole_supply,
+                },
+            );
+        }
+        if is_news {
+            let wire = Some(wire).filter(|wire| !wire.is_self_contained());
+            self.enqueue(
+                bundle,
+                Entry {
+                    source: Source::Relay(supply),
+                    wire,
+                },
+                now + delay,
+            );
+        }
+        Some(id)
+    }
+
+    fn note_duplicate(&mut self, id: [u8; 16], supply: Supply) -> bool {
+        let Some(seen) = self.seen.get_mut(&id) else {
+            return false;
+        };
+        // A copy that has travelled further may have come through this very node.
+        seen.sole_supply.take_if(|first| {
+            first.relay != supply.relay && supply.hop_count <= first.hop_count.saturating_add(1)
+        });
+        true
+    }
+
+    fn enqueue(&mut self, bundle: Bundle, entry: Entry, flush_at: Monotonic) {
+        if self.queued.len() < MAX_QUEUED_COUNT {
+            self.queued.push((bundle, entry));
+            self.flush_at = Some(
+                self.flush_at
+                    .map_or(flush_at, |earlier| earlier.min(flush_at)),
+            );
+        }
+    }
+
+    fn block(&mut self, blocked: Blocked) {
+        let is_same = |other: &Blocked| {
+            other.wire == blocked.wire
+                && (!blocked.has_failed || other.supply.relay == blocked.supply.relay)
+        };
+        if !self.blocked.iter().any(is_same) {
+            if self.blocked.len() == MAX_BLOCKED_COUNT {
+                self.blocked.remove(0);
+            }
+            self.blocked.push(blocked);
+        }
+    }
+
+    fn remove_expired(&mut self, now: Monotonic) {
+        let expired = self
+            .seen
+            .extract_if(|_, seen| now - seen.at > SEEN_LIFETIME);
+        self.findings.extend(
+            expired.filter_map(|(_, seen)| Some(Finding::Exclusive(seen.sole_supply?.relay))),
+        );
+        self.encodings.retain(|_, id| self.seen.contains_key(id));
+        let expired = self
+            .blocked
+            .extract_if(.., |blocked| now - blocked.since > BLOCKED_LIFETIME);
+        self.findings.extend(
+            expired
+                .filter(|blocked| blocked.has_failed)
+                .map(|blocked| Finding::Corrupt(blocked.supply)),
+        );
+    }
+}
+
+/// An update that equals a held one is not news. One that differs is, even in an old slot: it may
+/// be the second half of a proof.
+fn is_news(replica: &Replica, updates: &[HashedUpdate], is_recent: bool) -> bool {
+    updates.iter().rev().any(|update| {
+        let (unit, slot) = (update.key().unit, update.slot());
+        match replica
+            .chains
+            .get(unit, slot)
+            .or_else(|| replica.chains.get_tip(unit, slot))
+        {
+            Some(held) => held.get_update().hash() != update.hash(),
+            None => {
+                is_recent
+                    || replica.directory.is_current(update.key())
+                        && get_head_slot(&replica.chains, unit) < slot
+            }
+        }
+    })
+}

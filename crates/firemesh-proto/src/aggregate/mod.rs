@@ -1,0 +1,26 @@
+//! The default protocol: elected relays collect signatures, sum them and stream the sums.
+//! `docs/protocol.md` explains how the parts fit together.
+
+pub mod pair_keys;
+pub mod stream;
+pub mod token_chain;
+pub mod wire;
+
+mod admission;
+mod announcer;
+mod bundle_encoder;
+mod context;
+mod election;
+mod history;
+mod intake;
+mod introduction;
+mod node;
+mod origin;
+mod peer;
+mod peers;
+mod puller;
+mod relay;
+mod schedule;
+mod survey;
+
+pub use node::AggregateNode;

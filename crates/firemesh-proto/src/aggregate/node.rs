@@ -1,0 +1,510 @@
+//! Connects the parts of the aggregate protocol.
+
+use std::time::Duration;
+
+use firemesh_log::{Scheme, VerifiedBundle};
+use firemesh_types::{KeyId, Monotonic, ProtocolStatus, UnitId};
+
+use super::admission::Admission;
+use super::announcer::{AnnounceInputs, Announcer};
+use super::bundle_encoder::MAX_BASE_DISTANCE;
+use super::context::{Context, ms};
+use super::election::{Election, Lack};
+use super::history::{Contradiction, History};
+use super::intake::{Finding, Intake, Source, Supply};
+use super::introduction::Introduction;
+use super::origin::Origin;
+use super::peers::Peers;
+use super::puller::{PullInputs, PullState, send_pulls};
+use super::relay::Relay;
+use super::schedule::Schedule;
+use super::survey::{Survey, get_head_slot};
+use super::wire::announce::Announce;
+use super::wire::bundle::WireBundle;
+use super::wire::item::Item;
+use crate::common::chains::Held;
+use crate::common::records::RecordKind;
+use crate::common::replica::{RecordError, Replica};
+use crate::{Boot, Input, Output, Protocol, StateFile};
+
+/// The longest sleep. Timeouts that name no deadline are checked this often.
+const POLL_INTERVAL: Duration = ms(50);
+/// The least time after boot before updates from before it are shown.
+const MIN_HOLD_BACK: Duration = ms(4000);
+
+pub struct AggregateNode {
+    pub(super) context: Context,
+    pub(super) admission: Admission,
+    pub(super) peers: Peers,
+    pub(super) survey: Survey,
+    pub(super) origin: Origin,
+    pub(super) relay: Option<Relay>,
+    pub(super) introduction: Introduction,
+    intake: Intake,
+    election: Election,
+    announcer: Announcer,
+    history: History,
+    may_relay: bool,
+    fixed_cadence: Option<u8>,
+    /// An operator has handed this node a record, which no other node holds.
+    has_submitted_record: bool,
+}
+
+impl AggregateNode {
+    /// `fixed_cadence` overrides the fixes per signature (1 to 4), for comparisons.
+    pub fn new(boot: Boot, fixed_cadence: Option<u8>) -> Self {
+        let replica = Replica::new(&boot, Scheme::Aggregate);
+        let schedule = Schedule::new(&replica, &boot.radio, fixed_cadence);
+        Self {
+            context: Context::new(replica, boot.radio, schedule),
+            admission: Admission::new(&boot.radio),
+            peers: Peers::default(),
+            survey: Survey::default(),
+            origin: Origin::default(),
+            relay: None,
+            introduction: Introduction::default(),
+            intake: Intake::default(),
+            election: Election::default(),
+            announcer: Announcer::default(),
+            history: History::new(&boot.stored),
+            may_relay: boot.may_relay,
+            fixed_cadence,
+            has_submitted_record: false,
+        }
+    }
+
+    pub(super) fn get_pull_inputs(&self) -> PullInputs<'_> {
+        PullInputs {
+            survey: &self.survey,
+            intake: &self.intake,
+            primary: self.origin.get_primary(),
+            is_relay: self.relay.is_some(),
+        }
+    }
+
+    /// Takes an item from a relay's stream. Returns `None` if no honest relay would send it.
+    pub(super) fn handle_item(
+        &mut self,
+        relay: UnitId,
+        was_signed: bool,
+        bytes: &[u8],
+    ) -> Option<()> {
+        let peeked = Item::peek_bundle(bytes).map(|(hop_count, encoding)| {
+            (
+                Supply {
+                    relay,
+                    hop_count,
+                    was_signed,
+                },
+                encoding,
+            )
+        });
+        if peeked.is_some_and(|(supply, encoding)| self.intake.note_encoding(encoding, supply)) {
+            return Some(());
+        }
+        let context = &mut self.context;
+        match Item::decode(bytes, context.time.slot)? {
+            Item::Bundle { bundle, .. } => {
+                let (supply, encoding) = peeked?;
+                if bundle
+                    .members
+                    .iter()
+                    .any(|(unit, _)| *unit == context.get_own_unit())
+                {
+                    self.origin.confirm(context, bundle.slot);
+                }
+                let delay = self.get_verification_delay(&bundle);
+                self.intake
+                    .add_wire_bundle(&self.context, bundle, encoding, supply, delay);
+            }
+            item @ (Item::Record(record) | Item::Proof(record)) => {
+                let result = context.replica.add_held_record(
+                    context.time.now,
+                    matches!(item, Item::Proof(_)),
+                    record,
+                    &mut context.outputs,
+                );
+                if result == Err(RecordError::Invalid) {
+                    return None;
+                }
+            }
+            Item::Tips { salt, tips } => {
+                let contradictions = self.history.check_tips(context, relay, salt, &tips);
+                self.request_witnesses(contradictions);
+            }
+        }
+        Some(())
+    }
+
+    /// Returns whether an announce, if it is authentic, could change anything here.
+    pub(super) fn is_announce_relevant(&mut self, sender: UnitId, announce: &Announce) -> bool {
+        if announce.needs_relay {
+            self.announcer.note_rival(self.context.time.now);
+        }
+        announce.relay.is_some()
+            || self.may_relay
+                && self
+                    .election
+                    .find_lack(&self.context, &self.survey, sender, announce)
+                    .is_some()
+    }
+
+    pub(super) fn handle_announce(
+        &mut self,
+        sender: UnitId,
+        mut announce: Announce,
+        has_tags: bool,
+    ) {
+        let (now, context) = (self.context.time.now, &mut self.context);
+        let lack = self
+            .election
+            .find_lack(context, &self.survey, sender, &announce);
+        if context
+            .replica
+            .records
+            .get_digest()
+            .is_ahead_of(&announce.digest.records)
+        {
+            self.introduction.note_doubt(now);
+        }
+        self.introduction
+            .note_hop_epoch(announce.digest.records.hop_key_epoch);
+        let is_known_to_sender = announce
+            .relay
+            .as_ref()
+            .is_some_and(|state| state.neighbours.contains(&context.get_own_unit()));
+        if let Some(state) = announce.relay.take() {
+            if self.peers.add_announce(now, sender, announce, state) {
+                self.election.note_new_relay();
+            }
+            if let Some(peer) = self.peers.heard.get_mut(&sender) {
+                PullState::compare_digest(context, &self.survey, peer);
+            }
+            self.origin.check_digest(context, &mut self.peers, sender);
+        }
+        if let Some(relay) = &mut self.relay {
+            if lack.is_some() && !is_known_to_sender {
+                self.announcer.request_reply(now, has_tags);
+            }
+            if lack == Some(Lack::Relay) {
+                relay.set_retiring(now, false);
+            }
+        } else if self.may_relay
+            && self
+                .election
+                .should_volunteer(context, &self.peers, &self.survey, sender, lack)
+        {
+            tracing::debug!(%sender, ?lack, "volunteer");
+            self.become_relay(Some(sender));
+        }
+    }
+
+    /// A check has a fixed cost that dwarfs one member's, so a node that nobody waits on batches.
+    fn get_verification_delay(&self, bundle: &WireBundle) -> Duration {
+        let has_near_drone = || {
+            bundle
+                .members
+                .iter()
+                .any(|(unit, _)| self.survey.near_drones.contains(unit))
+        };
+        if self.relay.is_some() || has_near_drone() {
+            Duration::ZERO
+        } else {
+            ms(self.context.schedule.close_ms as u64 * 6 / 10)
+        }
+    }
+
+    fn become_relay(&mut self, sponsor: Option<UnitId>) {
+        self.election.note_activation(self.context.time.now);
+        self.relay = Some(Relay::new(&mut self.context, sponsor));
+    }
+
+    fn request_witnesses(&mut self, contradictions: Vec<Contradiction>) {
+        for Contradiction { relay, tip } in contradictions {
+            if let Some(peer) = self.peers.heard.get_mut(&relay) {
+                peer.pull
+                    .request_witness(self.context.time.now, tip.unit, tip.slot);
+            }
+        }
+    }
+
+    fn handle_findings(&mut self) {
+        let now = self.context.time.now;
+        let mut has_accepted = false;
+        for finding in std::mem::take(&mut self.intake.findings) {
+            match (finding, &mut self.relay) {
+                (Finding::Verified(bundle, Source::Uplink { .. }), Some(relay)) => {
+                    relay.collector.add_verified(bundle)
+                }
+                (Finding::Verified(bundle, Source::StoredWitness(unit, slot)), _) => {
+                    Held::find(&bundle, unit, slot)
+                        .into_iter()
+                        .for_each(|held| self.context.replica.chains.add_tip(held));
+                }
+                (Finding::Verified(bundle, source), _) => {
+                    let hop_count = if let Source::Relay(supply) = source {
+                        Some(supply.hop_count.saturating_add(1))
+                    } else {
+                        None
+                    };
+                    has_accepted |= self.accept_bundle(bundle, hop_count);
+                }
+                (
+                    Finding::InvalidUplink {
+                        origin,
+                        is_self_contained,
+                    },
+                    Some(relay),
+                ) => relay.collector.penalize(now, origin, is_self_contained),
+                (Finding::InvalidUplink { .. }, None) => {}
+                (Finding::Corrupt(supply), _) => {
+                    self.peers
+                        .report_corruption(now, supply.relay, supply.was_signed)
+                }
+                (Finding::Exclusive(unit), _) => {
+                    if let Some(peer) = self.peers.heard.get_mut(&unit) {
+                        peer.exclusive_at = [peer.exclusive_at[1], Some(now)];
+                    }
+                }
+            }
+        }
+        for bundle in self
+            .relay
+            .as_mut()
+            .map(|relay| relay.collector.take_bundles())
+            .unwrap_or_default()
+        {
+            self.origin.confirm(
+                &self.context,
+                if bundle
+                    .find_run(self.context.replica.get_own_key())
+                    .is_some()
+                {
+                    bundle.slot()
+                } else {
+                    0
+                },
+            );
+            has_accepted |= self.accept_bundle(bundle, Some(0));
+        }
+        if has_accepted {
+            self.survey.invalidate();
+            self.intake.retry_blocked(&self.context);
+        }
+    }
+
+    /// Shows, records and forwards a bundle. Returns whether it held anything new.
+    fn accept_bundle(&mut self, bundle: VerifiedBundle, hop_count: Option<u8>) -> bool {
+        let context = &mut self.context;
+        if context
+            .replica
+            .accept_bundle(context.time, &bundle, &mut context.outputs)
+            == 0
+        {
+            return false;
+        }
+        self.history.add_bundle(context, &bundle);
+        let has_head = || {
+            bundle.runs().iter().any(|run| {
+                get_head_slot(&context.replica.chains, run.certificate.key.unit) == bundle.slot()
+            })
+        };
+        if let Some((relay, hop_count)) = self.relay.as_mut().zip(hop_count)
+            && (bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot || has_head())
+        {
+            relay.forward_bundle(context, bundle, hop_count);
+        }
+        true
+    }
+
+    fn spread_new_records(&mut self) {
+        let records = std::mem::take(&mut self.context.replica.new_records);
+        if std::mem::take(&mut self.has_submitted_record)
+            && !records.is_empty()
+            && self.relay.is_none()
+        {
+            self.become_relay(None);
+        }
+        if records.is_empty() {
+            return;
+        }
+        if let Some(relay) = &mut self.relay {
+            records
+                .iter()
+                .for_each(|record| relay.forward_record(record));
+        }
+        self.peers
+            .heard
+            .values_mut()
+            .for_each(|peer| peer.pull.note_new_record());
+        if records.iter().any(|record| {
+            matches!(
+                record.kind,
+                RecordKind::Certificate | RecordKind::Revocation
+            )
+        }) {
+            let context = &mut self.context;
+            context.schedule = Schedule::new(&context.replica, &context.radio, self.fixed_cadence);
+            self.peers
+                .heard
+                .retain(|unit, _| context.replica.directory.get_current(*unit).is_some());
+            self.intake.retry_blocked(context);
+        }
+    }
+
+    /// Ends the hold-back once no relay in range has a newer head of any silent unit.
+    fn finish_catching_up(&mut self) {
+        let (now, context) = (self.context.time.now, &mut self.context);
+        if !context.replica.picture.is_holding_back()
+            || context.replica.get_uptime(now) < MIN_HOLD_BACK
+        {
+            return;
+        }
+        let peers = || self.peers.iter_working(now).map(|(_, peer)| peer);
+        if peers().any(|peer| !peer.announce.is_catching_up)
+            && peers().all(|peer| !peer.pull.lacks_silent_heads() && !peer.state.is_congested)
+        {
+            context
+                .replica
+                .release_held_back(context.time, &mut context.outputs);
+        }
+    }
+
+    fn poll_parts(&mut self) {
+        let now = self.context.time.now;
+        self.peers.remove_silent(now);
+        self.spread_new_records();
+        self.survey.refresh(&self.context);
+        if self.relay.as_mut().is_some_and(|relay| {
+            self.election
+                .should_retire(&mut self.context, &self.peers, relay)
+        }) {
+            tracing::debug!("retire");
+            self.relay = None;
+        }
+        let is_own_relay = self
+            .relay
+            .as_ref()
+            .is_some_and(|relay| relay.get_retiring_since().is_none());
+        let own_update = self.origin.poll(
+            &mut self.context,
+            &mut self.peers,
+            &self.survey,
+            is_own_relay,
+        );
+        if let Some(relay) = &mut self.relay {
+            own_update
+                .into_iter()
+                .for_each(|bundle| relay.collector.add_own(&self.context, bundle));
+            relay.collector.poll(&mut self.context, &mut self.intake);
+        }
+        self.handle_findings();
+        self.survey.refresh(&self.context);
+        let context = &mut self.context;
+        self.history.poll(context, &mut self.intake);
+        self.intake.poll(context, self.relay.is_some());
+        if let Some(relay) = &mut self.relay {
+            self.history
+                .take_sweep(context)
+                .iter()
+                .for_each(|item| relay.send_bulk_item(context, item));
+            relay.poll(context, &self.peers);
+        }
+        let (needs_relay, is_relay) = (self.origin.needs_relay(), self.relay.is_some());
+        let inputs = PullInputs {
+            survey: &self.survey,
+            intake: &self.intake,
+            primary: self.origin.get_primary(),
+            is_relay,
+        };
+        send_pulls(context, &mut self.peers, &inputs);
+        let inputs = AnnounceInputs {
+            peers: &self.peers,
+            survey: &self.survey,
+            needs_relay,
+            is_flooded: self.admission.is_flooded(now),
+        };
+        self.announcer.poll(context, &inputs, self.relay.as_mut());
+        self.introduction.poll(
+            context,
+            self.origin.is_unconfirmed(context),
+            needs_relay,
+            is_relay,
+        );
+        self.finish_catching_up();
+    }
+}
+
+impl Protocol for AggregateNode {
+    fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
+        self.context.replica.handle_input(now, &input, outputs);
+        self.has_submitted_record |= matches!(input, Input::Record(_));
+        let Some(time) = self.context.replica.get_time(now) else {
+            return;
+        };
+        self.context.time = time;
+        match input {
+            Input::Frame(frame) => {
+                if let Err(reason) = self.admit_frame(frame) {
+                    self.context.replica.drops.count(reason);
+                }
+            }
+            Input::FramesSent(frame_count) => {
+                self.context.count_sent_frames(frame_count);
+                self.origin.note_frames_sent(&self.context);
+            }
+            Input::Verified { job_id, verdicts } => {
+                self.intake.handle_verdicts(&self.context, job_id, verdicts)
+            }
+            Input::Loaded {
+                file: StateFile::History(_),
+                bytes,
+            } => {
+                let contradictions =
+                    self.history
+                        .search_segment(&self.context, &mut self.intake, bytes);
+                self.request_witnesses(contradictions);
+            }
+            Input::Identity(_) => self.introduction.restart(now),
+            _ => {}
+        }
+        outputs.append(&mut self.context.outputs);
+    }
+
+    fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
+        let deadline = self
+            .context
+            .replica
+            .poll(now, outputs)
+            .min(now + POLL_INTERVAL);
+        let Some(time) = self.context.replica.get_time(now) else {
+            return deadline;
+        };
+        self.context.time = time;
+        self.context.begin_poll(deadline);
+        self.poll_parts();
+        outputs.append(&mut self.context.outputs);
+        self.context.get_deadline()
+    }
+
+    fn get_status(&self, now: Monotonic) -> ProtocolStatus {
+        let primary = self.origin.get_primary();
+        let is_primary_congested = primary
+            .and_then(|unit| self.peers.heard.get(&unit))
+            .is_some_and(|peer| peer.state.is_congested);
+        ProtocolStatus {
+            is_relay: self.relay.is_some(),
+            primary_relay: primary,
+            heard_relay_count: self.peers.heard.len(),
+            frame_loss: self.peers.get_mean_loss(),
+            fixes_per_signature: self.context.schedule.cadence,
+            is_congested: is_primary_congested
+                || self.relay.as_ref().is_some_and(Relay::is_congested),
+            ..self.context.replica.get_status(now)
+        }
+    }
+
+    fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {
+        self.context.replica.export_proof(key)
+    }
+}

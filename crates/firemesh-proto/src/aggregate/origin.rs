@@ -1,0 +1,336 @@
+//! Gets the node's own updates to a relay, and changes relay when that fails.
+
+use std::time::Duration;
+
+use firemesh_log::{Seal, VerifiedBundle};
+use firemesh_types::{FrameType, Monotonic, Slot, UnitId, UnixMs};
+use rand::Rng;
+
+use super::context::{Context, Ticket, ms};
+use super::peer::Peer;
+use super::peers::{Peers, SHUN_DURATION};
+use super::schedule::get_signing_slot;
+use super::survey::{Survey, compute_distance_m};
+use super::wire::run::WireRun;
+use super::wire::stream_frame::Poll;
+use super::wire::uplink::Uplink;
+
+/// Both are measured on the activity clock, from the oldest uplink that no bundle has confirmed.
+/// After the first, the origin joins its relay again. After the second, it leaves.
+const REJOIN_DELAY: Duration = ms(650);
+const CONFIRMATION_TIMEOUT: Duration = ms(950);
+/// A poll that seems older than the last uplink counts after this long, because clocks differ.
+const CLOCK_ALLOWANCE_MS: i64 = 150;
+const MAX_SENDS_PER_SLOT: u8 = 10;
+const MAX_UPLINK_RUN_LENGTH: Slot = 6;
+/// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
+const CENSORSHIP_DELAY: Duration = ms(200);
+/// The other relay may be the liar, so this shun is short.
+const CENSORSHIP_SHUN_DURATION: Duration = ms(15_000);
+
+#[derive(Default)]
+pub struct Origin {
+    primary: Option<UnitId>,
+    /// The primary relay has acknowledged this node, and polls it when an uplink is lost.
+    is_follower: bool,
+    needs_relay: bool,
+    /// The newest own update seen in a bundle.
+    confirmed_slot: Slot,
+    /// The slot and the activity clock of the oldest uplink that is not confirmed.
+    unconfirmed: Option<(Slot, Duration)>,
+    /// When an uplink last needed more than its own slot, which makes this unit overdue elsewhere.
+    delayed_at: Monotonic,
+    censored_since: Option<(UnitId, Monotonic)>,
+    scheduled_slot: Slot,
+    send_at: Option<Monotonic>,
+    sent_slot: Slot,
+    send_count: u8,
+    ticket: Ticket,
+    /// When the last uplink left the radio, or `None` while it is queued.
+    sent_ms: Option<UnixMs>,
+}
+
+impl Origin {
+    pub fn get_primary(&self) -> Option<UnitId> {
+        self.primary
+    }
+
+    pub fn needs_relay(&self) -> bool {
+        self.needs_relay
+    }
+
+    /// Returns whether the node's uplinks have not been confirmed for a while.
+    pub fn is_unconfirmed(&self, context: &Context) -> bool {
+        let slot_ms = u64::from(context.replica.get_incident().slot_ms);
+        let head = context.replica.own_log.get_segment().last();
+        head.is_some_and(|head| {
+            ms(head.slot().saturating_sub(self.confirmed_slot).min(1000) * slot_ms)
+                > context.schedule.period + ms(500)
+        })
+    }
+
+    /// Takes a bundle of `slot` with this unit in it, verified or from the primary relay.
+    pub fn confirm(&mut self, context: &Context, slot: Slot) {
+        if slot <= self.sent_slot && slot > self.confirmed_slot {
+            self.confirmed_slot = slot;
+            if self
+                .unconfirmed
+                .take()
+                .is_some_and(|(oldest_slot, _)| oldest_slot < slot || slot + 1 < context.time.slot)
+            {
+                self.delayed_at = context.time.now;
+            }
+        }
+    }
+
+    pub fn note_frames_sent(&mut self, context: &Context) {
+        if context.is_sent(self.ticket) {
+            self.sent_ms.get_or_insert(context.time.unix_ms);
+        }
+    }
+
+    /// Takes a frame of the primary relay. An origin repeats only then, never on a timer, so that
+    /// retries cannot starve the relay that would end them.
+    pub fn handle_relay_frame(&mut self, context: &Context, poll: Option<&Poll>) {
+        let (unit, now_ms) = (context.get_own_unit(), context.time.unix_ms);
+        self.is_follower |= poll.is_some_and(|poll| poll.joined.contains(&unit));
+        let Some(sent_ms) = self.sent_ms else { return };
+        let is_asked = match poll {
+            _ if !self.is_follower => {
+                self.unconfirmed.is_some()
+                    && now_ms - sent_ms > 4 * i64::from(context.radio.dwell_ms)
+            }
+            Some(poll) => {
+                poll.missing.contains(&unit)
+                    && (poll.time_ms > sent_ms + 1 || now_ms - sent_ms > CLOCK_ALLOWANCE_MS)
+            }
+            None => false,
+        };
+        if is_asked {
+            self.send_at.get_or_insert(context.time.now);
+        }
+    }
+
+    /// A censor can show its victim a bundle that it hides from all others, so another relay's
+    /// digest outranks a confirmation.
+    pub fn check_digest(&mut self, context: &Context, peers: &mut Peers, relay: UnitId) {
+        let now = context.time.now;
+        let Some((primary, peer)) = self.primary.zip(peers.heard.get(&relay)) else {
+            return;
+        };
+        let is_punctual = now - self.delayed_at > context.schedule.period + ms(500)
+            && !self.is_unconfirmed(context);
+        let is_credible = relay != primary && !peers.is_shunned(now, relay) && is_settled(peer);
+        if !is_punctual
+            || !is_credible
+            || peer
+                .announce
+                .digest
+                .live
+                .contains(context.get_own_unit().to_index())
+        {
+            self.censored_since
+                .take_if(|(witness, _)| *witness == relay || !is_punctual);
+            return;
+        }
+        self.censored_since
+            .take_if(|(witness, _)| !peers.heard.contains_key(witness));
+        let (witness, since) = *self.censored_since.get_or_insert((relay, now));
+        if witness == relay && now - since >= CENSORSHIP_DELAY {
+            tracing::debug!(%primary, %relay, "own updates do not reach another relay");
+            peers.shun(primary, now + CENSORSHIP_SHUN_DURATION);
+            self.follow(context, Some(relay));
+        }
+    }
+
+    /// Returns the node's own signed update when it is due and the node is its own relay.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        survey: &Survey,
+        is_own_relay: bool,
+    ) -> Option<VerifiedBundle> {
+        self.note_frames_sent(context);
+        self.select_primary(context, peers, is_own_relay);
+        let peer = self.primary.and_then(|unit| peers.heard.get(&unit));
+        let signs_every_slot = context.schedule.has_spare_airtime && !survey.near_drones.is_empty();
+        let cadence = if signs_every_slot {
+            1
+        } else {
+            peer.map_or(context.schedule.cadence, |peer| peer.state.cadence)
+        };
+        let head_slot = context.replica.own_log.get_segment().last()?.slot();
+        if head_slot != self.scheduled_slot {
+            if get_signing_slot(context.get_own_unit(), head_slot, cadence) > self.sent_slot
+                || head_slot < self.sent_slot
+            {
+                let stagger_ms = if is_own_relay {
+                    0
+                } else {
+                    context
+                        .replica
+                        .rng
+                        .random_range(0..=context.schedule.stagger_ms)
+                };
+                let start_ms = context.replica.get_incident().to_start_ms(head_slot);
+                self.send_at
+                    .get_or_insert(context.time.to_monotonic(start_ms + stagger_ms));
+            }
+            if head_slot < self.sent_slot {
+                // Time was corrected backwards.
+                (self.sent_slot, self.confirmed_slot, self.unconfirmed) = (0, 0, None);
+            }
+            self.scheduled_slot = head_slot;
+        }
+        if !context.is_due(self.send_at?) || self.sent_ms.is_none() {
+            return None;
+        }
+        self.send_at = None;
+        let run_length = head_slot
+            .saturating_sub(self.confirmed_slot)
+            .clamp(1, MAX_UPLINK_RUN_LENGTH) as usize;
+        if is_own_relay {
+            self.sent_slot = head_slot;
+            return context.replica.own_log.sign_head(run_length).cloned();
+        }
+        let is_dependent = peers
+            .iter_usable(context.time.now)
+            .all(|(unit, _)| Some(unit) == self.primary);
+        self.send_uplink(context, run_length, is_dependent, signs_every_slot)?;
+        self.unconfirmed
+            .get_or_insert((head_slot, peers.get_activity()));
+        None
+    }
+
+    fn send_uplink(
+        &mut self,
+        context: &mut Context,
+        run_length: usize,
+        is_dependent: bool,
+        signs_every_slot: bool,
+    ) -> Option<()> {
+        let send_key = context.get_send_key(self.primary?)?;
+        let Seal::Aggregate(signature) = *context.replica.own_log.sign_head(run_length)?.seal()
+        else {
+            return None;
+        };
+        let segment = context.replica.own_log.get_segment();
+        let slot = segment.last()?.slot();
+        self.send_count = if slot == self.sent_slot {
+            self.send_count.saturating_add(1)
+        } else {
+            1
+        };
+        if self.send_count > MAX_SENDS_PER_SLOT {
+            return None;
+        }
+        let (older, run) = segment.split_at(segment.len().saturating_sub(run_length));
+        let base = older
+            .last()
+            .filter(|base| self.is_follower && base.slot() == self.confirmed_slot);
+        let updates: Vec<_> = run.iter().map(|update| update.update()).collect();
+        let run = WireRun::new(
+            &context.replica.identity.certificate,
+            base.map(|base| base.update()),
+            &updates,
+        );
+        let uplink = Uplink {
+            slot,
+            signature,
+            run,
+            is_joining: !self.is_follower,
+            is_dependent,
+            signs_every_slot,
+        };
+        self.ticket = context.transmit(
+            uplink.encode(context.get_own_unit(), &send_key),
+            FrameType::Uplink,
+        );
+        (self.sent_slot, self.sent_ms) = (slot, None);
+        Some(())
+    }
+
+    fn select_primary(&mut self, context: &Context, peers: &mut Peers, is_own_relay: bool) {
+        let now = context.time.now;
+        if is_own_relay {
+            self.follow(context, None);
+            self.needs_relay = false;
+            return;
+        }
+        if let Some((primary, (slot, sent_at_activity))) = self.primary.zip(self.unconfirmed)
+            && slot > self.confirmed_slot
+        {
+            // The relay needs about as long again to stream a bundle as to collect it.
+            let allowance = ms((2 * context.schedule.close_ms as u64).saturating_sub(500));
+            let is_congested = peers
+                .heard
+                .get(&primary)
+                .is_some_and(|peer| peer.state.is_congested);
+            let waited = (peers.get_activity() - sent_at_activity).saturating_sub(allowance)
+                / if is_congested { 3 } else { 1 };
+            if waited > CONFIRMATION_TIMEOUT && !peers.is_shunned(now, primary) {
+                tracing::debug!(%primary, "relay does not bundle own updates");
+                peers.shun(primary, now + SHUN_DURATION);
+            } else if waited > REJOIN_DELAY
+                && self
+                    .sent_ms
+                    .is_some_and(|sent_ms| context.time.unix_ms - sent_ms > 300)
+            {
+                self.is_follower = false;
+            }
+        }
+        if !peers
+            .iter_usable(now)
+            .any(|(unit, _)| Some(unit) == self.primary)
+        {
+            // The nearest relay stays in range longest. Its position is only a hint.
+            let get_cost = |unit| {
+                compute_distance_m(context, unit).map_or(u32::MAX, |distance_m| distance_m as u32)
+            };
+            let nearest = peers
+                .iter_usable(now)
+                .map(|(unit, _)| unit)
+                .min_by_key(|unit| get_cost(*unit));
+            let any_audible = || {
+                peers
+                    .heard
+                    .iter()
+                    .find(|(_, peer)| peers.is_audible(now, peer))
+                    .map(|(unit, _)| *unit)
+            };
+            let is_primary_audible = self
+                .primary
+                .and_then(|unit| peers.heard.get(&unit))
+                .is_some_and(|peer| peers.is_audible(now, peer));
+            // A shunned relay is still better than none.
+            if let Some(relay) = nearest.or_else(|| any_audible().filter(|_| !is_primary_audible)) {
+                self.follow(context, Some(relay));
+            }
+        }
+        self.primary.take_if(|unit| !peers.heard.contains_key(unit));
+        self.needs_relay = peers.iter_working(now).next().is_none();
+    }
+
+    fn follow(&mut self, context: &Context, relay: Option<UnitId>) {
+        if self.primary == relay {
+            return;
+        }
+        tracing::trace!(?relay, previous = ?self.primary, "follow");
+        if self.unconfirmed.take().is_some()
+            || self.censored_since.take().is_some()
+            || self.is_unconfirmed(context)
+        {
+            (self.send_at, self.delayed_at) = (Some(context.time.now), context.time.now);
+        }
+        (self.primary, self.is_follower, self.send_count) = (relay, false, 0);
+    }
+}
+
+/// A relay that is catching up, repairing or shedding load lacks units for reasons of its own.
+fn is_settled(peer: &Peer) -> bool {
+    !(peer.announce.is_catching_up
+        || peer.announce.is_repairing
+        || peer.state.is_congested
+        || peer.state.is_retiring)
+}

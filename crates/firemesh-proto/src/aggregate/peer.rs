@@ -1,0 +1,213 @@
+//! One relay that this node hears: what it last announced, and the decoding of its stream.
+
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, UnitId};
+
+use super::context::ms;
+use super::puller::PullState;
+use super::stream::erasure::{Decoder, FIRST_SYMBOL_NUMBER};
+use super::stream::fragments::Reassembler;
+use super::token_chain::{Token, TokenAnchor};
+use super::wire::announce::{Announce, RelayState};
+use super::wire::pull::Nack;
+use super::wire::stream_frame::{StreamFrame, compute_check};
+use crate::common::bits::expand_truncated;
+use crate::common::drops::DropReason;
+
+/// How far back a new listener starts, which is about half a second of data.
+const JOIN_SYMBOL_COUNT: u64 = 6;
+/// How long a gap may hold up a stream, with and without the right to ask for repair.
+const SUBSCRIBED_STALL_LIMIT: Duration = ms(1200);
+const OVERHEARD_STALL_LIMIT: Duration = ms(250);
+/// A receiver asks for repair during a burst too, once it has waited this long.
+const NACK_STALL: Duration = ms(80);
+/// A relay that signed its frames this recently is still signing.
+const SIGNING_TIMEOUT: Duration = ms(2000);
+const FORGERY_MEMORY: Duration = ms(20_000);
+const MAX_TOKEN_STEP_COUNT: u64 = 100;
+
+/// The stream's frames contradict each other, so one of them is forged or the relay lies.
+pub struct Corruption;
+
+pub struct Peer {
+    pub announce: Announce,
+    pub state: RelayState,
+    pub announced_at: Monotonic,
+    pub heard_at: Monotonic,
+    /// The reading of [`super::peers::Peers`]'s activity clock at `heard_at`.
+    pub heard_at_activity: Duration,
+    /// Moving averages over the relay's frames, heard or not.
+    pub frame_interval_ms: f64,
+    pub loss: f64,
+    /// The node asks this relay for repair until then, even if it does not follow it.
+    pub subscribed_until: Monotonic,
+    /// When this relay last supplied bundles that no other did, newest last.
+    pub exclusive_at: [Option<Monotonic>; 2],
+    pub pull: PullState,
+    /// The last frame gave this node reason to ask for repair.
+    pub is_nack_due: bool,
+    anchor: TokenAnchor,
+    /// The last stream frame and its token index.
+    last_frame: (u16, Vec<u8>),
+    signed_at: Option<Monotonic>,
+    forged_at: Option<Monotonic>,
+    decoder: Option<Decoder>,
+    reassembler: Reassembler,
+    stalled_since: Option<Monotonic>,
+}
+
+impl Peer {
+    pub fn new(unit: UnitId, now: Monotonic, announce: Announce, state: RelayState) -> Self {
+        Self {
+            anchor: TokenAnchor {
+                relay: unit,
+                session: state.session,
+                index: state.token_index,
+                token: state.token,
+            },
+            announce,
+            state,
+            announced_at: now,
+            heard_at: now,
+            heard_at_activity: Duration::ZERO,
+            frame_interval_ms: 0.0,
+            loss: super::schedule::DESIGN_LOSS,
+            subscribed_until: now,
+            exclusive_at: [None; 2],
+            pull: PullState::default(),
+            is_nack_due: false,
+            last_frame: (0, Vec::new()),
+            signed_at: None,
+            forged_at: None,
+            decoder: None,
+            reassembler: Reassembler::default(),
+            stalled_since: None,
+        }
+    }
+
+    pub fn update_announce(&mut self, now: Monotonic, announce: Announce, state: RelayState) {
+        (self.anchor.index, self.anchor.token) = (state.token_index, state.token);
+        (self.announce, self.state, self.announced_at) = (announce, state, now);
+    }
+
+    /// Consumes a token. A relay sends about one frame a dwell, which bounds the hashes per frame.
+    pub fn admit_token(
+        &mut self,
+        now: Monotonic,
+        dwell_ms: u16,
+        index: u8,
+        token: &Token,
+    ) -> Result<(), DropReason> {
+        let step_count = index.wrapping_sub(self.anchor.index as u8);
+        let elapsed = now - self.heard_at;
+        let max_step_count = (8 + 2 * elapsed.as_millis() as u64 / u64::from(dwell_ms.max(1)))
+            .min(MAX_TOKEN_STEP_COUNT);
+        if step_count == 0 {
+            return Err(DropReason::Duplicate);
+        }
+        if u64::from(step_count) > max_step_count || !self.anchor.advance(step_count.into(), token)
+        {
+            return Err(DropReason::BadToken);
+        }
+        let kept = 0.99f64.powi(step_count.into());
+        let step_count = f64::from(step_count);
+        self.loss = self.loss * kept + (1.0 - kept) * (step_count - 1.0) / step_count;
+        self.frame_interval_ms +=
+            (elapsed.as_secs_f64() * 1000.0 / step_count - self.frame_interval_ms) * 0.1;
+        Ok(())
+    }
+
+    pub fn is_signing(&self, now: Monotonic) -> bool {
+        self.signed_at.is_some_and(|at| now - at < SIGNING_TIMEOUT)
+    }
+
+    pub fn has_seen_forgery(&self, now: Monotonic) -> bool {
+        self.forged_at.is_some_and(|at| now - at < FORGERY_MEMORY)
+    }
+
+    pub fn note_signed_frame(&mut self, now: Monotonic) {
+        self.signed_at = Some(now);
+    }
+
+    /// From now on only signed frames count, and the node asks the relay to sign.
+    pub fn note_forgery(&mut self, now: Monotonic) {
+        self.forged_at = Some(now);
+    }
+
+    pub fn reset_stream(&mut self) {
+        (self.decoder, self.reassembler, self.stalled_since) = (None, Reassembler::default(), None);
+        self.last_frame.1.clear();
+    }
+
+    /// Decodes a frame whose token was just admitted, and returns the items that it completes.
+    pub fn add_frame(
+        &mut self,
+        now: Monotonic,
+        frame: &StreamFrame,
+        bytes: &[u8],
+        is_subscribed: bool,
+    ) -> Result<Vec<Vec<u8>>, Corruption> {
+        let (last_index, last_bytes) = &mut self.last_frame;
+        let follows_last =
+            !last_bytes.is_empty() && last_index.wrapping_add(1) == self.anchor.index;
+        if follows_last && compute_check(&frame.token, last_bytes) != frame.previous_check {
+            return Err(Corruption);
+        }
+        *last_index = self.anchor.index;
+        bytes.clone_into(last_bytes);
+        let decoder = self.decoder.get_or_insert_with(|| {
+            let end = FIRST_SYMBOL_NUMBER + u64::from(frame.symbol_count);
+            Decoder::new((end - JOIN_SYMBOL_COUNT).max(FIRST_SYMBOL_NUMBER))
+        });
+        let end = expand_truncated(frame.symbol_count.into(), 16, decoder.get_end());
+        if end < decoder.get_end() {
+            return Err(Corruption);
+        }
+        let mut has_gap = decoder.extend_to(end);
+        if let Some(symbol) = frame.symbol {
+            decoder.add_symbol(symbol.span, frame.index, symbol.data);
+        }
+        let stall_limit = if is_subscribed {
+            SUBSCRIBED_STALL_LIMIT
+        } else {
+            OVERHEARD_STALL_LIMIT
+        };
+        let mut items = Vec::new();
+        loop {
+            if std::mem::take(&mut has_gap) {
+                self.reassembler = Reassembler::default();
+            }
+            while let Some(symbol) = decoder.pop_symbol() {
+                self.stalled_since = None;
+                self.reassembler
+                    .add_symbol(symbol, &mut items)
+                    .ok_or(Corruption)?;
+            }
+            if decoder.get_next() == end
+                || now - *self.stalled_since.get_or_insert(now) < stall_limit
+            {
+                break;
+            }
+            decoder.skip_gap();
+            (has_gap, self.stalled_since) = (true, None);
+        }
+        self.is_nack_due = self
+            .stalled_since
+            .is_some_and(|since| frame.is_idle || now - since > NACK_STALL);
+        Ok(items)
+    }
+
+    /// Returns `None` while the stream is complete.
+    pub fn make_nack(&self) -> Option<Nack> {
+        let decoder = self
+            .decoder
+            .as_ref()
+            .filter(|_| self.stalled_since.is_some())?;
+        Some(Nack {
+            frame_index: self.anchor.index as u8,
+            first_missing: decoder.get_next() as u16,
+            deficit: decoder.count_deficit().max(1) as u8,
+        })
+    }
+}

@@ -1,0 +1,143 @@
+//! The relays that this node hears, and which of them it avoids.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, UnitId};
+
+use super::context::ms;
+use super::peer::Peer;
+use super::wire::announce::{Announce, RelayState};
+
+const MAX_PEER_COUNT: usize = 64;
+const PEER_TIMEOUT: Duration = ms(2500);
+/// A relay sends ten frames or more in this time. It is measured on the activity clock.
+const SILENCE_LIMIT: Duration = ms(300);
+/// The same on the real clock, above the longest jamming burst that leaves a link intact.
+const BLACKOUT_LIMIT: Duration = ms(650);
+/// The most that one gap between frames adds to the activity clock.
+const MAX_ACTIVITY_STEP: Duration = ms(60);
+pub const SHUN_DURATION: Duration = ms(60_000);
+
+#[derive(Default)]
+pub struct Peers {
+    pub heard: BTreeMap<UnitId, Peer>,
+    /// The roster bounds both maps. A shunned relay is not followed; an ignored one is not read.
+    shunned_until: BTreeMap<UnitId, Monotonic>,
+    ignored_until: BTreeMap<UnitId, Monotonic>,
+    /// Runs only while frames arrive, so that a jamming burst does not look like a dead relay.
+    activity: Duration,
+    active_at: Monotonic,
+}
+
+impl Peers {
+    pub fn get_activity(&self) -> Duration {
+        self.activity
+    }
+
+    pub fn note_activity(&mut self, now: Monotonic) {
+        self.activity += (now - self.active_at).min(MAX_ACTIVITY_STEP);
+        self.active_at = now;
+    }
+
+    pub fn note_heard(&mut self, now: Monotonic, unit: UnitId) {
+        self.note_activity(now);
+        if let Some(peer) = self.heard.get_mut(&unit) {
+            (peer.heard_at, peer.heard_at_activity) = (now, self.activity);
+        }
+    }
+
+    /// Returns whether the relay is new.
+    pub fn add_announce(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        announce: Announce,
+        state: RelayState,
+    ) -> bool {
+        let is_new = match self
+            .heard
+            .get_mut(&unit)
+            .filter(|peer| peer.state.session == state.session)
+        {
+            Some(peer) => {
+                peer.update_announce(now, announce, state);
+                false
+            }
+            None => {
+                if self.heard.len() < MAX_PEER_COUNT || self.heard.contains_key(&unit) {
+                    self.heard
+                        .insert(unit, Peer::new(unit, now, announce, state));
+                }
+                true
+            }
+        };
+        self.note_heard(now, unit);
+        is_new
+    }
+
+    pub fn remove_silent(&mut self, now: Monotonic) {
+        self.heard
+            .retain(|_, peer| now - peer.heard_at < PEER_TIMEOUT + get_queueing_allowance(peer));
+    }
+
+    pub fn is_audible(&self, now: Monotonic, peer: &Peer) -> bool {
+        let allowance = get_queueing_allowance(peer);
+        self.activity - peer.heard_at_activity < SILENCE_LIMIT + allowance
+            && now - peer.heard_at < BLACKOUT_LIMIT + allowance
+    }
+
+    /// Returns the relays that are audible and not shunned.
+    pub fn iter_working(&self, now: Monotonic) -> impl Iterator<Item = (UnitId, &Peer)> {
+        let peers = self.heard.iter().map(|(unit, peer)| (*unit, peer));
+        peers.filter(move |(unit, peer)| self.is_audible(now, peer) && !self.is_shunned(now, *unit))
+    }
+
+    /// Returns the working relays that are not about to retire.
+    pub fn iter_usable(&self, now: Monotonic) -> impl Iterator<Item = (UnitId, &Peer)> {
+        self.iter_working(now)
+            .filter(|(_, peer)| !peer.state.is_retiring)
+    }
+
+    pub fn get_mean_loss(&self) -> Option<f64> {
+        let losses = self.heard.values().map(|peer| peer.loss);
+        (!self.heard.is_empty()).then(|| losses.sum::<f64>() / self.heard.len() as f64)
+    }
+
+    pub fn shun(&mut self, unit: UnitId, until: Monotonic) {
+        self.shunned_until.insert(unit, until);
+    }
+
+    pub fn is_shunned(&self, now: Monotonic, unit: UnitId) -> bool {
+        self.shunned_until
+            .get(&unit)
+            .is_some_and(|until| now < *until)
+    }
+
+    pub fn is_ignored(&self, now: Monotonic, unit: UnitId) -> bool {
+        self.ignored_until
+            .get(&unit)
+            .is_some_and(|until| now < *until)
+    }
+
+    /// Reacts to invalid data in a relay's name. Only signed frames put the blame on the relay.
+    pub fn report_corruption(&mut self, now: Monotonic, unit: UnitId, was_signed: bool) {
+        tracing::debug!(%unit, was_signed, "corrupt stream");
+        if was_signed {
+            self.heard.remove(&unit);
+            self.ignored_until.insert(unit, now + SHUN_DURATION);
+        } else if let Some(peer) = self
+            .heard
+            .get_mut(&unit)
+            .filter(|peer| !peer.is_signing(now))
+        {
+            peer.note_forgery(now);
+            peer.reset_stream();
+        }
+    }
+}
+
+/// Extends timeouts for a relay whose frames wait long for airtime.
+fn get_queueing_allowance(peer: &Peer) -> Duration {
+    ms(((peer.frame_interval_ms * 12.0) as u64).min(3000)).saturating_sub(SILENCE_LIMIT)
+}

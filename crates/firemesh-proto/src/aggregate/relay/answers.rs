@@ -1,0 +1,287 @@
+//! What neighbours have pulled, and the records to spread. One broadcast answer serves everyone.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use firemesh_log::{Record, Run, VerifiedBundle};
+use firemesh_types::{Monotonic, Slot, UnitId};
+
+use super::forwarding::{get_byte_rate, push_bundle_item};
+use crate::aggregate::bundle_encoder::{MAX_BASE_DISTANCE, encode_bundle};
+use crate::aggregate::context::{Context, ms};
+use crate::aggregate::stream::fragments::{Fragmenter, Lane};
+use crate::aggregate::survey::get_head_slot;
+use crate::aggregate::wire::item::Item;
+use crate::aggregate::wire::pull::Pull;
+use crate::common::budget::Budget;
+use crate::common::records::{HeldRecord, RecordKind};
+
+/// Shares of the channel for one relay, before coding. A dozen relays may answer at once.
+const ANSWER_SHARE: f64 = 0.018;
+const PROOF_SHARE: f64 = 0.008;
+/// Up to this gap, the missed updates are cheaper than an explicit head.
+const MAX_CATCH_UP_SLOTS: Slot = 8;
+/// A request that arrives this soon after its answer was made before the answer arrived.
+const REPEAT_GUARD: Duration = ms(450);
+/// A bundle that arrived this recently is still on its way through the stream.
+const TRANSIT_GUARD: Duration = ms(200);
+/// What a requester is charged for each head.
+const HEAD_BYTES: usize = 30;
+const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
+/// An answer is not the first copy, so it says nothing about the distance.
+const ANSWER_HOP_COUNT: u8 = 1;
+
+pub struct Answers {
+    /// The oldest head that a requester holds of each unit.
+    heads: BTreeMap<UnitId, Slot>,
+    /// When each unit was last answered for, and from which head.
+    answered: BTreeMap<UnitId, (Monotonic, Slot)>,
+    bundles: VecDeque<VerifiedBundle>,
+    records: BTreeMap<(RecordKind, u64), HeldRecord>,
+    /// Ids of the bundles and records that were sent within the repeat guard.
+    recent_ids: BTreeMap<u64, Monotonic>,
+    answer_budget: Budget,
+    proof_budget: Budget,
+}
+
+impl Answers {
+    pub fn new(context: &Context) -> Self {
+        let (answer_rate, proof_rate) = (
+            get_byte_rate(context, ANSWER_SHARE),
+            get_byte_rate(context, PROOF_SHARE),
+        );
+        Self {
+            heads: BTreeMap::new(),
+            answered: BTreeMap::new(),
+            bundles: VecDeque::new(),
+            records: BTreeMap::new(),
+            recent_ids: BTreeMap::new(),
+            answer_budget: Budget::new(answer_rate, answer_rate),
+            proof_budget: Budget::new(proof_rate, 4.0 * proof_rate),
+        }
+    }
+
+    /// Returns the bytes that this adds.
+    pub fn push_record(&mut self, record: &HeldRecord) -> usize {
+        let is_new = !self.recent_ids.contains_key(&record.id)
+            && self
+                .records
+                .insert((record.kind, record.id), record.clone())
+                .is_none();
+        if is_new { record.bytes.len() } else { 0 }
+    }
+
+    /// Returns about how many bytes the pull adds to the answers.
+    pub fn add_requests(&mut self, context: &Context, pull: &Pull) -> usize {
+        let (now, replica) = (context.time.now, &context.replica);
+        let mut byte_count = 0;
+        for (unit, slot) in &pull.heads {
+            let Some(head) = replica
+                .chains
+                .get_head(*unit)
+                .filter(|head| head.slot > *slot)
+            else {
+                continue;
+            };
+            let is_in_transit = now - head.received_at < TRANSIT_GUARD
+                && head.slot <= slot + Slot::from(context.schedule.cadence);
+            let is_repeat = self
+                .answered
+                .get(unit)
+                .is_some_and(|(at, from_slot)| now - *at < REPEAT_GUARD && from_slot <= slot);
+            if !is_in_transit && !is_repeat {
+                byte_count += if self.heads.contains_key(unit) {
+                    0
+                } else {
+                    HEAD_BYTES
+                };
+                self.heads
+                    .entry(*unit)
+                    .and_modify(|oldest| *oldest = (*oldest).min(*slot))
+                    .or_insert(*slot);
+            }
+        }
+        for (unit, slot) in &pull.bundles {
+            if let Some(held) = replica
+                .chains
+                .get(*unit, *slot)
+                .or_else(|| replica.chains.get_tip(*unit, *slot))
+                && self.bundles.len() < MAX_BUNDLE_REQUEST_COUNT
+                && !self.recent_ids.contains_key(&get_short_id(&held.bundle))
+                && self
+                    .bundles
+                    .iter()
+                    .all(|queued| queued.id() != held.bundle.id())
+            {
+                byte_count += HEAD_BYTES * held.bundle.runs().len();
+                self.bundles.push_back(held.bundle.clone());
+            }
+        }
+        for certificate in pull
+            .certificates
+            .iter()
+            .filter_map(|key| replica.directory.get_certificate(*key))
+        {
+            byte_count += self.push_record(&HeldRecord::new(
+                RecordKind::Certificate,
+                &Record::Certificate(certificate.clone()).encode(),
+            ));
+        }
+        if let Some(checksums) = &pull.record_checksums {
+            byte_count += replica
+                .records
+                .iter_differing(pull.time_ms as u8, checksums)
+                .map(|record| self.push_record(record))
+                .sum::<usize>();
+        }
+        byte_count
+    }
+
+    pub fn fill_lanes(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) {
+        let now = context.time.now;
+        self.recent_ids
+            .retain(|_, sent_at| now - *sent_at < REPEAT_GUARD);
+        let frame_bytes = usize::from(context.radio.max_frame_bytes);
+        while let Some(record) = self.pop_record(now, fragmenter, frame_bytes) {
+            let (lane, item) = match record.kind {
+                RecordKind::Certificate | RecordKind::Revocation => {
+                    (Lane::Live, Item::Record(&record.bytes))
+                }
+                RecordKind::Proof => (Lane::Answer, Item::Proof(&record.bytes)),
+                RecordKind::HopKey | RecordKind::Perimeter => {
+                    (Lane::Bulk, Item::Record(&record.bytes))
+                }
+            };
+            self.recent_ids.insert(record.id, now);
+            fragmenter.push_item(lane, item.encode(context.time.slot));
+        }
+        while fragmenter.count_bytes(Lane::Answer) < frame_bytes
+            && self.answer_budget.has_balance(now)
+        {
+            let Some(length) = self
+                .answer_bundle(context, fragmenter)
+                .or_else(|| self.answer_head(context, fragmenter))
+            else {
+                return;
+            };
+            self.answer_budget.charge(length as f64);
+        }
+    }
+
+    /// Takes the most urgent record whose lane and budget have room.
+    fn pop_record(
+        &mut self,
+        now: Monotonic,
+        fragmenter: &Fragmenter,
+        frame_bytes: usize,
+    ) -> Option<HeldRecord> {
+        let has_proof_budget = self.proof_budget.has_balance(now);
+        let key = *self.records.keys().find(|(kind, _)| match kind {
+            RecordKind::Certificate | RecordKind::Revocation => {
+                fragmenter.count_bytes(Lane::Live) < frame_bytes
+            }
+            RecordKind::Proof => has_proof_budget,
+            RecordKind::HopKey | RecordKind::Perimeter => {
+                fragmenter.count_bytes(Lane::Bulk) < frame_bytes
+            }
+        })?;
+        let record = self.records.remove(&key)?;
+        self.proof_budget
+            .charge(if record.kind == RecordKind::Proof {
+                record.bytes.len() as f64
+            } else {
+                0.0
+            });
+        Some(record)
+    }
+
+    fn answer_bundle(
+        &mut self,
+        context: &mut Context,
+        fragmenter: &mut Fragmenter,
+    ) -> Option<usize> {
+        let bundle = self.bundles.pop_front()?;
+        self.recent_ids
+            .insert(get_short_id(&bundle), context.time.now);
+        // The bundle's own slot as the current one keeps every run whole.
+        let wire = encode_bundle(&context.replica, bundle.slot(), &bundle, |_| None)?;
+        Some(push_bundle_item(
+            context,
+            fragmenter,
+            Lane::Answer,
+            wire,
+            ANSWER_HOP_COUNT,
+            false,
+        ))
+    }
+
+    /// Sends one bundle towards the requested heads: live units before silent ones.
+    fn answer_head(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) -> Option<usize> {
+        let (replica, current_slot) = (&context.replica, context.time.slot);
+        self.heads
+            .retain(|unit, slot| get_head_slot(&replica.chains, *unit) > *slot);
+        let find_next = |unit: UnitId, slot: Slot| {
+            let is_recent = slot + MAX_CATCH_UP_SLOTS >= current_slot;
+            replica
+                .chains
+                .get(unit, slot + 1)
+                .filter(|held| is_recent && held.bundle.slot() > slot)
+                .or_else(|| replica.chains.get_newest(unit))
+        };
+        let next_bundles = self
+            .heads
+            .iter()
+            .filter_map(|(unit, slot)| Some(&find_next(*unit, *slot)?.bundle));
+        let bundle = next_bundles
+            .min_by_key(|bundle| {
+                (
+                    bundle.slot() + MAX_BASE_DISTANCE < current_slot,
+                    bundle.slot(),
+                )
+            })?
+            .clone();
+        let get_known_slot = |run: &Run| {
+            Some(
+                self.heads
+                    .get(&run.certificate.key.unit)
+                    .copied()
+                    .unwrap_or(bundle.slot()),
+            )
+        };
+        let wire = encode_bundle(replica, current_slot, &bundle, get_known_slot);
+        for run in bundle.runs() {
+            if let Some(slot) = self
+                .heads
+                .get_mut(&run.certificate.key.unit)
+                .filter(|slot| **slot < bundle.slot())
+            {
+                let from_slot = std::mem::replace(slot, bundle.slot());
+                let answered = self
+                    .answered
+                    .entry(run.certificate.key.unit)
+                    .or_insert((context.time.now, from_slot));
+                let is_continued = context.time.now - answered.0 < REPEAT_GUARD;
+                *answered = (
+                    context.time.now,
+                    if is_continued {
+                        answered.1.min(from_slot)
+                    } else {
+                        from_slot
+                    },
+                );
+            }
+        }
+        Some(push_bundle_item(
+            context,
+            fragmenter,
+            Lane::Answer,
+            wire?,
+            ANSWER_HOP_COUNT,
+            true,
+        ))
+    }
+}
+
+fn get_short_id(bundle: &VerifiedBundle) -> u64 {
+    u128::from_be_bytes(bundle.id()) as u64
+}

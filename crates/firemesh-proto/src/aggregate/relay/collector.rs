@@ -1,0 +1,262 @@
+//! Collects followers' uplinks for a slot, and polls for the missing ones.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firemesh_log::aggsig::Signature;
+use firemesh_log::{Bundle, MAX_BUNDLE_MEMBERS, VerifiedBundle};
+use firemesh_types::{Monotonic, Slot, UnitId};
+
+use crate::aggregate::context::{Context, ms};
+use crate::aggregate::intake::{Intake, Source};
+use crate::aggregate::schedule::get_signing_slot;
+use crate::aggregate::survey::get_head_slot;
+use crate::aggregate::wire::bundle::WireBundle;
+use crate::aggregate::wire::stream_frame::Poll;
+use crate::aggregate::wire::uplink::Uplink;
+use crate::common::drops::DropReason;
+
+/// An uplink that arrives after its slot has closed waits this long for others.
+const LATE_BATCH_DELAY: Duration = ms(50);
+/// Polls end this long before the close, so that the last answers make it.
+const LAST_POLL_MARGIN_MS: i64 = 20;
+/// A follower is dropped this long after its signature was due. It joins again by itself.
+const FOLLOWER_TIMEOUT: Duration = ms(900);
+const JOIN_ACKNOWLEDGEMENT_SPAN: Duration = ms(50);
+/// The second distinct signature in a slot makes a proof. A third adds nothing.
+const MAX_SIGNATURES_PER_SLOT: usize = 2;
+/// Isolating an invalid signature costs several checks, so its origin is refused for a while.
+const PENALTY_DURATION: Duration = ms(5000);
+const MAX_POLLED_COUNT: usize = 128;
+
+#[derive(Default)]
+pub struct Collector {
+    /// Only authenticated units get an entry, so the roster bounds both maps.
+    followers: BTreeMap<UnitId, Follower>,
+    penalties: BTreeMap<UnitId, Penalty>,
+    pending: Vec<(Bundle, Source)>,
+    /// The node's own update needs no check.
+    own_pending: Vec<VerifiedBundle>,
+    /// The slot and the arrival time of the oldest pending update.
+    opened: Option<(Slot, Monotonic)>,
+    joined_at: Monotonic,
+    /// Checked updates, waiting to be summed.
+    verified: Vec<VerifiedBundle>,
+}
+
+#[derive(Default)]
+struct Follower {
+    newest_slot: Slot,
+    signs_every_slot: bool,
+    heard_at: Monotonic,
+    joined_at: Option<Monotonic>,
+    /// Of the last few slots.
+    signatures: Vec<(Slot, Signature)>,
+}
+
+struct Penalty {
+    until: Monotonic,
+    /// An implicit uplink also fails when the origin has forked, so its explicit form gets a try.
+    allows_explicit: bool,
+}
+
+impl Collector {
+    pub fn count_followers(&self) -> usize {
+        self.followers.len()
+    }
+
+    /// Takes an uplink whose tag is valid and whose slot is recent.
+    pub fn add_uplink(
+        &mut self,
+        context: &Context,
+        origin: UnitId,
+        uplink: Uplink,
+    ) -> Result<(), DropReason> {
+        let (now, slot, is_self_contained) =
+            (context.time.now, uplink.slot, uplink.run.start.is_some());
+        if self.penalties.get(&origin).is_some_and(|penalty| {
+            now < penalty.until && !(penalty.allows_explicit && is_self_contained)
+        }) {
+            return Err(DropReason::OverBudget);
+        }
+        let follower = self.followers.entry(origin).or_default();
+        (follower.heard_at, follower.signs_every_slot) = (now, uplink.signs_every_slot);
+        follower.newest_slot = follower.newest_slot.max(slot);
+        if uplink.is_joining {
+            (follower.joined_at, self.joined_at) = (Some(now), now);
+        }
+        follower
+            .signatures
+            .retain(|(held_slot, _)| held_slot + 8 > context.time.slot);
+        if follower.signatures.contains(&(slot, uplink.signature)) {
+            return Err(DropReason::Duplicate);
+        }
+        if follower
+            .signatures
+            .iter()
+            .filter(|(held_slot, _)| *held_slot == slot)
+            .count()
+            >= MAX_SIGNATURES_PER_SLOT
+        {
+            return Err(DropReason::OverBudget);
+        }
+        let wire = WireBundle {
+            slot,
+            signature: uplink.signature,
+            members: vec![(origin, uplink.run)],
+        };
+        // Without the predecessor the uplink is of no use. The origin sees no bundle and joins again.
+        let bundle = wire
+            .resolve(&context.replica)
+            .map_err(|_| DropReason::Stale)?;
+        if !context
+            .replica
+            .directory
+            .is_current(bundle.runs()[0].certificate.key)
+        {
+            return Err(DropReason::UnknownSender);
+        }
+        follower.signatures.push((slot, uplink.signature));
+        self.pending
+            .push((bundle, Source::Uplink { is_self_contained }));
+        self.open(slot, now);
+        Ok(())
+    }
+
+    pub fn add_own(&mut self, context: &Context, bundle: VerifiedBundle) {
+        self.open(bundle.slot(), context.time.now);
+        self.own_pending.push(bundle);
+    }
+
+    pub fn add_verified(&mut self, bundle: VerifiedBundle) {
+        self.verified.push(bundle);
+    }
+
+    pub fn penalize(&mut self, now: Monotonic, origin: UnitId, was_self_contained: bool) {
+        self.penalties.insert(
+            origin,
+            Penalty {
+                until: now + PENALTY_DURATION,
+                allows_explicit: !was_self_contained,
+            },
+        );
+        if let Some(follower) = self.followers.get_mut(&origin) {
+            follower.signatures.clear();
+        }
+    }
+
+    /// Hands the pending uplinks to `intake` once all are in, or time is up.
+    pub fn poll(&mut self, context: &mut Context, intake: &mut Intake) {
+        let now = context.time.now;
+        let Some((slot, opened_at)) = self.opened else {
+            return;
+        };
+        let close_ms = context
+            .replica
+            .get_incident()
+            .to_start_ms(slot.min(context.time.slot))
+            + context.schedule.close_ms;
+        let opened_ms = context.time.unix_ms - (now - opened_at).as_millis() as i64;
+        let close_at = if opened_ms < close_ms {
+            context.time.to_monotonic(close_ms)
+        } else {
+            opened_at + LATE_BATCH_DELAY
+        };
+        // Nodes that have not joined yet are not known to be missing.
+        let is_complete = now - self.joined_at > context.schedule.period
+            && self.iter_missing(context).next().is_none();
+        if !context.is_due(close_at) && !is_complete {
+            return;
+        }
+        self.opened = None;
+        let is_alone = self.pending.is_empty();
+        for (bundle, source) in self.pending.drain(..) {
+            intake.add_bundle(context, bundle, source);
+        }
+        if is_alone {
+            self.verified.append(&mut self.own_pending);
+        }
+    }
+
+    /// Sums the checked updates into as few bundles as possible.
+    pub fn take_bundles(&mut self) -> Vec<VerifiedBundle> {
+        if self.verified.is_empty() {
+            return Vec::new();
+        }
+        let mut groups: Vec<Vec<VerifiedBundle>> = Vec::new();
+        let get_unit = |bundle: &VerifiedBundle| bundle.runs()[0].certificate.key.unit;
+        for update in self.verified.drain(..).chain(self.own_pending.drain(..)) {
+            let fits = |group: &&mut Vec<VerifiedBundle>| {
+                group[0].slot() == update.slot()
+                    && group.len() < MAX_BUNDLE_MEMBERS
+                    && group
+                        .iter()
+                        .all(|member| get_unit(member) != get_unit(&update))
+            };
+            match groups.iter_mut().find(fits) {
+                Some(group) => group.push(update),
+                None => groups.push(vec![update]),
+            }
+        }
+        groups.sort_by_key(|group| group[0].slot());
+        groups
+            .iter()
+            .filter_map(|group| VerifiedBundle::merge(group).ok())
+            .collect()
+    }
+
+    pub fn make_poll(&mut self, context: &mut Context) -> Option<Poll> {
+        let (time, schedule) = (context.time, context.schedule);
+        self.followers.retain(|unit, follower| {
+            let has_moved = get_head_slot(&context.replica.chains, *unit) > follower.newest_slot;
+            !has_moved && time.now - follower.heard_at < schedule.period + FOLLOWER_TIMEOUT
+        });
+        let is_joining = |follower: &Follower| {
+            follower
+                .joined_at
+                .is_some_and(|at| time.now - at < JOIN_ACKNOWLEDGEMENT_SPAN)
+        };
+        let joined: Vec<_> = self
+            .followers
+            .iter()
+            .filter(|(_, follower)| is_joining(follower))
+            .map(|(unit, _)| *unit)
+            .take(MAX_POLLED_COUNT)
+            .collect();
+        let has_first_round_ended = time.slot_elapsed_ms >= schedule.first_poll_ms;
+        let mut missing: Vec<_> = self
+            .iter_missing(context)
+            .filter(|(_, due_slot)| has_first_round_ended || *due_slot < time.slot)
+            .map(|(unit, _)| unit)
+            .take(MAX_POLLED_COUNT)
+            .collect();
+        // A few stragglers wait for the next slot, which is cheaper than a bundle of their own.
+        if time.slot_elapsed_ms > schedule.close_ms - LAST_POLL_MARGIN_MS
+            && missing.len() * 12 <= self.followers.len() + 12
+        {
+            missing.clear();
+        }
+        (!missing.is_empty() || !joined.is_empty()).then_some(Poll {
+            time_ms: time.unix_ms,
+            missing,
+            joined,
+        })
+    }
+
+    fn open(&mut self, slot: Slot, now: Monotonic) {
+        self.opened.get_or_insert((slot, now));
+    }
+
+    /// Returns each follower whose signature is due, with the slot in which it was.
+    fn iter_missing(&self, context: &Context) -> impl Iterator<Item = (UnitId, Slot)> {
+        let (slot, cadence) = (context.time.slot, context.schedule.cadence);
+        self.followers.iter().filter_map(move |(unit, follower)| {
+            let due_slot = if follower.signs_every_slot {
+                slot
+            } else {
+                get_signing_slot(*unit, slot, cadence)
+            };
+            (follower.newest_slot < due_slot).then_some((*unit, due_slot))
+        })
+    }
+}

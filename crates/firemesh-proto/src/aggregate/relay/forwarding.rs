@@ -1,0 +1,207 @@
+//! Queues new bundles for the stream. Past capacity, far bundles wait and are superseded.
+
+use std::time::Duration;
+
+use firemesh_log::VerifiedBundle;
+use firemesh_types::{FeedEvent, Monotonic};
+
+use crate::Output;
+use crate::aggregate::bundle_encoder::WrittenHeads;
+use crate::aggregate::context::{Context, ms};
+use crate::aggregate::stream::fragments::{Fragmenter, Lane};
+use crate::aggregate::survey::get_head_slot;
+use crate::aggregate::wire::bundle::WireBundle;
+use crate::aggregate::wire::item::Item;
+use crate::common::budget::Budget;
+
+/// Bundles from this many hops or fewer are never held back.
+const NEAR_HOP_COUNT: u8 = 2;
+const MAX_QUEUE_LENGTH: usize = 1024;
+/// A queue delay that stays above the target for a whole interval means overload, as in CoDel.
+/// Bursts do not count, and a flooder adds only its own share of the round robin.
+const TARGET_QUEUE_DELAY: Duration = ms(30);
+const CONTROL_INTERVAL: Duration = ms(500);
+/// Bounds of the rate for far bundles, as shares of the channel.
+const MAX_FAR_SHARE: f64 = 0.15;
+const MIN_FAR_SHARE: f64 = 0.0005;
+const CONGESTED_WAIT: Duration = ms(900);
+const CONGESTION_MEMORY: Duration = ms(1500);
+/// Older updates on air are reported to the feed.
+const OLD_UPDATE_MS: i64 = 5000;
+
+pub struct Forwarding {
+    queue: Vec<Queued>,
+    written_heads: WrittenHeads,
+    far_share: f64,
+    far_budget: Budget,
+    min_queue_delay: Duration,
+    interval_started_at: Monotonic,
+    congested_at: Option<Monotonic>,
+}
+
+struct Queued {
+    bundle: VerifiedBundle,
+    hop_count: u8,
+    queued_at: Monotonic,
+}
+
+impl Forwarding {
+    pub fn new(context: &Context) -> Self {
+        let rate = get_byte_rate(context, MAX_FAR_SHARE);
+        Self {
+            queue: Vec::new(),
+            written_heads: WrittenHeads::from_chains(&context.replica),
+            far_share: MAX_FAR_SHARE,
+            far_budget: Budget::new(rate, rate / 4.0),
+            min_queue_delay: Duration::MAX,
+            interval_started_at: context.time.now,
+            congested_at: None,
+        }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.congested_at.is_some()
+    }
+
+    pub fn push_bundle(&mut self, context: &Context, bundle: VerifiedBundle, hop_count: u8) {
+        if self.queue.len() < MAX_QUEUE_LENGTH {
+            self.queue.push(Queued {
+                bundle,
+                hop_count,
+                queued_at: context.time.now,
+            });
+        }
+    }
+
+    pub fn note_queue_delay(&mut self, context: &Context, queue_delay: Duration) {
+        let now = context.time.now;
+        self.min_queue_delay = self.min_queue_delay.min(queue_delay);
+        if now - self.interval_started_at >= CONTROL_INTERVAL {
+            let factor = if self.min_queue_delay > TARGET_QUEUE_DELAY {
+                0.5
+            } else if self.min_queue_delay > TARGET_QUEUE_DELAY / 4 {
+                1.1
+            } else {
+                1.6
+            };
+            self.far_share = (self.far_share * factor).clamp(MIN_FAR_SHARE, MAX_FAR_SHARE);
+            let rate = get_byte_rate(context, self.far_share);
+            self.far_budget.set_rate(rate, rate / 4.0);
+            (self.min_queue_delay, self.interval_started_at) = (Duration::MAX, now);
+        }
+    }
+
+    /// Encodes only about a frame ahead, so that the order can follow what arrives meanwhile.
+    pub fn fill_lane(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) {
+        let now = context.time.now;
+        self.congested_at
+            .take_if(|at| now - *at > CONGESTION_MEMORY);
+        if self
+            .queue
+            .iter()
+            .any(|queued| now - queued.queued_at > CONGESTED_WAIT)
+        {
+            self.congested_at = Some(now);
+            let chains = &context.replica.chains;
+            let has_head = |bundle: &VerifiedBundle| {
+                bundle
+                    .runs()
+                    .iter()
+                    .any(|run| get_head_slot(chains, run.certificate.key.unit) == bundle.slot())
+            };
+            self.queue.retain(|queued| has_head(&queued.bundle));
+        }
+        while fragmenter.count_bytes(Lane::Live) < 2 * usize::from(context.radio.max_frame_bytes) {
+            let allows_far = self.far_budget.has_balance(now);
+            let candidates = (0..self.queue.len())
+                .filter(|index| allows_far || self.queue[*index].hop_count <= NEAR_HOP_COUNT);
+            // Oldest first normally. Past capacity, the most overdue for its distance.
+            let chosen = match self.congested_at {
+                None => candidates.min(),
+                Some(_) => {
+                    candidates.max_by_key(|index| self.compute_priority(&self.queue[*index]))
+                }
+            };
+            let Some(Queued {
+                bundle, hop_count, ..
+            }) = chosen.map(|index| self.queue.remove(index))
+            else {
+                return;
+            };
+            if let Some(wire) =
+                self.written_heads
+                    .encode(&context.replica, context.time.slot, &bundle)
+            {
+                let length =
+                    push_bundle_item(context, fragmenter, Lane::Live, wire, hop_count, true);
+                self.far_budget.charge(if hop_count > NEAR_HOP_COUNT {
+                    length as f64
+                } else {
+                    0.0
+                });
+            }
+        }
+    }
+
+    fn compute_priority(&self, queued: &Queued) -> (bool, u64) {
+        let get_wait = |key| {
+            queued
+                .bundle
+                .slot()
+                .saturating_sub(self.written_heads.get(key).unwrap_or(0))
+                .min(1000)
+        };
+        let waited_slots = queued
+            .bundle
+            .runs()
+            .iter()
+            .map(|run| get_wait(run.certificate.key))
+            .max()
+            .unwrap_or(0);
+        (
+            queued.hop_count <= NEAR_HOP_COUNT,
+            waited_slots * 1000 / (1 + u64::from(queued.hop_count)),
+        )
+    }
+}
+
+/// Returns the item's length. `is_news` is false for evidence towards a proof.
+pub fn push_bundle_item(
+    context: &mut Context,
+    fragmenter: &mut Fragmenter,
+    lane: Lane,
+    bundle: WireBundle,
+    hop_count: u8,
+    is_news: bool,
+) -> usize {
+    let get_first_slot = |run: &crate::aggregate::wire::run::WireRun| {
+        run.get_base_slot(bundle.slot) + u64::from(run.start.is_none())
+    };
+    let oldest_slot = bundle
+        .members
+        .iter()
+        .map(|(_, run)| get_first_slot(run))
+        .min()
+        .unwrap_or(bundle.slot);
+    if is_news
+        && context.time.unix_ms - context.replica.get_incident().to_start_ms(oldest_slot)
+            > OLD_UPDATE_MS
+    {
+        let updates = bundle
+            .members
+            .iter()
+            .flat_map(|(unit, run)| (get_first_slot(run)..=bundle.slot).map(|slot| (*unit, slot)));
+        context
+            .outputs
+            .push(Output::Feed(FeedEvent::RelayedOld(updates.collect())));
+    }
+    let item = Item::Bundle { hop_count, bundle }.encode(context.time.slot);
+    let length = item.len();
+    fragmenter.push_item(lane, item);
+    length
+}
+
+/// Returns `share` of the channel in bytes per second.
+pub fn get_byte_rate(context: &Context, share: f64) -> f64 {
+    share * f64::from(context.radio.bitrate_bps) / 8.0
+}

@@ -1,0 +1,258 @@
+//! Paces a relay's frames and chooses between new symbols and repair.
+//!
+//! Frames in one dwell share its jamming, so the relay sends one frame a dwell at most.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use firemesh_types::{FrameType, Monotonic};
+use rand::Rng;
+
+use super::forwarding::get_byte_rate;
+use crate::aggregate::context::{Context, Ticket, ms};
+use crate::aggregate::stream::erasure::{Encoder, MAX_SPAN};
+use crate::aggregate::stream::fragments::{Fragmenter, Lane};
+use crate::aggregate::token_chain::{Token, TokenChain};
+use crate::aggregate::wire::header::{FRAME_SIGNATURE_BYTES, HEADER_BYTES};
+use crate::aggregate::wire::pull::Nack;
+use crate::aggregate::wire::stream_frame::{FIXED_BYTES, Poll, StreamFrame, Symbol, compute_check};
+use crate::common::bits::expand_truncated;
+use crate::common::budget::Budget;
+
+const HEARTBEAT_INTERVAL: Duration = ms(35);
+/// For this long after a symbol, idle frames follow in every dwell, to prompt those who lack it.
+const PROMPT_SPAN: Duration = ms(35);
+/// Unrequested repair covers the source symbols of this long ago.
+const REPAIR_SPAN: Duration = ms(120);
+/// Smaller symbols waste airtime on headers, and larger ones on the repair of short symbols.
+const USUAL_SYMBOL_BYTES: usize = 240;
+/// A backlog is spread over about this many symbols.
+const BACKLOG_SYMBOL_COUNT: usize = 4;
+/// The share of the channel for one relay's bulk lane, before coding.
+const BULK_SHARE: f64 = 0.011;
+const MIN_BULK_BYTES: usize = 120;
+/// Room for a poll beside the largest symbol.
+const POLL_BYTES: usize = 64;
+
+pub struct Transmitter {
+    session: u16,
+    tokens: TokenChain,
+    has_chain_changed: bool,
+    encoder: Encoder,
+    /// When the newest source symbols were sent.
+    symbol_times: VecDeque<Monotonic>,
+    /// Repair symbols to send unasked, and on request.
+    repair_credit: f64,
+    requested_credit: f64,
+    requested_start: u64,
+    /// Token indexes of the newest repair frames, which a request may not have seen yet.
+    repair_indexes: VecDeque<u8>,
+    loss: f64,
+    bulk_budget: Budget,
+    signing_until: Monotonic,
+    last_frame: Vec<u8>,
+    sent_at: Monotonic,
+    symbol_sent_at: Monotonic,
+    ticket: Ticket,
+    is_delay_pending: bool,
+}
+
+impl Transmitter {
+    pub fn new(context: &mut Context) -> Self {
+        let session = context.replica.rng.random();
+        let bulk_rate = get_byte_rate(context, BULK_SHARE);
+        Self {
+            session,
+            tokens: TokenChain::new(
+                context.get_own_unit(),
+                session,
+                context.replica.rng.random(),
+            ),
+            has_chain_changed: false,
+            encoder: Encoder::default(),
+            symbol_times: VecDeque::new(),
+            repair_credit: 0.0,
+            requested_credit: 0.0,
+            requested_start: u64::MAX,
+            repair_indexes: VecDeque::new(),
+            loss: 0.0,
+            bulk_budget: Budget::new(bulk_rate, bulk_rate / 4.0),
+            signing_until: Monotonic::default(),
+            last_frame: Vec::new(),
+            sent_at: context.time.now,
+            symbol_sent_at: Monotonic::default(),
+            ticket: Ticket::default(),
+            is_delay_pending: false,
+        }
+    }
+
+    pub fn get_session(&self) -> u16 {
+        self.session
+    }
+
+    pub fn take_token(&mut self, context: &mut Context) -> (u16, Token) {
+        loop {
+            if let Some(token) = self.tokens.take_token() {
+                return token;
+            }
+            self.tokens = TokenChain::new(
+                context.get_own_unit(),
+                self.session,
+                context.replica.rng.random(),
+            );
+            self.has_chain_changed = true;
+        }
+    }
+
+    /// Returns whether listeners need an announce to find the new token chain.
+    pub fn take_chain_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_chain_changed)
+    }
+
+    pub fn sign_until(&mut self, until: Monotonic) {
+        self.signing_until = until;
+    }
+
+    /// Returns how many repair symbols the request adds.
+    pub fn handle_nack(&mut self, nack: Nack) -> f64 {
+        let end = self.encoder.get_end();
+        let start = expand_truncated(nack.first_missing.into(), 16, end);
+        if !(end - MAX_SPAN..end).contains(&start) {
+            return 0.0;
+        }
+        let is_unseen = |index: &&u8| (1..32).contains(&index.wrapping_sub(nack.frame_index));
+        let unseen_count = self.repair_indexes.iter().filter(is_unseen).count();
+        let deficit = u64::from(nack.deficit).min(end - start) as f64;
+        let needed = (deficit / (1.0 - self.loss)).round() - unseen_count as f64;
+        let added = (needed - self.requested_credit).max(0.0);
+        self.requested_credit += added;
+        self.requested_start = self.requested_start.min(start);
+        added
+    }
+
+    /// Returns how long the last frame waited for airtime, once.
+    pub fn take_queue_delay(&mut self, context: &Context) -> Option<Duration> {
+        (context.is_sent(self.ticket) && std::mem::take(&mut self.is_delay_pending))
+            .then(|| context.time.now - self.sent_at)
+    }
+
+    pub fn is_ready(&self, context: &mut Context) -> bool {
+        context.is_sent(self.ticket)
+            && context.is_due(self.sent_at + ms(context.radio.dwell_ms.min(10).into()))
+    }
+
+    /// Sends the next frame, if there is a reason for one.
+    pub fn send_frame(
+        &mut self,
+        context: &mut Context,
+        fragmenter: &mut Fragmenter,
+        mut poll: Option<Poll>,
+        loss: f64,
+    ) {
+        let now = context.time.now;
+        self.loss = loss.clamp(0.1, 0.55);
+        // Receivers deliver in order, so repair must not fall far behind.
+        let is_repair_first = self.requested_credit >= 1.0 || self.repair_credit >= 2.0;
+        let source = if is_repair_first {
+            None
+        } else {
+            self.take_source(context, fragmenter)
+        };
+        let has_symbol = source.is_some() || self.has_repair();
+        let is_prompting = now - self.symbol_sent_at < PROMPT_SPAN;
+        if !has_symbol
+            && poll.is_none()
+            && !is_prompting
+            && !context.is_due(self.sent_at + HEARTBEAT_INTERVAL)
+        {
+            return;
+        }
+        let (index, token) = self.take_token(context);
+        let symbol = source
+            .map(|data| (0, data))
+            .or_else(|| has_symbol.then(|| self.take_repair(now, index as u8)));
+        let has_backlog =
+            fragmenter.count_bytes(Lane::Live) + fragmenter.count_bytes(Lane::Answer) > 0;
+        let frame_type = if has_symbol {
+            FrameType::Relay
+        } else {
+            FrameType::Poll
+        };
+        let signer = (now < self.signing_until).then_some(&*context.replica.identity);
+        let mut encode = || {
+            let frame = StreamFrame {
+                index: index as u8,
+                token,
+                previous_check: compute_check(&token, &self.last_frame),
+                symbol_count: self.encoder.get_end() as u16,
+                is_idle: !self.has_repair() && !has_backlog,
+                poll: poll.take(),
+                symbol: symbol
+                    .as_ref()
+                    .map(|(span, data)| Symbol { span: *span, data }),
+            };
+            frame.encode(context.get_own_unit(), signer)
+        };
+        // A long poll that does not fit beside the symbol waits for the next frame.
+        self.last_frame = Some(encode())
+            .filter(|frame| frame.len() <= context.radio.max_frame_bytes.into())
+            .unwrap_or_else(encode);
+        self.ticket = context.transmit(self.last_frame.clone(), frame_type);
+        (self.sent_at, self.is_delay_pending) = (now, true);
+        if has_symbol {
+            self.symbol_sent_at = now;
+        }
+    }
+
+    fn has_repair(&self) -> bool {
+        self.requested_credit >= 1.0 || self.repair_credit >= 0.5
+    }
+
+    fn take_source(&mut self, context: &Context, fragmenter: &mut Fragmenter) -> Option<Vec<u8>> {
+        let overhead = HEADER_BYTES + FIXED_BYTES + 1 + FRAME_SIGNATURE_BYTES;
+        let frame_bytes = usize::from(context.radio.max_frame_bytes);
+        let max_length = frame_bytes
+            .saturating_sub(overhead + POLL_BYTES.min(frame_bytes / 8))
+            .max(16);
+        let backlog = fragmenter.count_bytes(Lane::Live) + fragmenter.count_bytes(Lane::Answer);
+        let usual_length = USUAL_SYMBOL_BYTES
+            + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
+        let length = (backlog / BACKLOG_SYMBOL_COUNT)
+            .max(usual_length)
+            .min(max_length);
+        let mut symbol = Vec::new();
+        fragmenter.fill_symbol(Lane::Live, &mut symbol, length);
+        fragmenter.fill_symbol(Lane::Answer, &mut symbol, length);
+        if self.bulk_budget.has_balance(context.time.now)
+            && symbol.len() + MIN_BULK_BYTES.min(length) <= length
+        {
+            self.bulk_budget
+                .charge(fragmenter.fill_symbol(Lane::Bulk, &mut symbol, length) as f64);
+        }
+        if symbol.is_empty() {
+            return None;
+        }
+        self.encoder.push_symbol(symbol.clone());
+        self.symbol_times.push_back(context.time.now);
+        self.repair_credit += self.loss / (1.0 - self.loss);
+        Some(symbol)
+    }
+
+    fn take_repair(&mut self, now: Monotonic, index: u8) -> (u8, Vec<u8>) {
+        self.symbol_times
+            .retain(|sent_at| now - *sent_at < REPAIR_SPAN);
+        let recent_start = self.encoder.get_end() - self.symbol_times.len() as u64;
+        let repair = self
+            .encoder
+            .make_repair(recent_start.min(self.requested_start), index);
+        self.repair_credit = (self.repair_credit - 1.0).max(0.0);
+        self.requested_credit = (self.requested_credit - 1.0).max(0.0);
+        if self.requested_credit < 1.0 {
+            self.requested_start = u64::MAX;
+        }
+        self.repair_indexes
+            .retain(|earlier| index.wrapping_sub(*earlier) < 32);
+        self.repair_indexes.push_back(index);
+        repair
+    }
+}

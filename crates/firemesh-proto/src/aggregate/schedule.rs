@@ -1,0 +1,85 @@
+//! How often origins sign and how long relays collect, from the roster's size and the bit rate.
+//!
+//! Nothing here depends on how busy the air is, which one flooder could control.
+
+use std::time::Duration;
+
+use firemesh_types::{RadioProfile, Slot, UnitId, UnitKind};
+
+use crate::common::replica::Replica;
+
+/// The loss that the promises cover.
+pub const DESIGN_LOSS: f64 = 0.4;
+const UPLINK_BYTES: f64 = 60.0;
+/// The share of the airtime up to which every fix is signed, and the most that uplinks may take.
+const EVERY_SLOT_SHARE: f64 = 0.2;
+const MAX_UPLINK_SHARE: f64 = 0.34;
+const MAX_CADENCE: u8 = 4;
+/// Time for about five rounds of polls.
+const RETRY_MS: f64 = 90.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule {
+    /// Fixes per signature.
+    pub cadence: u8,
+    /// The time between two signatures of one origin.
+    pub period: Duration,
+    /// Whether drones that fly near each other may sign in every slot.
+    pub has_spare_airtime: bool,
+    /// The rest are in milliseconds from the start of a slot.
+    pub stagger_ms: i64,
+    pub first_poll_ms: i64,
+    pub close_ms: i64,
+}
+
+impl Schedule {
+    pub fn new(replica: &Replica, radio: &RadioProfile, fixed_cadence: Option<u8>) -> Self {
+        let directory = &replica.directory;
+        let kinds = || {
+            directory
+                .iter_current()
+                .filter_map(|unit| Some(directory.get_current(unit)?.kind))
+        };
+        let (unit_count, drone_count) = (
+            kinds().count() as f64,
+            kinds().filter(|kind| *kind == UnitKind::Drone).count() as f64,
+        );
+        let slot_ms = replica.get_incident().slot_ms;
+        let uplink_ms = (UPLINK_BYTES + f64::from(radio.frame_overhead_bytes)) * 8000.0
+            / f64::from(radio.bitrate_bps);
+        let get_share =
+            |signer_count: f64| signer_count * uplink_ms / (1.0 - DESIGN_LOSS) / f64::from(slot_ms);
+        let fits = |cadence: &u8| {
+            get_share(unit_count / f64::from(*cadence))
+                <= if *cadence == 1 {
+                    EVERY_SLOT_SHARE
+                } else {
+                    MAX_UPLINK_SHARE
+                }
+        };
+        let cadence = fixed_cadence
+            .or_else(|| (1..MAX_CADENCE).find(fits))
+            .unwrap_or(MAX_CADENCE);
+        let count_with_drones = (unit_count - drone_count) / f64::from(cadence) + drone_count;
+        let has_spare_airtime = get_share(count_with_drones) <= MAX_UPLINK_SHARE;
+        let signer_count = if has_spare_airtime {
+            count_with_drones
+        } else {
+            unit_count / f64::from(cadence)
+        };
+        let first_round_ms = signer_count * uplink_ms;
+        Self {
+            cadence,
+            period: Duration::from_millis(u64::from(cadence) * u64::from(slot_ms)),
+            has_spare_airtime,
+            stagger_ms: (first_round_ms * 0.7) as i64 + 2 * i64::from(radio.dwell_ms),
+            first_poll_ms: (first_round_ms * 0.7) as i64 + 3 * i64::from(radio.dwell_ms),
+            close_ms: (first_round_ms / (1.0 - DESIGN_LOSS) + RETRY_MS) as i64,
+        }
+    }
+}
+
+/// Returns the latest slot up to `slot` in which `unit` signs. Units take turns by index.
+pub fn get_signing_slot(unit: UnitId, slot: Slot, cadence: u8) -> Slot {
+    slot.saturating_sub((slot + Slot::from(unit.0)) % Slot::from(cadence))
+}

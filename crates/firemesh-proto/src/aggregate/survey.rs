@@ -1,0 +1,209 @@
+//! The node's view of how current its picture is, and of how crowded its surroundings are.
+
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, Slot, UnitId, UnitKind};
+use fixedbitset::FixedBitSet;
+
+use super::context::{Context, ms};
+use super::wire::announce::Digest;
+use super::wire::header::compute_mac;
+use crate::common::chains::Chains;
+
+const SURVEY_INTERVAL: Duration = ms(40);
+const CENSUS_INTERVAL: Duration = ms(500);
+/// A unit is overdue this long after its next signature should have arrived.
+const ARRIVAL_SLACK: Duration = ms(400);
+/// Or when its head is this much older than one period, which exposes a relay that adds delay.
+const TRANSIT_SLACK: Duration = ms(1300);
+/// How far from overdue a unit must be before the node offers it to others.
+const FRESH_MARGIN: Duration = ms(300);
+/// One lost uplink makes a unit overdue for less than this.
+const SINGLE_LOSS_SPAN: Duration = ms(350);
+/// A unit that stays overdue this long is probably gone, and is no longer searched for quickly.
+const SEARCH_SPAN: Duration = ms(3500);
+/// A head is silent when it is this old. Updates in transit are younger.
+const SILENCE_MS: u64 = 4000;
+const NEIGHBOUR_TIMEOUT: Duration = ms(3000);
+/// Drones this close get each other's updates with the least delay.
+const NEAR_DRONE_DISTANCE_M: f64 = 1200.0;
+
+#[derive(Default)]
+pub struct Survey {
+    /// The units that are not overdue.
+    pub live: FixedBitSet,
+    /// The live units that a neighbour should have too.
+    pub fresh: FixedBitSet,
+    /// Units have recently become overdue, in a way that a lost uplink does not explain.
+    pub is_missing_units: bool,
+    /// The uplink of an overdue unit was overheard.
+    pub has_unheard_neighbour: bool,
+    /// Counts of overheard senders. They are hints: a flooder can raise them.
+    pub crew_neighbour_count: usize,
+    pub drone_neighbour_count: usize,
+    pub near_drones: Vec<UnitId>,
+    overheard_at: Vec<Option<Monotonic>>,
+    next_survey_at: Monotonic,
+    next_census_at: Monotonic,
+}
+
+impl Survey {
+    pub fn note_overheard(&mut self, now: Monotonic, unit: UnitId) {
+        if let Some(overheard_at) = self.overheard_at.get_mut(unit.to_index()) {
+            *overheard_at = Some(now);
+        }
+    }
+
+    /// Makes the next `refresh` take newly accepted updates into account.
+    pub fn invalidate(&mut self) {
+        self.next_survey_at = Monotonic::default();
+    }
+
+    pub fn refresh(&mut self, context: &Context) {
+        let now = context.time.now;
+        if now >= self.next_survey_at {
+            self.next_survey_at = now + SURVEY_INTERVAL;
+            self.survey_heads(context);
+        }
+        if now >= self.next_census_at {
+            self.next_census_at = now + CENSUS_INTERVAL;
+            self.count_neighbours(context);
+            self.find_near_drones(context);
+        }
+    }
+
+    pub fn make_digest(&self, context: &Context) -> Digest {
+        Digest {
+            live: self.live.clone(),
+            silent_age: compute_silent_age(context, context.time.slot),
+            records: context.replica.records.get_digest(),
+        }
+    }
+
+    fn survey_heads(&mut self, context: &Context) {
+        let (replica, time) = (&context.replica, context.time);
+        let unit_count = replica.directory.get_unit_count();
+        self.overheard_at.resize(unit_count, None);
+        for set in [&mut self.live, &mut self.fresh] {
+            set.clear();
+            set.grow(unit_count);
+        }
+        let to_ms = |duration: Duration| duration.as_millis() as i64;
+        let (arrival_limit_ms, age_limit_ms) = (
+            to_ms(context.schedule.period + ARRIVAL_SLACK),
+            to_ms(context.schedule.period + TRANSIT_SLACK),
+        );
+        let (mut overdue_count, mut has_long_overdue) = (0, false);
+        self.has_unheard_neighbour = false;
+        for unit in replica.directory.iter_current() {
+            let overdue_ms = replica.chains.get_head(unit).map_or(i64::MAX, |head| {
+                let waited_ms =
+                    (time.now.micros.saturating_sub(head.received_at.micros) / 1000) as i64;
+                (waited_ms - arrival_limit_ms).max(
+                    time.unix_ms - replica.get_incident().to_start_ms(head.slot) - age_limit_ms,
+                )
+            });
+            if overdue_ms <= 0 {
+                self.live.insert(unit.to_index());
+                self.fresh
+                    .set(unit.to_index(), overdue_ms <= -to_ms(FRESH_MARGIN));
+                continue;
+            }
+            let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
+            if overdue_ms < to_ms(SEARCH_SPAN) {
+                overdue_count += 1;
+                has_long_overdue |= is_long_overdue;
+            }
+            self.has_unheard_neighbour |= is_long_overdue
+                && self.overheard_at[unit.to_index()]
+                    .is_some_and(|at| time.now - at < context.schedule.period * 2);
+        }
+        self.is_missing_units = has_long_overdue || overdue_count > 3 + unit_count / 50;
+    }
+
+    fn count_neighbours(&mut self, context: &Context) {
+        (self.crew_neighbour_count, self.drone_neighbour_count) = (0, 0);
+        for (unit, overheard_at) in (0..).map(UnitId).zip(&self.overheard_at) {
+            if overheard_at.is_some_and(|at| context.time.now - at < NEIGHBOUR_TIMEOUT) {
+                match context
+                    .replica
+                    .directory
+                    .get_current(unit)
+                    .map(|certificate| certificate.kind)
+                {
+                    Some(UnitKind::Crew) => self.crew_neighbour_count += 1,
+                    Some(UnitKind::Drone) => self.drone_neighbour_count += 1,
+                    None => {}
+                }
+            }
+        }
+    }
+
+    fn find_near_drones(&mut self, context: &Context) {
+        self.near_drones.clear();
+        if context.replica.identity.certificate.kind != UnitKind::Drone {
+            return;
+        }
+        let is_near_drone = |unit: &UnitId| {
+            *unit != context.get_own_unit()
+                && self.overheard_at[unit.to_index()].is_some()
+                && context
+                    .replica
+                    .directory
+                    .get_current(*unit)
+                    .is_some_and(|certificate| certificate.kind == UnitKind::Drone)
+                && compute_distance_m(context, *unit)
+                    .is_some_and(|distance_m| distance_m < NEAR_DRONE_DISTANCE_M)
+        };
+        self.near_drones = self
+            .live
+            .ones()
+            .map(|index| UnitId(index as u16))
+            .filter(is_near_drone)
+            .collect();
+    }
+}
+
+/// Returns the distance from this node to the unit's newest position.
+pub fn compute_distance_m(context: &Context, unit: UnitId) -> Option<f64> {
+    let fix = context
+        .replica
+        .chains
+        .get_newest(unit)?
+        .get_update()
+        .update()
+        .report
+        .fix?;
+    Some(context.replica.own_log.get_fix()?.compute_distance_m(&fix))
+}
+
+/// Returns the first slot whose heads do not count as silent at `slot`.
+pub fn get_silence_cutoff(context: &Context, slot: Slot) -> Slot {
+    slot.saturating_sub(SILENCE_MS.div_ceil(context.replica.get_incident().slot_ms.into()))
+}
+
+/// Returns the slot of the unit's head, or 0 if it has none.
+pub fn get_head_slot(chains: &Chains, unit: UnitId) -> Slot {
+    chains.get_head(unit).map_or(0, |head| head.slot)
+}
+
+/// See [`Digest::silent_age`]. The weights keep differences in two units from cancelling.
+pub fn compute_silent_age(context: &Context, slot: Slot) -> u64 {
+    const MAX_AGE_SLOTS: Slot = 1 << 24;
+    let (replica, cutoff) = (&context.replica, get_silence_cutoff(context, slot));
+    replica
+        .directory
+        .iter_current()
+        .map(|unit| {
+            (
+                unit,
+                cutoff.saturating_sub(get_head_slot(&replica.chains, unit)),
+            )
+        })
+        .filter(|(_, age)| *age > 0)
+        .map(|(unit, age)| {
+            age.min(MAX_AGE_SLOTS)
+                * (1 + compute_mac(&replica.get_incident().id, unit.0.into(), &[]) % 256)
+        })
+        .sum()
+}

@@ -1,0 +1,139 @@
+//! A bundle as it travels: one slot, one aggregate signature, and a run for each member.
+
+use std::sync::Arc;
+
+use firemesh_log::aggsig::Signature;
+use firemesh_log::{Bundle, Certificate, HashedUpdate, MAX_BUNDLE_MEMBERS, Seal};
+use firemesh_types::{KeyId, Slot, UnitId};
+
+use super::run::WireRun;
+use crate::common::bits::{BitReader, BitWriter, expand_truncated};
+
+const RECENT_SLOT_BITS: u32 = 7;
+const FULL_SLOT_BITS: u32 = 44;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WireBundle {
+    pub slot: Slot,
+    pub signature: Signature,
+    /// By increasing unit.
+    pub members: Vec<(UnitId, WireRun)>,
+}
+
+/// Where implicit runs find their predecessors, and explicit runs their keys.
+pub trait Resolver {
+    fn get_base(&self, unit: UnitId, slot: Slot) -> Option<(&Arc<Certificate>, &HashedUpdate)>;
+    fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>>;
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ResolveError {
+    /// `bases` lists each missing predecessor.
+    Missing {
+        bases: Vec<(UnitId, Slot)>,
+        keys: Vec<KeyId>,
+    },
+    Invalid,
+}
+
+impl WireBundle {
+    pub fn is_self_contained(&self) -> bool {
+        self.members.iter().all(|(_, run)| run.start.is_some())
+    }
+
+    pub fn resolve(&self, resolver: &impl Resolver) -> Result<Bundle, ResolveError> {
+        let (mut bases, mut keys) = (Vec::new(), Vec::new());
+        let mut sources = Vec::with_capacity(self.members.len());
+        for (unit, run) in &self.members {
+            if let Some(start) = &run.start {
+                let key = KeyId {
+                    unit: *unit,
+                    epoch: start.key_epoch,
+                };
+                match resolver.get_certificate(key) {
+                    Some(certificate) => sources.push((certificate, None)),
+                    None => keys.push(key),
+                }
+            } else {
+                let base_slot = run.get_base_slot(self.slot);
+                match resolver.get_base(*unit, base_slot) {
+                    Some((certificate, base)) => sources.push((certificate, Some(base))),
+                    None => bases.push((*unit, base_slot)),
+                }
+            }
+        }
+        if sources.len() < self.members.len() {
+            return Err(ResolveError::Missing { bases, keys });
+        }
+        let mut runs = Vec::with_capacity(sources.len());
+        for ((_, run), (certificate, base)) in self.members.iter().zip(sources) {
+            runs.push(
+                run.resolve(self.slot, certificate, base)
+                    .ok_or(ResolveError::Invalid)?,
+            );
+        }
+        Bundle::new(self.slot, runs, Seal::Aggregate(self.signature))
+            .map_err(|_| ResolveError::Invalid)
+    }
+
+    /// A reader whose `current_slot` is within 32 slots of the writer's gets the same bundle.
+    pub fn write(&self, writer: &mut BitWriter, current_slot: Slot) {
+        writer.write_bytes(&self.signature.0);
+        let is_recent = self.slot.abs_diff(current_slot) < 1 << (RECENT_SLOT_BITS - 2);
+        writer.write_flag(is_recent);
+        writer.write_bits(
+            if is_recent {
+                RECENT_SLOT_BITS
+            } else {
+                FULL_SLOT_BITS
+            },
+            self.slot,
+        );
+        let count_runs = |length| {
+            self.members
+                .iter()
+                .filter(|(_, run)| run.steps.len() == length)
+                .count()
+        };
+        let usual_length = (1..=4)
+            .max_by_key(|length| count_runs(*length))
+            .unwrap_or(1);
+        writer.write_bits(2, usual_length as u64 - 1);
+        writer.write_units(
+            &self
+                .members
+                .iter()
+                .map(|(unit, _)| *unit)
+                .collect::<Vec<_>>(),
+        );
+        self.members
+            .iter()
+            .for_each(|(_, run)| run.write(writer, usual_length));
+    }
+
+    pub fn read(reader: &mut BitReader, current_slot: Slot) -> Option<Self> {
+        let signature = Signature(reader.read_array()?);
+        let slot = if reader.read_flag()? {
+            expand_truncated(
+                reader.read_bits(RECENT_SLOT_BITS)?,
+                RECENT_SLOT_BITS,
+                current_slot,
+            )
+        } else {
+            reader.read_bits(FULL_SLOT_BITS)?
+        };
+        let usual_length = reader.read_bits(2)? as usize + 1;
+        let units = reader
+            .read_units()
+            .filter(|units| (1..=MAX_BUNDLE_MEMBERS).contains(&units.len()))?;
+        let mut members = Vec::with_capacity(units.len());
+        for unit in units {
+            members.push((unit, WireRun::read(reader, usual_length)?));
+        }
+        Some(Self {
+            slot,
+            signature,
+            members,
+        })
+    }
+}

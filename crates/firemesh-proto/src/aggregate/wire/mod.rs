@@ -1,0 +1,13 @@
+//! The wire format of the aggregate protocol. `docs/protocol.md` describes it bit by bit.
+
+pub mod announce;
+pub mod bundle;
+pub mod header;
+pub mod item;
+pub mod pull;
+pub mod run;
+pub mod stream_frame;
+pub mod uplink;
+
+#[cfg(test)]
+mod tests;

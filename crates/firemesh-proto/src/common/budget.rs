@@ -1,0 +1,61 @@
+//! Rate limits.
+
+use firemesh_types::Monotonic;
+
+/// A token bucket that starts full.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    rate_per_s: f64,
+    capacity: f64,
+    balance: f64,
+    updated_at: Monotonic,
+}
+
+impl Budget {
+    pub fn new(rate_per_s: f64, capacity: f64) -> Self {
+        Self {
+            rate_per_s,
+            capacity,
+            balance: capacity,
+            updated_at: Monotonic::default(),
+        }
+    }
+
+    pub fn set_rate(&mut self, rate_per_s: f64, capacity: f64) {
+        (self.rate_per_s, self.capacity) = (rate_per_s, capacity);
+    }
+
+    pub fn has_balance(&mut self, now: Monotonic) -> bool {
+        let earned = (now - self.updated_at).as_secs_f64() * self.rate_per_s;
+        self.balance = (self.balance + earned).min(self.capacity);
+        self.updated_at = now;
+        self.balance > 0.0
+    }
+
+    /// May overdraw, so that a cost that is known only afterwards delays the next use.
+    pub fn charge(&mut self, cost: f64) {
+        self.balance -= cost;
+    }
+
+    pub fn try_spend(&mut self, now: Monotonic, cost: f64) -> bool {
+        let is_allowed = self.has_balance(now);
+        if is_allowed {
+            self.charge(cost);
+        }
+        is_allowed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spending_is_limited_to_capacity_plus_rate() {
+        let mut budget = Budget::new(10.0, 5.0);
+        let spent_count = (0..2000)
+            .filter(|ms| budget.try_spend(Monotonic::from_micros(ms * 1000), 1.0))
+            .count();
+        assert_eq!(spent_count, 25);
+    }
+}

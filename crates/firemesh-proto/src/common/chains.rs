@@ -1,0 +1,232 @@
+//! The recent verified updates of every unit, and the detection of conflicts among them.
+
+use std::collections::VecDeque;
+
+use firemesh_log::{HashedUpdate, Run, VerifiedBundle, is_conflict};
+use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
+
+/// Updates kept in memory for each unit. Older ones are on disk.
+pub const CHAIN_DEPTH: usize = 16;
+/// Segment ends kept for each unit.
+const MAX_TIP_COUNT: usize = 4;
+
+/// An update, with the bundle that verifies it.
+#[derive(Clone)]
+pub struct Held {
+    pub slot: Slot,
+    pub bundle: VerifiedBundle,
+    run_index: u8,
+    update_index: u8,
+}
+
+impl Held {
+    /// Returns `None` if the bundle has no update of `unit` in `slot`.
+    pub fn find(bundle: &VerifiedBundle, unit: UnitId, slot: Slot) -> Option<Self> {
+        let run_index = bundle
+            .runs()
+            .iter()
+            .position(|run| run.certificate.key.unit == unit)?;
+        let update_index = bundle.runs()[run_index]
+            .updates
+            .iter()
+            .position(|update| update.slot() == slot)?;
+        Some(Self {
+            slot,
+            bundle: bundle.clone(),
+            run_index: run_index as u8,
+            update_index: update_index as u8,
+        })
+    }
+
+    pub fn get_run(&self) -> &Run {
+        &self.bundle.runs()[usize::from(self.run_index)]
+    }
+
+    pub fn get_update(&self) -> &HashedUpdate {
+        &self.get_run().updates[usize::from(self.update_index)]
+    }
+
+    pub fn get_key(&self) -> KeyId {
+        self.get_run().certificate.key
+    }
+}
+
+/// The newest update under a unit's current key.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub slot: Slot,
+    pub received_at: Monotonic,
+}
+
+/// What became of one inserted update.
+#[derive(Default)]
+pub struct Insertion {
+    pub is_new: bool,
+    /// A bundle with an update that contradicts the inserted one.
+    pub rival: Option<VerifiedBundle>,
+}
+
+#[derive(Default)]
+pub struct Chains {
+    chains: Vec<Chain>,
+    /// Apart from `chains`, because digests scan it many times a second.
+    heads: Vec<Option<Head>>,
+    resumption_count: u64,
+}
+
+#[derive(Clone, Default)]
+struct Chain {
+    /// By increasing key epoch, then slot.
+    recent: VecDeque<Held>,
+    /// Updates that no held update links to. A fork that is hidden behind a gap ends in one.
+    tips: Vec<Held>,
+}
+
+impl Chains {
+    pub fn get_head(&self, unit: UnitId) -> Option<Head> {
+        *self.heads.get(unit.to_index())?
+    }
+
+    /// Returns the unit's recent updates by increasing key epoch, then slot.
+    pub fn iter_recent(&self, unit: UnitId) -> impl DoubleEndedIterator<Item = &Held> {
+        self.chains
+            .get(unit.to_index())
+            .into_iter()
+            .flat_map(|chain| &chain.recent)
+    }
+
+    /// Returns the unit's recent update in `slot`, under its newest key that has one.
+    pub fn get(&self, unit: UnitId, slot: Slot) -> Option<&Held> {
+        self.iter_recent(unit).rfind(|held| held.slot == slot)
+    }
+
+    pub fn get_newest(&self, unit: UnitId) -> Option<&Held> {
+        self.get(unit, self.get_head(unit)?.slot)
+    }
+
+    pub fn get_tip(&self, unit: UnitId, slot: Slot) -> Option<&Held> {
+        self.chains
+            .get(unit.to_index())?
+            .tips
+            .iter()
+            .find(|held| held.slot == slot)
+    }
+
+    pub fn iter_tips(&self) -> impl Iterator<Item = &Held> {
+        self.chains.iter().flat_map(|chain| &chain.tips)
+    }
+
+    /// Grows whenever a unit resumes after a gap longer than [`CHAIN_DEPTH`] / 2 slots.
+    pub fn get_resumption_count(&self) -> u64 {
+        self.resumption_count
+    }
+
+    /// Keeps `held` in memory, so that a rival that arrives later yields a proof.
+    pub fn add_tip(&mut self, held: Held) {
+        self.get_chain_mut(held.get_key().unit).add_tip(held);
+    }
+
+    pub fn remove_tips_before(&mut self, slot: Slot) {
+        for chain in &mut self.chains {
+            chain.tips.retain(|tip| tip.slot >= slot);
+        }
+    }
+
+    /// Forgets the unit's head, because its key is no longer current.
+    pub(super) fn clear_head(&mut self, unit: UnitId) {
+        if let Some(head) = self.heads.get_mut(unit.to_index()) {
+            *head = None;
+        }
+    }
+
+    pub(super) fn insert(
+        &mut self,
+        now: Monotonic,
+        bundle: &VerifiedBundle,
+        (run_index, update_index): (usize, usize),
+        is_current_key: bool,
+    ) -> Insertion {
+        let run = &bundle.runs()[run_index];
+        let (key, update) = (run.certificate.key, &run.updates[update_index]);
+        let slot = update.slot();
+        let chain = self.get_chain_mut(key.unit);
+        let mut insertion = Insertion::default();
+        let newest = chain.recent.back();
+        let extends_newest = newest
+            .is_some_and(|held| Some(held.get_update().to_link()) == update.update().previous);
+        let mut index = chain.recent.len();
+        let mut is_resumption = false;
+        if !extends_newest {
+            let position = chain
+                .recent
+                .binary_search_by_key(&(key.epoch, slot), |held| (held.get_key().epoch, held.slot));
+            if position.is_ok_and(|index| chain.recent[index].get_update().hash() == update.hash())
+            {
+                return insertion;
+            }
+            let mut candidates = chain
+                .recent
+                .iter()
+                .chain(&chain.tips)
+                .filter(|held| held.get_key() == key);
+            insertion.rival = candidates
+                .find(|held| is_conflict(held.get_update(), update))
+                .map(|held| held.bundle.clone());
+            match position {
+                Err(0) if chain.recent.len() == CHAIN_DEPTH => return insertion,
+                Err(free_index) => index = free_index,
+                Ok(_) => return insertion,
+            }
+            if index == chain.recent.len() {
+                is_resumption =
+                    newest.is_none_or(|held| slot > held.slot + CHAIN_DEPTH as Slot / 2);
+                if let Some(tip) = newest.cloned() {
+                    chain.add_tip(tip);
+                }
+            } else {
+                chain
+                    .tips
+                    .retain(|tip| Some(tip.get_update().to_link()) != update.update().previous);
+            }
+        }
+        if chain.recent.len() == CHAIN_DEPTH {
+            chain.recent.pop_front();
+            index -= 1;
+        }
+        let held = Held {
+            slot,
+            bundle: bundle.clone(),
+            run_index: run_index as u8,
+            update_index: update_index as u8,
+        };
+        chain.recent.insert(index, held);
+        self.resumption_count += u64::from(is_resumption);
+        let head = &mut self.heads[key.unit.to_index()];
+        if is_current_key && head.is_none_or(|head| head.slot < slot) {
+            *head = Some(Head {
+                slot,
+                received_at: now,
+            });
+        }
+        insertion.is_new = true;
+        insertion
+    }
+
+    fn get_chain_mut(&mut self, unit: UnitId) -> &mut Chain {
+        if self.chains.len() <= unit.to_index() {
+            self.chains.resize(unit.to_index() + 1, Chain::default());
+            self.heads.resize(unit.to_index() + 1, None);
+        }
+        &mut self.chains[unit.to_index()]
+    }
+}
+
+impl Chain {
+    fn add_tip(&mut self, held: Held) {
+        self.tips.retain(|tip| tip.slot != held.slot);
+        if self.tips.len() == MAX_TIP_COUNT {
+            self.tips.remove(0);
+        }
+        self.tips.push(held);
+    }
+}

@@ -1,0 +1,179 @@
+//! The node's own chain: one update in every slot.
+
+use std::sync::Arc;
+
+use firemesh_log::{
+    HashedUpdate, Identity, MAX_RUN_LENGTH, Scheme, Signer, Update, VerifiedBundle,
+};
+use firemesh_types::{FeedEvent, Fix, GnssEpoch, Report, SigningState, Slot, UnixMs};
+
+use crate::{Output, StateFile};
+
+/// A position older than this is reported as "no fix". It spans a 1 Hz receiver's interval.
+const FIX_TIMEOUT_MS: i64 = 1500;
+
+pub struct OwnLog {
+    identity: Arc<Identity>,
+    signer: Signer,
+    report: Report,
+    last_epoch_ms: UnixMs,
+    epoch_interval_ms: i64,
+    /// The newest updates of the current segment. Their slots are consecutive.
+    segment: Vec<HashedUpdate>,
+    signed: Option<VerifiedBundle>,
+    has_storage_failed: bool,
+}
+
+impl OwnLog {
+    pub fn new(identity: Arc<Identity>, stored_counter: &[u8], scheme: Scheme) -> Self {
+        Self {
+            signer: Signer::new(identity.clone(), stored_counter, scheme),
+            identity,
+            report: Report::default(),
+            last_epoch_ms: 0,
+            epoch_interval_ms: 0,
+            segment: Vec::new(),
+            signed: None,
+            has_storage_failed: false,
+        }
+    }
+
+    /// The newest updates of the current segment, oldest first, in consecutive slots.
+    pub fn get_segment(&self) -> &[HashedUpdate] {
+        &self.segment
+    }
+
+    pub fn get_fix(&self) -> Option<&Fix> {
+        self.report.fix.as_ref()
+    }
+
+    pub fn get_signing_state(&self, slot: Slot) -> SigningState {
+        if self
+            .segment
+            .last()
+            .is_some_and(|head| head.slot() + 1 >= slot)
+        {
+            SigningState::Signing
+        } else if self.has_storage_failed {
+            SigningState::StorageFailed
+        } else {
+            SigningState::WaitingForCounter
+        }
+    }
+
+    /// Signs the newest update, or returns its cached signature. The bundle's run is the newest
+    /// `run_length` updates at the time of signing.
+    pub fn sign_head(&mut self, run_length: usize) -> Option<&VerifiedBundle> {
+        let head_slot = self.segment.last()?.slot();
+        if self
+            .signed
+            .as_ref()
+            .is_none_or(|bundle| bundle.slot() != head_slot)
+        {
+            let start = self.segment.len().saturating_sub(run_length.max(1));
+            self.signed = self.signer.sign(&self.segment[start..]).ok();
+        }
+        self.signed.as_ref()
+    }
+
+    pub(super) fn set_identity(&mut self, identity: Arc<Identity>) {
+        self.signer.set_identity(identity.clone());
+        self.identity = identity;
+        self.segment.clear();
+        self.signed = None;
+    }
+
+    pub(super) fn confirm_reservation(&mut self, is_durable: bool) {
+        self.has_storage_failed = !is_durable;
+        self.signer.confirm_reservation(is_durable);
+    }
+
+    pub(super) fn skip_through(&mut self, slot: Slot) {
+        self.signer.skip_through(slot);
+    }
+
+    /// Takes an epoch that agrees with the node's clock.
+    pub(super) fn observe_epoch(&mut self, epoch: &GnssEpoch) {
+        self.epoch_interval_ms = epoch.time_ms - self.last_epoch_ms;
+        self.last_epoch_ms = epoch.time_ms;
+        let fix = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix));
+        self.report = Report {
+            fix: fix.or(self.report.fix),
+            has_fix: fix.is_some(),
+        };
+    }
+
+    pub(super) fn reserve_slots(&mut self, slot: Slot, outputs: &mut Vec<Output>) {
+        if let Some(bytes) = self.signer.request_reservation(slot) {
+            outputs.push(Output::Store {
+                file: StateFile::Counter,
+                bytes,
+            });
+        }
+    }
+
+    /// Returns when the update of `slot` is due: at once, unless the slot's epoch is still expected.
+    pub(super) fn get_due_time_ms(&self, slot: Slot) -> UnixMs {
+        let incident = &self.identity.incident;
+        let (start_ms, slot_ms) = (incident.to_start_ms(slot), i64::from(incident.slot_ms));
+        let next_epoch_ms = self.last_epoch_ms + self.epoch_interval_ms.min(FIX_TIMEOUT_MS);
+        let is_epoch_expected = self.last_epoch_ms < start_ms
+            && (start_ms..start_ms + slot_ms).contains(&next_epoch_ms);
+        if is_epoch_expected {
+            start_ms + slot_ms * 9 / 10
+        } else {
+            start_ms
+        }
+    }
+
+    /// Appends the update of `slot`, unless it exists or the slot is not durably reserved.
+    pub(super) fn make_update(
+        &mut self,
+        slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) -> Option<HashedUpdate> {
+        let head = self.segment.last();
+        if head.is_some_and(|head| head.slot() == slot) || !self.signer.can_sign(slot) {
+            return None;
+        }
+        // A skipped slot starts a segment, so that runs on air need no slot numbers.
+        let previous = head
+            .filter(|head| head.slot() + 1 == slot && self.signer.can_link(head.slot(), slot))
+            .map(HashedUpdate::to_link);
+        if previous.is_none() {
+            self.segment.clear();
+        } else if self.segment.len() == MAX_RUN_LENGTH {
+            self.segment.remove(0);
+        }
+        let incident = &self.identity.incident;
+        // After time was corrected backwards, the last fix is in the future and must not be sent.
+        let fix = self
+            .report
+            .fix
+            .filter(|fix| fix.time_ms < incident.to_start_ms(slot + 1));
+        let is_recent =
+            fix.is_some_and(|fix| incident.to_start_ms(slot) - fix.time_ms < FIX_TIMEOUT_MS);
+        let report = Report {
+            fix,
+            has_fix: self.report.has_fix && is_recent,
+        };
+        let certificate = &self.identity.certificate;
+        let update = HashedUpdate::new(
+            certificate,
+            Update {
+                slot,
+                report,
+                previous,
+            },
+        );
+        self.segment.push(update);
+        outputs.push(Output::Feed(FeedEvent::Made {
+            key: certificate.key,
+            sequence: slot,
+            hash: *update.hash(),
+            report,
+            previous: previous.map(|link| (link.slot, link.hash)),
+        }));
+        Some(update)
+    }
+}

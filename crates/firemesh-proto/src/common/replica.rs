@@ -1,0 +1,503 @@
+//! A node's verified state. A protocol moves bundles and records; the replica judges and shows them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use firemesh_log::{Identity, Incident, Proof, ProofError, Record, Scheme, VerifiedBundle};
+use firemesh_types::{
+    FeedEvent, KeyId, Monotonic, ProtocolStatus, SigningState, Slot, TimeBase, UnitId, UnixMs,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use super::chains::Chains;
+use super::clock::GnssClock;
+use super::directory::Directory;
+use super::drops::DropCounters;
+use super::hop_schedule::HopSchedule;
+use super::own_log::OwnLog;
+use super::picture::Picture;
+use super::records::{HeldRecord, RecordKind, RecordSet, compute_record_id};
+use crate::{Boot, Input, Output, StateFile};
+
+/// Without GNSS time for this long after boot, the node receives by its wall clock.
+const WALL_CLOCK_DELAY: Duration = Duration::from_millis(2000);
+/// Updates from before the boot are shown after this long, even if no neighbour has confirmed them.
+const MAX_HOLD_BACK: Duration = Duration::from_secs(9);
+const RECORD_STORE_INTERVAL: Duration = Duration::from_secs(1);
+const RECORD_FILE_VERSION: u8 = 1;
+
+/// One instant on all of a node's time scales.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Time {
+    pub now: Monotonic,
+    pub unix_ms: UnixMs,
+    pub slot: Slot,
+    /// Milliseconds since the start of `slot`.
+    pub slot_elapsed_ms: i64,
+}
+
+impl Time {
+    pub fn to_monotonic(&self, unix_ms: UnixMs) -> Monotonic {
+        self.now + Duration::from_millis((unix_ms - self.unix_ms).max(0) as u64)
+    }
+}
+
+/// Why a record or proof was not added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordError {
+    /// No honest node sends these bytes.
+    Invalid,
+    /// The proof names a key whose certificate has not arrived yet.
+    UnknownKey,
+}
+
+pub struct Replica {
+    pub identity: Arc<Identity>,
+    pub own_log: OwnLog,
+    pub directory: Directory,
+    pub chains: Chains,
+    pub records: RecordSet,
+    pub picture: Picture,
+    pub hop_schedule: HopSchedule,
+    pub drops: DropCounters,
+    pub rng: ChaCha12Rng,
+    /// Records and proofs that were added since the protocol last took them, to spread.
+    pub new_records: Vec<HeldRecord>,
+    clock: GnssClock,
+    wall_clock: TimeBase,
+    started_at: Monotonic,
+    /// The chunks with this unit's last two hop keys. The record set drops the older one.
+    own_hop_chunks: Vec<HeldRecord>,
+    /// The record id of each chunk of the newest hop key.
+    hop_chunk_ids: BTreeMap<u16, u64>,
+    is_own_certificate_new: bool,
+    records_store_due: Option<Monotonic>,
+    /// What happened during construction, for the first call that has an output list.
+    boot_outputs: Vec<Output>,
+}
+
+impl Replica {
+    pub fn new(boot: &Boot, scheme: Scheme) -> Self {
+        let mut replica = Self {
+            identity: boot.identity.clone(),
+            own_log: OwnLog::new(boot.identity.clone(), &boot.stored.counter, scheme),
+            directory: Directory::default(),
+            chains: Chains::default(),
+            records: RecordSet::default(),
+            picture: Picture::default(),
+            hop_schedule: HopSchedule::new(&boot.identity),
+            drops: DropCounters::default(),
+            rng: ChaCha12Rng::from_seed(boot.seed),
+            new_records: Vec::new(),
+            clock: GnssClock::default(),
+            wall_clock: TimeBase {
+                offset_micros: boot.wall_clock_ms * 1000 - boot.now.micros as i64,
+            },
+            started_at: boot.now,
+            own_hop_chunks: Vec::new(),
+            hop_chunk_ids: BTreeMap::new(),
+            is_own_certificate_new: false,
+            records_store_due: None,
+            boot_outputs: Vec::new(),
+        };
+        let mut outputs = vec![Output::LoadHopKey(boot.identity.hop_key)];
+        for certificate in &boot.roster.certificates {
+            replica.apply_record(&Record::Certificate(certificate.clone()), &mut outputs);
+        }
+        replica.is_own_certificate_new = replica
+            .directory
+            .get_certificate(replica.get_own_key())
+            .is_none();
+        // A damaged file is ignored: every record in it verifies itself and can be pulled again.
+        if let Ok((RECORD_FILE_VERSION, mut stored)) =
+            postcard::from_bytes::<(u8, Vec<HeldRecord>)>(&boot.stored.records)
+        {
+            stored.sort_by_key(|record| record.kind);
+            for record in stored {
+                let _ = replica.add_held_record(
+                    boot.now,
+                    record.kind == RecordKind::Proof,
+                    &record.bytes,
+                    &mut outputs,
+                );
+            }
+        }
+        replica.records_store_due = None;
+        for record in &boot.roster.records {
+            replica.insert_record(boot.now, record, &mut outputs);
+        }
+        replica.adopt_own_certificate(boot.now, &mut outputs);
+        replica.new_records.clear();
+        replica.boot_outputs = outputs;
+        replica
+    }
+
+    pub fn get_incident(&self) -> &Incident {
+        &self.identity.incident
+    }
+
+    pub fn get_own_key(&self) -> KeyId {
+        self.identity.certificate.key
+    }
+
+    /// Returns whether the node's certificate was issued after the roster, so that others may lack it.
+    pub fn is_own_certificate_new(&self) -> bool {
+        self.is_own_certificate_new
+    }
+
+    pub fn get_hop_chunk(&self, chunk_index: u16) -> Option<&HeldRecord> {
+        self.records.get(*self.hop_chunk_ids.get(&chunk_index)?)
+    }
+
+    pub fn get_uptime(&self, now: Monotonic) -> Duration {
+        now - self.started_at
+    }
+
+    /// Returns `None` for a moment after boot. A node without GNSS time then falls back to its
+    /// wall clock, which lets it receive, but neither sign nor state an age.
+    pub fn get_time(&self, now: Monotonic) -> Option<Time> {
+        let wall_clock = (self.get_uptime(now) >= WALL_CLOCK_DELAY).then_some(self.wall_clock);
+        let unix_ms = self
+            .clock
+            .get_time_base()
+            .or(wall_clock)?
+            .to_unix_ms(now)
+            .max(0);
+        let slot = self.get_incident().to_slot(unix_ms);
+        Some(Time {
+            now,
+            unix_ms,
+            slot,
+            slot_elapsed_ms: unix_ms - self.get_incident().to_start_ms(slot),
+        })
+    }
+
+    /// Handles the inputs that mean the same to every protocol. Call it for every input.
+    pub fn handle_input(&mut self, now: Monotonic, input: &Input<'_>, outputs: &mut Vec<Output>) {
+        outputs.append(&mut self.boot_outputs);
+        match input {
+            Input::Frame(_) => self.hop_schedule.count_frame(),
+            Input::Gnss(epoch) => {
+                let time_base = self.clock.get_time_base();
+                if self.clock.observe_epoch(now, epoch.time_ms) {
+                    self.own_log.observe_epoch(epoch);
+                }
+                if let Some(new_base) = self
+                    .clock
+                    .get_time_base()
+                    .filter(|new_base| Some(*new_base) != time_base)
+                {
+                    outputs.push(Output::Feed(FeedEvent::TimeSet(new_base)));
+                }
+            }
+            Input::Stored {
+                file: StateFile::Counter,
+                is_durable,
+            } => self.own_log.confirm_reservation(*is_durable),
+            Input::Stored {
+                file: StateFile::Records,
+                is_durable: false,
+            } => {
+                self.records_store_due = Some(now + RECORD_STORE_INTERVAL);
+            }
+            Input::Record(bytes) => {
+                // The driver has verified the file and told the operator of any fault.
+                let _ = self.add_held_record(now, false, bytes, outputs);
+            }
+            Input::Identity(identity) if identity.certificate.key > self.get_own_key() => {
+                self.identity = identity.clone();
+                self.own_log.set_identity(identity.clone());
+                self.hop_schedule
+                    .add_key(identity.hop_key_epoch, identity.hop_key, 0);
+                self.adopt_own_certificate(now, outputs);
+            }
+            _ => {}
+        }
+    }
+
+    /// Makes the node's own update, switches hop keys and saves records. Returns the next deadline.
+    pub fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
+        outputs.append(&mut self.boot_outputs);
+        if self.records_store_due.take_if(|due| *due <= now).is_some() {
+            let records: Vec<_> = self
+                .own_hop_chunks
+                .iter()
+                .chain(self.records.iter())
+                .collect();
+            let bytes = postcard::to_stdvec(&(RECORD_FILE_VERSION, records))
+                .expect("records serialize to a Vec");
+            outputs.push(Output::Store {
+                file: StateFile::Records,
+                bytes,
+            });
+        }
+        let Some(time) = self.get_time(now) else {
+            return self.started_at + WALL_CLOCK_DELAY;
+        };
+        let mut deadline_ms = self.hop_schedule.poll(time.unix_ms, outputs);
+        if self.clock.get_time_base().is_some() {
+            deadline_ms = deadline_ms.min(self.advance_own_log(time, outputs));
+        }
+        if self.get_uptime(now) >= MAX_HOLD_BACK {
+            self.release_held_back(time, outputs);
+        }
+        let deadline = time.to_monotonic(deadline_ms);
+        self.records_store_due
+            .map_or(deadline, |due| due.min(deadline))
+    }
+
+    /// Stores and shows a bundle's updates, and turns conflicts into proofs.
+    /// Returns how many of its updates are new.
+    pub fn accept_bundle(
+        &mut self,
+        time: Time,
+        bundle: &VerifiedBundle,
+        outputs: &mut Vec<Output>,
+    ) -> usize {
+        // One update from the far future would freeze its unit's entry.
+        if bundle.slot() > time.slot + 1 {
+            return 0;
+        }
+        let mut new_count = 0;
+        for (run_index, run) in bundle.runs().iter().enumerate() {
+            let key = run.certificate.key;
+            let is_current = self.directory.is_current(key);
+            if key == self.get_own_key() && self.own_log.get_segment().is_empty() {
+                self.own_log.skip_through(bundle.slot());
+            }
+            for (update_index, update) in run.updates.iter().enumerate() {
+                let insertion =
+                    self.chains
+                        .insert(time.now, bundle, (run_index, update_index), is_current);
+                if let Some(rival) = insertion
+                    .rival
+                    .filter(|_| self.directory.get_proof(key).is_none())
+                    && let Some(proof) = Proof::new(key, &rival, bundle)
+                {
+                    self.insert_proof(time.now, proof, outputs);
+                }
+                new_count += usize::from(insertion.is_new);
+                if insertion.is_new
+                    && is_current
+                    && !self.picture.show(
+                        key,
+                        update,
+                        self.directory.get_trust(key),
+                        time.unix_ms,
+                        outputs,
+                    )
+                {
+                    outputs.push(Output::Feed(FeedEvent::Received {
+                        key,
+                        sequence: update.slot(),
+                        hash: *update.hash(),
+                    }));
+                }
+            }
+        }
+        new_count
+    }
+
+    /// Verifies and adds an encoded proof or authority record. A known one costs only a hash.
+    pub fn add_held_record(
+        &mut self,
+        now: Monotonic,
+        is_proof: bool,
+        bytes: &[u8],
+        outputs: &mut Vec<Output>,
+    ) -> Result<(), RecordError> {
+        if is_proof {
+            if self
+                .directory
+                .get_proof(Proof::peek_key(bytes).ok_or(RecordError::Invalid)?)
+                .is_none()
+            {
+                let proof =
+                    Proof::decode(bytes, |key| self.directory.get_certificate(key).cloned())
+                        .and_then(|proof| proof.verify(&self.rng.random()))
+                        .map_err(|error| match error {
+                            ProofError::UnknownKey(_) => RecordError::UnknownKey,
+                            _ => RecordError::Invalid,
+                        })?;
+                self.insert_proof(now, proof, outputs);
+            }
+        } else if self.records.get(compute_record_id(bytes)).is_none() {
+            let record =
+                Record::decode(bytes, self.get_incident()).map_err(|_| RecordError::Invalid)?;
+            self.insert_record(now, &record, outputs);
+        }
+        Ok(())
+    }
+
+    /// Shows the updates from before the boot. Call it once the node holds what its neighbours hold.
+    pub fn release_held_back(&mut self, time: Time, outputs: &mut Vec<Output>) {
+        if !self.picture.is_holding_back() {
+            return;
+        }
+        self.picture.lower_first_safe_slot(0);
+        for held in self
+            .directory
+            .iter_current()
+            .filter_map(|unit| self.chains.get_newest(unit))
+        {
+            let key = held.get_key();
+            self.picture.show(
+                key,
+                held.get_update(),
+                self.directory.get_trust(key),
+                time.unix_ms,
+                outputs,
+            );
+        }
+    }
+
+    /// Returns the status fields that do not depend on the protocol.
+    pub fn get_status(&self, now: Monotonic) -> ProtocolStatus {
+        let signing = match self.clock.get_time_base() {
+            _ if !self.directory.is_current(self.get_own_key()) => SigningState::KeyRetired,
+            Some(time_base) => self
+                .own_log
+                .get_signing_state(self.get_incident().to_slot(time_base.to_unix_ms(now))),
+            None => SigningState::WaitingForTime,
+        };
+        ProtocolStatus {
+            signing,
+            fixes_per_signature: 1,
+            has_time_conflict: self.clock.has_conflict(),
+            hop_key_epoch: self.hop_schedule.get_epoch(),
+            dropped_frames: self.drops.to_map(),
+            ..ProtocolStatus::default()
+        }
+    }
+
+    pub fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {
+        self.directory.get_proof(key).map(Proof::export)
+    }
+
+    /// Returns when to call it again.
+    fn advance_own_log(&mut self, time: Time, outputs: &mut Vec<Output>) -> UnixMs {
+        let boot_slot = time.slot.saturating_sub(
+            self.get_uptime(time.now).as_millis() as u64 / u64::from(self.get_incident().slot_ms),
+        );
+        // `boot_slot` may be one too high, which errs safely. The earlier boot accepted one slot ahead.
+        self.picture.lower_first_safe_slot(boot_slot + 2);
+        let (key, next_slot_ms) = (
+            self.get_own_key(),
+            self.get_incident().to_start_ms(time.slot + 1),
+        );
+        if !self.directory.is_current(key) {
+            return next_slot_ms;
+        }
+        self.own_log.reserve_slots(time.slot, outputs);
+        let due_ms = self.own_log.get_due_time_ms(time.slot);
+        if time.unix_ms < due_ms {
+            return due_ms;
+        }
+        if let Some(update) = self.own_log.make_update(time.slot, outputs) {
+            self.picture.show(
+                key,
+                &update,
+                self.directory.get_trust(key),
+                time.unix_ms,
+                outputs,
+            );
+        }
+        next_slot_ms
+    }
+
+    fn adopt_own_certificate(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
+        let key = self.get_own_key();
+        self.is_own_certificate_new |= key.epoch > 0;
+        if self.is_own_certificate_new {
+            self.insert_record(
+                now,
+                &Record::Certificate(self.identity.certificate.clone()),
+                outputs,
+            );
+        }
+    }
+
+    fn insert_record(&mut self, now: Monotonic, record: &Record, outputs: &mut Vec<Output>) {
+        let (kind, version) = match record {
+            Record::Certificate(_) => (RecordKind::Certificate, 0),
+            Record::Revocation(_) => (RecordKind::Revocation, 0),
+            Record::HopKey(chunk) => (RecordKind::HopKey, chunk.epoch),
+            Record::Perimeter(perimeter) => (RecordKind::Perimeter, perimeter.version),
+        };
+        let held = HeldRecord::new(kind, &record.encode());
+        if let Record::HopKey(chunk) = record
+            && self.hop_schedule.add_chunk(&self.identity, chunk)
+        {
+            self.own_hop_chunks
+                .drain(..self.own_hop_chunks.len().saturating_sub(1));
+            self.own_hop_chunks.push(held.clone());
+        }
+        let id = held.id;
+        if self.insert_into_set(now, held, version) {
+            if let Record::HopKey(chunk) = record {
+                self.hop_chunk_ids.insert(chunk.chunk_index, id);
+            }
+            self.apply_record(record, outputs);
+        }
+    }
+
+    fn apply_record(&mut self, record: &Record, outputs: &mut Vec<Output>) {
+        match record {
+            Record::Certificate(certificate) => {
+                if self.directory.add_certificate(certificate.clone()) {
+                    outputs.push(Output::Feed(FeedEvent::Enrolled(certificate.get_profile())));
+                    if certificate.key.epoch > 0 {
+                        outputs.push(Output::Feed(FeedEvent::KeyReplaced(certificate.key)));
+                        self.chains.clear_head(certificate.key.unit);
+                    }
+                }
+            }
+            Record::Revocation(revocation) => {
+                self.directory.revoke(revocation.key);
+                outputs.push(Output::Feed(FeedEvent::KeyRevoked(revocation.key)));
+                self.refresh_trust(revocation.key.unit, outputs);
+            }
+            Record::Perimeter(perimeter) => {
+                let payload = perimeter.payload.clone();
+                outputs.push(Output::Feed(FeedEvent::PerimeterSet {
+                    version: perimeter.version,
+                    payload,
+                }));
+            }
+            Record::HopKey(_) => {}
+        }
+    }
+
+    fn insert_proof(&mut self, now: Monotonic, proof: Proof, outputs: &mut Vec<Output>) {
+        let key = proof.key();
+        self.insert_into_set(now, HeldRecord::from_proof(key, &proof.encode()), 0);
+        self.directory.add_proof(proof);
+        outputs.push(Output::Feed(FeedEvent::KeyMarked(key)));
+        self.refresh_trust(key.unit, outputs);
+    }
+
+    fn insert_into_set(&mut self, now: Monotonic, record: HeldRecord, version: u32) -> bool {
+        if !self.records.insert(&record, version) {
+            return false;
+        }
+        // Hop key chunks arrive by the dozen, so they share one write.
+        let due = if record.kind == RecordKind::HopKey {
+            now + RECORD_STORE_INTERVAL
+        } else {
+            now
+        };
+        self.records_store_due = Some(
+            self.records_store_due
+                .map_or(due, |earlier| earlier.min(due)),
+        );
+        self.new_records.push(record);
+        true
+    }
+
+    fn refresh_trust(&mut self, unit: UnitId, outputs: &mut Vec<Output>) {
+        self.picture
+            .refresh_trust(unit, |key| self.directory.get_trust(key), outputs);
+    }
+}
