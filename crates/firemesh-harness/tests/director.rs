@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use firemesh_check::record::TruthEvent;
 use firemesh_harness::director::{Command, Director, NodeCommand, NodeOutput};
-use firemesh_harness::scenario::{Overrides, Scenario};
+use firemesh_harness::scenario::{DiskMode, Overrides, Scenario};
 use firemesh_log::Identity;
 use firemesh_types::{FrameType, UnitId};
 
@@ -326,4 +326,64 @@ fn an_event_after_a_shortened_run_never_takes_effect() {
         list_failures(finish_run(&mut director)),
         ["event 1 (kill at 20 s) never took effect: the run ended before it"]
     );
+}
+
+/// Returns the times in milliseconds and the names of the events that change node 0's process.
+fn list_process_changes(director: &mut Director) -> Vec<(i64, &'static str)> {
+    let changes = director.drain_truth().filter_map(|(time, event)| {
+        let name = match event {
+            TruthEvent::Started {
+                unit: UnitId(0), ..
+            } => "started",
+            TruthEvent::Killed { unit: UnitId(0) } => "killed",
+            TruthEvent::Paused { unit: UnitId(0) } => "paused",
+            TruthEvent::Resumed { unit: UnitId(0) } => "resumed",
+            _ => return None,
+        };
+        Some((time / 1000 - START_UNIX_MS, name))
+    });
+    changes.collect()
+}
+
+#[test]
+fn an_outage_is_backdated_but_never_to_before_the_last_start() {
+    let mut director = start_director("");
+    advance_to(&mut director, 5.0);
+    director.suspend_node(Duration::from_secs(4), 0);
+    advance_to(&mut director, 7.0);
+    director.restore_node(0);
+    advance_to(&mut director, 8.0);
+    director.lose_node(Duration::from_secs(6), 0, DiskMode::PowerLoss);
+    advance_to(&mut director, 9.0);
+    director.restore_node(0);
+    let expected = [
+        (0, "started"),
+        (4000, "paused"),
+        (7000, "resumed"),
+        (7000, "killed"),
+        (9000, "started"),
+    ];
+    assert_eq!(list_process_changes(&mut director), expected);
+    assert_eq!(director.get_boot_index(0), Some(1));
+}
+
+#[test]
+fn a_scripted_restart_or_resume_waits_for_the_end_of_an_outage() {
+    for (action, stopped, restored) in [
+        ("kill", "killed", "started"),
+        ("pause", "paused", "resumed"),
+    ] {
+        let script = format!(
+            "event = [{{ at_s = 2, action = '{action}', group = 'west', duration_s = 4 }}]"
+        );
+        let mut director = start_director(&script);
+        advance_to(&mut director, 5.0);
+        director.suspend_node(Duration::from_secs(4), 0);
+        advance_to(&mut director, 9.0);
+        director.restore_node(0);
+        assert_eq!(
+            list_process_changes(&mut director),
+            [(0, "started"), (2000, stopped), (9000, restored)]
+        );
+    }
 }

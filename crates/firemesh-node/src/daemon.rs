@@ -36,21 +36,6 @@ impl Daemon {
         disk_observer: Option<Arc<dyn DiskObserver>>,
         start_protocol: impl FnOnce(Boot) -> Box<dyn Protocol>,
     ) -> anyhow::Result<Self> {
-        Self::start_with_radio(
-            config,
-            open_radio(&config.radio)?,
-            disk_observer,
-            start_protocol,
-        )
-    }
-
-    /// As [`Daemon::start`], for a radio that the configuration cannot name.
-    pub fn start_with_radio(
-        config: &NodeConfig,
-        mut radio: Box<dyn Radio>,
-        disk_observer: Option<Arc<dyn DiskObserver>>,
-        start_protocol: impl FnOnce(Boot) -> Box<dyn Protocol>,
-    ) -> anyhow::Result<Self> {
         let is_reload_requested = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(
             signal_hook::consts::SIGHUP,
@@ -59,6 +44,7 @@ impl Daemon {
         let credentials = Credentials::load(&config.identity_file)?;
         let roster = credentials.load_roster(&config.roster_file)?;
         let state = StateDirectory::open(&config.state_directory, disk_observer)?;
+        let mut radio = open_radio(&config.radio)?;
 
         let (sender, inbox) = create_inbox()?;
         let [command_sender, counter_sender, disk_sender] = std::array::from_fn(|_| sender.clone());

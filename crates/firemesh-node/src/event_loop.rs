@@ -20,6 +20,7 @@ use crate::inbox::{Inbox, Message};
 use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest};
 use crate::verifier::Verifier;
+use crate::warning::print_warning;
 
 pub(crate) struct EventLoop {
     pub protocol: Box<dyn Protocol>,
@@ -83,7 +84,7 @@ impl EventLoop {
             match self.credentials.reload_identity() {
                 Ok(Some(identity)) => self.handle_input(Input::Identity(identity)),
                 Ok(None) => {}
-                Err(error) => eprintln!("warning: the node keeps its keys: {error:#}"),
+                Err(error) => print_warning(format_args!("the node keeps its keys: {error:#}")),
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use std::thread;
 
 use firemesh_log::{Verdict, VerifyJob};
 
+use crate::warning::print_warning;
 /// Urgent jobs have a thread of their own, so that they never wait for a long ordinary job.
 pub(crate) struct Verifier {
     urgent_jobs: SyncSender<(u64, VerifyJob)>,
@@ -47,7 +48,9 @@ fn start_thread(
         .spawn(move || {
             // On Linux the nice value belongs to the thread.
             if let Err(error) = rustix::process::nice(nice_increment) {
-                eprintln!("warning: cannot lower the priority of signature checks: {error}");
+                print_warning(format_args!(
+                    "cannot lower the priority of signature checks: {error}"
+                ));
             }
             for (job_id, job) in jobs {
                 deliver(job_id, job.run());

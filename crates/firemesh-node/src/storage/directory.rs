@@ -11,6 +11,7 @@ use firemesh_proto::{StateFile, StoredState};
 
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::disk::{Disk, DiskObserver};
+use crate::warning::print_warning;
 
 /// Every state file but the counter, which has a thread of its own.
 pub struct StateDirectory {
@@ -110,7 +111,10 @@ fn check_version(disk: &Disk) -> anyhow::Result<()> {
     if version.is_empty() {
         // A directory without the file is version 1, so a failure here loses nothing.
         if let Err(error) = disk.replace_file(VERSION_FILE_NAME, VERSION_TEXT.as_bytes()) {
-            eprintln!("warning: cannot write to {}: {error}", disk.path.display());
+            print_warning(format_args!(
+                "cannot write to {}: {error}",
+                disk.path.display()
+            ));
         }
     } else if version != VERSION_TEXT.as_bytes() {
         bail!(

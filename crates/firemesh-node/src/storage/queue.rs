@@ -7,6 +7,7 @@ use std::thread;
 use firemesh_proto::StateFile;
 
 use super::{CounterFile, StateDirectory};
+use crate::warning::ThrottledWarning;
 
 pub(crate) enum DiskRequest {
     Store(Vec<u8>),
@@ -115,15 +116,13 @@ impl DiskQueue {
         thread::Builder::new()
             .name(name.to_owned())
             .spawn(move || {
-                let mut reported_error = None;
+                let mut warning = ThrottledWarning::default();
                 for batch in receiver {
                     let mut replies = Vec::new();
                     for entry in batch {
                         let result = execute(entry.file, &entry.request);
-                        if let Err(error) = &result
-                            && reported_error.replace(error.kind()) != Some(error.kind())
-                        {
-                            eprintln!("warning: state file {:?}: {error}", entry.file);
+                        if let Err(error) = &result {
+                            warning.print(format_args!("state file {:?}: {error}", entry.file));
                         }
                         if let Some(reply) = entry.build_reply(result) {
                             replies.extend(std::iter::repeat_n(reply, entry.request_count));
