@@ -9,6 +9,7 @@ pub mod report;
 mod checker;
 mod findings;
 mod histogram;
+mod html;
 mod interval;
 mod jamming;
 mod measurements;
@@ -39,7 +40,12 @@ pub fn check_and_write(output_directory: &Path) -> anyhow::Result<Report> {
     let world = World::read(output_directory)?;
     let report = checker::check_world(&world)?;
     let json = serde_json::to_string_pretty(&report)? + "\n";
-    let path = output_directory.join("report.json");
-    fs::write(&path, json).with_context(|| format!("cannot write {}", path.display()))?;
+    for (name, content) in [
+        ("report.json", json),
+        ("report.html", html::render_page(&world, &report)),
+    ] {
+        let path = output_directory.join(name);
+        fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;
+    }
     Ok(report)
 }

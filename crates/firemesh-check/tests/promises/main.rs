@@ -1,0 +1,12 @@
+//! Each clause of each promise: a clean record passes, and the same record with one fault fails.
+
+mod accountability;
+mod authenticity;
+mod brute_force;
+mod connectivity;
+mod delivery;
+mod fixture;
+mod monotonicity;
+mod overload;
+mod record_files;
+mod reports;

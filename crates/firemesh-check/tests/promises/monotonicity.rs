@@ -1,0 +1,80 @@
+use firemesh_check::Clause;
+use firemesh_check::record::{DiskMode, FeedWriter};
+use firemesh_types::{FeedEvent, Monotonic};
+
+use crate::fixture::*;
+
+#[test]
+fn a_sequence_number_may_repeat_and_never_decrease() {
+    let clean = Run::new(3, 20.0).play();
+    clean
+        .with(|run| run.publish(1, 5.8, create_shown_event(0, 5.0)))
+        .assert_passes();
+    let replayed = clean.with(|run| run.publish(1, 5.8, create_shown_event(0, 4.5)));
+    replayed.assert_violations(&[(Clause::SequenceDecreased, 1), (Clause::ReplayAccepted, 1)]);
+}
+
+/// Node 0 dies at 12 s, and only node 1 gets its last update. Node 1 restarts at 15 s, before
+/// it counts as running shows the update made at `shown_s`, and later catches up.
+fn create_fallback(shown_s: f64) -> Run {
+    let mut run = Run::new(3, 24.0);
+    run.kill(0, 12.0);
+    run.restart(1, 14.0..15.0, DiskMode::Empty);
+    let mut run = run.play_with(|origin, observer, time_s| {
+        ((origin, observer, time_s) != (0, 2, 11.5)).then_some(LATENCY_S)
+    });
+    run.publish(1, 16.0, create_shown_event(0, shown_s));
+    run
+}
+
+#[test]
+fn a_restarted_node_may_fall_back_only_to_the_newest_update_that_connected_nodes_hold() {
+    create_fallback(11.0).assert_passes();
+    let expected = [(Clause::SequenceDecreasedAfterRestart, 1)];
+    create_fallback(10.5).assert_violations(&expected);
+    let held = create_fallback(11.0).with(|run| run.publish(2, 13.0, create_shown_event(0, 11.5)));
+    held.assert_violations(&expected);
+    held.with(|run| run.partition(&[0, 1, 0], 13.0..20.0))
+        .assert_passes();
+    held.with(|run| run.start_rogue(2, "blackhole", 23.0))
+        .assert_passes();
+}
+
+#[test]
+fn an_age_may_be_off_by_twice_the_skew_plus_100_ms() {
+    let clean = Run::new(2, 20.0).play();
+    for sign in [-1, 1] {
+        clean
+            .with(|run| run.publish(1, 5.0, create_time_event(sign * 200)))
+            .assert_passes();
+        clean
+            .with(|run| run.publish(1, 5.0, create_time_event(sign * 201)))
+            .assert_violations(&[(Clause::WrongAge, 1)]);
+    }
+    let without_time =
+        clean.with(|run| run.feeds[1].retain(|(_, event)| !matches!(event, FeedEvent::TimeSet(_))));
+    without_time.assert_passes();
+    without_time
+        .with(|run| run.feeds[1].insert(0, (0.0, create_time_event(-5000))))
+        .assert_violations(&[(Clause::WrongAge, 1)]);
+}
+
+#[test]
+fn a_monotonic_clock_that_stalls_makes_ages_wrong() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = Run::new(2, 5.0).play();
+    run.write(directory.path());
+    let mut writer = FeedWriter::create(directory.path(), to_unit(1), 0).unwrap();
+    let mut events = run.feeds[1].clone();
+    events.sort_by(|first, second| first.0.total_cmp(&second.0));
+    for (time_s, event) in events {
+        let stalled_clock = Monotonic::from_micros((5e6 + 1e6 * time_s.min(4.0)) as u64);
+        writer
+            .push(to_unix_ms(time_s) * 1000, stalled_clock, &event)
+            .unwrap();
+    }
+    writer.flush().unwrap();
+    let report = firemesh_check::check_record(directory.path()).unwrap();
+    let example = &report.promises[&firemesh_check::Promise::Monotonicity].examples[0];
+    assert_eq!((example.clause, example.time_s), (Clause::WrongAge, 4.5));
+}

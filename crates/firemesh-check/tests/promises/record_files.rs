@@ -1,0 +1,127 @@
+//! The record's files: size, merging, torn tails and damage.
+
+use std::fs;
+use std::path::Path;
+
+use firemesh_check::check_record;
+use firemesh_check::record::{DiskMode, TruthEvent, TruthWriter, get_record_directory};
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::*;
+
+fn edit_file(output_directory: &Path, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let path = get_record_directory(output_directory).join(name);
+    let mut bytes = fs::read(&path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_feed_of_several_chunks_is_reproducible() {
+    let run = Run::new(2, 600.0).play();
+    let [first, second] = [(); 2].map(|()| {
+        let directory = tempfile::tempdir().unwrap();
+        run.write(directory.path());
+        fs::read(get_record_directory(directory.path()).join("feed-0-0.bin")).unwrap()
+    });
+    assert!(first.len() > 64 << 10 && first == second);
+    assert_eq!(run.assert_passes().exact_delivery_fraction, 1.0);
+}
+
+#[test]
+fn a_shown_entry_takes_five_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut run = Run::new(1, 5.0);
+    (0..1000).for_each(|origin| run.publish(0, 1.0, create_shown_event(origin, 0.5)));
+    run.write(directory.path());
+    edit_file(directory.path(), "feed-0-0.bin", |bytes| {
+        assert!((5000..5060).contains(&bytes.len()), "{} bytes", bytes.len())
+    });
+}
+
+#[test]
+fn parts_of_the_truth_are_merged() {
+    let directory = tempfile::tempdir().unwrap();
+    let whole = Run::new(3, 20.0).play();
+    let mut part = whole.clone();
+    let other_events = part.truth.split_off(50);
+    part.write(directory.path());
+    let mut writer = TruthWriter::create(directory.path(), "machine2").unwrap();
+    other_events
+        .iter()
+        .rev()
+        .for_each(|(time_s, event)| writer.push(to_unix_ms(*time_s) * 1000, event).unwrap());
+    writer.flush().unwrap();
+    assert_eq!(
+        check_record(directory.path()).unwrap(),
+        whole.assert_passes()
+    );
+}
+
+#[test]
+fn a_torn_feed_is_accepted_only_from_a_killed_process() {
+    let run = Run::new(3, 30.0)
+        .with(|run| run.restart(1, 15.0..16.0, DiskMode::PowerLoss))
+        .play();
+    for tail in [&[9_u8, 0, 0][..], &[9, 0, 0, 0, 1, 2, 3, 4, 5], &[0; 4096]] {
+        for (name, expected_status) in [("feed-1-0.bin", 0), ("feed-1-1.bin", 2)] {
+            let directory = tempfile::tempdir().unwrap();
+            run.write(directory.path());
+            edit_file(directory.path(), name, |bytes| bytes.extend(tail));
+            let report = check_record(directory.path()).unwrap();
+            assert_eq!(
+                (report.get_exit_status(), report.harness.torn_files),
+                (expected_status, vec![name.to_owned()])
+            );
+        }
+    }
+}
+
+#[test]
+fn a_damaged_record_never_passes() {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let directory = tempfile::tempdir().unwrap();
+    let run = Run::new(2, 15.0).play();
+    for name in ["feed-1-0.bin", "truth-test.bin"].repeat(100) {
+        run.write(directory.path());
+        edit_file(directory.path(), name, |bytes| {
+            let index = rng.random_range(0..bytes.len());
+            if rng.random() {
+                bytes.truncate(index)
+            } else {
+                bytes[index] ^= 1 << rng.random_range(0..8)
+            }
+        });
+        assert!(!check_record(directory.path()).is_ok_and(|report| report.passed));
+    }
+}
+
+#[test]
+fn an_unreadable_record_is_refused_with_its_file_and_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let assert_error = |expected: [&str; 2]| {
+        let message = format!("{:#}", check_record(directory.path()).unwrap_err());
+        assert!(
+            expected.iter().all(|part| message.contains(part)),
+            "{message}"
+        );
+    };
+    assert_error(["header.json", "No such file"]);
+    let run = Run::new(2, 15.0);
+    run.with(|run| run.header.duration_s = 1e300)
+        .write(directory.path());
+    assert_error(["header.json", "duration_s"]);
+    run.with(|run| {
+        run.truth
+            .push((1.0, TruthEvent::Killed { unit: to_unit(2) }))
+    })
+    .write(directory.path());
+    assert_error(["truth-test.bin", "unit 2"]);
+    run.write(directory.path());
+    edit_file(directory.path(), "feed-0-0.bin", |bytes| bytes[3] = 99);
+    assert_error(["feed-0-0.bin", "version 1"]);
+    edit_file(directory.path(), "header.json", |bytes| {
+        *bytes = br#"{"version": 2, "header": {}}"#.to_vec()
+    });
+    assert_error(["header.json", "version is 2"]);
+}

@@ -1,0 +1,151 @@
+//! The exit status, `report.json`, `report.html` and the verdict.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use firemesh_check::record::TruthEvent;
+use firemesh_check::{Promise, check_and_write};
+use firemesh_types::FrameType;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+fn write_reports(run: &Run) -> (Value, String) {
+    let directory = tempfile::tempdir().unwrap();
+    run.write(directory.path());
+    check_and_write(directory.path()).unwrap();
+    let read = |name| fs::read_to_string(directory.path().join(name)).unwrap();
+    (
+        serde_json::from_str(&read("report.json")).unwrap(),
+        read("report.html"),
+    )
+}
+
+#[test]
+fn the_json_report_has_every_documented_key() {
+    let mut run = Run::new(2, 20.0).play();
+    for time_s in [10.0, 20.0] {
+        run.truth.push((
+            time_s,
+            TruthEvent::Airtime {
+                frame_type: FrameType::Digest,
+                frame_count: 9,
+                bit_count: 5_000_000,
+                busy_micros: 2_000_000,
+            },
+        ));
+        run.truth.push((
+            time_s,
+            TruthEvent::HarnessLag {
+                lag_micros: 7_000,
+                dropped_frame_count: 2,
+            },
+        ));
+    }
+    let (report, _) = write_reports(&run);
+    let latency = json!({"p50": 700, "p99": 700, "p999": 700, "max": 700});
+    let expected = json!({
+        "/scenario": "test", "/mode": "run", "/protocol": "ideal", "/seed": 1, "/node_count": 2, "/passed": true,
+        "/promises/delivery/checked": 30, "/promises/delivery/violations": 0, "/promises/delivery/examples": [],
+        "/promises/authenticity/violations": 0, "/promises/monotonicity/violations": 0,
+        "/promises/accountability/violations": 0, "/promises/overload/violations": 0,
+        "/latency_ms": latency, "/latency_all_pairs_ms": latency, "/latency_near_ms": latency, "/latency_near_drones_ms": null,
+        "/connected_pair_fraction": 1.0, "/exact_delivery_fraction": 1.0, "/detection_ms_max": null,
+        "/heal": {"convergence_ms_max": null, "stale_updates_sent": null},
+        "/airtime/utilization": 0.2, "/airtime/bits_per_second_by_frame_type": {"digest": 500_000},
+        "/node": null, "/harness/lag_ms_max": 7, "/harness/dropped_frames": 4,
+    });
+    for (pointer, value) in expected.as_object().unwrap() {
+        assert_eq!(report.pointer(pointer), Some(value), "{pointer}");
+    }
+}
+
+#[test]
+fn an_informational_promise_leaves_the_exit_status_alone() {
+    let run = Run::new(2, 20.0).play_with(|_, _, _| None);
+    assert_eq!(run.check().get_exit_status(), 1);
+    let report = run
+        .with(|run| run.header.informational.push(Promise::Delivery))
+        .check();
+    assert_eq!(
+        (
+            report.get_exit_status(),
+            report.passed,
+            report.promises[&Promise::Delivery].violations
+        ),
+        (0, true, 30)
+    );
+}
+
+#[test]
+fn a_broken_harness_gives_exit_status_2() {
+    let run = Run::new(2, 20.0).play();
+    let get_status = |event| {
+        run.with(|run| run.truth.push((5.0, event)))
+            .check()
+            .get_exit_status()
+    };
+    let lag = |lag_micros| TruthEvent::HarnessLag {
+        lag_micros,
+        dropped_frame_count: 0,
+    };
+    let spot_check = |mismatches| TruthEvent::SpotCheck {
+        unit: to_unit(0),
+        entry_count: 2,
+        mismatches,
+    };
+    assert_eq!(
+        [lag(250_000), spot_check(Vec::new())].map(get_status),
+        [0; 2]
+    );
+    assert_eq!(
+        [
+            lag(250_001),
+            spot_check(vec!["unit 1".into()]),
+            TruthEvent::HarnessFailure("no effect".into())
+        ]
+        .map(get_status),
+        [2; 3]
+    );
+}
+
+#[test]
+fn examples_are_spread_and_do_not_depend_on_the_thread_count() {
+    let run = Run::new(24, 30.0).play_with(|_, _, _| Some(4.0));
+    let [report, other] = [1, 5].map(|count| {
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(count)
+            .build()
+            .unwrap()
+            .install(|| run.check())
+    });
+    assert_eq!(report, other);
+    let examples = &report.promises[&Promise::Delivery].examples;
+    let seconds: BTreeSet<_> = examples
+        .iter()
+        .map(|example| example.time_s as u32)
+        .collect();
+    let origins: BTreeSet<_> = examples.iter().map(|example| example.origin).collect();
+    assert!(
+        examples.len() <= 10 && seconds.len() >= 5 && origins.len() >= 5,
+        "{examples:?}"
+    );
+    assert!(report.format_verdict().lines().count() <= 24);
+}
+
+#[test]
+fn markup_and_control_characters_stay_text() {
+    const MARKUP: &str = "\"'><script>alert(1)</script>\u{1b}[2J";
+    let mut run = Run::new(3, 20.0).play_with(|_, _, _| None);
+    (run.header.scenario, run.header.protocol) = (MARKUP.into(), MARKUP.into());
+    run.header
+        .nodes
+        .iter_mut()
+        .for_each(|node| (node.callsign, node.group) = (MARKUP.into(), MARKUP.into()));
+    run.start_rogue(2, MARKUP, 12.0);
+    run.truth
+        .push((5.0, TruthEvent::HarnessFailure(MARKUP.into())));
+    let (_, html) = write_reports(&run);
+    assert!(html.contains("&lt;script&gt;") && !html.contains("<script"));
+    assert!(!run.check().format_verdict().contains('\u{1b}'));
+}
