@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use firemesh_proto::ProtocolKind;
 use serde::Deserialize;
 
 use crate::api::ApiConfig;
@@ -20,6 +21,8 @@ pub struct NodeConfig {
     pub roster_file: PathBuf,
     #[serde(default = "get_default_state_directory")]
     pub state_directory: PathBuf,
+    #[serde(default)]
+    pub protocol: ProtocolKind,
     pub radio: RadioConfig,
     #[serde(default)]
     pub api: ApiConfig,

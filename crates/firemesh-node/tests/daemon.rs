@@ -172,8 +172,8 @@ fn node_with_a_hung_disk_confirms_nothing_and_keeps_receiving() {
     struct HungDisk;
     impl DiskObserver for HungDisk {
         fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
-            while matches!(step, DiskStep::FileSynced("counter.tmp")) {
-                thread::park();
+            if step == DiskStep::FileSynced("counter.tmp") {
+                thread::sleep(Duration::MAX);
             }
             Ok(())
         }

@@ -3,8 +3,10 @@
 mod authority;
 mod check;
 mod inspect;
+mod node;
 mod perimeter_input;
 mod proof;
+mod run;
 mod sim;
 
 use std::process::ExitCode;
@@ -24,6 +26,14 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run 60 nodes under jamming, with a liar and a crash, and show one node's live map.
+    Demo(run::DemoArguments),
+    /// Run one unit's node.
+    Node(node::NodeArguments),
+    /// Run a scenario with one process for each node, in real time, and check the promises.
+    Run(run::RunArguments),
+    /// Host a share of the nodes of a run that another machine leads.
+    Join(run::JoinArguments),
     /// Run a scenario in one process on virtual time.
     Sim(sim::SimArguments),
     /// Rebuild the reports of a run from its record.
@@ -41,6 +51,10 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo(arguments) => run::run_demo(arguments),
+        Command::Node(arguments) => node::run_node(arguments),
+        Command::Run(arguments) => run::run_processes(arguments),
+        Command::Join(arguments) => run::run_join(arguments),
         Command::Sim(arguments) => sim::run_sim(arguments),
         Command::Check(arguments) => check::check_directory(&arguments.output_directory),
         Command::Authority(command) => authority::run_authority_command(command),

@@ -1,0 +1,45 @@
+//! `firemesh node`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use firemesh_harness::rogue;
+use firemesh_harness::run::SyncedImage;
+use firemesh_node::config::NodeConfig;
+use firemesh_node::daemon::Daemon;
+use firemesh_node::radio::RadioConfig;
+use firemesh_node::storage::DiskObserver;
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The node's configuration (TOML).
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run_node(arguments: NodeArguments) -> anyhow::Result<ExitCode> {
+    let config = NodeConfig::load(&arguments.config)?;
+    let protocol = config.protocol;
+    let start_protocol = move |boot| protocol.start(boot);
+    // Only a node whose radio is the stand-in can be made a rogue.
+    let daemon = if let RadioConfig::StandIn(stand_in) = &config.radio {
+        let mut disk_observer: Option<Arc<dyn DiskObserver>> = None;
+        if stand_in.tracks_synced_writes {
+            disk_observer = Some(Arc::new(SyncedImage::create(&config.state_directory)?));
+        }
+        Daemon::start(&config, disk_observer, |boot| {
+            rogue::wrap(Arc::new(start_protocol), boot)
+        })?
+    } else {
+        Daemon::start(&config, None, start_protocol)?
+    };
+    // A log on a full disk must not stop the node.
+    let _ = writeln!(
+        io::stderr(),
+        "the node is up, and its map is at http://{}/",
+        daemon.get_api_address()
+    );
+    match daemon.run()? {}
+}
