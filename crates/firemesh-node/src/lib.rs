@@ -16,5 +16,6 @@ pub mod radio;
 pub mod shared;
 pub mod storage;
 mod udp_socket;
+pub mod tracks;
 mod verifier;
 mod warning;

@@ -7,6 +7,8 @@ use firemesh_types::{
     UnixMs,
 };
 
+use crate::tracks::Tracks;
+
 /// One unit as this node knows it.
 #[derive(Clone, Debug)]
 pub struct UnitState {
@@ -25,6 +27,7 @@ pub struct NodeState {
     pub time_base: Option<TimeBase>,
     /// Indexed by unit.
     pub units: Vec<Option<UnitState>>,
+    pub tracks: Tracks,
     pub marked_keys: Vec<KeyId>,
     /// The version and the signed payload.
     pub perimeter: Option<(u32, Arc<[u8]>)>,
@@ -40,6 +43,7 @@ impl NodeState {
             slot_ms,
             time_base: None,
             units: Vec::new(),
+            tracks: Tracks::default(),
             marked_keys: Vec::new(),
             perimeter: None,
             status: ProtocolStatus::default(),
@@ -69,6 +73,7 @@ impl NodeState {
             FeedEvent::Shown(entry) => {
                 if let Some(Some(unit)) = self.units.get_mut(entry.key.unit.to_index()) {
                     unit.entry = Some(*entry);
+                    self.tracks.record_entry(entry);
                 }
             }
             FeedEvent::KeyMarked(key) => self.marked_keys.push(*key),

@@ -13,7 +13,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use subtle::ConstantTimeEq;
 
-use super::Context;
+use super::context::Context;
 use super::error::ApiError;
 
 const MIN_TOKEN_LENGTH: usize = 16;

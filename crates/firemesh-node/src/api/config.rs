@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use firemesh_alerts::AlertConfig;
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_LISTEN_ADDRESS: SocketAddr =
@@ -17,6 +18,18 @@ pub struct ApiConfig {
     pub token_file: Option<PathBuf>,
     /// A position older than this is shown as stale.
     pub stale_after_ms: u32,
+    pub alerts: AlertConfig,
+    pub basemap: Option<BasemapConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BasemapConfig {
+    /// Holds Web Mercator raster tiles as `ZOOM/X/Y.png`, `.jpg` or `.webp`, with Y = 0 in the north.
+    pub directory: PathBuf,
+    /// The credit that the tiles' licence requires. The map shows it.
+    #[serde(default)]
+    pub attribution: String,
 }
 
 impl Default for ApiConfig {
@@ -25,6 +38,8 @@ impl Default for ApiConfig {
             listen: DEFAULT_LISTEN_ADDRESS,
             token_file: None,
             stale_after_ms: 5000,
+            alerts: AlertConfig::default(),
+            basemap: None,
         }
     }
 }
@@ -34,6 +49,9 @@ impl ApiConfig {
     pub fn resolve_paths(&mut self, base_directory: &Path) {
         if let Some(path) = &mut self.token_file {
             *path = base_directory.join(&*path);
+        }
+        if let Some(basemap) = &mut self.basemap {
+            basemap.directory = base_directory.join(&basemap.directory);
         }
     }
 }

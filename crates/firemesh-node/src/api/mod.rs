@@ -1,64 +1,46 @@
 //! The HTTP API and the live map.
 
 mod access;
+mod alerts;
+mod assets;
+mod basemap;
 mod config;
+mod context;
 mod error;
+mod events;
+mod geojson;
+mod metrics;
+mod perimeter;
 mod picture;
+mod records;
+mod routes;
 mod server;
 mod snapshot;
+mod status;
 mod time;
+mod track;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::ensure;
-use axum::extract::State;
-use axum::routing::get;
-use axum::{Json, Router, middleware};
-
 pub use self::access::read_token_file;
+use self::alerts::{AlertKind, AlertReport};
 pub use self::config::*;
 pub use self::error::ErrorBody;
+pub use self::perimeter::PerimeterSummary;
 pub use self::picture::*;
-use self::snapshot::Snapshot;
+pub use self::records::{MAX_RECORD_FILE_BYTES, RECORD_FILE_CONTENT_TYPE, SubmitReceipt};
+pub use self::status::*;
 use crate::handle::NodeHandle;
 
 /// Serves the API on a thread of its own until the process ends. Returns the bound address.
 pub fn start(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<SocketAddr> {
-    let token = config
-        .token_file
-        .as_deref()
-        .map(read_token_file)
-        .transpose()?;
-    ensure!(
-        token.is_some() || config.listen.ip().is_loopback(),
-        "api.listen = \"{}\" is not a loopback address, so api.token_file is required",
-        config.listen
-    );
-    let context = Arc::new(Context {
-        node,
-        token,
-        config: config.clone(),
-    });
-    let router = Router::new()
-        .route("/v1/picture", get(get_picture))
-        .layer(middleware::from_fn_with_state(
-            context.clone(),
-            access::authorize_request,
-        ))
-        .with_state(context);
-    server::spawn_server(config.listen, router)
+    let context = Arc::new(context::Context::new(config, node)?);
+    server::spawn_server(config.listen, routes::build_router(context))
 }
 
-struct Context {
-    node: NodeHandle,
-    token: Option<String>,
-    config: ApiConfig,
-}
-
-async fn get_picture(State(context): State<Arc<Context>>) -> Json<Picture> {
-    Json(Picture::build(
-        &Snapshot::capture(&context.node),
-        context.config.stale_after_ms,
-    ))
+/// Returns the name that the API's JSON gives a variant without fields, such as `no_fix`.
+pub fn to_variant_name(variant: &impl serde::Serialize) -> String {
+    let value = serde_json::to_value(variant).unwrap_or_default();
+    value.as_str().unwrap_or_default().to_owned()
 }

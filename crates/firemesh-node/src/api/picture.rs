@@ -54,7 +54,7 @@ pub struct UnitWithoutPosition {
 }
 
 /// The first of these that applies to a unit. Only `Live` is a position to rely on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
     Revoked,

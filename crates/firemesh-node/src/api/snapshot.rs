@@ -30,6 +30,13 @@ impl Snapshot {
         })
     }
 
+    pub fn find_unit(&self, id: UnitId) -> Option<&UnitState> {
+        let index = self
+            .units
+            .binary_search_by_key(&id, |unit| unit.profile.unit);
+        index.ok().map(|index| &self.units[index])
+    }
+
     /// A proof can arrive before the unit's first update does.
     pub fn get_trust(&self, unit: &UnitState) -> Trust {
         match unit.entry {

@@ -1,0 +1,89 @@
+//! What the request handlers share.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use anyhow::{anyhow, ensure};
+use firemesh_alerts::AlertMonitor;
+use tokio::sync::Semaphore;
+
+use super::basemap::Basemap;
+use super::perimeter::{LoadedPerimeter, PerimeterCache};
+use super::snapshot::Snapshot;
+use super::{AlertReport, ApiConfig, Picture, Status, read_token_file};
+use crate::handle::NodeHandle;
+
+pub(super) struct Context {
+    pub node: NodeHandle,
+    pub token: Option<String>,
+    pub basemap: Option<Basemap>,
+    /// Has one permit, so that the node holds one uploaded file at a time.
+    pub upload_limit: Semaphore,
+    stale_after_ms: u32,
+    alert_monitor: Mutex<AlertMonitor>,
+    perimeter_cache: Mutex<PerimeterCache>,
+}
+
+impl Context {
+    pub fn new(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<Self> {
+        let token = config
+            .token_file
+            .as_deref()
+            .map(read_token_file)
+            .transpose()?;
+        ensure!(
+            token.is_some() || config.listen.ip().is_loopback(),
+            "api.listen = \"{}\" is not a loopback address, so api.token_file is required",
+            config.listen
+        );
+        ensure!(
+            config.stale_after_ms > 0,
+            "api.stale_after_ms must be positive"
+        );
+        config
+            .alerts
+            .validate()
+            .map_err(|error| anyhow!("api.alerts.{error}"))?;
+        Ok(Self {
+            node,
+            token,
+            basemap: config.basemap.as_ref().map(Basemap::open).transpose()?,
+            upload_limit: Semaphore::new(1),
+            stale_after_ms: config.stale_after_ms,
+            alert_monitor: Mutex::new(AlertMonitor::new(config.alerts)),
+            perimeter_cache: Mutex::default(),
+        })
+    }
+
+    pub fn build_picture(&self) -> Picture {
+        Picture::build(&Snapshot::capture(&self.node), self.stale_after_ms)
+    }
+
+    pub fn build_status(&self) -> Status {
+        Status::build(self, &Snapshot::capture(&self.node), self.stale_after_ms)
+    }
+
+    /// Alerts are evaluated when a client asks, so that an unwatched node does no work.
+    pub fn build_alerts(&self) -> AlertReport {
+        let perimeter = self.load_perimeter().unwrap_or_default();
+        let mut monitor = self
+            .alert_monitor
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        AlertReport::build(
+            &mut monitor,
+            &Snapshot::capture(&self.node),
+            perimeter.as_deref(),
+        )
+    }
+
+    pub fn load_perimeter(&self) -> Result<Option<Arc<LoadedPerimeter>>, String> {
+        let Some((version, payload)) = self.node.read_state(|state| state.perimeter.clone()) else {
+            return Ok(None);
+        };
+        let mut cache = self
+            .perimeter_cache
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        cache.load(version, payload).map(Some)
+    }
+}

@@ -1,0 +1,105 @@
+//! The API's paths.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{HeaderValue, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router, middleware};
+
+use super::context::Context;
+use super::error::ApiError;
+use super::{access, assets, basemap, events, geojson, metrics, records, track};
+use crate::clock::read_monotonic_clock;
+
+const CONTENT_SECURITY_POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+type SharedContext = State<Arc<Context>>;
+
+pub(super) fn build_router(context: Arc<Context>) -> Router {
+    Router::new()
+        .route("/v1/picture", get(get_picture))
+        .route("/v1/picture.geojson", get(get_picture_geojson))
+        .route("/v1/status", get(get_status))
+        .route("/v1/alerts", get(get_alerts))
+        .route("/v1/perimeter", get(get_perimeter))
+        .route("/v1/events", get(events::stream_events))
+        .route("/v1/units/{id}/track", get(track::get_track))
+        .route("/v1/units/{id}/proof", get(records::get_proof))
+        .route("/v1/records", post(records::submit_records))
+        .route("/v1/basemap", get(basemap::get_basemap))
+        .route("/v1/basemap/{zoom}/{x}/{y}", get(basemap::get_tile))
+        .route("/metrics", get(get_metrics))
+        .route_layer(middleware::from_fn_with_state(
+            context.clone(),
+            access::authorize_request,
+        ))
+        .with_state(context)
+        .merge(assets::build_asset_router())
+        .fallback(refuse_unknown_path)
+        .layer(middleware::map_response(add_common_headers))
+}
+
+async fn get_picture(State(context): SharedContext) -> impl IntoResponse {
+    Json(context.build_picture())
+}
+
+async fn get_picture_geojson(State(context): SharedContext) -> impl IntoResponse {
+    geojson::convert_picture(context.build_picture())
+}
+
+async fn get_status(State(context): SharedContext) -> impl IntoResponse {
+    Json(context.build_status())
+}
+
+async fn get_alerts(State(context): SharedContext) -> impl IntoResponse {
+    Json(context.build_alerts())
+}
+
+async fn get_perimeter(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {
+    let perimeter = context
+        .load_perimeter()
+        .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error))?
+        .ok_or_else(|| {
+            ApiError(
+                StatusCode::NOT_FOUND,
+                "this node holds no perimeter".to_owned(),
+            )
+        })?;
+    let now_ms = context
+        .node
+        .read_state(|state| state.get_gnss_time_ms(read_monotonic_clock()));
+    Ok(geojson::convert_perimeter(&perimeter, now_ms))
+}
+
+async fn get_metrics(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {
+    let text = metrics::encode_metrics(&context.build_status(), &context.build_alerts())
+        .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
+    Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
+}
+
+async fn refuse_unknown_path(uri: Uri) -> ApiError {
+    ApiError(
+        StatusCode::NOT_FOUND,
+        format!(
+            "unknown path {}; /v1/openapi.json lists the paths",
+            uri.path()
+        ),
+    )
+}
+
+/// A cached response would show old positions with their old, small ages.
+async fn add_common_headers(mut response: Response) -> Response {
+    for (name, value) in [
+        (header::CACHE_CONTROL, "no-store"),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ] {
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

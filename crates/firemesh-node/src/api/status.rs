@@ -1,0 +1,102 @@
+//! The body of `GET /v1/status`.
+
+use std::collections::BTreeMap;
+
+use firemesh_types::{KeyId, ProtocolStatus, UnitId};
+use serde::{Deserialize, Serialize};
+
+use super::context::Context;
+use super::snapshot::Snapshot;
+use super::{Condition, PerimeterSummary, Picture};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub version: String,
+    pub time: Option<String>,
+    pub id: UnitId,
+    pub callsign: Option<String>,
+    pub mesh: MeshHealth,
+    /// Has every condition as a key.
+    pub unit_counts: BTreeMap<Condition, usize>,
+    /// Over the units with a position of known age, stale ones included.
+    pub age_ms: Option<AgeSummary>,
+    /// The keys that this node holds a proof against.
+    pub marked_keys: Vec<KeyId>,
+    pub perimeter: Option<PerimeterSummary>,
+    /// Set if the node holds a perimeter that it cannot read.
+    pub perimeter_error: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MeshHealth {
+    #[serde(flatten)]
+    pub protocol: ProtocolStatus,
+    pub primary_relay_callsign: Option<String>,
+    pub sent_airtime_fraction: f64,
+    pub heard_airtime_fraction: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AgeSummary {
+    pub p50: u64,
+    pub p99: u64,
+    pub max: u64,
+}
+
+impl Status {
+    pub(super) fn build(context: &Context, snapshot: &Snapshot, stale_after_ms: u32) -> Self {
+        let find_callsign = |id| Some(snapshot.find_unit(id)?.profile.callsign.clone());
+        let mesh = context.node.read_state(|state| MeshHealth {
+            protocol: state.status.clone(),
+            primary_relay_callsign: state.status.primary_relay.and_then(find_callsign),
+            sent_airtime_fraction: state.sent_airtime_fraction,
+            heard_airtime_fraction: state.heard_airtime_fraction,
+        });
+        let picture = Picture::build(snapshot, stale_after_ms);
+        let mut unit_counts = BTreeMap::from(Condition::ALL.map(|condition| (condition, 0)));
+        let conditions = picture.units.iter().map(|unit| unit.condition);
+        for condition in conditions.chain(
+            picture
+                .units_without_position
+                .iter()
+                .map(|unit| unit.condition),
+        ) {
+            *unit_counts.entry(condition).or_default() += 1;
+        }
+        let (perimeter, perimeter_error) = match context.load_perimeter() {
+            Ok(perimeter) => (
+                perimeter.map(|perimeter| perimeter.summarize(snapshot.time_ms)),
+                None,
+            ),
+            Err(error) => (None, Some(error)),
+        };
+        Self {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            id: snapshot.own_unit,
+            callsign: find_callsign(snapshot.own_unit),
+            mesh,
+            unit_counts,
+            age_ms: summarize_ages(&picture),
+            marked_keys: snapshot.marked_keys.clone(),
+            perimeter,
+            perimeter_error,
+            time: picture.time,
+        }
+    }
+}
+
+fn summarize_ages(picture: &Picture) -> Option<AgeSummary> {
+    let mut ages_ms: Vec<_> = picture
+        .units
+        .iter()
+        .filter_map(|unit| unit.age_ms)
+        .collect();
+    ages_ms.sort_unstable();
+    let max = *ages_ms.last()?;
+    let get_percentile = |percent: usize| ages_ms[(ages_ms.len() * percent).div_ceil(100) - 1];
+    Some(AgeSummary {
+        p50: get_percentile(50),
+        p99: get_percentile(99),
+        max,
+    })
+}

@@ -1,0 +1,66 @@
+// Document helpers. Text enters the page only through textContent, so a callsign is never markup.
+
+/** @import { Tone } from "./model.js" */
+/** @typedef {[name: string, value: string, tone?: Tone | false]} Field */
+
+/** @param {string} id */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`no element has the id ${id}`);
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {(Node | string)[]} children
+ */
+export function createElement(tag, className = "", ...children) {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Leaves unchanged text alone, so that a selection in it survives.
+ * @param {Element} element
+ * @param {string} text
+ */
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/**
+ * @param {HTMLElement} element
+ * @param {Tone | false | undefined} tone
+ */
+export function setTone(element, tone) {
+  if (tone) element.dataset.tone = tone;
+  else delete element.dataset.tone;
+}
+
+/**
+ * Fills a description list, reusing its rows.
+ * @param {HTMLElement} list
+ * @param {Field[]} fields
+ */
+export function setFields(list, fields) {
+  while (list.children.length > fields.length) list.lastElementChild?.remove();
+  while (list.children.length < fields.length)
+    list.append(createElement("div", "", createElement("dt"), createElement("dd")));
+  fields.forEach(([name, value, tone], index) => {
+    const row = /** @type {HTMLElement} */ (list.children[index]);
+    setText(row.children[0], name);
+    setText(row.children[1], value);
+    setTone(row, tone);
+  });
+}
+
+/** @param {HTMLCanvasElement} canvas */
+export function getContext(canvas) {
+  const context = canvas.getContext("2d");
+  if (!context) throw new Error("this browser has no 2D canvas");
+  return context;
+}

@@ -1,0 +1,107 @@
+// The header's summary, the mesh health panel and the banner.
+
+import { getElement, setFields, setText, setTone } from "./dom.js";
+import { NO_VALUE, formatAge, formatName, formatPercent } from "./format.js";
+
+/** @import { Status } from "./api.js" */
+/** @import { Field } from "./dom.js" */
+/** @import { Snapshot, Tone, Unit } from "./model.js" */
+/** @typedef {[title: string, text: string, tone: Tone]} Banner */
+
+/** Delivery within 3 s is promised up to 40% loss. The estimate of the loss is noisy. */
+const HIGH_FRAME_LOSS = 0.5;
+
+/** @type {Record<string, string | undefined>} */
+const SIGNING_FAULTS = {
+  storage_failed: "The node cannot save its counter, so other units get no new position from it.",
+  key_retired: "The node's key is replaced or revoked, so other units get no new position from it.",
+};
+
+/** @type {(snapshot: Snapshot, units: Map<number, Unit>, isConnected: boolean) => void} */
+export function showHealth({ status, getElapsedMs }, units, isConnected) {
+  const { mesh } = status;
+  const liveCount = [...units.values()].filter((unit) => unit.condition === "live").length;
+  const relay = mesh.is_relay ? "This node" : (mesh.primary_relay_callsign ?? "None");
+  const formatPercentile = (/** @type {"p50" | "p99" | "max"} */ name) =>
+    status.age_ms ? formatAge(status.age_ms[name]) : NO_VALUE;
+  /** @type {Field} */
+  const frameLoss = [
+    "Frame loss",
+    formatPercent(mesh.frame_loss),
+    (mesh.frame_loss ?? 0) > HIGH_FRAME_LOSS && "caution",
+  ];
+  /** @type {Field} */
+  const airtime = ["Airtime heard", formatPercent(mesh.heard_airtime_fraction), mesh.is_congested && "caution"];
+  /** @type {(list: string, fields: Field[]) => void} */
+  const showFields = (list, fields) =>
+    setFields(getElement(list), isConnected ? fields : fields.map(([name]) => [name, NO_VALUE]));
+
+  setText(getElement("node-name"), `as seen by ${status.callsign ?? "this node"}`);
+  showFields("summary", [
+    ["Live units", `${liveCount} of ${units.size}`, liveCount < units.size && "caution"],
+    ["Median age", formatPercentile("p50")],
+    frameLoss,
+    ["Relay", relay],
+    airtime,
+    ["GNSS time", status.time ? `${status.time.slice(11, 19)} UTC` : "Unknown", !status.time && "danger"],
+  ]);
+  showFields("health-fields", [
+    ["Own updates", formatName(mesh.signing), mesh.signing !== "signing" && "danger"],
+    ["Relay", relay],
+    ["Relays heard", String(mesh.heard_relay_count)],
+    frameLoss,
+    airtime,
+    ["Airtime sent", formatPercent(mesh.sent_airtime_fraction)],
+    ["Channel", mesh.is_congested ? "Congested" : "Not congested", mesh.is_congested && "caution"],
+    ["Fixes per signature", String(mesh.fixes_per_signature)],
+    ["Position age, median", formatPercentile("p50")],
+    ["Position age, p99", formatPercentile("p99")],
+    ["Position age, oldest", formatPercentile("max")],
+    ["Hop key epoch", String(mesh.hop_key_epoch)],
+    ["Keys marked untrusted", String(status.marked_keys.length)],
+    ...Object.entries(mesh.dropped_frames).map(
+      ([reason, count]) =>
+        /** @type {Field} */ ([`Dropped: ${formatName(reason).toLowerCase()}`, count.toLocaleString()]),
+    ),
+    ["Version", status.version],
+  ]);
+
+  const { perimeter } = status;
+  const mappedText =
+    perimeter?.mapped_age_ms == null
+      ? "mapping time unknown"
+      : `mapped ${formatAge(perimeter.mapped_age_ms + getElapsedMs())} ago`;
+  setText(
+    getElement("perimeter-note"),
+    perimeter ? `${perimeter.name} perimeter, version ${perimeter.version}, ${mappedText}` : "No perimeter",
+  );
+}
+
+/** @type {(snapshot: Snapshot | null, isConnected: boolean) => void} */
+export function showBanner(snapshot, isConnected) {
+  const silence = snapshot
+    ? `Nothing here has been updated for ${formatAge(snapshot.getElapsedMs())}. Do not rely on it.`
+    : "There is no picture.";
+  /** @type {Banner | null} */
+  const banner =
+    snapshot && isConnected ? findFault(snapshot.status) : ["The node is not answering", silence, "danger"];
+  document.body.classList.toggle("disconnected", !isConnected);
+  document.title = banner ? `${banner[0]} · firemesh` : "firemesh";
+  getElement("banner").hidden = !banner;
+  if (!banner) return;
+  setText(getElement("banner-title"), banner[0]);
+  setText(getElement("banner-text"), banner[1]);
+  setTone(getElement("banner"), banner[2]);
+}
+
+/** @type {(status: Status) => Banner | null} */
+function findFault({ time, mesh, perimeter_error }) {
+  const signingFault = SIGNING_FAULTS[mesh.signing];
+  if (!time) return ["No GNSS time", "Every age is unknown, and alerts cannot be evaluated.", "danger"];
+  if (signingFault) return ["This unit is not reporting", signingFault, "danger"];
+  if (perimeter_error) return ["No perimeter", `The node ${perimeter_error}.`, "danger"];
+  if (mesh.has_time_conflict)
+    return ["Time conflict", "The receiver's time contradicts the node's. Ages may be wrong.", "caution"];
+  if (mesh.is_congested) return ["Channel congested", "Distant units are updated less often.", "caution"];
+  return null;
+}

@@ -1,0 +1,237 @@
+// Connects the node's API to the map and the panels.
+
+import { AlertList } from "./alert-list.js";
+import { ApiError, fetchJson, hasToken, setToken } from "./api.js";
+import { Basemap } from "./basemap.js";
+import { createElement, getElement, setText } from "./dom.js";
+import { formatDistance, formatName } from "./format.js";
+import { attachGestures } from "./gestures.js";
+import { showBanner, showHealth } from "./health.js";
+import { CONDITIONS, computeUnits, fetchSnapshot } from "./model.js";
+import { createPerimeter, drawScene, roundToStep } from "./renderer.js";
+import { RollCall } from "./roll-call.js";
+import { clearThemeCache, showSymbol } from "./symbols.js";
+import { UnitCard } from "./unit-card.js";
+import { Viewport } from "./viewport.js";
+
+/** @import { Condition, Kind, Status } from "./api.js" */
+/** @import { Snapshot } from "./model.js" */
+/** @import { Scene } from "./renderer.js" */
+/** @import { Point } from "./viewport.js" */
+
+const POLL_INTERVAL_MS = 500;
+/** The node counts as lost when its last answer is older. */
+const CONNECTION_TIMEOUT_MS = 3000;
+const TAP_RADIUS_PX = 24;
+const MAX_SCALE_WIDTH_PX = 140;
+const THEME_STORAGE_KEY = "firemesh-theme";
+
+const canvas = /** @type {HTMLCanvasElement} */ (getElement("map"));
+const loginDialog = /** @type {HTMLDialogElement} */ (getElement("login"));
+const viewport = new Viewport();
+const unitCard = new UnitCard(updateDisplay);
+const rollCall = new RollCall((id) => focusUnits([id]));
+const alertList = new AlertList(focusUnits, updateDisplay);
+
+/** @type {Scene} */
+const scene = { units: new Map(), ownId: null, alerts: [], perimeter: null, basemap: null, selection: null };
+/** @type {Snapshot | null} */
+let snapshot = null;
+let hasRequestFailed = false;
+let hasLoadedBasemap = false;
+let loadedPerimeterKey = "";
+/** Until the user moves the map, it keeps the whole incident in view. */
+let isAutoFitting = true;
+let isDrawPending = false;
+let expiryTimer = 0;
+
+applyTheme(
+  localStorage.getItem(THEME_STORAGE_KEY) ?? (matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light"),
+);
+attachControls();
+void pollNode();
+
+async function pollNode() {
+  for (;;) {
+    const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    try {
+      snapshot = await fetchSnapshot();
+      hasRequestFailed = false;
+      loginDialog.close();
+      await loadLayers(snapshot.status);
+    } catch (error) {
+      hasRequestFailed = true;
+      if (error instanceof ApiError && error.status === 401) showLogin();
+    }
+    updateDisplay();
+    await interval;
+  }
+}
+
+/** @param {Status} status */
+async function loadLayers({ perimeter }) {
+  const perimeterKey = perimeter ? `${perimeter.version} ${perimeter.signed_time}` : "";
+  if (perimeterKey !== loadedPerimeterKey) {
+    scene.perimeter = perimeter && createPerimeter(await fetchJson("perimeter"));
+    loadedPerimeterKey = perimeterKey;
+  }
+  if (!hasLoadedBasemap) {
+    const description = await fetchJson("basemap");
+    scene.basemap = description && new Basemap(description.zoom_levels, requestDraw);
+    setText(getElement("attribution"), description?.attribution ?? "");
+    hasLoadedBasemap = true;
+  }
+}
+
+function updateDisplay() {
+  // Ages must keep growing while a request hangs.
+  clearTimeout(expiryTimer);
+  expiryTimer = window.setTimeout(updateDisplay, 1.5 * POLL_INTERVAL_MS);
+  const isConnected = !hasRequestFailed && (snapshot?.getElapsedMs() ?? Infinity) < CONNECTION_TIMEOUT_MS;
+  if (!loginDialog.open || snapshot) showBanner(snapshot, isConnected);
+  if (!snapshot) return;
+  scene.units = computeUnits(snapshot, isConnected);
+  scene.ownId = snapshot.picture.own_id;
+  scene.alerts = snapshot.report.alerts ?? [];
+  scene.selection = unitCard.selection;
+  showHealth(snapshot, scene.units, isConnected);
+  alertList.update(snapshot.report, isConnected);
+  rollCall.update(scene.units, scene.selection?.id);
+  unitCard.update(scene.units, snapshot.status);
+  if (isAutoFitting && !isIncidentInView()) viewport.fitPoints(listIncidentPoints());
+  requestDraw();
+}
+
+function requestDraw() {
+  if (isDrawPending) return;
+  isDrawPending = true;
+  requestAnimationFrame(() => {
+    isDrawPending = false;
+    drawScene(canvas, viewport, scene);
+    const metresPerPixel = viewport.getMetresPerPixel();
+    const scaleM = roundToStep(MAX_SCALE_WIDTH_PX * metresPerPixel);
+    getElement("scale").style.width = `${scaleM / metresPerPixel}px`;
+    setText(getElement("scale"), formatDistance(scaleM));
+  });
+}
+
+/** Leaves out the units that may be lying, so that none can push the view far out. */
+function listIncidentPoints() {
+  const units = [...scene.units.values()].filter(
+    ({ condition, fix }) => CONDITIONS[condition].tone !== "danger" && !fix?.suspicion,
+  );
+  return [...units.flatMap((unit) => unit.point ?? []), ...(scene.perimeter?.points ?? [])];
+}
+
+/** Refitting only on a large change keeps the map still while units move. */
+function isIncidentInView() {
+  const fitted = Object.assign(new Viewport(), viewport);
+  fitted.fitPoints(listIncidentPoints());
+  const center = viewport.toScreen(fitted.center);
+  const shiftPx = Math.hypot(center.x - viewport.width / 2, center.y - viewport.height / 2);
+  return shiftPx < 25 && Math.abs(Math.log(fitted.worldSizePx / viewport.worldSizePx)) < 0.06;
+}
+
+/**
+ * Selects the first unit, and zooms to all of them.
+ * @param {number[]} ids
+ */
+function focusUnits(ids) {
+  isAutoFitting = false;
+  viewport.fitPoints(ids.flatMap((id) => scene.units.get(id)?.point ?? []));
+  unitCard.selectUnit(ids[0]);
+}
+
+/** @type {(from: Point, to: Point, factor: number) => void} */
+function transformView(from, to, factor) {
+  isAutoFitting = false;
+  viewport.transform(from, to, factor);
+  requestDraw();
+}
+
+/** @param {Point} pixel */
+function selectNearestUnit(pixel) {
+  let [nearestId, nearestDistancePx] = [/** @type {number | undefined} */ (undefined), TAP_RADIUS_PX];
+  for (const [id, { point }] of scene.units) {
+    if (!point) continue;
+    const { x, y } = viewport.toScreen(point);
+    const distancePx = Math.hypot(x - pixel.x, y - pixel.y);
+    if (distancePx < nearestDistancePx) [nearestId, nearestDistancePx] = [id, distancePx];
+  }
+  unitCard.selectUnit(nearestId);
+}
+
+function showLogin() {
+  setText(getElement("login-error"), hasToken() ? "The node refuses this token." : "");
+  if (!loginDialog.open) loginDialog.showModal();
+}
+
+/** @param {string} theme */
+function applyTheme(theme) {
+  document.documentElement.dataset.theme = theme;
+  clearThemeCache();
+  /** @type {[Kind, Condition][]} */
+  const legend = [
+    ["crew", "live"],
+    ["drone", "live"],
+    ["crew", "stale"],
+    ["crew", "no_fix"],
+    ["crew", "suspect"],
+    ["crew", "untrusted"],
+    ["crew", "revoked"],
+  ];
+  getElement("legend").replaceChildren(
+    ...legend.map(([kind, condition]) => {
+      const symbol = createElement("canvas", "symbol");
+      showSymbol(symbol, kind, condition);
+      return createElement("li", "", symbol, condition === "live" ? formatName(kind) : CONDITIONS[condition].label);
+    }),
+  );
+}
+
+function attachControls() {
+  /** @type {(id: string, listener: () => void) => void} */
+  const onClick = (id, listener) => getElement(id).addEventListener("click", listener);
+  const zoomBy = (/** @type {number} */ factor) => {
+    const center = viewport.toScreen(viewport.center);
+    transformView(center, center, factor);
+  };
+  attachGestures(canvas, transformView, selectNearestUnit);
+  onClick("zoom-in", () => zoomBy(2));
+  onClick("zoom-out", () => zoomBy(0.5));
+  onClick("show-own", () => scene.ownId !== null && focusUnits([scene.ownId]));
+  onClick("show-all", () => {
+    isAutoFitting = true;
+    updateDisplay();
+  });
+  onClick("theme", () => {
+    const theme = document.documentElement.dataset.theme === "dark" ? "light" : "dark";
+    localStorage.setItem(THEME_STORAGE_KEY, theme);
+    applyTheme(theme);
+    updateDisplay();
+  });
+
+  const tabs = document.querySelectorAll("[role=tab]");
+  for (const clickedTab of tabs) {
+    clickedTab.addEventListener("click", () => {
+      for (const tab of tabs) {
+        tab.ariaSelected = String(tab === clickedTab);
+        getElement(tab.getAttribute("aria-controls") ?? "").hidden = tab !== clickedTab;
+      }
+      updateDisplay();
+    });
+  }
+
+  getElement("login-form").addEventListener("submit", (event) => {
+    event.preventDefault();
+    setToken(/** @type {HTMLInputElement} */ (getElement("token")).value.trim());
+  });
+  document.addEventListener("keydown", (event) => event.key === "Escape" && unitCard.selectUnit(undefined));
+  // A hidden tab's timers are throttled, so its ages are out of date when it is shown again.
+  document.addEventListener("visibilitychange", updateDisplay);
+  new ResizeObserver(() => {
+    Object.assign(viewport, { width: canvas.clientWidth, height: canvas.clientHeight });
+    requestDraw();
+  }).observe(canvas);
+  expiryTimer = window.setTimeout(updateDisplay, CONNECTION_TIMEOUT_MS);
+}

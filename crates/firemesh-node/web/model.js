@@ -1,0 +1,99 @@
+// The node's last answer, aged to the present.
+
+import { fetchJson } from "./api.js";
+import { toWorldPoint } from "./viewport.js";
+
+/** @import { AlertReport, Condition, Picture, PositionedUnit, Status, UnitBase } from "./api.js" */
+/** @import { Point } from "./viewport.js" */
+
+/**
+ * @typedef {object} Snapshot
+ * @property {Picture} picture
+ * @property {AlertReport} report
+ * @property {Status} status
+ * @property {() => number} getElapsedMs The time since the request was sent.
+ */
+
+/**
+ * @typedef {object} Unit
+ * @property {UnitBase} data
+ * @property {PositionedUnit | null} fix
+ * @property {Point | null} point
+ * @property {Condition} condition
+ * @property {number | null} ageMs
+ * @property {number | null} lastHeardMs
+ */
+
+/** @typedef {"danger" | "caution" | "suspect"} Tone */
+
+/** @type {Record<Condition, {label: string, tone?: Tone, warning: string}>} */
+export const CONDITIONS = {
+  live: { label: "Live", warning: "" },
+  stale: { label: "Stale", tone: "caution", warning: "Stale. This is the last known position." },
+  no_fix: {
+    label: "No fix",
+    tone: "caution",
+    warning: "Heard, but without a GNSS fix. Any position is the last known one.",
+  },
+  not_heard: { label: "Not heard", tone: "caution", warning: "Enrolled, and never heard by this node." },
+  suspect: { label: "Suspect", tone: "suspect", warning: "Suspect. Nothing is proved; confirm the position by voice." },
+  untrusted: {
+    label: "Untrusted",
+    tone: "danger",
+    warning: "Untrusted. Its key signed two conflicting updates, so the position may be false.",
+  },
+  revoked: {
+    label: "Revoked",
+    tone: "danger",
+    warning: "Revoked by the authority. The position is no longer updated.",
+  },
+};
+
+/**
+ * Polls, because the time since a request bounds the age of its answer. Nothing bounds how long
+ * a pushed event waited in a buffer.
+ * @returns {Promise<Snapshot>}
+ */
+export async function fetchSnapshot() {
+  const [monotonicMs, wallMs] = [performance.now(), Date.now()];
+  const [picture, report, status] = await Promise.all(["picture", "alerts", "status"].map(fetchJson));
+  // The monotonic clock may stop while a tablet sleeps, and the wall clock may step back.
+  const getElapsedMs = () => Math.max(performance.now() - monotonicMs, Date.now() - wallMs);
+  return { picture, report, status, getElapsedMs };
+}
+
+/**
+ * @param {Snapshot} snapshot
+ * @param {boolean} isConnected Without a connection, no unit is live.
+ * @returns {Map<number, Unit>}
+ */
+export function computeUnits({ picture, getElapsedMs }, isConnected) {
+  const elapsedMs = getElapsedMs();
+  /** @param {number | null} ageMs */
+  const addElapsed = (ageMs) => (ageMs === null ? null : ageMs + elapsedMs);
+  /** @type {(data: UnitBase, fix: PositionedUnit | null) => [number, Unit]} */
+  const toEntry = (data, fix) => {
+    const ageMs = addElapsed(fix ? fix.age_ms : null);
+    const isFresh = isConnected && ageMs !== null && ageMs <= picture.stale_after_ms;
+    const hasExpired = !isFresh && (data.condition === "live" || data.condition === "suspect");
+    const condition = hasExpired ? "stale" : data.condition;
+    const point = fix && toWorldPoint(fix);
+    return [data.id, { data, fix, point, condition, ageMs, lastHeardMs: addElapsed(data.last_heard_ms) }];
+  };
+  return new Map([
+    ...picture.units.map((unit) => toEntry(unit, unit)),
+    ...picture.units_without_position.map((unit) => toEntry(unit, null)),
+  ]);
+}
+
+/**
+ * Returns the speed, and the course in radians clockwise from north.
+ * @param {Unit} unit
+ */
+export function computeVelocity({ fix }) {
+  if (!fix || fix.velocity_north_mps === null || fix.velocity_east_mps === null) return null;
+  return {
+    speedMps: Math.hypot(fix.velocity_north_mps, fix.velocity_east_mps),
+    course: Math.atan2(fix.velocity_east_mps, fix.velocity_north_mps),
+  };
+}

@@ -1,0 +1,257 @@
+// Draws the map. Units stand where they signed that they were: nothing is extrapolated.
+
+import { getAlertTone } from "./alert-list.js";
+import { getContext } from "./dom.js";
+import { LABEL_FONT, drawLabels } from "./labels.js";
+import { CONDITIONS, computeVelocity } from "./model.js";
+import { SYMBOL_SIZE_PX, getColor, getSprite } from "./symbols.js";
+import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
+
+/** @import { Alert, PerimeterFeatures } from "./api.js" */
+/** @import { Basemap } from "./basemap.js" */
+/** @import { Unit } from "./model.js" */
+/** @import { Point, Viewport } from "./viewport.js" */
+
+/** @typedef {{points: Point[], path: Path2D}} Perimeter `path` is relative to the first point. */
+/** @typedef {{id: number, track: Point[], proofPoints: (Point | null)[]}} UnitSelection */
+/** @typedef {{unit: Unit, x: number, y: number, priority: number}} Marker */
+
+/**
+ * @typedef {object} Scene
+ * @property {Map<number, Unit>} units
+ * @property {number | null} ownId
+ * @property {Alert[]} alerts
+ * @property {Perimeter | null} perimeter
+ * @property {Basemap | null} basemap
+ * @property {UnitSelection | null} selection
+ */
+
+const GRID_MIN_SPACING_PX = 130;
+/** A drone's velocity vector ends where it would be after this time. */
+const VELOCITY_VECTOR_S = 20;
+
+/**
+ * @param {PerimeterFeatures} collection
+ * @returns {Perimeter}
+ */
+export function createPerimeter({ features }) {
+  const rings = features.map(({ geometry }) =>
+    geometry.coordinates[0].map(([longitude_deg, latitude_deg]) => toWorldPoint({ latitude_deg, longitude_deg })),
+  );
+  const path = new Path2D();
+  for (const ring of rings) {
+    // A path holds 32-bit floats, which are too coarse for absolute world points.
+    const origin = rings[0][0];
+    ring.forEach(({ x, y }, index) => path[index ? "lineTo" : "moveTo"](wrapDistance(x - origin.x), y - origin.y));
+  }
+  return { points: rings.flat(), path };
+}
+
+/**
+ * Returns the largest of 1, 2 and 5 times a power of ten that is at most `limit`.
+ * @param {number} limit
+ */
+export function roundToStep(limit) {
+  const power = 10 ** Math.floor(Math.log10(limit));
+  return power * ([5, 2].find((factor) => factor * power <= limit) ?? 1);
+}
+
+/**
+ * @param {HTMLCanvasElement} canvas
+ * @param {Viewport} viewport
+ * @param {Scene} scene
+ */
+export function drawScene(canvas, viewport, scene) {
+  const [width, height] = [viewport.width, viewport.height].map((size) => Math.round(size * devicePixelRatio));
+  if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+  const context = getContext(canvas);
+  context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
+  Object.assign(context, { fillStyle: getColor("map"), lineJoin: "round", textBaseline: "middle" });
+  context.fillRect(0, 0, viewport.width, viewport.height);
+
+  drawGrid(context, viewport);
+  // Muted tiles leave the contrast to the units.
+  context.globalAlpha = 0.55;
+  scene.basemap?.draw(context, viewport);
+  context.globalAlpha = 1;
+  if (scene.perimeter) drawPerimeter(context, viewport, scene.perimeter);
+  const markers = createMarkers(viewport, scene);
+  drawVelocityVectors(context, viewport, markers);
+  drawAlerts(context, viewport, scene);
+  drawSelection(context, viewport, scene);
+  drawSymbols(context, markers);
+  drawLabels(context, viewport, markers.reverse(), scene.ownId);
+}
+
+/**
+ * Returns the visible units, the most important last.
+ * @type {(viewport: Viewport, scene: Scene) => Marker[]}
+ */
+function createMarkers(viewport, scene) {
+  const alertedIds = new Set(
+    scene.alerts.filter((alert) => getAlertTone(alert) === "danger").flatMap((alert) => alert.unit_ids),
+  );
+  const markers = [];
+  for (const [id, unit] of scene.units) {
+    if (!unit.point) continue;
+    const { x, y } = viewport.toScreen(unit.point);
+    if (Math.min(x, y, viewport.width - x, viewport.height - y) < -SYMBOL_SIZE_PX) continue;
+    const reasons = [
+      id === scene.ownId,
+      alertedIds.has(id),
+      unit.condition !== "live",
+      CONDITIONS[unit.condition].tone === "danger",
+      id === scene.selection?.id,
+    ];
+    markers.push({ unit, x, y, priority: reasons.lastIndexOf(true) + 1 });
+  }
+  return markers.sort((first, second) => first.priority - second.priority);
+}
+
+/** @type {(context: CanvasRenderingContext2D, colorName: string, lineWidth: number, dash?: number[]) => void} */
+function strokeCurrentPath(context, colorName, lineWidth, dash = []) {
+  context.setLineDash(dash);
+  Object.assign(context, { strokeStyle: getColor(colorName), lineWidth }).stroke();
+}
+
+/** @type {(context: CanvasRenderingContext2D, center: Point, radius: number) => void} */
+function addCircle(context, { x, y }, radius) {
+  context.moveTo(x + radius, y);
+  context.arc(x, y, radius, 0, 2 * Math.PI);
+}
+
+/** @type {(context: CanvasRenderingContext2D, viewport: Viewport) => void} */
+function drawGrid(context, viewport) {
+  const stepDeg = roundToStep((2.5 * GRID_MIN_SPACING_PX * 360) / viewport.worldSizePx);
+  const digitCount = Math.max(0, -Math.floor(Math.log10(stepDeg) + 1e-9));
+  const northwest = toPosition(viewport.toWorld({ x: 0, y: 0 }));
+  const southeast = toPosition(viewport.toWorld({ x: viewport.width, y: viewport.height }));
+  /** @type {(from: number, to: number) => number[]} */
+  const listSteps = (from, to) => {
+    const first = Math.ceil(from / stepDeg);
+    return Array.from({ length: Math.floor(to / stepDeg) - first + 1 }, (_, index) => (first + index) * stepDeg);
+  };
+  /** @type {(degrees: number, x: number, y: number) => void} */
+  const drawDegrees = (degrees, x, y) => {
+    context.fillStyle = getColor("muted");
+    context.fillText(`${degrees.toFixed(digitCount)}°`, x, y);
+    context.fillStyle = getColor("grid");
+  };
+  context.font = "10px system-ui, sans-serif";
+  for (const longitude_deg of listSteps(northwest.longitude_deg, southeast.longitude_deg)) {
+    const x = Math.round(viewport.toScreen(toWorldPoint({ latitude_deg: 0, longitude_deg })).x);
+    drawDegrees(wrapDistance(longitude_deg / 360) * 360, x + 5, 11);
+    context.fillRect(x, 0, 1, viewport.height);
+  }
+  for (const latitude_deg of listSteps(southeast.latitude_deg, northwest.latitude_deg)) {
+    const y = Math.round(viewport.toScreen(toWorldPoint({ latitude_deg, longitude_deg: 0 })).y);
+    if (y > 30 && y < viewport.height - 70) drawDegrees(latitude_deg, 5, y - 8);
+    context.fillStyle = getColor("grid");
+    context.fillRect(0, y, viewport.width, 1);
+  }
+}
+
+/** @type {(context: CanvasRenderingContext2D, viewport: Viewport, perimeter: Perimeter) => void} */
+function drawPerimeter(context, viewport, { points, path }) {
+  if (points.length === 0) return;
+  const origin = viewport.toScreen(points[0]);
+  const outline = new Path2D();
+  outline.addPath(path, new DOMMatrix().translate(origin.x, origin.y).scale(viewport.worldSizePx));
+  context.setLineDash([]);
+  Object.assign(context, {
+    fillStyle: getColor("fire"),
+    strokeStyle: getColor("fire"),
+    lineWidth: 1.5,
+    globalAlpha: 0.13,
+  });
+  context.fill(outline);
+  context.globalAlpha = 1;
+  context.stroke(outline);
+}
+
+/** @type {(context: CanvasRenderingContext2D, viewport: Viewport, markers: Marker[]) => void} */
+function drawVelocityVectors(context, viewport, markers) {
+  const pixelsPerMps = VELOCITY_VECTOR_S / viewport.getMetresPerPixel();
+  context.beginPath();
+  for (const { unit, x, y } of markers) {
+    const velocity = unit.data.kind === "drone" && unit.condition === "live" && computeVelocity(unit);
+    if (!velocity) continue;
+    const lengthPx = velocity.speedMps * pixelsPerMps;
+    context.moveTo(x, y);
+    context.lineTo(x + Math.sin(velocity.course) * lengthPx, y - Math.cos(velocity.course) * lengthPx);
+  }
+  context.globalAlpha = 0.6;
+  strokeCurrentPath(context, "drone", 1);
+  context.globalAlpha = 1;
+}
+
+/** @type {(context: CanvasRenderingContext2D, viewport: Viewport, scene: Scene) => void} */
+function drawAlerts(context, viewport, scene) {
+  for (const alert of scene.alerts) {
+    const pixels = alert.unit_ids
+      .flatMap((id) => scene.units.get(id)?.point ?? [])
+      .map((point) => viewport.toScreen(point));
+    const tone = getAlertTone(alert);
+    context.beginPath();
+    for (const pixel of pixels) addCircle(context, pixel, tone === "danger" ? 16 : 12);
+    Object.assign(context, { fillStyle: getColor(tone), globalAlpha: alert.is_clearing ? 0.12 : 0.28 }).fill();
+    context.globalAlpha = 1;
+    if (pixels.length < 2) continue;
+    context.beginPath();
+    for (const { x, y } of pixels) context.lineTo(x, y);
+    strokeCurrentPath(context, tone, 2, [5, 4]);
+  }
+}
+
+/** @type {(context: CanvasRenderingContext2D, viewport: Viewport, scene: Scene) => void} */
+function drawSelection(context, viewport, { selection, units }) {
+  const unit = selection && units.get(selection.id);
+  if (!unit?.point) return;
+  // Separate points, because the unit may have been anywhere between two of them.
+  const trackPixels = [...(selection?.track ?? []), unit.point].map((point) => viewport.toScreen(point));
+  const colorName = CONDITIONS[unit.condition].tone ?? "text";
+  context.beginPath();
+  for (const { x, y } of trackPixels) context.lineTo(x, y);
+  strokeCurrentPath(context, colorName, 1);
+  context.beginPath();
+  for (const pixel of trackPixels) addCircle(context, pixel, 1.8);
+  Object.assign(context, { fillStyle: getColor(colorName) }).fill();
+
+  context.font = `700 ${LABEL_FONT}`;
+  selection?.proofPoints.forEach((point, index) => {
+    if (!point) return;
+    // A stands above its point and B below, so that both show when the points are close.
+    const { x, y } = viewport.toScreen(point);
+    const labelY = y + (index === 0 ? -34 : 34);
+    context.fillStyle = getColor("danger");
+    context.fillRect(x - 0.75, y, 1.5, labelY - y);
+    context.fillRect(x - 8, labelY - 8, 16, 16);
+    Object.assign(context, { fillStyle: getColor("map") }).fillText("AB"[index], x - 4, labelY + 0.5);
+  });
+
+  context.beginPath();
+  addCircle(context, viewport.toScreen(unit.point), 19);
+  strokeCurrentPath(context, "text", 1.5);
+}
+
+/** @type {(context: CanvasRenderingContext2D, markers: Marker[]) => void} */
+function drawSymbols(context, markers) {
+  const ratio = devicePixelRatio;
+  // In a crowd, plain live units shrink, so that the others stand out.
+  const crowdScale = Math.min(Math.max(1.1 - markers.length / 1600, 0.65), 1);
+  for (const { unit, x, y, priority } of markers) {
+    const isDirected = unit.data.kind === "drone" && unit.condition === "live";
+    const course = (isDirected && computeVelocity(unit)?.course) || 0;
+    const scale = ratio * (priority === 0 ? crowdScale : 1);
+    const [cosine, sine] = [Math.cos(course) * scale, Math.sin(course) * scale];
+    context.setTransform(cosine, sine, -sine, cosine, x * ratio, y * ratio);
+    context.drawImage(
+      getSprite(unit.data.kind, unit.condition),
+      -SYMBOL_SIZE_PX / 2,
+      -SYMBOL_SIZE_PX / 2,
+      SYMBOL_SIZE_PX,
+      SYMBOL_SIZE_PX,
+    );
+  }
+  context.setTransform(ratio, 0, 0, ratio, 0, 0);
+}

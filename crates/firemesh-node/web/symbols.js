@@ -1,0 +1,101 @@
+// The units' symbols. The shape alone tells the kind and the condition; colour repeats it.
+
+import { getContext } from "./dom.js";
+import { CONDITIONS } from "./model.js";
+
+/** @import { Condition, Kind } from "./api.js" */
+
+export const SYMBOL_SIZE_PX = 32;
+
+const KIND_PATHS = {
+  crew: new Path2D("M4.5 0a4.5 4.5 0 1 0-9 0a4.5 4.5 0 1 0 9 0"),
+  drone: new Path2D("M0-7.5 5.5 6 0 3-5.5 6Z"),
+};
+const CIRCLE = "M11 0a11 11 0 1 0-22 0a11 11 0 1 0 22 0";
+
+/** @type {Partial<Record<Condition, {path: Path2D, dash?: number[]}>>} */
+const FRAMES = {
+  stale: { path: new Path2D(CIRCLE), dash: [4, 2.9] },
+  not_heard: { path: new Path2D(CIRCLE), dash: [1.5, 4.25] },
+  no_fix: { path: new Path2D("M-10.5-4v-6.5h6.5M4-10.5h6.5v6.5M10.5 4v6.5h-6.5M-4 10.5h-6.5v-6.5") },
+  suspect: { path: new Path2D("M0-13 13 0 0 13-13 0Z") },
+  untrusted: { path: new Path2D("M-10-10h20v20h-20ZM-10-10 10 10M10-10-10 10") },
+  revoked: { path: new Path2D(`${CIRCLE}M-7.8 7.8 7.8-7.8`) },
+};
+
+/** @type {Map<string, string>} */
+const colors = new Map();
+/** @type {Map<string, HTMLCanvasElement>} */
+const sprites = new Map();
+/** @type {WeakMap<HTMLCanvasElement, HTMLCanvasElement>} */
+const shownSprites = new WeakMap();
+
+export function clearThemeCache() {
+  colors.clear();
+  sprites.clear();
+}
+
+/** @param {string} name A colour variable of style.css. */
+export function getColor(name) {
+  const color = colors.get(name) ?? getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+  colors.set(name, color);
+  return color;
+}
+
+/**
+ * A drone's symbol points north.
+ * @param {Kind} kind
+ * @param {Condition} condition
+ */
+export function getSprite(kind, condition) {
+  const key = `${kind} ${condition} ${devicePixelRatio}`;
+  const sprite = sprites.get(key) ?? createSprite(kind, condition);
+  sprites.set(key, sprite);
+  return sprite;
+}
+
+/**
+ * @param {HTMLCanvasElement} canvas
+ * @param {Kind} kind
+ * @param {Condition} condition
+ */
+export function showSymbol(canvas, kind, condition) {
+  const sprite = getSprite(kind, condition);
+  if (shownSprites.get(canvas) === sprite) return;
+  shownSprites.set(canvas, sprite);
+  canvas.width = canvas.height = sprite.width;
+  getContext(canvas).drawImage(sprite, 0, 0);
+}
+
+/**
+ * @param {Kind} kind
+ * @param {Condition} condition
+ */
+function createSprite(kind, condition) {
+  const sprite = document.createElement("canvas");
+  // Twice the screen's resolution keeps a rotated sprite sharp.
+  sprite.width = sprite.height = Math.round(SYMBOL_SIZE_PX * Math.max(devicePixelRatio, 2));
+  const context = getContext(sprite);
+  const scale = sprite.width / SYMBOL_SIZE_PX;
+  context.setTransform(scale, 0, 0, scale, sprite.width / 2, sprite.width / 2);
+  context.lineJoin = "round";
+  const color = getColor(CONDITIONS[condition].tone ?? kind);
+  /** @type {(path: Path2D, style: string, width: number) => void} */
+  const strokePath = (path, style, width) => {
+    Object.assign(context, { strokeStyle: style, lineWidth: width }).stroke(path);
+  };
+
+  const frame = FRAMES[condition];
+  if (frame) {
+    strokePath(frame.path, getColor("map"), 4.5);
+    context.setLineDash(frame.dash ?? []);
+    strokePath(frame.path, color, 2);
+    context.setLineDash([]);
+  }
+  const isCurrent = condition === "live" || condition === "suspect";
+  strokePath(KIND_PATHS[kind], getColor("map"), 3);
+  context.fillStyle = isCurrent ? color : getColor("map");
+  context.fill(KIND_PATHS[kind]);
+  if (!isCurrent) strokePath(KIND_PATHS[kind], color, 1.6);
+  return sprite;
+}
