@@ -50,7 +50,10 @@ impl Daemon {
         let [command_sender, counter_sender, disk_sender] = std::array::from_fn(|_| sender.clone());
         let identity = Arc::clone(&credentials.identity);
         let handle = NodeHandle::new(
-            NodeState::new(identity.certificate.key.unit, identity.incident.slot_ms),
+            NodeState {
+                authority_public_key: Some(identity.incident.authority_public_key),
+                ..NodeState::new(identity.certificate.key.unit, identity.incident.slot_ms)
+            },
             move |command| command_sender.send_command(command),
         );
         let api_address = start_services(config, &handle)?;

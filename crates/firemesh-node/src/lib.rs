@@ -15,7 +15,7 @@ pub mod position;
 pub mod radio;
 pub mod shared;
 pub mod storage;
-mod udp_socket;
 pub mod tracks;
+mod udp_socket;
 mod verifier;
 mod warning;

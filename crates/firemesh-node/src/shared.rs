@@ -23,6 +23,8 @@ pub struct UnitState {
 pub struct NodeState {
     pub own_unit: UnitId,
     pub slot_ms: u32,
+    /// Lets the API verify and describe a proof.
+    pub authority_public_key: Option<[u8; 32]>,
     /// `None` while the node does not know GNSS time.
     pub time_base: Option<TimeBase>,
     /// Indexed by unit.
@@ -41,6 +43,7 @@ impl NodeState {
         Self {
             own_unit,
             slot_ms,
+            authority_public_key: None,
             time_base: None,
             units: Vec::new(),
             tracks: Tracks::default(),

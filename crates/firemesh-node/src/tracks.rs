@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use firemesh_types::{PictureEntry, UnitId, UnixMs};
+use firemesh_types::{Fix, PictureEntry, UnitId, UnixMs};
 
 pub const TRACK_INTERVAL_MS: UnixMs = 5000;
 /// Ten minutes, in 2 KiB for each unit.
@@ -29,6 +29,16 @@ struct Track {
     points: VecDeque<TrackPoint>,
 }
 
+impl From<Fix> for TrackPoint {
+    fn from(fix: Fix) -> Self {
+        Self {
+            time_ms: fix.time_ms,
+            latitude: fix.latitude,
+            longitude: fix.longitude,
+        }
+    }
+}
+
 impl Tracks {
     pub fn record_entry(&mut self, entry: &PictureEntry) {
         let Some(fix) = entry.report.fix else {
@@ -53,11 +63,7 @@ impl Tracks {
             track.points.pop_front();
         }
         track.next_time_ms = fix.time_ms.saturating_add(TRACK_INTERVAL_MS);
-        track.points.push_back(TrackPoint {
-            time_ms: fix.time_ms,
-            latitude: fix.latitude,
-            longitude: fix.longitude,
-        });
+        track.points.push_back(fix.into());
     }
 
     /// Returns the oldest point first.

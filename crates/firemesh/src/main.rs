@@ -6,6 +6,7 @@ mod inspect;
 mod node;
 mod perimeter_input;
 mod proof;
+mod remote;
 mod run;
 mod sim;
 
@@ -44,6 +45,12 @@ enum Command {
     /// Show how a receiver's log or a perimeter file is read.
     #[command(subcommand)]
     Inspect(inspect::InspectCommand),
+    /// Show the health of a running node and its mesh.
+    Status(remote::ShowArguments),
+    /// Show every unit as a running node sees it.
+    Picture(remote::ShowArguments),
+    /// Hand the authority's records to a running node, which spreads them.
+    Submit(remote::SubmitArguments),
     /// Handle proofs that a key signed conflicting updates.
     #[command(subcommand)]
     Proof(proof::ProofCommand),
@@ -59,6 +66,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => check::check_directory(&arguments.output_directory),
         Command::Authority(command) => authority::run_authority_command(command),
         Command::Inspect(command) => inspect::run_inspect_command(command),
+        Command::Status(arguments) => remote::show_status(&arguments),
+        Command::Picture(arguments) => remote::show_picture(&arguments),
+        Command::Submit(arguments) => remote::submit_records(&arguments),
         Command::Proof(command) => proof::run_proof_command(command),
     }
 }

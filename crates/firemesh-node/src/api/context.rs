@@ -1,16 +1,24 @@
 //! What the request handlers share.
 
+use std::sync::mpsc::{self, SyncSender, TryRecvError};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use axum::http::StatusCode;
 use firemesh_alerts::AlertMonitor;
 use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
 
 use super::basemap::Basemap;
+use super::error::ApiError;
 use super::perimeter::{LoadedPerimeter, PerimeterCache};
 use super::snapshot::Snapshot;
 use super::{AlertReport, ApiConfig, Picture, Status, read_token_file};
-use crate::handle::NodeHandle;
+use crate::handle::{Command, NodeHandle};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct Context {
     pub node: NodeHandle,
@@ -85,5 +93,31 @@ impl Context {
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
         cache.load(version, payload).map(Some)
+    }
+
+    /// Polls for the reply, because a blocking receive would stall every other client.
+    pub async fn request_reply<T>(
+        &self,
+        make_command: impl FnOnce(SyncSender<T>) -> Command,
+    ) -> Result<T, ApiError> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.node.send_command(make_command(sender));
+        let receive_reply = async move {
+            loop {
+                match receiver.try_recv() {
+                    Err(TryRecvError::Empty) => sleep(REPLY_POLL_INTERVAL).await,
+                    result => return result.ok(),
+                }
+            }
+        };
+        let reply = timeout(REPLY_TIMEOUT, receive_reply)
+            .await
+            .unwrap_or_default();
+        reply.ok_or_else(|| {
+            ApiError(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "the protocol thread did not answer".to_owned(),
+            )
+        })
     }
 }

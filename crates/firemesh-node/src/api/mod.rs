@@ -12,6 +12,7 @@ mod geojson;
 mod metrics;
 mod perimeter;
 mod picture;
+mod proof;
 mod records;
 mod routes;
 mod server;

@@ -10,7 +10,7 @@ use axum::{Json, Router, middleware};
 
 use super::context::Context;
 use super::error::ApiError;
-use super::{access, assets, basemap, events, geojson, metrics, records, track};
+use super::{access, assets, basemap, events, geojson, metrics, proof, records, track};
 use crate::clock::read_monotonic_clock;
 
 const CONTENT_SECURITY_POLICY: &str =
@@ -27,7 +27,8 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/perimeter", get(get_perimeter))
         .route("/v1/events", get(events::stream_events))
         .route("/v1/units/{id}/track", get(track::get_track))
-        .route("/v1/units/{id}/proof", get(records::get_proof))
+        .route("/v1/units/{id}/proof", get(proof::get_proof))
+        .route("/v1/units/{id}/proof.json", get(proof::describe_proof))
         .route("/v1/records", post(records::submit_records))
         .route("/v1/basemap", get(basemap::get_basemap))
         .route("/v1/basemap/{zoom}/{x}/{y}", get(basemap::get_tile))

@@ -13,6 +13,7 @@ use super::context::Context;
 use super::error::ApiError;
 use super::snapshot::Snapshot;
 use super::time::format_time;
+use crate::tracks::TrackPoint;
 
 #[derive(Serialize)]
 pub(super) struct Track {
@@ -22,10 +23,20 @@ pub(super) struct Track {
 }
 
 #[derive(Serialize)]
-struct Point {
+pub(super) struct Point {
     fix_time: Option<String>,
     latitude_deg: f64,
     longitude_deg: f64,
+}
+
+impl From<TrackPoint> for Point {
+    fn from(point: TrackPoint) -> Self {
+        Self {
+            fix_time: format_time(point.time_ms),
+            latitude_deg: f64::from(point.latitude) / COORDINATE_STEPS_PER_DEGREE,
+            longitude_deg: f64::from(point.longitude) / COORDINATE_STEPS_PER_DEGREE,
+        }
+    }
 }
 
 pub(super) async fn get_track(
@@ -38,14 +49,9 @@ pub(super) async fn get_track(
     let unit =
         unit.ok_or_else(|| ApiError(StatusCode::NOT_FOUND, format!("unit {id} is not enrolled")))?;
     let points = context.node.read_state(|state| state.tracks.get_points(id));
-    let points = points.iter().map(|point| Point {
-        fix_time: format_time(point.time_ms),
-        latitude_deg: f64::from(point.latitude) / COORDINATE_STEPS_PER_DEGREE,
-        longitude_deg: f64::from(point.longitude) / COORDINATE_STEPS_PER_DEGREE,
-    });
     Ok(Json(Track {
         id,
         trust: snapshot.get_trust(unit),
-        points: points.collect(),
+        points: points.into_iter().map(Point::from).collect(),
     }))
 }

@@ -1,0 +1,174 @@
+//! The token, the guards, bad requests and slow clients.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use firemesh_node::api::{self, ApiConfig, MAX_RECORD_FILE_BYTES, RECORD_FILE_CONTENT_TYPE};
+
+use crate::Server;
+use crate::incident::{RECORD_FILE, create_node};
+
+const TOKEN: &str = "0123456789abcdef";
+const RECORD_HEADER: (&str, &str) = ("content-type", RECORD_FILE_CONTENT_TYPE);
+
+fn get_start_error(api_table: &str) -> String {
+    format!("{:#}", Server::start(20, api_table).err().unwrap())
+}
+
+#[test]
+fn address_other_than_loopback_requires_a_token() {
+    let config = ApiConfig {
+        listen: "0.0.0.0:0".parse().unwrap(),
+        ..ApiConfig::default()
+    };
+    let error = api::start(&config, create_node(20)).unwrap_err();
+    assert!(error.to_string().contains("api.token_file is required"));
+}
+
+#[test]
+fn bad_configuration_is_refused_by_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let token_file = directory.path().join("token");
+    fs::write(&token_file, "short").unwrap();
+    assert!(get_start_error(&format!("token_file = {token_file:?}")).contains("16 or more"));
+    assert!(
+        get_start_error("alerts.crew_overdue_s = -1").contains("api.alerts.crew_overdue_s is -1")
+    );
+    assert!(
+        get_start_error(&format!("basemap.directory = {:?}", directory.path()))
+            .contains("holds no tiles")
+    );
+}
+
+#[test]
+fn token_guards_every_documented_path() {
+    let directory = tempfile::tempdir().unwrap();
+    let token_file = directory.path().join("token");
+    fs::write(&token_file, format!("\u{feff}{TOKEN}\r\n\r\n")).unwrap();
+    let server = Server::start(20, &format!("token_file = {token_file:?}")).unwrap();
+    for path in server.get_json("/v1/openapi.json")["paths"]
+        .as_object()
+        .unwrap()
+        .keys()
+    {
+        let path = path.replace(['{', '}'], "");
+        assert_eq!(server.get_status_code(&path, &[]), 401, "{path}");
+    }
+    let get_code = |token: &str| {
+        let headers = [
+            ("authorization", &*format!("Bearer {token}")),
+            ("host", "engine-7.local"),
+        ];
+        server.get_status_code("/v1/picture", &headers)
+    };
+    assert_eq!(
+        [TOKEN, &TOKEN[1..], "0123456789abcdeF", ""].map(get_code),
+        [200, 401, 401, 401]
+    );
+    assert_eq!(server.get_status_code("/", &[]), 200);
+}
+
+#[test]
+fn only_a_loopback_host_header_is_served_without_a_token() {
+    let server = Server::start(20, "").unwrap();
+    let get_code = |host| server.get_status_code("/v1/picture", &[("host", host)]);
+    assert_eq!(
+        ["LOCALHOST:7600", "127.0.0.1", "[::1]:7600"].map(get_code),
+        [200; 3]
+    );
+    assert_eq!(
+        [
+            "site.example",
+            "localhost.example:7600",
+            "127.0.0.1.example"
+        ]
+        .map(get_code),
+        [403; 3]
+    );
+}
+
+#[test]
+fn records_are_submitted_unless_the_post_is_cross_site_or_bad() {
+    let server = Server::start(20, "").unwrap();
+    let post = |headers: &[(&str, &str)], body: &[u8]| {
+        let mut response = server.send_request("/v1/records", headers, body);
+        (
+            response.status().as_u16(),
+            response.body_mut().read_to_string().unwrap(),
+        )
+    };
+    let own_origin = format!("http://{}", server.address);
+    assert_eq!(
+        post(&[RECORD_HEADER, ("origin", &own_origin)], RECORD_FILE),
+        (200, r#"{"record_count":2}"#.into())
+    );
+    assert_eq!(
+        post(&[RECORD_HEADER], b"other"),
+        (422, r#"{"error":"not a record file"}"#.into())
+    );
+    for origin in ["http://site.example", "http://127.0.0.1:1", "null"] {
+        assert_eq!(
+            post(&[RECORD_HEADER, ("origin", origin)], RECORD_FILE).0,
+            403
+        );
+    }
+    assert_eq!(post(&[("content-type", "text/plain")], RECORD_FILE).0, 415);
+    assert_eq!(
+        post(&[RECORD_HEADER], &vec![0; MAX_RECORD_FILE_BYTES + 1]).0,
+        413
+    );
+}
+
+#[test]
+fn bad_parameters_get_a_json_error() {
+    let server = Server::start(20, "").unwrap();
+    for (path, expected_code) in [
+        ("/v1/units/99999/track", 400),
+        ("/v1/units/500/track", 404),
+        ("/v1/units/0/proof", 404),
+        ("/v1/units/6/proof?key_epoch=1", 404),
+        ("/v1/units/6/proof?epoch=1", 400),
+        ("/v1/events?interval_ms=0", 400),
+        ("/v1/basemap/1/%2e%2e/0", 400),
+        ("/v2/picture", 404),
+    ] {
+        assert_eq!(server.get_status_code(path, &[]), expected_code, "{path}");
+        assert!(server.get_json(path)["error"].is_string(), "{path}");
+    }
+}
+
+#[test]
+fn stalled_event_client_is_disconnected_without_a_backlog_while_another_reads() {
+    let server = Server::start(600, "").unwrap();
+    let mut stalled = TcpStream::connect(server.address).unwrap();
+    stalled
+        .write_all(b"GET /v1/events?interval_ms=250 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        .unwrap();
+
+    // 40 pictures take 10 s, twice the send timeout.
+    let body = server
+        .send_request("/v1/events?interval_ms=250", &[], &[])
+        .into_body();
+    let lines = BufReader::new(body.into_reader())
+        .lines()
+        .map(Result::unwrap);
+    assert_eq!(
+        lines
+            .filter(|line| line == "event: picture")
+            .take(40)
+            .count(),
+        40
+    );
+
+    stalled
+        .set_read_timeout(Some(Duration::from_secs(10)))
+        .unwrap();
+    let mut backlog = Vec::new();
+    let result = stalled.take(2_000_000).read_to_end(&mut backlog);
+    assert_eq!(
+        result.unwrap_err().kind(),
+        std::io::ErrorKind::ConnectionReset
+    );
+}

@@ -1,0 +1,294 @@
+//! What each path returns.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+
+use firemesh_node::api::{Condition, Picture};
+use firemesh_node::tracks::MAX_TRACK_POINT_COUNT;
+use firemesh_types::{FeedEvent, UnitId};
+use serde_json::{Value, json};
+
+use crate::Server;
+use crate::incident::*;
+
+/// A slow test machine must not make live units stale.
+const API_TABLE: &str = "stale_after_ms = 15000";
+
+fn get_picture(server: &Server) -> Picture {
+    serde_json::from_value(server.get_json("/v1/picture")).unwrap()
+}
+
+fn assert_matches_openapi(server: &Server) {
+    let description = server.get_json("/v1/openapi.json");
+    let mut checked_count = 0;
+    for (path, item) in description["paths"].as_object().unwrap() {
+        let Some(operation) = item.get("get") else {
+            continue;
+        };
+        let path = path
+            .replace("{id}", &UNTRUSTED_UNIT.to_string())
+            .replace("{zoom}/{x}/{y}", "1/0/0");
+        let mut response = server.send_request(&path, &[], &[]);
+        let content_type = response.headers()["content-type"]
+            .to_str()
+            .unwrap()
+            .split(';')
+            .next()
+            .unwrap();
+        let documented = match response.status().as_u16() {
+            200 => &operation["responses"]["200"],
+            _ => &description["components"]["responses"]["Error"],
+        };
+        let content = documented["content"].get(content_type);
+        let Some(schema) = content
+            .unwrap_or_else(|| panic!("{path} returned {content_type}"))
+            .get("schema")
+        else {
+            continue;
+        };
+        let schema = json!({ "$ref": schema["$ref"], "components": description["components"] });
+        let validator = jsonschema::options()
+            .should_validate_formats(true)
+            .build(&schema)
+            .unwrap();
+        let body: Value = serde_json::from_reader(response.body_mut().as_reader()).unwrap();
+        assert!(
+            !body["error"]
+                .as_str()
+                .is_some_and(|error| error.starts_with("unknown path")),
+            "{path}"
+        );
+        if let Err(error) = validator.validate(&body) {
+            panic!("{path}: {error}");
+        }
+        checked_count += 1;
+    }
+    assert!(checked_count >= 8);
+}
+
+#[test]
+fn responses_match_the_openapi_description_with_and_without_time() {
+    let server = Server::start(600, API_TABLE).unwrap();
+    assert_matches_openapi(&server);
+    server
+        .node
+        .update_state(|state| (state.time_base, state.perimeter) = (None, None));
+    assert_matches_openapi(&server);
+}
+
+#[test]
+fn picture_lists_every_unit_once_with_its_condition() {
+    let picture = get_picture(&Server::start(20, API_TABLE).unwrap());
+    let find_unit = |id| {
+        picture
+            .units
+            .iter()
+            .find(|unit| unit.id == UnitId(id))
+            .unwrap()
+    };
+    let conditions = [
+        0,
+        STALE_UNIT,
+        NO_FIX_UNIT,
+        SUSPECT_UNIT,
+        UNTRUSTED_UNIT,
+        REVOKED_UNIT,
+    ]
+    .map(|id| find_unit(id).condition);
+    use Condition::*;
+    assert_eq!(
+        conditions,
+        [Live, Stale, NoFix, Suspect, Untrusted, Revoked]
+    );
+    let without_position: Vec<_> = (picture.units_without_position.iter())
+        .map(|unit| (unit.id.0, unit.condition))
+        .collect();
+    assert_eq!(
+        without_position,
+        [(NOT_HEARD_UNIT, NotHeard), (NO_POSITION_UNIT, NoFix)]
+    );
+    assert_eq!(picture.units.len(), 18);
+    assert_eq!(find_unit(MARKUP_UNIT).callsign, MARKUP_CALLSIGN);
+
+    let no_fix_unit = find_unit(NO_FIX_UNIT);
+    assert_eq!(
+        no_fix_unit.fix_time.as_deref(),
+        Some("2027-08-11T15:59:40.000Z")
+    );
+    let now: jiff::Timestamp = picture.time.as_ref().unwrap().parse().unwrap();
+    assert_eq!(
+        no_fix_unit.age_ms,
+        Some((now.as_millisecond() - START_TIME_MS + 20_000) as u64)
+    );
+    assert!(no_fix_unit.age_ms.unwrap() > no_fix_unit.last_heard_ms.unwrap() + 18_000);
+}
+
+#[test]
+fn nothing_looks_fresh_or_clear_while_the_time_is_unknown() {
+    let server = Server::start(20, API_TABLE).unwrap();
+    server.node.update_state(|state| state.time_base = None);
+    let picture = get_picture(&server);
+    assert_eq!(picture.units.len(), 18);
+    assert!(
+        (picture.units.iter())
+            .all(|unit| unit.age_ms.is_none() && unit.condition != Condition::Live)
+    );
+    assert_eq!(server.get_json("/v1/alerts")["alerts"], Value::Null);
+    let metrics = server.get_text("/metrics");
+    assert!(metrics.contains("firemesh_time_known 0\n"));
+    assert!(!metrics.contains("_age_") && !metrics.contains("firemesh_alerts"));
+}
+
+#[test]
+fn alerts_name_their_units_and_come_most_urgent_first() {
+    let report = Server::start(20, API_TABLE).unwrap().get_json("/v1/alerts");
+    let alerts = report["alerts"].as_array().unwrap();
+    let expected_alerts = [
+        ("inside_burned_ground", json!([BURNED_GROUND_UNIT])),
+        ("drone_conflict", json!(CONFLICT_UNITS)),
+        ("overdue", json!([STALE_UNIT])),
+    ];
+    let indexes = expected_alerts.map(|(kind, ids)| {
+        let index = alerts
+            .iter()
+            .position(|alert| alert["kind"] == kind && alert["unit_ids"] == ids);
+        index.unwrap_or_else(|| panic!("no {kind} in {report}"))
+    });
+    assert!(indexes.is_sorted());
+}
+
+#[test]
+fn perimeter_is_a_closed_counterclockwise_ring_with_version_and_age() {
+    let feature = &Server::start(20, API_TABLE)
+        .unwrap()
+        .get_json("/v1/perimeter")["features"][0];
+    assert_eq!(feature["properties"]["version"], 3);
+    assert!(feature["properties"]["mapped_age_ms"].as_u64().unwrap() >= 7_200_000);
+    let ring: Vec<[f64; 2]> =
+        serde_json::from_value(feature["geometry"]["coordinates"][0].clone()).unwrap();
+    assert_eq!(ring.first(), ring.last());
+    let [east, north] = [ring[0], ring[ring.len() / 4]];
+    assert!(east[0] > -121.15 && north[1] > 39.94, "{east:?} {north:?}");
+}
+
+#[test]
+fn unreadable_newer_perimeter_is_reported_and_replaces_the_old_one() {
+    let server = Server::start(20, API_TABLE).unwrap();
+    assert_eq!(server.get_json("/v1/status")["perimeter"]["version"], 3);
+    server.node.update_state(|state| {
+        state.apply_event(&FeedEvent::PerimeterSet {
+            version: 4,
+            payload: vec![99],
+        })
+    });
+    let status = server.get_json("/v1/status");
+    assert!(status["perimeter"].is_null());
+    assert!(
+        status["perimeter_error"]
+            .as_str()
+            .unwrap()
+            .contains("version 4")
+    );
+    assert_eq!(server.get_json("/v1/alerts")["has_perimeter"], false);
+}
+
+#[test]
+fn track_is_thinned_bounded_and_restarted_by_a_new_key() {
+    let server = Server::start(20, API_TABLE).unwrap();
+    let count_points = || {
+        server.get_json("/v1/units/0/track")["points"]
+            .as_array()
+            .unwrap()
+            .len()
+    };
+    let advance = |steps: std::ops::RangeInclusive<i64>| {
+        server.node.update_state(|state| {
+            steps.for_each(|step| move_units(state, START_TIME_MS + step * 500))
+        });
+    };
+    assert_eq!(count_points(), 25);
+    advance(1..=20);
+    assert_eq!(count_points(), 27);
+    advance(21..=2000);
+    assert_eq!(count_points(), MAX_TRACK_POINT_COUNT);
+    server.node.update_state(|state| {
+        let mut entry = state.units[0].as_ref().unwrap().entry.unwrap();
+        entry.key.epoch += 1;
+        state.apply_event(&FeedEvent::Shown(entry));
+    });
+    assert_eq!(count_points(), 1);
+}
+
+#[test]
+fn proof_is_returned_unchanged_and_described_only_if_it_verifies() {
+    let server = Server::start(20, API_TABLE).unwrap();
+    server
+        .node
+        .update_state(|state| state.authority_public_key = Some([1; 32]));
+    assert_eq!(
+        server
+            .get_text(&format!("/v1/units/{UNTRUSTED_UNIT}/proof"))
+            .as_bytes(),
+        PROOF_FILE
+    );
+    assert_eq!(
+        server.get_status_code(&format!("/v1/units/{UNTRUSTED_UNIT}/proof.json"), &[]),
+        500
+    );
+}
+
+#[test]
+fn metrics_count_dropped_frames_by_reason_and_units_by_condition() {
+    let metrics = Server::start(20, API_TABLE).unwrap().get_text("/metrics");
+    for line in [
+        "firemesh_dropped_frames_total{reason=\"bad_tag\"} 17",
+        "firemesh_dropped_frames_total{reason=\"duplicate\"} 4210",
+        "firemesh_units{condition=\"no_fix\"} 2",
+        "firemesh_alerts{kind=\"inside_burned_ground\"} 1",
+        "firemesh_frame_loss_ratio 0.38",
+    ] {
+        assert!(
+            metrics.lines().any(|other| other == line),
+            "no {line} in {metrics}"
+        );
+    }
+}
+
+#[test]
+fn event_stream_repeats_picture_alerts_and_status() {
+    let server = Server::start(20, API_TABLE).unwrap();
+    let body = server
+        .send_request("/v1/events?interval_ms=250", &[], &[])
+        .into_body();
+    let lines: Vec<_> = BufReader::new(body.into_reader())
+        .lines()
+        .take(11)
+        .map(Result::unwrap)
+        .collect();
+    let names: Vec<_> = lines
+        .iter()
+        .filter_map(|line| line.strip_prefix("event: "))
+        .collect();
+    assert_eq!(names, ["picture", "alerts", "status", "picture"]);
+    let [first, second] = [1, 10]
+        .map(|index| serde_json::from_str::<Picture>(&lines[index]["data: ".len()..]).unwrap());
+    assert!(second.time > first.time);
+}
+
+#[test]
+fn basemap_serves_the_tiles_of_its_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir_all(directory.path().join("12/668")).unwrap();
+    fs::write(directory.path().join("12/668/1552.jpg"), "tile").unwrap();
+    let api_table = format!(
+        "basemap = {{ directory = {:?}, attribution = 'USGS' }}",
+        directory.path()
+    );
+    let server = Server::start(20, &api_table).unwrap();
+    assert_eq!(
+        server.get_json("/v1/basemap"),
+        json!({ "zoom_levels": [12], "attribution": "USGS" })
+    );
+    assert_eq!(server.get_text("/v1/basemap/12/668/1552"), "tile");
+    assert_eq!(server.get_status_code("/v1/basemap/12/668/1553", &[]), 404);
+}

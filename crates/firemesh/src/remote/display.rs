@@ -1,0 +1,220 @@
+//! The status and the picture as text for a terminal.
+
+use std::cmp::Reverse;
+
+use comfy_table::{CellAlignment, Table, presets};
+use firemesh_node::api::{Condition, Picture, Status, to_variant_name};
+
+const UNKNOWN: &str = "unknown";
+const PICTURE_HEADER: [&str; 10] = [
+    "ID",
+    "CALLSIGN",
+    "KIND",
+    "CONDITION",
+    "AGE",
+    "HEARD",
+    "LATITUDE",
+    "LONGITUDE",
+    "HAE (m)",
+    "SPEED (m/s)",
+];
+const FIRST_NUMERIC_COLUMN: usize = 4;
+
+pub fn format_status(status: &Status) -> String {
+    let (mesh, protocol) = (&status.mesh, &status.mesh.protocol);
+    let callsign = escape_controls(status.callsign.as_deref().unwrap_or(UNKNOWN));
+    let mut time = status.time.as_deref().unwrap_or(UNKNOWN).to_owned();
+    if protocol.has_time_conflict {
+        time += " (the receiver's time contradicts it)";
+    }
+    let role = match (protocol.is_relay, &mesh.primary_relay_callsign) {
+        (true, _) => "this node".to_owned(),
+        (false, Some(relay)) => escape_controls(relay),
+        (false, None) => "none".to_owned(),
+    };
+    let format_percent = |fraction: f64| format!("{:.1}%", fraction * 100.0);
+    let airtime = format!(
+        "{} sent, {} heard{}",
+        format_percent(mesh.sent_airtime_fraction),
+        format_percent(mesh.heard_airtime_fraction),
+        if protocol.is_congested {
+            ", congested"
+        } else {
+            ""
+        }
+    );
+    let unit_counts = status.unit_counts.iter().rev();
+    let unit_counts =
+        unit_counts.map(|(condition, &count)| (to_variant_name(condition), count as u64));
+    let ages = status.age_ms.map_or(UNKNOWN.to_owned(), |age| {
+        let [p50, p99, max] = [age.p50, age.p99, age.max].map(Some).map(format_age);
+        format!("p50 {p50}, p99 {p99}, max {max}")
+    });
+    let perimeter = match (&status.perimeter, &status.perimeter_error) {
+        (Some(perimeter), _) => format!(
+            "{}, version {}, mapping age {}",
+            escape_controls(&perimeter.name),
+            perimeter.version,
+            format_age(perimeter.mapped_age_ms)
+        ),
+        (None, error) => error.as_deref().unwrap_or("none").to_owned(),
+    };
+    let rows = [
+        (
+            "Node",
+            format!("{callsign} (id {}), firemesh {}", status.id, status.version),
+        ),
+        ("GNSS time", time),
+        ("Own updates", to_variant_name(&protocol.signing)),
+        (
+            "Relay",
+            format!("{role}; {} heard", protocol.heard_relay_count),
+        ),
+        (
+            "Frame loss",
+            protocol
+                .frame_loss
+                .map_or(UNKNOWN.to_owned(), format_percent),
+        ),
+        ("Airtime", airtime),
+        ("Hop key epoch", protocol.hop_key_epoch.to_string()),
+        ("Units", format_counts(unit_counts)),
+        ("Position age", ages),
+        ("Perimeter", perimeter),
+        (
+            "Dropped frames",
+            format_counts(protocol.dropped_frames.clone()),
+        ),
+    ];
+    rows.map(|(name, value)| format!("{name:<16}{value}"))
+        .join("\n")
+}
+
+/// Lists first the units that are not live, then the oldest positions.
+pub fn format_picture(picture: &Picture) -> String {
+    let mut rows = Vec::new();
+    for unit in &picture.units_without_position {
+        let heard = unit
+            .sequence
+            .map_or("never".to_owned(), |_| format_age(unit.last_heard_ms));
+        let cells = vec![
+            unit.id.to_string(),
+            escape_controls(&unit.callsign),
+            to_variant_name(&unit.kind),
+            format_condition(unit.condition),
+            "-".to_owned(),
+            heard,
+        ];
+        rows.push(((unit.condition, Reverse(u64::MAX)), cells));
+    }
+    for unit in &picture.units {
+        let speed_mps = (unit.velocity_north_mps.zip(unit.velocity_east_mps))
+            .map(|(north, east)| north.hypot(east));
+        let cells = vec![
+            unit.id.to_string(),
+            escape_controls(&unit.callsign),
+            to_variant_name(&unit.kind),
+            format_condition(unit.condition),
+            format_age(unit.age_ms),
+            format_age(unit.last_heard_ms),
+            format!("{:.5}", unit.latitude_deg),
+            format!("{:.5}", unit.longitude_deg),
+            unit.altitude_hae_m
+                .map_or("-".to_owned(), |altitude| format!("{altitude:.0}")),
+            speed_mps.map_or("-".to_owned(), |speed| format!("{speed:.1}")),
+        ];
+        rows.push((
+            (unit.condition, Reverse(unit.age_ms.unwrap_or(u64::MAX))),
+            cells,
+        ));
+    }
+    rows.sort_by_key(|(order, _)| *order);
+
+    let mut table = Table::new();
+    table
+        .load_style(presets::NOTHING)
+        .set_header(PICTURE_HEADER);
+    table.add_rows(rows.into_iter().map(|(_, cells)| cells));
+    for (index, column) in table.column_iter_mut().enumerate() {
+        column.set_padding((0, 2));
+        if index >= FIRST_NUMERIC_COLUMN {
+            column.set_cell_alignment(CellAlignment::Right);
+        }
+    }
+    table.trim_fmt()
+}
+
+fn format_condition(condition: Condition) -> String {
+    let name = to_variant_name(&condition);
+    if condition == Condition::Live {
+        name
+    } else {
+        name.to_uppercase()
+    }
+}
+
+/// Rounds up, so that an age is never understated.
+fn format_age(age_ms: Option<u64>) -> String {
+    match age_ms {
+        None => UNKNOWN.to_owned(),
+        Some(age_ms @ ..100_000) => format!("{:.1} s", age_ms.div_ceil(100) as f64 / 10.0),
+        Some(age_ms @ ..6_000_000) => format!("{} min", age_ms.div_ceil(60_000)),
+        Some(age_ms) => format!("{:.1} h", age_ms.div_ceil(360_000) as f64 / 10.0),
+    }
+}
+
+fn format_counts(counts: impl IntoIterator<Item = (String, u64)>) -> String {
+    let counts = counts.into_iter().filter(|(_, count)| *count > 0);
+    let items: Vec<_> = counts
+        .map(|(name, count)| format!("{count} {name}"))
+        .collect();
+    if items.is_empty() {
+        "none".to_owned()
+    } else {
+        items.join(", ")
+    }
+}
+
+/// Keeps a callsign from sending commands to the terminal.
+fn escape_controls(text: &str) -> String {
+    text.replace(char::is_control, "\u{fffd}")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn ages_round_up() {
+        let ages_ms = [None, Some(0), Some(1001), Some(120_001), Some(7_200_001)];
+        assert_eq!(
+            ages_ms.map(format_age),
+            ["unknown", "0.0 s", "1.1 s", "3 min", "2.1 h"]
+        );
+    }
+
+    #[test]
+    fn picture_lists_problems_first_without_control_characters() {
+        let make_unit = |id: u16, callsign: &str, condition: &str, age_ms: u64| {
+            json!({
+                "id": id, "callsign": callsign, "kind": "crew", "condition": condition, "trust": "trusted",
+                "key_epoch": 0, "sequence": 1, "has_fix": true, "age_ms": age_ms, "last_heard_ms": age_ms,
+                "latitude_deg": 39.9, "longitude_deg": -121.2,
+            })
+        };
+        let units = [
+            make_unit(0, "A", "live", 500),
+            make_unit(1, "B\u{1b}[2J\n", "live", 900),
+            make_unit(2, "C", "untrusted", 100),
+        ];
+        let picture = json!({ "own_id": 0, "stale_after_ms": 5000, "units": units, "units_without_position": [] });
+        let text = format_picture(&serde_json::from_value(picture).unwrap());
+        let callsigns: Vec<_> = text
+            .lines()
+            .map(|line| line.split_whitespace().nth(1).unwrap())
+            .collect();
+        assert_eq!(callsigns, ["CALLSIGN", "C", "B\u{fffd}[2J\u{fffd}", "A"]);
+    }
+}

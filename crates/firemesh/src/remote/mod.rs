@@ -1,0 +1,147 @@
+//! The commands that talk to a running node through its API.
+
+mod client;
+mod display;
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use firemesh_node::api::{MAX_RECORD_FILE_BYTES, Picture, SubmitReceipt};
+use firemesh_types::UnitId;
+use serde::de::DeserializeOwned;
+
+use self::client::NodeClient;
+
+#[derive(Args)]
+pub struct ShowArguments {
+    /// Print the API's JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    client: NodeClient,
+}
+
+#[derive(Args)]
+pub struct ProofExportArguments {
+    /// The unit's callsign or id.
+    unit: String,
+    /// The file to create.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// The epoch of the marked key [default: the newest].
+    #[arg(long, value_name = "EPOCH")]
+    key_epoch: Option<u16>,
+    #[command(flatten)]
+    client: NodeClient,
+}
+
+#[derive(Args)]
+pub struct SubmitArguments {
+    /// A record file that `firemesh authority` wrote.
+    file: PathBuf,
+    #[command(flatten)]
+    client: NodeClient,
+}
+
+pub fn show_status(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
+    show_resource(arguments, "/v1/status", display::format_status)
+}
+
+pub fn show_picture(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
+    show_resource(arguments, "/v1/picture", display::format_picture)
+}
+
+pub fn export_proof(arguments: &ProofExportArguments) -> anyhow::Result<ExitCode> {
+    let ProofExportArguments {
+        unit,
+        output,
+        key_epoch,
+        client,
+    } = arguments;
+    let id = find_unit(&parse_response(&client.get("/v1/picture")?)?, unit)?;
+    let query = key_epoch.map_or_else(String::new, |epoch| format!("?key_epoch={epoch}"));
+    let proof = client.get(&format!("/v1/units/{id}/proof{query}"))?;
+    let mut file =
+        File::create_new(output).with_context(|| format!("cannot create {}", output.display()))?;
+    if let Err(error) = file.write_all(&proof).and_then(|()| file.sync_all()) {
+        let _ = fs::remove_file(output);
+        bail!("cannot write {}: {error}", output.display());
+    }
+    print_text(&format!(
+        "Wrote the proof against unit {id} to {}",
+        output.display()
+    ))
+}
+
+pub fn submit_records(arguments: &SubmitArguments) -> anyhow::Result<ExitCode> {
+    let name = arguments.file.display();
+    let mut records = Vec::new();
+    File::open(&arguments.file)
+        .and_then(|file| {
+            file.take(MAX_RECORD_FILE_BYTES as u64 + 1)
+                .read_to_end(&mut records)
+        })
+        .with_context(|| format!("cannot read {name}"))?;
+    ensure!(
+        records.len() <= MAX_RECORD_FILE_BYTES,
+        "{name} is over the limit of {MAX_RECORD_FILE_BYTES} bytes"
+    );
+    let response = arguments
+        .client
+        .post_records(&records)
+        .with_context(|| format!("cannot submit {name}"))?;
+    let SubmitReceipt { record_count } = parse_response(&response)?;
+    print_text(&format!(
+        "Records verified and handed to the mesh: {record_count}"
+    ))
+}
+
+fn show_resource<T: DeserializeOwned>(
+    arguments: &ShowArguments,
+    path: &str,
+    format: fn(&T) -> String,
+) -> anyhow::Result<ExitCode> {
+    let response = arguments.client.get(path)?;
+    let resource = parse_response(&response)?;
+    print_text(&if arguments.json {
+        String::from_utf8(response)?
+    } else {
+        format(&resource)
+    })
+}
+
+fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T> {
+    serde_json::from_slice(response)
+        .context("the response is not from this version of the firemesh API")
+}
+
+fn find_unit(picture: &Picture, name: &str) -> anyhow::Result<UnitId> {
+    let positioned = picture.units.iter().map(|unit| (unit.id, &unit.callsign));
+    let others = (picture.units_without_position.iter()).map(|unit| (unit.id, &unit.callsign));
+    let lowercase_name = name.to_lowercase();
+    let ids: Vec<_> = (positioned.chain(others))
+        .filter(|(id, callsign)| {
+            callsign.to_lowercase() == lowercase_name || id.to_string() == name
+        })
+        .map(|(id, _)| id)
+        .collect();
+    match ids[..] {
+        [id] => Ok(id),
+        [] => bail!("no unit has the callsign or id {name:?}"),
+        [first, second, ..] => bail!(
+            "{name:?} matches the units with ids {first} and {second}; give the other of callsign and id"
+        ),
+    }
+}
+
+/// A reader that stops early, as `head` does, is not an error.
+fn print_text(text: &str) -> anyhow::Result<ExitCode> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
+}
