@@ -52,6 +52,7 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
     all_pairs.merge(&latencies.lossy);
     let header = &world.header;
     Ok(Report {
+        generator: concat!("firemesh ", env!("CARGO_PKG_VERSION")),
         scenario: header.scenario.clone(),
         mode: header.mode,
         protocol: header.protocol.clone(),

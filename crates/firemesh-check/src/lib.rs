@@ -38,11 +38,12 @@ pub fn check_record(output_directory: &Path) -> anyhow::Result<Report> {
 /// Judges the record in `output_directory`, and writes `report.json` and `report.html` there.
 pub fn check_and_write(output_directory: &Path) -> anyhow::Result<Report> {
     let world = World::read(output_directory)?;
+    record::list_reports(output_directory)?;
     let report = checker::check_world(&world)?;
     let json = serde_json::to_string_pretty(&report)? + "\n";
     for (name, content) in [
-        ("report.json", json),
-        ("report.html", html::render_page(&world, &report)),
+        (record::JSON_REPORT_NAME, json),
+        (record::HTML_REPORT_NAME, html::render_page(&world, &report)),
     ] {
         let path = output_directory.join(name);
         fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;

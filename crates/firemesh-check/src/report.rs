@@ -14,6 +14,8 @@ pub const INFINITE_MS: u64 = 1_000_000_000;
 /// Times named `time_s` are scenario seconds. A figure is `None` if nothing was there to measure.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
+    /// The program and its version. It comes first, to identify the file.
+    pub generator: &'static str,
     pub scenario: String,
     pub mode: Mode,
     pub protocol: String,

@@ -21,7 +21,7 @@ pub fn render_page(world: &World, report: &Report) -> String {
     let events = events::list_events(world);
     let page = html! {
         (DOCTYPE)
-        html lang="en" {
+        html data-generator=(report.generator) lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use super::{HarnessMicros, RECORD_VERSION, validate_time};
 
+pub(super) const MAGIC_PREFIX: &str = "FMR";
 const MAGIC: [u8; 4] = [b'F', b'M', b'R', RECORD_VERSION];
 
 /// Holds no descriptor between writes, so that one process can write thousands of streams.

@@ -8,7 +8,7 @@ use firemesh_types::{MAX_UNIT_COUNT, UnitKind, UnixMs};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::{RECORD_VERSION, get_record_directory};
+use super::{HEADER_NAME, RECORD_VERSION, get_record_directory};
 
 const MAX_DURATION_S: f64 = 1e6;
 /// The checker holds about 250 bytes for each update.
@@ -110,12 +110,12 @@ impl Header {
             version: RECORD_VERSION,
             header: self,
         };
-        let path = get_record_directory(output_directory).join("header.json");
+        let path = get_record_directory(output_directory).join(HEADER_NAME);
         fs::write(path, serde_json::to_vec_pretty(&file)?)
     }
 
     pub(crate) fn read(output_directory: &Path) -> anyhow::Result<Self> {
-        let path = get_record_directory(output_directory).join("header.json");
+        let path = get_record_directory(output_directory).join(HEADER_NAME);
         let parse = || {
             let bytes = fs::read(&path)?;
             let version = serde_json::from_slice::<HeaderFile<IgnoredAny>>(&bytes)?.version;

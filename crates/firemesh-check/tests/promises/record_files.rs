@@ -3,8 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use firemesh_check::check_record;
-use firemesh_check::record::{DiskMode, TruthEvent, TruthWriter, get_record_directory};
+use firemesh_check::record::{
+    DiskMode, TruthEvent, TruthWriter, create_record_directory, get_record_directory,
+};
+use firemesh_check::{check_and_write, check_record};
 use rand::{Rng, SeedableRng};
 
 use crate::fixture::*;
@@ -124,4 +126,41 @@ fn an_unreadable_record_is_refused_with_its_file_and_cause() {
         *bytes = br#"{"version": 2, "header": {}}"#.to_vec()
     });
     assert_error(["header.json", "version is 2"]);
+}
+
+#[test]
+fn a_new_run_removes_an_earlier_run_and_nothing_else() {
+    for name in [
+        "record/notes.txt",
+        "record/header.json",
+        "record/feed-0-0.bin",
+        "report.json",
+        "report.html",
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let output = directory.path();
+        Run::new(2, 5.0).play().write(output);
+        check_and_write(output).unwrap();
+        check_and_write(output).unwrap();
+        fs::write(output.join(name), "{ a user's file").unwrap();
+        assert!(
+            create_record_directory(output)
+                .unwrap_err()
+                .to_string()
+                .contains(name)
+        );
+        assert_eq!(check_and_write(output).is_ok(), name.ends_with(".txt"));
+        assert_eq!(
+            fs::read_to_string(output.join(name)).unwrap(),
+            "{ a user's file"
+        );
+        assert!(output.join("record/truth-test.bin").exists());
+
+        fs::remove_file(output.join(name)).unwrap();
+        create_record_directory(output).unwrap();
+        assert_eq!(
+            [output, &output.join("record")].map(|path| fs::read_dir(path).unwrap().count()),
+            [1, 0]
+        );
+    }
 }
