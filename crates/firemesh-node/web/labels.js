@@ -12,54 +12,83 @@ const LABEL_CELL_PX = 8;
 const MAX_LABEL_COUNT = 120;
 const MAX_LABEL_CALLSIGN_LENGTH = 24;
 export const LABEL_FONT = "11px system-ui, sans-serif";
+/** An important unit's label may move this far out, on a leader line, to find a free area. */
+const LEADER_LENGTHS_PX = [17, 36, 60, 90];
+const SIDEWAYS_DIRECTIONS = [
+  [1, 0],
+  [-1, 0],
+];
+const ALL_DIRECTIONS = [...SIDEWAYS_DIRECTIONS, [0.7, -0.7], [-0.7, -0.7], [0.7, 0.7], [-0.7, 0.7]];
+/** Bounds the search when nearly every unit is important, as after a partition. */
+const MAX_LEADER_SEARCH_COUNT = 60;
+const PLAIN_LABEL_GAP_PX = 12;
+const MIN_LABEL_WIDTH_PX = 60;
 
 /**
- * Labels units in order of importance. A label never covers another label, or a symbol that is as
- * important as its own.
+ * Labels the markers in order while there is room. A label covers no other label and no symbol.
  * @type {(context: CanvasRenderingContext2D, viewport: Viewport, markers: Marker[], ownId: number | null) => void}
  */
 export function drawLabels(context, viewport, markers, ownId) {
   const grid = new OccupancyGrid(viewport.width, viewport.height);
-  const occupySymbols = (/** @type {Marker[]} */ group) => group.forEach(({ x, y }) => grid.occupy(x - 4, y - 4, 8, 8));
-  const importantMarkers = markers.filter((marker) => marker.priority > 0);
-  const plainMarkers = markers.slice(importantMarkers.length);
+  for (const { x, y } of markers) grid.occupy(x - 4, y - 4, 8, 8);
   let labelCount = 0;
-  for (const group of [importantMarkers, plainMarkers]) {
-    occupySymbols(group);
-    context.font = group === importantMarkers ? `600 ${LABEL_FONT}` : LABEL_FONT;
-    for (const { unit, x, y, priority } of group) {
-      if (labelCount === MAX_LABEL_COUNT) return;
-      const gapPx = priority > 0 ? 17 : 12;
-      const top = y - LABEL_HEIGHT_PX / 2;
-      // Measuring text costs more than this test, which most units in a crowd fail.
-      if (priority === 0 && ![x + gapPx, x - gapPx - 60].some((left) => grid.isFree(left, top, 60, LABEL_HEIGHT_PX)))
-        continue;
-      const { label, tone } = CONDITIONS[unit.condition];
-      const name =
-        unit.data.callsign.slice(0, MAX_LABEL_CALLSIGN_LENGTH) + (unit.data.id === ownId ? " (this unit) " : " ");
-      const detail = (tone ? `${label.toUpperCase()} ` : "") + formatAge(unit.ageMs);
-      const nameWidth = context.measureText(name).width + 2;
-      const width = nameWidth + context.measureText(detail).width + 8;
-      const candidates = [
-        [x + gapPx, top],
-        [x - gapPx - width, top],
-      ];
-      if (priority > 0) candidates.push([x - width / 2, y - gapPx - LABEL_HEIGHT_PX], [x - width / 2, y + gapPx]);
-      const corner = candidates.find(([left, top]) => grid.isFree(left, top, width, LABEL_HEIGHT_PX));
-      if (!corner) continue;
-      const [left, labelTop] = corner;
-      grid.occupy(left, labelTop, width, LABEL_HEIGHT_PX);
-      labelCount++;
-      Object.assign(context, {
-        fillStyle: getColor(priority > 0 ? "panel" : "map"),
-        globalAlpha: priority > 0 ? 0.92 : 0.6,
-      });
-      context.fillRect(left, labelTop, width, LABEL_HEIGHT_PX);
-      const baseline = labelTop + LABEL_HEIGHT_PX / 2 + 0.5;
-      Object.assign(context, { fillStyle: getColor("text"), globalAlpha: 1 }).fillText(name, left + 4, baseline);
-      Object.assign(context, { fillStyle: getColor(tone ?? "muted") }).fillText(detail, left + 4 + nameWidth, baseline);
+  context.setLineDash([]);
+  for (const [index, marker] of markers.entries()) {
+    if (labelCount === MAX_LABEL_COUNT) return;
+    const isImportant = marker.priority > 0;
+    const hasLeader = isImportant && index < MAX_LEADER_SEARCH_COUNT;
+    // Measuring text costs more than this test, which most units in a crowd fail.
+    if (!findLabelArea(grid, marker, MIN_LABEL_WIDTH_PX, hasLeader)) continue;
+
+    const { unit } = marker;
+    const { label, tone } = CONDITIONS[unit.condition];
+    const name =
+      unit.data.callsign.slice(0, MAX_LABEL_CALLSIGN_LENGTH) + (unit.data.id === ownId ? " (this unit) " : " ");
+    const detail = (tone ? `${label.toUpperCase()} ` : "") + formatAge(unit.ageMs);
+    context.font = isImportant ? `600 ${LABEL_FONT}` : LABEL_FONT;
+    const nameWidth = context.measureText(name).width + 2;
+    const width = nameWidth + context.measureText(detail).width + 8;
+    const area = findLabelArea(grid, marker, width, hasLeader);
+    if (!area) continue;
+    const { left, top, anchorX } = area;
+    const middle = top + LABEL_HEIGHT_PX / 2;
+    grid.occupy(left, top, width, LABEL_HEIGHT_PX);
+    labelCount++;
+
+    Object.assign(context, { fillStyle: getColor(isImportant ? "panel" : "map"), globalAlpha: isImportant ? 1 : 0.7 });
+    context.fillRect(left, top, width, LABEL_HEIGHT_PX);
+    context.globalAlpha = 1;
+    if (isImportant) {
+      context.beginPath();
+      context.moveTo(marker.x, marker.y);
+      context.lineTo(anchorX, middle);
+      context.rect(left, top, width, LABEL_HEIGHT_PX);
+      Object.assign(context, { strokeStyle: getColor(tone ?? "muted"), lineWidth: 1 }).stroke();
+    }
+    Object.assign(context, { fillStyle: getColor("text") }).fillText(name, left + 4, middle + 0.5);
+    Object.assign(context, { fillStyle: getColor(tone ?? "muted") }).fillText(
+      detail,
+      left + 4 + nameWidth,
+      middle + 0.5,
+    );
+  }
+}
+
+/**
+ * @param {OccupancyGrid} grid
+ * @param {Marker} marker
+ * @param {number} width
+ * @param {boolean} hasLeader
+ */
+function findLabelArea(grid, { x, y }, width, hasLeader) {
+  for (const distancePx of hasLeader ? LEADER_LENGTHS_PX : [PLAIN_LABEL_GAP_PX]) {
+    for (const [east, south] of hasLeader ? ALL_DIRECTIONS : SIDEWAYS_DIRECTIONS) {
+      const anchorX = x + east * distancePx;
+      const [left, top] = [east > 0 ? anchorX : anchorX - width, y + south * distancePx - LABEL_HEIGHT_PX / 2];
+      if (grid.isFree(left, top, width, LABEL_HEIGHT_PX)) return { left, top, anchorX };
     }
   }
+  return null;
 }
 
 /** Which parts of the screen hold a label or a symbol. */

@@ -98,6 +98,8 @@ function updateDisplay() {
   alertList.update(snapshot.report, isConnected);
   rollCall.update(scene.units, scene.selection?.id);
   unitCard.update(scene.units, snapshot.status);
+  const cardWidth = getElement("unit-card").offsetWidth;
+  viewport.coveredWidth = cardWidth < viewport.width / 2 ? cardWidth : 0;
   if (isAutoFitting && !isIncidentInView()) viewport.fitPoints(listIncidentPoints());
   requestDraw();
 }
@@ -138,8 +140,8 @@ function isIncidentInView() {
  */
 function focusUnits(ids) {
   isAutoFitting = false;
-  viewport.fitPoints(ids.flatMap((id) => scene.units.get(id)?.point ?? []));
   unitCard.selectUnit(ids[0]);
+  viewport.fitPoints(ids.flatMap((id) => scene.units.get(id)?.point ?? []));
 }
 
 /** @type {(from: Point, to: Point, factor: number) => void} */
@@ -151,6 +153,7 @@ function transformView(from, to, factor) {
 
 /** @param {Point} pixel */
 function selectNearestUnit(pixel) {
+  isAutoFitting = false;
   let [nearestId, nearestDistancePx] = [/** @type {number | undefined} */ (undefined), TAP_RADIUS_PX];
   for (const [id, { point }] of scene.units) {
     if (!point) continue;

@@ -79,8 +79,8 @@ export function drawScene(canvas, viewport, scene) {
   drawVelocityVectors(context, viewport, markers);
   drawAlerts(context, viewport, scene);
   drawSelection(context, viewport, scene);
+  drawLabels(context, viewport, [...markers].reverse(), scene.ownId);
   drawSymbols(context, markers);
-  drawLabels(context, viewport, markers.reverse(), scene.ownId);
 }
 
 /**
@@ -207,7 +207,6 @@ function drawAlerts(context, viewport, scene) {
 function drawSelection(context, viewport, { selection, units }) {
   const unit = selection && units.get(selection.id);
   if (!unit?.point) return;
-  // Separate points, because the unit may have been anywhere between two of them.
   const trackPixels = [...(selection?.track ?? []), unit.point].map((point) => viewport.toScreen(point));
   const colorName = CONDITIONS[unit.condition].tone ?? "text";
   context.beginPath();
@@ -237,12 +236,14 @@ function drawSelection(context, viewport, { selection, units }) {
 /** @type {(context: CanvasRenderingContext2D, markers: Marker[]) => void} */
 function drawSymbols(context, markers) {
   const ratio = devicePixelRatio;
-  // In a crowd, plain live units shrink, so that the others stand out.
-  const crowdScale = Math.min(Math.max(1.1 - markers.length / 1600, 0.65), 1);
+  // The more symbols share a priority, the smaller they are, so that the rare ones stand out.
+  /** @type {number[]} */
+  const counts = [];
+  for (const { priority } of markers) counts[priority] = (counts[priority] ?? 0) + 1;
   for (const { unit, x, y, priority } of markers) {
     const isDirected = unit.data.kind === "drone" && unit.condition === "live";
     const course = (isDirected && computeVelocity(unit)?.course) || 0;
-    const scale = ratio * (priority === 0 ? crowdScale : 1);
+    const scale = ratio * Math.min(Math.max(1.1 - counts[priority] / (priority === 0 ? 1600 : 400), 0.6), 1);
     const [cosine, sine] = [Math.cos(course) * scale, Math.sin(course) * scale];
     context.setTransform(cosine, sine, -sine, cosine, x * ratio, y * ratio);
     context.drawImage(

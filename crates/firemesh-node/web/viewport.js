@@ -44,6 +44,8 @@ export class Viewport {
   worldSizePx = MIN_WORLD_SIZE_PX;
   width = 0;
   height = 0;
+  /** The width at the left edge that a panel covers, which `fitPoints` avoids. */
+  coveredWidth = 0;
 
   /** @param {Point} point */
   toScreen({ x, y }) {
@@ -87,13 +89,15 @@ export class Viewport {
       [west, east] = [Math.min(west, x), Math.max(east, x)];
       [north, south] = [Math.min(north, point.y), Math.max(south, point.y)];
     }
-    this.center = { x: points[0].x + (west + east) / 2, y: (north + south) / 2 };
-    const [width, height] = [this.width, this.height].map((size) => Math.max(size - 2 * FIT_MARGIN_PX, 1));
+    const [width, height] = [this.width - this.coveredWidth, this.height].map((size) =>
+      Math.max(size - 2 * FIT_MARGIN_PX, 1),
+    );
     this.worldSizePx = clamp(
       Math.min(width / (east - west), height / (south - north)),
       MIN_WORLD_SIZE_PX,
       MAX_FITTED_WORLD_SIZE_PX,
     );
+    this.center = { x: points[0].x + (west + east - this.coveredWidth / this.worldSizePx) / 2, y: (north + south) / 2 };
   }
 }
 
