@@ -1,5 +1,6 @@
 //! The enrolled units of a scenario, and the authority that certifies them.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -42,28 +43,41 @@ impl Fleet {
     pub fn enroll(scenario: &Scenario) -> anyhow::Result<Self> {
         let mut rng = derive_rng(scenario.seed, "keys", 0);
         let mut authority = Authority::new(&rng.random(), scenario.get_slot_ms());
-        let mut members = Vec::new();
-        let mut initial_hop_key = None;
-        for (group_index, group) in scenario.groups.iter().enumerate() {
-            for _ in 0..group.count {
-                let callsign = format_callsign(&group.name, members.len());
-                let identity = authority.enroll(&callsign, group.kind, &rng.random())?;
-                initial_hop_key = Some(identity.hop_key);
-                members.push(Member {
-                    callsign,
-                    group_index,
-                    key: identity.certificate.key,
-                    identity: identity.encode(),
-                });
-            }
-        }
+        let groups = scenario.groups.iter().enumerate();
+        let group_indexes: Vec<usize> = groups
+            .flat_map(|(index, group)| repeat_n(index, group.count))
+            .collect();
+        let units: Vec<_> = (group_indexes
+            .iter()
+            .map(|&index| &scenario.groups[index])
+            .enumerate())
+        .map(|(unit_index, group)| {
+            (
+                format_callsign(&group.name, unit_index),
+                group.kind,
+                rng.random(),
+            )
+        })
+        .collect();
+        let identities = authority.enroll_all(&units)?;
+        let members: Vec<Member> = (identities.iter().zip(group_indexes))
+            .map(|(identity, group_index)| Member {
+                callsign: identity.certificate.callsign.clone(),
+                group_index,
+                key: identity.certificate.key,
+                identity: identity.encode(),
+            })
+            .collect();
         let roster = authority.build_partial_roster(|unit| {
             scenario.groups[members[unit.to_index()].group_index].enrolled == Enrolment::Roster
         });
         Ok(Self {
             members,
             roster: Arc::new(roster),
-            initial_hop_key: initial_hop_key.context("the scenario has no unit")?,
+            initial_hop_key: identities
+                .first()
+                .context("the scenario has no unit")?
+                .hop_key,
             authority,
             hop_key_epoch: 0,
             rng,

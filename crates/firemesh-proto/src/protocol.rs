@@ -18,6 +18,9 @@ pub trait Protocol: Send {
 
     /// Returns the portable proof against `key`, if this node holds one.
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>>;
+
+    /// Makes the node a relay until calls stop, whatever the election says. For test harnesses.
+    fn hold_relay_role(&mut self) {}
 }
 
 /// Everything that a node knows when it starts.

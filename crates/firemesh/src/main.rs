@@ -9,6 +9,7 @@ mod proof;
 mod remote;
 mod run;
 mod sim;
+mod sweep;
 
 use std::process::ExitCode;
 
@@ -37,6 +38,8 @@ enum Command {
     Join(run::JoinArguments),
     /// Run a scenario in one process on virtual time.
     Sim(sim::SimArguments),
+    /// Simulate random scenarios, and keep those that fail.
+    Sweep(sweep::SweepArguments),
     /// Rebuild the reports of a run from its record.
     Check(check::CheckArguments),
     /// Issue and withdraw an incident's keys, offline.
@@ -62,6 +65,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => node::run_node(arguments),
         Command::Run(arguments) => run::run_processes(arguments),
         Command::Join(arguments) => run::run_join(arguments),
+        Command::Sweep(arguments) => sweep::run_sweep(arguments),
         Command::Sim(arguments) => sim::run_sim(arguments),
         Command::Check(arguments) => check::check_directory(&arguments.output_directory),
         Command::Authority(command) => authority::run_authority_command(command),

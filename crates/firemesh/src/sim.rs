@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use firemesh_harness::scenario::{Overrides, Scenario, ScenarioError};
 use firemesh_harness::sim::{SimOptions, simulate};
@@ -54,16 +53,9 @@ pub fn run_sim(arguments: SimArguments) -> anyhow::Result<ExitCode> {
     } = &arguments.common;
     let scenario = arguments.common.load_scenario()?;
     install_trace_subscriber()?;
-    let protocol = *protocol;
-    let options = SimOptions {
-        protocol_name: protocol.to_string(),
-        factory: Arc::new(move |boot| protocol.start(boot)),
-        thread_count: arguments.threads.map(usize::from),
-    };
+    let options = SimOptions::new(*protocol, arguments.threads.map(usize::from));
     simulate(scenario, options, output)?;
-    let report = firemesh_check::check_and_write(output)?;
-    print!("{}", report.format_verdict());
-    Ok(ExitCode::from(report.get_exit_status()))
+    crate::check::check_directory(output)
 }
 
 /// Prints the events that `RUST_LOG` selects, each with its node and virtual time.

@@ -104,7 +104,7 @@ fn simulate_file(
             format!("violations: {}", violations.join(", ")),
         )
     } else if report.get_exit_status() != 0 {
-        (Outcome::Incomplete, "incomplete".into())
+        (Outcome::Incomplete, report.harness.failures.join("; "))
     } else {
         (Outcome::Passed, String::new())
     })

@@ -15,7 +15,7 @@ use crate::scenario::{Action, DiskMode, Event, Selection};
 use crate::seed::derive_rng;
 
 /// The time from a revocation until its hop key takes effect.
-const HOP_KEY_DELAY_MS: i64 = 8000;
+const HOP_KEY_DELAY_MS: i64 = 12_000;
 
 pub(super) struct Partition {
     /// The side of each radio.

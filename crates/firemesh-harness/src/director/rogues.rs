@@ -82,9 +82,6 @@ impl Director {
             entry: entry.clone(),
             seed: derive_rng(self.scenario.seed, "rogue", node).random(),
             shared_seed: derive_rng(self.scenario.seed, "all rogues", 0).random(),
-            accomplices: (self.rogues.keys().filter(|&&other| other != node))
-                .map(|&other| self.fleet.members[other].identity.clone())
-                .collect(),
         };
         self.send_to_rogue(node, &ToRogue::Start(Box::new(role)));
         self.brief_rogue(node);

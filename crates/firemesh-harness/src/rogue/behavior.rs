@@ -4,12 +4,20 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_check::record::SignedUpdate;
+use firemesh_log::{Certificate, HashedUpdate, Link, Update};
 use firemesh_proto::{Boot, Output};
-use firemesh_types::{FrameType, Monotonic, RADIO_QUEUE_CAPACITY, TimeBase};
+use firemesh_types::{
+    FeedEvent, FrameType, Monotonic, RADIO_QUEUE_CAPACITY, Report, Slot, TimeBase, UnitId, UnixMs,
+};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Audience, FromRogue, Label, Situation};
 
+/// What [`Behavior::poll`] returns if the behaviour has no timer.
+pub const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How far a false position is from the true one, in steps of latitude: about 550 m.
+pub const DISPLACEMENT_STEPS: i32 = 500;
 /// The frames that a behaviour may keep queued. The rest of the queue is the honest protocol's.
 const MAX_QUEUED_ROGUE_FRAMES: usize = RADIO_QUEUE_CAPACITY / 2;
 
@@ -25,13 +33,24 @@ pub trait Behavior: Send {
 
     /// Does the work that is due, and returns the longest wait until the next call.
     fn poll(&mut self, context: &mut Context) -> Duration;
+
+    /// True keeps the honest protocol in the relay role.
+    fn is_relay(&self) -> bool {
+        false
+    }
+
+    /// The honest protocol is not polled during this slot, so its log has no update in it.
+    fn get_skipped_slot(&self) -> Option<Slot> {
+        None
+    }
 }
 
 pub struct Context {
     pub now: Monotonic,
     /// The node's current identity, its roster and its radio. The stored state is empty.
     pub boot: Boot,
-    pub time_base: Option<TimeBase>,
+    /// GNSS time once the honest protocol knows it, and the wall clock before.
+    pub time_base: TimeBase,
     pub situation: Situation,
     pub rng: ChaCha8Rng,
     pub(super) messages: Vec<FromRogue>,
@@ -46,6 +65,63 @@ pub(super) enum FrameOwner {
 }
 
 impl Context {
+    pub fn new(boot: Boot) -> Self {
+        Self {
+            now: boot.now,
+            time_base: TimeBase {
+                offset_micros: boot.wall_clock_ms * 1000 - boot.now.micros as i64,
+            },
+            situation: Situation::default(),
+            rng: ChaCha8Rng::from_seed(boot.seed),
+            messages: Vec::new(),
+            queued_frames: VecDeque::new(),
+            boot,
+        }
+    }
+
+    pub fn get_unit(&self) -> UnitId {
+        self.boot.identity.certificate.key.unit
+    }
+
+    pub fn get_unix_ms(&self) -> UnixMs {
+        self.time_base.to_unix_ms(self.now)
+    }
+
+    pub fn get_slot(&self) -> Slot {
+        self.boot.identity.incident.to_slot(self.get_unix_ms())
+    }
+
+    /// Returns the unit's certificate in the first roster.
+    pub fn find_certificate(&self, unit: UnitId) -> Option<&Certificate> {
+        let certificates = &self.boot.roster.certificates;
+        let index = certificates.binary_search_by_key(&unit, |certificate| certificate.key.unit);
+        Some(&certificates[index.ok()?])
+    }
+
+    /// Hashes `update` under this node's key.
+    pub fn hash_update(&self, update: Update) -> HashedUpdate {
+        HashedUpdate::new(&self.boot.identity.certificate, update)
+    }
+
+    /// Returns the update that `output` reports as appended to the honest log.
+    pub fn read_made_update(&self, output: &Output) -> Option<HashedUpdate> {
+        let &Output::Feed(FeedEvent::Made {
+            sequence,
+            report,
+            previous,
+            ..
+        }) = output
+        else {
+            return None;
+        };
+        let previous = previous.map(|(slot, hash)| Link { slot, hash });
+        Some(self.hash_update(Update {
+            slot: sequence,
+            report,
+            previous,
+        }))
+    }
+
     pub fn can_transmit(&self) -> bool {
         let own_frames = self
             .queued_frames
@@ -82,9 +158,21 @@ impl Context {
     }
 
     /// Tells the checker of an update that this node signed outside its honest log.
-    pub fn report_signed(&mut self, update: SignedUpdate) {
-        self.messages.push(FromRogue::Signed(update));
+    pub fn report_update(&mut self, update: &HashedUpdate) {
+        self.messages.push(FromRogue::Signed(SignedUpdate {
+            key: update.key(),
+            sequence: update.slot(),
+            hash: *update.hash(),
+            report: update.update().report,
+            previous: update.update().previous.map(|link| (link.slot, link.hash)),
+        }));
     }
+}
+
+/// Returns `report` with a false position, or `None` if it has no position.
+pub fn displace_report(mut report: Report) -> Option<Report> {
+    report.fix.as_mut()?.latitude += DISPLACEMENT_STEPS;
+    Some(report)
 }
 
 /// Turns a rate into a count of actions that are due.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use firemesh_proto::Output;
 use firemesh_types::{FrameType, Monotonic};
 use rand::Rng;
 
@@ -10,17 +11,28 @@ use super::behavior::{Behavior, Context, Pacer};
 
 /// Junk that uses no airtime goes out in batches, so that the harness can keep up with it.
 const BATCH_PERIOD: Duration = Duration::from_millis(5);
-const UPDATE_FRAME_BYTES: usize = 110;
 
-pub struct Flood {
+/// Makes the junk that suits one protocol.
+pub trait JunkSource: Send {
+    fn observe_frame(&mut self, context: &Context, frame: &[u8]);
+
+    /// Sees an output of the honest protocol.
+    fn observe_output(&mut self, context: &Context, output: &Output);
+
+    fn create_junk(&mut self, context: &mut Context) -> Vec<u8>;
+}
+
+pub struct Flood<S> {
+    source: S,
     pacer: Pacer,
     uses_airtime: bool,
     next_batch: Monotonic,
 }
 
-impl Flood {
-    pub fn new(role: &Role, context: &Context) -> Self {
+impl<S> Flood<S> {
+    pub fn new(role: &Role, context: &Context, source: S) -> Self {
         Self {
+            source,
             pacer: Pacer::new(
                 role.entry.get_rate_hz() / role.entry.count as f64,
                 context.now,
@@ -29,20 +41,29 @@ impl Flood {
             next_batch: context.now,
         }
     }
-
-    fn create_junk(&mut self, context: &mut Context) -> Vec<u8> {
-        let mut frame = vec![0; UPDATE_FRAME_BYTES];
-        context.rng.fill(&mut frame[..]);
-        frame
-    }
 }
 
-impl Behavior for Flood {
+pub fn create_random_junk(context: &mut Context, length: usize) -> Vec<u8> {
+    let mut frame = vec![0; length];
+    context.rng.fill(&mut frame[..]);
+    frame
+}
+
+impl<S: JunkSource> Behavior for Flood<S> {
+    fn observe_frame(&mut self, context: &mut Context, frame: &[u8]) {
+        self.source.observe_frame(context, frame);
+    }
+
+    fn filter_output(&mut self, context: &mut Context, output: Output) -> Option<Output> {
+        self.source.observe_output(context, &output);
+        Some(output)
+    }
+
     fn poll(&mut self, context: &mut Context) -> Duration {
         if self.uses_airtime {
             for _ in 0..self.pacer.take_due_count(context.now) {
                 if context.can_transmit() {
-                    let frame = self.create_junk(context);
+                    let frame = self.source.create_junk(context);
                     context.broadcast_frame(frame, FrameType::Junk);
                 }
             }
@@ -52,7 +73,9 @@ impl Behavior for Flood {
             self.next_batch = context.now + BATCH_PERIOD;
             let count = self.pacer.take_due_count(context.now);
             if count > 0 {
-                let frames = (0..count).map(|_| self.create_junk(context)).collect();
+                let frames = (0..count)
+                    .map(|_| self.source.create_junk(context))
+                    .collect();
                 context.inject_frames(frames);
             }
         }

@@ -25,8 +25,6 @@ pub struct Role {
     pub seed: [u8; 32],
     /// The same for all rogues, so that they can agree on victims.
     pub shared_seed: [u8; 32],
-    /// The encoded identities of the other rogues.
-    pub accomplices: Vec<Vec<u8>>,
 }
 
 /// The ground truth that a rogue needs to aim its frames. It is renewed every second.

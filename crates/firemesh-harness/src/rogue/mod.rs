@@ -1,6 +1,7 @@
 //! Rogues: a wrapper around a node's honest protocol, and the behaviours that it can start.
 
-pub mod behavior;
+mod aggregate;
+mod behavior;
 mod flood;
 mod message;
 mod replay;

@@ -1,6 +1,5 @@
 //! The protocol that every node runs under the stand-in. It is transparent until told otherwise.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
@@ -8,12 +7,10 @@ use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::aggregate::create_behavior;
 use super::behavior::{Behavior, Context, FrameOwner};
-use super::flood::Flood;
-use super::replay::Replay;
 use super::thief::Thief;
-use super::{FromRogue, Role, Situation, ToRogue};
-use crate::scenario::BehaviorKind;
+use super::{FromRogue, ToRogue};
 
 /// Starts an honest protocol.
 pub type ProtocolFactory = Arc<dyn Fn(Boot) -> Box<dyn Protocol> + Send + Sync>;
@@ -22,15 +19,7 @@ pub type ProtocolFactory = Arc<dyn Fn(Boot) -> Box<dyn Protocol> + Send + Sync>;
 pub fn wrap(factory: ProtocolFactory, mut boot: Boot) -> Box<dyn Protocol> {
     let inner = factory(boot.clone());
     boot.stored = StoredState::default();
-    let context = Context {
-        now: boot.now,
-        time_base: None,
-        situation: Situation::default(),
-        rng: ChaCha8Rng::from_seed(boot.seed),
-        messages: Vec::new(),
-        queued_frames: VecDeque::new(),
-        boot,
-    };
+    let context = Context::new(boot);
     Box::new(Wrapper {
         factory,
         inner,
@@ -80,7 +69,7 @@ impl Protocol for Wrapper {
         self.context.now = now;
         let withheld_count = std::mem::take(&mut self.withheld_frame_count);
         self.report_frames_sent(withheld_count);
-        let mut next_poll = self.inner.poll(now, &mut self.inner_outputs);
+        let mut next_poll = self.poll_protocol();
         self.forward_outputs(outputs);
         if let Some(behavior) = &mut self.behavior {
             next_poll = next_poll.min(now + behavior.poll(&mut self.context));
@@ -103,13 +92,7 @@ impl Wrapper {
         match ToRogue::decode(message) {
             Ok(ToRogue::Start(role)) => {
                 self.context.rng = ChaCha8Rng::from_seed(role.seed);
-                match create_behavior(&role, &mut self.context) {
-                    Ok(behavior) => self.behavior = Some(behavior),
-                    Err(error) => self
-                        .context
-                        .messages
-                        .push(FromRogue::Failure(format!("{error:#}"))),
-                }
+                self.behavior = Some(create_behavior(&role, &mut self.context));
             }
             Ok(ToRogue::StartThief) => {
                 let placeholder = (self.factory)(self.context.boot.clone());
@@ -134,6 +117,20 @@ impl Wrapper {
         }
     }
 
+    fn poll_protocol(&mut self) -> Monotonic {
+        if let Some(behavior) = &self.behavior {
+            let slot = self.context.get_slot();
+            if behavior.get_skipped_slot() == Some(slot) {
+                let end_ms = self.context.boot.identity.incident.to_start_ms(slot + 1);
+                return self.context.time_base.to_monotonic(end_ms);
+            }
+            if behavior.is_relay() {
+                self.inner.hold_relay_role();
+            }
+        }
+        self.inner.poll(self.context.now, &mut self.inner_outputs)
+    }
+
     fn report_frames_sent(&mut self, count: usize) {
         if count > 0 {
             self.inner.handle_input(
@@ -150,7 +147,7 @@ impl Wrapper {
         let mut inner_outputs = std::mem::take(&mut self.inner_outputs);
         for output in inner_outputs.drain(..) {
             if let Output::Feed(FeedEvent::TimeSet(time_base)) = output {
-                self.context.time_base = Some(time_base);
+                self.context.time_base = time_base;
             }
             let output = self.apply_behavior(output);
             self.forward_messages(outputs);
@@ -189,12 +186,4 @@ impl Wrapper {
             );
         }
     }
-}
-
-fn create_behavior(role: &Role, context: &mut Context) -> anyhow::Result<Box<dyn Behavior>> {
-    Ok(match role.entry.behavior {
-        BehaviorKind::Flood => Box::new(Flood::new(role, context)),
-        BehaviorKind::Replay => Box::new(Replay::new(context)),
-        other => anyhow::bail!("behavior \"{other}\" is not implemented for this protocol"),
-    })
 }

@@ -17,6 +17,7 @@ use anyhow::Context;
 use firemesh_channel::RadioSet;
 use firemesh_check::record::{Mode, TruthWriter, create_record_directory};
 use firemesh_log::{Roster, VerdictCache};
+use firemesh_proto::ProtocolKind;
 use firemesh_types::{RadioProfile, UnixMs};
 use rand::Rng;
 use rayon::prelude::*;
@@ -41,6 +42,16 @@ pub struct SimOptions {
     pub factory: ProtocolFactory,
     /// `None` selects a count that suits the fleet and the machine.
     pub thread_count: Option<usize>,
+}
+
+impl SimOptions {
+    pub fn new(protocol: ProtocolKind, thread_count: Option<usize>) -> Self {
+        Self {
+            protocol_name: protocol.to_string(),
+            factory: Arc::new(move |boot| protocol.start(boot)),
+            thread_count,
+        }
+    }
 }
 
 /// What all nodes of a run share.

@@ -504,6 +504,13 @@ impl Protocol for AggregateNode {
         }
     }
 
+    fn hold_relay_role(&mut self) {
+        match &mut self.relay {
+            Some(relay) => relay.note_dependent(self.context.time.now, self.context.get_own_unit()),
+            None => self.become_relay(None),
+        }
+    }
+
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {
         self.context.replica.export_proof(key)
     }

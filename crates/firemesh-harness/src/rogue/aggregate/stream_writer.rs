@@ -1,0 +1,120 @@
+//! A relay stream of the rogue's own making, which neighbours read like any other.
+
+use firemesh_log::aggsig::Signature;
+use firemesh_log::{HashedUpdate, Identity, Scheme};
+use firemesh_proto::aggregate::stream::fragments::{Fragmenter, Lane};
+use firemesh_proto::aggregate::token_chain::{Token, TokenChain};
+use firemesh_proto::aggregate::wire::announce::{Announce, Digest, RelayState};
+use firemesh_proto::aggregate::wire::bundle::WireBundle;
+use firemesh_proto::aggregate::wire::item::Item;
+use firemesh_proto::aggregate::wire::run::WireRun;
+use firemesh_proto::aggregate::wire::stream_frame::{StreamFrame, Symbol};
+use rand::Rng;
+
+use crate::rogue::behavior::Context;
+
+/// Each symbol holds one whole item, and is repeated in place of coding.
+pub struct StreamWriter {
+    session: u16,
+    tokens: TokenChain,
+    symbol_count: u16,
+}
+
+impl StreamWriter {
+    pub fn new(context: &mut Context) -> Self {
+        let session = context.rng.random();
+        Self {
+            session,
+            tokens: TokenChain::new(context.get_unit(), session, context.rng.random()),
+            symbol_count: 0,
+        }
+    }
+
+    /// Announces a retiring relay that offers nothing, so that nobody depends on it.
+    pub fn encode_announce(&mut self, context: &mut Context) -> Vec<u8> {
+        let (token_index, token) = self.take_token(context);
+        let state = RelayState {
+            token_index,
+            token,
+            session: self.session,
+            cadence: 1,
+            is_retiring: true,
+            ..RelayState::default()
+        };
+        let announce = Announce {
+            time_ms: context.get_unix_ms(),
+            is_catching_up: true,
+            digest: Digest {
+                silent_age: u32::MAX.into(),
+                ..Digest::default()
+            },
+            relay: Some(state),
+            ..Announce::default()
+        };
+        announce.encode(&context.boot.identity)
+    }
+
+    pub fn begin_symbol(&mut self) {
+        self.symbol_count = self.symbol_count.wrapping_add(1);
+    }
+
+    /// Returns a frame that carries `data` as the current symbol.
+    pub fn encode_frame(&mut self, context: &mut Context, data: &[u8]) -> Vec<u8> {
+        // A receiver compares only consecutive frames, so a skipped token lets each audience get
+        // frames of its own.
+        self.take_token(context);
+        let (index, token) = self.take_token(context);
+        let frame = StreamFrame {
+            index: index as u8,
+            token,
+            previous_check: 0,
+            symbol_count: self.symbol_count,
+            is_idle: false,
+            poll: None,
+            symbol: Some(Symbol { span: 0, data }),
+        };
+        frame.encode(context.get_unit(), None)
+    }
+
+    fn take_token(&mut self, context: &mut Context) -> (u16, Token) {
+        loop {
+            if let Some(token) = self.tokens.take_token() {
+                return token;
+            }
+            self.tokens = TokenChain::new(context.get_unit(), self.session, context.rng.random());
+        }
+    }
+}
+
+pub fn sign_update(identity: &Identity, update: &HashedUpdate) -> Signature {
+    let seal = identity.sign_update(Scheme::Aggregate, update);
+    Signature(
+        seal.as_bytes()
+            .try_into()
+            .expect("the aggregate scheme makes an aggregate signature"),
+    )
+}
+
+/// Returns a self-contained bundle of one update.
+pub fn build_bundle(identity: &Identity, update: &HashedUpdate) -> WireBundle {
+    let run = WireRun::new(&identity.certificate, None, &[update.update()]);
+    WireBundle {
+        slot: update.slot(),
+        signature: sign_update(identity, update),
+        members: vec![(update.key().unit, run)],
+    }
+}
+
+pub fn encode_symbol(bundle: WireBundle) -> Vec<u8> {
+    let (mut fragmenter, mut symbol, slot) = (Fragmenter::default(), Vec::new(), bundle.slot);
+    fragmenter.push_item(
+        Lane::Live,
+        Item::Bundle {
+            hop_count: 0,
+            bundle,
+        }
+        .encode(slot),
+    );
+    fragmenter.fill_symbol(Lane::Live, &mut symbol, usize::MAX);
+    symbol
+}
