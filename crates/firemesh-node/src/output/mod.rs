@@ -27,7 +27,8 @@ pub struct OutputConfig {
     pub mavlink: Option<TrafficConfig>,
 }
 
-pub(crate) fn start(
+/// Starts the threads of the configured outputs.
+pub fn start(
     config: &OutputConfig,
     handle: &NodeHandle,
     source: PositionSource,

@@ -57,9 +57,9 @@ impl PositionConfig {
 
 /// What the outputs share with the position input.
 #[derive(Default)]
-pub(crate) struct PositionSource {
-    pub geoid_separation: GeoidSeparation,
-    pub autopilot: Option<Autopilot>,
+pub struct PositionSource {
+    pub(crate) geoid_separation: GeoidSeparation,
+    pub(crate) autopilot: Option<Autopilot>,
 }
 
 pub(crate) fn start(

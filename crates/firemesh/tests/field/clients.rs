@@ -1,0 +1,92 @@
+//! A TAK client and an autopilot.
+
+use std::io::{BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use firemesh_interop::mavlink::{MavMessage, MavlinkReader};
+use firemesh_interop::time::parse_time;
+use firemesh_node::clock::read_wall_clock_ms;
+use firemesh_types::UnixMs;
+use mavlink::dialects::common::ADSB_VEHICLE_DATA;
+
+use crate::fleet::{COT_PORT, Node};
+
+const EVENT_END: &[u8] = b"</event>";
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct CotClient(BufReader<TcpStream>);
+
+/// Everything that the stream held after the previous closing tag, up to the next.
+pub struct CotEvent(pub String);
+
+impl CotClient {
+    pub fn connect(node: &Node) -> Self {
+        let stream = TcpStream::connect((node.host, COT_PORT)).unwrap();
+        stream.set_read_timeout(Some(READ_TIMEOUT)).unwrap();
+        Self(BufReader::new(stream))
+    }
+
+    pub fn send_text(&mut self, text: &str) {
+        self.0.get_mut().write_all(text.as_bytes()).unwrap();
+    }
+
+    pub fn read_event(&mut self) -> CotEvent {
+        let mut event = Vec::new();
+        while !event.ends_with(EVENT_END) {
+            event.push((&mut self.0).bytes().next().unwrap().unwrap());
+        }
+        CotEvent(String::from_utf8(event).unwrap())
+    }
+
+    pub fn read_event_of(&mut self, uid: &str) -> CotEvent {
+        let deadline = Instant::now() + READ_TIMEOUT;
+        loop {
+            let event = self.read_event();
+            if event.get_attribute("uid") == uid {
+                return event;
+            }
+            assert!(Instant::now() < deadline, "no event has uid {uid}");
+        }
+    }
+}
+
+impl CotEvent {
+    pub fn get_attribute(&self, name: &str) -> String {
+        let document = roxmltree::Document::parse(&self.0).unwrap();
+        let value = document.descendants().find_map(|node| node.attribute(name));
+        value.unwrap().to_owned()
+    }
+
+    pub fn get_time_ms(&self, name: &str) -> UnixMs {
+        parse_time(&self.get_attribute(name)).unwrap()
+    }
+}
+
+/// Collects the traffic reports that a node sends, with their arrival times.
+pub struct TrafficListener {
+    pub config: String,
+    pub reports: mpsc::Receiver<(UnixMs, ADSB_VEHICLE_DATA)>,
+}
+
+impl TrafficListener {
+    pub fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = format!(
+            "output.mavlink.link = 'tcp:{}'",
+            listener.local_addr().unwrap()
+        );
+        let (sender, reports) = mpsc::channel();
+        thread::spawn(move || {
+            let mut reader = MavlinkReader::new(listener.accept().unwrap().0);
+            while let Ok((_, message)) = reader.read_any_message() {
+                if let MavMessage::ADSB_VEHICLE(report) = message {
+                    let _ = sender.send((read_wall_clock_ms(), report));
+                }
+            }
+        });
+        Self { config, reports }
+    }
+}

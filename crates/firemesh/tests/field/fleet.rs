@@ -1,0 +1,241 @@
+//! An incident whose nodes run on loopback, joined by a hub that repeats their datagrams.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use firemesh_node::api::{Condition, Picture, Unit};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::receiver::Receiver;
+
+/// Covers the receiver's first epochs and the election of a relay.
+pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
+pub const COT_PORT: u16 = 18087;
+pub const MAVLINK_PORT: u16 = 14540;
+
+const API_PORT: u16 = 17600;
+const RADIO_PORT: u16 = 17601;
+const UNIT_LIST: &str = "callsign,kind\nAlpha,drone\nBravo,drone\nCharlie,crew\n";
+
+pub struct Fleet {
+    directory: TempDir,
+    hub_address: SocketAddr,
+    connected_hosts: Arc<Mutex<BTreeSet<IpAddr>>>,
+}
+
+pub struct Node {
+    pub host: IpAddr,
+    process: Child,
+    log_file: PathBuf,
+}
+
+impl Fleet {
+    /// Enrols the drones Alpha and Bravo and the crew Charlie.
+    pub fn enroll() -> Self {
+        let hub = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let fleet = Self {
+            directory: TempDir::new().unwrap(),
+            hub_address: hub.local_addr().unwrap(),
+            connected_hosts: Arc::default(),
+        };
+        let connected_hosts = Arc::clone(&fleet.connected_hosts);
+        thread::spawn(move || {
+            let mut datagram = [0; 2048];
+            while let Ok((length, sender)) = hub.recv_from(&mut datagram) {
+                let hosts = connected_hosts.lock().unwrap().clone();
+                for &host in hosts.iter().filter(|_| hosts.contains(&sender.ip())) {
+                    hub.send_to(&datagram[..length], (host, RADIO_PORT))
+                        .unwrap();
+                }
+            }
+        });
+        fs::write(fleet.get_path("units.csv"), UNIT_LIST).unwrap();
+        fleet.run_command("authority init authority");
+        fleet.run_command("authority enroll authority units.csv --output units");
+        fleet
+    }
+
+    pub fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.directory.path().join(relative_path)
+    }
+
+    /// Runs `firemesh` in the fleet's directory, requires success and returns its output.
+    pub fn run_command(&self, arguments: &str) -> String {
+        let output = self
+            .make_command()
+            .args(arguments.split(' '))
+            .output()
+            .unwrap();
+        assert!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Starts the unit in `unit_directory` with `receiver` and a CoT listener.
+    pub fn start_node(&self, unit_directory: &str, receiver: &Receiver) -> Node {
+        self.start_configured_node(unit_directory, &receiver.format_config())
+    }
+
+    /// `config` holds top-level keys, in which `HOST` stands for the node's own address.
+    pub fn start_configured_node(&self, unit_directory: &str, config: &str) -> Node {
+        let (directory, host) = (self.get_path(unit_directory), allocate_host());
+        let config = format!(
+            "{config}\n\
+             api.listen = 'HOST:{API_PORT}'\n\
+             output.cot.tcp_listen = 'HOST:{COT_PORT}'\n\
+             radio.udp = {{ listen = 'HOST:{RADIO_PORT}', destinations = ['{}'] }}\n",
+            self.hub_address
+        );
+        let (config_file, log_file) = (directory.join("node.toml"), directory.join("node.log"));
+        fs::write(&config_file, config.replace("HOST", &host.to_string())).unwrap();
+        let mut command = self.make_command();
+        command.args(["node", "--config"]).arg(config_file);
+        let process = command
+            .stderr(File::create(&log_file).unwrap())
+            .spawn()
+            .unwrap();
+        let node = Node {
+            host,
+            process,
+            log_file,
+        };
+        self.set_connected(&node, true);
+        wait_until("the API answers", STARTUP_TIMEOUT, || {
+            ureq::get(node.format_url("/v1/status")).call().ok()
+        });
+        node
+    }
+
+    pub fn set_connected(&self, node: &Node, is_connected: bool) {
+        let mut hosts = self.connected_hosts.lock().unwrap();
+        hosts.remove(&node.host);
+        hosts.extend(is_connected.then_some(node.host));
+    }
+
+    fn make_command(&self) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_firemesh"));
+        command.current_dir(&self.directory);
+        command
+    }
+}
+
+impl Node {
+    pub fn get_bytes(&self, path: &str) -> Vec<u8> {
+        let response = ureq::get(self.format_url(path)).call().unwrap();
+        response.into_body().read_to_vec().unwrap()
+    }
+
+    pub fn get_json(&self, path: &str) -> Value {
+        serde_json::from_slice(&self.get_bytes(path)).unwrap()
+    }
+
+    pub fn get_picture(&self) -> Picture {
+        serde_json::from_slice(&self.get_bytes("/v1/picture")).unwrap()
+    }
+
+    /// Requires that at most one marker has `callsign`.
+    pub fn find_unit(&self, callsign: &str) -> Option<Unit> {
+        let mut units = self.get_picture().units;
+        units.retain(|unit| unit.callsign == callsign);
+        assert!(units.len() <= 1, "{units:?}");
+        units.pop()
+    }
+
+    pub fn wait_for_unit(
+        &self,
+        callsign: &str,
+        timeout: Duration,
+        is_expected: impl Fn(&Unit) -> bool,
+    ) -> Unit {
+        let description = format!("{} shows {callsign} as expected", self.host);
+        wait_until(&description, timeout, || {
+            self.find_unit(callsign).filter(&is_expected)
+        })
+    }
+
+    pub fn wait_until_live(&self, callsign: &str) -> Unit {
+        self.wait_for_unit(callsign, STARTUP_TIMEOUT, |unit| {
+            unit.condition == Condition::Live
+        })
+    }
+
+    pub fn submit_records(&self, path: &Path) {
+        let request = ureq::post(self.format_url("/v1/records"));
+        let request = request.content_type("application/octet-stream");
+        request.send(fs::read(path).unwrap()).unwrap();
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(&self.log_file).unwrap_or_default()
+    }
+
+    fn format_url(&self, path: &str) -> String {
+        format!("http://{}:{API_PORT}{path}", self.host)
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("{}: {}", self.log_file.display(), self.read_log());
+            for path in ["/v1/status", "/v1/picture"] {
+                let response = ureq::get(self.format_url(path)).call();
+                let body = response.and_then(|response| response.into_body().read_to_string());
+                eprintln!("{}", body.unwrap_or_else(|error| error.to_string()));
+            }
+        }
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+pub fn wait_until<T>(
+    description: &str,
+    timeout: Duration,
+    mut probe: impl FnMut() -> Option<T>,
+) -> T {
+    let deadline = Instant::now() + timeout;
+    loop {
+        if let Some(value) = probe() {
+            return value;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "timeout after {timeout:?}: {description}"
+        );
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Calls `check` ten times a second for `duration`.
+pub fn check_repeatedly(duration: Duration, mut check: impl FnMut()) {
+    let deadline = Instant::now() + duration;
+    while Instant::now() < deadline {
+        check();
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Each node has a loopback address of its own, so that all can use the same ports.
+fn allocate_host() -> IpAddr {
+    static NEXT_HOST_NUMBER: AtomicU8 = AtomicU8::new(2);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    Ipv4Addr::new(
+        127,
+        high,
+        low,
+        NEXT_HOST_NUMBER.fetch_add(1, Ordering::Relaxed),
+    )
+    .into()
+}
