@@ -1,0 +1,136 @@
+"""gpsd, pymavlink and pytak against running nodes."""
+
+import asyncio
+import configparser
+import datetime
+import socket
+import subprocess
+import time
+from xml.etree import ElementTree
+
+import pytak
+import pytest
+from conftest import MARKUP_CALLSIGN, REPOSITORY, format_epoch
+from pymavlink import mavutil
+
+SCHEMA_DIRECTORY = REPOSITORY.parent / "shared/samples/cot"
+
+
+def test_track_from_gpsfake_reaches_a_peer(fleet):
+    start_s = int(time.time())
+    log_file = fleet.directory / "track.log"
+    epochs = (format_epoch(start_s + second, 4 + second * 0.001) for second in range(120))
+    log_file.write_text("".join(epochs))
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        port = reservation.getsockname()[1]
+    config = f"position.gpsd.link = 'tcp:127.0.0.1:{port}'"
+    # The nodes start first, so they must keep trying to connect.
+    fleet.start_node(0, config)
+    bravo = fleet.start_node(1, config)
+    fleet.start_process(["gpsfake", "-1", "-q", "-c", "0.5", "-P", str(port), log_file])
+
+    fixes = {}
+    deadline = time.monotonic() + 40
+    while len(fixes) < 6:
+        assert time.monotonic() < deadline
+        unit = bravo.wait_until_live("Alpha")
+        fixes[datetime.datetime.fromisoformat(unit["fix_time"]).timestamp() - start_s] = unit
+        time.sleep(0.2)
+    for second, unit in fixes.items():
+        assert unit["latitude_deg"] == pytest.approx(44 + (4 + second * 0.001) / 60, abs=0.6e-5)
+        assert unit["longitude_deg"] == -121.3
+        assert (unit["altitude_hae_m"], unit["velocity_north_mps"]) == (1108, 2)
+
+
+class Autopilot:
+    """Like ArduPilot, it stamps GPS_RAW_INT with its uptime, and streams only on request."""
+
+    def __init__(self, address, system_id, latitude, geoid_separation_mm):
+        self.link = mavutil.mavlink_connection(address, source_system=system_id, source_component=1)
+        self.system_id = system_id
+        self.latitude = latitude
+        self.geoid_separation_mm = geoid_separation_mm
+        self.boot_time_s = time.time() - 100
+        self.requested_ids = set()
+        self.reports = []
+
+    def exchange_messages(self):
+        mav = self.link.mav
+        mav.heartbeat_send(2, 3, 0, 0, 4)
+        while message := self.link.recv_msg():
+            assert message.get_type() != "BAD_DATA"
+            if message.get_type() == "COMMAND_LONG":
+                assert (message.command, message.target_system) == (511, self.system_id)
+                self.requested_ids.add(int(message.param1))
+            elif message.get_type() == "ADSB_VEHICLE":
+                self.reports.append(message)
+        if self.requested_ids >= {2, 24, 33}:
+            now_s = time.time()
+            uptime_ms = int((now_s - self.boot_time_s) * 1000)
+            position = (self.latitude, -1_213_000_000, 1_200_000)
+            ellipsoid_mm = position[2] + self.geoid_separation_mm
+            mav.gps_raw_int_send(uptime_ms * 1000, 3, *position, 90, 90, 500, 9000, 9, ellipsoid_mm)
+            mav.system_time_send(int(now_s * 1e6), uptime_ms)
+            mav.global_position_int_send(uptime_ms, *position, 50_000, 0, 500, -250, 0)
+
+
+def test_two_pymavlink_autopilots_see_each_other(fleet):
+    alpha_address, bravo_address = (f"{host}:14540" for host in fleet.hosts[:2])
+    # The receivers' geoids differ, so equal sea-level heights are 3 m apart.
+    alpha = Autopilot(f"udpout:{alpha_address}", 1, 440_680_000, -20_000)
+    bravo = Autopilot(f"tcpin:{bravo_address}", 7, 440_690_000, -23_000)
+    for index, link, system_id in [(0, f"udpin:{alpha_address}", 1), (1, f"tcp:{bravo_address}", 7)]:
+        table = f"{{ link = '{link}', system_id = {system_id} }}"
+        fleet.start_node(index, f"position.mavlink = {table}\noutput.mavlink = {table}")
+
+    deadline = time.monotonic() + 30
+    while min(len(alpha.reports), len(bravo.reports)) < 6:
+        assert time.monotonic() < deadline
+        alpha.exchange_messages()
+        bravo.exchange_messages()
+        time.sleep(0.2)
+    for reports, expected in [
+        (alpha.reports, ("BRAVO", 0xF00001, 440_690_000, 1_197_000)),
+        (bravo.reports, ("ALPHA", 0xF00000, 440_680_000, 1_203_000)),
+    ]:
+        for report in reports:
+            assert (report.callsign, report.ICAO_address, report.lat, report.altitude) == expected
+            assert (report.heading, report.hor_velocity, report.ver_velocity) == (9000, 500, 250)
+            assert (report.emitter_type, report.altitude_type, report.flags) == (14, 1, 159)
+            assert 1 <= report.tslc <= 4
+
+
+async def receive_events(url, event_count):
+    parser = configparser.ConfigParser()
+    parser["pytak"] = {"COT_URL": url}
+    reader, _writer = await pytak.protocol_factory(parser["pytak"])
+    worker = pytak.RXWorker(asyncio.Queue(), parser["pytak"], reader)
+    return [await asyncio.wait_for(worker.readcot(), 5) for _ in range(event_count)]
+
+
+@pytest.mark.parametrize(("key", "scheme"), [("tcp_listen", "tcp"), ("udp_destination", "udp+ro")])
+def test_pytak_receives_valid_events(fleet, key, scheme):
+    address = f"{fleet.hosts[0]}:18087"
+    alpha = fleet.start_node(0, fleet.start_serial_receiver(4.0) + f"output.cot.{key} = '{address}'")
+    fleet.start_node(2, fleet.start_serial_receiver(4.2))
+    alpha.wait_until_live(MARKUP_CALLSIGN)
+
+    events = asyncio.run(receive_events(f"{scheme}://{address}", 6))
+    roots = {root.get("uid"): root for root in map(ElementTree.fromstring, events)}
+    assert {uid: root.get("type") for uid, root in roots.items()} == {
+        "firemesh-0": "a-f-A-M-H-Q",
+        "firemesh-2": "a-f-G-U-C",
+    }
+    crew = roots["firemesh-2"]
+    assert crew.find("detail/contact").get("callsign") == MARKUP_CALLSIGN
+    point = {name: float(value) for name, value in crew.find("point").items()}
+    assert (point["lat"], point["lon"], point["hae"]) == (44.07, -121.3, 1108)
+    assert crew.find("detail/track").attrib == {"course": "0.00", "speed": "2.00"}
+
+    if not SCHEMA_DIRECTORY.exists():
+        pytest.skip(f"the events were not validated: {SCHEMA_DIRECTORY} is absent")
+    documents = [(event, "event.xsd") for event in events]
+    documents.append((ElementTree.tostring(crew.find("detail/track")), "track.xsd"))
+    for document, schema_name in documents:
+        command = ["xmllint", "--noout", "--nonet", "--schema", SCHEMA_DIRECTORY / schema_name, "-"]
+        subprocess.run(command, input=document, check=True)

@@ -1,0 +1,143 @@
+"""The UDP radio between network namespaces with packet loss.
+
+Run it inside a network namespace of its own, as .ci/checks/udp-radio does: it adds a bridge there.
+"""
+
+import collections
+import contextlib
+import socket
+import subprocess
+import time
+
+import pytest
+from blake3 import blake3
+from conftest import MARKUP_CALLSIGN
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+
+LOSS_PERCENT = 30
+KEY_CONTEXT = "firemesh 2027-01 UDP radio datagram key"
+ETHERNET_TYPE_ALL = 3
+HEADER_BYTES = 14 + 20 + 8
+
+
+def run_command(command):
+    return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@pytest.fixture
+def namespaces():
+    """Three hosts on a bridge. Hosts 0 and 2 do not hear each other."""
+    assert [name for _, name in socket.if_nameindex()] == ["lo"], "the namespace is not empty"
+    run_command("ip link add air up type bridge mcast_snooping 0")
+    prefixes = [f"ip netns exec host{index}" for index in range(3)]
+    for index, prefix in enumerate(prefixes):
+        for command in [
+            f"ip netns add host{index}",
+            f"ip link add port{index} up master air type veth peer radio0 netns host{index}",
+            f"{prefix} ip address add 192.0.2.1{index}/24 dev radio0",
+            f"{prefix} ip link set radio0 up",
+            f"{prefix} ip link set lo up",
+        ]:
+            run_command(command)
+        out_of_range = f"ip saddr 192.0.2.1{2 - index} drop;" if index != 1 else ""
+        rules = f"""table ip radio {{ chain input {{
+            type filter hook input priority 0; {out_of_range}
+            iifname radio0 numgen random mod 100 < {LOSS_PERCENT} counter drop
+        }}; }}"""
+        subprocess.run([*prefix.split(), "nft", "-f", "-"], input=rules, text=True, check=True)
+    yield prefixes
+    for index in range(3):
+        run_command(f"ip link delete port{index}")
+        run_command(f"ip netns delete host{index}")
+    run_command("ip link delete air")
+
+
+def start_nodes(fleet, namespaces, radio_config):
+    return [
+        fleet.start_node(
+            index,
+            fleet.start_serial_receiver(4 + index / 10),
+            f"interface = 'radio0'\n{radio_config}",
+            prefix.split(),
+        )
+        for index, prefix in enumerate(namespaces)
+    ]
+
+
+def capture_datagrams(duration_s):
+    """Returns the UDP payloads that host 1 sends and hears."""
+    datagrams = []
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as capture:
+        capture.bind(("port1", ETHERNET_TYPE_ALL))
+        capture.settimeout(3)
+        deadline = time.monotonic() + duration_s
+        while time.monotonic() < deadline:
+            packet = capture.recv(2048)
+            if packet[12:14] == b"\x08\x00" and packet[23] == socket.IPPROTO_UDP:
+                datagrams.append(packet[HEADER_BYTES:])
+    return datagrams
+
+
+def decrypt_datagram(cipher, datagram):
+    with contextlib.suppress(InvalidTag):
+        return cipher.decrypt(datagram[1:13], datagram[13:], datagram[:1])
+    return None
+
+
+def count_repeated_windows(messages):
+    windows = collections.Counter(
+        message[index : index + 6] for message in messages for index in range(len(message) - 5)
+    )
+    return windows.total() - len(windows)
+
+
+@pytest.mark.parametrize(
+    "radio_config", ["", "destinations = ['192.0.2.255:7601']"], ids=["multicast", "broadcast"]
+)
+def test_positions_cross_two_lossy_hops_in_time(namespaces, fleet, radio_config):
+    alpha, _, crew = start_nodes(fleet, namespaces, radio_config)
+    assert alpha.wait_until_live(MARKUP_CALLSIGN)["latitude_deg"] == 44.07
+    assert crew.wait_until_live("Alpha")["latitude_deg"] == 44.06667
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline:
+        for unit in (alpha.find_live_unit(MARKUP_CALLSIGN), crew.find_live_unit("Alpha")):
+            # The next update is made 0.5 s after this one, and has 3 s to arrive.
+            assert unit["last_heard_ms"] <= 3500
+        time.sleep(0.1)
+    assert "counter packets 0 " not in run_command(f"{namespaces[0]} nft list ruleset")
+
+
+def test_nothing_crosses_a_node_that_may_not_relay(namespaces, fleet):
+    alpha, bravo, _ = start_nodes(fleet, namespaces, "may_relay = false")
+    bravo.wait_until_live(MARKUP_CALLSIGN)
+    alpha.wait_until_live("Bravo")
+    deadline = time.monotonic() + 8
+    while time.monotonic() < deadline:
+        assert alpha.find_live_unit(MARKUP_CALLSIGN) is None
+        time.sleep(0.1)
+
+
+def test_capture_holds_only_ciphertext(namespaces, fleet):
+    alpha, _, _ = start_nodes(fleet, namespaces, "")
+    alpha.wait_until_live(MARKUP_CALLSIGN)
+    datagrams = capture_datagrams(8)
+    assert len(datagrams) >= 30
+
+    # A second library must decrypt every datagram. The hop keys are among the identity's bytes.
+    identity = (alpha.directory / "identity.key").read_bytes()
+    ciphers = [
+        ChaCha20Poly1305(blake3(identity[index : index + 32], derive_key_context=KEY_CONTEXT).digest())
+        for index in range(len(identity) - 31)
+    ]
+    frames = [
+        frame
+        for datagram in datagrams
+        for cipher in ciphers
+        if (frame := decrypt_datagram(cipher, datagram)) is not None
+    ]
+    assert len(frames) == len(datagrams)
+    assert len({datagram[1:13] for datagram in datagrams}) == len(datagrams)
+    # Stationary units repeat themselves, and no repetition may show on the wire.
+    assert count_repeated_windows(frames) > 0
+    assert count_repeated_windows(datagram[13:] for datagram in datagrams) == 0
