@@ -1,6 +1,6 @@
 //! Drives the director on the real clock.
 //!
-//! On each tick it replays the nodes' outputs at their own timestamps, so batching delays a frame
+//! On each tick it replays the nodes' outputs at the times at which the hubs read them, so batching delays a frame
 //! only on its way to the receivers, by half a tick on average.
 
 use std::sync::atomic::{AtomicBool, Ordering};

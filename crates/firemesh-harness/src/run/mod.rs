@@ -10,6 +10,7 @@ mod hub;
 mod machines;
 mod messages;
 mod node_list;
+mod priority;
 mod recorder;
 mod remote;
 mod synced_image;
@@ -31,6 +32,7 @@ use self::machines::Machines;
 use self::messages::HubSetup;
 pub use self::node_list::NodeEntry;
 use self::node_list::remove_node_list;
+use self::priority::run_urgently;
 use self::recorder::{ReportRouter, start_output_writer};
 use self::remote::Listener;
 pub use self::remote::{JoinOptions, join_run};
@@ -162,7 +164,7 @@ pub fn run_scenario(
         .build_header(Mode::Run, options.protocol_name.clone());
     header.write(output_directory)?;
     on_start(arbiter.list_nodes());
-    let elapsed = arbiter.run_scenario()?;
+    let elapsed = run_urgently(|| arbiter.run_scenario())?;
     if elapsed < arbiter.director.get_end_time() {
         header.duration_s = elapsed.as_secs_f64();
         header.write(output_directory)?;

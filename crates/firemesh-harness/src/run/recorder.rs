@@ -11,6 +11,7 @@ use firemesh_types::{FeedEvent, Monotonic, UnitId};
 use super::clock::MachineClock;
 use super::messages::{ProcessId, Report};
 use super::node_list::{NodeEntry, write_node_list};
+use super::priority::{Urgency, raise_priority};
 use super::worker::Worker;
 
 /// Takes the reports of all hubs. Dropping it completes the feed files.
@@ -55,6 +56,7 @@ impl ReportRouter {
         let start_worker = |_| {
             let (output_directory, arbiter) = (output_directory.to_owned(), arbiter.clone());
             Worker::start("recorder", move |batches| {
+                raise_priority(Urgency::Feeds);
                 if let Err(error) = write_feeds(&output_directory, batches) {
                     send_failure(&arbiter, &error.context("cannot record a feed"));
                 }

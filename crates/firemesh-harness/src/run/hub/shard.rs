@@ -16,6 +16,7 @@ use rustix::event::{EventfdFlags, epoll, eventfd};
 use super::ReportSink;
 use crate::director::NodeOutput;
 use crate::run::messages::{ProcessId, Report, Tick, Transmission};
+use crate::run::priority::{Urgency, raise_priority};
 use crate::run::worker::Worker;
 
 /// Dropping it waits until every socket has been read to the end, so the nodes must have exited.
@@ -91,6 +92,7 @@ impl Shard {
             report,
         };
         let worker = Worker::start("hub", move |batches| {
+            raise_priority(Urgency::Frames);
             if let Err(error) = table.serve_sockets(&batches) {
                 (table.report)(Report::Failure(format!("a hub thread failed: {error}")));
             }
@@ -269,7 +271,8 @@ impl Connection {
 
     fn report_messages(&mut self, report: &ReportSink) -> io::Result<()> {
         let process = self.process;
-        let build_report = |time, output| Report::Output {
+        let time = read_monotonic_clock();
+        let build_report = |output| Report::Output {
             process,
             time,
             output,
@@ -289,24 +292,12 @@ impl Connection {
                     time,
                     events: events.to_vec(),
                 },
-                FromNode::Transmit {
-                    time,
-                    frame,
+                FromNode::Transmit { frame, frame_type } => build_report(NodeOutput::Transmit {
+                    frame: frame.to_vec(),
                     frame_type,
-                } => build_report(
-                    time,
-                    NodeOutput::Transmit {
-                        frame: frame.to_vec(),
-                        frame_type,
-                    },
-                ),
-                FromNode::LoadHopKey(hop_key) => {
-                    build_report(read_monotonic_clock(), NodeOutput::LoadHopKey(hop_key))
-                }
-                FromNode::Harness(message) => build_report(
-                    read_monotonic_clock(),
-                    NodeOutput::Harness(message.to_vec()),
-                ),
+                }),
+                FromNode::LoadHopKey(hop_key) => build_report(NodeOutput::LoadHopKey(hop_key)),
+                FromNode::Harness(message) => build_report(NodeOutput::Harness(message.to_vec())),
             });
         }
         Ok(())

@@ -59,8 +59,6 @@ struct Process {
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Each poll measures this share of the processes.
 const POLLS_PER_MEASUREMENT: usize = 20;
-/// Nodes inherit it, so the arbiter and the hub win the CPU against them, as the air would.
-const NODE_NICE_INCREMENT: i32 = 5;
 
 impl Supervisor {
     pub fn start(
@@ -105,9 +103,6 @@ impl Supervisor {
 
 impl ProcessTable {
     fn serve_commands(mut self, batches: &Receiver<Vec<(usize, ProcessCommand)>>) {
-        if let Err(error) = rustix::process::nice(NODE_NICE_INCREMENT) {
-            eprintln!("warning: cannot lower the priority of the nodes: {error}");
-        }
         let (mut next_poll, mut poll_index) = (Instant::now(), 0);
         loop {
             match batches.recv_timeout(next_poll.saturating_duration_since(Instant::now())) {

@@ -11,6 +11,7 @@ use firemesh_node::clock::read_monotonic_clock;
 
 use super::link::{FromMachine, Hello, LINK_VERSION, LinkReader, ToMachine, Welcome, open_link};
 use crate::run::hub::{Hub, NodeDirectories};
+use crate::run::priority::run_urgently;
 use crate::run::worker::Worker;
 
 pub struct JoinOptions {
@@ -51,15 +52,12 @@ pub fn join_run(options: &JoinOptions) -> anyhow::Result<()> {
             options.address, options.machine_index
         );
 
-        // The reader notices a broken link too.
-        let uplink = Arc::new(Worker::start("link-writer", move |queue| {
-            _ = writer.send_queue(&queue)
-        })?);
+        let uplink = Arc::new(writer.start_worker()?);
         let report_uplink = Arc::clone(&uplink);
         let report =
             Arc::new(move |report| report_uplink.send_message(FromMachine::Report(report)));
         let mut hub = Hub::start(setup, &options.executable, directories, report)?;
-        match serve_batches(&mut reader, &mut hub, &uplink) {
+        match run_urgently(|| serve_batches(&mut reader, &mut hub, &uplink)) {
             Ok(()) => {
                 drop(hub);
                 uplink.send_message(FromMachine::Finished);

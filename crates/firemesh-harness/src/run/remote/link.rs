@@ -11,6 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::run::messages::{Batch, HubSetup, Report};
+use crate::run::priority::{Urgency, raise_priority};
+use crate::run::worker::Worker;
 
 /// The first message of a joining machine.
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub enum FromMachine {
 
 pub const LINK_VERSION: &str = concat!("firemesh ", env!("CARGO_PKG_VERSION"), " link 1");
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
+const MAX_MESSAGES_PER_FLUSH: usize = 32;
 const COMPRESSION_LEVEL: i32 = 1;
 
 pub struct LinkWriter(zstd::Encoder<'static, BufWriter<TcpStream>>);
@@ -74,20 +77,20 @@ impl LinkWriter {
         self.0.flush()
     }
 
-    /// Sends each message of `queue` until it closes. Messages that wait share one packet.
-    pub fn send_queue<T: Serialize>(
-        &mut self,
-        queue: &std::sync::mpsc::Receiver<T>,
-    ) -> io::Result<()> {
-        const MAX_MESSAGES_PER_FLUSH: usize = 32;
-        while let Ok(first) = queue.recv() {
-            self.send_messages(
-                std::iter::once(first)
-                    .chain(queue.try_iter())
-                    .take(MAX_MESSAGES_PER_FLUSH),
-            )?;
-        }
-        Ok(())
+    /// Moves the writer to a thread that ends with the link, which the link's reader notices too.
+    pub fn start_worker<T: Serialize + Send + 'static>(mut self) -> io::Result<Worker<T>> {
+        Worker::start("link-writer", move |queue| {
+            raise_priority(Urgency::Frames);
+            while let Ok(first) = queue.recv() {
+                let messages = std::iter::once(first).chain(queue.try_iter());
+                if self
+                    .send_messages(messages.take(MAX_MESSAGES_PER_FLUSH))
+                    .is_err()
+                {
+                    break;
+                }
+            }
+        })
     }
 }
 

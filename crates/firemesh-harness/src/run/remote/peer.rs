@@ -11,6 +11,7 @@ use super::clock_offset::{OffsetBounds, OffsetEstimator};
 use super::link::{FromMachine, LinkReader, LinkWriter, ToMachine};
 use crate::run::clock::MachineClock;
 use crate::run::messages::Batch;
+use crate::run::priority::{Urgency, raise_priority};
 use crate::run::recorder::ReportRouter;
 use crate::run::worker::Worker;
 
@@ -56,7 +57,7 @@ impl Peer {
         machine_index: usize,
         has_state: bool,
         stream: TcpStream,
-        (mut writer, reader): (LinkWriter, LinkReader),
+        (writer, reader): (LinkWriter, LinkReader),
         clock: MachineClock,
         router: Arc<ReportRouter>,
     ) -> io::Result<Self> {
@@ -65,8 +66,7 @@ impl Peer {
         let reader = thread::Builder::new()
             .name("link-reader".into())
             .spawn(move || read_messages(machine_index, reader, clock, &router, &shared_status))?;
-        // The reader notices a broken link too.
-        let writer = Worker::start("link-writer", move |queue| _ = writer.send_queue(&queue))?;
+        let writer = writer.start_worker()?;
         Ok(Self {
             machine_index,
             has_state,
@@ -109,6 +109,7 @@ fn read_messages(
     router: &ReportRouter,
     shared_status: &SharedStatus,
 ) {
+    raise_priority(Urgency::Frames);
     let mut estimator = OffsetEstimator::default();
     let mut status = LinkStatus::default();
     while !status.is_closed {

@@ -9,12 +9,12 @@ use std::os::unix::net::UnixStream;
 
 use anyhow::Context;
 use firemesh_types::{FeedEvent, FrameType, HopKey, Monotonic, RadioProfile};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Signal, nice, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use self::wire::{FromNode, MessageReader, ToNode, append_message};
 use super::{FlushOutcome, Radio, RadioEvent};
-use crate::clock::{read_monotonic_clock, set_wall_clock_offset_ms};
+use crate::clock::set_wall_clock_offset_ms;
 
 /// The `[radio.stand_in]` table, which `firemesh run` writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct StandInRadio {
     encoded_events: Vec<u8>,
 }
 
+/// Lets the harness win the CPU against the nodes. Threads that start later inherit it.
+const NICE_INCREMENT: i32 = 9;
+
 impl StandInRadio {
     pub fn open(config: &StandInConfig) -> anyhow::Result<Self> {
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
@@ -43,6 +46,7 @@ impl StandInRadio {
         )?;
         // A running node exits when the socket closes, but a stopped one needs the signal.
         set_parent_process_death_signal(Some(Signal::KILL))?;
+        nice(NICE_INCREMENT)?;
         set_wall_clock_offset_ms(config.wall_clock_offset_ms);
         Ok(Self {
             profile: config.profile,
@@ -83,7 +87,6 @@ impl Radio for StandInRadio {
 
     fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) {
         let message = FromNode::Transmit {
-            time: read_monotonic_clock(),
             frame: &frame,
             frame_type,
         };

@@ -35,7 +35,6 @@ pub enum FromNode<'a> {
         events: &'a [u8],
     },
     Transmit {
-        time: Monotonic,
         #[serde(with = "serde_bytes")]
         frame: &'a [u8],
         frame_type: FrameType,

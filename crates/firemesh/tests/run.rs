@@ -1,0 +1,254 @@
+//! `firemesh run` and `firemesh join` with real processes.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use firemesh_harness::run::NodeEntry;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const FLEET: &str = r#"
+name = "small"
+warmup_s = 6
+jammer = [{ pattern = "random", loss = 0.2 }]
+group = [
+    { name = "crews", kind = "crew", count = 6, layout = { shape = "line", from_m = [-4000, 0], to_m = [4000, 0] } },
+    { name = "drones", kind = "drone", count = 3, speed_mps = 15, layout = { shape = "disc", center_m = [0, 0], radius_m = 1000 } },
+]
+"#;
+
+/// Kills its process if a test fails.
+struct Program(Child);
+
+impl Program {
+    fn start(directory: &Path, arguments: &str) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_firemesh"));
+        command
+            .current_dir(directory)
+            .args(arguments.split_whitespace());
+        Self(
+            command
+                .stdout(Stdio::piped())
+                .stderr(Stdio::piped())
+                .spawn()
+                .unwrap(),
+        )
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    /// Returns everything that the program printed.
+    fn expect_exit_status(mut self, expected: i32) -> String {
+        let output = std::io::read_to_string(self.0.stderr.take().unwrap()).unwrap()
+            + &std::io::read_to_string(self.0.stdout.take().unwrap()).unwrap();
+        assert_eq!(self.0.wait().unwrap().code(), Some(expected), "{output}");
+        output
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn start_run(script: &str, extra_arguments: &str) -> (TempDir, Program) {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(
+        directory.path().join("small.toml"),
+        format!("{FLEET}{script}"),
+    )
+    .unwrap();
+    let run = Program::start(
+        directory.path(),
+        &format!("run small.toml --output out {extra_arguments}"),
+    );
+    (directory, run)
+}
+
+fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn wait_for_nodes(directory: &TempDir, up_count: usize) -> Vec<NodeEntry> {
+    wait_until(&format!("{up_count} nodes are up"), || {
+        let bytes = fs::read(directory.path().join("out/nodes.json")).ok()?;
+        let nodes: Vec<NodeEntry> = serde_json::from_slice(&bytes).unwrap();
+        (nodes.iter().filter(|node| node.pid.is_some()).count() == up_count).then_some(nodes)
+    })
+}
+
+/// Returns the state letter of the node's process, unless it has exited.
+fn get_process_state(node: &NodeEntry) -> Option<char> {
+    let statistics = fs::read_to_string(format!("/proc/{}/stat", node.pid?)).ok()?;
+    statistics
+        .rsplit(") ")
+        .next()?
+        .chars()
+        .next()
+        .filter(|&state| state != 'Z')
+}
+
+fn count_live_processes(nodes: &[NodeEntry]) -> usize {
+    nodes.iter().filter_map(get_process_state).count()
+}
+
+fn read_report(directory: &TempDir) -> Value {
+    serde_json::from_slice(&fs::read(directory.path().join("out/report.json")).unwrap()).unwrap()
+}
+
+#[test]
+fn promises_hold_through_kills_bad_disks_a_pause_and_a_key_change() {
+    let script = r#"
+        duration_s = 24
+        event = [
+            { at_s = 7, action = "kill", group = "crews", count = 1, duration_s = 2, disk = "power_loss" },
+            { at_s = 7, action = "kill", group = "crews", count = 1, duration_s = 2, disk = "empty" },
+            { at_s = 8, action = "pause", group = "crews", count = 1, duration_s = 3 },
+            { at_s = 8, action = "clock_step", group = "drones", count = 1, offset_ms = -60000 },
+            { at_s = 12, action = "rotate_key", group = "crews", count = 1 },
+        ]"#;
+    let (directory, run) = start_run(script, "");
+    let first_nodes = wait_for_nodes(&directory, 9);
+    assert_eq!(count_live_processes(&first_nodes), 9);
+    wait_for_nodes(&directory, 7);
+    let nodes = wait_for_nodes(&directory, 9);
+    assert_eq!(count_live_processes(&first_nodes), 7);
+    run.expect_exit_status(0);
+    assert_eq!(count_live_processes(&nodes), 0);
+
+    let report = read_report(&directory);
+    assert!(
+        report["promises"]["delivery"]["checked"].as_u64().unwrap() > 1000,
+        "{report}"
+    );
+    assert!(
+        report["node"]["rss_mib_max"].as_f64().unwrap() > 1.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn killed_launcher_leaves_no_process_even_if_it_is_paused() {
+    let script = "duration_s = 60\nevent = [{ at_s = 1, action = 'pause', group = 'drones', duration_s = 50 }]";
+    let (directory, run) = start_run(script, "");
+    let nodes = wait_for_nodes(&directory, 9);
+    wait_until("a drone is stopped", || {
+        get_process_state(&nodes[8]).filter(|&state| state == 'T')
+    });
+    run.send_signal(Signal::KILL);
+    wait_until("all nodes have exited", || {
+        (count_live_processes(&nodes) == 0).then_some(())
+    });
+}
+
+#[test]
+fn interrupt_ends_the_run_with_a_report_and_a_second_run_is_refused_meanwhile() {
+    let (directory, run) = start_run("duration_s = 600", "");
+    let nodes = wait_for_nodes(&directory, 9);
+    let output =
+        Program::start(directory.path(), "run small.toml --output out").expect_exit_status(2);
+    assert!(output.contains("another run is using"), "{output}");
+    run.send_signal(Signal::INT);
+    run.expect_exit_status(0);
+    assert_eq!(count_live_processes(&nodes), 0);
+    assert_eq!(read_report(&directory)["node_count"], 9);
+}
+
+#[test]
+fn foreign_files_in_the_output_directory_are_refused_and_kept() {
+    for name in [
+        "nodes.json",
+        "nodes/0/notes.txt",
+        "record/notes.txt",
+        "report.json",
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(
+            directory.path().join("small.toml"),
+            format!("{FLEET}duration_s = 8"),
+        )
+        .unwrap();
+        let path = directory.path().join("out").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, "mine").unwrap();
+        Program::start(directory.path(), "run small.toml --output out").expect_exit_status(2);
+        assert_eq!(fs::read_to_string(path).unwrap(), "mine");
+    }
+}
+
+#[test]
+fn run_survives_a_machine_that_restarts_and_one_that_pauses() {
+    let address = TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
+    let (directory, run) = start_run(
+        "duration_s = 24",
+        &format!("--listen {address} --machine-count 3"),
+    );
+    let join_run = |index| {
+        let arguments =
+            format!("join {address} --machine-index {index} --state-directory machine-{index}");
+        Program::start(directory.path(), &arguments)
+    };
+    let (restarted, paused) = (join_run(1), join_run(2));
+    let first_nodes = wait_for_nodes(&directory, 9);
+    let output = join_run(3).expect_exit_status(2);
+    assert!(
+        output.contains("--machine-index 3 is not between 1 and 2"),
+        "{output}"
+    );
+
+    thread::sleep(Duration::from_secs(7));
+    drop(restarted);
+    wait_for_nodes(&directory, 6);
+    let restarted = join_run(1);
+    let nodes = wait_for_nodes(&directory, 9);
+    assert_eq!(count_live_processes(&first_nodes), 6);
+    paused.send_signal(Signal::STOP);
+    thread::sleep(Duration::from_secs(3));
+    paused.send_signal(Signal::CONT);
+
+    let output = run.expect_exit_status(0);
+    assert!(
+        output.contains("machine 1 has lost its processes"),
+        "{output}"
+    );
+    assert!(output.contains("machine 2 does not answer"), "{output}");
+    restarted.expect_exit_status(0);
+    paused.expect_exit_status(0);
+    assert_eq!(count_live_processes(&nodes), 0);
+}
+
+#[test]
+fn malformed_configuration_names_the_file_line_and_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(
+        directory.path().join("node.toml"),
+        "\u{feff}[radio.udp]\r\nbitrate = 1\r\n",
+    )
+    .unwrap();
+    let output = Program::start(directory.path(), "node --config node.toml").expect_exit_status(2);
+    for expected in ["node.toml", "line 2", "unknown field `bitrate`"] {
+        assert!(output.contains(expected), "{output}");
+    }
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+}
