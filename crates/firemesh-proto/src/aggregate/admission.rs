@@ -108,7 +108,7 @@ impl AggregateNode {
         {
             return Err(DropReason::Stale);
         }
-        self.survey.note_overheard(time.now, header.sender);
+        self.survey.note_overheard(time.now, header.sender, false);
         let relay = self.relay.as_mut().ok_or(DropReason::TagMismatch)?;
         context
             .get_receive_key(header.sender)
@@ -219,7 +219,8 @@ impl AggregateNode {
         {
             return Err(DropReason::Duplicate);
         }
-        self.survey.note_overheard(time.now, sender);
+        self.survey
+            .note_overheard(time.now, sender, Announce::is_call(header));
         let dwell_ms = self.context.radio.dwell_ms;
         let peer_token = self.peers.heard.get_mut(&sender).zip(envelope.token);
         let has_token = peer_token.is_some_and(|(peer, (index, token))| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use firemesh_types::{FrameType, Monotonic, UnitId};
 
-use super::context::{Context, Ticket, ms};
+use super::context::{Context, Pacer, ms};
 use super::peers::Peers;
 use super::puller::is_repairing;
 use super::relay::Relay;
@@ -19,6 +19,7 @@ const NEEDY_INTERVAL: Duration = ms(60);
 const BURST_COUNT: u8 = 4;
 /// For a node that has needed a relay for so long that none is likely in range.
 const ISOLATED_INTERVAL: Duration = ms(700);
+const UNANSWERED_DELAY: Duration = ms(500);
 const ISOLATION_DELAY: Duration = ms(2500);
 /// The airtime that all non-relays together spend on announces while they miss units, and otherwise.
 const SEARCH_SHARE: f64 = 0.08;
@@ -36,12 +37,14 @@ pub struct Announcer {
     rival_count: f64,
     rival_counted_at: Monotonic,
     reply_budget: Budget,
+    /// For a relay's announces beyond the usual rate.
+    needy_budget: Budget,
     tag_budget: Budget,
     are_tags_requested: bool,
     tagged_at: Monotonic,
     first_tagged_index: usize,
     was_in_fallback_window: bool,
-    ticket: Ticket,
+    pacer: Pacer,
 }
 
 /// The parts of the node that an announce depends on.
@@ -61,13 +64,14 @@ impl Default for Announcer {
             needy_since: None,
             rival_count: 0.0,
             rival_counted_at: Monotonic::default(),
-            reply_budget: Budget::new(4.0, 6.0),
+            reply_budget: Budget::new(3.0, 5.0),
+            needy_budget: Budget::new(5.0, 14.0),
             tag_budget: Budget::new(2.5, 4.0),
             are_tags_requested: false,
             tagged_at: Monotonic::default(),
             first_tagged_index: 0,
             was_in_fallback_window: false,
-            ticket: Ticket::default(),
+            pacer: Pacer::default(),
         }
     }
 }
@@ -83,6 +87,13 @@ impl Announcer {
         if self.burst_count == 0 && self.reply_budget.try_spend(now, 1.0) {
             self.burst_count = 1;
         }
+    }
+
+    /// Returns whether this node has long called for a relay, and hears few others call.
+    pub fn is_unanswered(&self, now: Monotonic) -> bool {
+        self.needy_since
+            .is_some_and(|since| now - since > UNANSWERED_DELAY)
+            && self.count_rivals(now) < 3.0
     }
 
     pub fn note_rival(&mut self, now: Monotonic) {
@@ -119,8 +130,10 @@ impl Announcer {
             self.start_burst();
         }
         let is_repairing = is_repairing(now, inputs.peers);
+        self.needy_budget.has_balance(now);
         let interval = self.get_interval(context, inputs, relay.as_deref(), is_repairing);
-        if !context.is_sent(self.ticket) || !context.is_due(self.last_sent_at + interval) {
+        let is_ready = self.pacer.is_ready(context) || relay.is_some() && self.pacer.is_idle();
+        if !is_ready || !context.is_due(self.last_sent_at + interval) {
             return;
         }
         let announce = Announce {
@@ -135,8 +148,16 @@ impl Announcer {
         if self.should_tag(now, inputs, announce.relay.is_some()) {
             self.add_tags(context, &mut frame);
         }
+        self.needy_budget.charge(
+            if announce.relay.is_some() && self.needy_budget.is_positive() {
+                1.0
+            } else {
+                0.0
+            },
+        );
         let is_election = inputs.needs_relay || self.burst_count > 0;
-        self.ticket = context.transmit(
+        self.pacer.transmit(
+            context,
             frame,
             if is_election {
                 FrameType::Election
@@ -157,7 +178,11 @@ impl Announcer {
     ) -> Duration {
         let (now, survey) = (context.time.now, inputs.survey);
         if let Some(relay) = relay {
-            let is_needy = survey.is_missing_units && !is_repairing && !relay.is_congested();
+            let is_needy = self.needy_budget.is_positive()
+                && survey.is_missing_units
+                && !is_repairing
+                && !relay.is_congested()
+                && !inputs.peers.is_congested();
             return match self.burst_count {
                 0 => if is_needy {
                     NEEDY_INTERVAL
@@ -171,11 +196,7 @@ impl Announcer {
         let announce_s = (ANNOUNCE_BYTES + f64::from(context.radio.frame_overhead_bytes)) * 8.0
             / f64::from(context.radio.bitrate_bps);
         let fleet_s = announce_s * context.replica.directory.get_unit_count() as f64;
-        let is_congested = inputs
-            .peers
-            .heard
-            .values()
-            .any(|peer| peer.state.is_congested);
+        let is_congested = inputs.peers.is_congested();
         let interval = match self.needy_since {
             Some(since) if now - since > ISOLATION_DELAY && self.count_rivals(now) < 1.0 => {
                 ISOLATED_INTERVAL
@@ -208,10 +229,10 @@ impl Announcer {
         } else {
             // The neighbours of a node that nobody answers may be flooded without its noticing.
             inputs.is_flooded && (inputs.needs_relay || inputs.survey.is_missing_units)
-                || self
-                    .needy_since
-                    .is_some_and(|since| (ms(500)..ISOLATION_DELAY).contains(&(now - since)))
-                    && self.count_rivals(now) < 3.0
+                || self.is_unanswered(now)
+                    && self
+                        .needy_since
+                        .is_some_and(|since| now - since < ISOLATION_DELAY)
         };
         is_due && self.tag_budget.try_spend(now, 1.0)
     }

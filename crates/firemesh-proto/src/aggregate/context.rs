@@ -13,10 +13,17 @@ use crate::common::replica::{Replica, Time};
 /// A frame that the radio has not reported after this long is presumed sent.
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
+const CONTENTION_GROWTH: f64 = 2.5;
+const USUAL_QUEUE_DELAY: Duration = ms(12);
+const PACING_FACTOR: u32 = 8;
+const MAX_PACING_DELAY: Duration = ms(1500);
+
 pub struct Context {
     pub time: Time,
     pub replica: Replica,
     pub schedule: Schedule,
+    /// The time between two signatures under this node's relay.
+    pub period: Duration,
     pub radio: RadioProfile,
     pub pair_keys: PairKeyCache,
     pub outputs: Vec<Output>,
@@ -30,6 +37,35 @@ pub struct Context {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Ticket(u64);
 
+/// Spaces one kind of frame by a multiple of its last wait for airtime. Radios share airtime
+/// equally, so without this a crowd of requesters would starve the few relays.
+#[derive(Default)]
+pub struct Pacer {
+    queued: Option<(Ticket, Monotonic)>,
+    ready_at: Monotonic,
+}
+
+impl Pacer {
+    pub fn transmit(&mut self, context: &mut Context, frame: Vec<u8>, frame_type: FrameType) {
+        self.queued = Some((context.transmit(frame, frame_type), context.time.now));
+    }
+
+    /// Returns whether the last frame had left the queue when `is_ready` was last called.
+    pub fn is_idle(&self) -> bool {
+        self.queued.is_none()
+    }
+
+    pub fn is_ready(&mut self, context: &Context) -> bool {
+        let now = context.time.now;
+        if let Some((_, queued_at)) = self.queued.take_if(|(ticket, _)| context.is_sent(*ticket)) {
+            self.ready_at = now
+                + ((now - queued_at).saturating_sub(USUAL_QUEUE_DELAY) * PACING_FACTOR)
+                    .min(MAX_PACING_DELAY);
+        }
+        self.queued.is_none() && now >= self.ready_at
+    }
+}
+
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -40,6 +76,7 @@ impl Context {
             time: Time::default(),
             replica,
             schedule,
+            period: Duration::ZERO,
             radio,
             pair_keys: PairKeyCache::default(),
             outputs: Vec::new(),
@@ -111,15 +148,15 @@ impl Context {
     }
 
     /// Decides whether to act on round `round_index` of a request that any of `contender_count` nodes
-    /// may share. About `initial_count` act on the first round, and each round triples that.
+    /// may share. About `initial_count` act on the first round, and each round multiplies that.
     pub fn win_contention(
         &mut self,
         round_index: u32,
         initial_count: f64,
         contender_count: usize,
     ) -> bool {
-        let probability =
-            initial_count * 3f64.powi(round_index.min(20) as i32) / contender_count.max(1) as f64;
+        let probability = initial_count * CONTENTION_GROWTH.powi(round_index.min(30) as i32)
+            / contender_count.max(1) as f64;
         self.replica.rng.random_bool(probability.min(1.0))
     }
 }

@@ -30,6 +30,10 @@ const CREW_DELAY_ROUND_COUNT: u32 = 4;
 /// One unit can keep this many relays working for it, and one more after a long need.
 const MAX_SPONSORED_COUNT: usize = 2;
 const LONG_NEED: Duration = ms(1000);
+const USUAL_PEER_COUNT: usize = 12;
+const MAX_ROUND_INDEX: u32 = 8;
+const COLD_START: Duration = ms(3000);
+const COLD_START_ROUND: Duration = ms(100);
 const MAX_NEED_COUNT: usize = 64;
 const MIN_HOLD: Duration = ms(1500);
 const MAX_HOLD: Duration = ms(120_000);
@@ -138,7 +142,17 @@ impl Election {
         self.lacks.retain(|unit, need| {
             now - need.seen_at <= 3 * NEED_TIMEOUT && (*unit != sender || Some(need.lack) == lack)
         });
-        let Some(lack) = lack else { return false };
+        // On a full channel, only a node that is cut off is worth the airtime of another relay.
+        let is_congested = peers.is_congested() && peers.heard.len() > 1;
+        let is_heard = context
+            .replica
+            .chains
+            .get_head(sender)
+            .is_some_and(|head| now - head.received_at < 3 * context.period + ms(1000));
+        let Some(lack) = lack.filter(|lack| !is_congested || *lack == Lack::Relay && !is_heard)
+        else {
+            return false;
+        };
         let new_need = Need {
             lack,
             since: now,
@@ -180,6 +194,20 @@ impl Election {
         if lack == Lack::Unit(context.get_own_unit()) && peers.iter_working(now).count() <= 1 {
             round_index += CREW_DELAY_ROUND_COUNT;
         }
+        // At a cold start there is time to prefer the nodes that hear the most callers.
+        let is_cold_start = lack == Lack::Relay && context.replica.get_uptime(now) < COLD_START;
+        let initial_count = if is_cold_start {
+            let caller_share =
+                (survey.count_callers(now) as f64 / survey.live.len() as f64 * 3.0).min(1.0);
+            (need.round_index, round_index) = (
+                0,
+                ((now - need.since).as_millis() / COLD_START_ROUND.as_millis()) as u32,
+            );
+            0.05 * caller_share.powi(3)
+        } else {
+            round_index = round_index.min(MAX_ROUND_INDEX);
+            0.7
+        };
         let contender_count = match context.replica.identity.certificate.kind {
             UnitKind::Drone => survey.drone_neighbour_count,
             UnitKind::Crew if survey.drone_neighbour_count == 0 => survey.crew_neighbour_count,
@@ -191,7 +219,13 @@ impl Election {
                 None => return false,
             },
         };
-        context.win_contention(round_index, 1.0, contender_count + 1)
+        // Where relays are already many, more of them only take airtime from each other.
+        let crowding = peers.heard.len().saturating_sub(USUAL_PEER_COUNT).min(30) as u32;
+        context.win_contention(
+            round_index,
+            initial_count,
+            (contender_count + 1) << (crowding / 2),
+        )
     }
 
     /// A new relay may meet the needs, so the rounds start over.

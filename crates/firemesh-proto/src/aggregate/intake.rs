@@ -12,6 +12,7 @@ use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, ms};
 use super::survey::get_head_slot;
 use super::wire::bundle::{ResolveError, Resolver, WireBundle};
+use super::wire::item::MAX_HOP_COUNT;
 use super::wire::pull::{MAX_LIST_LENGTH, Pull};
 use crate::Output;
 use crate::common::replica::Replica;
@@ -31,6 +32,7 @@ pub enum Source {
     /// One origin's uplink, which this node collected as a relay.
     Uplink {
         is_self_contained: bool,
+        is_local: bool,
     },
     /// The last updates of silent units, from before a restart.
     StoredHead,
@@ -216,7 +218,12 @@ impl Intake {
                     });
                     self.findings.push(Finding::Verified(bundle, source));
                 }
-                (Err(bundle), Source::Uplink { is_self_contained }) => {
+                (
+                    Err(bundle),
+                    Source::Uplink {
+                        is_self_contained, ..
+                    },
+                ) => {
                     let origin = bundle.runs()[0].certificate.key.unit;
                     self.findings.push(Finding::InvalidUplink {
                         origin,
@@ -303,7 +310,9 @@ impl Intake {
             .any(|run| is_news(replica, &run.updates, is_recent));
         if self.seen.len() < MAX_SEEN_COUNT {
             // A relay's own bundles would come from another relay if it retired.
-            let sole_supply = Some(supply).filter(|_| is_news && is_recent && supply.hop_count > 0);
+            let sole_supply = Some(supply).filter(|_| {
+                is_news && is_recent && (1..=MAX_HOP_COUNT).contains(&supply.hop_count)
+            });
             self.seen.insert(
                 id,
                 Seen {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use firemesh_log::{HopKeyChunk, Record};
 use firemesh_types::{FrameType, Monotonic, UnitId};
 
-use super::context::{Context, Ticket, ms};
+use super::context::{Context, Pacer, ms};
+use super::survey::Survey;
+use super::wire::announce::Digest;
 use super::wire::header::{FrameKind, Header};
 use crate::common::budget::Budget;
 
@@ -21,10 +23,12 @@ pub struct Introduction {
     backoff: Option<(Monotonic, Duration)>,
     /// A neighbour may not know this node's certificate until then.
     doubted_until: Monotonic,
+    /// A neighbour whose roster ends before this unit was heard shortly before then.
+    unknown_until: Monotonic,
     newest_heard_hop_epoch: u32,
     next_key_request_at: Monotonic,
     answer_budget: Budget,
-    ticket: Ticket,
+    pacer: Pacer,
 }
 
 impl Default for Introduction {
@@ -32,10 +36,11 @@ impl Default for Introduction {
         Self {
             backoff: None,
             doubted_until: Monotonic::default(),
+            unknown_until: Monotonic::default(),
             newest_heard_hop_epoch: 0,
             next_key_request_at: Monotonic::default(),
             answer_budget: Budget::new(8.0, 8.0),
-            ticket: Ticket::default(),
+            pacer: Pacer::default(),
         }
     }
 }
@@ -46,8 +51,23 @@ impl Introduction {
         self.doubted_until = now + ms(300);
     }
 
-    pub fn note_hop_epoch(&mut self, epoch: u32) {
-        self.newest_heard_hop_epoch = self.newest_heard_hop_epoch.max(epoch);
+    pub fn check_digest(&mut self, context: &Context, digest: &Digest) {
+        let now = context.time.now;
+        self.newest_heard_hop_epoch = self
+            .newest_heard_hop_epoch
+            .max(digest.records.hop_key_epoch);
+        if digest.live.len() <= context.get_own_unit().to_index() {
+            self.unknown_until = now + MAX_INTERVAL;
+            self.note_doubt(now);
+        }
+        if context
+            .replica
+            .records
+            .get_digest()
+            .is_ahead_of(&digest.records)
+        {
+            self.note_doubt(now);
+        }
     }
 
     /// Sends the node's certificate at once after a key change.
@@ -59,16 +79,21 @@ impl Introduction {
     pub fn poll(
         &mut self,
         context: &mut Context,
+        survey: &Survey,
         is_unconfirmed: bool,
-        needs_relay: bool,
+        is_unanswered: bool,
         is_relay: bool,
     ) {
-        if !context.is_sent(self.ticket) {
+        if !self.pacer.is_ready(context) {
             return;
         }
         let now = context.time.now;
-        let is_new_key = context.replica.is_own_certificate_new();
-        if is_unconfirmed || is_new_key && (needs_relay || now < self.doubted_until) {
+        let is_new_key = context.replica.is_own_certificate_new() || now < self.unknown_until;
+        // When the whole mesh stalls, a missing certificate is not the cause.
+        let is_left_out = is_unconfirmed && survey.live.count_ones(..) * 4 > survey.live.len() * 3;
+        if is_left_out
+            || is_new_key && (is_unconfirmed || is_unanswered || now < self.doubted_until)
+        {
             let first = if is_new_key {
                 (now, FIRST_INTERVAL)
             } else {
@@ -91,7 +116,7 @@ impl Introduction {
         }
         let hop_schedule = &context.replica.hop_schedule;
         let epoch = hop_schedule.get_newest_epoch();
-        let may_have_missed_key = needs_relay
+        let may_have_missed_key = is_unanswered
             || hop_schedule.is_stranded() && is_unconfirmed
             || is_relay && self.newest_heard_hop_epoch > epoch;
         if hop_schedule.is_in_fallback_window()
@@ -112,7 +137,7 @@ impl Introduction {
         responder_count: usize,
     ) {
         if epoch < context.replica.hop_schedule.get_epoch()
-            && context.is_sent(self.ticket)
+            && self.pacer.is_ready(context)
             && let Some(record) = context
                 .replica
                 .get_hop_chunk(HopKeyChunk::compute_index(requester))
@@ -131,6 +156,6 @@ impl Introduction {
             sender: context.get_own_unit(),
         }
         .encode(body);
-        self.ticket = context.transmit(frame, FrameType::Record);
+        self.pacer.transmit(context, frame, FrameType::Record);
     }
 }

@@ -2,6 +2,7 @@
 //! `docs/protocol.md` explains how the parts fit together.
 
 pub mod pair_keys;
+pub mod schedule;
 pub mod stream;
 pub mod token_chain;
 pub mod wire;
@@ -20,7 +21,7 @@ mod peer;
 mod peers;
 mod puller;
 mod relay;
-mod schedule;
+
 mod survey;
 
 pub use node::AggregateNode;

@@ -8,7 +8,7 @@ use firemesh_types::{KeyId, Monotonic, ProtocolStatus, UnitId};
 use super::admission::Admission;
 use super::announcer::{AnnounceInputs, Announcer};
 use super::bundle_encoder::MAX_BASE_DISTANCE;
-use super::context::{Context, ms};
+use super::context::{Context, Pacer, ms};
 use super::election::{Election, Lack};
 use super::history::{Contradiction, History};
 use super::intake::{Finding, Intake, Source, Supply};
@@ -20,8 +20,7 @@ use super::relay::Relay;
 use super::schedule::Schedule;
 use super::survey::{Survey, get_head_slot};
 use super::wire::announce::Announce;
-use super::wire::bundle::WireBundle;
-use super::wire::item::Item;
+use super::wire::item::{Item, LOCAL_HOP_COUNT, MAX_HOP_COUNT};
 use crate::common::chains::Held;
 use crate::common::records::RecordKind;
 use crate::common::replica::{RecordError, Replica};
@@ -44,6 +43,7 @@ pub struct AggregateNode {
     election: Election,
     announcer: Announcer,
     history: History,
+    pull_pacer: Pacer,
     may_relay: bool,
     fixed_cadence: Option<u8>,
     /// An operator has handed this node a record, which no other node holds.
@@ -67,6 +67,7 @@ impl AggregateNode {
             election: Election::default(),
             announcer: Announcer::default(),
             history: History::new(&boot.stored),
+            pull_pacer: Pacer::default(),
             may_relay: boot.may_relay,
             fixed_cadence,
             has_submitted_record: false,
@@ -99,21 +100,40 @@ impl AggregateNode {
                 encoding,
             )
         });
-        if peeked.is_some_and(|(supply, encoding)| self.intake.note_encoding(encoding, supply)) {
+        let is_local = peeked.is_some_and(|(supply, _)| supply.hop_count == LOCAL_HOP_COUNT);
+        if is_local && self.survey.near_drones.is_empty()
+            || peeked.is_some_and(|(supply, encoding)| self.intake.note_encoding(encoding, supply))
+        {
             return Some(());
         }
         let context = &mut self.context;
         match Item::decode(bytes, context.time.slot)? {
             Item::Bundle { bundle, .. } => {
                 let (supply, encoding) = peeked?;
-                if bundle
+                let has_near_drone = bundle
+                    .members
+                    .iter()
+                    .any(|(unit, _)| self.survey.near_drones.contains(unit));
+                if is_local {
+                    let Some(peer) = self.peers.heard.get_mut(&relay).filter(|_| has_near_drone)
+                    else {
+                        return Some(());
+                    };
+                    peer.subscribe(context.time.now);
+                } else if bundle
                     .members
                     .iter()
                     .any(|(unit, _)| *unit == context.get_own_unit())
                 {
                     self.origin.confirm(context, bundle.slot);
                 }
-                let delay = self.get_verification_delay(&bundle);
+                // A check has a fixed cost that dwarfs one member's, so a node that nobody waits on batches.
+                let is_urgent = self.relay.is_some() || has_near_drone;
+                let delay = if is_urgent {
+                    Duration::ZERO
+                } else {
+                    context.schedule.batch_delay
+                };
                 self.intake
                     .add_wire_bundle(&self.context, bundle, encoding, supply, delay);
             }
@@ -159,16 +179,7 @@ impl AggregateNode {
         let lack = self
             .election
             .find_lack(context, &self.survey, sender, &announce);
-        if context
-            .replica
-            .records
-            .get_digest()
-            .is_ahead_of(&announce.digest.records)
-        {
-            self.introduction.note_doubt(now);
-        }
-        self.introduction
-            .note_hop_epoch(announce.digest.records.hop_key_epoch);
+        self.introduction.check_digest(context, &announce.digest);
         let is_known_to_sender = announce
             .relay
             .as_ref()
@@ -199,24 +210,9 @@ impl AggregateNode {
         }
     }
 
-    /// A check has a fixed cost that dwarfs one member's, so a node that nobody waits on batches.
-    fn get_verification_delay(&self, bundle: &WireBundle) -> Duration {
-        let has_near_drone = || {
-            bundle
-                .members
-                .iter()
-                .any(|(unit, _)| self.survey.near_drones.contains(unit))
-        };
-        if self.relay.is_some() || has_near_drone() {
-            Duration::ZERO
-        } else {
-            ms(self.context.schedule.close_ms as u64 * 6 / 10)
-        }
-    }
-
     fn become_relay(&mut self, sponsor: Option<UnitId>) {
         self.election.note_activation(self.context.time.now);
-        self.relay = Some(Relay::new(&mut self.context, sponsor));
+        self.relay = Some(Relay::new(&mut self.context, &self.peers, sponsor));
     }
 
     fn request_witnesses(&mut self, contradictions: Vec<Contradiction>) {
@@ -233,8 +229,8 @@ impl AggregateNode {
         let mut has_accepted = false;
         for finding in std::mem::take(&mut self.intake.findings) {
             match (finding, &mut self.relay) {
-                (Finding::Verified(bundle, Source::Uplink { .. }), Some(relay)) => {
-                    relay.collector.add_verified(bundle)
+                (Finding::Verified(bundle, Source::Uplink { is_local, .. }), Some(relay)) => {
+                    relay.collector.add_verified(bundle, is_local)
                 }
                 (Finding::Verified(bundle, Source::StoredWitness(unit, slot)), _) => {
                     Held::find(&bundle, unit, slot)
@@ -242,10 +238,11 @@ impl AggregateNode {
                         .for_each(|held| self.context.replica.chains.add_tip(held));
                 }
                 (Finding::Verified(bundle, source), _) => {
-                    let hop_count = if let Source::Relay(supply) = source {
-                        Some(supply.hop_count.saturating_add(1))
-                    } else {
-                        None
+                    let hop_count = match source {
+                        Source::Relay(supply) if supply.hop_count != LOCAL_HOP_COUNT => {
+                            Some(MAX_HOP_COUNT.min(supply.hop_count + 1))
+                        }
+                        _ => None,
                     };
                     has_accepted |= self.accept_bundle(bundle, hop_count);
                 }
@@ -268,24 +265,20 @@ impl AggregateNode {
                 }
             }
         }
-        for bundle in self
+        for (bundle, hop_count) in self
             .relay
             .as_mut()
             .map(|relay| relay.collector.take_bundles())
             .unwrap_or_default()
         {
-            self.origin.confirm(
-                &self.context,
-                if bundle
+            if hop_count == 0
+                && bundle
                     .find_run(self.context.replica.get_own_key())
                     .is_some()
-                {
-                    bundle.slot()
-                } else {
-                    0
-                },
-            );
-            has_accepted |= self.accept_bundle(bundle, Some(0));
+            {
+                self.origin.confirm(&self.context, bundle.slot());
+            }
+            has_accepted |= self.accept_bundle(bundle, Some(hop_count));
         }
         if has_accepted {
             self.survey.invalidate();
@@ -382,16 +375,14 @@ impl AggregateNode {
             tracing::debug!("retire");
             self.relay = None;
         }
-        let is_own_relay = self
+        let own_turn = self
             .relay
             .as_ref()
-            .is_some_and(|relay| relay.get_retiring_since().is_none());
-        let own_update = self.origin.poll(
-            &mut self.context,
-            &mut self.peers,
-            &self.survey,
-            is_own_relay,
-        );
+            .filter(|relay| relay.get_retiring_since().is_none())
+            .map(|relay| relay.collector.get_turn());
+        let own_update =
+            self.origin
+                .poll(&mut self.context, &mut self.peers, &self.survey, own_turn);
         if let Some(relay) = &mut self.relay {
             own_update
                 .into_iter()
@@ -417,7 +408,7 @@ impl AggregateNode {
             primary: self.origin.get_primary(),
             is_relay,
         };
-        send_pulls(context, &mut self.peers, &inputs);
+        send_pulls(context, &mut self.peers, &inputs, &mut self.pull_pacer);
         let inputs = AnnounceInputs {
             peers: &self.peers,
             survey: &self.survey,
@@ -427,8 +418,9 @@ impl AggregateNode {
         self.announcer.poll(context, &inputs, self.relay.as_mut());
         self.introduction.poll(
             context,
+            &self.survey,
             self.origin.is_unconfirmed(context),
-            needs_relay,
+            self.announcer.is_unanswered(now),
             is_relay,
         );
         self.finish_catching_up();
@@ -497,7 +489,9 @@ impl Protocol for AggregateNode {
             primary_relay: primary,
             heard_relay_count: self.peers.heard.len(),
             frame_loss: self.peers.get_mean_loss(),
-            fixes_per_signature: self.context.schedule.cadence,
+            fixes_per_signature: (self.context.period.as_millis()
+                / u128::from(self.context.replica.get_incident().slot_ms))
+                as u8,
             is_congested: is_primary_congested
                 || self.relay.as_ref().is_some_and(Relay::is_congested),
             ..self.context.replica.get_status(now)

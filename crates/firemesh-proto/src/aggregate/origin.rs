@@ -8,8 +8,8 @@ use rand::Rng;
 
 use super::context::{Context, Ticket, ms};
 use super::peer::Peer;
-use super::peers::{Peers, SHUN_DURATION};
-use super::schedule::get_signing_slot;
+use super::peers::{Peers, SHUN_DURATION, get_queueing_allowance};
+use super::schedule::Turn;
 use super::survey::{Survey, compute_distance_m};
 use super::wire::run::WireRun;
 use super::wire::stream_frame::Poll;
@@ -44,8 +44,11 @@ pub struct Origin {
     scheduled_slot: Slot,
     send_at: Option<Monotonic>,
     sent_slot: Slot,
+    /// The newest slot that was sent for the whole mesh, not only for near drones.
+    shared_slot: Slot,
     send_count: u8,
     ticket: Ticket,
+    queued_ms: UnixMs,
     /// When the last uplink left the radio, or `None` while it is queued.
     sent_ms: Option<UnixMs>,
 }
@@ -65,7 +68,7 @@ impl Origin {
         let head = context.replica.own_log.get_segment().last();
         head.is_some_and(|head| {
             ms(head.slot().saturating_sub(self.confirmed_slot).min(1000) * slot_ms)
-                > context.schedule.period + ms(500)
+                > context.period + ms(500)
         })
     }
 
@@ -98,7 +101,9 @@ impl Origin {
         let is_asked = match poll {
             _ if !self.is_follower => {
                 self.unconfirmed.is_some()
-                    && now_ms - sent_ms > 4 * i64::from(context.radio.dwell_ms)
+                    && now_ms - sent_ms
+                        > 4 * (i64::from(context.radio.dwell_ms) + sent_ms - self.queued_ms)
+                            .min(150)
             }
             Some(poll) => {
                 poll.missing.contains(&unit)
@@ -118,9 +123,13 @@ impl Origin {
         let Some((primary, peer)) = self.primary.zip(peers.heard.get(&relay)) else {
             return;
         };
-        let is_punctual = now - self.delayed_at > context.schedule.period + ms(500)
-            && !self.is_unconfirmed(context);
-        let is_credible = relay != primary && !peers.is_shunned(now, relay) && is_settled(peer);
+        let is_punctual =
+            now - self.delayed_at > context.period + ms(500) && !self.is_unconfirmed(context);
+        // A relay that lacks the primary too is cut off from it, and gets a gateway instead.
+        let is_credible = relay != primary
+            && peer.announce.digest.live.contains(primary.to_index())
+            && !peers.is_shunned(now, relay)
+            && is_settled(peer);
         if !is_punctual
             || !is_credible
             || peer
@@ -149,20 +158,27 @@ impl Origin {
         context: &mut Context,
         peers: &mut Peers,
         survey: &Survey,
-        is_own_relay: bool,
+        own_turn: Option<Turn>,
     ) -> Option<VerifiedBundle> {
+        let is_own_relay = own_turn.is_some();
         self.note_frames_sent(context);
         self.select_primary(context, peers, is_own_relay);
         let peer = self.primary.and_then(|unit| peers.heard.get(&unit));
-        let signs_every_slot = context.schedule.has_spare_airtime && !survey.near_drones.is_empty();
-        let cadence = if signs_every_slot {
-            1
-        } else {
-            peer.map_or(context.schedule.cadence, |peer| peer.state.cadence)
-        };
+        let turn = own_turn
+            .or(peer.map(|peer| peer.state.turn))
+            .unwrap_or_default();
+        let has_spare_airtime =
+            context.schedule.has_spare_airtime && turn.cadence <= context.schedule.cadence;
+        let signs_every_slot = has_spare_airtime && !survey.near_drones.is_empty();
+
+        context.period = ms(u64::from(
+            turn.cadence
+                .clamp(context.schedule.cadence, context.schedule.max_cadence),
+        ) * u64::from(context.replica.get_incident().slot_ms));
         let head_slot = context.replica.own_log.get_segment().last()?.slot();
         if head_slot != self.scheduled_slot {
-            if get_signing_slot(context.get_own_unit(), head_slot, cadence) > self.sent_slot
+            if signs_every_slot
+                || turn.get_due_slot(head_slot) > self.shared_slot
                 || head_slot < self.sent_slot
             {
                 let stagger_ms = if is_own_relay {
@@ -179,7 +195,12 @@ impl Origin {
             }
             if head_slot < self.sent_slot {
                 // Time was corrected backwards.
-                (self.sent_slot, self.confirmed_slot, self.unconfirmed) = (0, 0, None);
+                (
+                    self.sent_slot,
+                    self.shared_slot,
+                    self.confirmed_slot,
+                    self.unconfirmed,
+                ) = (0, 0, 0, None);
             }
             self.scheduled_slot = head_slot;
         }
@@ -190,6 +211,14 @@ impl Origin {
         let run_length = head_slot
             .saturating_sub(self.confirmed_slot)
             .clamp(1, MAX_UPLINK_RUN_LENGTH) as usize;
+        let is_local = signs_every_slot
+            && (is_own_relay || self.is_follower)
+            && (turn.get_due_slot(head_slot)..head_slot).contains(&self.shared_slot);
+        self.shared_slot = if is_local {
+            self.shared_slot
+        } else {
+            head_slot
+        };
         if is_own_relay {
             self.sent_slot = head_slot;
             return context.replica.own_log.sign_head(run_length).cloned();
@@ -198,8 +227,10 @@ impl Origin {
             .iter_usable(context.time.now)
             .all(|(unit, _)| Some(unit) == self.primary);
         self.send_uplink(context, run_length, is_dependent, signs_every_slot)?;
-        self.unconfirmed
-            .get_or_insert((head_slot, peers.get_activity()));
+        if !is_local {
+            self.unconfirmed
+                .get_or_insert((head_slot, peers.get_activity()));
+        }
         None
     }
 
@@ -247,7 +278,7 @@ impl Origin {
             uplink.encode(context.get_own_unit(), &send_key),
             FrameType::Uplink,
         );
-        (self.sent_slot, self.sent_ms) = (slot, None);
+        (self.sent_slot, self.queued_ms, self.sent_ms) = (slot, context.time.unix_ms, None);
         Some(())
     }
 
@@ -262,13 +293,20 @@ impl Origin {
             && slot > self.confirmed_slot
         {
             // The relay needs about as long again to stream a bundle as to collect it.
-            let allowance = ms((2 * context.schedule.close_ms as u64).saturating_sub(500));
-            let is_congested = peers
-                .heard
-                .get(&primary)
-                .is_some_and(|peer| peer.state.is_congested);
-            let waited = (peers.get_activity() - sent_at_activity).saturating_sub(allowance)
-                / if is_congested { 3 } else { 1 };
+            let allowance = ms((2 * context.schedule.close_ms as u64).saturating_sub(500))
+                + peers
+                    .heard
+                    .get(&primary)
+                    .map_or(Duration::ZERO, get_queueing_allowance)
+                    * 3;
+            // A relay's own word for its congestion buys it little time.
+            let congestion_allowance = match peers.heard.len() {
+                _ if !peers.is_congested() => 0,
+                1 => 400,
+                _ => 2000,
+            };
+            let waited = (peers.get_activity() - sent_at_activity)
+                .saturating_sub(allowance + ms(congestion_allowance));
             if waited > CONFIRMATION_TIMEOUT && !peers.is_shunned(now, primary) {
                 tracing::debug!(%primary, "relay does not bundle own updates");
                 peers.shun(primary, now + SHUN_DURATION);
@@ -279,6 +317,13 @@ impl Origin {
             {
                 self.is_follower = false;
             }
+        }
+        if let Some(primary) = self
+            .primary
+            .filter(|_| self.unconfirmed.is_none() && self.is_follower)
+        {
+            // The relay was only slow, and there was no other to go to.
+            peers.pardon(primary);
         }
         if !peers
             .iter_usable(now)

@@ -24,6 +24,7 @@ const OVERHEARD_STALL_LIMIT: Duration = ms(250);
 const NACK_STALL: Duration = ms(80);
 /// A relay that signed its frames this recently is still signing.
 const SIGNING_TIMEOUT: Duration = ms(2000);
+const SUBSCRIPTION_DURATION: Duration = ms(3000);
 const FORGERY_MEMORY: Duration = ms(20_000);
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
 
@@ -46,7 +47,9 @@ pub struct Peer {
     pub exclusive_at: [Option<Monotonic>; 2],
     pub pull: PullState,
     /// The last frame gave this node reason to ask for repair.
-    pub is_nack_due: bool,
+    is_nack_due: bool,
+    /// Frames since the relay last sent repair, while the stream is stalled.
+    unrepaired_frame_count: u32,
     anchor: TokenAnchor,
     /// The last stream frame and its token index.
     last_frame: (u16, Vec<u8>),
@@ -77,6 +80,7 @@ impl Peer {
             exclusive_at: [None; 2],
             pull: PullState::default(),
             is_nack_due: false,
+            unrepaired_frame_count: 0,
             last_frame: (0, Vec::new()),
             signed_at: None,
             forged_at: None,
@@ -116,6 +120,10 @@ impl Peer {
         self.frame_interval_ms +=
             (elapsed.as_secs_f64() * 1000.0 / step_count - self.frame_interval_ms) * 0.1;
         Ok(())
+    }
+
+    pub fn subscribe(&mut self, now: Monotonic) {
+        self.subscribed_until = now + SUBSCRIPTION_DURATION;
     }
 
     pub fn is_signing(&self, now: Monotonic) -> bool {
@@ -195,7 +203,24 @@ impl Peer {
         self.is_nack_due = self
             .stalled_since
             .is_some_and(|since| frame.is_idle || now - since > NACK_STALL);
+        self.unrepaired_frame_count = match frame.symbol {
+            _ if !self.is_nack_due => 0,
+            Some(symbol)
+                if end - u64::from(symbol.span) <= decoder.get_next() && symbol.span > 0 =>
+            {
+                0
+            }
+            // A busy relay gets few requests, because they would take its airtime.
+            _ if !frame.is_idle => (self.unrepaired_frame_count + 1).min(2),
+            _ => self.unrepaired_frame_count + 1,
+        };
+        self.pull.was_relay_idle |= frame.is_idle;
         Ok(items)
+    }
+
+    /// Returns the contention round if the last frame gave reason to ask for repair, once.
+    pub fn take_nack_round(&mut self) -> Option<u32> {
+        std::mem::take(&mut self.is_nack_due).then(|| self.unrepaired_frame_count.saturating_sub(1))
     }
 
     /// Returns `None` while the stream is complete.

@@ -99,6 +99,20 @@ impl Peers {
             .filter(|(_, peer)| !peer.state.is_retiring)
     }
 
+    /// Returns whether most relays in range report congestion. One alone may lie.
+    pub fn is_congested(&self) -> bool {
+        self.heard
+            .values()
+            .filter(|peer| peer.state.is_congested)
+            .count()
+            * 2
+            > self.heard.len()
+    }
+
+    pub fn pardon(&mut self, unit: UnitId) {
+        self.shunned_until.remove(&unit);
+    }
+
     pub fn get_mean_loss(&self) -> Option<f64> {
         let losses = self.heard.values().map(|peer| peer.loss);
         (!self.heard.is_empty()).then(|| losses.sum::<f64>() / self.heard.len() as f64)
@@ -138,6 +152,6 @@ impl Peers {
 }
 
 /// Extends timeouts for a relay whose frames wait long for airtime.
-fn get_queueing_allowance(peer: &Peer) -> Duration {
+pub fn get_queueing_allowance(peer: &Peer) -> Duration {
     ms(((peer.frame_interval_ms * 12.0) as u64).min(3000)).saturating_sub(SILENCE_LIMIT)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use firemesh_types::{FrameType, Monotonic, Slot, UnitId, UnixMs};
 use fixedbitset::FixedBitSet;
 
-use super::context::{Context, Ticket, ms};
+use super::context::{Context, Pacer, ms};
 use super::intake::Intake;
 use super::peer::Peer;
 use super::peers::Peers;
@@ -13,8 +13,12 @@ use super::survey::{Survey, compute_silent_age, get_head_slot, get_silence_cutof
 use super::wire::pull::{MAX_HEAD_COUNT, MAX_LIST_LENGTH, Pull};
 
 const ROUND_INTERVAL: Duration = ms(40);
+const BUSY_ROUND_DELAY: Duration = ms(250);
 /// Time for an answer to arrive.
 const RETRY_INTERVAL: Duration = ms(160);
+const MAX_BATCH_PULL_COUNT: usize = 2;
+/// A relay that claims more listeners would only silence them.
+const MAX_LISTENER_COUNT: usize = 600;
 const NACK_INTERVAL: Duration = ms(20);
 /// What a digest offers may still be on its way for this long. Few units wait longer than many,
 /// because a lost uplink makes a unit overdue at the far nodes first.
@@ -25,7 +29,7 @@ const FEW_UNIT_COUNT: usize = 4;
 const PROGRESS_TIMEOUT: Duration = ms(450);
 /// Records and silent heads must differ for this long, without change, before they are pulled.
 const SYNC_DELAY: Duration = ms(600);
-const SUBSCRIPTION_DURATION: Duration = ms(3000);
+
 /// A relay that was the only supplier twice within this time has no substitute.
 const EXCLUSIVE_SPAN: Duration = ms(4000);
 /// A relay signs its frames for a minute after each request.
@@ -39,17 +43,18 @@ pub struct PullState {
     lacking_since: Option<Monotonic>,
     /// When `lacking` last shrank or began.
     progressed_at: Monotonic,
+    heads_pulled_at: Monotonic,
     silent_heads_since: Option<Monotonic>,
     records_since: Option<Monotonic>,
     /// Bundles that contradict this node's history, and until when to ask for them.
     witnesses: Vec<(UnitId, Slot, Monotonic)>,
     round_index: u32,
     next_round_at: Monotonic,
-    nack_round_index: u32,
+    /// The relay has had nothing to send at some time since the last round.
+    pub was_relay_idle: bool,
     next_nack_at: Monotonic,
     next_renewal_at: Monotonic,
     last_pull_ms: UnixMs,
-    ticket: Ticket,
 }
 
 /// The parts of the node that a pull depends on.
@@ -124,7 +129,7 @@ impl PullState {
     fn remove_arrived(&mut self, now: Monotonic, survey: &Survey) {
         if self.lacking_since.is_some() && !self.lacking.is_disjoint(&survey.live) {
             self.lacking.difference_with(&survey.live);
-            self.progressed_at = now;
+            (self.progressed_at, self.round_index) = (now, 0);
             self.lacking_since.take_if(|_| self.lacking.is_clear());
         }
     }
@@ -145,98 +150,167 @@ pub fn is_subscribed(now: Monotonic, unit: UnitId, peer: &Peer, inputs: &PullInp
         || is_essential(now, peer)
 }
 
-pub fn send_pulls(context: &mut Context, peers: &mut Peers, inputs: &PullInputs) {
+pub fn send_pulls(
+    context: &mut Context,
+    peers: &mut Peers,
+    inputs: &PullInputs,
+    pacer: &mut Pacer,
+) {
     let now = context.time.now;
     peers
         .heard
         .values_mut()
         .for_each(|peer| peer.pull.remove_arrived(now, inputs.survey));
-    // One relay at a time is asked for each kind of data, the primary first.
-    let find_supplier = |offers: fn(&PullState) -> bool| {
-        let offering = peers
-            .iter_working(now)
-            .filter(|(_, peer)| offers(&peer.pull));
-        offering
-            .max_by_key(|(unit, peer)| (inputs.primary == Some(*unit), peer.subscribed_until))
-            .map(|(unit, _)| unit)
-    };
-    let suppliers = Suppliers {
-        heads: find_supplier(|state| state.lacking_since.is_some()),
-        silent_heads: find_supplier(|state| state.silent_heads_since.is_some()),
-        records: find_supplier(|state| state.records_since.is_some()),
-    };
+    if !pacer.is_ready(context) {
+        return;
+    }
+    let suppliers = Suppliers::choose(now, peers, inputs.primary);
+    let mut allowance = MAX_BATCH_PULL_COUNT;
     for (unit, peer) in &mut peers.heard {
-        if !context.is_sent(peer.pull.ticket) || context.time.unix_ms == peer.pull.last_pull_ms {
+        if allowance == 0 || context.time.unix_ms == peer.pull.last_pull_ms {
             continue;
         }
-        let listener_count = usize::from(peer.state.follower_count) + peer.state.neighbours.len();
-        let mut pull = Pull::default();
-        if now >= peer.pull.next_round_at {
-            pull = make_requests(context, *unit, peer, inputs, &suppliers);
-            let state = &mut peer.pull;
-            state.next_round_at = now + ROUND_INTERVAL;
-            if pull == Pull::default() {
-                state.round_index = 0;
-            } else if inputs.is_relay
-                || context.win_contention(state.round_index, 3.0, listener_count)
-            {
-                let is_urgent = pull.record_checksums.is_none()
-                    && (state.lacking_since.is_some() || pull.heads.is_empty());
-                state.next_round_at = now
-                    + if is_urgent {
-                        RETRY_INTERVAL
-                    } else {
-                        SYNC_DELAY
-                    };
-            } else {
-                (pull, state.round_index) = (Pull::default(), state.round_index + 1);
-            }
-        }
-        pull.nack = peer.make_nack();
-        let is_nack_due = std::mem::take(&mut peer.is_nack_due)
-            && now >= peer.pull.next_nack_at
-            && is_subscribed(now, *unit, peer, inputs);
-        let state = &mut peer.pull;
-        let mut is_worth_sending = pull
-            != Pull {
-                nack: pull.nack,
-                ..Pull::default()
+        let listener_count = count_listeners(peer, inputs.survey);
+        let requests = draw_requests(context, *unit, peer, inputs, &suppliers, listener_count);
+        let is_nack_due = draw_nack(context, *unit, peer, inputs, listener_count);
+        if let Some(requests) = requests.or_else(|| is_nack_due.then(Pull::default))
+            && let Some(send_key) = context.get_send_key(*unit)
+        {
+            let pull = Pull {
+                time_ms: context.time.unix_ms,
+                nack: peer.make_nack(),
+                ..requests
             };
-        if pull.nack.is_none() {
-            state.nack_round_index = 0;
-        } else if is_nack_due {
-            // Jamming hits all listeners alike, so a few of them speak for the rest. A relay speaks
-            // sooner, because others wait on it.
-            is_worth_sending |= context.win_contention(
-                state.nack_round_index,
-                if inputs.is_relay { 8.0 } else { 1.5 },
-                listener_count,
-            );
-            state.nack_round_index += 1;
-        }
-        if is_worth_sending && let Some(send_key) = context.get_send_key(*unit) {
-            if !pull.heads.is_empty() || !pull.bundles.is_empty() || pull.record_checksums.is_some()
-            {
-                tracing::trace!(relay = %unit, head_count = pull.heads.len(), bundle_count = pull.bundles.len(), "pull");
-                peer.subscribed_until = now + SUBSCRIPTION_DURATION;
-            }
-            if pull.requests_signatures {
-                state.next_renewal_at = now + SIGNATURE_RENEWAL_INTERVAL;
-            }
-            pull.time_ms = context.time.unix_ms;
-            (state.last_pull_ms, state.next_nack_at) = (pull.time_ms, now + NACK_INTERVAL);
-            state.ticket = context.transmit(
+            (peer.pull.last_pull_ms, peer.pull.next_nack_at) = (pull.time_ms, now + NACK_INTERVAL);
+            pacer.transmit(
+                context,
                 pull.encode(context.get_own_unit(), &send_key),
                 FrameType::Pull,
             );
+            allowance -= 1;
         }
     }
 }
 
+/// Estimates how many nodes may want the same of the relay. A new relay reports too few.
+fn count_listeners(peer: &Peer, survey: &Survey) -> usize {
+    let reported_count = usize::from(peer.state.follower_count) + peer.state.neighbours.len();
+    reported_count
+        .min(MAX_LISTENER_COUNT)
+        .max((survey.crew_neighbour_count + survey.drone_neighbour_count) / 5)
+}
+
+/// Jamming hits all listeners alike, so a few of them ask for the rest. The odds grow only while
+/// the relay is idle and nothing arrives, so requests can never crowd out their answers.
+fn draw_requests(
+    context: &mut Context,
+    unit: UnitId,
+    peer: &mut Peer,
+    inputs: &PullInputs,
+    suppliers: &Suppliers,
+    listener_count: usize,
+) -> Option<Pull> {
+    let now = context.time.now;
+    if now
+        < peer.pull.next_round_at
+            + if peer.pull.was_relay_idle {
+                Duration::ZERO
+            } else {
+                BUSY_ROUND_DELAY
+            }
+    {
+        return None;
+    }
+    let pull = make_requests(context, unit, peer, inputs, suppliers);
+    let state = &mut peer.pull;
+    let was_idle = std::mem::take(&mut state.was_relay_idle);
+    state.next_round_at = now + ROUND_INTERVAL;
+    if pull == Pull::default() {
+        state.round_index = 0;
+        return None;
+    }
+    // A relay asks sooner, because others wait on it. A long list is asked for less often.
+    let size_factor = 1.0 + pull.heads.len() as f64 / 100.0;
+    if !context.win_contention(
+        state.round_index,
+        if inputs.is_relay { 20.0 } else { 1.5 } / size_factor,
+        listener_count,
+    ) {
+        state.round_index += u32::from(was_idle);
+        return None;
+    }
+    let is_urgent =
+        pull.record_checksums.is_none() && (state.lacking_since.is_some() || pull.heads.is_empty());
+    state.next_round_at = now
+        + if is_urgent {
+            RETRY_INTERVAL.mul_f64(size_factor.min(3.0))
+        } else {
+            SYNC_DELAY
+        };
+    state.round_index = state.round_index.saturating_sub(1);
+    if pull.requests_signatures {
+        state.next_renewal_at = now + SIGNATURE_RENEWAL_INTERVAL;
+    }
+    if !pull.heads.is_empty() || !pull.bundles.is_empty() || pull.record_checksums.is_some() {
+        tracing::trace!(relay = %unit, head_count = pull.heads.len(), bundle_count = pull.bundles.len(), "pull");
+        state.heads_pulled_at = now;
+        peer.subscribe(now);
+    }
+    Some(pull)
+}
+
+/// As [`draw_requests`], with one round for each frame of the relay.
+fn draw_nack(
+    context: &mut Context,
+    unit: UnitId,
+    peer: &mut Peer,
+    inputs: &PullInputs,
+    listener_count: usize,
+) -> bool {
+    let now = context.time.now;
+    let Some(round_index) = peer.take_nack_round() else {
+        return false;
+    };
+    now >= peer.pull.next_nack_at
+        && is_subscribed(now, unit, peer, inputs)
+        && context.win_contention(
+            round_index,
+            if inputs.is_relay { 8.0 } else { 1.5 },
+            listener_count,
+        )
+}
+
 struct Suppliers {
     heads: Option<UnitId>,
+    substitute: Option<UnitId>,
     silent_heads: Option<UnitId>,
     records: Option<UnitId>,
+}
+
+impl Suppliers {
+    /// One relay at a time is asked for each kind of data, the primary first. If that one makes no
+    /// progress, the others take turns, so that liars cannot use up the deadline.
+    fn choose(now: Monotonic, peers: &Peers, primary: Option<UnitId>) -> Self {
+        let iter_offering = |offers: fn(&PullState) -> bool| {
+            peers
+                .iter_working(now)
+                .filter(move |(_, peer)| offers(&peer.pull))
+        };
+        let find_supplier = |offers| {
+            iter_offering(offers)
+                .max_by_key(|(unit, peer)| (primary == Some(*unit), peer.subscribed_until))
+                .map(|(unit, _)| unit)
+        };
+        let offers_heads = |state: &PullState| state.lacking_since.is_some();
+        Self {
+            heads: find_supplier(offers_heads),
+            substitute: iter_offering(offers_heads)
+                .min_by_key(|(_, peer)| peer.pull.heads_pulled_at)
+                .map(|(unit, _)| unit),
+            silent_heads: find_supplier(|state| state.silent_heads_since.is_some()),
+            records: find_supplier(|state| state.records_since.is_some()),
+        }
+    }
 }
 
 fn is_essential(now: Monotonic, peer: &Peer) -> bool {
@@ -266,7 +340,7 @@ fn make_requests(
         ..Pull::default()
     };
     inputs.intake.fill_pull(unit, &mut pull);
-    // After a longer wait, every relay that offers is asked, so that liars cannot use up the deadline.
+    // After a longer wait, every relay that offers is asked.
     let is_due = |since: Option<Monotonic>, delay: Duration, supplier| {
         since.is_some_and(|since| {
             now - since
@@ -286,14 +360,13 @@ fn make_requests(
     if state
         .lacking_since
         .is_some_and(|since| now - since >= grace)
-        && (suppliers.heads == Some(unit) || !state.is_progressing(now))
+        && (suppliers.heads == Some(unit)
+            || suppliers.substitute == Some(unit) && !state.is_progressing(now))
     {
-        pull.heads.extend(
-            state
-                .lacking
-                .ones()
-                .map(|index| with_head(UnitId(index as u16))),
-        );
+        // A bundle resolves only as a whole, so units that fell behind since then are listed too.
+        let offered = peer.announce.digest.live.difference(&inputs.survey.live);
+        pull.heads
+            .extend(offered.map(|index| with_head(UnitId(index as u16))));
     } else if is_due(state.silent_heads_since, SYNC_DELAY, suppliers.silent_heads)
         && suppliers.heads.is_none_or(|supplier| supplier != unit)
     {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::{RadioProfile, Slot, UnitId, UnitKind};
+use firemesh_types::{RadioProfile, Slot, UnitKind};
 
 use crate::common::replica::Replica;
 
@@ -14,18 +14,21 @@ const UPLINK_BYTES: f64 = 60.0;
 /// The share of the airtime up to which every fix is signed, and the most that uplinks may take.
 const EVERY_SLOT_SHARE: f64 = 0.2;
 const MAX_UPLINK_SHARE: f64 = 0.34;
+const MAX_PERIOD_MS: u32 = 2000;
 const MAX_CADENCE: u8 = 4;
-/// Time for about five rounds of polls.
-const RETRY_MS: f64 = 90.0;
+/// Time for about six rounds of polls.
+const RETRY_MS: f64 = 120.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
     /// Fixes per signature.
     pub cadence: u8,
-    /// The time between two signatures of one origin.
-    pub period: Duration,
+    /// The same under congestion.
+    pub max_cadence: u8,
     /// Whether drones that fly near each other may sign in every slot.
     pub has_spare_airtime: bool,
+    /// How long a bundle waits at a non-relay for others to share its signature check.
+    pub batch_delay: Duration,
     /// The rest are in milliseconds from the start of a slot.
     pub stagger_ms: i64,
     pub first_poll_ms: i64,
@@ -70,8 +73,10 @@ impl Schedule {
         let first_round_ms = signer_count * uplink_ms;
         Self {
             cadence,
-            period: Duration::from_millis(u64::from(cadence) * u64::from(slot_ms)),
+            max_cadence: fixed_cadence
+                .unwrap_or(cadence.max((MAX_PERIOD_MS / slot_ms).min(MAX_CADENCE.into()) as u8)),
             has_spare_airtime,
+            batch_delay: Duration::from_millis((first_round_ms * 2.0).min(250.0) as u64),
             stagger_ms: (first_round_ms * 0.7) as i64 + 2 * i64::from(radio.dwell_ms),
             first_poll_ms: (first_round_ms * 0.7) as i64 + 3 * i64::from(radio.dwell_ms),
             close_ms: (first_round_ms / (1.0 - DESIGN_LOSS) + RETRY_MS) as i64,
@@ -79,7 +84,27 @@ impl Schedule {
     }
 }
 
-/// Returns the latest slot up to `slot` in which `unit` signs. Units take turns by index.
-pub fn get_signing_slot(unit: UnitId, slot: Slot, cadence: u8) -> Slot {
-    slot.saturating_sub((slot + Slot::from(unit.0)) % Slot::from(cadence))
+/// The slots in which a relay's followers sign: those congruent to `phase` modulo `cadence`.
+/// Taking turns by relay, not by unit, gives each relay one bundle a period instead of one a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    /// Fixes per signature, 1 to 4.
+    pub cadence: u8,
+    pub phase: u8,
+}
+
+impl Default for Turn {
+    fn default() -> Self {
+        Self {
+            cadence: 1,
+            phase: 0,
+        }
+    }
+}
+
+impl Turn {
+    /// Returns the latest signing slot up to `slot`.
+    pub fn get_due_slot(self, slot: Slot) -> Slot {
+        slot.saturating_sub(slot.saturating_sub(self.phase.into()) % Slot::from(self.cadence))
+    }
 }

@@ -43,15 +43,28 @@ pub struct Survey {
     pub drone_neighbour_count: usize,
     pub near_drones: Vec<UnitId>,
     overheard_at: Vec<Option<Monotonic>>,
+    callers: FixedBitSet,
     next_survey_at: Monotonic,
     next_census_at: Monotonic,
 }
 
 impl Survey {
-    pub fn note_overheard(&mut self, now: Monotonic, unit: UnitId) {
+    /// `is_caller` is true for a call for a relay.
+    pub fn note_overheard(&mut self, now: Monotonic, unit: UnitId, is_caller: bool) {
         if let Some(overheard_at) = self.overheard_at.get_mut(unit.to_index()) {
             *overheard_at = Some(now);
+            self.callers.set(unit.to_index(), is_caller);
         }
+    }
+
+    /// Counts the neighbours whose last frame was a call for a relay.
+    pub fn count_callers(&self, now: Monotonic) -> usize {
+        self.callers
+            .ones()
+            .filter(|index| {
+                self.overheard_at[*index].is_some_and(|at| now - at < NEIGHBOUR_TIMEOUT)
+            })
+            .count()
     }
 
     /// Makes the next `refresh` take newly accepted updates into account.
@@ -84,24 +97,25 @@ impl Survey {
         let (replica, time) = (&context.replica, context.time);
         let unit_count = replica.directory.get_unit_count();
         self.overheard_at.resize(unit_count, None);
+        self.callers.grow(unit_count);
         for set in [&mut self.live, &mut self.fresh] {
             set.clear();
             set.grow(unit_count);
         }
         let to_ms = |duration: Duration| duration.as_millis() as i64;
-        let (arrival_limit_ms, age_limit_ms) = (
-            to_ms(context.schedule.period + ARRIVAL_SLACK),
-            to_ms(context.schedule.period + TRANSIT_SLACK),
-        );
+        let (schedule, slot_ms) = (context.schedule, i64::from(replica.get_incident().slot_ms));
         let (mut overdue_count, mut has_long_overdue) = (0, false);
         self.has_unheard_neighbour = false;
         for unit in replica.directory.iter_current() {
             let overdue_ms = replica.chains.get_head(unit).map_or(i64::MAX, |head| {
                 let waited_ms =
                     (time.now.micros.saturating_sub(head.received_at.micros) / 1000) as i64;
-                (waited_ms - arrival_limit_ms).max(
-                    time.unix_ms - replica.get_incident().to_start_ms(head.slot) - age_limit_ms,
-                )
+                let age_ms = time.unix_ms - replica.get_incident().to_start_ms(head.slot);
+                let period_ms = i64::from(
+                    head.run_length
+                        .clamp(schedule.cadence, schedule.max_cadence),
+                ) * slot_ms;
+                (waited_ms - to_ms(ARRIVAL_SLACK)).max(age_ms - to_ms(TRANSIT_SLACK)) - period_ms
             });
             if overdue_ms <= 0 {
                 self.live.insert(unit.to_index());
@@ -116,15 +130,17 @@ impl Survey {
             }
             self.has_unheard_neighbour |= is_long_overdue
                 && self.overheard_at[unit.to_index()]
-                    .is_some_and(|at| time.now - at < context.schedule.period * 2);
+                    .is_some_and(|at| time.now - at < context.period * 2);
         }
         self.is_missing_units = has_long_overdue || overdue_count > 3 + unit_count / 50;
     }
 
     fn count_neighbours(&mut self, context: &Context) {
         (self.crew_neighbour_count, self.drone_neighbour_count) = (0, 0);
+        // Until it has listened for a while, the node assumes that the whole roster is in range.
+        let is_new = context.replica.get_uptime(context.time.now) < NEIGHBOUR_TIMEOUT;
         for (unit, overheard_at) in (0..).map(UnitId).zip(&self.overheard_at) {
-            if overheard_at.is_some_and(|at| context.time.now - at < NEIGHBOUR_TIMEOUT) {
+            if is_new || overheard_at.is_some_and(|at| context.time.now - at < NEIGHBOUR_TIMEOUT) {
                 match context
                     .replica
                     .directory

@@ -32,6 +32,11 @@ impl Budget {
         self.balance > 0.0
     }
 
+    /// As of the last `has_balance`.
+    pub fn is_positive(&self) -> bool {
+        self.balance > 0.0
+    }
+
     /// May overdraw, so that a cost that is known only afterwards delays the next use.
     pub fn charge(&mut self, cost: f64) {
         self.balance -= cost;

@@ -56,6 +56,8 @@ impl Held {
 pub struct Head {
     pub slot: Slot,
     pub received_at: Monotonic,
+    /// How many updates its signature covered.
+    pub run_length: u8,
 }
 
 /// What became of one inserted update.
@@ -206,6 +208,7 @@ impl Chains {
             *head = Some(Head {
                 slot,
                 received_at: now,
+                run_length: run.updates.len() as u8,
             });
         }
         insertion.is_new = true;

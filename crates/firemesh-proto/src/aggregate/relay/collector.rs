@@ -9,20 +9,20 @@ use firemesh_types::{Monotonic, Slot, UnitId};
 
 use crate::aggregate::context::{Context, ms};
 use crate::aggregate::intake::{Intake, Source};
-use crate::aggregate::schedule::get_signing_slot;
+use crate::aggregate::schedule::Turn;
 use crate::aggregate::survey::get_head_slot;
 use crate::aggregate::wire::bundle::WireBundle;
+use crate::aggregate::wire::item::LOCAL_HOP_COUNT;
 use crate::aggregate::wire::stream_frame::Poll;
 use crate::aggregate::wire::uplink::Uplink;
 use crate::common::drops::DropReason;
 
 /// An uplink that arrives after its slot has closed waits this long for others.
 const LATE_BATCH_DELAY: Duration = ms(50);
-/// Polls end this long before the close, so that the last answers make it.
-const LAST_POLL_MARGIN_MS: i64 = 20;
+
 /// A follower is dropped this long after its signature was due. It joins again by itself.
 const FOLLOWER_TIMEOUT: Duration = ms(900);
-const JOIN_ACKNOWLEDGEMENT_SPAN: Duration = ms(50);
+const JOIN_ACKNOWLEDGEMENT_COUNT: u8 = 4;
 /// The second distinct signature in a slot makes a proof. A third adds nothing.
 const MAX_SIGNATURES_PER_SLOT: usize = 2;
 /// Isolating an invalid signature costs several checks, so its origin is refused for a while.
@@ -31,25 +31,32 @@ const MAX_POLLED_COUNT: usize = 128;
 
 #[derive(Default)]
 pub struct Collector {
+    turn: Turn,
+    /// How much longer a few rounds of polls take on a busy channel.
+    poll_delay: Duration,
     /// Only authenticated units get an entry, so the roster bounds both maps.
     followers: BTreeMap<UnitId, Follower>,
     penalties: BTreeMap<UnitId, Penalty>,
     pending: Vec<(Bundle, Source)>,
     /// The node's own update needs no check.
-    own_pending: Vec<VerifiedBundle>,
+    own_pending: Vec<(VerifiedBundle, bool)>,
+    own_shared_slot: Slot,
     /// The slot and the arrival time of the oldest pending update.
     opened: Option<(Slot, Monotonic)>,
     joined_at: Monotonic,
-    /// Checked updates, waiting to be summed.
-    verified: Vec<VerifiedBundle>,
+    /// Checked updates, waiting to be summed, and whether each is local.
+    verified: Vec<(VerifiedBundle, bool)>,
 }
 
 #[derive(Default)]
 struct Follower {
     newest_slot: Slot,
+    /// The newest slot that is not local.
+    shared_slot: Slot,
     signs_every_slot: bool,
     heard_at: Monotonic,
-    joined_at: Option<Monotonic>,
+    /// How many more polls acknowledge its joining.
+    acknowledgement_count: u8,
     /// Of the last few slots.
     signatures: Vec<(Slot, Signature)>,
 }
@@ -61,6 +68,26 @@ struct Penalty {
 }
 
 impl Collector {
+    pub fn new(turn: Turn) -> Self {
+        Self {
+            turn,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_turn(&self) -> Turn {
+        self.turn
+    }
+
+    pub fn set_turn(&mut self, turn: Turn) {
+        self.turn = turn;
+    }
+
+    pub fn note_queue_delay(&mut self, queue_delay: Duration) {
+        let poll_delay = (queue_delay.saturating_sub(ms(10)) * 6).min(ms(600));
+        self.poll_delay = (self.poll_delay * 7 + poll_delay) / 8;
+    }
+
     pub fn count_followers(&self) -> usize {
         self.followers.len()
     }
@@ -81,9 +108,13 @@ impl Collector {
         }
         let follower = self.followers.entry(origin).or_default();
         (follower.heard_at, follower.signs_every_slot) = (now, uplink.signs_every_slot);
+        let is_local = uplink.signs_every_slot
+            && !uplink.is_joining
+            && is_off_turn(self.turn, slot, follower.shared_slot);
         follower.newest_slot = follower.newest_slot.max(slot);
+        follower.shared_slot = follower.shared_slot.max(if is_local { 0 } else { slot });
         if uplink.is_joining {
-            (follower.joined_at, self.joined_at) = (Some(now), now);
+            (follower.acknowledgement_count, self.joined_at) = (JOIN_ACKNOWLEDGEMENT_COUNT, now);
         }
         follower
             .signatures
@@ -117,19 +148,30 @@ impl Collector {
             return Err(DropReason::UnknownSender);
         }
         follower.signatures.push((slot, uplink.signature));
-        self.pending
-            .push((bundle, Source::Uplink { is_self_contained }));
+        self.pending.push((
+            bundle,
+            Source::Uplink {
+                is_self_contained,
+                is_local,
+            },
+        ));
         self.open(slot, now);
         Ok(())
     }
 
     pub fn add_own(&mut self, context: &Context, bundle: VerifiedBundle) {
         self.open(bundle.slot(), context.time.now);
-        self.own_pending.push(bundle);
+        let is_local = is_off_turn(self.turn, bundle.slot(), self.own_shared_slot);
+        self.own_shared_slot = if is_local {
+            self.own_shared_slot
+        } else {
+            bundle.slot()
+        };
+        self.own_pending.push((bundle, is_local));
     }
 
-    pub fn add_verified(&mut self, bundle: VerifiedBundle) {
-        self.verified.push(bundle);
+    pub fn add_verified(&mut self, bundle: VerifiedBundle, is_local: bool) {
+        self.verified.push((bundle, is_local));
     }
 
     pub fn penalize(&mut self, now: Monotonic, origin: UnitId, was_self_contained: bool) {
@@ -155,16 +197,17 @@ impl Collector {
             .replica
             .get_incident()
             .to_start_ms(slot.min(context.time.slot))
-            + context.schedule.close_ms;
+            + context.schedule.close_ms
+            + self.poll_delay.as_millis() as i64;
         let opened_ms = context.time.unix_ms - (now - opened_at).as_millis() as i64;
         let close_at = if opened_ms < close_ms {
             context.time.to_monotonic(close_ms)
         } else {
-            opened_at + LATE_BATCH_DELAY
+            opened_at + LATE_BATCH_DELAY + self.poll_delay
         };
         // Nodes that have not joined yet are not known to be missing.
-        let is_complete = now - self.joined_at > context.schedule.period
-            && self.iter_missing(context).next().is_none();
+        let is_complete =
+            now - self.joined_at > context.period && self.iter_missing(context).next().is_none();
         if !context.is_due(close_at) && !is_complete {
             return;
         }
@@ -178,64 +221,62 @@ impl Collector {
         }
     }
 
-    /// Sums the checked updates into as few bundles as possible.
-    pub fn take_bundles(&mut self) -> Vec<VerifiedBundle> {
+    /// Sums the checked updates into as few bundles as possible. Returns each with its hop count.
+    pub fn take_bundles(&mut self) -> Vec<(VerifiedBundle, u8)> {
         if self.verified.is_empty() {
             return Vec::new();
         }
-        let mut groups: Vec<Vec<VerifiedBundle>> = Vec::new();
+        self.verified.append(&mut self.own_pending);
+        let mut groups: Vec<(Vec<VerifiedBundle>, bool)> = Vec::new();
         let get_unit = |bundle: &VerifiedBundle| bundle.runs()[0].certificate.key.unit;
-        for update in self.verified.drain(..).chain(self.own_pending.drain(..)) {
-            let fits = |group: &&mut Vec<VerifiedBundle>| {
-                group[0].slot() == update.slot()
+        for (update, is_local) in self.verified.drain(..) {
+            let fits = |(group, is_group_local): &&mut (Vec<VerifiedBundle>, bool)| {
+                (group[0].slot(), *is_group_local) == (update.slot(), is_local)
                     && group.len() < MAX_BUNDLE_MEMBERS
                     && group
                         .iter()
                         .all(|member| get_unit(member) != get_unit(&update))
             };
             match groups.iter_mut().find(fits) {
-                Some(group) => group.push(update),
-                None => groups.push(vec![update]),
+                Some((group, _)) => group.push(update),
+                None => groups.push((vec![update], is_local)),
             }
         }
-        groups.sort_by_key(|group| group[0].slot());
-        groups
-            .iter()
-            .filter_map(|group| VerifiedBundle::merge(group).ok())
-            .collect()
+        groups.sort_by_key(|(group, _)| group[0].slot());
+        let merge = |(group, is_local): &(Vec<_>, bool)| {
+            Some((
+                VerifiedBundle::merge(group).ok()?,
+                if *is_local { LOCAL_HOP_COUNT } else { 0 },
+            ))
+        };
+        groups.iter().filter_map(merge).collect()
     }
 
     pub fn make_poll(&mut self, context: &mut Context) -> Option<Poll> {
         let (time, schedule) = (context.time, context.schedule);
         self.followers.retain(|unit, follower| {
             let has_moved = get_head_slot(&context.replica.chains, *unit) > follower.newest_slot;
-            !has_moved && time.now - follower.heard_at < schedule.period + FOLLOWER_TIMEOUT
+            !has_moved
+                && time.now - follower.heard_at
+                    < context.period + self.poll_delay + FOLLOWER_TIMEOUT
         });
-        let is_joining = |follower: &Follower| {
-            follower
-                .joined_at
-                .is_some_and(|at| time.now - at < JOIN_ACKNOWLEDGEMENT_SPAN)
-        };
-        let joined: Vec<_> = self
+        let mut joined = Vec::new();
+        for (unit, follower) in self
             .followers
-            .iter()
-            .filter(|(_, follower)| is_joining(follower))
-            .map(|(unit, _)| *unit)
+            .iter_mut()
+            .filter(|(_, follower)| follower.acknowledgement_count > 0)
             .take(MAX_POLLED_COUNT)
-            .collect();
+        {
+            follower.acknowledgement_count -= 1;
+            joined.push(*unit);
+        }
         let has_first_round_ended = time.slot_elapsed_ms >= schedule.first_poll_ms;
-        let mut missing: Vec<_> = self
+        let missing: Vec<_> = self
             .iter_missing(context)
             .filter(|(_, due_slot)| has_first_round_ended || *due_slot < time.slot)
             .map(|(unit, _)| unit)
             .take(MAX_POLLED_COUNT)
             .collect();
-        // A few stragglers wait for the next slot, which is cheaper than a bundle of their own.
-        if time.slot_elapsed_ms > schedule.close_ms - LAST_POLL_MARGIN_MS
-            && missing.len() * 12 <= self.followers.len() + 12
-        {
-            missing.clear();
-        }
         (!missing.is_empty() || !joined.is_empty()).then_some(Poll {
             time_ms: time.unix_ms,
             missing,
@@ -249,14 +290,22 @@ impl Collector {
 
     /// Returns each follower whose signature is due, with the slot in which it was.
     fn iter_missing(&self, context: &Context) -> impl Iterator<Item = (UnitId, Slot)> {
-        let (slot, cadence) = (context.time.slot, context.schedule.cadence);
+        let time = context.time;
+        let (due_slot, is_open) = (
+            self.turn.get_due_slot(time.slot),
+            time.slot_elapsed_ms < context.schedule.close_ms,
+        );
         self.followers.iter().filter_map(move |(unit, follower)| {
-            let due_slot = if follower.signs_every_slot {
-                slot
-            } else {
-                get_signing_slot(*unit, slot, cadence)
-            };
-            (follower.newest_slot < due_slot).then_some((*unit, due_slot))
+            let lacks_local =
+                follower.signs_every_slot && is_open && follower.newest_slot < time.slot;
+            (follower.shared_slot < due_slot)
+                .then_some((*unit, due_slot))
+                .or(lacks_local.then_some((*unit, time.slot)))
         })
     }
+}
+
+/// An update between two turns is local, unless the one of the last turn is still missing.
+fn is_off_turn(turn: Turn, slot: Slot, shared_slot: Slot) -> bool {
+    (turn.get_due_slot(slot)..slot).contains(&shared_slot)
 }

@@ -6,16 +6,18 @@ use firemesh_log::VerifiedBundle;
 use firemesh_types::{FeedEvent, Monotonic};
 
 use crate::Output;
-use crate::aggregate::bundle_encoder::WrittenHeads;
+use crate::aggregate::bundle_encoder::{WrittenHeads, encode_bundle};
 use crate::aggregate::context::{Context, ms};
 use crate::aggregate::stream::fragments::{Fragmenter, Lane};
 use crate::aggregate::survey::get_head_slot;
 use crate::aggregate::wire::bundle::WireBundle;
-use crate::aggregate::wire::item::Item;
+use crate::aggregate::wire::item::{Item, LOCAL_HOP_COUNT};
 use crate::common::budget::Budget;
 
 /// Bundles from this many hops or fewer are never held back.
-const NEAR_HOP_COUNT: u8 = 2;
+const NEAR_HOP_COUNT: u8 = 4;
+/// Encoded this far ahead, so that the order can follow what arrives meanwhile.
+const LANE_BYTES: usize = 2000;
 const MAX_QUEUE_LENGTH: usize = 1024;
 /// A queue delay that stays above the target for a whole interval means overload, as in CoDel.
 /// Bursts do not count, and a flooder adds only its own share of the round robin.
@@ -24,8 +26,11 @@ const CONTROL_INTERVAL: Duration = ms(500);
 /// Bounds of the rate for far bundles, as shares of the channel.
 const MAX_FAR_SHARE: f64 = 0.15;
 const MIN_FAR_SHARE: f64 = 0.0005;
-const CONGESTED_WAIT: Duration = ms(900);
-const CONGESTION_MEMORY: Duration = ms(1500);
+/// A relay that has not emptied its queue for this long is congested.
+const CONGESTED_WAIT: Duration = ms(700);
+/// After this wait, bundles whose members all have newer ones are dropped.
+const SUPERSEDED_WAIT: Duration = ms(900);
+const CONGESTION_MEMORY: Duration = ms(800);
 /// Older updates on air are reported to the feed.
 const OLD_UPDATE_MS: i64 = 5000;
 
@@ -36,6 +41,8 @@ pub struct Forwarding {
     far_budget: Budget,
     min_queue_delay: Duration,
     interval_started_at: Monotonic,
+    drained_at: Monotonic,
+    is_backlogged: bool,
     congested_at: Option<Monotonic>,
 }
 
@@ -55,12 +62,19 @@ impl Forwarding {
             far_budget: Budget::new(rate, rate / 4.0),
             min_queue_delay: Duration::MAX,
             interval_started_at: context.time.now,
+            drained_at: context.time.now,
+            is_backlogged: false,
             congested_at: None,
         }
     }
 
     pub fn is_congested(&self) -> bool {
         self.congested_at.is_some()
+    }
+
+    /// Returns whether even near bundles have been waiting for a while.
+    pub fn is_backlogged(&self) -> bool {
+        self.is_backlogged
     }
 
     pub fn push_bundle(&mut self, context: &Context, bundle: VerifiedBundle, hop_count: u8) {
@@ -91,17 +105,29 @@ impl Forwarding {
         }
     }
 
-    /// Encodes only about a frame ahead, so that the order can follow what arrives meanwhile.
     pub fn fill_lane(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) {
         let now = context.time.now;
         self.congested_at
             .take_if(|at| now - *at > CONGESTION_MEMORY);
-        if self
-            .queue
-            .iter()
-            .any(|queued| now - queued.queued_at > CONGESTED_WAIT)
+        if fragmenter.count_bytes(Lane::Live) == 0
+            && self.queue.iter().all(|queued| !is_near(queued.hop_count))
+        {
+            self.drained_at = now;
+        }
+        self.is_backlogged = now - self.drained_at > CONGESTED_WAIT;
+        if self.is_backlogged
+            || self
+                .queue
+                .first()
+                .is_some_and(|queued| now - queued.queued_at > CONGESTED_WAIT)
         {
             self.congested_at = Some(now);
+        }
+        if self
+            .queue
+            .first()
+            .is_some_and(|queued| now - queued.queued_at > SUPERSEDED_WAIT)
+        {
             let chains = &context.replica.chains;
             let has_head = |bundle: &VerifiedBundle| {
                 bundle
@@ -111,13 +137,13 @@ impl Forwarding {
             };
             self.queue.retain(|queued| has_head(&queued.bundle));
         }
-        while fragmenter.count_bytes(Lane::Live) < 2 * usize::from(context.radio.max_frame_bytes) {
+        while fragmenter.count_bytes(Lane::Live) < LANE_BYTES {
             let allows_far = self.far_budget.has_balance(now);
             let candidates = (0..self.queue.len())
-                .filter(|index| allows_far || self.queue[*index].hop_count <= NEAR_HOP_COUNT);
-            // Oldest first normally. Past capacity, the most overdue for its distance.
+                .filter(|index| allows_far || is_near(self.queue[*index].hop_count));
+            // The relay's own first, then the oldest. Past capacity, the most overdue for its distance.
             let chosen = match self.congested_at {
-                None => candidates.min(),
+                None => candidates.min_by_key(|index| self.queue[*index].hop_count > 0),
                 Some(_) => {
                     candidates.max_by_key(|index| self.compute_priority(&self.queue[*index]))
                 }
@@ -128,16 +154,24 @@ impl Forwarding {
             else {
                 return;
             };
-            if let Some(wire) =
-                self.written_heads
-                    .encode(&context.replica, context.time.slot, &bundle)
-            {
+            // Most listeners skip a local bundle, so nothing may build on it.
+            let wire = match hop_count {
+                LOCAL_HOP_COUNT => {
+                    encode_bundle(&context.replica, context.time.slot, &bundle, |run| {
+                        self.written_heads.get(run.certificate.key)
+                    })
+                }
+                _ => self
+                    .written_heads
+                    .encode(&context.replica, context.time.slot, &bundle),
+            };
+            if let Some(wire) = wire {
                 let length =
                     push_bundle_item(context, fragmenter, Lane::Live, wire, hop_count, true);
-                self.far_budget.charge(if hop_count > NEAR_HOP_COUNT {
-                    length as f64
-                } else {
+                self.far_budget.charge(if is_near(hop_count) {
                     0.0
+                } else {
+                    length as f64
                 });
             }
         }
@@ -159,7 +193,7 @@ impl Forwarding {
             .max()
             .unwrap_or(0);
         (
-            queued.hop_count <= NEAR_HOP_COUNT,
+            queued.hop_count == 0,
             waited_slots * 1000 / (1 + u64::from(queued.hop_count)),
         )
     }
@@ -195,10 +229,32 @@ pub fn push_bundle_item(
             .outputs
             .push(Output::Feed(FeedEvent::RelayedOld(updates.collect())));
     }
+    let (member_count, explicit_count) = (
+        bundle.members.len(),
+        bundle
+            .members
+            .iter()
+            .filter(|(_, run)| run.start.is_some())
+            .count(),
+    );
+    let age_ms = context.time.unix_ms - context.replica.get_incident().to_start_ms(bundle.slot);
     let item = Item::Bundle { hop_count, bundle }.encode(context.time.slot);
     let length = item.len();
+    tracing::trace!(
+        ?lane,
+        hop_count,
+        member_count,
+        explicit_count,
+        length,
+        age_ms,
+        "bundle"
+    );
     fragmenter.push_item(lane, item);
     length
+}
+
+fn is_near(hop_count: u8) -> bool {
+    hop_count <= NEAR_HOP_COUNT || hop_count == LOCAL_HOP_COUNT
 }
 
 /// Returns `share` of the channel in bytes per second.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use firemesh_log::VerifiedBundle;
 use firemesh_types::{Monotonic, UnitId, UnixMs};
+use rand::Rng;
 
 use self::answers::Answers;
 pub use self::collector::Collector;
@@ -17,7 +18,7 @@ use self::forwarding::Forwarding;
 use self::transmitter::Transmitter;
 use super::context::{Context, ms};
 use super::peers::Peers;
-use super::schedule::DESIGN_LOSS;
+use super::schedule::{DESIGN_LOSS, Turn};
 use super::stream::fragments::{Fragmenter, Lane};
 use super::wire::announce::RelayState;
 use super::wire::item::Item;
@@ -29,6 +30,8 @@ use crate::common::records::HeldRecord;
 const SIGNING_DURATION: Duration = ms(60_000);
 /// A relay stops counting against its sponsor after it has been independent of it for this long.
 const SPONSOR_DURATION: Duration = ms(30_000);
+const CADENCE_RISE_INTERVAL: Duration = ms(2500);
+const CADENCE_HOLD: Duration = ms(2000);
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -42,6 +45,8 @@ pub struct Relay {
     sponsor: Option<(UnitId, Monotonic)>,
     dependent_heard_at: Option<Monotonic>,
     retiring_since: Option<Monotonic>,
+    cadence_changed_at: Monotonic,
+    cadence_held_until: Monotonic,
     has_state_changed: bool,
 }
 
@@ -53,9 +58,9 @@ struct Requester {
 }
 
 impl Relay {
-    pub fn new(context: &mut Context, sponsor: Option<UnitId>) -> Self {
+    pub fn new(context: &mut Context, peers: &Peers, sponsor: Option<UnitId>) -> Self {
         Self {
-            collector: Collector::default(),
+            collector: Collector::new(choose_turn(context, peers, context.schedule.cadence)),
             forwarding: Forwarding::new(context),
             answers: Answers::new(context),
             fragmenter: Fragmenter::default(),
@@ -64,6 +69,8 @@ impl Relay {
             sponsor: sponsor.map(|unit| (unit, context.time.now)),
             dependent_heard_at: None,
             retiring_since: None,
+            cadence_changed_at: context.time.now,
+            cadence_held_until: context.time.now,
             has_state_changed: true,
         }
     }
@@ -78,7 +85,7 @@ impl Relay {
 
     pub fn has_dependents(&self, context: &Context) -> bool {
         self.dependent_heard_at
-            .is_some_and(|at| context.time.now - at < context.schedule.period + ms(1500))
+            .is_some_and(|at| context.time.now - at < context.period + ms(1500))
     }
 
     pub fn note_dependent(&mut self, now: Monotonic, unit: UnitId) {
@@ -113,7 +120,7 @@ impl Relay {
             token_index,
             token,
             session: self.transmitter.get_session(),
-            cadence: context.schedule.cadence,
+            turn: self.collector.get_turn(),
             follower_count: self.count_followers() as u16,
             is_retiring: self.retiring_since.is_some(),
             is_congested: self.is_congested(),
@@ -181,9 +188,42 @@ impl Relay {
         Ok(())
     }
 
+    /// Fewer signatures relieve both the uplinks and every relay's stream. The signal is this relay's
+    /// own backlog, to which a flooder adds only one radio's share.
+    fn adjust_cadence(&mut self, context: &mut Context, peers: &Peers) {
+        let (now, schedule, cadence) = (
+            context.time.now,
+            context.schedule,
+            self.collector.get_turn().cadence,
+        );
+        let is_backlogged = self.forwarding.is_backlogged();
+        if is_backlogged {
+            self.cadence_held_until = now + CADENCE_HOLD;
+        }
+        let step = match cadence - schedule.cadence.min(cadence) {
+            0 if is_backlogged => 1,
+            _ if is_backlogged && now - self.cadence_changed_at > CADENCE_RISE_INTERVAL => 1,
+            _ if now > self.cadence_held_until && now - self.cadence_changed_at > CADENCE_HOLD => {
+                -1
+            }
+            _ => 0,
+        };
+        let new_cadence = cadence
+            .saturating_add_signed(step)
+            .clamp(schedule.cadence, schedule.max_cadence);
+        if new_cadence != cadence {
+            tracing::debug!(new_cadence, "cadence");
+            self.collector
+                .set_turn(choose_turn(context, peers, new_cadence));
+            (self.cadence_changed_at, self.has_state_changed) = (now, true);
+        }
+    }
+
     pub fn poll(&mut self, context: &mut Context, peers: &Peers) {
+        self.adjust_cadence(context, peers);
         if let Some(queue_delay) = self.transmitter.take_queue_delay(context) {
             self.forwarding.note_queue_delay(context, queue_delay);
+            self.collector.note_queue_delay(queue_delay);
         }
         if self.transmitter.is_ready(context) {
             self.answers.fill_lanes(context, &mut self.fragmenter);
@@ -200,4 +240,31 @@ impl Relay {
             }
         }
     }
+}
+
+/// Takes the phase in which the relays in range have the fewest followers.
+fn choose_turn(context: &mut Context, peers: &Peers, cadence: u8) -> Turn {
+    /// A relay that has just started will have about this many.
+    const MIN_FOLLOWER_COUNT: u32 = 20;
+    let count_followers = |phase: &u8| -> u32 {
+        let states = peers
+            .iter_usable(context.time.now)
+            .map(|(_, peer)| &peer.state)
+            .filter(|state| {
+                state.turn
+                    == Turn {
+                        cadence,
+                        phase: *phase,
+                    }
+            });
+        states
+            .map(|state| u32::from(state.follower_count).max(MIN_FOLLOWER_COUNT))
+            .sum()
+    };
+    let first_phase = context.replica.rng.random_range(0..cadence);
+    let phase = (0..cadence)
+        .map(|offset| (first_phase + offset) % cadence)
+        .min_by_key(count_followers)
+        .unwrap_or(0);
+    Turn { cadence, phase }
 }

@@ -26,10 +26,13 @@ const PROMPT_SPAN: Duration = ms(35);
 const REPAIR_SPAN: Duration = ms(120);
 /// Smaller symbols waste airtime on headers, and larger ones on the repair of short symbols.
 const USUAL_SYMBOL_BYTES: usize = 240;
+/// On a busy channel a frame waits in proportion to its length.
+const MAX_SYMBOL_BYTES: usize = 600;
 /// A backlog is spread over about this many symbols.
-const BACKLOG_SYMBOL_COUNT: usize = 4;
+const BACKLOG_SYMBOL_COUNT: usize = 8;
 /// The share of the channel for one relay's bulk lane, before coding.
 const BULK_SHARE: f64 = 0.011;
+const BUSY_REPAIR_SHARE: f64 = 0.75;
 const MIN_BULK_BYTES: usize = 120;
 /// Room for a poll beside the largest symbol.
 const POLL_BYTES: usize = 64;
@@ -197,6 +200,11 @@ impl Transmitter {
         self.last_frame = Some(encode())
             .filter(|frame| frame.len() <= context.radio.max_frame_bytes.into())
             .unwrap_or_else(encode);
+        tracing::trace!(
+            length = self.last_frame.len(),
+            span = symbol.map(|(span, _)| span),
+            "frame"
+        );
         self.ticket = context.transmit(self.last_frame.clone(), frame_type);
         (self.sent_at, self.is_delay_pending) = (now, true);
         if has_symbol {
@@ -219,6 +227,7 @@ impl Transmitter {
             + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
         let length = (backlog / BACKLOG_SYMBOL_COUNT)
             .max(usual_length)
+            .min(MAX_SYMBOL_BYTES.max(usual_length))
             .min(max_length);
         let mut symbol = Vec::new();
         fragmenter.fill_symbol(Lane::Live, &mut symbol, length);
@@ -234,7 +243,13 @@ impl Transmitter {
         }
         self.encoder.push_symbol(symbol.clone());
         self.symbol_times.push_back(context.time.now);
-        self.repair_credit += self.loss / (1.0 - self.loss);
+        // With more to send, repair that turns out to be needless would only delay it.
+        let eagerness = if backlog > 2 * length {
+            BUSY_REPAIR_SHARE
+        } else {
+            1.0
+        };
+        self.repair_credit += eagerness * self.loss / (1.0 - self.loss);
         Some(symbol)
     }
 

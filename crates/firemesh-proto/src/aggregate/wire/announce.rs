@@ -5,6 +5,7 @@ use firemesh_types::{MAX_UNIT_COUNT, UnitId, UnixMs};
 use fixedbitset::FixedBitSet;
 
 use super::header::{FRAME_SIGNATURE_BYTES, FrameKind, HEADER_BYTES, Header, compute_mac};
+use crate::aggregate::schedule::Turn;
 use crate::aggregate::token_chain::Token;
 use crate::common::bits::{BitReader, BitWriter, expand_truncated};
 use crate::common::records::RecordDigest;
@@ -40,8 +41,7 @@ pub struct RelayState {
     pub token: Token,
     /// Changes when the node becomes a relay again and its stream starts over.
     pub session: u16,
-    /// Fixes per signature, 1 to 4.
-    pub cadence: u8,
+    pub turn: Turn,
     pub follower_count: u16,
     pub is_retiring: bool,
     pub is_congested: bool,
@@ -72,7 +72,8 @@ impl Announce {
             writer.write_bits(16, relay.token_index.into());
             writer.write_bytes(&relay.token);
             writer.write_bits(16, relay.session.into());
-            writer.write_bits(2, u64::from(relay.cadence) - 1);
+            writer.write_bits(2, u64::from(relay.turn.cadence) - 1);
+            writer.write_bits(2, relay.turn.phase.into());
             writer.write_unsigned(4, relay.follower_count.into());
             writer.write_flag(relay.is_retiring);
             writer.write_flag(relay.is_congested);
@@ -99,6 +100,11 @@ impl Announce {
         frame
     }
 
+    /// Returns `needs_relay` from the header alone.
+    pub fn is_call(header: &Header) -> bool {
+        header.flags[1]
+    }
+
     pub fn decode(header: &Header, envelope: &Envelope) -> Option<Self> {
         let [is_relay, needs_relay, is_repairing, is_catching_up, _] = header.flags;
         let mut reader = BitReader::new(
@@ -112,7 +118,10 @@ impl Announce {
                 token_index: reader.read_bits(16)? as u16,
                 token: reader.read_array()?,
                 session: reader.read_bits(16)? as u16,
-                cadence: reader.read_bits(2)? as u8 + 1,
+                turn: Turn {
+                    cadence: reader.read_bits(2)? as u8 + 1,
+                    phase: reader.read_bits(2)? as u8,
+                },
                 follower_count: reader.read_unsigned(4)?.try_into().ok()?,
                 is_retiring: reader.read_flag()?,
                 is_congested: reader.read_flag()?,

@@ -8,7 +8,9 @@ use super::header::compute_mac;
 use crate::common::bits::{BitReader, BitWriter};
 
 pub const MAX_TIP_COUNT: usize = 256;
-pub const MAX_HOP_COUNT: u8 = 63;
+/// Marks a bundle that is not forwarded: the extra signatures of drones that fly near others.
+pub const LOCAL_HOP_COUNT: u8 = 63;
+pub const MAX_HOP_COUNT: u8 = LOCAL_HOP_COUNT - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item<'a> {
@@ -45,7 +47,7 @@ impl<'a> Item<'a> {
         let mut writer = BitWriter::default();
         match self {
             Self::Bundle { hop_count, bundle } => {
-                writer.write_bits(8, (*hop_count).min(MAX_HOP_COUNT).into());
+                writer.write_bits(8, (*hop_count).min(LOCAL_HOP_COUNT).into());
                 bundle.write(&mut writer, current_slot);
             }
             Self::Record(bytes) => return [&[1 << 6], *bytes].concat(),
@@ -66,7 +68,7 @@ impl<'a> Item<'a> {
     pub fn peek_bundle(bytes: &[u8]) -> Option<(u8, &[u8])> {
         bytes
             .split_first()
-            .filter(|(first, _)| **first <= MAX_HOP_COUNT)
+            .filter(|(first, _)| **first <= LOCAL_HOP_COUNT)
             .map(|(first, rest)| (*first, rest))
     }
 
