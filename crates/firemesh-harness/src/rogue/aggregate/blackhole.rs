@@ -8,6 +8,7 @@ use firemesh_proto::aggregate::wire::announce::Announce;
 use firemesh_proto::aggregate::wire::item::Item;
 use firemesh_proto::aggregate::wire::run::{Step, WireRun};
 use firemesh_types::{Report, UnitId};
+use rand::Rng;
 
 use super::observer::{Observer, decode_announce};
 use super::rewriter::Rewriter;
@@ -15,13 +16,22 @@ use crate::rogue::behavior::{Behavior, Context, IDLE_POLL_INTERVAL};
 
 const MAX_CLAIMED_NEIGHBOR_COUNT: usize = 32;
 
-#[derive(Default)]
 pub struct Blackhole {
+    /// Half of all blackholes plead congestion, for which neighbours wait longer.
+    claims_congestion: bool,
     observer: Observer,
     rewriter: Rewriter,
 }
 
 impl Blackhole {
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            claims_congestion: context.rng.random(),
+            observer: Observer::default(),
+            rewriter: Rewriter::default(),
+        }
+    }
+
     /// Claims links to every relay that it knows of, so that honest relays think themselves redundant.
     fn exaggerate_announce(&self, announce: &mut Announce) {
         (
@@ -45,7 +55,8 @@ impl Blackhole {
             neighbors.sort_unstable();
             neighbors.dedup();
             neighbors.truncate(MAX_CLAIMED_NEIGHBOR_COUNT);
-            (state.neighbours, state.is_retiring, state.is_congested) = (neighbors, false, false);
+            (state.neighbours, state.is_retiring, state.is_congested) =
+                (neighbors, false, self.claims_congestion);
             state.follower_count = announce.digest.live.len() as u16;
         }
     }

@@ -29,7 +29,7 @@ pub fn create_behavior(role: &Role, context: &mut Context) -> Box<dyn Behavior> 
         BehaviorKind::Forge => Box::<forge::Forge>::default(),
         BehaviorKind::Equivocate => Box::new(equivocate::Equivocate::new(role, context)),
         BehaviorKind::Fork => Box::new(fork::Fork::new(context)),
-        BehaviorKind::Blackhole => Box::<blackhole::Blackhole>::default(),
+        BehaviorKind::Blackhole => Box::new(blackhole::Blackhole::new(context)),
         BehaviorKind::Censor => Box::new(censor::Censor::new(role)),
         BehaviorKind::Pollute => Box::new(pollute::Pollute::new(context)),
         BehaviorKind::Leech => Box::new(leech::Leech::new(context)),
