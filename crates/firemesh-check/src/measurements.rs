@@ -133,6 +133,12 @@ pub fn assess_harness(world: &World, torn_feeds: Vec<(String, bool)>) -> Harness
                     )
                 }));
             }
+            TruthEvent::UnscriptedOutage(description) => {
+                let time_s = world.to_seconds(time);
+                harness
+                    .unscripted_outages
+                    .push(format!("{time_s:.1} s: {description}"));
+            }
             TruthEvent::HarnessFailure(message) => harness.failures.push(message.clone()),
             _ => {}
         }

@@ -94,6 +94,8 @@ pub struct Harness {
     pub dropped_frames: u64,
     pub clock_offset_bound_ms: Option<f64>,
     pub spot_checks: u64,
+    /// Lost machines and nodes killed from outside. The checker excuses their nodes meanwhile.
+    pub unscripted_outages: Vec<String>,
     /// Files of the record whose tail was lost.
     pub torn_files: Vec<String>,
     /// Why the run proves nothing. Any item makes the exit status 2.

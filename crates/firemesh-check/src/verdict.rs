@@ -38,6 +38,12 @@ impl Report {
         );
         lines.extend(
             self.harness
+                .unscripted_outages
+                .iter()
+                .map(|outage| format!("unscripted outage at {outage}")),
+        );
+        lines.extend(
+            self.harness
                 .failures
                 .iter()
                 .take(EXAMPLES_PER_PROMISE)
@@ -103,8 +109,13 @@ impl Report {
             )
         });
         let harness = self.node.as_ref().map(|_| {
+            let clock_offset = self
+                .harness
+                .clock_offset_bound_ms
+                .map(|bound_ms| format!(", clocks within {bound_ms:.1} ms"))
+                .unwrap_or_default();
             format!(
-                "lag {} ms max, {} dropped frames, {} spot checks",
+                "lag {} ms max, {} dropped frames, {} spot checks{clock_offset}",
                 self.harness.lag_ms_max, self.harness.dropped_frames, self.harness.spot_checks
             )
         });

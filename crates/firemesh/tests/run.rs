@@ -233,6 +233,16 @@ fn run_survives_a_machine_that_restarts_and_one_that_pauses() {
         "{output}"
     );
     assert!(output.contains("machine 2 does not answer"), "{output}");
+    let harness = &read_report(&directory)["harness"];
+    assert_eq!(
+        harness["unscripted_outages"].as_array().unwrap().len(),
+        4,
+        "{harness}"
+    );
+    assert!(
+        harness["clock_offset_bound_ms"].as_f64().unwrap() > 0.0,
+        "{harness}"
+    );
     restarted.expect_exit_status(0);
     paused.expect_exit_status(0);
     assert_eq!(count_live_processes(&nodes), 0);

@@ -137,6 +137,8 @@ pub enum TruthEvent {
     },
     /// The harness broke, or a scripted rogue or event never took effect. The exit status is 2.
     HarnessFailure(String),
+    /// Describes the start or end of an outage that the scenario did not order, such as a machine's.
+    UnscriptedOutage(String),
 }
 
 /// The state of a node's disk when its process starts.

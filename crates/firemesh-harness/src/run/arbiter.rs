@@ -59,7 +59,7 @@ impl Arbiter<'_> {
         while self.get_machines().count_absent_machines() > 0 {
             let now = self.wait_during_startup()?;
             for (machine_index, transition) in self.get_machines().poll_transitions(now) {
-                self.print_transition(machine_index, transition);
+                self.print_line(format!("machine {machine_index} {transition}"));
             }
             self.get_machines().send_commands(now, std::iter::empty())?;
         }
@@ -255,7 +255,7 @@ impl Arbiter<'_> {
     ) -> anyhow::Result<()> {
         match failure {
             Some(failure) => self.record_failure(format!("node {radio} ended with {failure}"))?,
-            None => self.print_line(format!(
+            None => self.record_outage(format!(
                 "node {radio} was killed from outside, and counts as killed"
             )),
         }
@@ -267,7 +267,7 @@ impl Arbiter<'_> {
     }
 
     fn apply_transition(&mut self, machine_index: usize, transition: Transition) {
-        self.print_transition(machine_index, transition);
+        self.record_outage(format!("machine {machine_index} {transition}"));
         for node in self.get_machines().list_nodes(machine_index) {
             match transition {
                 Transition::Silent { since } => self
@@ -378,16 +378,13 @@ impl Arbiter<'_> {
         ));
     }
 
-    fn print_transition(&self, machine_index: usize, transition: Transition) {
-        let description = match transition {
-            Transition::Silent { .. } => "does not answer, so its nodes count as paused",
-            Transition::Lost { .. } => "has lost its processes, so its nodes count as killed",
-            Transition::Present => "is in reach",
-        };
-        let time_s = self.to_scenario_time(self.clock.read_time()).as_secs_f64();
-        self.print_line(format!(
-            "{time_s:6.1} s: machine {machine_index} {description}"
-        ));
+    fn record_outage(&mut self, description: String) {
+        let now = self.clock.read_time();
+        let time_s = self.to_scenario_time(now).as_secs_f64();
+        self.print_line(format!("{time_s:6.1} s: {description}"));
+        self.progress
+            .truth
+            .push((now, TruthEvent::UnscriptedOutage(description)));
     }
 
     fn print_line(&self, line: String) {

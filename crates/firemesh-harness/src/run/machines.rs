@@ -25,17 +25,18 @@ pub struct Machines {
 }
 
 /// A change in a machine's reachability.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, strum::Display)]
 pub enum Transition {
     /// It has not answered `since` then, and its processes may still exist.
-    Silent {
-        since: HarnessMicros,
-    },
+    #[strum(to_string = "does not answer, so its nodes count as paused")]
+    Silent { since: HarnessMicros },
     /// Its processes have been gone `since` then.
+    #[strum(to_string = "has lost its processes, so its nodes count as killed")]
     Lost {
         since: HarnessMicros,
         disk: DiskMode,
     },
+    #[strum(to_string = "is in reach")]
     Present,
 }
 
