@@ -37,7 +37,7 @@ impl StreamWriter {
             token_index,
             token,
             session: self.session,
-            cadence: 1,
+
             is_retiring: true,
             ..RelayState::default()
         };
