@@ -1,6 +1,6 @@
 //! Which receiver times to believe, and how to print them.
 
-use chrono::{DateTime, SecondsFormat};
+use chrono::{DateTime, SecondsFormat, Utc};
 use firemesh_types::UnixMs;
 
 /// The period of the 10-bit GPS week number.
@@ -35,9 +35,10 @@ pub fn format_time(time_ms: UnixMs) -> String {
         .to_rfc3339_opts(SecondsFormat::Millis, true)
 }
 
-/// Parses an RFC 3339 time.
+/// Parses an RFC 3339 time. The colon of its offset is optional.
 pub fn parse_time(text: &str) -> Result<UnixMs, chrono::ParseError> {
-    DateTime::parse_from_rfc3339(text).map(|time| time.timestamp_millis())
+    text.parse::<DateTime<Utc>>()
+        .map(|time| time.timestamp_millis())
 }
 
 /// Passes the times of fixes, and the times that run on from a fix. A receiver that has had no

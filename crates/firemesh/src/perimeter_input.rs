@@ -44,6 +44,10 @@ impl PerimeterInput {
             let (path, count) = (self.file.display(), file.ignored_geometry_count);
             eprintln!("warning: {path}: points and lines are ignored ({count})");
         }
+        if let (Some(time), None) = (&file.unreadable_time, self.mapped_at) {
+            let path = self.file.display();
+            eprintln!("warning: {path}: mapping time {time:.80} is not RFC 3339; give --mapped-at");
+        }
         let mapped_time_ms =
             (self.mapped_at.map(Timestamp::as_millisecond)).or(file.get_mapped_time_ms());
         let now_ms = Timestamp::now().as_millisecond();

@@ -32,12 +32,17 @@ pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
         if let Some(geometry) = &feature.geometry {
             collect_rings(geometry, &mut rings, &mut file.ignored_geometry_count)?;
         }
+        let mapped_time = find_property(&properties, &MAPPED_TIME_PROPERTIES);
+        let mapped_time_ms =
+            mapped_time.and_then(|time| time.as_i64().or_else(|| parse_time(time.as_str()?).ok()));
+        if let (Some(time), None) = (mapped_time, mapped_time_ms) {
+            file.unreadable_time = Some(time.to_string());
+        }
         file.features.push(Feature {
             name: find_property(&properties, &NAME_PROPERTIES)
                 .and_then(JsonValue::as_str)
                 .map(|name| name.trim().to_owned()),
-            mapped_time_ms: find_property(&properties, &MAPPED_TIME_PROPERTIES)
-                .and_then(|time| time.as_i64().or_else(|| parse_time(time.as_str()?).ok())),
+            mapped_time_ms,
             rings,
         });
     }

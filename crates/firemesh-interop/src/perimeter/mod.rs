@@ -23,6 +23,8 @@ pub struct PerimeterFile {
     pub features: Vec<Feature>,
     /// Points and lines, which enclose nothing.
     pub ignored_geometry_count: usize,
+    /// A mapping time that is neither Unix milliseconds nor a time with an offset.
+    pub unreadable_time: Option<String>,
 }
 
 #[derive(Debug, Default)]
