@@ -79,7 +79,10 @@ def test_two_pymavlink_autopilots_see_each_other(fleet):
     # The receivers' geoids differ, so equal sea-level heights are 3 m apart.
     alpha = Autopilot(f"udpout:{alpha_address}", 1, 440_680_000, -20_000)
     bravo = Autopilot(f"tcpin:{bravo_address}", 7, 440_690_000, -23_000)
-    for index, link, system_id in [(0, f"udpin:{alpha_address}", 1), (1, f"tcp:{bravo_address}", 7)]:
+    for index, link, system_id in [
+        (0, f"udpin:{alpha_address}", 1),
+        (1, f"tcp:{bravo_address}", 7),
+    ]:
         table = f"{{ link = '{link}', system_id = {system_id} }}"
         fleet.start_node(index, f"position.mavlink = {table}\noutput.mavlink = {table}")
 
@@ -111,7 +114,9 @@ async def receive_events(url, event_count):
 @pytest.mark.parametrize(("key", "scheme"), [("tcp_listen", "tcp"), ("udp_destination", "udp+ro")])
 def test_pytak_receives_valid_events(fleet, key, scheme):
     address = f"{fleet.hosts[0]}:18087"
-    alpha = fleet.start_node(0, fleet.start_serial_receiver(4.0) + f"output.cot.{key} = '{address}'")
+    alpha = fleet.start_node(
+        0, fleet.start_serial_receiver(4.0) + f"output.cot.{key} = '{address}'"
+    )
     fleet.start_node(2, fleet.start_serial_receiver(4.2))
     alpha.wait_until_live(MARKUP_CALLSIGN)
 

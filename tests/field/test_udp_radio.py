@@ -123,7 +123,9 @@ def test_capture_holds_only_ciphertext(namespaces, fleet):
     # A second library must decrypt every datagram. The hop keys are among the identity's bytes.
     identity = (alpha.directory / "identity.key").read_bytes()
     ciphers = [
-        ChaCha20Poly1305(blake3(identity[index : index + 32], derive_key_context=KEY_CONTEXT).digest())
+        ChaCha20Poly1305(
+            blake3(identity[index : index + 32], derive_key_context=KEY_CONTEXT).digest()
+        )
         for index in range(len(identity) - 31)
     ]
     frames = [

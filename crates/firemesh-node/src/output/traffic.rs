@@ -20,6 +20,9 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// ArduPilot drops a report over 5 s old. PX4 ignores the age, so older ones must not be sent.
 const MAX_AGE_MS: u64 = 4000;
 const MAX_VEHICLE_COUNT: u8 = 50;
+/// Two 50-byte reports a second, at 10 bits a byte, may fill half of a serial link. More would
+/// wait in the port's buffer, and arrive older than they say.
+const BAUD_PER_VEHICLE: u32 = 2000;
 
 /// The `[output.mavlink]` table.
 #[derive(Debug, Deserialize)]
@@ -48,6 +51,13 @@ pub(super) fn start(
         (1..=MAX_VEHICLE_COUNT).contains(&vehicle_count),
         "vehicle_count is {vehicle_count}; expected 1 to {MAX_VEHICLE_COUNT}"
     );
+    if let LinkAddress::Serial { baud_rate, .. } = config.link {
+        let max_vehicle_count = baud_rate / BAUD_PER_VEHICLE;
+        ensure!(
+            u32::from(vehicle_count) <= max_vehicle_count,
+            "vehicle_count is {vehicle_count}; {baud_rate} baud carries at most {max_vehicle_count}"
+        );
+    }
     let autopilot = match source.autopilot {
         Some(autopilot) if autopilot.link.address == config.link => autopilot,
         _ => Autopilot::start(config.link.clone(), config.system_id, None)?,
@@ -62,7 +72,7 @@ pub(super) fn start(
         .name("traffic".into())
         .spawn(move || {
             loop {
-                let threat_indexes = sender.rank_threats();
+                let threat_indexes = rank_threats(&sender.handle);
                 // Even pacing keeps a serial link's and the autopilot's queues short.
                 for rank in 0..usize::from(vehicle_count) {
                     if let Some(&unit_index) = threat_indexes.get(rank) {
@@ -83,32 +93,8 @@ struct TrafficSender {
 }
 
 impl TrafficSender {
-    /// Returns the indexes of the reportable drones, the most threatening first.
-    fn rank_threats(&self) -> Vec<usize> {
-        let Some(own_fix) = self.get_own_fix() else {
-            return Vec::new();
-        };
-        let tracks = self.handle.read_state(|state| {
-            let own_index = state.own_unit.to_index();
-            copy_tracks(
-                state,
-                (0..state.units.len()).filter(|&index| index != own_index),
-            )
-        });
-        let separation = Separation::default();
-        let mut threats: Vec<_> = (tracks.iter())
-            .filter_map(|track| {
-                let approach =
-                    compute_closest_approach(&own_fix, &get_reportable_fix(track)?, &separation);
-                Some((approach.separation_ratio, track.profile.unit.to_index()))
-            })
-            .collect();
-        threats.sort_by(|left, right| left.0.total_cmp(&right.0));
-        threats.into_iter().map(|(_, index)| index).collect()
-    }
-
     fn send_report(&mut self, unit_index: usize) -> Option<()> {
-        let own_fix = self.get_own_fix()?.fix;
+        let own_fix = get_own_fix(&self.handle)?.fix;
         let track = (self
             .handle
             .read_state(|state| copy_tracks(state, [unit_index])))
@@ -124,17 +110,40 @@ impl TrafficSender {
         self.autopilot.send_message(&report);
         Some(())
     }
+}
 
-    /// An old own position still says which drones are near, but is not extrapolated far.
-    fn get_own_fix(&self) -> Option<AgedFix> {
-        let mut tracks =
-            (self.handle).read_state(|state| copy_tracks(state, [state.own_unit.to_index()]));
-        let track = tracks.pop()?;
-        Some(AgedFix {
-            fix: track.entry.report.fix?,
-            age_ms: track.age_ms.unwrap_or(MAX_AGE_MS).min(MAX_AGE_MS),
+/// Returns the indexes of the reportable drones, the most threatening first.
+fn rank_threats(handle: &NodeHandle) -> Vec<usize> {
+    let Some(own_fix) = get_own_fix(handle) else {
+        return Vec::new();
+    };
+    let tracks = handle.read_state(|state| {
+        let own_index = state.own_unit.to_index();
+        copy_tracks(
+            state,
+            (0..state.units.len()).filter(|&index| index != own_index),
+        )
+    });
+    let separation = Separation::default();
+    let mut threats: Vec<_> = (tracks.iter())
+        .filter_map(|track| {
+            let approach =
+                compute_closest_approach(&own_fix, &get_reportable_fix(track)?, &separation);
+            Some((approach.separation_ratio, track.profile.unit.to_index()))
         })
-    }
+        .collect();
+    threats.sort_by(|left, right| left.0.total_cmp(&right.0));
+    threats.into_iter().map(|(_, index)| index).collect()
+}
+
+/// An old own position still says which drones are near, but is not extrapolated far.
+fn get_own_fix(handle: &NodeHandle) -> Option<AgedFix> {
+    let mut tracks = handle.read_state(|state| copy_tracks(state, [state.own_unit.to_index()]));
+    let track = tracks.pop()?;
+    Some(AgedFix {
+        fix: track.entry.report.fix?,
+        age_ms: track.age_ms.unwrap_or(MAX_AGE_MS).min(MAX_AGE_MS),
+    })
 }
 
 /// ADSB_VEHICLE has no field for distrust or for a lost fix, so such drones are left out.
@@ -147,4 +156,63 @@ fn get_reportable_fix(track: &Track) -> Option<AgedFix> {
         fix: entry.report.fix.filter(|_| is_reportable)?,
         age_ms: track.age_ms.filter(|&age_ms| age_ms <= MAX_AGE_MS)?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::{
+        FeedEvent, Fix, KeyId, PictureEntry, Report, TimeBase, UnitId, UnitProfile,
+    };
+
+    use super::*;
+    use crate::clock::read_monotonic_clock;
+    use crate::shared::NodeState;
+
+    #[test]
+    fn closing_drone_ranks_first_and_unreliable_ones_are_left_out() {
+        let time_base = TimeBase {
+            offset_micros: 1_800_000_000_000_000,
+        };
+        let now_ms = time_base.to_unix_ms(read_monotonic_clock());
+        let mut state = NodeState::new(UnitId(0), 500);
+        state.apply_event(&FeedEvent::TimeSet(time_base));
+        let (drone, trusted) = (UnitKind::Drone, Trust::Trusted);
+        // Kind, trust, whether it has a fix, age in ms, steps north, and velocity steps north.
+        let units = [
+            (drone, trusted, true, 0, 0, 0),
+            (drone, trusted, true, 0, 150, 0),
+            (drone, trusted, true, 0, 300, -40),
+            (drone, trusted, true, 0, 2000, 0),
+            (drone, trusted, true, 4500, 10, 0),
+            (drone, trusted, false, 0, 10, 0),
+            (drone, Trust::Untrusted, true, 0, 10, 0),
+            (drone, Trust::Revoked, true, 0, 10, 0),
+            (UnitKind::Crew, trusted, true, 0, 10, 0),
+        ];
+        for (index, (kind, trust, has_fix, age_ms, latitude, north_velocity)) in (0..).zip(units) {
+            let (unit, callsign) = (UnitId(index), String::new());
+            let fix = Some(Fix {
+                time_ms: now_ms - age_ms,
+                latitude,
+                longitude: 0,
+                altitude_hae_m: Some(100),
+                ground_velocity: Some([north_velocity, 0]),
+                climb: Some(0),
+            });
+            state.apply_event(&FeedEvent::Enrolled(UnitProfile {
+                unit,
+                callsign,
+                kind,
+            }));
+            state.apply_event(&FeedEvent::Shown(PictureEntry {
+                key: KeyId { unit, epoch: 0 },
+                sequence: now_ms as u64 / 500,
+                hash: [0; 16],
+                report: Report { fix, has_fix },
+                trust,
+                suspicion: None,
+            }));
+        }
+        assert_eq!(rank_threats(&NodeHandle::new(state, drop)), [2, 1, 3]);
+    }
 }

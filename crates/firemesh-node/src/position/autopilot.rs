@@ -15,12 +15,10 @@ use firemesh_interop::mavlink::{
 use super::sink::EpochSink;
 use crate::clock::read_monotonic_clock;
 use crate::link::{Link, LinkAddress, LinkReader};
-use crate::warning::ThrottledWarning;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Seconds without a fix after which the streams are requested again, as after a reboot.
 const REQUEST_INTERVAL_S: u32 = 3;
-const WARNING_DELAY_S: u32 = 15;
 
 #[derive(Clone)]
 pub(crate) struct Autopilot {
@@ -50,7 +48,6 @@ impl Autopilot {
         thread::Builder::new()
             .name("heartbeat".into())
             .spawn(move || {
-                let mut warning = ThrottledWarning::default();
                 loop {
                     thread::sleep(HEARTBEAT_INTERVAL);
                     sender.send_message(&make_heartbeat());
@@ -59,10 +56,6 @@ impl Autopilot {
                         for request in make_stream_requests(system_id.get()) {
                             sender.send_message(&request);
                         }
-                    }
-                    if is_position_source && elapsed_s >= WARNING_DELAY_S {
-                        let address = &sender.link.address;
-                        warning.print(format_args!("{address}: no fix from system_id {system_id}"));
                     }
                 }
             })?;

@@ -1,6 +1,7 @@
 //! Hands epochs to the protocol thread.
 
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, format_time};
@@ -8,6 +9,8 @@ use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, forma
 use crate::clock::read_wall_clock_ms;
 use crate::handle::{Command, NodeHandle};
 use crate::warning::ThrottledWarning;
+
+const UNUSABLE_INPUT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The latest geoid separation that the unit's own receiver used.
 #[derive(Clone, Default)]
@@ -26,6 +29,7 @@ impl GeoidSeparation {
 pub(crate) struct EpochSink {
     handle: NodeHandle,
     geoid_separation: GeoidSeparation,
+    last_epoch_at: Instant,
     warning: ThrottledWarning,
 }
 
@@ -34,16 +38,19 @@ impl EpochSink {
         Self {
             handle,
             geoid_separation,
+            last_epoch_at: Instant::now(),
             warning: ThrottledWarning::default(),
         }
     }
 
+    /// Takes the result of decoding each line or message, even an empty one.
     pub fn send_epochs(&mut self, epochs: impl IntoIterator<Item = ReceiverEpoch>) {
         for ReceiverEpoch {
             mut epoch,
             geoid_separation_m,
         } in epochs
         {
+            self.last_epoch_at = Instant::now();
             let reported_ms = epoch.time_ms;
             if reported_ms < EARLIEST_LIVE_TIME_MS {
                 // The system clock only selects the 19.6-year period. It never supplies the time.
@@ -65,6 +72,12 @@ impl EpochSink {
                 self.geoid_separation.set_metres(separation_m);
             }
             self.handle.send_command(Command::Gnss(epoch));
+        }
+        if self.last_epoch_at.elapsed() > UNUSABLE_INPUT_TIMEOUT {
+            self.warning.print(
+                "the position source sends data but no fix; check its antenna, and the baud rate \
+                 or system_id",
+            );
         }
     }
 }

@@ -99,12 +99,18 @@ impl NodeDirectory {
             setup.protocol_name.clone(),
             format!("../{ROSTER_FILE_NAME}"),
         );
-        let config = toml::toml! {
+        let mut config = toml::toml! {
             protocol = protocol
             roster_file = roster_file
             api = { listen = "127.0.0.1:0" }
             radio = { stand_in = stand_in }
         };
+        // A user's tables, such as outputs for a TAK client, apply from the node's next start.
+        let extra_path = self.path.join("extra.toml");
+        if extra_path.try_exists()? {
+            let extra = fs::read_to_string(&extra_path)?.parse::<toml::Table>();
+            config.extend(extra.with_context(|| extra_path.display().to_string())?);
+        }
         let path = self.path.join("node.toml");
         fs::write(&path, config.to_string())?;
         Ok(path)
