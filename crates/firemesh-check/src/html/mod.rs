@@ -33,7 +33,7 @@ pub fn render_page(world: &World, report: &Report) -> String {
                 p.outcome.failed[!report.passed] { (report.get_outcome()) }
                 @for failure in &report.harness.failures { p.failed { (failure) } }
                 h2 { "Promises" }
-                (render_promises(world, report))
+                (render_promises(report))
                 h2 { "Figures" }
                 table { @for (name, value) in report.list_figures() { tr { th { (name) } td { (value) } } } }
                 h2 { "Latency" }
@@ -46,13 +46,17 @@ pub fn render_page(world: &World, report: &Report) -> String {
                 h2 { "Layout" }
                 p.note { "Positions at the start, north up. Circles are crews, triangles are drones, and rings mark rogue or revoked units." }
                 (layout::render_layout(world))
+                @for (promise, result) in report.promises.iter().filter(|(_, result)| result.violations > 0) {
+                    h2 id=(promise.get_name()) { "Examples of " (promise.get_name()) " violations" }
+                    (render_examples(world, &result.examples))
+                }
             }
         }
     };
     page.into_string()
 }
 
-fn render_promises(world: &World, report: &Report) -> Markup {
+fn render_promises(report: &Report) -> Markup {
     html! {
         table {
             tr { th { "promise" } th { "verdict" } th.number { "checks" } th.number { "violations" } }
@@ -61,14 +65,10 @@ fn render_promises(world: &World, report: &Report) -> Markup {
                     td { (promise.get_name()) }
                     td.failed[result.violations > 0] { (result.get_outcome()) }
                     td.number { (result.checked) }
-                    td.number { (result.violations) }
+                    td.number {
+                        @if result.violations > 0 { a href={ "#" (promise.get_name()) } { (result.violations) } } @else { "0" }
+                    }
                 }
-            }
-        }
-        @for (promise, result) in report.promises.iter().filter(|(_, result)| result.violations > 0) {
-            details open[!result.informational] {
-                summary { "Examples of " (promise.get_name()) " violations" }
-                (render_examples(world, &result.examples))
             }
         }
     }
@@ -76,7 +76,7 @@ fn render_promises(world: &World, report: &Report) -> Markup {
 
 fn render_examples(world: &World, examples: &[Example]) -> Markup {
     html! {
-        table {
+        table.examples {
             tr { th.number { "time (s)" } th { "origin" } th { "observer" } th { "sequence" } th { "cause" } }
             @for example in examples {
                 tr {
