@@ -50,6 +50,8 @@ pub fn measure_airtime(world: &World) -> Airtime {
 /// Measures the honest nodes, and checks their memory limit.
 pub fn measure_resources(world: &World, findings: &mut Findings) -> Option<NodeResources> {
     // For each node and boot: the time of the last sample, and the CPU time by then.
+    // CPU time from before the run, while the fleet starts, is a baseline to subtract.
+    let mut baseline_micros = vec![0; world.nodes.len()];
     let mut cpu_samples = vec![BTreeMap::new(); world.nodes.len()];
     let mut rss_mib_peaks = vec![0.0_f64; world.nodes.len()];
     for &(time, ref event) in &world.events {
@@ -63,6 +65,9 @@ pub fn measure_resources(world: &World, findings: &mut Findings) -> Option<NodeR
         {
             let observer = unit.to_index();
             cpu_samples[observer].insert(boot_index, (time, cpu_micros));
+            if time <= world.start {
+                baseline_micros[observer] = cpu_micros;
+            }
             let rss_mib = peak_rss_bytes as f64 / f64::from(1 << 20);
             findings.add_checked(Promise::Overload, 1);
             if rss_mib > MAX_RSS_MIB && rss_mib_peaks[observer] <= MAX_RSS_MIB {
@@ -81,12 +86,12 @@ pub fn measure_resources(world: &World, findings: &mut Findings) -> Option<NodeR
         }
     }
     let mut core_shares = Vec::new();
-    for (node, samples) in world.nodes.iter().zip(&cpu_samples) {
-        let (mut cpu_micros, mut elapsed_micros) = (0.0, 0.0);
+    for (index, node) in world.nodes.iter().enumerate() {
+        let (mut cpu_micros, mut elapsed_micros) = (-(baseline_micros[index] as f64), 0.0);
         for boot in &node.boots {
-            if let Some(&(time, sample_micros)) = samples.get(&boot.index) {
+            if let Some(&(time, sample_micros)) = cpu_samples[index].get(&boot.index) {
                 cpu_micros += sample_micros as f64;
-                elapsed_micros += (time - boot.start) as f64;
+                elapsed_micros += (time - boot.start.max(world.start)) as f64;
             }
         }
         core_shares.extend((elapsed_micros > 0.0).then(|| cpu_micros / elapsed_micros));

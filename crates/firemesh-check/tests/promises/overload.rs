@@ -43,6 +43,8 @@ fn honest_nodes_are_measured_and_stay_within_64_mib() {
         measure(1, 10_000_000, 1 << 20),
         measure(2, 20_000_000, 1 << 30),
     ]);
+    let after_slow_start = run.with(|run| run.truth.push((0.0, measure(1, 4_000_000, 0).1)));
+    assert_eq!(after_slow_start.check().node.unwrap().cpu_cores_max, 0.3);
     let node = run.assert_passes().node.unwrap();
     assert_eq!(
         (node.cpu_cores_mean, node.cpu_cores_max, node.rss_mib_max),
