@@ -106,25 +106,28 @@ class OccupancyGrid {
 
   /** @type {(left: number, top: number, width: number, height: number) => boolean} */
   isFree(left, top, width, height) {
-    return this.#getRows(left, top, width, height)?.every((row) => !row.includes(1)) ?? false;
+    return this.#visitCells(left, top, width, height, (index) => this.cells[index] === 0);
   }
 
   /** @type {(left: number, top: number, width: number, height: number) => void} */
   occupy(left, top, width, height) {
-    this.#getRows(left, top, width, height)?.forEach((row) => row.fill(1));
+    this.#visitCells(left, top, width, height, (index) => {
+      this.cells[index] = 1;
+      return true;
+    });
   }
 
   /**
-   * Returns null for a rectangle that leaves the screen.
-   * @type {(left: number, top: number, width: number, height: number) => Uint8Array[] | null}
+   * Returns false for a rectangle that leaves the screen, or as soon as `visit` does.
+   * @type {(left: number, top: number, width: number, height: number, visit: (index: number) => boolean) => boolean}
    */
-  #getRows(left, top, width, height) {
-    if (left < 0 || top < 0 || left + width > this.width || top + height > this.height) return null;
-    const [start, end] = [Math.floor(left / LABEL_CELL_PX), Math.ceil((left + width) / LABEL_CELL_PX)];
-    const rows = [];
+  #visitCells(left, top, width, height, visit) {
+    if (left < 0 || top < 0 || left + width > this.width || top + height > this.height) return false;
     for (let row = Math.floor(top / LABEL_CELL_PX); row * LABEL_CELL_PX < top + height; row++) {
-      rows.push(this.cells.subarray(row * this.columnCount + start, row * this.columnCount + end));
+      for (let column = Math.floor(left / LABEL_CELL_PX); column * LABEL_CELL_PX < left + width; column++) {
+        if (!visit(row * this.columnCount + column)) return false;
+      }
     }
-    return rows;
+    return true;
   }
 }

@@ -4,7 +4,7 @@ import { getAlertTone } from "./alert-list.js";
 import { getContext } from "./dom.js";
 import { LABEL_FONT, drawLabels } from "./labels.js";
 import { CONDITIONS, computeVelocity } from "./model.js";
-import { SYMBOL_SIZE_PX, getColor, getSprite } from "./symbols.js";
+import { SYMBOL_SIZE_PX, drawSymbol, getColor } from "./symbols.js";
 import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
 
 /** @import { Alert, PerimeterFeatures } from "./api.js" */
@@ -246,13 +246,7 @@ function drawSymbols(context, markers) {
     const scale = ratio * Math.min(Math.max(1.1 - counts[priority] / (priority === 0 ? 1600 : 400), 0.6), 1);
     const [cosine, sine] = [Math.cos(course) * scale, Math.sin(course) * scale];
     context.setTransform(cosine, sine, -sine, cosine, x * ratio, y * ratio);
-    context.drawImage(
-      getSprite(unit.data.kind, unit.condition),
-      -SYMBOL_SIZE_PX / 2,
-      -SYMBOL_SIZE_PX / 2,
-      SYMBOL_SIZE_PX,
-      SYMBOL_SIZE_PX,
-    );
+    drawSymbol(context, unit.data.kind, unit.condition);
   }
   context.setTransform(ratio, 0, 0, ratio, 0, 0);
 }

@@ -11,6 +11,7 @@ const KIND_PATHS = {
   crew: new Path2D("M4.5 0a4.5 4.5 0 1 0-9 0a4.5 4.5 0 1 0 9 0"),
   drone: new Path2D("M0-7.5 5.5 6 0 3-5.5 6Z"),
 };
+const KIND_SIZES_PX = { crew: 13, drone: 19 };
 const CIRCLE = "M11 0a11 11 0 1 0-22 0a11 11 0 1 0 22 0";
 
 /** @type {Partial<Record<Condition, {path: Path2D, dash?: number[]}>>} */
@@ -43,15 +44,18 @@ export function getColor(name) {
 }
 
 /**
- * A drone's symbol points north.
+ * Draws a symbol around the origin. A drone's points north.
+ * @param {CanvasRenderingContext2D} context
  * @param {Kind} kind
  * @param {Condition} condition
  */
-export function getSprite(kind, condition) {
-  const key = `${kind} ${condition} ${devicePixelRatio}`;
-  const sprite = sprites.get(key) ?? createSprite(kind, condition);
-  sprites.set(key, sprite);
-  return sprite;
+export function drawSymbol(context, kind, condition) {
+  const sprite = getSprite(kind, condition);
+  // Skipping the transparent margin saves most of the pixels of a crowded map.
+  const sizePx = condition === "live" ? KIND_SIZES_PX[kind] : SYMBOL_SIZE_PX;
+  const sourceSize = (sprite.width * sizePx) / SYMBOL_SIZE_PX;
+  const margin = (sprite.width - sourceSize) / 2;
+  context.drawImage(sprite, margin, margin, sourceSize, sourceSize, -sizePx / 2, -sizePx / 2, sizePx, sizePx);
 }
 
 /**
@@ -65,6 +69,17 @@ export function showSymbol(canvas, kind, condition) {
   shownSprites.set(canvas, sprite);
   canvas.width = canvas.height = sprite.width;
   getContext(canvas).drawImage(sprite, 0, 0);
+}
+
+/**
+ * @param {Kind} kind
+ * @param {Condition} condition
+ */
+function getSprite(kind, condition) {
+  const key = `${kind} ${condition} ${devicePixelRatio}`;
+  const sprite = sprites.get(key) ?? createSprite(kind, condition);
+  sprites.set(key, sprite);
+  return sprite;
 }
 
 /**
