@@ -46,3 +46,12 @@ which key is the fallback, uses it only for records, and accepts the current, th
 Each client's thread encodes a twentieth of the picture just before writing it, so there is no queue
 to bound. The kernel's send buffer is the only backlog: it is capped, and a stall of 3 s resets the
 connection, which discards it.
+
+## A receiver that is an hour ahead, then corrected
+
+The field test failed: after the correction the node reported "signing" and sent nothing. The first
+guess was the slot counter, but it already stored ranges and left the gap free. The node's own chain,
+picture entry and uplink schedule still held the future slots. A backward step now discards those, for
+the own unit only: discarding other units' entries would let a spoofed receiver and replays move them
+backwards. Stale frames with no accepted peer update between them for 3 s raise the time conflict.
+They never stop signing, because anyone can send one.

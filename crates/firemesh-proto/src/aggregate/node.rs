@@ -22,6 +22,7 @@ use super::survey::{Survey, get_head_slot};
 use super::wire::announce::Announce;
 use super::wire::item::{Item, LOCAL_HOP_COUNT, MAX_HOP_COUNT};
 use crate::common::chains::Held;
+use crate::common::drops::DropReason;
 use crate::common::records::RecordKind;
 use crate::common::replica::{RecordError, Replica};
 use crate::{Boot, Input, Output, Protocol, StateFile};
@@ -208,6 +209,14 @@ impl AggregateNode {
             tracing::debug!(%sender, ?lack, "volunteer");
             self.become_relay(Some(sender));
         }
+    }
+
+    /// These parts remember slots and times that are now in the future.
+    fn restart_schedules(&mut self) {
+        self.origin = Origin::default();
+        self.relay = None;
+        self.announcer = Announcer::default();
+        self.survey = Survey::default();
     }
 
     fn become_relay(&mut self, sponsor: Option<UnitId>) {
@@ -435,10 +444,16 @@ impl Protocol for AggregateNode {
             return;
         };
         self.context.time = time;
+        if std::mem::take(&mut self.context.replica.has_time_stepped_back) {
+            self.restart_schedules();
+        }
         match input {
             Input::Frame(frame) => {
                 if let Err(reason) = self.admit_frame(frame) {
                     self.context.replica.drops.count(reason);
+                    if reason == DropReason::Stale {
+                        self.context.replica.peer_time_check.note_stale_frame(now);
+                    }
                 }
             }
             Input::FramesSent(frame_count) => {

@@ -141,6 +141,11 @@ impl Chains {
         }
     }
 
+    pub(super) fn remove_unit(&mut self, unit: UnitId) {
+        *self.get_chain_mut(unit) = Chain::default();
+        self.clear_head(unit);
+    }
+
     pub(super) fn insert(
         &mut self,
         now: Monotonic,

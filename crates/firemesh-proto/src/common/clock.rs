@@ -5,7 +5,7 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, TimeBase, UnixMs};
 
 /// An epoch further than this from the carried time is a jump, and is ignored.
-const JUMP_LIMIT_MICROS: i64 = 1_500_000;
+pub(super) const JUMP_LIMIT_MICROS: i64 = 1_500_000;
 /// A jump that the receiver keeps reporting for this long replaces the carried time.
 const JUMP_CONFIRMATION: Duration = Duration::from_secs(5);
 /// Offsets are forgotten after one to two windows, which follows the oscillator's drift.
@@ -13,6 +13,41 @@ const WINDOW: Duration = Duration::from_secs(10);
 const MIN_WINDOW_EPOCH_COUNT: u32 = 5;
 /// Smaller corrections are not worth a feed event.
 const MIN_CORRECTION_MICROS: i64 = 1000;
+
+/// Stale frames must arrive for this long, with no peer's update between them, to be a conflict.
+const PEER_CONFLICT_DELAY: Duration = Duration::from_secs(3);
+const PEER_CONFLICT_MEMORY: Duration = Duration::from_secs(10);
+
+/// Notices that no neighbour shares the node's time. Anyone can send a stale frame, so this only
+/// informs the operator.
+#[derive(Default)]
+pub struct PeerTimeCheck {
+    /// The first and the last stale frame since a peer's update was accepted.
+    stale_span: Option<(Monotonic, Monotonic)>,
+}
+
+impl PeerTimeCheck {
+    pub fn note_stale_frame(&mut self, now: Monotonic) {
+        let first_at = self
+            .get_recent_span(now)
+            .map_or(now, |(first_at, _)| first_at);
+        self.stale_span = Some((first_at, now));
+    }
+
+    pub fn note_peer_update(&mut self) {
+        self.stale_span = None;
+    }
+
+    pub fn has_conflict(&self, now: Monotonic) -> bool {
+        self.get_recent_span(now)
+            .is_some_and(|(first_at, last_at)| last_at - first_at >= PEER_CONFLICT_DELAY)
+    }
+
+    fn get_recent_span(&self, now: Monotonic) -> Option<(Monotonic, Monotonic)> {
+        self.stale_span
+            .filter(|(_, last_at)| now - *last_at < PEER_CONFLICT_MEMORY)
+    }
+}
 
 /// An epoch can only arrive late, so the largest recent offset is the best estimate, and the one
 /// that least understates ages.
@@ -138,6 +173,20 @@ mod tests {
             clock.observe_epoch(at_ms(30_000), START_MS + elapsed_ms);
             assert_eq!(get_error_ms(&clock), 0);
         }
+    }
+
+    #[test]
+    fn stale_frames_are_a_conflict_only_while_no_peer_agrees() {
+        let mut check = PeerTimeCheck::default();
+        for elapsed_ms in [0, 1500, 3000] {
+            assert!(!check.has_conflict(at_ms(elapsed_ms)));
+            check.note_stale_frame(at_ms(elapsed_ms));
+        }
+        assert!(check.has_conflict(at_ms(3000)));
+        assert!(!check.has_conflict(at_ms(13_000)));
+        check.note_peer_update();
+        check.note_stale_frame(at_ms(3500));
+        assert!(!check.has_conflict(at_ms(3500)));
     }
 
     #[test]

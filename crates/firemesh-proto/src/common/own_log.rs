@@ -79,6 +79,10 @@ impl OwnLog {
     pub(super) fn set_identity(&mut self, identity: Arc<Identity>) {
         self.signer.set_identity(identity.clone());
         self.identity = identity;
+        self.end_segment();
+    }
+
+    pub(super) fn end_segment(&mut self) {
         self.segment.clear();
         self.signed = None;
     }

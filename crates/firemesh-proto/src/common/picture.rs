@@ -105,6 +105,13 @@ impl Picture {
         true
     }
 
+    /// Lets any update of `unit` be shown next.
+    pub(super) fn remove_unit(&mut self, unit: UnitId) {
+        if let Some(shown) = self.units.get_mut(unit.to_index()) {
+            *shown = None;
+        }
+    }
+
     pub(super) fn refresh_trust(
         &mut self,
         unit: UnitId,

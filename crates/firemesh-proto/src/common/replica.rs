@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use super::chains::Chains;
-use super::clock::GnssClock;
+use super::clock::{GnssClock, JUMP_LIMIT_MICROS, PeerTimeCheck};
 use super::directory::Directory;
 use super::drops::DropCounters;
 use super::hop_schedule::HopSchedule;
@@ -65,6 +65,9 @@ pub struct Replica {
     pub rng: ChaCha12Rng,
     /// Records and proofs that were added since the protocol last took them, to spread.
     pub new_records: Vec<HeldRecord>,
+    pub peer_time_check: PeerTimeCheck,
+    /// Set when time is corrected backwards. The protocol clears it and restarts its schedules.
+    pub has_time_stepped_back: bool,
     clock: GnssClock,
     wall_clock: TimeBase,
     started_at: Monotonic,
@@ -91,6 +94,8 @@ impl Replica {
             drops: DropCounters::default(),
             rng: ChaCha12Rng::from_seed(boot.seed),
             new_records: Vec::new(),
+            peer_time_check: PeerTimeCheck::default(),
+            has_time_stepped_back: false,
             clock: GnssClock::default(),
             wall_clock: TimeBase {
                 offset_micros: boot.wall_clock_ms * 1000 - boot.now.micros as i64,
@@ -190,6 +195,11 @@ impl Replica {
                     .filter(|new_base| Some(*new_base) != time_base)
                 {
                     outputs.push(Output::Feed(FeedEvent::TimeSet(new_base)));
+                    if time_base.is_some_and(|base| {
+                        base.offset_micros - new_base.offset_micros > JUMP_LIMIT_MICROS
+                    }) {
+                        self.abandon_own_future();
+                    }
                 }
             }
             Input::Stored {
@@ -279,6 +289,9 @@ impl Replica {
                     self.insert_proof(time.now, proof, outputs);
                 }
                 new_count += usize::from(insertion.is_new);
+                if insertion.is_new && key != self.get_own_key() {
+                    self.peer_time_check.note_peer_update();
+                }
                 if insertion.is_new
                     && is_current
                     && !self.picture.show(
@@ -365,7 +378,7 @@ impl Replica {
         ProtocolStatus {
             signing,
             fixes_per_signature: 1,
-            has_time_conflict: self.clock.has_conflict(),
+            has_time_conflict: self.clock.has_conflict() || self.peer_time_check.has_conflict(now),
             hop_key_epoch: self.hop_schedule.get_epoch(),
             dropped_frames: self.drops.to_map(),
             ..ProtocolStatus::default()
@@ -405,6 +418,17 @@ impl Replica {
             );
         }
         next_slot_ms
+    }
+
+    /// Forgets the updates made under a time that was ahead, which peers with the right time
+    /// refused. The signer still never reuses their slots. Other units' entries stay, or a spoofed
+    /// receiver would let replays move them backwards.
+    fn abandon_own_future(&mut self) {
+        let unit = self.get_own_key().unit;
+        self.own_log.end_segment();
+        self.chains.remove_unit(unit);
+        self.picture.remove_unit(unit);
+        self.has_time_stepped_back = true;
     }
 
     fn adopt_own_certificate(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
