@@ -99,7 +99,6 @@ fn an_equivocation_is_detected_whatever_its_audience() {
 }
 
 #[test]
-#[ignore = "known protocol defect: ordinary nodes do not publish a fork that only they hold"]
 fn a_fork_is_detected() {
     assert!(
         check_script(&format_rogue(r#"behavior = "fork""#))

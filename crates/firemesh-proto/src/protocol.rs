@@ -30,6 +30,7 @@ pub struct Boot {
     pub roster: Arc<Roster>,
     pub radio: RadioProfile,
     /// False for radios that flood frames by themselves, where relaying would multiply traffic.
+    /// The node may still sum the signatures that it collects at first hand.
     pub may_relay: bool,
     /// Must be secret and fresh for each boot.
     pub seed: [u8; 32],

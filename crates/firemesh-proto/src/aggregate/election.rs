@@ -15,6 +15,7 @@ use super::peers::Peers;
 use super::relay::Relay;
 use super::survey::{Survey, compute_silent_age};
 use super::wire::announce::Announce;
+use crate::common::budget::Budget;
 use crate::common::records::RecordDigest;
 
 /// Rounds are counted in announces, at least this far apart, so that a volunteer's effect is heard
@@ -34,6 +35,8 @@ const USUAL_PEER_COUNT: usize = 12;
 const MAX_ROUND_INDEX: u32 = 8;
 const COLD_START: Duration = ms(3000);
 const COLD_START_ROUND: Duration = ms(100);
+const MAX_ROUND_COUNT: f64 = 60.0;
+const CHRONIC_ROUND_RATE_HZ: f64 = 1.5;
 const MAX_NEED_COUNT: usize = 64;
 const MIN_HOLD: Duration = ms(1500);
 const MAX_HOLD: Duration = ms(120_000);
@@ -48,6 +51,8 @@ pub struct Election {
     /// All nodes without a relay share one need, because one volunteer may serve them all.
     coverage: Option<Need>,
     lacks: BTreeMap<UnitId, Need>,
+    /// A unit that is always in need gets few rounds. The roster bounds the map.
+    round_budgets: BTreeMap<UnitId, Budget>,
     hold: Duration,
     retired_at: Option<Monotonic>,
     next_check_at: Monotonic,
@@ -143,7 +148,7 @@ impl Election {
             now - need.seen_at <= 3 * NEED_TIMEOUT && (*unit != sender || Some(need.lack) == lack)
         });
         // On a full channel, only a node that is cut off is worth the airtime of another relay.
-        let is_congested = peers.is_congested() && peers.heard.len() > 1;
+        let is_congested = peers.is_congested();
         let is_heard = context
             .replica
             .chains
@@ -178,16 +183,34 @@ impl Election {
                 SILENT_LACK_DELAY,
             ),
         };
-        need.seen_at = now;
         let sponsored_count = peers
             .iter_working(now)
             .filter(|(_, peer)| peer.state.sponsor == Some(sender))
             .count();
-        let has_enough = sponsored_count
-            >= MAX_SPONSORED_COUNT + usize::from(now - need.since > delay + LONG_NEED);
+        let round_budget = self
+            .round_budgets
+            .entry(sender)
+            .or_insert(Budget::new(CHRONIC_ROUND_RATE_HZ, MAX_ROUND_COUNT));
+        let is_chronic =
+            !round_budget.has_balance(now) || round_budget.get_spent() > MAX_ROUND_COUNT * 0.75;
+        let max_sponsored_count = if is_chronic {
+            1
+        } else {
+            MAX_SPONSORED_COUNT + usize::from(now - need.since > delay + LONG_NEED)
+        };
+        let has_enough = sponsored_count >= max_sponsored_count || !round_budget.is_positive();
+        if has_enough && lack != Lack::Relay {
+            need.round_index = 0;
+        }
+        need.seen_at = if has_enough && lack == Lack::Relay {
+            need.seen_at
+        } else {
+            now
+        };
         if now - need.since < delay || now - need.round_at < ROUND_INTERVAL || has_enough {
             return false;
         }
+        round_budget.charge(1.0);
         let mut round_index = need.round_index;
         (need.round_at, need.round_index) = (now, round_index + 1);
         // Nobody else can hold this node's own update if its relay hides it.
@@ -231,7 +254,7 @@ impl Election {
     /// A new relay may meet the needs, so the rounds start over.
     pub fn note_new_relay(&mut self) {
         for need in self.coverage.iter_mut().chain(self.lacks.values_mut()) {
-            need.round_index = need.round_index.saturating_sub(2);
+            need.round_index = need.round_index.saturating_sub(3);
         }
     }
 

@@ -11,10 +11,12 @@ use rand::Rng;
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, ms};
 use super::survey::get_head_slot;
+use super::unshared::Unshared;
 use super::wire::bundle::{ResolveError, Resolver, WireBundle};
 use super::wire::item::MAX_HOP_COUNT;
 use super::wire::pull::{MAX_LIST_LENGTH, Pull};
 use crate::Output;
+use crate::common::chains::Held;
 use crate::common::replica::Replica;
 
 const SEEN_LIFETIME: Duration = ms(1500);
@@ -63,6 +65,7 @@ pub enum Finding {
 #[derive(Default)]
 pub struct Intake {
     pub findings: Vec<Finding>,
+    pub unshared: Unshared,
     queued: Vec<(Bundle, Entry)>,
     flush_at: Option<Monotonic>,
     in_flight: BTreeMap<u64, Vec<Entry>>,
@@ -119,6 +122,7 @@ impl Intake {
     }
 
     /// `delay` is how long the bundle may wait for others to share its signature check.
+    /// Returns whether the bundle resolved.
     pub fn add_wire_bundle(
         &mut self,
         context: &Context,
@@ -126,13 +130,14 @@ impl Intake {
         encoding: &[u8],
         supply: Supply,
         delay: Duration,
-    ) {
-        if wire.slot <= context.time.slot + 1
-            && let Some(id) = self.resolve(context, wire, supply, context.time.now, delay)
-            && self.encodings.len() < MAX_SEEN_COUNT
-        {
+    ) -> bool {
+        let id = (wire.slot <= context.time.slot + 1)
+            .then(|| self.resolve(context, wire, supply, context.time.now, delay))
+            .flatten();
+        if let Some(id) = id.filter(|_| self.encodings.len() < MAX_SEEN_COUNT) {
             self.encodings.insert(encoding.to_vec(), id);
         }
+        id.is_some()
     }
 
     pub fn add_bundle(&mut self, context: &Context, bundle: Bundle, source: Source) {
@@ -216,6 +221,7 @@ impl Intake {
                     self.blocked.retain(|blocked| {
                         *bundle.seal() != Seal::Aggregate(blocked.wire.signature)
                     });
+                    self.unshared.note_verified(&bundle);
                     self.findings.push(Finding::Verified(bundle, source));
                 }
                 (
@@ -284,9 +290,9 @@ impl Intake {
             Err(ResolveError::Missing { bases, keys }) => {
                 if has_newer_head() {
                     // A predecessor behind the head will not come with newer heads.
-                    let needs_explicit = bases
-                        .iter()
-                        .any(|(unit, slot)| get_head_slot(&replica.chains, *unit) >= *slot);
+                    let needs_explicit = bases.iter().any(|(unit, slot)| get_head_slot(&replica.chains, *unit) >= *slot)
+// The node's own bundle shows whether its relay works, so it does not wait its turn.
+|| supply.hop_count == 0 && wire.members.iter().any(|(unit, _)| *unit == context.get_own_unit());
                     self.block(Blocked {
                         wire,
                         supply,
@@ -322,6 +328,7 @@ impl Intake {
             );
         }
         if is_news {
+            self.unshared.add_candidate(now, id, supply);
             let wire = Some(wire).filter(|wire| !wire.is_self_contained());
             self.enqueue(
                 bundle,
@@ -336,6 +343,7 @@ impl Intake {
     }
 
     fn note_duplicate(&mut self, id: [u8; 16], supply: Supply) -> bool {
+        self.unshared.note_copy(&id, supply.relay);
         let Some(seen) = self.seen.get_mut(&id) else {
             return false;
         };
@@ -388,21 +396,24 @@ impl Intake {
     }
 }
 
-/// An update that equals a held one is not news. One that differs is, even in an old slot: it may
-/// be the second half of a proof.
+/// An update that equals a held one is not news. One that contradicts a held one is, even in an
+/// old slot, until there is a proof.
 fn is_news(replica: &Replica, updates: &[HashedUpdate], is_recent: bool) -> bool {
     updates.iter().rev().any(|update| {
-        let (unit, slot) = (update.key().unit, update.slot());
-        match replica
+        let (key, slot) = (update.key(), update.slot());
+        let held = replica
             .chains
-            .get(unit, slot)
-            .or_else(|| replica.chains.get_tip(unit, slot))
-        {
-            Some(held) => held.get_update().hash() != update.hash(),
-            None => {
-                is_recent
-                    || replica.directory.is_current(update.key())
-                        && get_head_slot(&replica.chains, unit) < slot
+            .get(key.unit, slot)
+            .map(Held::get_update)
+            .filter(|held| held.key() == key);
+        let is_wanted =
+            replica.directory.is_current(key) && get_head_slot(&replica.chains, key.unit) < slot;
+        match held {
+            Some(held) if held.hash() == update.hash() => false,
+            None if is_recent || is_wanted => true,
+            _ => {
+                replica.directory.get_proof(key).is_none()
+                    && replica.chains.find_rival(update).is_some()
             }
         }
     })

@@ -23,5 +23,6 @@ mod puller;
 mod relay;
 
 mod survey;
+mod unshared;
 
 pub use node::AggregateNode;

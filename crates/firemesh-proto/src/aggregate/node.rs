@@ -45,7 +45,7 @@ pub struct AggregateNode {
     announcer: Announcer,
     history: History,
     pull_pacer: Pacer,
-    may_relay: bool,
+    may_forward: bool,
     fixed_cadence: Option<u8>,
     /// An operator has handed this node a record, which no other node holds.
     has_submitted_record: bool,
@@ -69,7 +69,7 @@ impl AggregateNode {
             announcer: Announcer::default(),
             history: History::new(&boot.stored),
             pull_pacer: Pacer::default(),
-            may_relay: boot.may_relay,
+            may_forward: boot.may_relay,
             fixed_cadence,
             has_submitted_record: false,
         }
@@ -81,6 +81,7 @@ impl AggregateNode {
             intake: &self.intake,
             primary: self.origin.get_primary(),
             is_relay: self.relay.is_some(),
+            needs_all_relays: !self.may_forward,
         }
     }
 
@@ -102,9 +103,11 @@ impl AggregateNode {
             )
         });
         let is_local = peeked.is_some_and(|(supply, _)| supply.hop_count == LOCAL_HOP_COUNT);
-        if is_local && self.survey.near_drones.is_empty()
-            || peeked.is_some_and(|(supply, encoding)| self.intake.note_encoding(encoding, supply))
-        {
+        if is_local && self.survey.near_drones.is_empty() {
+            return Some(());
+        }
+        if peeked.is_some_and(|(supply, encoding)| self.intake.note_encoding(encoding, supply)) {
+            self.peers.note_supply(self.context.time.now, relay);
             return Some(());
         }
         let context = &mut self.context;
@@ -126,7 +129,7 @@ impl AggregateNode {
                     .iter()
                     .any(|(unit, _)| *unit == context.get_own_unit())
                 {
-                    self.origin.confirm(context, bundle.slot);
+                    self.origin.note_receipt(bundle.slot);
                 }
                 // A check has a fixed cost that dwarfs one member's, so a node that nobody waits on batches.
                 let is_urgent = self.relay.is_some() || has_near_drone;
@@ -135,8 +138,12 @@ impl AggregateNode {
                 } else {
                     context.schedule.batch_delay
                 };
-                self.intake
-                    .add_wire_bundle(&self.context, bundle, encoding, supply, delay);
+                if self
+                    .intake
+                    .add_wire_bundle(context, bundle, encoding, supply, delay)
+                {
+                    self.peers.note_supply(context.time.now, relay);
+                }
             }
             item @ (Item::Record(record) | Item::Proof(record)) => {
                 let result = context.replica.add_held_record(
@@ -162,12 +169,18 @@ impl AggregateNode {
         if announce.needs_relay {
             self.announcer.note_rival(self.context.time.now);
         }
-        announce.relay.is_some()
-            || self.may_relay
-                && self
+        let replica = &self.context.replica;
+        // A key that is proved to lie neither serves as a relay nor makes one.
+        let is_marked = replica
+            .directory
+            .get_current(sender)
+            .is_some_and(|certificate| replica.directory.get_proof(certificate.key).is_some());
+        !is_marked
+            && (announce.relay.is_some()
+                || self
                     .election
                     .find_lack(&self.context, &self.survey, sender, announce)
-                    .is_some()
+                    .is_some())
     }
 
     pub(super) fn handle_announce(
@@ -179,7 +192,8 @@ impl AggregateNode {
         let (now, context) = (self.context.time.now, &mut self.context);
         let lack = self
             .election
-            .find_lack(context, &self.survey, sender, &announce);
+            .find_lack(context, &self.survey, sender, &announce)
+            .filter(|lack| self.may_forward || !matches!(lack, Lack::Unit(_)));
         self.introduction.check_digest(context, &announce.digest);
         let is_known_to_sender = announce
             .relay
@@ -194,14 +208,15 @@ impl AggregateNode {
             }
             self.origin.check_digest(context, &mut self.peers, sender);
         }
-        if let Some(relay) = &mut self.relay {
+        if self.relay.is_some() {
             if lack.is_some() && !is_known_to_sender {
                 self.announcer.request_reply(now, has_tags);
             }
-            if lack == Some(Lack::Relay) {
-                relay.set_retiring(now, false);
-            }
-        } else if self.may_relay
+        } else if context
+            .replica
+            .directory
+            .get_proof(context.replica.get_own_key())
+            .is_none()
             && self
                 .election
                 .should_volunteer(context, &self.peers, &self.survey, sender, lack)
@@ -280,13 +295,6 @@ impl AggregateNode {
             .map(|relay| relay.collector.take_bundles())
             .unwrap_or_default()
         {
-            if hop_count == 0
-                && bundle
-                    .find_run(self.context.replica.get_own_key())
-                    .is_some()
-            {
-                self.origin.confirm(&self.context, bundle.slot());
-            }
             has_accepted |= self.accept_bundle(bundle, Some(hop_count));
         }
         if has_accepted {
@@ -298,6 +306,11 @@ impl AggregateNode {
     /// Shows, records and forwards a bundle. Returns whether it held anything new.
     fn accept_bundle(&mut self, bundle: VerifiedBundle, hop_count: Option<u8>) -> bool {
         let context = &mut self.context;
+        if hop_count.is_some_and(|count| count != LOCAL_HOP_COUNT)
+            && bundle.find_run(context.replica.get_own_key()).is_some()
+        {
+            self.origin.confirm(context, bundle.slot());
+        }
         if context
             .replica
             .accept_bundle(context.time, &bundle, &mut context.outputs)
@@ -312,11 +325,30 @@ impl AggregateNode {
             })
         };
         if let Some((relay, hop_count)) = self.relay.as_mut().zip(hop_count)
+            && (self.may_forward || hop_count == 0 || hop_count == LOCAL_HOP_COUNT)
             && (bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot || has_head())
         {
             relay.forward_bundle(context, bundle, hop_count);
         }
         true
+    }
+
+    fn publish_unshared(&mut self) {
+        let bundles = self.intake.unshared.take_due(
+            &mut self.context,
+            &self.survey,
+            self.origin.get_primary(),
+            self.relay.is_some(),
+        );
+        if !bundles.is_empty() && self.relay.is_none() {
+            tracing::debug!("volunteer to publish");
+            self.become_relay(None);
+        }
+        if let Some(relay) = &mut self.relay {
+            bundles
+                .into_iter()
+                .for_each(|bundle| relay.publish_bundle(bundle));
+        }
     }
 
     fn spread_new_records(&mut self) {
@@ -342,14 +374,17 @@ impl AggregateNode {
         if records.iter().any(|record| {
             matches!(
                 record.kind,
-                RecordKind::Certificate | RecordKind::Revocation
+                RecordKind::Certificate | RecordKind::Revocation | RecordKind::Proof
             )
         }) {
             let context = &mut self.context;
             context.schedule = Schedule::new(&context.replica, &context.radio, self.fixed_cadence);
-            self.peers
-                .heard
-                .retain(|unit, _| context.replica.directory.get_current(*unit).is_some());
+            let directory = &context.replica.directory;
+            self.peers.heard.retain(|unit, _| {
+                directory
+                    .get_current(*unit)
+                    .is_some_and(|certificate| directory.get_proof(certificate.key).is_none())
+            });
             self.intake.retry_blocked(context);
         }
     }
@@ -400,6 +435,7 @@ impl AggregateNode {
         }
         self.handle_findings();
         self.survey.refresh(&self.context);
+        self.publish_unshared();
         let context = &mut self.context;
         self.history.poll(context, &mut self.intake);
         self.intake.poll(context, self.relay.is_some());
@@ -416,6 +452,7 @@ impl AggregateNode {
             intake: &self.intake,
             primary: self.origin.get_primary(),
             is_relay,
+            needs_all_relays: !self.may_forward,
         };
         send_pulls(context, &mut self.peers, &inputs, &mut self.pull_pacer);
         let inputs = AnnounceInputs {

@@ -19,6 +19,9 @@ use super::wire::uplink::Uplink;
 /// After the first, the origin joins its relay again. After the second, it leaves.
 const REJOIN_DELAY: Duration = ms(650);
 const CONFIRMATION_TIMEOUT: Duration = ms(950);
+/// Time to fetch what a bundle waits for, and to verify it.
+const RECEIPT_ALLOWANCE: Duration = ms(700);
+const DELIVERY_SPAN: Duration = ms(900);
 /// A poll that seems older than the last uplink counts after this long, because clocks differ.
 const CLOCK_ALLOWANCE_MS: i64 = 150;
 const MAX_SENDS_PER_SLOT: u8 = 10;
@@ -34,8 +37,9 @@ pub struct Origin {
     /// The primary relay has acknowledged this node, and polls it when an uplink is lost.
     is_follower: bool,
     needs_relay: bool,
-    /// The newest own update seen in a bundle.
+    /// The newest own update in a verified bundle, and in any bundle.
     confirmed_slot: Slot,
+    receipt_slot: Slot,
     /// The slot and the activity clock of the oldest uplink that is not confirmed.
     unconfirmed: Option<(Slot, Duration)>,
     /// When an uplink last needed more than its own slot, which makes this unit overdue elsewhere.
@@ -72,10 +76,18 @@ impl Origin {
         })
     }
 
-    /// Takes a bundle of `slot` with this unit in it, verified or from the primary relay.
+    /// Takes a bundle that lists this unit and is not verified yet.
+    pub fn note_receipt(&mut self, slot: Slot) {
+        if slot <= self.sent_slot {
+            self.receipt_slot = self.receipt_slot.max(slot);
+        }
+    }
+
+    /// Takes a verified bundle with this unit in it.
     pub fn confirm(&mut self, context: &Context, slot: Slot) {
         if slot <= self.sent_slot && slot > self.confirmed_slot {
             self.confirmed_slot = slot;
+            self.note_receipt(slot);
             if self
                 .unconfirmed
                 .take()
@@ -199,8 +211,9 @@ impl Origin {
                     self.sent_slot,
                     self.shared_slot,
                     self.confirmed_slot,
-                    self.unconfirmed,
-                ) = (0, 0, 0, None);
+                    self.receipt_slot,
+                ) = (0, 0, 0, 0);
+                self.unconfirmed = None;
             }
             self.scheduled_slot = head_slot;
         }
@@ -209,7 +222,7 @@ impl Origin {
         }
         self.send_at = None;
         let run_length = head_slot
-            .saturating_sub(self.confirmed_slot)
+            .saturating_sub(self.receipt_slot)
             .clamp(1, MAX_UPLINK_RUN_LENGTH) as usize;
         let is_local = signs_every_slot
             && (is_own_relay || self.is_follower)
@@ -259,7 +272,7 @@ impl Origin {
         let (older, run) = segment.split_at(segment.len().saturating_sub(run_length));
         let base = older
             .last()
-            .filter(|base| self.is_follower && base.slot() == self.confirmed_slot);
+            .filter(|base| self.is_follower && base.slot() == self.receipt_slot);
         let updates: Vec<_> = run.iter().map(|update| update.update()).collect();
         let run = WireRun::new(
             &context.replica.identity.certificate,
@@ -289,35 +302,7 @@ impl Origin {
             self.needs_relay = false;
             return;
         }
-        if let Some((primary, (slot, sent_at_activity))) = self.primary.zip(self.unconfirmed)
-            && slot > self.confirmed_slot
-        {
-            // The relay needs about as long again to stream a bundle as to collect it.
-            let allowance = ms((2 * context.schedule.close_ms as u64).saturating_sub(500))
-                + peers
-                    .heard
-                    .get(&primary)
-                    .map_or(Duration::ZERO, get_queueing_allowance)
-                    * 3;
-            // A relay's own word for its congestion buys it little time.
-            let congestion_allowance = match peers.heard.len() {
-                _ if !peers.is_congested() => 0,
-                1 => 400,
-                _ => 2000,
-            };
-            let waited = (peers.get_activity() - sent_at_activity)
-                .saturating_sub(allowance + ms(congestion_allowance));
-            if waited > CONFIRMATION_TIMEOUT && !peers.is_shunned(now, primary) {
-                tracing::debug!(%primary, "relay does not bundle own updates");
-                peers.shun(primary, now + SHUN_DURATION);
-            } else if waited > REJOIN_DELAY
-                && self
-                    .sent_ms
-                    .is_some_and(|sent_ms| context.time.unix_ms - sent_ms > 300)
-            {
-                self.is_follower = false;
-            }
-        }
+        self.judge_primary(context, peers);
         if let Some(primary) = self
             .primary
             .filter(|_| self.unconfirmed.is_none() && self.is_follower)
@@ -357,6 +342,37 @@ impl Origin {
         self.needs_relay = peers.iter_working(now).next().is_none();
     }
 
+    /// Joins the primary relay again, and later shuns it, while it does not bundle this node's updates.
+    fn judge_primary(&mut self, context: &Context, peers: &mut Peers) -> Option<()> {
+        let (now, primary, (slot, sent_at_activity)) =
+            (context.time.now, self.primary?, self.unconfirmed?);
+        let peer = peers.heard.get(&primary)?;
+        // The relay needs about as long again to stream a bundle as to collect it.
+        let schedule_allowance = ms((2 * context.schedule.close_ms as u64).saturating_sub(600));
+        let waited = (peers.get_activity() - sent_at_activity)
+            .saturating_sub(schedule_allowance + get_queueing_allowance(peer) * 2);
+        // Anyone can list a unit, so a receipt counts only from a relay that also delivers.
+        let has_receipt = self.receipt_slot >= slot;
+        let is_delivering =
+            now - peer.supplied_at < DELIVERY_SPAN || context.replica.picture.is_holding_back();
+        let timeout = CONFIRMATION_TIMEOUT
+            + if has_receipt && is_delivering {
+                RECEIPT_ALLOWANCE
+            } else {
+                Duration::ZERO
+            };
+        if waited > timeout && !peers.is_shunned(now, primary) {
+            tracing::debug!(%primary, has_receipt, "relay does not bundle own updates");
+            peers.shun(primary, now + SHUN_DURATION);
+        } else if waited > REJOIN_DELAY
+            && !has_receipt
+            && context.time.unix_ms - self.sent_ms? > 300
+        {
+            self.is_follower = false;
+        }
+        Some(())
+    }
+
     fn follow(&mut self, context: &Context, relay: Option<UnitId>) {
         if self.primary == relay {
             return;
@@ -369,6 +385,7 @@ impl Origin {
             (self.send_at, self.delayed_at) = (Some(context.time.now), context.time.now);
         }
         (self.primary, self.is_follower, self.send_count) = (relay, false, 0);
+        self.receipt_slot = self.confirmed_slot;
     }
 }
 

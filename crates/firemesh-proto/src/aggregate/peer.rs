@@ -36,6 +36,8 @@ pub struct Peer {
     pub state: RelayState,
     pub announced_at: Monotonic,
     pub heard_at: Monotonic,
+    /// When it last sent a bundle that this node could resolve.
+    pub supplied_at: Monotonic,
     /// The reading of [`super::peers::Peers`]'s activity clock at `heard_at`.
     pub heard_at_activity: Duration,
     /// Moving averages over the relay's frames, heard or not.
@@ -73,6 +75,7 @@ impl Peer {
             state,
             announced_at: now,
             heard_at: now,
+            supplied_at: now,
             heard_at_activity: Duration::ZERO,
             frame_interval_ms: 0.0,
             loss: super::schedule::DESIGN_LOSS,
@@ -88,6 +91,14 @@ impl Peer {
             reassembler: Reassembler::default(),
             stalled_since: None,
         }
+    }
+
+    /// Starts over for a new session of the same relay, and remembers forgeries in its name.
+    pub fn restart(&mut self, now: Monotonic, announce: Announce, state: RelayState) {
+        *self = Self {
+            forged_at: self.forged_at,
+            ..Self::new(self.anchor.relay, now, announce, state)
+        };
     }
 
     pub fn update_announce(&mut self, now: Monotonic, announce: Announce, state: RelayState) {

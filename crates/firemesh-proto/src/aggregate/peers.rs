@@ -47,6 +47,12 @@ impl Peers {
         }
     }
 
+    pub fn note_supply(&mut self, now: Monotonic, unit: UnitId) {
+        if let Some(peer) = self.heard.get_mut(&unit) {
+            peer.supplied_at = now;
+        }
+    }
+
     /// Returns whether the relay is new.
     pub fn add_announce(
         &mut self,
@@ -55,23 +61,20 @@ impl Peers {
         announce: Announce,
         state: RelayState,
     ) -> bool {
-        let is_new = match self
+        let is_new = self
             .heard
-            .get_mut(&unit)
-            .filter(|peer| peer.state.session == state.session)
-        {
-            Some(peer) => {
-                peer.update_announce(now, announce, state);
-                false
-            }
-            None => {
-                if self.heard.len() < MAX_PEER_COUNT || self.heard.contains_key(&unit) {
-                    self.heard
-                        .insert(unit, Peer::new(unit, now, announce, state));
-                }
-                true
-            }
-        };
+            .get(&unit)
+            .is_none_or(|peer| peer.state.session != state.session);
+        let has_room = self.heard.len() < MAX_PEER_COUNT;
+        match self.heard.get_mut(&unit) {
+            Some(peer) if is_new => peer.restart(now, announce, state),
+            Some(peer) => peer.update_announce(now, announce, state),
+            None if has_room => drop(
+                self.heard
+                    .insert(unit, Peer::new(unit, now, announce, state)),
+            ),
+            None => return false,
+        }
         self.note_heard(now, unit);
         is_new
     }
@@ -106,7 +109,7 @@ impl Peers {
             .filter(|peer| peer.state.is_congested)
             .count()
             * 2
-            > self.heard.len()
+            > self.heard.len().max(2)
     }
 
     pub fn pardon(&mut self, unit: UnitId) {

@@ -37,6 +37,11 @@ impl Budget {
         self.balance > 0.0
     }
 
+    /// How far the balance is below the capacity, as of the last `has_balance`.
+    pub fn get_spent(&self) -> f64 {
+        self.capacity - self.balance
+    }
+
     /// May overdraw, so that a cost that is known only afterwards delays the next use.
     pub fn charge(&mut self, cost: f64) {
         self.balance -= cost;

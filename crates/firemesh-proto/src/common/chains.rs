@@ -114,6 +114,13 @@ impl Chains {
             .find(|held| held.slot == slot)
     }
 
+    /// Returns an update in memory that contradicts `update`.
+    pub fn find_rival(&self, update: &HashedUpdate) -> Option<&Held> {
+        self.chains
+            .get(update.key().unit.to_index())?
+            .find_rival(update)
+    }
+
     pub fn iter_tips(&self) -> impl Iterator<Item = &Held> {
         self.chains.iter().flat_map(|chain| &chain.tips)
     }
@@ -171,14 +178,7 @@ impl Chains {
             {
                 return insertion;
             }
-            let mut candidates = chain
-                .recent
-                .iter()
-                .chain(&chain.tips)
-                .filter(|held| held.get_key() == key);
-            insertion.rival = candidates
-                .find(|held| is_conflict(held.get_update(), update))
-                .map(|held| held.bundle.clone());
+            insertion.rival = chain.find_rival(update).map(|held| held.bundle.clone());
             match position {
                 Err(0) if chain.recent.len() == CHAIN_DEPTH => return insertion,
                 Err(free_index) => index = free_index,
@@ -230,6 +230,13 @@ impl Chains {
 }
 
 impl Chain {
+    fn find_rival(&self, update: &HashedUpdate) -> Option<&Held> {
+        self.recent
+            .iter()
+            .chain(&self.tips)
+            .find(|held| held.get_key() == update.key() && is_conflict(held.get_update(), update))
+    }
+
     fn add_tip(&mut self, held: Held) {
         self.tips.retain(|tip| tip.slot != held.slot);
         if self.tips.len() == MAX_TIP_COUNT {

@@ -1,6 +1,6 @@
 //! What neighbours have pulled, and the records to spread. One broadcast answer serves everyone.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_log::{Record, Run, VerifiedBundle};
@@ -27,21 +27,31 @@ const REPEAT_GUARD: Duration = ms(450);
 const TRANSIT_GUARD: Duration = ms(200);
 /// What a requester is charged for each head.
 const HEAD_BYTES: usize = 30;
+const RANK_STEP_BYTES: usize = 8000;
 const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
 /// An answer is not the first copy, so it says nothing about the distance.
 const ANSWER_HOP_COUNT: u8 = 1;
 
 pub struct Answers {
-    /// The oldest head that a requester holds of each unit.
-    heads: BTreeMap<UnitId, Slot>,
+    heads: BTreeMap<UnitId, HeadRequest>,
     /// When each unit was last answered for, and from which head.
     answered: BTreeMap<UnitId, (Monotonic, Slot)>,
-    bundles: VecDeque<VerifiedBundle>,
+    /// Each with its rank.
+    bundles: Vec<(VerifiedBundle, usize)>,
     records: BTreeMap<(RecordKind, u64), HeldRecord>,
     /// Ids of the bundles and records that were sent within the repeat guard.
     recent_ids: BTreeMap<u64, Monotonic>,
     answer_budget: Budget,
     proof_budget: Budget,
+}
+
+/// Requests are served by rank: the bytes that the requester has recently asked for. So a small
+/// repair overtakes a restarted node's catch-up, and both overtake a leech.
+#[derive(Clone, Copy)]
+struct HeadRequest {
+    /// The head that the requester holds.
+    slot: Slot,
+    rank: usize,
 }
 
 impl Answers {
@@ -53,7 +63,7 @@ impl Answers {
         Self {
             heads: BTreeMap::new(),
             answered: BTreeMap::new(),
-            bundles: VecDeque::new(),
+            bundles: Vec::new(),
             records: BTreeMap::new(),
             recent_ids: BTreeMap::new(),
             answer_budget: Budget::new(answer_rate, answer_rate),
@@ -71,10 +81,31 @@ impl Answers {
         if is_new { record.bytes.len() } else { 0 }
     }
 
-    /// Returns about how many bytes the pull adds to the answers.
-    pub fn add_requests(&mut self, context: &Context, pull: &Pull) -> usize {
+    /// Returns the bytes that this adds.
+    pub fn push_bundle(&mut self, bundle: VerifiedBundle, rank: usize) -> usize {
+        if let Some((_, held_rank)) = self
+            .bundles
+            .iter_mut()
+            .find(|(queued, _)| queued.id() == bundle.id())
+        {
+            *held_rank = rank.min(*held_rank);
+            return 0;
+        }
+        if self.recent_ids.contains_key(&get_short_id(&bundle)) {
+            return 0;
+        }
+        let byte_count = HEAD_BYTES * bundle.runs().len();
+        self.bundles.push((bundle, rank));
+        self.bundles.sort_by_key(|(_, rank)| *rank);
+        self.bundles.truncate(MAX_BUNDLE_REQUEST_COUNT);
+        byte_count
+    }
+
+    /// Returns about how many bytes the pull adds to the answers. `spent_bytes` is the requester's.
+    pub fn add_requests(&mut self, context: &Context, pull: &Pull, spent_bytes: usize) -> usize {
         let (now, replica) = (context.time.now, &context.replica);
         let mut byte_count = 0;
+        let rank = spent_bytes / RANK_STEP_BYTES + pull.heads.len() * HEAD_BYTES / RANK_STEP_BYTES;
         for (unit, slot) in &pull.heads {
             let Some(head) = replica
                 .chains
@@ -95,10 +126,13 @@ impl Answers {
                 } else {
                     HEAD_BYTES
                 };
-                self.heads
+                let held = self
+                    .heads
                     .entry(*unit)
-                    .and_modify(|oldest| *oldest = (*oldest).min(*slot))
-                    .or_insert(*slot);
+                    .or_insert(HeadRequest { slot: *slot, rank });
+                if (rank, *slot) < (held.rank, held.slot) {
+                    *held = HeadRequest { slot: *slot, rank };
+                }
             }
         }
         for (unit, slot) in &pull.bundles {
@@ -106,15 +140,8 @@ impl Answers {
                 .chains
                 .get(*unit, *slot)
                 .or_else(|| replica.chains.get_tip(*unit, *slot))
-                && self.bundles.len() < MAX_BUNDLE_REQUEST_COUNT
-                && !self.recent_ids.contains_key(&get_short_id(&held.bundle))
-                && self
-                    .bundles
-                    .iter()
-                    .all(|queued| queued.id() != held.bundle.id())
             {
-                byte_count += HEAD_BYTES * held.bundle.runs().len();
-                self.bundles.push_back(held.bundle.clone());
+                byte_count += self.push_bundle(held.bundle.clone(), spent_bytes / RANK_STEP_BYTES);
             }
         }
         for certificate in pull
@@ -200,7 +227,12 @@ impl Answers {
         context: &mut Context,
         fragmenter: &mut Fragmenter,
     ) -> Option<usize> {
-        let bundle = self.bundles.pop_front()?;
+        let rank = self.bundles.first()?.1;
+        if self.heads.values().any(|request| request.rank < rank) {
+            return None;
+        }
+        let (bundle, _) = self.bundles.remove(0);
+        self.note_answered(context.time.now, &bundle);
         self.recent_ids
             .insert(get_short_id(&bundle), context.time.now);
         // The bundle's own slot as the current one keeps every run whole.
@@ -219,7 +251,7 @@ impl Answers {
     fn answer_head(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) -> Option<usize> {
         let (replica, current_slot) = (&context.replica, context.time.slot);
         self.heads
-            .retain(|unit, slot| get_head_slot(&replica.chains, *unit) > *slot);
+            .retain(|unit, request| get_head_slot(&replica.chains, *unit) > request.slot);
         let find_next = |unit: UnitId, slot: Slot| {
             let is_recent = slot + MAX_CATCH_UP_SLOTS >= current_slot;
             replica
@@ -228,49 +260,23 @@ impl Answers {
                 .filter(|held| is_recent && held.bundle.slot() > slot)
                 .or_else(|| replica.chains.get_newest(unit))
         };
-        let next_bundles = self
-            .heads
-            .iter()
-            .filter_map(|(unit, slot)| Some(&find_next(*unit, *slot)?.bundle));
+        let next_bundles = self.heads.iter().filter_map(|(unit, request)| {
+            Some((&find_next(*unit, request.slot)?.bundle, request.rank))
+        });
+        let is_silent = |bundle: &VerifiedBundle| bundle.slot() + MAX_BASE_DISTANCE < current_slot;
         let bundle = next_bundles
-            .min_by_key(|bundle| {
-                (
-                    bundle.slot() + MAX_BASE_DISTANCE < current_slot,
-                    bundle.slot(),
-                )
-            })?
+            .min_by_key(|(bundle, rank)| (*rank, is_silent(bundle), bundle.slot()))?
+            .0
             .clone();
         let get_known_slot = |run: &Run| {
             Some(
                 self.heads
                     .get(&run.certificate.key.unit)
-                    .copied()
-                    .unwrap_or(bundle.slot()),
+                    .map_or(bundle.slot(), |request| request.slot),
             )
         };
         let wire = encode_bundle(replica, current_slot, &bundle, get_known_slot);
-        for run in bundle.runs() {
-            if let Some(slot) = self
-                .heads
-                .get_mut(&run.certificate.key.unit)
-                .filter(|slot| **slot < bundle.slot())
-            {
-                let from_slot = std::mem::replace(slot, bundle.slot());
-                let answered = self
-                    .answered
-                    .entry(run.certificate.key.unit)
-                    .or_insert((context.time.now, from_slot));
-                let is_continued = context.time.now - answered.0 < REPEAT_GUARD;
-                *answered = (
-                    context.time.now,
-                    if is_continued {
-                        answered.1.min(from_slot)
-                    } else {
-                        from_slot
-                    },
-                );
-            }
-        }
+        self.note_answered(context.time.now, &bundle);
         Some(push_bundle_item(
             context,
             fragmenter,
@@ -279,6 +285,28 @@ impl Answers {
             ANSWER_HOP_COUNT,
             true,
         ))
+    }
+
+    fn note_answered(&mut self, now: Monotonic, bundle: &VerifiedBundle) {
+        for unit in bundle.runs().iter().map(|run| run.certificate.key.unit) {
+            if let Some(request) = self
+                .heads
+                .get_mut(&unit)
+                .filter(|request| request.slot < bundle.slot())
+            {
+                let from_slot = std::mem::replace(&mut request.slot, bundle.slot());
+                let answered = self.answered.entry(unit).or_insert((now, from_slot));
+                let is_continued = now - answered.0 < REPEAT_GUARD;
+                *answered = (
+                    now,
+                    if is_continued {
+                        answered.1.min(from_slot)
+                    } else {
+                        from_slot
+                    },
+                );
+            }
+        }
     }
 }
 

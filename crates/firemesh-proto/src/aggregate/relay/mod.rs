@@ -137,6 +137,11 @@ impl Relay {
         self.forwarding.push_bundle(context, bundle, hop_count);
     }
 
+    /// Sends a bundle in its self-contained form.
+    pub fn publish_bundle(&mut self, bundle: VerifiedBundle) {
+        self.answers.push_bundle(bundle, 0);
+    }
+
     pub fn forward_record(&mut self, record: &HeldRecord) {
         self.answers.push_record(record);
     }
@@ -158,7 +163,7 @@ impl Relay {
         let requester = self.requesters.entry(sender).or_insert_with(|| Requester {
             last_pull_ms: 0,
             // Enough to catch up twice after a restart, then a trickle.
-            answer_bytes: Budget::new(400.0 + unit_count, 30_000.0 + 70.0 * unit_count),
+            answer_bytes: Budget::new(200.0 + unit_count / 3.0, 30_000.0 + 50.0 * unit_count),
             repair_symbols: Budget::new(15.0, 40.0),
         });
         if pull.time_ms <= requester.last_pull_ms && requester.last_pull_ms - pull.time_ms < 10_000
@@ -174,15 +179,18 @@ impl Relay {
                 .repair_symbols
                 .charge(self.transmitter.handle_nack(nack));
         }
-        if requester.answer_bytes.has_balance(now) {
-            requester
-                .answer_bytes
-                .charge(self.answers.add_requests(context, pull) as f64);
+        if !requester.answer_bytes.has_balance(now) {
+            return Err(DropReason::OverBudget);
         }
+        let cost =
+            self.answers
+                .add_requests(context, pull, requester.answer_bytes.get_spent() as usize);
+        requester.answer_bytes.charge(cost as f64);
         if pull.requests_signatures {
             self.transmitter.sign_until(now + SIGNING_DURATION);
         }
-        if pull.is_dependent {
+        // A unit that has asked for this much cannot also keep every relay in range alive.
+        if pull.is_dependent && requester.answer_bytes.get_spent() < 20_000.0 + 40.0 * unit_count {
             self.note_dependent(now, sender);
         }
         Ok(())
