@@ -184,11 +184,6 @@ impl VerifiedBundle {
         Bundle::new(first.slot, runs, Seal::Aggregate(sum)).map(Self::from_authentic)
     }
 
-    /// Extends this verdict to `other` if it has the same seal and heads. Its runs may be longer.
-    pub fn adopt(&self, other: Bundle) -> Option<Self> {
-        (other.digest == self.digest).then(|| Self::from_authentic(other))
-    }
-
     pub(crate) fn from_authentic(bundle: Bundle) -> Self {
         Self(Arc::new(bundle))
     }

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString, VariantNames};
 
 use crate::aggregate::AggregateNode;
+use crate::digest_pull::DigestPull;
+use crate::flood::Flood;
 use crate::{Boot, Protocol};
 
 #[derive(
@@ -26,6 +28,10 @@ pub enum ProtocolKind {
     Aggregate,
     /// Signs every fix whatever the fleet's size. See `journal/fixes-per-signature.md`.
     AggregateEveryFix,
+    /// The baseline. See `journal/baseline.md`.
+    DigestPull,
+    /// A comparison peer. See `journal/baseline.md`.
+    Flood,
 }
 
 impl ProtocolKind {
@@ -33,6 +39,8 @@ impl ProtocolKind {
         match self {
             Self::Aggregate => Box::new(AggregateNode::new(boot, None)),
             Self::AggregateEveryFix => Box::new(AggregateNode::new(boot, Some(1))),
+            Self::DigestPull => Box::new(DigestPull::new(&boot)),
+            Self::Flood => Box::new(Flood::new(&boot)),
         }
     }
 }

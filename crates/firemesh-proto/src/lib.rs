@@ -2,7 +2,10 @@
 
 pub mod aggregate;
 pub mod common;
+pub mod signed_heads;
 
+mod digest_pull;
+mod flood;
 mod kind;
 mod protocol;
 #[cfg(test)]

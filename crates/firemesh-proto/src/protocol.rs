@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use firemesh_log::{Identity, Roster, Verdict, VerifyJob};
+use firemesh_log::{Identity, Roster, Scheme, Verdict, VerifyJob};
 use firemesh_types::{
     FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Monotonic, ProtocolStatus, RadioProfile, UnixMs,
 };
@@ -21,6 +21,11 @@ pub trait Protocol: Send {
 
     /// Makes the node a relay until calls stop, whatever the election says. For test harnesses.
     fn hold_relay_role(&mut self) {}
+
+    /// Returns the scheme that signs the log, which a rogue must know to imitate the protocol.
+    fn get_scheme(&self) -> Scheme {
+        Scheme::Aggregate
+    }
 }
 
 /// Everything that a node knows when it starts.

@@ -5,6 +5,7 @@ mod behavior;
 mod flood;
 mod message;
 mod replay;
+mod signed_heads;
 mod thief;
 mod wrapper;
 

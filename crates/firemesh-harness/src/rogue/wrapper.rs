@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
+use firemesh_log::Scheme;
 use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
 use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::aggregate::create_behavior;
 use super::behavior::{Behavior, Context, FrameOwner};
 use super::thief::Thief;
-use super::{FromRogue, ToRogue};
+use super::{FromRogue, ToRogue, aggregate, signed_heads};
 
 /// Starts an honest protocol.
 pub type ProtocolFactory = Arc<dyn Fn(Boot) -> Box<dyn Protocol> + Send + Sync>;
@@ -92,7 +92,10 @@ impl Wrapper {
         match ToRogue::decode(message) {
             Ok(ToRogue::Start(role)) => {
                 self.context.rng = ChaCha8Rng::from_seed(role.seed);
-                self.behavior = Some(create_behavior(&role, &mut self.context));
+                self.behavior = match self.inner.get_scheme() {
+                    Scheme::Aggregate => Some(aggregate::create_behavior(&role, &mut self.context)),
+                    Scheme::Ed25519 => signed_heads::create_behavior(&role, &mut self.context),
+                };
             }
             Ok(ToRogue::StartThief) => {
                 let placeholder = (self.factory)(self.context.boot.clone());

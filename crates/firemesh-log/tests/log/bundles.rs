@@ -178,22 +178,19 @@ fn merged_bundle_verifies_and_overlaps_are_refused() {
 }
 
 #[test]
-fn adopt_accepts_only_other_lengths_of_the_same_runs() {
+fn id_ignores_only_the_length_of_runs() {
     let unit = &Fleet::new(1).units[0];
     let chain = build_chain(unit, &[5, 6, 7], 0);
-    let verified = sign_and_verify(unit, Scheme::Aggregate, &chain[2..]);
-    let rebuild = |updates: &[HashedUpdate], seal: &Seal| {
-        Bundle::new(7, vec![build_run(unit, updates)], seal.clone()).unwrap()
+    let bundle = sign_bundle(unit, Scheme::Aggregate, &chain[2..]);
+    let compute_id = |updates: &[HashedUpdate], seal: &Seal| {
+        Bundle::new(7, vec![build_run(unit, updates)], seal.clone())
+            .unwrap()
+            .id()
     };
-    let longer = verified.adopt(rebuild(&chain, verified.seal())).unwrap();
-    assert_eq!(
-        (longer.id(), longer.runs()[0].updates.len()),
-        (verified.id(), 3)
+    assert_eq!(compute_id(&chain, bundle.seal()), bundle.id());
+    assert_ne!(
+        compute_id(&build_chain(unit, &[5, 6, 7], 1), bundle.seal()),
+        bundle.id()
     );
-    let altered = build_chain(unit, &[5, 6, 7], 1);
-    assert_eq!(verified.adopt(rebuild(&altered, verified.seal())), None);
-    assert_eq!(
-        verified.adopt(rebuild(&chain, &Seal::Ed25519([0; 64]))),
-        None
-    );
+    assert_ne!(compute_id(&chain, &Seal::Ed25519([0; 64])), bundle.id());
 }
