@@ -61,7 +61,7 @@ export class AlertList {
       const [title, detail] = row.children[0].children;
       const suffix = alert.is_clearing ? " · clearing" : isAcknowledged(alert) ? " · acknowledged" : "";
       setText(title, TITLES[alert.kind] + suffix);
-      setText(detail, alert.callsigns.join(" and ") + describeMeasurements(alert));
+      setText(detail, alert.callsigns.join(" and ") + keepUnitsWithNumbers(describeMeasurements(alert)));
       row.classList.toggle("quiet", suffix !== "");
     });
 
@@ -102,6 +102,11 @@ function describeMeasurements({ horizontal_m, time_to_closest_s, distance_m, age
   if (distance_m !== undefined) return `: ${formatDistance(distance_m)} from the edge`;
   if (age_ms !== undefined) return `: no position for ${formatAge(age_ms)}`;
   return "";
+}
+
+/** @param {string} text */
+function keepUnitsWithNumbers(text) {
+  return text.replace(/(\d) /g, "$1\u00a0");
 }
 
 /** @type {(report: AlertReport, isConnected: boolean) => string} */

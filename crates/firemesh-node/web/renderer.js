@@ -98,8 +98,8 @@ function createMarkers(viewport, scene) {
     if (Math.min(x, y, viewport.width - x, viewport.height - y) < -SYMBOL_SIZE_PX) continue;
     const reasons = [
       id === scene.ownId,
-      alertedIds.has(id),
       unit.condition !== "live",
+      alertedIds.has(id),
       CONDITIONS[unit.condition].tone === "danger",
       id === scene.selection?.id,
     ];
