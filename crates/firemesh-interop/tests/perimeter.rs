@@ -30,8 +30,8 @@ fn make_archive(member_name: &str, content: &[u8]) -> Vec<u8> {
 }
 
 /// Returns the decoded payload, after checking that it contains every ring of `file`.
-fn simplify_and_check_containment(file: &PerimeterFile) -> (MultiPolygon, f64) {
-    let simplified = file.simplify_outward("Test", None, 0).unwrap();
+fn simplify_and_check_containment(file: &PerimeterFile, name: &str) -> (MultiPolygon, f64) {
+    let simplified = file.simplify_outward(name, None, 0).unwrap();
     let outline: MultiPolygon = (Perimeter::decode(&simplified.payload).unwrap().polygons)
         .iter()
         .map(|polygon| {
@@ -78,7 +78,7 @@ fn published_perimeters_give_their_area_and_probe_results() {
         let area = file.compute_burned_area();
         let acres = area.compute_acres();
         assert!((acres - expected_acres).abs() < 0.15, "{name}: {acres}");
-        let (outline, max_growth_m) = simplify_and_check_containment(&file);
+        let (outline, max_growth_m) = simplify_and_check_containment(&file, name);
         assert!(max_growth_m < 20.0, "{name}: {max_growth_m}");
         for (latitude_deg, longitude_deg, is_burned) in probes {
             assert_eq!(area.contains_point(latitude_deg, longitude_deg), is_burned);
@@ -175,7 +175,7 @@ fn make_file(rings: Vec<LineString>) -> PerimeterFile {
 #[test]
 fn outline_of_50_000_vertices_fits_the_payload_and_contains_the_original() {
     let ring = generate_ring(&mut ChaCha8Rng::seed_from_u64(1), 50_000, 0.1);
-    let (_, max_growth_m) = simplify_and_check_containment(&make_file(vec![ring]));
+    let (_, max_growth_m) = simplify_and_check_containment(&make_file(vec![ring]), "Test");
     assert!(max_growth_m < 300.0, "{max_growth_m}");
 }
 
@@ -188,13 +188,14 @@ proptest! {
     })]
 
     #[test]
-    fn outline_contains_every_ring(seed: u64, ring_count in 1..8_usize) {
+    fn outline_contains_every_ring(seed: u64, ring_count in 1..8_usize, name_length in 14_000..16_000_usize) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let rings = (0..ring_count).map(|_| {
             let vertex_count = 2_f64.powf(rng.random_range(0.0..12.5)) as usize;
             let radius_deg = 10_f64.powf(rng.random_range(-6.0..-1.3));
             generate_ring(&mut rng, vertex_count, radius_deg)
         });
-        simplify_and_check_containment(&make_file(rings.collect()));
+        // A long name leaves few bytes for vertices, which forces coarse tolerances.
+        simplify_and_check_containment(&make_file(rings.collect()), &"x".repeat(name_length));
     }
 }
