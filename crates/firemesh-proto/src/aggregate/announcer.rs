@@ -6,7 +6,7 @@ use firemesh_types::{FrameType, Monotonic, UnitId};
 
 use super::context::{Context, Pacer, ms};
 use super::peers::Peers;
-use super::puller::is_repairing;
+use super::puller::{is_repairing, is_withheld};
 use super::relay::Relay;
 use super::survey::Survey;
 use super::wire::announce::{Announce, append_tags};
@@ -212,8 +212,18 @@ impl Announcer {
             {
                 // Each further relay in range makes it less likely that only a non-relay holds the units.
                 let relay_count = inputs.peers.iter_working(now).count().max(1) as f64;
-                Duration::from_secs_f64(fleet_s / SEARCH_SHARE * relay_count / 2.0)
-                    .max(NEEDY_INTERVAL)
+                let urgency = if is_withheld(now, inputs.peers) {
+                    0.25
+                } else {
+                    relay_count / 2.0
+                };
+                // A fleet that signs every fix leaves most of the channel free.
+                let share = if context.schedule.cadence == 1 {
+                    2.0 * SEARCH_SHARE
+                } else {
+                    SEARCH_SHARE
+                };
+                Duration::from_secs_f64(fleet_s / share * urgency).max(NEEDY_INTERVAL)
             }
             None => Duration::from_secs_f64(fleet_s / BACKGROUND_SHARE).max(ms(1000)),
         };

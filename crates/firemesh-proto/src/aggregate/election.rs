@@ -20,23 +20,20 @@ use crate::common::records::RecordDigest;
 
 /// Rounds are counted in announces, at least this far apart, so that a volunteer's effect is heard
 /// before the next round and no sender can skip ahead.
-const ROUND_INTERVAL: Duration = ms(45);
-const NEED_TIMEOUT: Duration = ms(1200);
-/// How long each kind of lack must last before the rounds begin.
-const LIVE_LACK_DELAY: Duration = ms(100);
-const RECORD_LACK_DELAY: Duration = ms(500);
-const SILENT_LACK_DELAY: Duration = ms(1800);
+const ROUND_INTERVAL: Duration = ms(50);
+const MAX_ROUND_INDEX: u32 = 8;
 /// Crews wait this many rounds for a drone, which reaches further.
 const CREW_DELAY_ROUND_COUNT: u32 = 4;
 /// One unit can keep this many relays working for it, and one more after a long need.
 const MAX_SPONSORED_COUNT: usize = 2;
 const LONG_NEED: Duration = ms(1000);
+/// A unit that is always in need gets few rounds, and one relay.
+const MAX_ROUND_COUNT: f64 = 60.0;
+const CHRONIC_ROUND_RATE_HZ: f64 = 1.0;
+/// Beyond this many relays in range, each two more halve the odds of volunteering.
 const USUAL_PEER_COUNT: usize = 12;
-const MAX_ROUND_INDEX: u32 = 8;
 const COLD_START: Duration = ms(3000);
 const COLD_START_ROUND: Duration = ms(100);
-const MAX_ROUND_COUNT: f64 = 60.0;
-const CHRONIC_ROUND_RATE_HZ: f64 = 1.5;
 const MAX_NEED_COUNT: usize = 64;
 const MIN_HOLD: Duration = ms(1500);
 const MAX_HOLD: Duration = ms(120_000);
@@ -48,17 +45,15 @@ const RETIREMENT_NOTICE: Duration = ms(900);
 
 #[derive(Default)]
 pub struct Election {
-    /// All nodes without a relay share one need, because one volunteer may serve them all.
-    coverage: Option<Need>,
-    lacks: BTreeMap<UnitId, Need>,
-    /// A unit that is always in need gets few rounds. The roster bounds the map.
+    /// All neighbours with one lack share a need, because one volunteer may serve them all.
+    needs: Vec<Need>,
+    /// The roster bounds the map.
     round_budgets: BTreeMap<UnitId, Budget>,
     hold: Duration,
     retired_at: Option<Monotonic>,
     next_check_at: Monotonic,
 }
 
-#[derive(Clone, Copy)]
 struct Need {
     lack: Lack,
     since: Monotonic,
@@ -67,13 +62,26 @@ struct Need {
     round_index: u32,
 }
 
-/// What a neighbour lacks. Rounds advance only while it stays the same.
+/// What a neighbour lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
     Relay,
     Unit(UnitId),
+    /// The neighbour's digest, which changes while records are still arriving.
     Records(RecordDigest),
-    SilentHead,
+    SilentHead(UnitId),
+}
+
+impl Lack {
+    /// How long the lack must last before the rounds begin, and how long it is remembered.
+    fn get_timing(self) -> (Duration, Duration) {
+        match self {
+            Self::Relay => (ms(0), ms(1200)),
+            Self::Unit(_) => (ms(80), ms(1200)),
+            Self::Records(_) => (ms(600), ms(3500)),
+            Self::SilentHead(_) => (ms(1800), ms(3500)),
+        }
+    }
 }
 
 impl Election {
@@ -97,26 +105,31 @@ impl Election {
         {
             return None;
         }
-        let is_lacking = |unit: UnitId| {
+        let is_lacking = |unit: &UnitId| {
             survey.fresh.contains(unit.to_index()) && !digest.live.contains(unit.to_index())
         };
-        if let Some(Lack::Unit(unit)) = self.lacks.get(&sender).map(|need| need.lack)
-            && is_lacking(unit)
-        {
-            return Some(Lack::Unit(unit));
-        }
+        let mut known_units = self.needs.iter().filter_map(|need| {
+            if let Lack::Unit(unit) = need.lack {
+                Some(unit)
+            } else {
+                None
+            }
+        });
         // The unit that arrived last stays fresh longest.
-        let lacking = survey
-            .fresh
-            .difference(&digest.live)
-            .map(|index| UnitId(index as u16));
-        if let Some(unit) = lacking.max_by_key(|unit| {
-            context
-                .replica
-                .chains
-                .get_head(*unit)
-                .map(|head| head.received_at)
-        }) {
+        let find_newest = || {
+            let lacking = survey
+                .fresh
+                .difference(&digest.live)
+                .map(|index| UnitId(index as u16));
+            lacking.max_by_key(|unit| {
+                context
+                    .replica
+                    .chains
+                    .get_head(*unit)
+                    .map(|head| head.received_at)
+            })
+        };
+        if let Some(unit) = known_units.find(is_lacking).or_else(find_newest) {
             return Some(Lack::Unit(unit));
         }
         if context
@@ -129,7 +142,7 @@ impl Election {
         }
         let slot = context.replica.get_incident().to_slot(announce.time_ms);
         (digest.silent_age > 0 && compute_silent_age(context, slot) < digest.silent_age)
-            .then_some(Lack::SilentHead)
+            .then_some(Lack::SilentHead(sender))
     }
 
     /// Takes a verified announce. Returns whether this node should become a relay for its sender.
@@ -139,121 +152,62 @@ impl Election {
         peers: &Peers,
         survey: &Survey,
         sender: UnitId,
-        lack: Option<Lack>,
+        lack: Lack,
     ) -> bool {
         let now = context.time.now;
-        self.coverage
-            .take_if(|need| now - need.seen_at > NEED_TIMEOUT);
-        self.lacks.retain(|unit, need| {
-            now - need.seen_at <= 3 * NEED_TIMEOUT && (*unit != sender || Some(need.lack) == lack)
-        });
         // On a full channel, only a node that is cut off is worth the airtime of another relay.
-        let is_congested = peers.is_congested();
         let is_heard = context
             .replica
             .chains
             .get_head(sender)
             .is_some_and(|head| now - head.received_at < 3 * context.period + ms(1000));
-        let Some(lack) = lack.filter(|lack| !is_congested || *lack == Lack::Relay && !is_heard)
-        else {
+        if peers.is_congested() && (lack != Lack::Relay || is_heard) {
+            return false;
+        }
+        let Some((mut round_index, age)) = self.advance_round(now, peers, sender, lack) else {
             return false;
         };
-        let new_need = Need {
-            lack,
-            since: now,
-            seen_at: now,
-            round_at: Monotonic::default(),
-            round_index: 0,
+        let mut initial_count = 0.7;
+        let mut crew_delay = if survey.drone_neighbour_count > 0 {
+            CREW_DELAY_ROUND_COUNT
+        } else {
+            0
         };
-        let (need, delay) = match lack {
-            Lack::Relay => (self.coverage.get_or_insert(new_need), Duration::ZERO),
-            _ if self.lacks.len() >= MAX_NEED_COUNT && !self.lacks.contains_key(&sender) => {
-                return false;
+        match lack {
+            // At a cold start there is time to prefer the nodes that hear the most callers.
+            Lack::Relay if context.replica.get_uptime(now) < COLD_START => {
+                let caller_share =
+                    (survey.count_callers(now) as f64 / survey.live.len() as f64 * 3.0).min(1.0);
+                (round_index, initial_count) = (
+                    (age.as_millis() / COLD_START_ROUND.as_millis()) as u32,
+                    0.05 * caller_share.powi(3),
+                );
+                self.needs.iter_mut().for_each(|need| need.round_index = 0);
             }
-            Lack::Unit(_) => (
-                self.lacks.entry(sender).or_insert(new_need),
-                LIVE_LACK_DELAY,
-            ),
-            Lack::Records(_) => (
-                self.lacks.entry(sender).or_insert(new_need),
-                RECORD_LACK_DELAY,
-            ),
-            Lack::SilentHead => (
-                self.lacks.entry(sender).or_insert(new_need),
-                SILENT_LACK_DELAY,
-            ),
-        };
-        let sponsored_count = peers
-            .iter_working(now)
-            .filter(|(_, peer)| peer.state.sponsor == Some(sender))
-            .count();
-        let round_budget = self
-            .round_budgets
-            .entry(sender)
-            .or_insert(Budget::new(CHRONIC_ROUND_RATE_HZ, MAX_ROUND_COUNT));
-        let is_chronic =
-            !round_budget.has_balance(now) || round_budget.get_spent() > MAX_ROUND_COUNT * 0.75;
-        let max_sponsored_count = if is_chronic {
-            1
-        } else {
-            MAX_SPONSORED_COUNT + usize::from(now - need.since > delay + LONG_NEED)
-        };
-        let has_enough = sponsored_count >= max_sponsored_count || !round_budget.is_positive();
-        if has_enough && lack != Lack::Relay {
-            need.round_index = 0;
+            // A censor shows its victim's updates to the victim alone.
+            Lack::Unit(unit) if unit == context.get_own_unit() && age > ms(250) => {
+                (round_index, crew_delay) = (round_index + 1, 0)
+            }
+            // Relays announce these seldom, so each announce counts twice.
+            Lack::Records(_) | Lack::SilentHead(_) => {
+                (round_index, crew_delay) = (2 * round_index, crew_delay / 2)
+            }
+            _ => {}
         }
-        need.seen_at = if has_enough && lack == Lack::Relay {
-            need.seen_at
-        } else {
-            now
+        let (contender_count, delay) = match context.replica.identity.certificate.kind {
+            _ if lack == Lack::Unit(context.get_own_unit()) && crew_delay == 0 => (5, 0),
+            UnitKind::Drone => (survey.drone_neighbour_count + 1, 0),
+            UnitKind::Crew => (survey.crew_neighbour_count + 1, crew_delay),
         };
-        if now - need.since < delay || now - need.round_at < ROUND_INTERVAL || has_enough {
-            return false;
-        }
-        round_budget.charge(1.0);
-        let mut round_index = need.round_index;
-        (need.round_at, need.round_index) = (now, round_index + 1);
-        // Nobody else can hold this node's own update if its relay hides it.
-        if lack == Lack::Unit(context.get_own_unit()) && peers.iter_working(now).count() <= 1 {
-            round_index += CREW_DELAY_ROUND_COUNT;
-        }
-        // At a cold start there is time to prefer the nodes that hear the most callers.
-        let is_cold_start = lack == Lack::Relay && context.replica.get_uptime(now) < COLD_START;
-        let initial_count = if is_cold_start {
-            let caller_share =
-                (survey.count_callers(now) as f64 / survey.live.len() as f64 * 3.0).min(1.0);
-            (need.round_index, round_index) = (
-                0,
-                ((now - need.since).as_millis() / COLD_START_ROUND.as_millis()) as u32,
-            );
-            0.05 * caller_share.powi(3)
-        } else {
-            round_index = round_index.min(MAX_ROUND_INDEX);
-            0.7
-        };
-        let contender_count = match context.replica.identity.certificate.kind {
-            UnitKind::Drone => survey.drone_neighbour_count,
-            UnitKind::Crew if survey.drone_neighbour_count == 0 => survey.crew_neighbour_count,
-            UnitKind::Crew => match round_index.checked_sub(CREW_DELAY_ROUND_COUNT) {
-                Some(crew_round_index) => {
-                    round_index = crew_round_index;
-                    survey.crew_neighbour_count
-                }
-                None => return false,
-            },
-        };
-        // Where relays are already many, more of them only take airtime from each other.
-        let crowding = peers.heard.len().saturating_sub(USUAL_PEER_COUNT).min(30) as u32;
-        context.win_contention(
-            round_index,
-            initial_count,
-            (contender_count + 1) << (crowding / 2),
-        )
+        let crowding = peers.heard.len().saturating_sub(USUAL_PEER_COUNT).min(30) / 2;
+        round_index.checked_sub(delay).is_some_and(|round_index| {
+            context.win_contention(round_index, initial_count, contender_count << crowding)
+        })
     }
 
-    /// A new relay may meet the needs, so the rounds start over.
+    /// A new relay may meet the needs, so the rounds fall back.
     pub fn note_new_relay(&mut self) {
-        for need in self.coverage.iter_mut().chain(self.lacks.values_mut()) {
+        for need in &mut self.needs {
             need.round_index = need.round_index.saturating_sub(3);
         }
     }
@@ -266,8 +220,58 @@ impl Election {
             MIN_HOLD
         };
         self.next_check_at = now + self.hold;
-        self.coverage = None;
-        self.lacks.clear();
+        self.needs.clear();
+    }
+
+    /// Returns the round's index and the need's age, if the announce starts a round.
+    fn advance_round(
+        &mut self,
+        now: Monotonic,
+        peers: &Peers,
+        sender: UnitId,
+        lack: Lack,
+    ) -> Option<(u32, Duration)> {
+        self.needs
+            .retain(|need| now - need.seen_at <= need.lack.get_timing().1);
+        let index = self.needs.iter().position(|need| need.lack == lack);
+        let age = index.map_or(Duration::ZERO, |index| now - self.needs[index].since);
+        let delay = lack.get_timing().0;
+        let budget = self
+            .round_budgets
+            .entry(sender)
+            .or_insert(Budget::new(CHRONIC_ROUND_RATE_HZ, MAX_ROUND_COUNT));
+        let max_sponsored_count = match budget.has_balance(now) {
+            false => 0,
+            true if budget.get_spent() > MAX_ROUND_COUNT * 0.75 => 1,
+            true => MAX_SPONSORED_COUNT + usize::from(age > delay + LONG_NEED),
+        };
+        if peers
+            .iter_working(now)
+            .filter(|(_, peer)| peer.state.sponsor == Some(sender))
+            .count()
+            >= max_sponsored_count
+        {
+            budget.charge(if budget.is_positive() { 1.0 } else { 0.0 });
+            return None;
+        }
+        if index.is_none() && self.needs.len() < MAX_NEED_COUNT {
+            self.needs.push(Need {
+                lack,
+                since: now,
+                seen_at: now,
+                round_at: Monotonic::default(),
+                round_index: 0,
+            });
+        }
+        let need = self.needs.iter_mut().find(|need| need.lack == lack)?;
+        need.seen_at = now;
+        if age < delay || now - need.round_at < ROUND_INTERVAL {
+            return None;
+        }
+        budget.charge(1.0);
+        let round_index = need.round_index;
+        (need.round_at, need.round_index) = (now, MAX_ROUND_INDEX.min(round_index + 1));
+        Some((round_index, age))
     }
 
     /// Starts, cancels or completes a retirement. Returns whether the relay should stop now.

@@ -39,7 +39,7 @@ impl Default for Introduction {
             unknown_until: Monotonic::default(),
             newest_heard_hop_epoch: 0,
             next_key_request_at: Monotonic::default(),
-            answer_budget: Budget::new(8.0, 8.0),
+            answer_budget: Budget::new(3.0, 8.0),
             pacer: Pacer::default(),
         }
     }

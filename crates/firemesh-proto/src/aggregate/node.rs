@@ -19,6 +19,7 @@ use super::puller::{PullInputs, PullState, send_pulls};
 use super::relay::Relay;
 use super::schedule::Schedule;
 use super::survey::{Survey, get_head_slot};
+use super::unshared::UnsharedRecords;
 use super::wire::announce::Announce;
 use super::wire::item::{Item, LOCAL_HOP_COUNT, MAX_HOP_COUNT};
 use crate::common::chains::Held;
@@ -44,6 +45,7 @@ pub struct AggregateNode {
     election: Election,
     announcer: Announcer,
     history: History,
+    unshared_records: UnsharedRecords,
     pull_pacer: Pacer,
     may_forward: bool,
     fixed_cadence: Option<u8>,
@@ -68,6 +70,7 @@ impl AggregateNode {
             election: Election::default(),
             announcer: Announcer::default(),
             history: History::new(&boot.stored),
+            unshared_records: UnsharedRecords::default(),
             pull_pacer: Pacer::default(),
             may_forward: boot.may_relay,
             fixed_cadence,
@@ -217,9 +220,10 @@ impl AggregateNode {
             .directory
             .get_proof(context.replica.get_own_key())
             .is_none()
-            && self
-                .election
-                .should_volunteer(context, &self.peers, &self.survey, sender, lack)
+            && lack.is_some_and(|lack| {
+                self.election
+                    .should_volunteer(context, &self.peers, &self.survey, sender, lack)
+            })
         {
             tracing::debug!(%sender, ?lack, "volunteer");
             self.become_relay(Some(sender));
@@ -340,7 +344,10 @@ impl AggregateNode {
             self.origin.get_primary(),
             self.relay.is_some(),
         );
-        if !bundles.is_empty() && self.relay.is_none() {
+        let records = self
+            .unshared_records
+            .take_due(&mut self.context, &self.peers, &self.survey);
+        if !(bundles.is_empty() && records.is_empty()) && self.relay.is_none() {
             tracing::debug!("volunteer to publish");
             self.become_relay(None);
         }
@@ -348,6 +355,9 @@ impl AggregateNode {
             bundles
                 .into_iter()
                 .for_each(|bundle| relay.publish_bundle(bundle));
+            records
+                .iter()
+                .for_each(|record| relay.forward_record(record));
         }
     }
 
@@ -362,10 +372,13 @@ impl AggregateNode {
         if records.is_empty() {
             return;
         }
-        if let Some(relay) = &mut self.relay {
-            records
+        match &mut self.relay {
+            Some(relay) => records
                 .iter()
-                .for_each(|record| relay.forward_record(record));
+                .for_each(|record| relay.forward_record(record)),
+            None => self
+                .unshared_records
+                .add_records(self.context.time.now, &records),
         }
         self.peers
             .heard

@@ -15,10 +15,11 @@ use super::wire::run::WireRun;
 use super::wire::stream_frame::Poll;
 use super::wire::uplink::Uplink;
 
-/// Both are measured on the activity clock, from the oldest uplink that no bundle has confirmed.
+/// Both are measured on the activity clock, from the close of the oldest slot that no bundle
+/// has confirmed.
 /// After the first, the origin joins its relay again. After the second, it leaves.
-const REJOIN_DELAY: Duration = ms(650);
-const CONFIRMATION_TIMEOUT: Duration = ms(950);
+const REJOIN_DELAY: Duration = ms(370);
+const CONFIRMATION_TIMEOUT: Duration = ms(650);
 /// Time to fetch what a bundle waits for, and to verify it.
 const RECEIPT_ALLOWANCE: Duration = ms(700);
 const DELIVERY_SPAN: Duration = ms(900);
@@ -347,8 +348,8 @@ impl Origin {
         let (now, primary, (slot, sent_at_activity)) =
             (context.time.now, self.primary?, self.unconfirmed?);
         let peer = peers.heard.get(&primary)?;
-        // The relay needs about as long again to stream a bundle as to collect it.
-        let schedule_allowance = ms((2 * context.schedule.close_ms as u64).saturating_sub(600));
+
+        let schedule_allowance = ms(context.schedule.close_ms as u64);
         let waited = (peers.get_activity() - sent_at_activity)
             .saturating_sub(schedule_allowance + get_queueing_allowance(peer) * 2);
         // Anyone can list a unit, so a receipt counts only from a relay that also delivers.

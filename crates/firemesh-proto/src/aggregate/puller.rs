@@ -22,8 +22,11 @@ const MAX_LISTENER_COUNT: usize = 600;
 const NACK_INTERVAL: Duration = ms(20);
 /// What a digest offers may still be on its way for this long. Few units wait longer than many,
 /// because a lost uplink makes a unit overdue at the far nodes first.
-const FEW_UNITS_GRACE: Duration = ms(300);
+const FEW_UNITS_GRACE: Duration = ms(200);
 const MANY_UNITS_GRACE: Duration = ms(120);
+const BULK_UNIT_COUNT: usize = 24;
+/// A relay that has not supplied what it offered is not believed for this long.
+const DEFAULT_MEMORY: Duration = ms(8000);
 const FEW_UNIT_COUNT: usize = 4;
 /// Without progress for this long, the node asks every relay that offers, and accepts volunteers.
 const PROGRESS_TIMEOUT: Duration = ms(450);
@@ -43,6 +46,8 @@ pub struct PullState {
     lacking_since: Option<Monotonic>,
     /// When `lacking` last shrank or began.
     progressed_at: Monotonic,
+    /// When the relay last failed to supply what it kept offering.
+    defaulted_at: Option<Monotonic>,
     heads_pulled_at: Monotonic,
     silent_heads_since: Option<Monotonic>,
     records_since: Option<Monotonic>,
@@ -92,6 +97,8 @@ impl PullState {
         state.lacking = offered;
         if state.lacking.is_clear() || peer.state.is_congested {
             state.lacking_since = None;
+        } else if state.lacking_since.is_some() && now - state.progressed_at > PROGRESS_TIMEOUT {
+            state.defaulted_at = Some(now);
         } else if state.lacking_since.is_none() {
             (state.lacking_since, state.progressed_at) = (Some(now), now);
         }
@@ -125,7 +132,16 @@ impl PullState {
     }
 
     fn is_progressing(&self, now: Monotonic) -> bool {
-        self.lacking_since.is_some() && now - self.progressed_at < PROGRESS_TIMEOUT
+        // A few units arrive at once or not at all. Many take their time.
+        let is_bulk = self.lacking.count_ones(..) >= BULK_UNIT_COUNT;
+        self.lacking_since.is_some_and(|since| {
+            now - if is_bulk { self.progressed_at } else { since } < PROGRESS_TIMEOUT
+        })
+    }
+
+    fn has_defaulted(&self, now: Monotonic) -> bool {
+        self.defaulted_at
+            .is_some_and(|at| now - at < DEFAULT_MEMORY)
     }
 
     fn remove_arrived(&mut self, now: Monotonic, survey: &Survey) {
@@ -139,9 +155,19 @@ impl PullState {
 
 /// Returns whether a relay is supplying what the node lacks, so that no volunteer is needed.
 pub fn is_repairing(now: Monotonic, peers: &Peers) -> bool {
+    peers.iter_working(now).any(|(_, peer)| {
+        peer.pull.is_progressing(now)
+            && (!peer.pull.has_defaulted(now)
+                || peer.pull.lacking_since < Some(peer.pull.progressed_at))
+    })
+}
+
+/// Returns whether a relay offers units and does not supply them, which no dead unit explains.
+pub fn is_withheld(now: Monotonic, peers: &Peers) -> bool {
     peers
-        .iter_working(now)
-        .any(|(_, peer)| peer.pull.is_progressing(now))
+        .heard
+        .values()
+        .any(|peer| peer.pull.lacking_since.is_some() && peer.pull.has_defaulted(now))
 }
 
 /// Returns whether the node may ask the relay for repair symbols.

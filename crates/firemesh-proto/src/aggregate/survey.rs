@@ -18,8 +18,10 @@ const ARRIVAL_SLACK: Duration = ms(400);
 const TRANSIT_SLACK: Duration = ms(1300);
 /// How far from overdue a unit must be before the node offers it to others.
 const FRESH_MARGIN: Duration = ms(300);
+/// How long a unit must be back before it is offered: its update may still be on its way.
+const RECOVERY_MARGIN: Duration = ms(350);
 /// One lost uplink makes a unit overdue for less than this.
-const SINGLE_LOSS_SPAN: Duration = ms(350);
+const SINGLE_LOSS_SPAN: Duration = ms(200);
 /// A unit that stays overdue this long is probably gone, and is no longer searched for quickly.
 const SEARCH_SPAN: Duration = ms(3500);
 /// A head is silent when it is this old. Updates in transit are younger.
@@ -43,6 +45,7 @@ pub struct Survey {
     pub drone_neighbour_count: usize,
     pub near_drones: Vec<UnitId>,
     overheard_at: Vec<Option<Monotonic>>,
+    overdue_at: Vec<Monotonic>,
     callers: FixedBitSet,
     next_survey_at: Monotonic,
     next_census_at: Monotonic,
@@ -97,6 +100,7 @@ impl Survey {
         let (replica, time) = (&context.replica, context.time);
         let unit_count = replica.directory.get_unit_count();
         self.overheard_at.resize(unit_count, None);
+        self.overdue_at.resize(unit_count, Monotonic::default());
         self.callers.grow(unit_count);
         for set in [&mut self.live, &mut self.fresh] {
             set.clear();
@@ -119,10 +123,14 @@ impl Survey {
             });
             if overdue_ms <= 0 {
                 self.live.insert(unit.to_index());
-                self.fresh
-                    .set(unit.to_index(), overdue_ms <= -to_ms(FRESH_MARGIN));
+                let has_settled = time.now - self.overdue_at[unit.to_index()] > RECOVERY_MARGIN;
+                self.fresh.set(
+                    unit.to_index(),
+                    has_settled && overdue_ms <= -to_ms(FRESH_MARGIN),
+                );
                 continue;
             }
+            self.overdue_at[unit.to_index()] = time.now;
             let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
             if overdue_ms < to_ms(SEARCH_SPAN) {
                 overdue_count += 1;

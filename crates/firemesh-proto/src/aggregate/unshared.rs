@@ -10,14 +10,19 @@ use firemesh_types::{Monotonic, UnitId};
 
 use super::context::{Context, ms};
 use super::intake::Supply;
+use super::peer::Peer;
+use super::peers::Peers;
 use super::survey::Survey;
 use super::wire::item::LOCAL_HOP_COUNT;
+use crate::common::records::{HeldRecord, RecordKind};
 
 /// Time for the bundle to come from another relay.
-const GRACE: Duration = ms(1300);
+const GRACE: Duration = ms(900);
+/// A relay that has a record reports it within this time of a non-relay's getting it.
+const RECORD_GRACE: Duration = ms(200);
 /// After this long a unit that has not resumed is silent, and its head spreads as such.
 const LIFETIME: Duration = ms(7000);
-const ROUND_INTERVAL: Duration = ms(120);
+const ROUND_INTERVAL: Duration = ms(80);
 const MAX_CANDIDATE_COUNT: usize = 256;
 
 #[derive(Default)]
@@ -89,23 +94,35 @@ impl Unshared {
             },
         );
         let replica = &context.replica;
+
         let is_due = |candidate: &Candidate| {
-            let relay = candidate.supply.relay;
+            let (relay, age) = (candidate.supply.relay, now - candidate.received_at);
             let mut heads = candidate
                 .bundle
                 .iter()
                 .flat_map(|bundle| bundle.runs())
                 .map(|run| run.head());
-            now - candidate.received_at > GRACE
-                && heads.any(|head| {
-                    (Some(relay) != primary || head.key().unit == relay)
-                        && replica
-                            .chains
-                            .get_tip(head.key().unit, head.slot())
-                            .is_some()
-                        && replica.directory.is_current(head.key())
-                        && replica.directory.get_proof(head.key()).is_none()
-                })
+            heads.any(|head| {
+                let (key, is_own_supply) = (head.key(), head.key().unit == relay);
+                if Some(relay) == primary && !is_own_supply
+                    || !replica.directory.is_current(key)
+                    || replica.directory.get_proof(key).is_some()
+                {
+                    return false;
+                }
+
+                // A gap of this node's own making ends a segment too, but the next update has a link.
+                let next = || {
+                    replica
+                        .chains
+                        .iter_recent(key.unit)
+                        .find(|held| held.slot > head.slot())
+                };
+                age > GRACE
+                    && replica.chains.get_tip(key.unit, head.slot()).is_some()
+                    && (is_own_supply
+                        || next().is_some_and(|held| held.get_update().update().previous.is_none()))
+            })
         };
         let due_ids: Vec<_> = self
             .candidates
@@ -128,5 +145,62 @@ impl Unshared {
             .extract_if(.., |candidate| due_ids.contains(&candidate.id))
             .filter_map(|candidate| candidate.bundle)
             .collect()
+    }
+}
+
+/// The same for a proof that this node has made, or a certificate that only it has heard.
+#[derive(Default)]
+pub struct UnsharedRecords {
+    records: Vec<HeldRecord>,
+    added_at: Monotonic,
+    round_index: u32,
+    next_round_at: Monotonic,
+}
+
+impl UnsharedRecords {
+    pub fn add_records(&mut self, now: Monotonic, records: &[HeldRecord]) {
+        for record in records
+            .iter()
+            .filter(|record| record.kind < RecordKind::HopKey)
+        {
+            self.records.truncate(MAX_CANDIDATE_COUNT);
+            self.records.push(record.clone());
+            (self.added_at, self.round_index) = (now, 0);
+        }
+    }
+
+    /// Returns the records to publish, when no relay in range reports them and it is this node's turn.
+    pub fn take_due(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        survey: &Survey,
+    ) -> Vec<HeldRecord> {
+        let now = context.time.now;
+        if self.records.is_empty() || now < self.next_round_at {
+            return Vec::new();
+        }
+        self.next_round_at = now + ROUND_INTERVAL;
+        let digest = context.replica.records.get_digest();
+        let is_behind = |peer: &Peer| digest.is_ahead_of(&peer.announce.digest.records);
+        let mut informed = peers
+            .iter_working(now)
+            .map(|(_, peer)| peer)
+            .filter(|peer| peer.announced_at > self.added_at + RECORD_GRACE);
+        if now - self.added_at > LIFETIME
+            || !peers.iter_working(now).all(|(_, peer)| is_behind(peer))
+        {
+            self.records.clear();
+        } else if informed.next().is_some() {
+            self.round_index += 1;
+            if context.win_contention(
+                self.round_index,
+                0.3,
+                survey.crew_neighbour_count + survey.drone_neighbour_count,
+            ) {
+                return std::mem::take(&mut self.records);
+            }
+        }
+        Vec::new()
     }
 }

@@ -21,7 +21,9 @@ impl Budget {
         }
     }
 
+    /// Keeps what is spent.
     pub fn set_rate(&mut self, rate_per_s: f64, capacity: f64) {
+        self.balance += capacity - self.capacity;
         (self.rate_per_s, self.capacity) = (rate_per_s, capacity);
     }
 

@@ -27,6 +27,8 @@ const REPEAT_GUARD: Duration = ms(450);
 const TRANSIT_GUARD: Duration = ms(200);
 /// What a requester is charged for each head.
 const HEAD_BYTES: usize = 30;
+/// Items are queued this far ahead of the stream.
+const LANE_BYTES: usize = 1200;
 const RANK_STEP_BYTES: usize = 8000;
 const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
 /// An answer is not the first copy, so it says nothing about the distance.
@@ -38,7 +40,8 @@ pub struct Answers {
     answered: BTreeMap<UnitId, (Monotonic, Slot)>,
     /// Each with its rank.
     bundles: Vec<(VerifiedBundle, usize)>,
-    records: BTreeMap<(RecordKind, u64), HeldRecord>,
+    new_records: BTreeMap<(RecordKind, u64), HeldRecord>,
+    requested_records: BTreeMap<(RecordKind, u64), (HeldRecord, usize)>,
     /// Ids of the bundles and records that were sent within the repeat guard.
     recent_ids: BTreeMap<u64, Monotonic>,
     answer_budget: Budget,
@@ -64,20 +67,32 @@ impl Answers {
             heads: BTreeMap::new(),
             answered: BTreeMap::new(),
             bundles: Vec::new(),
-            records: BTreeMap::new(),
+            new_records: BTreeMap::new(),
+            requested_records: BTreeMap::new(),
             recent_ids: BTreeMap::new(),
             answer_budget: Budget::new(answer_rate, answer_rate),
             proof_budget: Budget::new(proof_rate, 4.0 * proof_rate),
         }
     }
 
+    /// Takes a record that this relay has just learned.
+    pub fn push_new_record(&mut self, record: &HeldRecord) {
+        self.new_records
+            .insert((record.kind, record.id), record.clone());
+    }
+
     /// Returns the bytes that this adds.
-    pub fn push_record(&mut self, record: &HeldRecord) -> usize {
-        let is_new = !self.recent_ids.contains_key(&record.id)
-            && self
-                .records
-                .insert((record.kind, record.id), record.clone())
-                .is_none();
+    fn request_record(&mut self, record: &HeldRecord, rank: usize) -> usize {
+        let key = (record.kind, record.id);
+        if self.recent_ids.contains_key(&record.id) || self.new_records.contains_key(&key) {
+            return 0;
+        }
+        let is_new = !self.requested_records.contains_key(&key);
+        let (_, held_rank) = self
+            .requested_records
+            .entry(key)
+            .or_insert((record.clone(), rank));
+        *held_rank = rank.min(*held_rank);
         if is_new { record.bytes.len() } else { 0 }
     }
 
@@ -105,7 +120,8 @@ impl Answers {
     pub fn add_requests(&mut self, context: &Context, pull: &Pull, spent_bytes: usize) -> usize {
         let (now, replica) = (context.time.now, &context.replica);
         let mut byte_count = 0;
-        let rank = spent_bytes / RANK_STEP_BYTES + pull.heads.len() * HEAD_BYTES / RANK_STEP_BYTES;
+        let base_rank = spent_bytes / RANK_STEP_BYTES;
+        let rank = base_rank + pull.heads.len() * HEAD_BYTES / RANK_STEP_BYTES;
         for (unit, slot) in &pull.heads {
             let Some(head) = replica
                 .chains
@@ -141,7 +157,7 @@ impl Answers {
                 .get(*unit, *slot)
                 .or_else(|| replica.chains.get_tip(*unit, *slot))
             {
-                byte_count += self.push_bundle(held.bundle.clone(), spent_bytes / RANK_STEP_BYTES);
+                byte_count += self.push_bundle(held.bundle.clone(), base_rank);
             }
         }
         for certificate in pull
@@ -149,16 +165,19 @@ impl Answers {
             .iter()
             .filter_map(|key| replica.directory.get_certificate(*key))
         {
-            byte_count += self.push_record(&HeldRecord::new(
-                RecordKind::Certificate,
-                &Record::Certificate(certificate.clone()).encode(),
-            ));
+            byte_count += self.request_record(
+                &HeldRecord::new(
+                    RecordKind::Certificate,
+                    &Record::Certificate(certificate.clone()).encode(),
+                ),
+                base_rank,
+            );
         }
         if let Some(checksums) = &pull.record_checksums {
             byte_count += replica
                 .records
                 .iter_differing(pull.time_ms as u8, checksums)
-                .map(|record| self.push_record(record))
+                .map(|record| self.request_record(record, base_rank))
                 .sum::<usize>();
         }
         byte_count
@@ -168,51 +187,48 @@ impl Answers {
         let now = context.time.now;
         self.recent_ids
             .retain(|_, sent_at| now - *sent_at < REPEAT_GUARD);
-        let frame_bytes = usize::from(context.radio.max_frame_bytes);
-        while let Some(record) = self.pop_record(now, fragmenter, frame_bytes) {
-            let (lane, item) = match record.kind {
-                RecordKind::Certificate | RecordKind::Revocation => {
-                    (Lane::Live, Item::Record(&record.bytes))
-                }
-                RecordKind::Proof => (Lane::Answer, Item::Proof(&record.bytes)),
-                RecordKind::HopKey | RecordKind::Perimeter => {
-                    (Lane::Bulk, Item::Record(&record.bytes))
-                }
-            };
-            self.recent_ids.insert(record.id, now);
-            fragmenter.push_item(lane, item.encode(context.time.slot));
+        while let Some(record) = self.pop_new_record(now, fragmenter) {
+            let is_key_change = matches!(
+                record.kind,
+                RecordKind::Certificate | RecordKind::Revocation
+            );
+            self.send_record(
+                context,
+                fragmenter,
+                &record,
+                if is_key_change {
+                    Lane::Live
+                } else {
+                    Lane::Answer
+                },
+            );
         }
-        while fragmenter.count_bytes(Lane::Answer) < frame_bytes
+        while fragmenter.count_bytes(Lane::Answer) < LANE_BYTES
             && self.answer_budget.has_balance(now)
         {
-            let Some(length) = self
-                .answer_bundle(context, fragmenter)
-                .or_else(|| self.answer_head(context, fragmenter))
-            else {
+            let answer = self
+                .answer_record(context, fragmenter)
+                .or_else(|| self.answer_bundle(context, fragmenter));
+            let Some(length) = answer.or_else(|| self.answer_head(context, fragmenter)) else {
                 return;
             };
             self.answer_budget.charge(length as f64);
         }
     }
 
-    /// Takes the most urgent record whose lane and budget have room.
-    fn pop_record(
-        &mut self,
-        now: Monotonic,
-        fragmenter: &Fragmenter,
-        frame_bytes: usize,
-    ) -> Option<HeldRecord> {
+    /// Takes the most urgent new record whose lane and budget have room.
+    fn pop_new_record(&mut self, now: Monotonic, fragmenter: &Fragmenter) -> Option<HeldRecord> {
         let has_proof_budget = self.proof_budget.has_balance(now);
-        let key = *self.records.keys().find(|(kind, _)| match kind {
+        let key = *self.new_records.keys().find(|(kind, _)| match kind {
             RecordKind::Certificate | RecordKind::Revocation => {
-                fragmenter.count_bytes(Lane::Live) < frame_bytes
+                fragmenter.count_bytes(Lane::Live) < LANE_BYTES / 4
             }
             RecordKind::Proof => has_proof_budget,
             RecordKind::HopKey | RecordKind::Perimeter => {
-                fragmenter.count_bytes(Lane::Bulk) < frame_bytes
+                fragmenter.count_bytes(Lane::Bulk) < LANE_BYTES
             }
         })?;
-        let record = self.records.remove(&key)?;
+        let record = self.new_records.remove(&key)?;
         self.proof_budget
             .charge(if record.kind == RecordKind::Proof {
                 record.bytes.len() as f64
@@ -220,6 +236,55 @@ impl Answers {
                 0.0
             });
         Some(record)
+    }
+
+    /// Hop keys and perimeters always take the bulk lane.
+    fn send_record(
+        &mut self,
+        context: &Context,
+        fragmenter: &mut Fragmenter,
+        record: &HeldRecord,
+        lane: Lane,
+    ) {
+        let item = if record.kind == RecordKind::Proof {
+            Item::Proof(&record.bytes)
+        } else {
+            Item::Record(&record.bytes)
+        };
+        self.recent_ids.insert(record.id, context.time.now);
+        fragmenter.push_item(
+            if record.kind >= RecordKind::HopKey {
+                Lane::Bulk
+            } else {
+                lane
+            },
+            item.encode(context.time.slot),
+        );
+    }
+
+    /// Heads go first within a rank, except for the certificates that they may need.
+    fn answer_record(&mut self, context: &Context, fragmenter: &mut Fragmenter) -> Option<usize> {
+        let other_ranks = self
+            .heads
+            .values()
+            .map(|request| request.rank)
+            .chain(self.bundles.iter().map(|(_, rank)| *rank));
+        let other_rank = other_ranks.min().unwrap_or(usize::MAX);
+        let is_due = |kind: RecordKind, rank: usize| match kind {
+            RecordKind::Certificate | RecordKind::Revocation => rank <= other_rank,
+            RecordKind::Proof => rank < other_rank,
+            RecordKind::HopKey | RecordKind::Perimeter => {
+                rank < other_rank && fragmenter.count_bytes(Lane::Bulk) < LANE_BYTES
+            }
+        };
+        let due = self
+            .requested_records
+            .iter()
+            .filter(|((kind, _), (_, rank))| is_due(*kind, *rank));
+        let key = *due.min_by_key(|(_, (_, rank))| *rank)?.0;
+        let (record, _) = self.requested_records.remove(&key)?;
+        self.send_record(context, fragmenter, &record, Lane::Answer);
+        Some(record.bytes.len())
     }
 
     fn answer_bundle(

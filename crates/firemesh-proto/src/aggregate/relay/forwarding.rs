@@ -25,6 +25,7 @@ const TARGET_QUEUE_DELAY: Duration = ms(30);
 const CONTROL_INTERVAL: Duration = ms(500);
 /// Bounds of the rate for far bundles, as shares of the channel.
 const MAX_FAR_SHARE: f64 = 0.15;
+const FAR_BURST_BYTES: f64 = 600.0;
 const MIN_FAR_SHARE: f64 = 0.0005;
 /// A relay that has not emptied its queue for this long is congested.
 const CONGESTED_WAIT: Duration = ms(700);
@@ -59,7 +60,7 @@ impl Forwarding {
             queue: Vec::new(),
             written_heads: WrittenHeads::from_chains(&context.replica),
             far_share: MAX_FAR_SHARE,
-            far_budget: Budget::new(rate, rate / 4.0),
+            far_budget: Budget::new(rate, FAR_BURST_BYTES),
             min_queue_delay: Duration::MAX,
             interval_started_at: context.time.now,
             drained_at: context.time.now,
@@ -100,7 +101,7 @@ impl Forwarding {
             };
             self.far_share = (self.far_share * factor).clamp(MIN_FAR_SHARE, MAX_FAR_SHARE);
             let rate = get_byte_rate(context, self.far_share);
-            self.far_budget.set_rate(rate, rate / 4.0);
+            self.far_budget.set_rate(rate, FAR_BURST_BYTES);
             (self.min_queue_delay, self.interval_started_at) = (Duration::MAX, now);
         }
     }

@@ -55,6 +55,8 @@ struct Requester {
     last_pull_ms: UnixMs,
     answer_bytes: Budget,
     repair_symbols: Budget,
+    /// The relay's source symbol count when `repair_symbols` was last credited.
+    credited_symbol_count: u64,
 }
 
 impl Relay {
@@ -143,7 +145,7 @@ impl Relay {
     }
 
     pub fn forward_record(&mut self, record: &HeldRecord) {
-        self.answers.push_record(record);
+        self.answers.push_new_record(record);
     }
 
     pub fn send_bulk_item(&mut self, context: &Context, item: &Item) {
@@ -159,18 +161,36 @@ impl Relay {
         pull: &Pull,
     ) -> Result<(), DropReason> {
         let now = context.time.now;
-        let unit_count = context.replica.directory.get_unit_count() as f64;
+        let record_bytes: usize = context
+            .replica
+            .records
+            .iter()
+            .map(|record| record.bytes.len())
+            .sum();
+        let catch_up_bytes =
+            (3000 + 40 * context.replica.directory.get_unit_count() + record_bytes) as f64;
         let requester = self.requesters.entry(sender).or_insert_with(|| Requester {
             last_pull_ms: 0,
-            // Enough to catch up twice after a restart, then a trickle.
-            answer_bytes: Budget::new(200.0 + unit_count / 3.0, 30_000.0 + 50.0 * unit_count),
-            repair_symbols: Budget::new(15.0, 40.0),
+            answer_bytes: Budget::new(0.0, 2.0 * catch_up_bytes),
+            repair_symbols: Budget::new(2.0, 16.0),
+            credited_symbol_count: 0,
         });
         if pull.time_ms <= requester.last_pull_ms && requester.last_pull_ms - pull.time_ms < 10_000
         {
             return Err(DropReason::Duplicate);
         }
         requester.last_pull_ms = pull.time_ms;
+        // Enough to catch up twice after a restart, and once more each minute.
+        requester
+            .answer_bytes
+            .set_rate(catch_up_bytes / 60.0, 2.0 * catch_up_bytes);
+        // Half of all frames lost and nothing else to go by costs about one repair for each symbol.
+        let symbol_count = self.transmitter.count_source_symbols();
+        let new_symbol_count =
+            symbol_count - std::mem::replace(&mut requester.credited_symbol_count, symbol_count);
+        requester
+            .repair_symbols
+            .charge(-0.8 * new_symbol_count as f64);
         if let Some(nack) = pull
             .nack
             .filter(|_| requester.repair_symbols.has_balance(now))
@@ -190,7 +210,7 @@ impl Relay {
             self.transmitter.sign_until(now + SIGNING_DURATION);
         }
         // A unit that has asked for this much cannot also keep every relay in range alive.
-        if pull.is_dependent && requester.answer_bytes.get_spent() < 20_000.0 + 40.0 * unit_count {
+        if pull.is_dependent && requester.answer_bytes.get_spent() < 1.5 * catch_up_bytes {
             self.note_dependent(now, sender);
         }
         Ok(())

@@ -33,6 +33,8 @@ const BACKLOG_SYMBOL_COUNT: usize = 8;
 /// The share of the channel for one relay's bulk lane, before coding.
 const BULK_SHARE: f64 = 0.011;
 const BUSY_REPAIR_SHARE: f64 = 0.75;
+const MAX_NACK_DEFICIT: u64 = 8;
+const MAX_REPAIR_STREAK: u32 = 3;
 const MIN_BULK_BYTES: usize = 120;
 /// Room for a poll beside the largest symbol.
 const POLL_BYTES: usize = 64;
@@ -50,6 +52,8 @@ pub struct Transmitter {
     requested_start: u64,
     /// Token indexes of the newest repair frames, which a request may not have seen yet.
     repair_indexes: VecDeque<u8>,
+    /// Repair symbols since the last source symbol.
+    repair_streak: u32,
     loss: f64,
     bulk_budget: Budget,
     signing_until: Monotonic,
@@ -78,6 +82,7 @@ impl Transmitter {
             requested_credit: 0.0,
             requested_start: u64::MAX,
             repair_indexes: VecDeque::new(),
+            repair_streak: 0,
             loss: 0.0,
             bulk_budget: Budget::new(bulk_rate, bulk_rate / 4.0),
             signing_until: Monotonic::default(),
@@ -112,6 +117,10 @@ impl Transmitter {
         std::mem::take(&mut self.has_chain_changed)
     }
 
+    pub fn count_source_symbols(&self) -> u64 {
+        self.encoder.get_end()
+    }
+
     pub fn sign_until(&mut self, until: Monotonic) {
         self.signing_until = until;
     }
@@ -125,7 +134,9 @@ impl Transmitter {
         }
         let is_unseen = |index: &&u8| (1..32).contains(&index.wrapping_sub(nack.frame_index));
         let unseen_count = self.repair_indexes.iter().filter(is_unseen).count();
-        let deficit = u64::from(nack.deficit).min(end - start) as f64;
+        let deficit = u64::from(nack.deficit)
+            .min(end - start)
+            .min(MAX_NACK_DEFICIT) as f64;
         let needed = (deficit / (1.0 - self.loss)).round() - unseen_count as f64;
         let added = (needed - self.requested_credit).max(0.0);
         self.requested_credit += added;
@@ -154,8 +165,9 @@ impl Transmitter {
     ) {
         let now = context.time.now;
         self.loss = loss.clamp(0.1, 0.55);
-        // Receivers deliver in order, so repair must not fall far behind.
-        let is_repair_first = self.requested_credit >= 1.0 || self.repair_credit >= 2.0;
+        // Receivers deliver in order, so repair must not fall far behind. Nor may it shut out new data.
+        let is_repair_first = (self.requested_credit >= 1.0 || self.repair_credit >= 2.0)
+            && self.repair_streak < MAX_REPAIR_STREAK;
         let source = if is_repair_first {
             None
         } else {
@@ -241,6 +253,7 @@ impl Transmitter {
         if symbol.is_empty() {
             return None;
         }
+        self.repair_streak = 0;
         self.encoder.push_symbol(symbol.clone());
         self.symbol_times.push_back(context.time.now);
         // With more to send, repair that turns out to be needless would only delay it.
@@ -268,6 +281,7 @@ impl Transmitter {
         self.repair_indexes
             .retain(|earlier| index.wrapping_sub(*earlier) < 32);
         self.repair_indexes.push_back(index);
+        self.repair_streak += 1;
         repair
     }
 }
