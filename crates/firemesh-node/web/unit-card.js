@@ -63,6 +63,7 @@ export class UnitCard {
     const { proof } = selection;
     getElement("proof").hidden = !hasProof;
     setText(getElement("proof-title"), proof ? `Verified proof against key epoch ${proof.key_epoch}` : "Proof");
+    setText(getElement("proof-reason"), proof ? explainConflict(proof) : "");
     setFields(
       getElement("proof-fields"),
       (proof?.updates ?? []).map(({ sequence, hash, position }, index) => [
@@ -96,6 +97,13 @@ export class UnitCard {
     Object.assign(createElement("a"), { href: url, download: `unit-${id}.proof` }).click();
     URL.revokeObjectURL(url);
   }
+}
+
+/** @param {ProofDescription} proof */
+function explainConflict({ updates: [first, second] }) {
+  return first.sequence === second.sequence
+    ? "Two different updates have one number."
+    : "The later update's chain link contradicts the earlier update.";
 }
 
 /** @type {(unit: Unit) => Field[]} */
