@@ -49,8 +49,8 @@ impl Tuning {
         Self {
             slots_per_signature: match unit_count {
                 ..=70 => 1,
-                71..=150 => 2,
-                151..=200 => 3,
+                71..=130 => 2,
+                131..=200 => 3,
                 _ => 4,
             },
             digest_interval: Timer::new(if is_drone { scale * 10 / 3 } else { scale * 30 }, 7),
