@@ -6,6 +6,7 @@ pub mod clock;
 pub mod config;
 mod credentials;
 pub mod daemon;
+mod essential_thread;
 mod event_loop;
 pub mod handle;
 mod inbox;

@@ -2,10 +2,10 @@
 
 use std::io;
 use std::sync::mpsc::{self, SyncSender};
-use std::thread;
 
 use firemesh_log::{Verdict, VerifyJob};
 
+use crate::essential_thread::spawn_essential_thread;
 use crate::warning::print_warning;
 /// Urgent jobs have a thread of their own, so that they never wait for a long ordinary job.
 pub(crate) struct Verifier {
@@ -43,18 +43,16 @@ fn start_thread(
     deliver: impl Fn(u64, Vec<Verdict>) + Send + 'static,
 ) -> io::Result<SyncSender<(u64, VerifyJob)>> {
     let (sender, jobs) = mpsc::sync_channel::<(u64, VerifyJob)>(QUEUE_CAPACITY);
-    thread::Builder::new()
-        .name(name.to_owned())
-        .spawn(move || {
-            // On Linux the nice value belongs to the thread.
-            if let Err(error) = rustix::process::nice(nice_increment) {
-                print_warning(format_args!(
-                    "cannot lower the priority of signature checks: {error}"
-                ));
-            }
-            for (job_id, job) in jobs {
-                deliver(job_id, job.run());
-            }
-        })?;
+    spawn_essential_thread(name, move || {
+        // On Linux the nice value belongs to the thread.
+        if let Err(error) = rustix::process::nice(nice_increment) {
+            print_warning(format_args!(
+                "cannot lower the priority of signature checks: {error}"
+            ));
+        }
+        for (job_id, job) in jobs {
+            deliver(job_id, job.run());
+        }
+    })?;
     Ok(sender)
 }

@@ -2,11 +2,11 @@
 
 use std::io;
 use std::sync::mpsc::{self, Sender};
-use std::thread;
 
 use firemesh_proto::StateFile;
 
 use super::{CounterFile, StateDirectory};
+use crate::essential_thread::spawn_essential_thread;
 use crate::warning::ThrottledWarning;
 
 pub(crate) enum DiskRequest {
@@ -113,24 +113,22 @@ impl DiskQueue {
         mut execute: impl FnMut(StateFile, &DiskRequest) -> io::Result<Vec<u8>> + Send + 'static,
     ) -> io::Result<Self> {
         let (batches, receiver) = mpsc::channel::<Vec<Entry>>();
-        thread::Builder::new()
-            .name(name.to_owned())
-            .spawn(move || {
-                let mut warning = ThrottledWarning::default();
-                for batch in receiver {
-                    let mut replies = Vec::new();
-                    for entry in batch {
-                        let result = execute(entry.file, &entry.request);
-                        if let Err(error) = &result {
-                            warning.print(format_args!("state file {:?}: {error}", entry.file));
-                        }
-                        if let Some(reply) = entry.build_reply(result) {
-                            replies.extend(std::iter::repeat_n(reply, entry.request_count));
-                        }
+        spawn_essential_thread(name, move || {
+            let mut warning = ThrottledWarning::default();
+            for batch in receiver {
+                let mut replies = Vec::new();
+                for entry in batch {
+                    let result = execute(entry.file, &entry.request);
+                    if let Err(error) = &result {
+                        warning.print(format_args!("state file {:?}: {error}", entry.file));
                     }
-                    deliver(replies);
+                    if let Some(reply) = entry.build_reply(result) {
+                        replies.extend(std::iter::repeat_n(reply, entry.request_count));
+                    }
                 }
-            })?;
+                deliver(replies);
+            }
+        })?;
         Ok(Self {
             batches,
             pending: Vec::new(),
