@@ -83,6 +83,7 @@ impl AggregateNode {
         if header.sender == self.context.get_own_unit() {
             return Err(DropReason::Duplicate);
         }
+        self.has_work |= self.relay.is_some();
         match header.kind {
             FrameKind::Uplink => self.admit_uplink(&header, frame, body),
             FrameKind::Stream => self.admit_stream_frame(&header, frame, body),
@@ -171,13 +172,10 @@ impl AggregateNode {
             is_signed || signature.is_none() && !was_signing && !peer.has_seen_forgery(time.now);
         if is_signed {
             peer.note_signed_frame(time.now);
-            if !was_signing {
-                // What came before may be forged, and must not be held against the relay.
-                peer.reset_stream();
-            }
         } else if signature.is_some() && was_signing {
             peer.note_forgery(time.now);
         }
+        let is_signed = is_signed && peer.is_accountable(time.now);
         self.peers.note_heard(time.now, sender);
         if !is_acceptable {
             return Err(DropReason::BadSignature);
@@ -192,6 +190,7 @@ impl AggregateNode {
             self.peers.report_corruption(time.now, sender, is_signed);
             return Err(DropReason::Malformed);
         };
+        self.has_work |= is_subscribed || !items.is_empty();
         if self.origin.get_primary() == Some(sender) {
             self.origin
                 .handle_relay_frame(&self.context, frame.poll.as_ref());
@@ -266,6 +265,7 @@ impl AggregateNode {
             return Err(DropReason::BadSignature);
         }
         self.admission.announce_times_ms[sender.to_index()] = envelope.time_ms;
+        self.has_work = true;
         self.handle_announce(sender, announce, envelope.has_tags());
         Ok(())
     }

@@ -345,3 +345,8 @@ fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool
     }
     unreached.is_empty()
 }
+
+/// Returns whether one more relay would do more harm than any errand is worth.
+pub fn is_crowded(peers: &Peers) -> bool {
+    peers.is_congested() || peers.heard.len() > USUAL_PEER_COUNT + 4
+}

@@ -9,7 +9,7 @@ use super::admission::Admission;
 use super::announcer::{AnnounceInputs, Announcer};
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, Pacer, ms};
-use super::election::{Election, Lack};
+use super::election::{Election, Lack, is_crowded};
 use super::history::{Contradiction, History};
 use super::intake::{Finding, Intake, Source, Supply};
 use super::introduction::Introduction;
@@ -30,6 +30,8 @@ use crate::{Boot, Input, Output, Protocol, StateFile};
 
 /// The longest sleep. Timeouts that name no deadline are checked this often.
 const POLL_INTERVAL: Duration = ms(50);
+/// The same while frames arrive, when the node is awake anyway.
+const BUSY_POLL_INTERVAL: Duration = ms(20);
 /// The least time after boot before updates from before it are shown.
 const MIN_HOLD_BACK: Duration = ms(4000);
 
@@ -51,6 +53,9 @@ pub struct AggregateNode {
     fixed_cadence: Option<u8>,
     /// An operator has handed this node a record, which no other node holds.
     has_submitted_record: bool,
+    /// Most frames are for other nodes, and leave nothing to do before the next deadline.
+    pub(super) has_work: bool,
+    polled_at: Monotonic,
 }
 
 impl AggregateNode {
@@ -75,6 +80,8 @@ impl AggregateNode {
             may_forward: boot.may_relay,
             fixed_cadence,
             has_submitted_record: false,
+            has_work: true,
+            polled_at: boot.now,
         }
     }
 
@@ -338,6 +345,9 @@ impl AggregateNode {
     }
 
     fn publish_unshared(&mut self) {
+        if self.relay.is_none() && is_crowded(&self.peers) {
+            return;
+        }
         let bundles = self.intake.unshared.take_due(
             &mut self.context,
             &self.survey,
@@ -489,6 +499,7 @@ impl AggregateNode {
 impl Protocol for AggregateNode {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
         self.context.replica.handle_input(now, &input, outputs);
+        self.has_work |= !matches!(input, Input::Frame(_));
         self.has_submitted_record |= matches!(input, Input::Record(_));
         let Some(time) = self.context.replica.get_time(now) else {
             return;
@@ -529,6 +540,13 @@ impl Protocol for AggregateNode {
     }
 
     fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
+        if !std::mem::take(&mut self.has_work)
+            && now < self.context.get_deadline()
+            && now - self.polled_at < BUSY_POLL_INTERVAL
+        {
+            return self.context.get_deadline();
+        }
+        self.polled_at = now;
         let deadline = self
             .context
             .replica

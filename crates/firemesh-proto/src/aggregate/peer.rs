@@ -56,6 +56,8 @@ pub struct Peer {
     /// The last stream frame and its token index.
     last_frame: (u16, Vec<u8>),
     signed_at: Option<Monotonic>,
+    signing_since: Monotonic,
+    reset_at: Monotonic,
     forged_at: Option<Monotonic>,
     decoder: Option<Decoder>,
     reassembler: Reassembler,
@@ -86,6 +88,8 @@ impl Peer {
             unrepaired_frame_count: 0,
             last_frame: (0, Vec::new()),
             signed_at: None,
+            signing_since: now,
+            reset_at: now,
             forged_at: None,
             decoder: None,
             reassembler: Reassembler::default(),
@@ -146,7 +150,15 @@ impl Peer {
     }
 
     pub fn note_signed_frame(&mut self, now: Monotonic) {
+        if !self.is_signing(now) {
+            self.signing_since = now;
+        }
         self.signed_at = Some(now);
+    }
+
+    /// Returns whether the relay has signed for so long that nothing unsigned is left in the decoder.
+    pub fn is_accountable(&self, now: Monotonic) -> bool {
+        now - self.signing_since > SIGNING_TIMEOUT || self.reset_at > self.signing_since
     }
 
     /// From now on only signed frames count, and the node asks the relay to sign.
@@ -154,7 +166,8 @@ impl Peer {
         self.forged_at = Some(now);
     }
 
-    pub fn reset_stream(&mut self) {
+    pub fn reset_stream(&mut self, now: Monotonic) {
+        self.reset_at = now;
         (self.decoder, self.reassembler, self.stalled_since) = (None, Reassembler::default(), None);
         self.last_frame.1.clear();
     }

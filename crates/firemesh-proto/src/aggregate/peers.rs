@@ -146,10 +146,10 @@ impl Peers {
         } else if let Some(peer) = self
             .heard
             .get_mut(&unit)
-            .filter(|peer| !peer.is_signing(now))
+            .filter(|peer| !(peer.is_signing(now) && peer.is_accountable(now)))
         {
             peer.note_forgery(now);
-            peer.reset_stream();
+            peer.reset_stream(now);
         }
     }
 }

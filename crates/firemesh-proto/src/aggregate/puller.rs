@@ -190,7 +190,8 @@ pub fn send_pulls(
         .heard
         .values_mut()
         .for_each(|peer| peer.pull.remove_arrived(now, inputs.survey));
-    if !pacer.is_ready(context) {
+    let is_quiet = |peer: &Peer| now < peer.pull.next_round_at && peer.make_nack().is_none();
+    if !pacer.is_ready(context) || peers.heard.values().all(is_quiet) {
         return;
     }
     let suppliers = Suppliers::choose(now, peers, inputs.primary);

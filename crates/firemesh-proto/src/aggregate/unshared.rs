@@ -180,18 +180,16 @@ impl UnsharedRecords {
         if self.records.is_empty() || now < self.next_round_at {
             return Vec::new();
         }
-        self.next_round_at = now + ROUND_INTERVAL;
+        self.next_round_at = now + ROUND_INTERVAL * 3 / 2;
         let digest = context.replica.records.get_digest();
         let is_behind = |peer: &Peer| digest.is_ahead_of(&peer.announce.digest.records);
-        let mut informed = peers
-            .iter_working(now)
-            .map(|(_, peer)| peer)
-            .filter(|peer| peer.announced_at > self.added_at + RECORD_GRACE);
+        let is_informed = |peer: &Peer| peer.announced_at > self.added_at + RECORD_GRACE;
         if now - self.added_at > LIFETIME
+            || peers.iter_working(now).next().is_none()
             || !peers.iter_working(now).all(|(_, peer)| is_behind(peer))
         {
             self.records.clear();
-        } else if informed.next().is_some() {
+        } else if peers.iter_working(now).all(|(_, peer)| is_informed(peer)) {
             self.round_index += 1;
             if context.win_contention(
                 self.round_index,

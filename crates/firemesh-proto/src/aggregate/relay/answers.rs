@@ -63,6 +63,9 @@ impl Answers {
             get_byte_rate(context, ANSWER_SHARE),
             get_byte_rate(context, PROOF_SHARE),
         );
+        // A restarted node has about four seconds to get every head.
+        let catch_up_rate =
+            1000.0 + (context.replica.directory.get_unit_count() * HEAD_BYTES) as f64 / 3.0;
         Self {
             heads: BTreeMap::new(),
             answered: BTreeMap::new(),
@@ -70,7 +73,10 @@ impl Answers {
             new_records: BTreeMap::new(),
             requested_records: BTreeMap::new(),
             recent_ids: BTreeMap::new(),
-            answer_budget: Budget::new(answer_rate, answer_rate),
+            answer_budget: Budget::new(
+                answer_rate.min(catch_up_rate),
+                answer_rate.min(2.0 * catch_up_rate),
+            ),
             proof_budget: Budget::new(proof_rate, 4.0 * proof_rate),
         }
     }
@@ -284,7 +290,12 @@ impl Answers {
         let key = *due.min_by_key(|(_, (_, rank))| *rank)?.0;
         let (record, _) = self.requested_records.remove(&key)?;
         self.send_record(context, fragmenter, &record, Lane::Answer);
-        Some(record.bytes.len())
+        // The bulk lane has its own budget.
+        Some(if record.kind >= RecordKind::HopKey {
+            0
+        } else {
+            record.bytes.len()
+        })
     }
 
     fn answer_bundle(

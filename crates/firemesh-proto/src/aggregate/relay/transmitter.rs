@@ -2,7 +2,7 @@
 //!
 //! Frames in one dwell share its jamming, so the relay sends one frame a dwell at most.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use firemesh_types::{FrameType, Monotonic};
@@ -33,6 +33,8 @@ const BACKLOG_SYMBOL_COUNT: usize = 8;
 /// The share of the channel for one relay's bulk lane, before coding.
 const BULK_SHARE: f64 = 0.011;
 const BUSY_REPAIR_SHARE: f64 = 0.75;
+/// A repair serves the requests that start up to this many symbols after its own start.
+const SHARED_REPAIR_DISTANCE: u64 = 6;
 const MAX_NACK_DEFICIT: u64 = 8;
 const MAX_REPAIR_STREAK: u32 = 3;
 const MIN_BULK_BYTES: usize = 120;
@@ -46,12 +48,13 @@ pub struct Transmitter {
     encoder: Encoder,
     /// When the newest source symbols were sent.
     symbol_times: VecDeque<Monotonic>,
-    /// Repair symbols to send unasked, and on request.
+    /// Repair symbols to send unasked.
     repair_credit: f64,
-    requested_credit: f64,
-    requested_start: u64,
-    /// Token indexes of the newest repair frames, which a request may not have seen yet.
-    repair_indexes: VecDeque<u8>,
+    /// How many repair symbols are requested from each symbol number on. Requests stay apart,
+    /// because a repair that reaches back further is useless to a receiver that joined later.
+    requests: BTreeMap<u64, u32>,
+    /// Token index and first symbol of the newest repair frames, which a request may not have seen yet.
+    recent_repairs: VecDeque<(u8, u64)>,
     /// Repair symbols since the last source symbol.
     repair_streak: u32,
     loss: f64,
@@ -79,9 +82,8 @@ impl Transmitter {
             encoder: Encoder::default(),
             symbol_times: VecDeque::new(),
             repair_credit: 0.0,
-            requested_credit: 0.0,
-            requested_start: u64::MAX,
-            repair_indexes: VecDeque::new(),
+            requests: BTreeMap::new(),
+            recent_repairs: VecDeque::new(),
             repair_streak: 0,
             loss: 0.0,
             bulk_budget: Budget::new(bulk_rate, bulk_rate / 4.0),
@@ -132,16 +134,30 @@ impl Transmitter {
         if !(end - MAX_SPAN..end).contains(&start) {
             return 0.0;
         }
-        let is_unseen = |index: &&u8| (1..32).contains(&index.wrapping_sub(nack.frame_index));
-        let unseen_count = self.repair_indexes.iter().filter(is_unseen).count();
+        let serves = |other_start: u64| {
+            (start.saturating_sub(SHARED_REPAIR_DISTANCE)..=start).contains(&other_start)
+        };
+        let is_unseen = |index: u8| (1..32).contains(&index.wrapping_sub(nack.frame_index));
+        let unseen_count = self
+            .recent_repairs
+            .iter()
+            .filter(|(index, start)| is_unseen(*index) && serves(*start))
+            .count();
+        let pending_count: u32 = self
+            .requests
+            .iter()
+            .filter(|(start, _)| serves(**start))
+            .map(|(_, count)| count)
+            .sum();
         let deficit = u64::from(nack.deficit)
             .min(end - start)
             .min(MAX_NACK_DEFICIT) as f64;
-        let needed = (deficit / (1.0 - self.loss)).round() - unseen_count as f64;
-        let added = (needed - self.requested_credit).max(0.0);
-        self.requested_credit += added;
-        self.requested_start = self.requested_start.min(start);
-        added
+        let added_count = ((deficit / (1.0 - self.loss)).round() as u32)
+            .saturating_sub(unseen_count as u32 + pending_count);
+        if added_count > 0 {
+            *self.requests.entry(start).or_default() += added_count;
+        }
+        added_count.into()
     }
 
     /// Returns how long the last frame waited for airtime, once.
@@ -166,7 +182,7 @@ impl Transmitter {
         let now = context.time.now;
         self.loss = loss.clamp(0.1, 0.55);
         // Receivers deliver in order, so repair must not fall far behind. Nor may it shut out new data.
-        let is_repair_first = (self.requested_credit >= 1.0 || self.repair_credit >= 2.0)
+        let is_repair_first = (!self.requests.is_empty() || self.repair_credit >= 2.0)
             && self.repair_streak < MAX_REPAIR_STREAK;
         let source = if is_repair_first {
             None
@@ -225,7 +241,7 @@ impl Transmitter {
     }
 
     fn has_repair(&self) -> bool {
-        self.requested_credit >= 1.0 || self.repair_credit >= 0.5
+        !self.requests.is_empty() || self.repair_credit >= 0.5
     }
 
     fn take_source(&mut self, context: &Context, fragmenter: &mut Fragmenter) -> Option<Vec<u8>> {
@@ -266,22 +282,41 @@ impl Transmitter {
         Some(symbol)
     }
 
+    /// Serves the newest and the oldest request in turn.
     fn take_repair(&mut self, now: Monotonic, index: u8) -> (u8, Vec<u8>) {
         self.symbol_times
             .retain(|sent_at| now - *sent_at < REPAIR_SPAN);
-        let recent_start = self.encoder.get_end() - self.symbol_times.len() as u64;
-        let repair = self
-            .encoder
-            .make_repair(recent_start.min(self.requested_start), index);
-        self.repair_credit = (self.repair_credit - 1.0).max(0.0);
-        self.requested_credit = (self.requested_credit - 1.0).max(0.0);
-        if self.requested_credit < 1.0 {
-            self.requested_start = u64::MAX;
+        let mut start = self.encoder.get_end() - self.symbol_times.len() as u64;
+        let mut starts = self.requests.keys().copied();
+        let requested_start = if self.repair_streak.is_multiple_of(2) {
+            starts.next_back()
+        } else {
+            starts.next()
+        };
+        let shares_request = |other_start: u64| {
+            requested_start.is_some_and(|start| start + SHARED_REPAIR_DISTANCE >= other_start)
+        };
+        if shares_request(start) || requested_start.is_none() || self.repair_credit >= 2.0 {
+            self.repair_credit = (self.repair_credit - 1.0).max(0.0);
+            start = if shares_request(start) {
+                start.min(requested_start.unwrap_or(start))
+            } else {
+                start
+            };
+        } else {
+            start = requested_start.unwrap_or(start);
         }
-        self.repair_indexes
-            .retain(|earlier| index.wrapping_sub(*earlier) < 32);
-        self.repair_indexes.push_back(index);
+        self.requests.retain(|other_start, count| {
+            *count -= u32::from(
+                (start..=start + SHARED_REPAIR_DISTANCE).contains(other_start)
+                    || Some(*other_start) == requested_start && start <= *other_start,
+            );
+            *count > 0
+        });
+        self.recent_repairs
+            .retain(|(earlier, _)| index.wrapping_sub(*earlier) < 32);
+        self.recent_repairs.push_back((index, start));
         self.repair_streak += 1;
-        repair
+        self.encoder.make_repair(start, index)
     }
 }
