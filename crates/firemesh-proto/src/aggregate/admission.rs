@@ -190,6 +190,9 @@ impl AggregateNode {
             self.peers.report_corruption(time.now, sender, is_signed);
             return Err(DropReason::Malformed);
         };
+        if frame.is_idle {
+            self.peers.note_idle(sender);
+        }
         self.has_work |= is_subscribed || !items.is_empty();
         if self.origin.get_primary() == Some(sender) {
             self.origin

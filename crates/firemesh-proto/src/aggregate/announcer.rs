@@ -201,6 +201,14 @@ impl Announcer {
             Some(since) if now - since > ISOLATION_DELAY && self.count_rivals(now) < 1.0 => {
                 ISOLATED_INTERVAL
             }
+            // A relay that is merely busy needs the airtime more.
+            Some(_)
+                if inputs.peers.heard.values().any(|peer| {
+                    inputs.peers.is_audible(now, peer) && inputs.peers.is_busy(peer)
+                }) =>
+            {
+                (NEEDY_INTERVAL * 4).mul_f64(1.0 + self.count_rivals(now).min(30.0))
+            }
             // The more nodes call, the less each must. A new node does not know how many will.
             Some(_) if context.replica.get_uptime(now) < ms(1200) => {
                 NEEDY_INTERVAL + Duration::from_secs_f64(fleet_s * 3.0)

@@ -98,6 +98,9 @@ impl Election {
             return Some(Lack::Relay);
         }
         if announce.is_repairing
+            || announce.is_catching_up
+                && announce.relay.is_none()
+                && digest.live.count_ones(..) * 2 > survey.live.count_ones(..)
             || announce
                 .relay
                 .as_ref()
@@ -161,7 +164,9 @@ impl Election {
             .chains
             .get_head(sender)
             .is_some_and(|head| now - head.received_at < 3 * context.period + ms(1000));
-        if peers.is_congested() && (lack != Lack::Relay || is_heard) {
+        let is_saturated =
+            peers.heard.len() > USUAL_PEER_COUNT && context.replica.rng.random_bool(0.9);
+        if peers.is_congested() && (lack != Lack::Relay || is_heard || is_saturated) {
             return false;
         }
         let Some((mut round_index, age)) = self.advance_round(now, peers, sender, lack) else {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use firemesh_log::{Bundle, Certificate, HashedUpdate, Seal, Verdict, VerifiedBundle, VerifyJob};
 use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
+use fixedbitset::FixedBitSet;
 use rand::Rng;
 
 use super::bundle_encoder::MAX_BASE_DISTANCE;
@@ -22,6 +23,7 @@ use crate::common::replica::Replica;
 const SEEN_LIFETIME: Duration = ms(1500);
 const BLOCKED_LIFETIME: Duration = ms(2000);
 const SWEEP_INTERVAL: Duration = ms(250);
+const MAX_PENDING_AGE_MS: i64 = 1500;
 const MAX_BLOCKED_COUNT: usize = 256;
 const MAX_QUEUED_COUNT: usize = 512;
 const MAX_SEEN_COUNT: usize = 8192;
@@ -80,6 +82,8 @@ pub struct Intake {
 
 struct Entry {
     source: Source,
+    /// The members, if the bundle is recent.
+    units: Vec<UnitId>,
     /// Kept for an implicit bundle, because its failure may be due to this node's own history.
     wire: Option<WireBundle>,
 }
@@ -141,7 +145,15 @@ impl Intake {
     }
 
     pub fn add_bundle(&mut self, context: &Context, bundle: Bundle, source: Source) {
-        self.enqueue(bundle, Entry { source, wire: None }, context.time.now);
+        self.enqueue(
+            bundle,
+            Entry {
+                source,
+                units: Vec::new(),
+                wire: None,
+            },
+            context.time.now,
+        );
     }
 
     /// Tries the bundles that waited for something, after the replica has changed.
@@ -159,6 +171,18 @@ impl Intake {
                 Duration::ZERO,
             );
         }
+    }
+
+    pub fn list_pending(&self, units: &mut FixedBitSet) {
+        units.clear();
+        let entries = self
+            .queued
+            .iter()
+            .map(|(_, entry)| entry)
+            .chain(self.in_flight.values().flatten());
+        entries
+            .flat_map(|entry| &entry.units)
+            .for_each(|unit| units.grow_and_insert(unit.to_index()));
     }
 
     /// Adds what the bundles from `relay` wait for, apart from newer heads.
@@ -329,11 +353,20 @@ impl Intake {
         }
         if is_news {
             self.unshared.add_candidate(now, id, supply);
+            let is_current = context.time.unix_ms - replica.get_incident().to_start_ms(wire.slot)
+                < MAX_PENDING_AGE_MS;
+            let units = wire
+                .members
+                .iter()
+                .map(|(unit, _)| *unit)
+                .filter(|_| is_current)
+                .collect();
             let wire = Some(wire).filter(|wire| !wire.is_self_contained());
             self.enqueue(
                 bundle,
                 Entry {
                     source: Source::Relay(supply),
+                    units,
                     wire,
                 },
                 now + delay,

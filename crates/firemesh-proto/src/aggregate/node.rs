@@ -165,6 +165,14 @@ impl AggregateNode {
                 if result == Err(RecordError::Invalid) {
                     return None;
                 }
+                if self
+                    .peers
+                    .heard
+                    .get(&relay)
+                    .is_some_and(|peer| peer.pull.has_pulled_records(context.time.now))
+                {
+                    context.replica.adopt_certificate(context.time.now, record);
+                }
             }
             Item::Tips { salt, tips } => {
                 let contradictions = self.history.check_tips(context, relay, salt, &tips);
@@ -213,8 +221,9 @@ impl AggregateNode {
             if self.peers.add_announce(now, sender, announce, state) {
                 self.election.note_new_relay();
             }
+            let is_congested = self.peers.is_congested();
             if let Some(peer) = self.peers.heard.get_mut(&sender) {
-                PullState::compare_digest(context, &self.survey, peer);
+                PullState::compare_digest(context, &self.survey, peer, is_congested);
             }
             self.origin.check_digest(context, &mut self.peers, sender);
         }
@@ -434,7 +443,7 @@ impl AggregateNode {
         let now = self.context.time.now;
         self.peers.remove_silent(now);
         self.spread_new_records();
-        self.survey.refresh(&self.context);
+        self.survey.refresh(&self.context, &self.intake);
         if self.relay.as_mut().is_some_and(|relay| {
             self.election
                 .should_retire(&mut self.context, &self.peers, relay)
@@ -457,7 +466,7 @@ impl AggregateNode {
             relay.collector.poll(&mut self.context, &mut self.intake);
         }
         self.handle_findings();
-        self.survey.refresh(&self.context);
+        self.survey.refresh(&self.context, &self.intake);
         self.publish_unshared();
         let context = &mut self.context;
         self.history.poll(context, &mut self.intake);

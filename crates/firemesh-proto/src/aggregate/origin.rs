@@ -21,7 +21,8 @@ use super::wire::uplink::Uplink;
 const REJOIN_DELAY: Duration = ms(370);
 const CONFIRMATION_TIMEOUT: Duration = ms(650);
 /// Time to fetch what a bundle waits for, and to verify it.
-const RECEIPT_ALLOWANCE: Duration = ms(700);
+const RECEIPT_ALLOWANCE: Duration = ms(1500);
+const BUSY_ALLOWANCE: Duration = ms(500);
 const DELIVERY_SPAN: Duration = ms(900);
 /// A poll that seems older than the last uplink counts after this long, because clocks differ.
 const CLOCK_ALLOWANCE_MS: i64 = 150;
@@ -38,6 +39,8 @@ pub struct Origin {
     /// The primary relay has acknowledged this node, and polls it when an uplink is lost.
     is_follower: bool,
     needs_relay: bool,
+    /// The primary relay has not confirmed an uplink in time.
+    is_overdue: bool,
     /// The newest own update in a verified bundle, and in any bundle.
     confirmed_slot: Slot,
     receipt_slot: Slot,
@@ -145,6 +148,7 @@ impl Origin {
             && is_settled(peer);
         if !is_punctual
             || !is_credible
+            || peers.is_congested()
             || peer
                 .announce
                 .digest
@@ -175,7 +179,7 @@ impl Origin {
     ) -> Option<VerifiedBundle> {
         let is_own_relay = own_turn.is_some();
         self.note_frames_sent(context);
-        self.select_primary(context, peers, is_own_relay);
+        self.select_primary(context, peers, survey, is_own_relay);
         let peer = self.primary.and_then(|unit| peers.heard.get(&unit));
         let turn = own_turn
             .or(peer.map(|peer| peer.state.turn))
@@ -296,14 +300,24 @@ impl Origin {
         Some(())
     }
 
-    fn select_primary(&mut self, context: &Context, peers: &mut Peers, is_own_relay: bool) {
+    fn select_primary(
+        &mut self,
+        context: &Context,
+        peers: &mut Peers,
+        survey: &Survey,
+        is_own_relay: bool,
+    ) {
         let now = context.time.now;
         if is_own_relay {
             self.follow(context, None);
             self.needs_relay = false;
             return;
         }
-        self.judge_primary(context, peers);
+        self.judge_primary(
+            context,
+            peers,
+            survey.pending.contains(context.get_own_unit().to_index()),
+        );
         if let Some(primary) = self
             .primary
             .filter(|_| self.unconfirmed.is_none() && self.is_follower)
@@ -340,11 +354,18 @@ impl Origin {
             }
         }
         self.primary.take_if(|unit| !peers.heard.contains_key(unit));
-        self.needs_relay = peers.iter_working(now).next().is_none();
+        self.needs_relay =
+            peers.iter_working(now).next().is_none() || self.is_overdue && peers.heard.len() <= 2;
     }
 
     /// Joins the primary relay again, and later shuns it, while it does not bundle this node's updates.
-    fn judge_primary(&mut self, context: &Context, peers: &mut Peers) -> Option<()> {
+    fn judge_primary(
+        &mut self,
+        context: &Context,
+        peers: &mut Peers,
+        is_verifying: bool,
+    ) -> Option<()> {
+        self.is_overdue = false;
         let (now, primary, (slot, sent_at_activity)) =
             (context.time.now, self.primary?, self.unconfirmed?);
         let peer = peers.heard.get(&primary)?;
@@ -356,16 +377,26 @@ impl Origin {
         let has_receipt = self.receipt_slot >= slot;
         let is_delivering =
             now - peer.supplied_at < DELIVERY_SPAN || context.replica.picture.is_holding_back();
-        let timeout = CONFIRMATION_TIMEOUT
-            + if has_receipt && is_delivering {
-                RECEIPT_ALLOWANCE
-            } else {
-                Duration::ZERO
-            };
-        if waited > timeout && !peers.is_shunned(now, primary) {
+        let is_busy = peers.is_busy(peer);
+        let allowance = match (has_receipt && is_delivering, is_busy && is_delivering) {
+            (true, _) => RECEIPT_ALLOWANCE,
+            (false, true) => BUSY_ALLOWANCE,
+            (false, false) => Duration::ZERO,
+        };
+        // On a congested channel the node only calls, and those who hear more relays decide.
+        self.is_overdue =
+            waited > CONFIRMATION_TIMEOUT + allowance && !(has_receipt && is_verifying);
+        if self.is_overdue && !(is_busy && peers.is_congested()) && !peers.is_shunned(now, primary)
+        {
             tracing::debug!(%primary, has_receipt, "relay does not bundle own updates");
             peers.shun(primary, now + SHUN_DURATION);
-        } else if waited > REJOIN_DELAY
+        } else if waited
+            > REJOIN_DELAY
+                + if is_busy {
+                    BUSY_ALLOWANCE
+                } else {
+                    Duration::ZERO
+                }
             && !has_receipt
             && context.time.unix_ms - self.sent_ms? > 300
         {

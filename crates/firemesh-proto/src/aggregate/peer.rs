@@ -40,6 +40,8 @@ pub struct Peer {
     pub supplied_at: Monotonic,
     /// The reading of [`super::peers::Peers`]'s activity clock at `heard_at`.
     pub heard_at_activity: Duration,
+    /// The same for its last frame with nothing queued behind it.
+    pub idle_at_activity: Duration,
     /// Moving averages over the relay's frames, heard or not.
     pub frame_interval_ms: f64,
     pub loss: f64,
@@ -79,6 +81,7 @@ impl Peer {
             heard_at: now,
             supplied_at: now,
             heard_at_activity: Duration::ZERO,
+            idle_at_activity: Duration::ZERO,
             frame_interval_ms: 0.0,
             loss: super::schedule::DESIGN_LOSS,
             subscribed_until: now,

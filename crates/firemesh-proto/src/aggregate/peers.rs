@@ -17,6 +17,7 @@ const SILENCE_LIMIT: Duration = ms(300);
 const BLACKOUT_LIMIT: Duration = ms(650);
 /// The most that one gap between frames adds to the activity clock.
 const MAX_ACTIVITY_STEP: Duration = ms(60);
+const BUSY_SPAN: Duration = ms(450);
 pub const SHUN_DURATION: Duration = ms(60_000);
 
 #[derive(Default)]
@@ -76,6 +77,9 @@ impl Peers {
             None => return false,
         }
         self.note_heard(now, unit);
+        if is_new {
+            self.note_idle(unit);
+        }
         is_new
     }
 
@@ -102,14 +106,26 @@ impl Peers {
             .filter(|(_, peer)| !peer.state.is_retiring)
     }
 
-    /// Returns whether most relays in range report congestion. One alone may lie.
+    /// Returns whether the relay has had more to send than airtime for a while.
+    pub fn is_busy(&self, peer: &Peer) -> bool {
+        peer.state.is_congested || self.activity - peer.idle_at_activity > BUSY_SPAN
+    }
+
+    /// Returns whether most relays in range are busy, and two at least, since one alone may lie.
+    /// Delay then proves nothing against any of them, and every reaction to it would add load.
     pub fn is_congested(&self) -> bool {
         self.heard
             .values()
-            .filter(|peer| peer.state.is_congested)
+            .filter(|peer| self.is_busy(peer))
             .count()
             * 2
-            > self.heard.len().max(2)
+            >= self.heard.len().max(3)
+    }
+
+    pub fn note_idle(&mut self, unit: UnitId) {
+        if let Some(peer) = self.heard.get_mut(&unit) {
+            peer.idle_at_activity = self.activity;
+        }
     }
 
     pub fn pardon(&mut self, unit: UnitId) {

@@ -24,7 +24,8 @@ const NACK_INTERVAL: Duration = ms(20);
 /// because a lost uplink makes a unit overdue at the far nodes first.
 const FEW_UNITS_GRACE: Duration = ms(200);
 const MANY_UNITS_GRACE: Duration = ms(120);
-const BULK_UNIT_COUNT: usize = 24;
+const BULK_UNIT_COUNT: usize = 100;
+const CATCH_UP_SPAN: Duration = ms(3500);
 /// A relay that has not supplied what it offered is not believed for this long.
 const DEFAULT_MEMORY: Duration = ms(8000);
 const FEW_UNIT_COUNT: usize = 4;
@@ -48,9 +49,11 @@ pub struct PullState {
     progressed_at: Monotonic,
     /// When the relay last failed to supply what it kept offering.
     defaulted_at: Option<Monotonic>,
+    bulk_progress_at: Option<Monotonic>,
     heads_pulled_at: Monotonic,
     silent_heads_since: Option<Monotonic>,
     records_since: Option<Monotonic>,
+    records_pulled_at: Option<Monotonic>,
     /// Bundles that contradict this node's history, and until when to ask for them.
     witnesses: Vec<(UnitId, Slot, Monotonic)>,
     round_index: u32,
@@ -74,7 +77,7 @@ pub struct PullInputs<'a> {
 
 impl PullState {
     /// Compares a relay's new digest with the node's own state.
-    pub fn compare_digest(context: &Context, survey: &Survey, peer: &mut Peer) {
+    pub fn compare_digest(context: &Context, survey: &Survey, peer: &mut Peer, is_busy: bool) {
         let (now, digest, state) = (context.time.now, &peer.announce.digest, &mut peer.pull);
         let mut offered = digest.live.clone();
         offered.difference_with(&survey.live);
@@ -97,7 +100,11 @@ impl PullState {
         state.lacking = offered;
         if state.lacking.is_clear() || peer.state.is_congested {
             state.lacking_since = None;
-        } else if state.lacking_since.is_some() && now - state.progressed_at > PROGRESS_TIMEOUT {
+        } else if state.lacking_since.is_some()
+            && now - state.progressed_at > PROGRESS_TIMEOUT
+            && !state.is_catching_up(now)
+            && !is_busy
+        {
             state.defaulted_at = Some(now);
         } else if state.lacking_since.is_none() {
             (state.lacking_since, state.progressed_at) = (Some(now), now);
@@ -127,16 +134,28 @@ impl PullState {
         }
     }
 
+    pub fn has_pulled_records(&self, now: Monotonic) -> bool {
+        self.records_pulled_at
+            .is_some_and(|at| now - at < 5 * SYNC_DELAY)
+    }
+
     pub fn lacks_silent_heads(&self) -> bool {
         self.silent_heads_since.is_some()
     }
 
     fn is_progressing(&self, now: Monotonic) -> bool {
         // A few units arrive at once or not at all. Many take their time.
-        let is_bulk = self.lacking.count_ones(..) >= BULK_UNIT_COUNT;
-        self.lacking_since.is_some_and(|since| {
-            now - if is_bulk { self.progressed_at } else { since } < PROGRESS_TIMEOUT
-        })
+        match self.lacking_since {
+            Some(_) if self.is_catching_up(now) => now - self.progressed_at < 2 * PROGRESS_TIMEOUT,
+            Some(since) => now - since < PROGRESS_TIMEOUT && !self.has_defaulted(now),
+            None => false,
+        }
+    }
+
+    /// Returns whether the relay has recently been supplying many missing units.
+    fn is_catching_up(&self, now: Monotonic) -> bool {
+        self.bulk_progress_at
+            .is_some_and(|at| now - at < CATCH_UP_SPAN)
     }
 
     fn has_defaulted(&self, now: Monotonic) -> bool {
@@ -146,6 +165,9 @@ impl PullState {
 
     fn remove_arrived(&mut self, now: Monotonic, survey: &Survey) {
         if self.lacking_since.is_some() && !self.lacking.is_disjoint(&survey.live) {
+            if self.lacking.count_ones(..) >= BULK_UNIT_COUNT {
+                self.bulk_progress_at = Some(now);
+            }
             self.lacking.difference_with(&survey.live);
             (self.progressed_at, self.round_index) = (now, 0);
             self.lacking_since.take_if(|_| self.lacking.is_clear());
@@ -155,11 +177,9 @@ impl PullState {
 
 /// Returns whether a relay is supplying what the node lacks, so that no volunteer is needed.
 pub fn is_repairing(now: Monotonic, peers: &Peers) -> bool {
-    peers.iter_working(now).any(|(_, peer)| {
-        peer.pull.is_progressing(now)
-            && (!peer.pull.has_defaulted(now)
-                || peer.pull.lacking_since < Some(peer.pull.progressed_at))
-    })
+    peers
+        .iter_working(now)
+        .any(|(_, peer)| peer.pull.is_progressing(now))
 }
 
 /// Returns whether a relay offers units and does not supply them, which no dead unit explains.
@@ -278,6 +298,9 @@ fn draw_requests(
             SYNC_DELAY
         };
     state.round_index = state.round_index.saturating_sub(1);
+    if pull.record_checksums.is_some() {
+        state.records_pulled_at = Some(now);
+    }
     if pull.requests_signatures {
         state.next_renewal_at = now + SIGNATURE_RENEWAL_INTERVAL;
     }

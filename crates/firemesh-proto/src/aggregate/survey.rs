@@ -6,6 +6,7 @@ use firemesh_types::{Monotonic, Slot, UnitId, UnitKind};
 use fixedbitset::FixedBitSet;
 
 use super::context::{Context, ms};
+use super::intake::Intake;
 use super::wire::announce::Digest;
 use super::wire::header::compute_mac;
 use crate::common::chains::Chains;
@@ -34,6 +35,9 @@ const NEAR_DRONE_DISTANCE_M: f64 = 1200.0;
 pub struct Survey {
     /// The units that are not overdue.
     pub live: FixedBitSet,
+    /// The units with an update that waits for its signature check. They count as live, so that
+    /// a slow processor does not look like a failed relay.
+    pub pending: FixedBitSet,
     /// The live units that a neighbour should have too.
     pub fresh: FixedBitSet,
     /// Units have recently become overdue, in a way that a lost uplink does not explain.
@@ -75,10 +79,11 @@ impl Survey {
         self.next_survey_at = Monotonic::default();
     }
 
-    pub fn refresh(&mut self, context: &Context) {
+    pub fn refresh(&mut self, context: &Context, intake: &Intake) {
         let now = context.time.now;
         if now >= self.next_survey_at {
             self.next_survey_at = now + SURVEY_INTERVAL;
+            intake.list_pending(&mut self.pending);
             self.survey_heads(context);
         }
         if now >= self.next_census_at {
@@ -131,6 +136,10 @@ impl Survey {
                 continue;
             }
             self.overdue_at[unit.to_index()] = time.now;
+            if self.pending.contains(unit.to_index()) {
+                self.live.insert(unit.to_index());
+                continue;
+            }
             let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
             if overdue_ms < to_ms(SEARCH_SPAN) {
                 overdue_count += 1;

@@ -16,6 +16,8 @@ pub enum RecordKind {
     Proof,
     HopKey,
     Perimeter,
+    /// A certificate that is not news to this node.
+    RosterCertificate,
 }
 
 /// A verified record in its encoded form.

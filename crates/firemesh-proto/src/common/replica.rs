@@ -339,9 +339,27 @@ impl Replica {
         } else if self.records.get(compute_record_id(bytes)).is_none() {
             let record =
                 Record::decode(bytes, self.get_incident()).map_err(|_| RecordError::Invalid)?;
-            self.insert_record(now, &record, outputs);
+            // Anyone can replay the roster, and spreading it again would only cost airtime.
+            if !self.is_certified(&record) {
+                self.insert_record(now, &record, outputs);
+            }
         }
         Ok(())
+    }
+
+    /// Adds a certificate from this node's roster to the record set. Call it only if a neighbour's
+    /// set holds it, because its roster did not; the two digests would differ for good otherwise.
+    pub fn adopt_certificate(&mut self, now: Monotonic, bytes: &[u8]) {
+        if self.records.get(compute_record_id(bytes)).is_none()
+            && Record::decode(bytes, self.get_incident())
+                .is_ok_and(|record| self.is_certified(&record))
+        {
+            self.insert_into_set(
+                now,
+                HeldRecord::new(RecordKind::RosterCertificate, bytes),
+                0,
+            );
+        }
     }
 
     /// Shows the updates from before the boot. Call it once the node holds what its neighbours hold.
@@ -441,6 +459,10 @@ impl Replica {
                 outputs,
             );
         }
+    }
+
+    fn is_certified(&self, record: &Record) -> bool {
+        matches!(record, Record::Certificate(certificate) if self.directory.get_certificate(certificate.key).is_some())
     }
 
     fn insert_record(&mut self, now: Monotonic, record: &Record, outputs: &mut Vec<Output>) {

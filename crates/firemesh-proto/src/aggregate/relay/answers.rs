@@ -230,7 +230,7 @@ impl Answers {
                 fragmenter.count_bytes(Lane::Live) < LANE_BYTES / 4
             }
             RecordKind::Proof => has_proof_budget,
-            RecordKind::HopKey | RecordKind::Perimeter => {
+            RecordKind::HopKey | RecordKind::Perimeter | RecordKind::RosterCertificate => {
                 fragmenter.count_bytes(Lane::Bulk) < LANE_BYTES
             }
         })?;
@@ -279,7 +279,7 @@ impl Answers {
         let is_due = |kind: RecordKind, rank: usize| match kind {
             RecordKind::Certificate | RecordKind::Revocation => rank <= other_rank,
             RecordKind::Proof => rank < other_rank,
-            RecordKind::HopKey | RecordKind::Perimeter => {
+            RecordKind::HopKey | RecordKind::Perimeter | RecordKind::RosterCertificate => {
                 rank < other_rank && fragmenter.count_bytes(Lane::Bulk) < LANE_BYTES
             }
         };

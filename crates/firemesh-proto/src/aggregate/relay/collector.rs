@@ -84,7 +84,7 @@ impl Collector {
     }
 
     pub fn note_queue_delay(&mut self, queue_delay: Duration) {
-        let poll_delay = (queue_delay.saturating_sub(ms(10)) * 6).min(ms(600));
+        let poll_delay = (queue_delay.saturating_sub(ms(8)) * 8).min(ms(600));
         self.poll_delay = (self.poll_delay * 7 + poll_delay) / 8;
     }
 
