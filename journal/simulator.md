@@ -67,3 +67,7 @@ On first contact, with one or two rogues in `demo-60` unless stated:
 The same `fork` by two random crews in `demo-60` was marked within 2.2 s, so one scenario for each
 behaviour would have missed it. The first 24 random scenarios failed 14 times. In 11 of those, updates
 were late as soon as the warm-up ended, in fleets of 82 nodes or more. `demo-60` had passed.
+
+Once origins took only verified bundles as confirmation, the first `blackhole` was no longer the strongest
+one. It had sent one stream, with bundles that listed its followers and could never be checked. It now
+sends its followers their real bundles, and everyone else frames without symbols.

@@ -1,26 +1,36 @@
 //! `blackhole`: a relay that claims to hold everything, acknowledges everything and forwards nothing.
+//!
+//! Its followers get a stream with their own bundles, which verify and so confirm their uplinks.
+//! Everyone else gets the same frames without any symbol.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use firemesh_log::{MAX_BUNDLE_MEMBERS, Update};
 use firemesh_proto::Output;
 use firemesh_proto::aggregate::wire::announce::Announce;
-use firemesh_proto::aggregate::wire::item::Item;
-use firemesh_proto::aggregate::wire::run::{Step, WireRun};
-use firemesh_types::{Report, UnitId};
+use firemesh_proto::aggregate::wire::header::Header;
+use firemesh_proto::aggregate::wire::item::{Item, LOCAL_HOP_COUNT};
+use firemesh_proto::aggregate::wire::stream_frame::{StreamFrame, compute_check};
+use firemesh_types::{FrameType, UnitId};
 use rand::Rng;
 
 use super::observer::{Observer, decode_announce};
 use super::rewriter::Rewriter;
+use crate::rogue::Audience;
 use crate::rogue::behavior::{Behavior, Context, IDLE_POLL_INTERVAL};
 
 const MAX_CLAIMED_NEIGHBOR_COUNT: usize = 32;
 
 pub struct Blackhole {
-    /// Half of all blackholes plead congestion, for which neighbours wait longer.
+    /// Half of all blackholes claim congestion, for which neighbours wait longer.
     claims_congestion: bool,
     observer: Observer,
     rewriter: Rewriter,
+    /// Every unit that has sent it an uplink, so the roster bounds it.
+    followers: BTreeSet<UnitId>,
+    /// The audience of the last frame with symbols.
+    served_units: BTreeSet<UnitId>,
+    last_empty_frame: Option<Vec<u8>>,
 }
 
 impl Blackhole {
@@ -29,6 +39,9 @@ impl Blackhole {
             claims_congestion: context.rng.random(),
             observer: Observer::default(),
             rewriter: Rewriter::default(),
+            followers: BTreeSet::new(),
+            served_units: BTreeSet::new(),
+            last_empty_frame: None,
         }
     }
 
@@ -60,6 +73,78 @@ impl Blackhole {
             state.follower_count = announce.digest.live.len() as u16;
         }
     }
+
+    /// Returns `None` unless `bytes` is a stream frame.
+    fn send_both_streams(
+        &mut self,
+        context: &mut Context,
+        bytes: &[u8],
+        frame_type: FrameType,
+    ) -> Option<()> {
+        let keep_own_bundle = |context: &mut Context, item: Item<'_>| match &item {
+            Item::Bundle {
+                hop_count: 0 | LOCAL_HOP_COUNT,
+                bundle,
+            } => {
+                self.followers
+                    .extend(bundle.members.iter().map(|(unit, _)| *unit));
+                vec![item.encode(context.get_slot())]
+            }
+            _ => Vec::new(),
+        };
+        let follower_frame = self
+            .rewriter
+            .rewrite_frame(context, bytes, keep_own_bundle)?;
+        let empty_frame = self.strip_symbol(context, bytes)?;
+        // A follower that has become a relay would pass the bundles on.
+        self.followers
+            .retain(|unit| !self.observer.relays.contains_key(unit));
+        // A unit that changes streams misses one frame, so that it never compares the two.
+        let staying: Vec<UnitId> = self
+            .followers
+            .intersection(&self.served_units)
+            .copied()
+            .collect();
+        let excluded = self.followers.union(&self.served_units).copied().collect();
+        context.aim_frame(
+            empty_frame,
+            frame_type,
+            Audience::Except(excluded),
+            Vec::new(),
+        );
+        if !staying.is_empty() {
+            context.aim_frame(
+                follower_frame,
+                frame_type,
+                Audience::Only(staying),
+                Vec::new(),
+            );
+        }
+        self.served_units.clone_from(&self.followers);
+        Some(())
+    }
+
+    /// Also notes the followers that the frame's poll names.
+    fn strip_symbol(&mut self, context: &Context, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (header, body) = Header::decode(bytes)?;
+        let mut frame = StreamFrame::decode(&header, body, context.get_unix_ms())?;
+        self.followers.extend(
+            frame
+                .poll
+                .iter()
+                .flat_map(|poll| poll.missing.iter().chain(&poll.joined)),
+        );
+        frame.symbol = None;
+        if let Some(last_frame) = &self.last_empty_frame {
+            frame.previous_check = compute_check(&frame.token, last_frame);
+        }
+        let signer = StreamFrame::split_signature(&header, bytes).map(|_| &*context.boot.identity);
+        Some(
+            self.last_empty_frame
+                .insert(frame.encode(header.sender, signer))
+                .clone(),
+        )
+    }
 }
 
 impl Behavior for Blackhole {
@@ -71,22 +156,14 @@ impl Behavior for Blackhole {
         let Output::Transmit { frame, frame_type } = &output else {
             return Some(output);
         };
-        let replacement = match decode_announce(context, frame) {
-            Some(mut announce) => {
-                self.exaggerate_announce(&mut announce);
-                Some(announce.encode(&context.boot.identity))
-            }
-            None => self
-                .rewriter
-                .rewrite_frame(context, frame, |context, item| {
-                    build_receipt(context, item).into_iter().collect()
-                }),
-        };
-        let Some(replacement) = replacement else {
-            return Some(output);
-        };
-        context.broadcast_frame(replacement, *frame_type);
-        None
+        if let Some(mut announce) = decode_announce(context, frame) {
+            self.exaggerate_announce(&mut announce);
+            context.broadcast_frame(announce.encode(&context.boot.identity), *frame_type);
+            return None;
+        }
+        self.send_both_streams(context, frame, *frame_type)
+            .is_none()
+            .then_some(output)
     }
 
     fn poll(&mut self, _context: &mut Context) -> Duration {
@@ -96,41 +173,4 @@ impl Behavior for Blackhole {
     fn is_relay(&self) -> bool {
         true
     }
-}
-
-/// Turns a bundle of the rogue's followers into one that lists them and holds none of their fixes.
-/// One member has a key that does not exist, so no receiver can ever prove the bundle invalid.
-fn build_receipt(context: &Context, item: Item<'_>) -> Option<Vec<u8>> {
-    let Item::Bundle {
-        hop_count: 0,
-        mut bundle,
-    } = item
-    else {
-        return None;
-    };
-    let own_unit = context.get_unit();
-    bundle.members.retain(|(unit, _)| *unit != own_unit);
-    bundle.members.truncate(MAX_BUNDLE_MEMBERS - 1);
-    for (_, run) in &mut bundle.members {
-        *run = WireRun {
-            start: None,
-            steps: [Step::Repeated].into_iter().collect(),
-        };
-    }
-    let update = Update {
-        slot: bundle.slot,
-        report: Report::default(),
-        previous: None,
-    };
-    let mut own_run = WireRun::new(&context.boot.identity.certificate, None, &[&update]);
-    own_run.start.as_mut()?.key_epoch += 1;
-    bundle.members.push((own_unit, own_run));
-    bundle.members.sort_by_key(|(unit, _)| *unit);
-    Some(
-        Item::Bundle {
-            hop_count: 0,
-            bundle,
-        }
-        .encode(context.get_slot()),
-    )
 }
