@@ -51,3 +51,10 @@ The daemon uses the nice value. `SCHED_IDLE` was slightly better here, but on a 
 other busy program would then all but stop verification, and a run should measure the daemon as it ships.
 Urgent checks have a second thread at the node's priority, because with one thread they would wait for a
 starved ordinary check.
+
+## A bug that starvation revealed
+
+In one saturated run, one node's ages were all 225 ms too large. The event loop read the clock once and
+then read the socket, to save a clock reading for each frame. A thread that lost the CPU between the two
+would stamp a GNSS epoch before its arrival, and the protocol trusts the earliest stamp. The clock is now
+read for each event, after the event has been read.

@@ -105,8 +105,10 @@ impl EventLoop {
     }
 
     fn receive_radio_events(&mut self) -> io::Result<()> {
-        let now = read_monotonic_clock();
         self.radio.receive(&mut |event| {
+            // Read after the event has arrived. The protocol relies on an epoch never being early,
+            // and this thread can lose the CPU at any point.
+            let now = read_monotonic_clock();
             let input = match event {
                 RadioEvent::Frame(frame) => {
                     self.heard_airtime.count_frame(frame);
