@@ -110,11 +110,11 @@ impl AggregateNode {
             return Err(DropReason::Stale);
         }
         self.survey.note_overheard(time.now, header.sender, false);
-        let relay = self.relay.as_mut().ok_or(DropReason::TagMismatch)?;
+        let relay = self.relay.as_mut().ok_or(DropReason::NotAddressed)?;
         context
             .get_receive_key(header.sender)
             .filter(|key| has_valid_tag(frame, key, slot))
-            .ok_or(DropReason::TagMismatch)?;
+            .ok_or(DropReason::NotAddressed)?;
         let uplink = Uplink::decode(header, body, time.slot).ok_or(DropReason::Malformed)?;
         if uplink.is_dependent {
             relay.note_dependent(time.now, header.sender);
@@ -124,7 +124,7 @@ impl AggregateNode {
 
     fn admit_pull(&mut self, header: &Header, frame: &[u8], body: &[u8]) -> Result<(), DropReason> {
         let (now_ms, context) = (self.context.time.unix_ms, &mut self.context);
-        let relay = self.relay.as_mut().ok_or(DropReason::TagMismatch)?;
+        let relay = self.relay.as_mut().ok_or(DropReason::NotAddressed)?;
         let time_ms = Pull::peek_time_ms(body, now_ms).ok_or(DropReason::Malformed)?;
         if time_ms.abs_diff(now_ms) > FRESHNESS_MS {
             return Err(DropReason::Stale);
@@ -132,7 +132,7 @@ impl AggregateNode {
         context
             .get_receive_key(header.sender)
             .filter(|key| has_valid_tag(frame, key, time_ms as u64))
-            .ok_or(DropReason::TagMismatch)?;
+            .ok_or(DropReason::NotAddressed)?;
         relay.handle_pull(
             context,
             header.sender,

@@ -77,10 +77,6 @@ impl Default for Announcer {
 }
 
 impl Announcer {
-    pub fn start_burst(&mut self) {
-        self.burst_count = BURST_COUNT;
-    }
-
     /// Makes a relay answer a neighbour that needs it.
     pub fn request_reply(&mut self, now: Monotonic, needs_tags: bool) {
         self.are_tags_requested |= needs_tags;
@@ -127,7 +123,11 @@ impl Announcer {
             .as_mut()
             .is_some_and(|relay| relay.take_state_change())
         {
-            self.start_burst();
+            self.burst_count = if inputs.peers.is_congested() {
+                BURST_COUNT / 2
+            } else {
+                BURST_COUNT
+            };
         }
         let is_repairing = is_repairing(now, inputs.peers);
         self.needy_budget.has_balance(now);
@@ -220,10 +220,15 @@ impl Announcer {
             {
                 // Each further relay in range makes it less likely that only a non-relay holds the units.
                 let relay_count = inputs.peers.iter_working(now).count().max(1) as f64;
-                let urgency = if is_withheld(now, inputs.peers) {
-                    0.25
-                } else {
-                    relay_count / 2.0
+                let urgency = match is_withheld(now, inputs.peers) {
+                    _ if inputs.peers.heard.values().any(|peer| {
+                        inputs.peers.is_busy(peer) && inputs.peers.is_audible(now, peer)
+                    }) =>
+                    {
+                        2.0 * relay_count
+                    }
+                    true => 0.4,
+                    false => relay_count / 2.0,
                 };
                 // A fleet that signs every fix leaves most of the channel free.
                 let share = if context.schedule.cadence == 1 {

@@ -21,7 +21,7 @@ use crate::common::records::RecordDigest;
 /// Rounds are counted in announces, at least this far apart, so that a volunteer's effect is heard
 /// before the next round and no sender can skip ahead.
 const ROUND_INTERVAL: Duration = ms(50);
-const MAX_ROUND_INDEX: u32 = 8;
+const MAX_ROUND_INDEX: u32 = 20;
 /// Crews wait this many rounds for a drone, which reaches further.
 const CREW_DELAY_ROUND_COUNT: u32 = 4;
 /// One unit can keep this many relays working for it, and one more after a long need.
@@ -34,6 +34,10 @@ const CHRONIC_ROUND_RATE_HZ: f64 = 1.0;
 const USUAL_PEER_COUNT: usize = 12;
 const COLD_START: Duration = ms(3000);
 const COLD_START_ROUND: Duration = ms(100);
+const COLD_START_CALLER_COUNT: usize = 8;
+const COLD_START_MAX_COUNT: f64 = 2.0;
+const VICTIM_CONTENDER_COUNT: usize = 8;
+const MANY_DRONES_COUNT: usize = 4;
 const MAX_NEED_COUNT: usize = 64;
 const MIN_HOLD: Duration = ms(1500);
 const MAX_HOLD: Duration = ms(120_000);
@@ -169,51 +173,67 @@ impl Election {
         if peers.is_congested() && (lack != Lack::Relay || is_heard || is_saturated) {
             return false;
         }
-        let Some((mut round_index, age)) = self.advance_round(now, peers, sender, lack) else {
+        let Some((round_index, age)) = self.advance_round(now, peers, sender, lack) else {
             return false;
         };
-        let mut initial_count = 0.7;
-        let mut crew_delay = if survey.drone_neighbour_count > 0 {
-            CREW_DELAY_ROUND_COUNT
+        let is_drone = context.replica.identity.certificate.kind == UnitKind::Drone;
+        let mut contender_count = 1 + if is_drone {
+            survey.drone_neighbour_count
         } else {
-            0
+            survey.crew_neighbour_count
         };
-        match lack {
-            // At a cold start there is time to prefer the nodes that hear the most callers.
-            Lack::Relay if context.replica.get_uptime(now) < COLD_START => {
-                let caller_share =
-                    (survey.count_callers(now) as f64 / survey.live.len() as f64 * 3.0).min(1.0);
-                (round_index, initial_count) = (
-                    (age.as_millis() / COLD_START_ROUND.as_millis()) as u32,
-                    0.05 * caller_share.powi(3),
-                );
-                self.needs.iter_mut().for_each(|need| need.round_index = 0);
-            }
+        let delay = if is_drone || survey.drone_neighbour_count == 0 {
+            0
+        } else {
+            CREW_DELAY_ROUND_COUNT
+        };
+        let round_index = match lack {
             // A censor shows its victim's updates to the victim alone.
             Lack::Unit(unit) if unit == context.get_own_unit() && age > ms(250) => {
-                (round_index, crew_delay) = (round_index + 1, 0)
+                contender_count = contender_count.min(VICTIM_CONTENDER_COUNT);
+                Some(round_index)
             }
             // Relays announce these seldom, so each announce counts twice.
-            Lack::Records(_) | Lack::SilentHead(_) => {
-                (round_index, crew_delay) = (2 * round_index, crew_delay / 2)
-            }
-            _ => {}
-        }
-        let (contender_count, delay) = match context.replica.identity.certificate.kind {
-            _ if lack == Lack::Unit(context.get_own_unit()) && crew_delay == 0 => (5, 0),
-            UnitKind::Drone => (survey.drone_neighbour_count + 1, 0),
-            UnitKind::Crew => (survey.crew_neighbour_count + 1, crew_delay),
+            Lack::Records(_) | Lack::SilentHead(_) => (2 * round_index).checked_sub(delay),
+            _ => round_index.checked_sub(delay),
         };
+        let Some(mut expected_count) = round_index.map(compute_volunteer_count) else {
+            return false;
+        };
+        let is_cold_start = context.replica.get_uptime(now) < COLD_START;
+        if delay > 0 && is_cold_start {
+            self.needs.iter_mut().for_each(|need| need.round_index = 0);
+            return false;
+        }
+        if delay > 0
+            && survey.drone_neighbour_count >= MANY_DRONES_COUNT
+            && lack != Lack::Unit(context.get_own_unit())
+        {
+            // The neighbour is then likely to hear a drone too.
+            expected_count /= 6.0;
+        }
+        let caller_count = survey.count_callers(now);
+        if lack == Lack::Relay && is_cold_start && caller_count > COLD_START_CALLER_COUNT {
+            // At a cold start there is time to prefer the nodes that hear the most callers.
+            let caller_share = (caller_count as f64 / survey.live.len() as f64 * 3.0).min(1.0);
+            let growth = 2.5f64.powf(age.div_duration_f64(COLD_START_ROUND));
+            expected_count = (0.05 * caller_share.powi(3) * growth).min(COLD_START_MAX_COUNT);
+            self.needs
+                .iter_mut()
+                .for_each(|need| need.round_index = need.round_index.min(1));
+        }
         let crowding = peers.heard.len().saturating_sub(USUAL_PEER_COUNT).min(30) / 2;
-        round_index.checked_sub(delay).is_some_and(|round_index| {
-            context.win_contention(round_index, initial_count, contender_count << crowding)
-        })
+        context.win_contention(0, expected_count, contender_count << crowding)
     }
 
     /// A new relay may meet the needs, so the rounds fall back.
     pub fn note_new_relay(&mut self) {
         for need in &mut self.needs {
-            need.round_index = need.round_index.saturating_sub(3);
+            need.round_index = need
+                .round_index
+                .saturating_sub(3)
+                .min(CREW_DELAY_ROUND_COUNT + 1)
+                / 2;
         }
     }
 
@@ -246,17 +266,20 @@ impl Election {
             .entry(sender)
             .or_insert(Budget::new(CHRONIC_ROUND_RATE_HZ, MAX_ROUND_COUNT));
         let max_sponsored_count = match budget.has_balance(now) {
-            false => 0,
-            true if budget.get_spent() > MAX_ROUND_COUNT * 0.75 => 1,
+            false => 1,
             true => MAX_SPONSORED_COUNT + usize::from(age > delay + LONG_NEED),
         };
-        if peers
+        let sponsored_count = peers
             .iter_working(now)
             .filter(|(_, peer)| peer.state.sponsor == Some(sender))
-            .count()
-            >= max_sponsored_count
-        {
-            budget.charge(if budget.is_positive() { 1.0 } else { 0.0 });
+            .count();
+        // Only a need that outlasts a volunteer is held against the sender.
+        budget.charge(if sponsored_count > 0 && budget.is_positive() {
+            1.0
+        } else {
+            0.0
+        });
+        if sponsored_count >= max_sponsored_count {
             return None;
         }
         if index.is_none() && self.needs.len() < MAX_NEED_COUNT {
@@ -273,7 +296,6 @@ impl Election {
         if age < delay || now - need.round_at < ROUND_INTERVAL {
             return None;
         }
-        budget.charge(1.0);
         let round_index = need.round_index;
         (need.round_at, need.round_index) = (now, MAX_ROUND_INDEX.min(round_index + 1));
         Some((round_index, age))
@@ -354,4 +376,12 @@ fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool
 /// Returns whether one more relay would do more harm than any errand is worth.
 pub fn is_crowded(peers: &Peers) -> bool {
     peers.is_congested() || peers.heard.len() > USUAL_PEER_COUNT + 4
+}
+
+/// How many nodes would volunteer in a round if every neighbour could meet the need. It rises fast
+/// at first and then slowly, because each needless relay costs about 2% of the channel.
+fn compute_volunteer_count(round_index: u32) -> f64 {
+    let fast_round_count = round_index.min(2);
+    0.8 * 2.2f64.powi(fast_round_count as i32)
+        * 1.35f64.powi((round_index - fast_round_count) as i32)
 }

@@ -11,17 +11,18 @@ use rand::Rng;
 
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, ms};
+use super::hints::Hints;
 use super::survey::get_head_slot;
 use super::unshared::Unshared;
 use super::wire::bundle::{ResolveError, Resolver, WireBundle};
 use super::wire::item::MAX_HOP_COUNT;
-use super::wire::pull::{MAX_LIST_LENGTH, Pull};
+use super::wire::pull::{MAX_LIST_LENGTH, MAX_MEMBER_COUNT, Pull};
 use crate::Output;
 use crate::common::chains::Held;
 use crate::common::replica::Replica;
 
 const SEEN_LIFETIME: Duration = ms(1500);
-const BLOCKED_LIFETIME: Duration = ms(2000);
+const BLOCKED_LIFETIME: Duration = ms(3000);
 const SWEEP_INTERVAL: Duration = ms(250);
 const MAX_PENDING_AGE_MS: i64 = 1500;
 const MAX_BLOCKED_COUNT: usize = 256;
@@ -68,6 +69,8 @@ pub enum Finding {
 pub struct Intake {
     pub findings: Vec<Finding>,
     pub unshared: Unshared,
+    pub hints: Hints,
+    has_new_hints: bool,
     queued: Vec<(Bundle, Entry)>,
     flush_at: Option<Monotonic>,
     in_flight: BTreeMap<u64, Vec<Entry>>,
@@ -100,7 +103,8 @@ struct Blocked {
     supply: Supply,
     since: Monotonic,
     has_failed: bool,
-    needs_explicit: bool,
+    /// The members whose explicit form it needs.
+    stuck_units: Vec<UnitId>,
     missing_keys: Vec<KeyId>,
 }
 
@@ -192,12 +196,19 @@ impl Intake {
             .iter()
             .filter(|blocked| blocked.supply.relay == relay)
         {
-            if blocked.needs_explicit {
+            pull.members.extend(
+                blocked
+                    .stuck_units
+                    .iter()
+                    .map(|unit| (*unit, blocked.wire.slot)),
+            );
+            if blocked.has_failed {
                 pull.bundles
                     .push((blocked.wire.members[0].0, blocked.wire.slot));
             }
             pull.certificates.extend(&blocked.missing_keys);
         }
+        pull.members.truncate(MAX_MEMBER_COUNT);
         pull.certificates.sort();
         pull.certificates.dedup();
         pull.certificates.truncate(MAX_LIST_LENGTH);
@@ -209,6 +220,10 @@ impl Intake {
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
             self.remove_expired(now);
+            self.hints.remove_expired(context.time.slot);
+        }
+        if std::mem::take(&mut self.has_new_hints) {
+            self.retry_blocked(context);
         }
         // One job at a time: whatever arrives meanwhile shares the next one.
         if self.in_flight.is_empty()
@@ -272,6 +287,7 @@ impl Intake {
 
     /// An implicit bundle also fails when a member has forked, so the relay may first explain it.
     fn handle_failure(&mut self, now: Monotonic, wire: Option<WireBundle>, supply: Supply) {
+        self.hints.remove_relay(supply.relay);
         let is_open_failure =
             |blocked: &&Blocked| blocked.has_failed && blocked.supply.relay == supply.relay;
         match wire.filter(|_| {
@@ -282,7 +298,7 @@ impl Intake {
                 supply,
                 since: now,
                 has_failed: true,
-                needs_explicit: true,
+                stuck_units: Vec::new(),
                 missing_keys: Vec::new(),
             }),
             None => self.findings.push(Finding::Corrupt(supply)),
@@ -304,7 +320,8 @@ impl Intake {
                 .iter()
                 .any(|(unit, _)| get_head_slot(&replica.chains, *unit) < wire.slot)
         };
-        let bundle = match wire.resolve(replica) {
+        let resolution = wire.resolve(&self.hints.get_resolver(replica, supply.relay));
+        let bundle = match resolution {
             Ok(bundle) => bundle,
             Err(ResolveError::Invalid) => {
                 let is_self_contained = wire.is_self_contained();
@@ -313,16 +330,35 @@ impl Intake {
             }
             Err(ResolveError::Missing { bases, keys }) => {
                 if has_newer_head() {
-                    // A predecessor behind the head will not come with newer heads.
-                    let needs_explicit = bases.iter().any(|(unit, slot)| get_head_slot(&replica.chains, *unit) >= *slot)
-// The node's own bundle shows whether its relay works, so it does not wait its turn.
-|| supply.hop_count == 0 && wire.members.iter().any(|(unit, _)| *unit == context.get_own_unit());
+                    self.has_new_hints |= self.hints.add_members(replica, supply.relay, &wire);
+                    // A predecessor behind the head will not come with newer heads. The node's own
+                    // bundle shows whether its relay works, so it does not wait its turn either.
+                    let is_own = supply.hop_count == 0
+                        && wire
+                            .members
+                            .iter()
+                            .any(|(unit, _)| *unit == context.get_own_unit());
+                    let is_stuck = |(unit, slot): &(UnitId, Slot)| {
+                        get_head_slot(&replica.chains, *unit)
+                            .max(self.hints.get_newest_slot(supply.relay, *unit))
+                            >= *slot
+                            || is_own && bases.len() <= MAX_MEMBER_COUNT
+                    };
+                    // An older bundle is not worth it: the members' next ones do without it.
+                    let is_current = wire.slot + Slot::from(context.schedule.max_cadence)
+                        > context.time.slot
+                        || wire.slot + MAX_BASE_DISTANCE < context.time.slot;
+                    let stuck_units = bases
+                        .iter()
+                        .filter(|base| is_current && is_stuck(base))
+                        .map(|(unit, _)| *unit)
+                        .collect();
                     self.block(Blocked {
                         wire,
                         supply,
                         since,
                         has_failed: false,
-                        needs_explicit,
+                        stuck_units,
                         missing_keys: keys,
                     });
                 }

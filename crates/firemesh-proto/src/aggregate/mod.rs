@@ -12,6 +12,7 @@ mod announcer;
 mod bundle_encoder;
 mod context;
 mod election;
+mod hints;
 mod history;
 mod intake;
 mod introduction;

@@ -155,7 +155,7 @@ impl AggregateNode {
                     self.peers.note_supply(context.time.now, relay);
                 }
             }
-            item @ (Item::Record(record) | Item::Proof(record)) => {
+            item @ (Item::Record(record) | Item::Certificate(record) | Item::Proof(record)) => {
                 let result = context.replica.add_held_record(
                     context.time.now,
                     matches!(item, Item::Proof(_)),
@@ -165,11 +165,12 @@ impl AggregateNode {
                 if result == Err(RecordError::Invalid) {
                     return None;
                 }
-                if self
-                    .peers
-                    .heard
-                    .get(&relay)
-                    .is_some_and(|peer| peer.pull.has_pulled_records(context.time.now))
+                if matches!(item, Item::Record(_))
+                    && self
+                        .peers
+                        .heard
+                        .get(&relay)
+                        .is_some_and(|peer| peer.pull.has_pulled_records(context.time.now))
                 {
                     context.replica.adopt_certificate(context.time.now, record);
                 }
@@ -228,7 +229,7 @@ impl AggregateNode {
             self.origin.check_digest(context, &mut self.peers, sender);
         }
         if self.relay.is_some() {
-            if lack.is_some() && !is_known_to_sender {
+            if lack.is_some() && !is_known_to_sender && (!self.peers.is_congested() || has_tags) {
                 self.announcer.request_reply(now, has_tags);
             }
         } else if context
@@ -441,7 +442,7 @@ impl AggregateNode {
 
     fn poll_parts(&mut self) {
         let now = self.context.time.now;
-        self.peers.remove_silent(now);
+        self.peers.refresh(now);
         self.spread_new_records();
         self.survey.refresh(&self.context, &self.intake);
         if self.relay.as_mut().is_some_and(|relay| {

@@ -22,6 +22,8 @@ const REJOIN_DELAY: Duration = ms(370);
 const CONFIRMATION_TIMEOUT: Duration = ms(650);
 /// Time to fetch what a bundle waits for, and to verify it.
 const RECEIPT_ALLOWANCE: Duration = ms(1500);
+/// After a cold start, every relay is busy with every unit's explicit form.
+const START_SPAN: Duration = ms(4300);
 const BUSY_ALLOWANCE: Duration = ms(500);
 const DELIVERY_SPAN: Duration = ms(900);
 /// A poll that seems older than the last uplink counts after this long, because clocks differ.
@@ -379,6 +381,7 @@ impl Origin {
             now - peer.supplied_at < DELIVERY_SPAN || context.replica.picture.is_holding_back();
         let is_busy = peers.is_busy(peer);
         let allowance = match (has_receipt && is_delivering, is_busy && is_delivering) {
+            _ if context.replica.get_uptime(now) < START_SPAN => RECEIPT_ALLOWANCE * 2,
             (true, _) => RECEIPT_ALLOWANCE,
             (false, true) => BUSY_ALLOWANCE,
             (false, false) => Duration::ZERO,

@@ -16,7 +16,7 @@ use crate::common::bits::expand_truncated;
 use crate::common::drops::DropReason;
 
 /// How far back a new listener starts, which is about half a second of data.
-const JOIN_SYMBOL_COUNT: u64 = 6;
+const JOIN_SYMBOL_COUNT: u64 = 4;
 /// How long a gap may hold up a stream, with and without the right to ask for repair.
 const SUBSCRIBED_STALL_LIMIT: Duration = ms(1200);
 const OVERHEARD_STALL_LIMIT: Duration = ms(250);
@@ -211,6 +211,9 @@ impl Peer {
         let mut items = Vec::new();
         loop {
             if std::mem::take(&mut has_gap) {
+                if is_subscribed {
+                    tracing::trace!(relay = %self.anchor.relay, "gap in a subscribed stream");
+                }
                 self.reassembler = Reassembler::default();
             }
             while let Some(symbol) = decoder.pop_symbol() {

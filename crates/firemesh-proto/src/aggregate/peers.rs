@@ -17,6 +17,7 @@ const SILENCE_LIMIT: Duration = ms(300);
 const BLACKOUT_LIMIT: Duration = ms(650);
 /// The most that one gap between frames adds to the activity clock.
 const MAX_ACTIVITY_STEP: Duration = ms(60);
+const CONGESTION_ALLOWANCE: Duration = ms(400);
 const BUSY_SPAN: Duration = ms(450);
 pub const SHUN_DURATION: Duration = ms(60_000);
 
@@ -29,6 +30,7 @@ pub struct Peers {
     /// Runs only while frames arrive, so that a jamming burst does not look like a dead relay.
     activity: Duration,
     active_at: Monotonic,
+    is_congested: bool,
 }
 
 impl Peers {
@@ -83,13 +85,27 @@ impl Peers {
         is_new
     }
 
-    pub fn remove_silent(&mut self, now: Monotonic) {
+    /// Forgets silent relays and judges congestion anew.
+    pub fn refresh(&mut self, now: Monotonic) {
+        // A dead relay is not idle either, but it is not heard.
+        let is_busy = |peer: &&Peer| {
+            self.is_busy(peer)
+                && (peer.state.is_congested
+                    || peer.heard_at_activity > peer.idle_at_activity + BUSY_SPAN / 2)
+                && now - peer.heard_at < BLACKOUT_LIMIT
+        };
+        self.is_congested =
+            self.heard.values().filter(is_busy).count() * 2 >= self.heard.len().max(3);
         self.heard
             .retain(|_, peer| now - peer.heard_at < PEER_TIMEOUT + get_queueing_allowance(peer));
     }
 
     pub fn is_audible(&self, now: Monotonic, peer: &Peer) -> bool {
-        let allowance = get_queueing_allowance(peer);
+        let allowance = get_queueing_allowance(peer).max(if self.is_congested {
+            CONGESTION_ALLOWANCE
+        } else {
+            Duration::ZERO
+        });
         self.activity - peer.heard_at_activity < SILENCE_LIMIT + allowance
             && now - peer.heard_at < BLACKOUT_LIMIT + allowance
     }
@@ -114,12 +130,7 @@ impl Peers {
     /// Returns whether most relays in range are busy, and two at least, since one alone may lie.
     /// Delay then proves nothing against any of them, and every reaction to it would add load.
     pub fn is_congested(&self) -> bool {
-        self.heard
-            .values()
-            .filter(|peer| self.is_busy(peer))
-            .count()
-            * 2
-            >= self.heard.len().max(3)
+        self.is_congested
     }
 
     pub fn note_idle(&mut self, unit: UnitId) {

@@ -271,7 +271,15 @@ fn draw_requests(
     {
         return None;
     }
-    let pull = make_requests(context, unit, peer, inputs, suppliers);
+    let mut pull = make_requests(context, unit, peer, inputs, suppliers);
+    if peer.make_nack().is_some() && is_subscribed(now, unit, peer, inputs) {
+        // What the node lacks may be in the symbols that it has not decoded yet.
+        pull.heads.clear();
+        pull.members.clear();
+        if pull == Pull::default() {
+            return None;
+        }
+    }
     let state = &mut peer.pull;
     let was_idle = std::mem::take(&mut state.was_relay_idle);
     state.next_round_at = now + ROUND_INTERVAL;
@@ -304,8 +312,12 @@ fn draw_requests(
     if pull.requests_signatures {
         state.next_renewal_at = now + SIGNATURE_RENEWAL_INTERVAL;
     }
-    if !pull.heads.is_empty() || !pull.bundles.is_empty() || pull.record_checksums.is_some() {
-        tracing::trace!(relay = %unit, head_count = pull.heads.len(), bundle_count = pull.bundles.len(), "pull");
+    if !pull.heads.is_empty()
+        || !pull.bundles.is_empty()
+        || !pull.members.is_empty()
+        || pull.record_checksums.is_some()
+    {
+        tracing::trace!(relay = %unit, head_count = pull.heads.len(), member_count = pull.members.len(),  "pull");
         state.heads_pulled_at = now;
         peer.subscribe(now);
     }
@@ -418,8 +430,14 @@ fn make_requests(
     {
         // A bundle resolves only as a whole, so units that fell behind since then are listed too.
         let offered = peer.announce.digest.live.difference(&inputs.survey.live);
+        let with_hint = |(member, slot): (UnitId, Slot)| {
+            (
+                member,
+                slot.max(inputs.intake.hints.get_newest_slot(unit, member)),
+            )
+        };
         pull.heads
-            .extend(offered.map(|index| with_head(UnitId(index as u16))));
+            .extend(offered.map(|index| with_hint(with_head(UnitId(index as u16)))));
     } else if is_due(state.silent_heads_since, SYNC_DELAY, suppliers.silent_heads)
         && suppliers.heads.is_none_or(|supplier| supplier != unit)
     {
@@ -446,7 +464,7 @@ fn make_requests(
 /// Keeps the part of `heads` that fits a frame. It starts at a moving offset, so that units which
 /// the relay lacks too cannot crowd out the others.
 fn limit_heads(context: &Context, heads: &mut Vec<(UnitId, Slot)>) {
-    const OTHER_FIELD_BYTES: usize = 200;
+    const OTHER_FIELD_BYTES: usize = 300;
     let mut bits_left = usize::from(context.radio.max_frame_bytes)
         .saturating_sub(OTHER_FIELD_BYTES)
         .max(40)

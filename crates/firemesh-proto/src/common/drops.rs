@@ -12,8 +12,8 @@ pub enum DropReason {
     UnknownSender,
     Stale,
     Duplicate,
-    /// Addressed to another node, or forged: the pairwise tag cannot tell the two apart.
-    TagMismatch,
+    /// The pairwise tag is not for this node. That is normal: a radio overhears its neighbours.
+    NotAddressed,
     BadToken,
     OverBudget,
     BadSignature,

@@ -120,6 +120,10 @@ pub fn encode_greedy_pull(
             .map(|&unit| (unit, slot.saturating_sub(6)))
             .collect(),
         certificates: units.iter().map(|&unit| KeyId { unit, epoch: 0 }).collect(),
+        members: units
+            .iter()
+            .map(|&unit| (unit, slot.saturating_sub(4)))
+            .collect(),
         record_checksums: Some(context.rng.random()),
     };
     Some(pull.encode(context.get_unit(), &send_key))

@@ -1,6 +1,6 @@
 //! What neighbours have pulled, and the records to spread. One broadcast answer serves everyone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use firemesh_log::{Record, Run, VerifiedBundle};
@@ -19,8 +19,6 @@ use crate::common::records::{HeldRecord, RecordKind};
 /// Shares of the channel for one relay, before coding. A dozen relays may answer at once.
 const ANSWER_SHARE: f64 = 0.018;
 const PROOF_SHARE: f64 = 0.008;
-/// Up to this gap, the missed updates are cheaper than an explicit head.
-const MAX_CATCH_UP_SLOTS: Slot = 8;
 /// A request that arrives this soon after its answer was made before the answer arrived.
 const REPEAT_GUARD: Duration = ms(450);
 /// A bundle that arrived this recently is still on its way through the stream.
@@ -38,12 +36,14 @@ pub struct Answers {
     heads: BTreeMap<UnitId, HeadRequest>,
     /// When each unit was last answered for, and from which head.
     answered: BTreeMap<UnitId, (Monotonic, Slot)>,
-    /// Each with its rank.
-    bundles: Vec<(VerifiedBundle, usize)>,
+    bundles: Vec<BundleRequest>,
     new_records: BTreeMap<(RecordKind, u64), HeldRecord>,
     requested_records: BTreeMap<(RecordKind, u64), (HeldRecord, usize)>,
     /// Ids of the bundles and records that were sent within the repeat guard.
     recent_ids: BTreeMap<u64, Monotonic>,
+    /// The units and bundles whose answers are in the lane.
+    queued_units: Vec<UnitId>,
+    queued_ids: Vec<u64>,
     answer_budget: Budget,
     proof_budget: Budget,
 }
@@ -55,6 +55,13 @@ struct HeadRequest {
     /// The head that the requester holds.
     slot: Slot,
     rank: usize,
+}
+
+struct BundleRequest {
+    bundle: VerifiedBundle,
+    rank: usize,
+    /// The members to send in their explicit form.
+    units: BTreeSet<UnitId>,
 }
 
 impl Answers {
@@ -73,6 +80,8 @@ impl Answers {
             new_records: BTreeMap::new(),
             requested_records: BTreeMap::new(),
             recent_ids: BTreeMap::new(),
+            queued_units: Vec::new(),
+            queued_ids: Vec::new(),
             answer_budget: Budget::new(
                 answer_rate.min(catch_up_rate),
                 answer_rate.min(2.0 * catch_up_rate),
@@ -102,28 +111,56 @@ impl Answers {
         if is_new { record.bytes.len() } else { 0 }
     }
 
+    /// Queues a bundle with `unit` in its explicit form, or with all members so if there is none.
     /// Returns the bytes that this adds.
-    pub fn push_bundle(&mut self, bundle: VerifiedBundle, rank: usize) -> usize {
-        if let Some((_, held_rank)) = self
+    pub fn push_bundle(
+        &mut self,
+        bundle: &VerifiedBundle,
+        unit: Option<UnitId>,
+        rank: usize,
+    ) -> usize {
+        if self.recent_ids.contains_key(&get_short_id(bundle)) {
+            return 0;
+        }
+        let index = self
             .bundles
-            .iter_mut()
-            .find(|(queued, _)| queued.id() == bundle.id())
-        {
-            *held_rank = rank.min(*held_rank);
-            return 0;
-        }
-        if self.recent_ids.contains_key(&get_short_id(&bundle)) {
-            return 0;
-        }
-        let byte_count = HEAD_BYTES * bundle.runs().len();
-        self.bundles.push((bundle, rank));
-        self.bundles.sort_by_key(|(_, rank)| *rank);
+            .iter()
+            .position(|request| request.bundle.id() == bundle.id())
+            .unwrap_or_else(|| {
+                self.bundles.push(BundleRequest {
+                    bundle: bundle.clone(),
+                    rank,
+                    units: BTreeSet::new(),
+                });
+                self.bundles.len() - 1
+            });
+        let request = &mut self.bundles[index];
+        let unit_count = request.units.len();
+        let members = bundle.runs().iter().map(|run| run.certificate.key.unit);
+        request
+            .units
+            .extend(members.filter(|member| unit.is_none_or(|unit| unit == *member)));
+        request.rank = request.rank.min(rank);
+        let byte_count = HEAD_BYTES * (request.units.len() - unit_count)
+            + if unit_count == 0 {
+                3 * bundle.runs().len()
+            } else {
+                0
+            };
+        self.bundles.sort_by_key(|request| request.rank);
         self.bundles.truncate(MAX_BUNDLE_REQUEST_COUNT);
         byte_count
     }
 
-    /// Returns about how many bytes the pull adds to the answers. `spent_bytes` is the requester's.
-    pub fn add_requests(&mut self, context: &Context, pull: &Pull, spent_bytes: usize) -> usize {
+    /// Returns about how many bytes the pull adds to the answers. `spent_bytes` is the requester's,
+    /// and `backlog` is how long the live lane has not been empty.
+    pub fn add_requests(
+        &mut self,
+        context: &Context,
+        pull: &Pull,
+        spent_bytes: usize,
+        backlog: Duration,
+    ) -> usize {
         let (now, replica) = (context.time.now, &context.replica);
         let mut byte_count = 0;
         let base_rank = spent_bytes / RANK_STEP_BYTES;
@@ -136,12 +173,11 @@ impl Answers {
             else {
                 continue;
             };
-            let is_in_transit = now - head.received_at < TRANSIT_GUARD
-                && head.slot <= slot + Slot::from(context.schedule.cadence);
-            let is_repeat = self
-                .answered
-                .get(unit)
-                .is_some_and(|(at, from_slot)| now - *at < REPEAT_GUARD && from_slot <= slot);
+            let is_in_transit = now - head.received_at < TRANSIT_GUARD + backlog
+                && head.slot <= slot + Slot::from(head.run_length.max(context.schedule.cadence));
+            let is_repeat = self.answered.get(unit).is_some_and(|(at, from_slot)| {
+                now - *at < REPEAT_GUARD + backlog.min(REPEAT_GUARD) && from_slot <= slot
+            });
             if !is_in_transit && !is_repeat {
                 byte_count += if self.heads.contains_key(unit) {
                     0
@@ -157,13 +193,16 @@ impl Answers {
                 }
             }
         }
-        for (unit, slot) in &pull.bundles {
-            if let Some(held) = replica
-                .chains
-                .get(*unit, *slot)
-                .or_else(|| replica.chains.get_tip(*unit, *slot))
-            {
-                byte_count += self.push_bundle(held.bundle.clone(), base_rank);
+        for (entries, is_whole) in [(&pull.bundles, true), (&pull.members, false)] {
+            for (unit, slot) in entries {
+                if let Some(held) = replica
+                    .chains
+                    .get(*unit, *slot)
+                    .or_else(|| replica.chains.get_tip(*unit, *slot))
+                {
+                    byte_count +=
+                        self.push_bundle(&held.bundle, (!is_whole).then_some(*unit), base_rank);
+                }
             }
         }
         for certificate in pull
@@ -209,6 +248,17 @@ impl Answers {
                 },
             );
         }
+        // An answer counts as given from when its last byte has left the lane.
+        if fragmenter.count_bytes(Lane::Answer) > 0 {
+            for unit in &self.queued_units {
+                self.answered.entry(*unit).and_modify(|(at, _)| *at = now);
+            }
+            self.recent_ids
+                .extend(self.queued_ids.iter().map(|id| (*id, now)));
+            return;
+        }
+        self.queued_units.clear();
+        self.queued_ids.clear();
         while fragmenter.count_bytes(Lane::Answer) < LANE_BYTES
             && self.answer_budget.has_balance(now)
         {
@@ -252,10 +302,12 @@ impl Answers {
         record: &HeldRecord,
         lane: Lane,
     ) {
-        let item = if record.kind == RecordKind::Proof {
-            Item::Proof(&record.bytes)
-        } else {
-            Item::Record(&record.bytes)
+        let item = match record.kind {
+            RecordKind::Proof => Item::Proof(&record.bytes),
+            RecordKind::Certificate if context.replica.records.get(record.id).is_none() => {
+                Item::Certificate(&record.bytes)
+            }
+            _ => Item::Record(&record.bytes),
         };
         self.recent_ids.insert(record.id, context.time.now);
         fragmenter.push_item(
@@ -274,7 +326,7 @@ impl Answers {
             .heads
             .values()
             .map(|request| request.rank)
-            .chain(self.bundles.iter().map(|(_, rank)| *rank));
+            .chain(self.bundles.iter().map(|request| request.rank));
         let other_rank = other_ranks.min().unwrap_or(usize::MAX);
         let is_due = |kind: RecordKind, rank: usize| match kind {
             RecordKind::Certificate | RecordKind::Revocation => rank <= other_rank,
@@ -303,16 +355,18 @@ impl Answers {
         context: &mut Context,
         fragmenter: &mut Fragmenter,
     ) -> Option<usize> {
-        let rank = self.bundles.first()?.1;
+        let rank = self.bundles.first()?.rank;
         if self.heads.values().any(|request| request.rank < rank) {
             return None;
         }
-        let (bundle, _) = self.bundles.remove(0);
-        self.note_answered(context.time.now, &bundle);
+        let BundleRequest { bundle, units, .. } = self.bundles.remove(0);
         self.recent_ids
             .insert(get_short_id(&bundle), context.time.now);
+        self.queued_ids.push(get_short_id(&bundle));
         // The bundle's own slot as the current one keeps every run whole.
-        let wire = encode_bundle(&context.replica, bundle.slot(), &bundle, |_| None)?;
+        let wire = encode_bundle(&context.replica, bundle.slot(), &bundle, |run| {
+            (!units.contains(&run.certificate.key.unit)).then_some(bundle.slot())
+        })?;
         Some(push_bundle_item(
             context,
             fragmenter,
@@ -323,21 +377,14 @@ impl Answers {
         ))
     }
 
-    /// Sends one bundle towards the requested heads: live units before silent ones.
+    /// Sends the newest bundle of a requested unit, live units before silent ones. Its runs reach
+    /// back to the requester's heads, so no older bundle is sent again.
     fn answer_head(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) -> Option<usize> {
         let (replica, current_slot) = (&context.replica, context.time.slot);
         self.heads
             .retain(|unit, request| get_head_slot(&replica.chains, *unit) > request.slot);
-        let find_next = |unit: UnitId, slot: Slot| {
-            let is_recent = slot + MAX_CATCH_UP_SLOTS >= current_slot;
-            replica
-                .chains
-                .get(unit, slot + 1)
-                .filter(|held| is_recent && held.bundle.slot() > slot)
-                .or_else(|| replica.chains.get_newest(unit))
-        };
         let next_bundles = self.heads.iter().filter_map(|(unit, request)| {
-            Some((&find_next(*unit, request.slot)?.bundle, request.rank))
+            Some((&replica.chains.get_newest(*unit)?.bundle, request.rank))
         });
         let is_silent = |bundle: &VerifiedBundle| bundle.slot() + MAX_BASE_DISTANCE < current_slot;
         let bundle = next_bundles
@@ -370,6 +417,7 @@ impl Answers {
                 .get_mut(&unit)
                 .filter(|request| request.slot < bundle.slot())
             {
+                self.queued_units.push(unit);
                 let from_slot = std::mem::replace(&mut request.slot, bundle.slot());
                 let answered = self.answered.entry(unit).or_insert((now, from_slot));
                 let is_continued = now - answered.0 < REPEAT_GUARD;

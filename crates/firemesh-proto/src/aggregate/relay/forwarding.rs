@@ -78,6 +78,10 @@ impl Forwarding {
         self.is_backlogged
     }
 
+    pub fn get_backlog(&self, now: Monotonic) -> Duration {
+        now - self.drained_at
+    }
+
     pub fn push_bundle(&mut self, context: &Context, bundle: VerifiedBundle, hop_count: u8) {
         if self.queue.len() < MAX_QUEUE_LENGTH {
             self.queue.push(Queued {
@@ -242,6 +246,7 @@ pub fn push_bundle_item(
     let item = Item::Bundle { hop_count, bundle }.encode(context.time.slot);
     let length = item.len();
     tracing::trace!(
+        is_news,
         ?lane,
         hop_count,
         member_count,

@@ -31,7 +31,7 @@ const SIGNING_DURATION: Duration = ms(60_000);
 /// A relay stops counting against its sponsor after it has been independent of it for this long.
 const SPONSOR_DURATION: Duration = ms(30_000);
 const CADENCE_RISE_INTERVAL: Duration = ms(2500);
-const CADENCE_HOLD: Duration = ms(2000);
+const CADENCE_HOLD: Duration = ms(2500);
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -141,7 +141,7 @@ impl Relay {
 
     /// Sends a bundle in its self-contained form.
     pub fn publish_bundle(&mut self, bundle: VerifiedBundle) {
-        self.answers.push_bundle(bundle, 0);
+        self.answers.push_bundle(&bundle, None, 0);
     }
 
     pub fn forward_record(&mut self, record: &HeldRecord) {
@@ -202,9 +202,12 @@ impl Relay {
         if !requester.answer_bytes.has_balance(now) {
             return Err(DropReason::OverBudget);
         }
-        let cost =
-            self.answers
-                .add_requests(context, pull, requester.answer_bytes.get_spent() as usize);
+        let cost = self.answers.add_requests(
+            context,
+            pull,
+            requester.answer_bytes.get_spent() as usize,
+            self.forwarding.get_backlog(now),
+        );
         requester.answer_bytes.charge(cost as f64);
         if pull.requests_signatures {
             self.transmitter.sign_until(now + SIGNING_DURATION);
@@ -225,11 +228,11 @@ impl Relay {
             self.collector.get_turn().cadence,
         );
         let is_backlogged = self.forwarding.is_backlogged();
-        if is_backlogged {
+        if is_backlogged || peers.is_congested() {
             self.cadence_held_until = now + CADENCE_HOLD;
         }
         let step = match cadence - schedule.cadence.min(cadence) {
-            0 if is_backlogged => 1,
+            0 if is_backlogged && now - self.cadence_changed_at > ms(300) => 1,
             _ if is_backlogged && now - self.cadence_changed_at > CADENCE_RISE_INTERVAL => 1,
             _ if now > self.cadence_held_until && now - self.cadence_changed_at > CADENCE_HOLD => {
                 -1

@@ -22,8 +22,10 @@ use crate::common::budget::Budget;
 const HEARTBEAT_INTERVAL: Duration = ms(35);
 /// For this long after a symbol, idle frames follow in every dwell, to prompt those who lack it.
 const PROMPT_SPAN: Duration = ms(35);
-/// Unrequested repair covers the source symbols of this long ago.
-const REPAIR_SPAN: Duration = ms(120);
+/// This many frames without a symbol end a burst.
+const PAUSE_FRAME_COUNT: u32 = 4;
+/// Unrequested repair covers the burst so far, up to this many symbols.
+const MAX_UNREQUESTED_SPAN: u64 = 20;
 /// Smaller symbols waste airtime on headers, and larger ones on the repair of short symbols.
 const USUAL_SYMBOL_BYTES: usize = 240;
 /// On a busy channel a frame waits in proportion to its length.
@@ -32,9 +34,9 @@ const MAX_SYMBOL_BYTES: usize = 600;
 const BACKLOG_SYMBOL_COUNT: usize = 8;
 /// The share of the channel for one relay's bulk lane, before coding.
 const BULK_SHARE: f64 = 0.011;
-const BUSY_REPAIR_SHARE: f64 = 0.75;
+const BUSY_REPAIR_SHARE: f64 = 0.9;
 /// A repair serves the requests that start up to this many symbols after its own start.
-const SHARED_REPAIR_DISTANCE: u64 = 6;
+const SHARED_REPAIR_DISTANCE: u64 = MAX_UNREQUESTED_SPAN;
 const MAX_NACK_DEFICIT: u64 = 8;
 const MAX_REPAIR_STREAK: u32 = 3;
 const MIN_BULK_BYTES: usize = 120;
@@ -46,8 +48,8 @@ pub struct Transmitter {
     tokens: TokenChain,
     has_chain_changed: bool,
     encoder: Encoder,
-    /// When the newest source symbols were sent.
-    symbol_times: VecDeque<Monotonic>,
+    /// The first symbol since the last pause. Receivers have had time to ask for earlier ones.
+    burst_start: u64,
     /// Repair symbols to send unasked.
     repair_credit: f64,
     /// How many repair symbols are requested from each symbol number on. Requests stay apart,
@@ -57,6 +59,7 @@ pub struct Transmitter {
     recent_repairs: VecDeque<(u8, u64)>,
     /// Repair symbols since the last source symbol.
     repair_streak: u32,
+    idle_frame_count: u32,
     loss: f64,
     bulk_budget: Budget,
     signing_until: Monotonic,
@@ -80,11 +83,12 @@ impl Transmitter {
             ),
             has_chain_changed: false,
             encoder: Encoder::default(),
-            symbol_times: VecDeque::new(),
+            burst_start: 0,
             repair_credit: 0.0,
             requests: BTreeMap::new(),
             recent_repairs: VecDeque::new(),
             repair_streak: 0,
+            idle_frame_count: 0,
             loss: 0.0,
             bulk_budget: Budget::new(bulk_rate, bulk_rate / 4.0),
             signing_until: Monotonic::default(),
@@ -134,9 +138,7 @@ impl Transmitter {
         if !(end - MAX_SPAN..end).contains(&start) {
             return 0.0;
         }
-        let serves = |other_start: u64| {
-            (start.saturating_sub(SHARED_REPAIR_DISTANCE)..=start).contains(&other_start)
-        };
+        let serves = |repair_start: u64| serves_request(repair_start, start);
         let is_unseen = |index: u8| (1..32).contains(&index.wrapping_sub(nack.frame_index));
         let unseen_count = self
             .recent_repairs
@@ -201,7 +203,7 @@ impl Transmitter {
         let (index, token) = self.take_token(context);
         let symbol = source
             .map(|data| (0, data))
-            .or_else(|| has_symbol.then(|| self.take_repair(now, index as u8)));
+            .or_else(|| has_symbol.then(|| self.take_repair(index as u8)));
         let has_backlog =
             fragmenter.count_bytes(Lane::Live) + fragmenter.count_bytes(Lane::Answer) > 0;
         let frame_type = if has_symbol {
@@ -235,6 +237,11 @@ impl Transmitter {
         );
         self.ticket = context.transmit(self.last_frame.clone(), frame_type);
         (self.sent_at, self.is_delay_pending) = (now, true);
+        self.idle_frame_count = if has_symbol {
+            0
+        } else {
+            self.idle_frame_count.saturating_add(1)
+        };
         if has_symbol {
             self.symbol_sent_at = now;
         }
@@ -269,9 +276,12 @@ impl Transmitter {
         if symbol.is_empty() {
             return None;
         }
+        if self.idle_frame_count >= PAUSE_FRAME_COUNT {
+            self.burst_start = self.encoder.get_end();
+        }
         self.repair_streak = 0;
         self.encoder.push_symbol(symbol.clone());
-        self.symbol_times.push_back(context.time.now);
+
         // With more to send, repair that turns out to be needless would only delay it.
         let eagerness = if backlog > 2 * length {
             BUSY_REPAIR_SHARE
@@ -283,40 +293,34 @@ impl Transmitter {
     }
 
     /// Serves the newest and the oldest request in turn.
-    fn take_repair(&mut self, now: Monotonic, index: u8) -> (u8, Vec<u8>) {
-        self.symbol_times
-            .retain(|sent_at| now - *sent_at < REPAIR_SPAN);
-        let mut start = self.encoder.get_end() - self.symbol_times.len() as u64;
+    fn take_repair(&mut self, index: u8) -> (u8, Vec<u8>) {
+        let usual_start = self
+            .burst_start
+            .max(self.encoder.get_end() - MAX_UNREQUESTED_SPAN);
         let mut starts = self.requests.keys().copied();
         let requested_start = if self.repair_streak.is_multiple_of(2) {
             starts.next_back()
         } else {
             starts.next()
         };
-        let shares_request = |other_start: u64| {
-            requested_start.is_some_and(|start| start + SHARED_REPAIR_DISTANCE >= other_start)
-        };
-        if shares_request(start) || requested_start.is_none() || self.repair_credit >= 2.0 {
-            self.repair_credit = (self.repair_credit - 1.0).max(0.0);
-            start = if shares_request(start) {
-                start.min(requested_start.unwrap_or(start))
-            } else {
-                start
-            };
-        } else {
-            start = requested_start.unwrap_or(start);
-        }
+        let start = requested_start
+            .filter(|_| self.repair_credit < 2.0)
+            .unwrap_or(usual_start);
         self.requests.retain(|other_start, count| {
-            *count -= u32::from(
-                (start..=start + SHARED_REPAIR_DISTANCE).contains(other_start)
-                    || Some(*other_start) == requested_start && start <= *other_start,
-            );
+            *count -= u32::from(serves_request(start, *other_start));
             *count > 0
         });
+        if start + SHARED_REPAIR_DISTANCE >= usual_start {
+            self.repair_credit = (self.repair_credit - 1.0).max(0.0);
+        }
         self.recent_repairs
             .retain(|(earlier, _)| index.wrapping_sub(*earlier) < 32);
         self.recent_repairs.push_back((index, start));
         self.repair_streak += 1;
         self.encoder.make_repair(start, index)
     }
+}
+
+fn serves_request(repair_start: u64, requested_start: u64) -> bool {
+    (repair_start..=repair_start + SHARED_REPAIR_DISTANCE).contains(&requested_start)
 }

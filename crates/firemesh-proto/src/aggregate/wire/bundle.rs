@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use firemesh_log::aggsig::Signature;
-use firemesh_log::{Bundle, Certificate, HashedUpdate, MAX_BUNDLE_MEMBERS, Seal};
+use firemesh_log::{Bundle, Certificate, HashedUpdate, MAX_BUNDLE_MEMBERS, Run, Seal};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use super::run::WireRun;
@@ -41,25 +41,37 @@ impl WireBundle {
         self.members.iter().all(|(_, run)| run.start.is_some())
     }
 
+    /// Returns a member's certificate and predecessor. The error names the key if that is what is missing.
+    pub fn find_source<'a>(
+        &self,
+        resolver: &'a impl Resolver,
+        unit: UnitId,
+        run: &WireRun,
+    ) -> Result<(&'a Arc<Certificate>, Option<&'a HashedUpdate>), Option<KeyId>> {
+        if let Some(start) = &run.start {
+            let key = KeyId {
+                unit,
+                epoch: start.key_epoch,
+            };
+            return Ok((resolver.get_certificate(key).ok_or(key)?, None));
+        }
+        // A reader that holds the signed update itself can do without the run.
+        let found = resolver
+            .get_base(unit, run.get_base_slot(self.slot))
+            .or_else(|| resolver.get_base(unit, self.slot));
+        found
+            .map(|(certificate, base)| (certificate, Some(base)))
+            .ok_or(None)
+    }
+
     pub fn resolve(&self, resolver: &impl Resolver) -> Result<Bundle, ResolveError> {
         let (mut bases, mut keys) = (Vec::new(), Vec::new());
         let mut sources = Vec::with_capacity(self.members.len());
         for (unit, run) in &self.members {
-            if let Some(start) = &run.start {
-                let key = KeyId {
-                    unit: *unit,
-                    epoch: start.key_epoch,
-                };
-                match resolver.get_certificate(key) {
-                    Some(certificate) => sources.push((certificate, None)),
-                    None => keys.push(key),
-                }
-            } else {
-                let base_slot = run.get_base_slot(self.slot);
-                match resolver.get_base(*unit, base_slot) {
-                    Some((certificate, base)) => sources.push((certificate, Some(base))),
-                    None => bases.push((*unit, base_slot)),
-                }
+            match self.find_source(resolver, *unit, run) {
+                Ok(source) => sources.push(source),
+                Err(Some(key)) => keys.push(key),
+                Err(None) => bases.push((*unit, run.get_base_slot(self.slot))),
             }
         }
         if sources.len() < self.members.len() {
@@ -67,10 +79,15 @@ impl WireBundle {
         }
         let mut runs = Vec::with_capacity(sources.len());
         for ((_, run), (certificate, base)) in self.members.iter().zip(sources) {
-            runs.push(
-                run.resolve(self.slot, certificate, base)
+            runs.push(match base.filter(|held| held.slot() == self.slot) {
+                Some(held) => Run {
+                    certificate: certificate.clone(),
+                    updates: [*held].into_iter().collect(),
+                },
+                None => run
+                    .resolve(self.slot, certificate, base)
                     .ok_or(ResolveError::Invalid)?,
-            );
+            });
         }
         Bundle::new(self.slot, runs, Seal::Aggregate(self.signature))
             .map_err(|_| ResolveError::Invalid)

@@ -19,7 +19,10 @@ pub enum Item<'a> {
         hop_count: u8,
         bundle: WireBundle,
     },
+    /// A member of the relay's record set.
     Record(&'a [u8]),
+    /// A certificate from the relay's roster, which a neighbour has asked for.
+    Certificate(&'a [u8]),
     Proof(&'a [u8]),
     Tips {
         salt: u32,
@@ -51,6 +54,7 @@ impl<'a> Item<'a> {
                 bundle.write(&mut writer, current_slot);
             }
             Self::Record(bytes) => return [&[1 << 6], *bytes].concat(),
+            Self::Certificate(bytes) => return [&[1 << 6 | 1], *bytes].concat(),
             Self::Proof(bytes) => return [&[2 << 6], *bytes].concat(),
             Self::Tips { salt, tips } => {
                 writer.write_bits(8, 3 << 6);
@@ -80,6 +84,7 @@ impl<'a> Item<'a> {
                 hop_count: *first,
                 bundle: WireBundle::read(&mut reader, current_slot)?,
             },
+            1 if first & 1 == 1 => Self::Certificate(rest),
             1 => Self::Record(rest),
             2 => Self::Proof(rest),
             _ => {

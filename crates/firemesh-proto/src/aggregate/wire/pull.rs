@@ -8,6 +8,7 @@ use crate::common::bits::{BitReader, BitWriter, expand_truncated};
 use crate::common::records::BUCKET_COUNT;
 
 pub const MAX_HEAD_COUNT: usize = 1024;
+pub const MAX_MEMBER_COUNT: usize = 48;
 pub const MAX_LIST_LENGTH: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub struct Pull {
     pub heads: Vec<(UnitId, Slot)>,
     /// Asks for the self-contained form of the bundle that holds this update.
     pub bundles: Vec<(UnitId, Slot)>,
+    /// Asks for that bundle with only this member in its explicit form.
+    pub members: Vec<(UnitId, Slot)>,
     pub certificates: Vec<KeyId>,
     /// Asks for the records in each bucket whose checksum differs. The salt is the low byte of `time_ms`.
     pub record_checksums: Option<[u8; BUCKET_COUNT]>,
@@ -49,6 +52,7 @@ impl Pull {
         }
         write_unit_slots(&mut writer, &self.heads);
         write_unit_slots(&mut writer, &self.bundles);
+        write_unit_slots(&mut writer, &self.members);
         write_unit_slots(
             &mut writer,
             &self
@@ -107,6 +111,7 @@ impl Pull {
         }
         let heads = read_unit_slots(&mut reader, MAX_HEAD_COUNT)?;
         let bundles = read_unit_slots(&mut reader, MAX_LIST_LENGTH)?;
+        let members = read_unit_slots(&mut reader, MAX_MEMBER_COUNT)?;
         let certificates = read_unit_slots(&mut reader, MAX_LIST_LENGTH)?
             .into_iter()
             .map(|(unit, epoch)| {
@@ -128,6 +133,7 @@ impl Pull {
             nack,
             heads,
             bundles,
+            members,
             certificates,
             record_checksums,
         })

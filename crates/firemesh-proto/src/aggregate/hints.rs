@@ -1,0 +1,107 @@
+//! Unverified updates from bundles that wait for some other member.
+//!
+//! A bundle resolves only as a whole. Without these, each member that a catching-up node lacks
+//! would waste what it has received of all the others. A hint serves only as the predecessor in
+//! a later bundle of the same relay, whose signature check then covers it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use firemesh_log::{Certificate, HashedUpdate};
+use firemesh_types::{KeyId, Slot, UnitId};
+
+use super::bundle_encoder::MAX_BASE_DISTANCE;
+use super::wire::bundle::{Resolver, WireBundle};
+use crate::common::replica::Replica;
+
+const MAX_UPDATES_PER_UNIT: usize = 6;
+const MAX_ENTRY_COUNT: usize = 6000;
+
+#[derive(Default)]
+pub struct Hints {
+    /// By relay and unit, in increasing slots.
+    updates: HashMap<(UnitId, UnitId), Vec<HashedUpdate>>,
+}
+
+/// Looks in the verified chains first, then in one relay's hints.
+pub struct HintResolver<'a> {
+    replica: &'a Replica,
+    hints: &'a Hints,
+    relay: UnitId,
+}
+
+impl Hints {
+    pub fn get_resolver<'a>(&'a self, replica: &'a Replica, relay: UnitId) -> HintResolver<'a> {
+        HintResolver {
+            replica,
+            hints: self,
+            relay,
+        }
+    }
+
+    pub fn get_newest_slot(&self, relay: UnitId, unit: UnitId) -> Slot {
+        self.updates
+            .get(&(relay, unit))
+            .and_then(|updates| updates.last())
+            .map_or(0, HashedUpdate::slot)
+    }
+
+    /// Keeps the members of `wire` that resolve. Returns whether any is new.
+    pub fn add_members(&mut self, replica: &Replica, relay: UnitId, wire: &WireBundle) -> bool {
+        let mut has_added = false;
+        for (unit, run) in &wire.members {
+            let resolver = self.get_resolver(replica, relay);
+            if resolver.get_base(*unit, wire.slot).is_some()
+                || self.updates.len() >= MAX_ENTRY_COUNT
+            {
+                continue;
+            }
+            let Ok((certificate, base)) = wire.find_source(&resolver, *unit, run) else {
+                continue;
+            };
+            let Some(run) = run.resolve(wire.slot, certificate, base) else {
+                continue;
+            };
+            let updates = self.updates.entry((relay, *unit)).or_default();
+            updates.extend(run.updates);
+            updates.sort_by_key(HashedUpdate::slot);
+            updates.dedup_by_key(|update| update.slot());
+            updates.drain(..updates.len().saturating_sub(MAX_UPDATES_PER_UNIT));
+            has_added |= updates.iter().any(|update| update.slot() == wire.slot);
+        }
+        has_added
+    }
+
+    /// One of the relay's bundles has failed, so its hints may be wrong.
+    pub fn remove_relay(&mut self, relay: UnitId) {
+        self.updates
+            .retain(|(hint_relay, _), _| *hint_relay != relay);
+    }
+
+    pub fn remove_expired(&mut self, current_slot: Slot) {
+        self.updates.retain(|_, updates| {
+            updates
+                .last()
+                .is_some_and(|update| update.slot() + MAX_BASE_DISTANCE >= current_slot)
+        });
+        self.updates.shrink_to(self.updates.len() * 2);
+    }
+}
+
+impl Resolver for HintResolver<'_> {
+    fn get_base(&self, unit: UnitId, slot: Slot) -> Option<(&Arc<Certificate>, &HashedUpdate)> {
+        self.replica.get_base(unit, slot).or_else(|| {
+            let update = self
+                .hints
+                .updates
+                .get(&(self.relay, unit))?
+                .iter()
+                .find(|update| update.slot() == slot)?;
+            Some((self.get_certificate(update.key())?, update))
+        })
+    }
+
+    fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>> {
+        self.replica.get_certificate(key)
+    }
+}
