@@ -71,3 +71,17 @@ were late as soon as the warm-up ended, in fleets of 82 nodes or more. `demo-60`
 Once origins took only verified bundles as confirmation, the first `blackhole` was no longer the strongest
 one. It had sent one stream, with bundles that listed its followers and could never be checked. It now
 sends its followers their real bundles, and everyone else frames without symbols.
+
+## Taking defences out
+
+One scratch build holds every removal behind an environment variable, so 15 rows take about 100 s and not
+one build each. Several first guesses at "the matching defence" were wrong, because another one covered:
+
+| removed | scenario | still passed; next step |
+| --- | --- | --- |
+| the same-slot rule | `equivocate` | The next link conflicts too. The row removes both rules. |
+| relay tokens | `spoofed-flood` | Tags are the defence that this scenario needs. Tokens are shown by `replay`. |
+| blame for corruption | `pollute` | The row removes the signature check instead. |
+| ignoring marked keys | one signed flooder | Three flooders break it. |
+| hold-back | a disk with no stored heads | The old disk now holds heads of units that came back. |
+| all budgets | `leech` | Open. With four leeches, airtime was 67% with the budgets and 53% without. |
