@@ -31,3 +31,11 @@ Wall clocks play no part. Every batch is a round trip that bounds the offset bet
 Six 8-core virtual machines ran 200 nodes for 90 s, with one machine's wall clock an hour ahead. One
 machine lost power for 8 s, one was paused for 8 s and one was cut off for 10 s. Every promise held, with a
 largest latency of 2,445 ms, a lag of 56 ms and a clock bound of 1.8 ms.
+
+With 600 nodes (commit fb8d9a9, groups starting in steps), the same three faults left the harness intact:
+a lag of 56 ms, no dropped frame, a clock bound of 2.1 ms, and no violation of authenticity or
+monotonicity. Delivery was broken. Losing 100 nodes made 126 pairs late, but when 100 paused nodes resumed
+together, that version of the protocol filled the channel and did not recover.
+
+In that run every machine had 100 nodes. The first was 91% busy against a median of 70%, and most of the
+sampled updates that were never made were its nodes'. It now gets a smaller share.

@@ -18,7 +18,8 @@ use crate::scenario::DiskMode;
 pub struct Machines {
     hub: Hub,
     clock: MachineClock,
-    node_count: usize,
+    /// Indexed by node.
+    machine_indexes: Vec<usize>,
     /// Machine `n` is at index `n - 1`.
     remotes: Vec<Remote>,
     joining_peers: Option<Receiver<Peer>>,
@@ -56,6 +57,8 @@ const PROBE_INTERVAL_MICROS: i64 = 50_000;
 const MIN_ECHO_COUNT: u64 = 8;
 /// Reports from before a machine's last answer may still have been in its queues.
 const REPORT_DELAY_MICROS: i64 = 250_000;
+/// The arbiter, the links and the record cost machine 0 about as much as one node in this many.
+const NODES_PER_OVERHEAD_NODE: usize = 20;
 const FINISH_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Machines {
@@ -70,23 +73,21 @@ impl Machines {
         Self {
             hub,
             clock,
-            node_count,
+            machine_indexes: assign_machines(node_count, machine_count),
             remotes,
             joining_peers,
         }
     }
 
-    /// Nodes are dealt in turn, so each machine has a share of every group. Thieves are on machine 0.
+    /// Thieves are on machine 0.
     pub fn get_machine_index(&self, radio: usize) -> usize {
-        if radio < self.node_count {
-            radio % (self.remotes.len() + 1)
-        } else {
-            0
-        }
+        self.machine_indexes.get(radio).copied().unwrap_or(0)
     }
 
-    pub fn list_nodes(&self, machine_index: usize) -> impl Iterator<Item = usize> + use<> {
-        (machine_index..self.node_count).step_by(self.remotes.len() + 1)
+    pub fn list_nodes(&self, machine_index: usize) -> Vec<usize> {
+        (0..self.machine_indexes.len())
+            .filter(|&node| self.machine_indexes[node] == machine_index)
+            .collect()
     }
 
     /// Returns true if the machine has been in reach from `time` until now.
@@ -255,5 +256,36 @@ impl Remote {
             since: last_echo_time - REPORT_DELAY_MICROS,
             disk,
         }
+    }
+}
+
+/// Deals the nodes in turn, so that each machine has a share of every group. Machine 0 skips its
+/// last turns, to make up for its other work.
+fn assign_machines(node_count: usize, machine_count: usize) -> Vec<usize> {
+    let overhead = node_count / NODES_PER_OVERHEAD_NODE;
+    let first_machine_share = (node_count + overhead)
+        .div_ceil(machine_count)
+        .saturating_sub(overhead);
+    let rounds = (0..).flat_map(|round| usize::from(round >= first_machine_share)..machine_count);
+    rounds.take(node_count).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_machine_gets_fewer_nodes_than_the_others() {
+        let count_nodes = |node_count, machine_count| {
+            let mut counts = vec![0; machine_count];
+            assign_machines(node_count, machine_count)
+                .into_iter()
+                .for_each(|index| counts[index] += 1);
+            counts
+        };
+        assert_eq!(count_nodes(600, 1), [600]);
+        assert_eq!(count_nodes(600, 6), [75, 105, 105, 105, 105, 105]);
+        assert_eq!(count_nodes(2, 3), [1, 1, 0]);
+        assert_eq!(count_nodes(600, 31)[..2], [0, 20]);
     }
 }
