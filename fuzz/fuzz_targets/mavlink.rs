@@ -1,0 +1,35 @@
+//! A MAVLink byte stream, then fuzzed payloads as if their frames had valid checksums.
+#![no_main]
+
+use std::time::Duration;
+
+use firemesh_interop::mavlink::{MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError};
+use firemesh_types::Monotonic;
+use mavlink::{MavHeader, MavlinkVersion, Message};
+
+/// The delay in steps of 20 ms, the message id and the payload.
+type TimedPayload<'a> = (u8, u8, &'a [u8]);
+
+libfuzzer_sys::fuzz_target!(|input: (Vec<TimedPayload>, &[u8])| {
+    let (messages, stream) = input;
+    let (mut decoder, mut now) = (MavlinkDecoder::new(1), Monotonic::default());
+    let mut reader = MavlinkReader::new(stream);
+    loop {
+        match reader.read_any_message() {
+            Ok((header, message)) => drop(decoder.decode_message(now, header, &message)),
+            Err(MessageReadError::Io(_)) => break,
+            Err(_) => {}
+        }
+    }
+    let header = MavHeader {
+        system_id: 1,
+        component_id: 1,
+        sequence: 0,
+    };
+    for (delay_steps, message_id, payload) in messages {
+        now = now + Duration::from_millis(20) * delay_steps.into();
+        if let Ok(message) = MavMessage::parse(MavlinkVersion::V2, message_id.into(), payload) {
+            decoder.decode_message(now, header, &message);
+        }
+    }
+});

@@ -1,0 +1,8 @@
+//! What the fuzz targets share: an enrolled fleet, a small mesh, and a rogue that the fuzzer drives.
+
+pub mod fleet;
+pub mod mesh;
+pub mod patch;
+
+mod node;
+mod rogue;

@@ -1,0 +1,297 @@
+//! An enrolled unit that puts its valid tags, tokens and signatures around fuzzed content.
+
+use std::sync::Arc;
+
+use arbitrary::Arbitrary;
+use firemesh_log::aggsig::Signature;
+use firemesh_log::{HashedUpdate, Identity, Link, MAX_RUN_LENGTH, Run, Scheme, Update};
+use firemesh_proto::aggregate::stream::fragments::{Fragmenter, Lane};
+use firemesh_proto::aggregate::token_chain::{Token, TokenChain};
+use firemesh_proto::aggregate::wire::announce::{Announce, Envelope, RelayState};
+use firemesh_proto::aggregate::wire::bundle::WireBundle;
+use firemesh_proto::aggregate::wire::header::{
+    FRAME_SIGNATURE_BYTES, FrameKind, HEADER_BYTES, Header, append_tag,
+};
+use firemesh_proto::aggregate::wire::pull::Pull;
+use firemesh_proto::aggregate::wire::run::WireRun;
+use firemesh_proto::aggregate::wire::stream_frame::{StreamFrame, Symbol, compute_check};
+use firemesh_proto::aggregate::wire::uplink::Uplink;
+use firemesh_proto::signed_heads::encode_head_frame;
+use firemesh_types::{Fix, Report, Slot, UnixMs};
+
+use crate::fleet::{FLEET, SLOT_MS, get_unit};
+use crate::patch::select_element;
+
+const SESSION: u16 = 1;
+
+pub struct Rogue {
+    identity: Arc<Identity>,
+    /// Made on first use, because it takes milliseconds.
+    tokens: Option<TokenChain>,
+    previous_stream_frame: Vec<u8>,
+    symbol_count: u16,
+    signed_updates: Vec<HashedUpdate>,
+}
+
+/// Consecutive updates to sign, which may contradict earlier ones.
+#[derive(Arbitrary, Debug)]
+pub struct RunPlan {
+    start: RunStart,
+    first_fix: Option<FixPlan>,
+    later_fixes: Vec<Option<FixPlan>>,
+}
+
+#[derive(Arbitrary, Debug)]
+enum RunStart {
+    /// Continues an earlier update, in the implicit form.
+    Implicit {
+        index: u8,
+    },
+    /// Links to an earlier update's hash, under a slot that may be another one's.
+    Linked {
+        age: i8,
+        index: u8,
+        distance: u8,
+    },
+    Unlinked {
+        age: i8,
+    },
+}
+
+#[derive(Arbitrary, Debug)]
+struct FixPlan {
+    has_fix: bool,
+    age_ms: u16,
+    coordinates: [i32; 2],
+    altitude_hae_m: Option<i16>,
+    ground_velocity: Option<[i16; 2]>,
+    climb: Option<i16>,
+}
+
+impl Rogue {
+    pub fn new(identity: &Arc<Identity>) -> Self {
+        Self {
+            identity: identity.clone(),
+            tokens: None,
+            previous_stream_frame: Vec::new(),
+            symbol_count: 0,
+            signed_updates: Vec::new(),
+        }
+    }
+
+    /// Returns `frame` in this unit's name, fresh and authenticated, once for each honest node that
+    /// needs a tag of its own. The result is empty if the body cannot be decoded.
+    pub fn seal_frame(&mut self, frame: &[u8], now_ms: UnixMs) -> Option<Vec<Vec<u8>>> {
+        let (mut header, body) = Header::decode(frame)?;
+        header.sender = get_unit(&self.identity);
+        let slot = to_slot(now_ms);
+        Some(match header.kind {
+            FrameKind::Uplink => {
+                let uplink_slot = Uplink::peek_slot(body, slot)?;
+                self.tag_for_each(|key| append_tag(header.encode(body), key, uplink_slot))
+            }
+            FrameKind::Pull => {
+                let mut pull = Pull::decode(&header, body, now_ms)?;
+                pull.time_ms = now_ms;
+                let lists = [&mut pull.heads, &mut pull.bundles, &mut pull.members];
+                for (_, requested_slot) in lists.into_iter().flatten() {
+                    *requested_slot = move_near(*requested_slot, slot);
+                }
+                self.tag_for_each(|key| pull.encode(header.sender, key))
+            }
+            FrameKind::Announce => {
+                let mut frame = header.encode(body);
+                let signed_length = u16::try_from(frame.len()).ok()?;
+                *frame[HEADER_BYTES..].first_chunk_mut()? = signed_length.to_be_bytes();
+                frame.extend([0; FRAME_SIGNATURE_BYTES]);
+                let envelope = Envelope::decode(&header, &frame, now_ms)?;
+                vec![self.seal_announce(Announce::decode(&header, &envelope)?, now_ms)]
+            }
+            FrameKind::Stream => {
+                let is_signed = StreamFrame::split_signature(&header, frame).is_some();
+                let mut decoded = StreamFrame::decode(&header, body, now_ms)?;
+                // Most frames continue the stream, and a few jump ahead.
+                let step_count = decoded.symbol_count.trailing_ones().pow(3);
+                decoded.symbol_count = self.symbol_count.wrapping_add(step_count as u16);
+                self.seal_stream_frame(decoded, is_signed, now_ms)
+            }
+            _ => vec![header.encode(body)],
+        })
+    }
+
+    /// Returns the frames that carry `item` in this unit's stream.
+    pub fn stream_item(&mut self, item: Vec<u8>, now_ms: UnixMs) -> Vec<Vec<u8>> {
+        let (mut fragmenter, mut frames) = (Fragmenter::default(), Vec::new());
+        fragmenter.push_item(Lane::Live, item);
+        let mut data = Vec::new();
+        while fragmenter.fill_symbol(Lane::Live, &mut data, 1000) > 0 {
+            let frame = StreamFrame {
+                index: 0,
+                token: Token::default(),
+                previous_check: 0,
+                symbol_count: self.symbol_count.wrapping_add(1),
+                is_idle: false,
+                poll: None,
+                symbol: Some(Symbol {
+                    span: 0,
+                    data: &data,
+                }),
+            };
+            frames.extend(self.seal_stream_frame(frame, false, now_ms));
+            data.clear();
+        }
+        frames
+    }
+
+    /// Returns a bundle of one member, with a valid signature.
+    pub fn sign_bundle(&mut self, plan: &RunPlan, now_ms: UnixMs) -> Option<WireBundle> {
+        let (base, run) = self.append_run(plan, now_ms)?;
+        let updates: Vec<_> = run.updates.iter().map(HashedUpdate::update).collect();
+        let wire_run = WireRun::new(&run.certificate, base.as_ref(), &updates);
+        let seal = self.identity.sign_update(Scheme::Aggregate, run.head());
+        Some(WireBundle {
+            slot: run.head().slot(),
+            signature: Signature(seal.as_bytes().try_into().unwrap()),
+            members: vec![(get_unit(&self.identity), wire_run)],
+        })
+    }
+
+    pub fn encode_uplinks(&self, mut bundle: WireBundle, flags: [bool; 3]) -> Vec<Vec<u8>> {
+        let (unit, run) = bundle.members.remove(0);
+        let [is_joining, is_dependent, signs_every_slot] = flags;
+        let uplink = Uplink {
+            slot: bundle.slot,
+            signature: bundle.signature,
+            run,
+            is_joining,
+            is_dependent,
+            signs_every_slot,
+        };
+        self.tag_for_each(|key| uplink.encode(unit, key))
+    }
+
+    /// Returns a frame of the comparison protocols, with a valid signature.
+    pub fn sign_head_frame(&mut self, plan: &RunPlan, now_ms: UnixMs) -> Option<Vec<u8>> {
+        let (_, run) = self.append_run(plan, now_ms)?;
+        let seal = self.identity.sign_update(Scheme::Ed25519, run.head());
+        Some(encode_head_frame(&run, &seal))
+    }
+
+    /// Returns the base of the implicit form, and the run.
+    fn append_run(&mut self, plan: &RunPlan, now_ms: UnixMs) -> Option<(Option<Update>, Run)> {
+        let compute_slot = |age: i8| to_slot(now_ms).wrapping_add_signed(-i64::from(age));
+        let (base, first_slot, mut previous) = match plan.start {
+            RunStart::Implicit { index } => {
+                let base = select_element(&self.signed_updates, index)?;
+                (Some(*base.update()), base.slot() + 1, Some(base.to_link()))
+            }
+            RunStart::Linked {
+                age,
+                index,
+                distance,
+            } => {
+                let link = Link {
+                    slot: compute_slot(age) - 1 - Slot::from(distance),
+                    hash: *select_element(&self.signed_updates, index)?.hash(),
+                };
+                (None, compute_slot(age), Some(link))
+            }
+            RunStart::Unlinked { age } => (None, compute_slot(age), None),
+        };
+        let certificate = self.identity.certificate.clone();
+        let fixes = [&plan.first_fix].into_iter().chain(&plan.later_fixes);
+        let updates = (first_slot..).zip(fixes).take(MAX_RUN_LENGTH);
+        let updates = updates.map(|(slot, fix)| {
+            let update = Update {
+                slot,
+                report: (fix.as_ref()).map_or_else(Report::default, |fix| fix.to_report(slot)),
+                previous,
+            };
+            let hashed = HashedUpdate::new(&certificate, update);
+            previous = Some(hashed.to_link());
+            hashed
+        });
+        let run = Run {
+            updates: updates.collect(),
+            certificate,
+        };
+        self.signed_updates.extend(&run.updates);
+        Some((base, run))
+    }
+
+    fn seal_announce(&mut self, mut announce: Announce, now_ms: UnixMs) -> Vec<u8> {
+        announce.time_ms = now_ms;
+        if let Some(relay) = &mut announce.relay {
+            relay.session = SESSION;
+            (relay.token_index, relay.token) = self.take_token();
+        }
+        announce.encode(&self.identity)
+    }
+
+    /// The first frame of a stream is preceded by the announce that makes it admissible.
+    fn seal_stream_frame(
+        &mut self,
+        mut frame: StreamFrame,
+        is_signed: bool,
+        now_ms: UnixMs,
+    ) -> Vec<Vec<u8>> {
+        let mut frames = Vec::new();
+        if self.tokens.is_none() {
+            let announce = Announce {
+                relay: Some(RelayState::default()),
+                ..Announce::default()
+            };
+            frames.push(self.seal_announce(announce, now_ms));
+        }
+        let (index, token) = self.take_token();
+        (frame.index, frame.token) = (index as u8, token);
+        frame.previous_check = compute_check(&token, &self.previous_stream_frame);
+        self.symbol_count = frame.symbol_count;
+        let signer = is_signed.then_some(&*self.identity);
+        self.previous_stream_frame = frame.encode(get_unit(&self.identity), signer);
+        frames.push(self.previous_stream_frame.clone());
+        frames
+    }
+
+    fn take_token(&mut self) -> (u16, Token) {
+        let create_chain = || TokenChain::new(get_unit(&self.identity), SESSION, Token::default());
+        let tokens = self.tokens.get_or_insert_with(create_chain);
+        tokens.take_token().expect("no input outlasts the chain")
+    }
+
+    fn tag_for_each(&self, encode: impl Fn(&[u8; 16]) -> Vec<u8>) -> Vec<Vec<u8>> {
+        let certificates = FLEET.honest.iter().map(|identity| &identity.certificate);
+        certificates
+            .map(|certificate| encode(&self.identity.derive_pair_keys(certificate).send))
+            .collect()
+    }
+}
+
+impl FixPlan {
+    fn to_report(&self, slot: Slot) -> Report {
+        let fix = Fix {
+            time_ms: FLEET.roster.incident.to_start_ms(slot) - UnixMs::from(self.age_ms),
+            latitude: self.coordinates[0] % 9_000_001,
+            longitude: self.coordinates[1] % 18_000_001,
+            altitude_hae_m: self.altitude_hae_m,
+            ground_velocity: self.ground_velocity,
+            climb: self.climb,
+        };
+        Report {
+            fix: Some(fix),
+            has_fix: self.has_fix,
+        }
+    }
+}
+
+pub fn to_slot(time_ms: UnixMs) -> Slot {
+    time_ms as Slot / Slot::from(SLOT_MS)
+}
+
+/// Maps the small slots that a fuzzer finds easily to those around `current_slot`, except for 0.
+pub fn move_near(slot: Slot, current_slot: Slot) -> Slot {
+    match slot {
+        1..256 => current_slot + 2 - slot,
+        _ => slot,
+    }
+}
