@@ -131,6 +131,10 @@ impl Simulation {
             EARLIEST_START_UNIX_MS + derive_rng(seed, "start time", 0).random_range(0..60_000);
         let mut director = Director::new(scenario)?;
         director.begin(start_unix_ms);
+        let roster = director.get_fleet().roster.clone();
+        for certificate in &roster.certificates {
+            certificate.share_frame_verdicts();
+        }
         let thread_count = match options.thread_count {
             Some(thread_count) => thread_count,
             None => std::thread::available_parallelism()?
@@ -140,7 +144,7 @@ impl Simulation {
         Ok(Self {
             environment: Environment {
                 factory: options.factory,
-                roster: director.get_fleet().roster.clone(),
+                roster,
                 radio,
                 node_count,
                 start_unix_ms,
