@@ -1,0 +1,1 @@
+"""Checks running firemesh nodes through their public interfaces only."""

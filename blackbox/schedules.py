@@ -1,0 +1,224 @@
+"""The two fault schedules: every fault once, and random faults for as long as requested."""
+
+import errno
+import shutil
+import signal
+import subprocess
+from datetime import UTC, datetime
+from pathlib import Path
+
+from .fleet import Device, Fleet, send_signal, write_config
+from .forwarder import FORWARDER_PORT, LOOPBACK
+from .record import EPOCH_MS, FAST_EPOCH_MS, compute_next_tick_ms, read_clock_ms, sleep_until
+
+MIN_UNIT_COUNT = 15
+JUNK_RATE_HZ = 20_000
+SOAK_JUNK_RATE_HZ = 1000
+HOP_KEY_DELAY_MS = 12_000
+DISKS = ["intact", "old", "empty", "damaged"]
+
+
+class Stopwatch:
+    def __init__(self) -> None:
+        self.start_ms = read_clock_ms()
+
+    def wait_until(self, elapsed_s: float) -> None:
+        sleep_until(self.start_ms + elapsed_s * 1000)
+
+    def get_elapsed_s(self) -> float:
+        return (read_clock_ms() - self.start_ms) / 1000
+
+
+def run_every_fault(fleet: Fleet, unit_count: int) -> None:
+    devices = fleet.enroll_units(unit_count)
+    west, east = devices[: unit_count // 2], devices[unit_count // 2 :]
+    # Each role is a crew, so that the drones keep the line connected.
+    west_crews, east_crews = ([d for d in side if not d.is_drone] for side in [west, east])
+    operator, cloned, hidden_cloned, rotated, full = west_crews[:5]
+    silent, read_only, without_fix, *_, witness = east_crews
+    restartable = [device for device in devices if device is not full]
+    run_mount("-t", "tmpfs", "-o", "size=4m", "tmpfs", full.state_directory)
+    for device in devices:
+        fleet.start_node(device)
+    fleet.recorder.write_event("warmup")
+    stopwatch = Stopwatch()
+
+    stopwatch.wait_until(5)
+    for device in restartable:
+        fleet.save_state(device)
+    fleet.start_flood([devices[1], witness], JUNK_RATE_HZ, duration_s=60)
+    stopwatch.wait_until(12)
+    for disk in DISKS:
+        device = fleet.random.choice(restartable)
+        fleet.kill_node(device)
+        fleet.restart_node(device, disk)
+    fill_disk(full)
+    stopwatch.wait_until(16)
+    for device in [device for device in restartable if device.receiver.interval_ms < EPOCH_MS][:3]:
+        restart_within_slot(fleet, device)
+    stopwatch.wait_until(18)
+    relay = fleet.choose_relay(restartable)
+    fleet.kill_node(relay)
+    check_second_daemon(fleet, full)
+    stopwatch.wait_until(24)
+    fleet.restart_node(relay, "old")
+    relay = fleet.choose_relay([device for device in devices if device not in [relay, read_only]])
+    fleet.pause_node(relay)
+    fleet.kill_node(read_only)
+    fleet.recorder.write_event("mute", device=read_only.name)
+    run_mount("--bind", "-o", "ro", read_only.state_directory, read_only.state_directory)
+    fleet.restart_node(read_only, "intact")
+    fleet.set_fix(without_fix, False)
+    stopwatch.wait_until(31)
+    fleet.resume_node(relay)
+    fleet.set_fix(without_fix, True)
+    signing_state = fleet.fetch_mesh_status(read_only).get("signing")
+    fleet.record_expectation("status on a read-only disk", signing_state, "storage_failed")
+    fleet.recorder.write_event("unmute", device=read_only.name)
+    run_mount("-o", "remount,bind,rw", read_only.state_directory)
+    fleet.recorder.write_event("storage_restored", device=read_only.name)
+
+    # One clone is heard only by the east side, and is gone before the partition heals.
+    stopwatch.wait_until(36)
+    fleet.set_partition(west)
+    hidden_clone = start_clone(fleet, hidden_cloned, [devices[1], witness])
+    stopwatch.wait_until(40)
+    fleet.kill_node(silent)
+    stopwatch.wait_until(45)
+    fleet.kill_node(hidden_clone)
+    stopwatch.wait_until(50)
+    fleet.set_partition([])
+
+    stopwatch.wait_until(55)
+    fleet.start_node(fleet.enroll_units(1)[0])
+    rotate_key(fleet, rotated, operator)
+    stopwatch.wait_until(61)
+    start_clone(fleet, cloned, [devices[1], witness])
+    stopwatch.wait_until(75)
+    for device in [cloned, hidden_cloned]:
+        check_proof(fleet, device, operator)
+    revoke_unit(fleet, cloned, operator)
+    for device, disk in [(without_fix, "intact"), (rotated, "empty")]:
+        fleet.kill_node(device)
+        fleet.restart_node(device, disk)
+    stopwatch.wait_until(112)
+    fleet.record_expectation("datagrams were replayed", fleet.forwarder.replayed_count > 0, True)
+
+
+def run_random_faults(fleet: Fleet, unit_count: int, duration_s: float) -> None:
+    """Even-numbered units are never killed, so that their memory and disk can be followed."""
+    devices = fleet.enroll_units(unit_count)
+    for device in devices:
+        fleet.start_node(device)
+    fleet.recorder.write_event("warmup")
+    stopwatch, generator = Stopwatch(), fleet.random
+    fleet.start_flood(devices[:2], SOAK_JUNK_RATE_HZ, duration_s)
+    stopwatch.wait_until(5)
+    for device in devices[1::2]:
+        fleet.save_state(device)
+    while (start_s := stopwatch.get_elapsed_s() + generator.uniform(5, 14)) < duration_s - 25:
+        stopwatch.wait_until(start_s)
+        end_s = start_s + generator.choice([0, 0.3, 2, 6, 15])
+        match generator.choice(["kill", "kill", "pause", "partition", "no_fix"]):
+            case "kill":
+                device = fleet.choose_relay(devices[1::2])
+                fleet.kill_node(device)
+                stopwatch.wait_until(end_s)
+                fleet.restart_node(device, generator.choice(DISKS))
+            case "pause":
+                device = fleet.choose_relay(devices)
+                fleet.pause_node(device)
+                stopwatch.wait_until(end_s)
+                fleet.resume_node(device)
+            case "partition":
+                fleet.set_partition(devices[: generator.randrange(1, unit_count)])
+                stopwatch.wait_until(end_s)
+                fleet.set_partition([])
+            case "no_fix":
+                device = generator.choice(devices)
+                fleet.set_fix(device, False)
+                stopwatch.wait_until(end_s)
+                fleet.set_fix(device, True)
+    stopwatch.wait_until(duration_s)
+
+
+def restart_within_slot(fleet: Fleet, device: Device) -> None:
+    """With a fast receiver, the new process knows the time in the killed one's last slot."""
+    sleep_until(compute_next_tick_ms(EPOCH_MS) + FAST_EPOCH_MS * 2.5)
+    fleet.kill_node(device)
+    fleet.restart_node(device, "empty")
+
+
+def start_clone(fleet: Fleet, device: Device, witnesses: list[Device]) -> Device:
+    """`witnesses` are one honest neighbour of `device`, and the one that the clone joins."""
+    clone = fleet.clone_device(device, beside=witnesses[1])
+    for holder in [device, clone]:
+        fleet.recorder.write_event("dishonest", device=holder.name)
+    fleet.start_node(clone)
+    names = [witness.name for witness in witnesses]
+    fleet.recorder.write_event("conflict", unit_id=device.unit_id, witnesses=names)
+    return clone
+
+
+def rotate_key(fleet: Fleet, device: Device, operator: Device) -> None:
+    """Moves `device` to new keys, while a second device goes on with the replaced ones."""
+    thief = fleet.clone_device(device, beside=fleet.devices[-1])
+    fleet.recorder.write_event("dishonest", device=thief.name)
+    issue_directory = fleet.issue_records("rotate", device.callsign)
+    fleet.submit_records(issue_directory, operator)
+    shutil.copy(next(issue_directory.glob("*/identity.key")), device.directory)
+    send_signal(device, signal.SIGHUP)
+    fleet.recorder.write_event("rotation", unit_id=device.unit_id, submitted_to=operator.name)
+    fleet.start_node(thief)
+
+
+def revoke_unit(fleet: Fleet, device: Device, operator: Device) -> None:
+    hop_key_ms = read_clock_ms() + HOP_KEY_DELAY_MS + 1000
+    hop_key_time = datetime.fromtimestamp(hop_key_ms / 1000, UTC).isoformat()
+    issue_directory = fleet.issue_records("revoke", device.callsign, "--at", hop_key_time)
+    fleet.submit_records(issue_directory, operator)
+    fleet.recorder.write_event("revocation", unit_id=device.unit_id, submitted_to=operator.name)
+
+
+def check_second_daemon(fleet: Fleet, device: Device) -> None:
+    # It has other ports, so that only the state directory's lock can stop it.
+    config = write_config(device, "second.toml", FORWARDER_PORT - 1)
+    result = fleet.run_command("node", "--config", config)
+    actual = [result.returncode, "state directory" in result.stderr]
+    fleet.record_expectation("a second daemon on one directory", actual, [2, True])
+
+
+def check_proof(fleet: Fleet, device: Device, exporter: Device) -> None:
+    path, url = fleet.directory / f"{device.name}.proof", f"http://{LOOPBACK}:{exporter.port}"
+    result = fleet.run_command("proof", "export", device.callsign, "--output", path, "--api", url)
+    fleet.record_expectation(f"export of {path.name}", result.returncode, 0)
+    if result.returncode != 0:
+        return
+    other_directory = fleet.directory / f"{device.name}-other-authority"
+    fleet.run_command("authority", "init", other_directory).check_returncode()
+    altered = bytearray(path.read_bytes())
+    altered[-1] ^= 1
+    altered_path = path.with_suffix(".altered")
+    altered_path.write_bytes(altered)
+    for description, proof_path, authority_directory, is_valid in [
+        ("as exported", path, fleet.authority_directory, True),
+        ("with one bit inverted", altered_path, fleet.authority_directory, False),
+        ("under another authority", path, other_directory, False),
+    ]:
+        key = fleet.run_command("authority", "public-key", authority_directory).stdout.strip()
+        status = fleet.run_command("proof", "verify", proof_path, "--authority", key).returncode
+        fleet.record_expectation(f"{path.name} verifies {description}", status == 0, is_valid)
+
+
+def fill_disk(device: Device) -> None:
+    with (device.state_directory / "filler").open("wb", buffering=0) as file:
+        try:
+            while True:
+                file.write(bytes(4096))
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+
+
+def run_mount(*arguments: str | Path) -> None:
+    subprocess.run(["mount", *arguments], check=True)

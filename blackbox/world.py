@@ -1,0 +1,141 @@
+"""The ground truth of a record: which nodes were running, honest and connected, and when."""
+
+import bisect
+import functools
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from .record import Event
+from .track import Track
+
+STARTUP_MS = 3000
+WARMUP_MS = 10_000
+NEVER_MS = 1 << 62
+
+
+class Intervals:
+    """Closed intervals of time. They are added in order, and the last may have no end."""
+
+    def __init__(self) -> None:
+        self.bounds_ms: list[list[int]] = []
+
+    def begin_interval(self, time_ms: int) -> None:
+        self.bounds_ms.append([time_ms, NEVER_MS])
+
+    def end_interval(self, time_ms: int) -> None:
+        if self.bounds_ms:
+            self.bounds_ms[-1][1] = min(self.bounds_ms[-1][1], time_ms)
+
+    def covers(self, start_ms: int, end_ms: int) -> bool:
+        return any(first <= start_ms and end_ms <= last for first, last in self.bounds_ms)
+
+    def overlaps(self, start_ms: int, end_ms: int) -> bool:
+        return any(first <= end_ms and start_ms <= last for first, last in self.bounds_ms)
+
+
+@dataclass
+class DeviceTruth:
+    unit_id: int
+    callsign: str
+    # Unknown for the nodes of a `firemesh run`.
+    track: Track | None
+    neighbours: set[str]
+    is_honest: bool = True
+    # From STARTUP_MS after a start or a resumption, until a kill or a pause.
+    running: Intervals = field(default_factory=Intervals)
+    # Without a fix or a writable disk: no position of these times may be published.
+    muted: Intervals = field(default_factory=Intervals)
+    # The first STARTUP_MS after a disk has become writable again.
+    recovering: Intervals = field(default_factory=Intervals)
+    restarts: list[tuple[int, str]] = field(default_factory=list)
+
+
+class World:
+    def __init__(self, events: list[Event]) -> None:
+        self.events_by_kind: dict[str, list[Event]] = defaultdict(list)
+        self.devices: dict[str, DeviceTruth] = {}
+        self.holders: dict[int, list[str]] = defaultdict(list)
+        self.partitions: list[tuple[Intervals, frozenset[str]]] = []
+        self.stalls = Intervals()
+        self.warmup_end_ms = NEVER_MS
+        for event in events:
+            self.events_by_kind[event["kind"]].append(event)
+            self.apply_event(event)
+        self.has_topology = any(device.track for device in self.devices.values())
+        all_intervals = [self.stalls, *(intervals for intervals, _ in self.partitions)]
+        all_intervals += [device.running for device in self.devices.values()]
+        self.change_times_ms = sorted(
+            {time_ms for each in all_intervals for bounds in each.bounds_ms for time_ms in bounds}
+        )
+        self.components: dict[tuple[int, int], dict[str, frozenset[str]]] = {}
+
+    def get_component(self, name: str, start_ms: int, end_ms: int) -> frozenset[str]:
+        """Returns the running honest devices that one path joins to `name` throughout."""
+        find_index = functools.partial(bisect.bisect, self.change_times_ms)
+        key = (find_index(start_ms), find_index(end_ms))
+        if key not in self.components:
+            self.components[key] = self.compute_components(start_ms, end_ms)
+        return self.components[key].get(name, frozenset())
+
+    def compute_components(self, start_ms: int, end_ms: int) -> dict[str, frozenset[str]]:
+        if self.stalls.overlaps(start_ms, end_ms):
+            return {}
+        remaining = {
+            name
+            for name, device in self.devices.items()
+            if device.is_honest and device.running.covers(start_ms, end_ms)
+        }
+        if not self.has_topology:
+            return dict.fromkeys(remaining, frozenset(remaining))
+        sides = [side for times, side in self.partitions if times.overlaps(start_ms, end_ms)]
+        components: dict[str, frozenset[str]] = {}
+        while remaining:
+            members = [remaining.pop()]
+            for member in members:
+                for neighbour in self.devices[member].neighbours & remaining:
+                    if all((member in side) == (neighbour in side) for side in sides):
+                        remaining.remove(neighbour)
+                        members.append(neighbour)
+            components.update(dict.fromkeys(members, frozenset(members)))
+        return components
+
+    def apply_event(self, event: Event) -> None:
+        name, time_ms = event.get("device", ""), event["time_ms"]
+        match event["kind"]:
+            case "device":
+                track = event["track"] and Track(*event["track"])
+                neighbours = set(event["neighbours"])
+                self.devices[name] = DeviceTruth(
+                    event["unit_id"], event["callsign"], track, neighbours
+                )
+                self.holders[event["unit_id"]].append(name)
+                for neighbour in neighbours:
+                    self.devices[neighbour].neighbours.add(name)
+            case "dishonest":
+                self.devices[name].is_honest = False
+            case "up":
+                self.devices[name].running.begin_interval(time_ms + STARTUP_MS)
+            case "down":
+                self.devices[name].running.end_interval(int(event.get("last_seen_ms", time_ms)))
+            case "restart":
+                self.devices[name].restarts.append((time_ms, event["disk"]))
+            case "mute":
+                self.devices[name].muted.begin_interval(time_ms)
+            case "unmute":
+                self.devices[name].muted.end_interval(time_ms)
+            case "storage_restored":
+                self.devices[name].recovering.bounds_ms.append([time_ms, time_ms + STARTUP_MS])
+            case "partition":
+                if self.partitions:
+                    self.partitions[-1][0].end_interval(time_ms)
+                if event["side"]:
+                    self.partitions.append((Intervals(), frozenset(event["side"])))
+                    self.partitions[-1][0].begin_interval(time_ms)
+            case "stall":
+                if self.stalls.overlaps(event["start_ms"], time_ms):
+                    last_bounds_ms = self.stalls.bounds_ms[-1]
+                    last_bounds_ms[:] = [min(last_bounds_ms[0], event["start_ms"]), time_ms]
+                else:
+                    self.stalls.bounds_ms.append([event["start_ms"], time_ms])
+            case "warmup":
+                self.warmup_end_ms = time_ms + WARMUP_MS
