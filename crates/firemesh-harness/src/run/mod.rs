@@ -16,18 +16,17 @@ mod remote;
 mod synced_image;
 mod worker;
 
-use std::fs::{self, File, TryLockError};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use firemesh_check::record::{Mode, create_record_directory};
 
 use self::arbiter::Arbiter;
 use self::clock::MachineClock;
-use self::hub::{Hub, NodeDirectories};
+use self::hub::{Hub, NodeDirectories, lock_directory};
 use self::machines::Machines;
 use self::messages::HubSetup;
 pub use self::node_list::NodeEntry;
@@ -80,7 +79,7 @@ pub fn run_scenario(
         .as_ref()
         .map(|cluster| Listener::bind(&cluster.listen_address))
         .transpose()?;
-    let _output_lock = lock_output_directory(output_directory)?;
+    let _output_lock = lock_directory(output_directory)?;
     let directories = NodeDirectories::lock(&options.state_directory)?;
     remove_node_list(output_directory)?;
     create_record_directory(output_directory)
@@ -170,13 +169,4 @@ pub fn run_scenario(
         header.write(output_directory)?;
     }
     arbiter.finish(|| drop(router))
-}
-
-fn lock_output_directory(path: &Path) -> anyhow::Result<File> {
-    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
-    let directory = File::open(path)?;
-    match directory.try_lock() {
-        Err(TryLockError::WouldBlock) => bail!("another run is using {}", path.display()),
-        result => Ok(result.map(|()| directory)?),
-    }
 }

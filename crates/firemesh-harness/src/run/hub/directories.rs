@@ -27,12 +27,7 @@ impl NodeDirectories {
     /// Refuses a `parent/nodes` that another run is using or that no run created.
     pub fn lock(parent: &Path) -> anyhow::Result<Self> {
         let path = parent.join("nodes");
-        fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
-        let lock = File::open(&path)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another run is using {}", path.display()),
-            result => result?,
-        }
+        let lock = lock_directory(&path)?;
         ensure!(
             path.join(MARKER_FILE_NAME).exists() || fs::read_dir(&path)?.next().is_none(),
             "{} holds files that firemesh did not write; choose another directory",
@@ -74,6 +69,16 @@ impl NodeDirectories {
         NodeDirectory {
             path: self.path.join(radio.to_string()),
         }
+    }
+}
+
+/// Creates `path` if needed. No other run can use it until the result is dropped.
+pub fn lock_directory(path: &Path) -> anyhow::Result<File> {
+    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+    let directory = File::open(path)?;
+    match directory.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another run is using {}", path.display()),
+        result => Ok(result.map(|()| directory)?),
     }
 }
 

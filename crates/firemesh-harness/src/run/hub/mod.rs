@@ -12,7 +12,7 @@ use std::sync::Arc;
 use firemesh_node::radio::stand_in::wire::{ToNode, append_message};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use self::directories::NodeDirectories;
+pub use self::directories::{NodeDirectories, lock_directory};
 use self::shard::{Shard, ShardBatch, SocketCommand};
 use self::spot_check::SpotChecker;
 use self::supervisor::{ProcessCommand, Supervisor};
