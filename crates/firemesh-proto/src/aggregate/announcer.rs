@@ -5,6 +5,7 @@ use std::time::Duration;
 use firemesh_types::{FrameType, Monotonic, UnitId};
 
 use super::context::{Context, Pacer, ms};
+use super::nomination::choose_nominees;
 use super::peers::Peers;
 use super::puller::{is_repairing, is_withheld};
 use super::relay::Relay;
@@ -14,7 +15,7 @@ use crate::common::budget::Budget;
 
 const RELAY_INTERVAL: Duration = ms(300);
 /// For a relay that lacks something, and for a node without a relay.
-const NEEDY_INTERVAL: Duration = ms(60);
+const NEEDY_INTERVAL: Duration = ms(50);
 /// A change of role is announced this many times, in different dwells.
 const BURST_COUNT: u8 = 4;
 /// For a node that has needed a relay for so long that none is likely in range.
@@ -52,7 +53,8 @@ pub struct AnnounceInputs<'a> {
     pub peers: &'a Peers,
     pub survey: &'a Survey,
     pub needs_relay: bool,
-    pub is_flooded: bool,
+    /// The relay that the node last followed.
+    pub lost_relay: Option<UnitId>,
 }
 
 impl Default for Announcer {
@@ -136,8 +138,22 @@ impl Announcer {
         if !is_ready || !context.is_due(self.last_sent_at + interval) {
             return;
         }
+        let target = inputs.lost_relay.zip(self.needy_since).or(inputs
+            .survey
+            .missing
+            .filter(|_| !is_repairing && !inputs.needs_relay));
         let announce = Announce {
             time_ms: context.time.unix_ms,
+            hears_relay: inputs
+                .peers
+                .heard
+                .values()
+                .any(|peer| inputs.peers.is_audible(now, peer)),
+            nominees: target
+                .map(|(unit, since)| {
+                    choose_nominees(context, inputs.peers, inputs.survey, unit, since)
+                })
+                .unwrap_or_default(),
             needs_relay: inputs.needs_relay,
             is_repairing,
             is_catching_up: context.replica.picture.is_holding_back(),
@@ -202,10 +218,11 @@ impl Announcer {
                 ISOLATED_INTERVAL
             }
             // A relay that is merely busy needs the airtime more.
-            Some(_)
-                if inputs.peers.heard.values().any(|peer| {
-                    inputs.peers.is_audible(now, peer) && inputs.peers.is_busy(peer)
-                }) =>
+            Some(since)
+                if now - since > UNANSWERED_DELAY
+                    && inputs.peers.heard.values().any(|peer| {
+                        inputs.peers.is_audible(now, peer) && inputs.peers.is_busy(peer)
+                    }) =>
             {
                 (NEEDY_INTERVAL * 4).mul_f64(1.0 + self.count_rivals(now).min(30.0))
             }
@@ -247,11 +264,11 @@ impl Announcer {
     fn should_tag(&mut self, now: Monotonic, inputs: &AnnounceInputs, is_relay: bool) -> bool {
         let is_due = if is_relay {
             self.are_tags_requested
-                || inputs.is_flooded
+                || inputs.survey.is_flooded
                     && (self.burst_count > 0 || now - self.tagged_at > TAG_INTERVAL)
         } else {
             // The neighbours of a node that nobody answers may be flooded without its noticing.
-            inputs.is_flooded && (inputs.needs_relay || inputs.survey.is_missing_units)
+            inputs.survey.is_flooded && (inputs.needs_relay || inputs.survey.is_missing_units)
                 || self.is_unanswered(now)
                     && self
                         .needy_since

@@ -25,6 +25,8 @@ pub struct Context {
     /// The time between two signatures under this node's relay.
     pub period: Duration,
     pub radio: RadioProfile,
+    /// False where the radios flood frames by themselves.
+    pub may_forward: bool,
     pub pair_keys: PairKeyCache,
     pub outputs: Vec<Output>,
     queued_count: u64,
@@ -71,13 +73,19 @@ pub const fn ms(milliseconds: u64) -> Duration {
 }
 
 impl Context {
-    pub fn new(replica: Replica, radio: RadioProfile, schedule: Schedule) -> Self {
+    pub fn new(
+        replica: Replica,
+        radio: RadioProfile,
+        may_forward: bool,
+        schedule: Schedule,
+    ) -> Self {
         Self {
             time: Time::default(),
             replica,
             schedule,
             period: Duration::ZERO,
             radio,
+            may_forward,
             pair_keys: PairKeyCache::default(),
             outputs: Vec::new(),
             queued_count: 0,

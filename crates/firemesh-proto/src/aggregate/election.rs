@@ -21,15 +21,14 @@ use crate::common::records::RecordDigest;
 /// Rounds are counted in announces, at least this far apart, so that a volunteer's effect is heard
 /// before the next round and no sender can skip ahead.
 const ROUND_INTERVAL: Duration = ms(50);
-const MAX_ROUND_INDEX: u32 = 20;
 /// Crews wait this many rounds for a drone, which reaches further.
 const CREW_DELAY_ROUND_COUNT: u32 = 4;
-/// One unit can keep this many relays working for it, and one more after a long need.
-const MAX_SPONSORED_COUNT: usize = 2;
-const LONG_NEED: Duration = ms(1000);
-/// A unit that is always in need gets few rounds, and one relay.
-const MAX_ROUND_COUNT: f64 = 60.0;
-const CHRONIC_ROUND_RATE_HZ: f64 = 1.0;
+/// The relays that one unit can keep working for it, and how often it can cause a new one.
+const MAX_SPONSORED_COUNT: usize = 3;
+const SPONSOR_RATE_HZ: f64 = 0.04;
+const SPONSOR_BURST: f64 = 3.5;
+/// A nominee waits this long for anything but a call for a relay, in case it is on its way.
+const NOMINATION_DELAY: Duration = ms(40);
 /// Beyond this many relays in range, each two more halve the odds of volunteering.
 const USUAL_PEER_COUNT: usize = 12;
 const COLD_START: Duration = ms(3000);
@@ -52,18 +51,28 @@ pub struct Election {
     /// All neighbours with one lack share a need, because one volunteer may serve them all.
     needs: Vec<Need>,
     /// The roster bounds the map.
-    round_budgets: BTreeMap<UnitId, Budget>,
+    sponsor_budgets: BTreeMap<UnitId, Budget>,
+    round_at: Monotonic,
     hold: Duration,
     retired_at: Option<Monotonic>,
     next_check_at: Monotonic,
 }
 
+#[derive(Clone, Copy)]
 struct Need {
     lack: Lack,
     since: Monotonic,
     seen_at: Monotonic,
-    round_at: Monotonic,
     round_index: u32,
+}
+
+/// What a verified announce asks of this node.
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub sender: UnitId,
+    pub lack: Lack,
+    pub hears_relay: bool,
+    pub is_nominated: bool,
 }
 
 /// What a neighbour lacks.
@@ -80,8 +89,9 @@ impl Lack {
     /// How long the lack must last before the rounds begin, and how long it is remembered.
     fn get_timing(self) -> (Duration, Duration) {
         match self {
-            Self::Relay => (ms(0), ms(1200)),
-            Self::Unit(_) => (ms(80), ms(1200)),
+            // Nominees come first.
+            Self::Relay => (ms(200), ms(900)),
+            Self::Unit(_) => (ms(150), ms(1000)),
             Self::Records(_) => (ms(600), ms(3500)),
             Self::SilentHead(_) => (ms(1800), ms(3500)),
         }
@@ -152,88 +162,114 @@ impl Election {
             .then_some(Lack::SilentHead(sender))
     }
 
-    /// Takes a verified announce. Returns whether this node should become a relay for its sender.
+    /// Returns whether this node should become a relay for the sender of a verified announce.
     pub fn should_volunteer(
         &mut self,
         context: &mut Context,
         peers: &Peers,
         survey: &Survey,
-        sender: UnitId,
-        lack: Lack,
+        request: Request,
     ) -> bool {
-        let now = context.time.now;
+        let (now, Request { sender, lack, .. }) = (context.time.now, request);
         // On a full channel, only a node that is cut off is worth the airtime of another relay.
-        let is_heard = context
-            .replica
-            .chains
-            .get_head(sender)
-            .is_some_and(|head| now - head.received_at < 3 * context.period + ms(1000));
-        let is_saturated =
-            peers.heard.len() > USUAL_PEER_COUNT && context.replica.rng.random_bool(0.9);
-        if peers.is_congested() && (lack != Lack::Relay || is_heard || is_saturated) {
+        let is_cut_off = lack == Lack::Relay && !request.hears_relay;
+        if peers.is_congested() && !is_cut_off || !self.may_sponsor(now, peers, sender) {
             return false;
         }
-        let Some((round_index, age)) = self.advance_round(now, peers, sender, lack) else {
+        let Some(need) = self.note_need(now, lack) else {
             return false;
         };
-        let is_drone = context.replica.identity.certificate.kind == UnitKind::Drone;
-        let mut contender_count = 1 + if is_drone {
-            survey.drone_neighbour_count
-        } else {
-            survey.crew_neighbour_count
-        };
-        let delay = if is_drone || survey.drone_neighbour_count == 0 {
-            0
-        } else {
-            CREW_DELAY_ROUND_COUNT
-        };
-        let round_index = match lack {
-            // A censor shows its victim's updates to the victim alone.
-            Lack::Unit(unit) if unit == context.get_own_unit() && age > ms(250) => {
-                contender_count = contender_count.min(VICTIM_CONTENDER_COUNT);
-                Some(round_index)
-            }
-            // Relays announce these seldom, so each announce counts twice.
-            Lack::Records(_) | Lack::SilentHead(_) => (2 * round_index).checked_sub(delay),
-            _ => round_index.checked_sub(delay),
-        };
-        let Some(mut expected_count) = round_index.map(compute_volunteer_count) else {
-            return false;
-        };
-        let is_cold_start = context.replica.get_uptime(now) < COLD_START;
-        if delay > 0 && is_cold_start {
-            self.needs.iter_mut().for_each(|need| need.round_index = 0);
+        let age = now - need.since;
+        if request.is_nominated && (lack == Lack::Relay || age > NOMINATION_DELAY) {
+            return true;
+        }
+        if age < lack.get_timing().0 || now - self.round_at < ROUND_INTERVAL {
             return false;
         }
-        if delay > 0
-            && survey.drone_neighbour_count >= MANY_DRONES_COUNT
-            && lack != Lack::Unit(context.get_own_unit())
-        {
-            // The neighbour is then likely to hear a drone too.
-            expected_count /= 6.0;
-        }
-        let caller_count = survey.count_callers(now);
-        if lack == Lack::Relay && is_cold_start && caller_count > COLD_START_CALLER_COUNT {
-            // At a cold start there is time to prefer the nodes that hear the most callers.
-            let caller_share = (caller_count as f64 / survey.live.len() as f64 * 3.0).min(1.0);
-            let growth = 2.5f64.powf(age.div_duration_f64(COLD_START_ROUND));
-            expected_count = (0.05 * caller_share.powi(3) * growth).min(COLD_START_MAX_COUNT);
-            self.needs
-                .iter_mut()
-                .for_each(|need| need.round_index = need.round_index.min(1));
-        }
+        let need = self.needs.iter_mut().find(|need| need.lack == lack);
+        let round_index = need.map_or(0, |need| {
+            need.round_index += 1;
+            need.round_index - 1
+        });
+        self.round_at = now;
+        let (expected_count, contender_count) =
+            self.compute_odds(context, survey, lack, round_index, age);
         let crowding = peers.heard.len().saturating_sub(USUAL_PEER_COUNT).min(30) / 2;
         context.win_contention(0, expected_count, contender_count << crowding)
     }
 
-    /// A new relay may meet the needs, so the rounds fall back.
-    pub fn note_new_relay(&mut self) {
-        for need in &mut self.needs {
-            need.round_index = need
-                .round_index
-                .saturating_sub(3)
-                .min(CREW_DELAY_ROUND_COUNT + 1)
-                / 2;
+    /// Returns how many neighbours should volunteer in this round, and among how many.
+    fn compute_odds(
+        &mut self,
+        context: &Context,
+        survey: &Survey,
+        lack: Lack,
+        round_index: u32,
+        age: Duration,
+    ) -> (f64, usize) {
+        let now = context.time.now;
+        let is_drone = context.replica.identity.certificate.kind == UnitKind::Drone;
+        let contender_count = 1 + if is_drone {
+            survey.drone_neighbour_count
+        } else {
+            survey.crew_neighbour_count
+        };
+        let yields_to_drones = !is_drone && survey.drone_neighbour_count > 0;
+        if context.replica.get_uptime(now) < COLD_START {
+            let caller_count = survey.count_callers(now);
+            if yields_to_drones || lack == Lack::Relay && caller_count > COLD_START_CALLER_COUNT {
+                // There is time to prefer the drones that hear the most callers.
+                self.needs.iter_mut().for_each(|need| need.round_index = 0);
+                let caller_share = (caller_count as f64 / survey.live.len() as f64 * 3.0).min(1.0);
+                let expected_count = 0.05
+                    * caller_share.powi(3)
+                    * 2.5f64.powf(age.div_duration_f64(COLD_START_ROUND));
+                return (
+                    if yields_to_drones {
+                        0.0
+                    } else {
+                        expected_count.min(COLD_START_MAX_COUNT)
+                    },
+                    contender_count,
+                );
+            }
+        }
+        let round_index = match lack {
+            // A censor shows its victim's updates to the victim alone.
+            Lack::Unit(unit) if unit == context.get_own_unit() => {
+                return (
+                    compute_volunteer_count(round_index),
+                    contender_count.min(VICTIM_CONTENDER_COUNT),
+                );
+            }
+            // Relays announce these seldom, so each announce counts twice.
+            Lack::Records(_) | Lack::SilentHead(_) => 2 * round_index,
+            _ => round_index,
+        };
+        let expected_count = match round_index.checked_sub(if yields_to_drones {
+            CREW_DELAY_ROUND_COUNT
+        } else {
+            0
+        }) {
+            None => 0.0,
+            // The neighbour is then likely to hear a drone too.
+            Some(round_index)
+                if yields_to_drones && survey.drone_neighbour_count >= MANY_DRONES_COUNT =>
+            {
+                compute_volunteer_count(round_index) / 5.0
+            }
+            Some(round_index) => compute_volunteer_count(round_index),
+        };
+        (expected_count, contender_count)
+    }
+
+    /// A new relay may meet the needs, so the rounds fall back. It counts against its sponsor.
+    pub fn note_new_relay(&mut self, now: Monotonic, sponsor: Option<UnitId>) {
+        self.needs.iter_mut().for_each(|need| {
+            need.round_index = need.round_index.min(CREW_DELAY_ROUND_COUNT + 2) / 2
+        });
+        if let Some(sponsor) = sponsor {
+            self.get_sponsor_budget(sponsor).try_spend(now, 1.0);
         }
     }
 
@@ -248,57 +284,34 @@ impl Election {
         self.needs.clear();
     }
 
-    /// Returns the round's index and the need's age, if the announce starts a round.
-    fn advance_round(
-        &mut self,
-        now: Monotonic,
-        peers: &Peers,
-        sender: UnitId,
-        lack: Lack,
-    ) -> Option<(u32, Duration)> {
+    /// Bounds the relays that one unit can cause, at once and over time.
+    fn may_sponsor(&mut self, now: Monotonic, peers: &Peers, sender: UnitId) -> bool {
+        let sponsored = peers
+            .iter_working(now)
+            .filter(|(_, peer)| peer.state.sponsor == Some(sender));
+        sponsored.count() < MAX_SPONSORED_COUNT && self.get_sponsor_budget(sender).has_balance(now)
+    }
+
+    fn get_sponsor_budget(&mut self, sponsor: UnitId) -> &mut Budget {
+        self.sponsor_budgets
+            .entry(sponsor)
+            .or_insert(Budget::new(SPONSOR_RATE_HZ, SPONSOR_BURST))
+    }
+
+    fn note_need(&mut self, now: Monotonic, lack: Lack) -> Option<Need> {
         self.needs
             .retain(|need| now - need.seen_at <= need.lack.get_timing().1);
-        let index = self.needs.iter().position(|need| need.lack == lack);
-        let age = index.map_or(Duration::ZERO, |index| now - self.needs[index].since);
-        let delay = lack.get_timing().0;
-        let budget = self
-            .round_budgets
-            .entry(sender)
-            .or_insert(Budget::new(CHRONIC_ROUND_RATE_HZ, MAX_ROUND_COUNT));
-        let max_sponsored_count = match budget.has_balance(now) {
-            false => 1,
-            true => MAX_SPONSORED_COUNT + usize::from(age > delay + LONG_NEED),
-        };
-        let sponsored_count = peers
-            .iter_working(now)
-            .filter(|(_, peer)| peer.state.sponsor == Some(sender))
-            .count();
-        // Only a need that outlasts a volunteer is held against the sender.
-        budget.charge(if sponsored_count > 0 && budget.is_positive() {
-            1.0
-        } else {
-            0.0
-        });
-        if sponsored_count >= max_sponsored_count {
-            return None;
-        }
-        if index.is_none() && self.needs.len() < MAX_NEED_COUNT {
+        if self.needs.len() < MAX_NEED_COUNT && self.needs.iter().all(|need| need.lack != lack) {
             self.needs.push(Need {
                 lack,
                 since: now,
                 seen_at: now,
-                round_at: Monotonic::default(),
                 round_index: 0,
             });
         }
         let need = self.needs.iter_mut().find(|need| need.lack == lack)?;
         need.seen_at = now;
-        if age < delay || now - need.round_at < ROUND_INTERVAL {
-            return None;
-        }
-        let round_index = need.round_index;
-        (need.round_at, need.round_index) = (now, MAX_ROUND_INDEX.min(round_index + 1));
-        Some((round_index, age))
+        Some(*need)
     }
 
     /// Starts, cancels or completes a retirement. Returns whether the relay should stop now.
@@ -380,7 +393,7 @@ pub fn is_crowded(peers: &Peers) -> bool {
 
 /// How many nodes would volunteer in a round if every neighbour could meet the need. It rises fast
 /// at first and then slowly, because each needless relay costs about 2% of the channel.
-fn compute_volunteer_count(round_index: u32) -> f64 {
+pub fn compute_volunteer_count(round_index: u32) -> f64 {
     let fast_round_count = round_index.min(2);
     0.8 * 2.2f64.powi(fast_round_count as i32)
         * 1.35f64.powi((round_index - fast_round_count) as i32)

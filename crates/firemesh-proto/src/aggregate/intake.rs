@@ -93,6 +93,7 @@ struct Entry {
 
 struct Seen {
     at: Monotonic,
+    members: Arc<[UnitId]>,
     /// `None` once a second relay has supplied it, or if it is not worth a credit.
     sole_supply: Option<Supply>,
 }
@@ -121,12 +122,11 @@ impl Resolver for Replica {
 }
 
 impl Intake {
-    /// Returns whether these very bytes were taken recently.
-    pub fn note_encoding(&mut self, encoding: &[u8], supply: Supply) -> bool {
-        self.encodings
-            .get(encoding)
-            .copied()
-            .is_some_and(|id| self.note_duplicate(id, supply))
+    /// Returns the bundle's members if these very bytes were taken recently.
+    pub fn note_encoding(&mut self, encoding: &[u8], supply: Supply) -> Option<Arc<[UnitId]>> {
+        let id = *self.encodings.get(encoding)?;
+        self.note_duplicate(id, supply);
+        Some(self.seen.get(&id)?.members.clone())
     }
 
     /// `delay` is how long the bundle may wait for others to share its signature check.
@@ -383,6 +383,7 @@ impl Intake {
                 id,
                 Seen {
                     at: now,
+                    members: wire.members.iter().map(|(unit, _)| *unit).collect(),
                     sole_supply,
                 },
             );

@@ -17,11 +17,13 @@ mod history;
 mod intake;
 mod introduction;
 mod node;
+mod nomination;
 mod origin;
 mod peer;
 mod peers;
 mod puller;
 mod relay;
+mod supply_audit;
 
 mod survey;
 mod unshared;

@@ -9,7 +9,7 @@ use super::admission::Admission;
 use super::announcer::{AnnounceInputs, Announcer};
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, Pacer, ms};
-use super::election::{Election, Lack, is_crowded};
+use super::election::{Election, Lack, Request, is_crowded};
 use super::history::{Contradiction, History};
 use super::intake::{Finding, Intake, Source, Supply};
 use super::introduction::Introduction;
@@ -49,7 +49,7 @@ pub struct AggregateNode {
     history: History,
     unshared_records: UnsharedRecords,
     pull_pacer: Pacer,
-    may_forward: bool,
+
     fixed_cadence: Option<u8>,
     /// An operator has handed this node a record, which no other node holds.
     has_submitted_record: bool,
@@ -64,7 +64,7 @@ impl AggregateNode {
         let replica = Replica::new(&boot, Scheme::Aggregate);
         let schedule = Schedule::new(&replica, &boot.radio, fixed_cadence);
         Self {
-            context: Context::new(replica, boot.radio, schedule),
+            context: Context::new(replica, boot.radio, boot.may_relay, schedule),
             admission: Admission::new(&boot.radio),
             peers: Peers::default(),
             survey: Survey::default(),
@@ -77,7 +77,7 @@ impl AggregateNode {
             history: History::new(&boot.stored),
             unshared_records: UnsharedRecords::default(),
             pull_pacer: Pacer::default(),
-            may_forward: boot.may_relay,
+
             fixed_cadence,
             has_submitted_record: false,
             has_work: true,
@@ -91,7 +91,6 @@ impl AggregateNode {
             intake: &self.intake,
             primary: self.origin.get_primary(),
             is_relay: self.relay.is_some(),
-            needs_all_relays: !self.may_forward,
         }
     }
 
@@ -116,8 +115,11 @@ impl AggregateNode {
         if is_local && self.survey.near_drones.is_empty() {
             return Some(());
         }
-        if peeked.is_some_and(|(supply, encoding)| self.intake.note_encoding(encoding, supply)) {
-            self.peers.note_supply(self.context.time.now, relay);
+        if let Some(members) =
+            peeked.and_then(|(supply, encoding)| self.intake.note_encoding(encoding, supply))
+        {
+            self.peers
+                .note_supply(self.context.time.now, relay, &members, true);
             return Some(());
         }
         let context = &mut self.context;
@@ -148,12 +150,12 @@ impl AggregateNode {
                 } else {
                     context.schedule.batch_delay
                 };
-                if self
+                let members: Vec<_> = bundle.members.iter().map(|(unit, _)| *unit).collect();
+                let has_resolved = self
                     .intake
-                    .add_wire_bundle(context, bundle, encoding, supply, delay)
-                {
-                    self.peers.note_supply(context.time.now, relay);
-                }
+                    .add_wire_bundle(context, bundle, encoding, supply, delay);
+                self.peers
+                    .note_supply(context.time.now, relay, &members, has_resolved);
             }
             item @ (Item::Record(record) | Item::Certificate(record) | Item::Proof(record)) => {
                 let result = context.replica.add_held_record(
@@ -212,20 +214,36 @@ impl AggregateNode {
         let lack = self
             .election
             .find_lack(context, &self.survey, sender, &announce)
-            .filter(|lack| self.may_forward || !matches!(lack, Lack::Unit(_)));
+            .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
         self.introduction.check_digest(context, &announce.digest);
         let is_known_to_sender = announce
             .relay
             .as_ref()
             .is_some_and(|state| state.neighbours.contains(&context.get_own_unit()));
+        let request = lack.map(|lack| Request {
+            sender,
+            lack,
+            hears_relay: announce.hears_relay,
+            is_nominated: announce.nominees.contains(&context.get_own_unit()),
+        });
         if let Some(state) = announce.relay.take() {
+            let sponsor = state.sponsor;
             if self.peers.add_announce(now, sender, announce, state) {
-                self.election.note_new_relay();
+                self.election.note_new_relay(now, sponsor);
             }
             let is_congested = self.peers.is_congested();
             if let Some(peer) = self.peers.heard.get_mut(&sender) {
                 PullState::compare_digest(context, &self.survey, peer, is_congested);
             }
+            if let Some(peer) = self
+                .peers
+                .heard
+                .get_mut(&sender)
+                .filter(|_| !context.may_forward)
+            {
+                peer.subscribe(now);
+            }
+            self.peers.audit(context, sender);
             self.origin.check_digest(context, &mut self.peers, sender);
         }
         if self.relay.is_some() {
@@ -237,9 +255,9 @@ impl AggregateNode {
             .directory
             .get_proof(context.replica.get_own_key())
             .is_none()
-            && lack.is_some_and(|lack| {
+            && request.is_some_and(|request| {
                 self.election
-                    .should_volunteer(context, &self.peers, &self.survey, sender, lack)
+                    .should_volunteer(context, &self.peers, &self.survey, request)
             })
         {
             tracing::debug!(%sender, ?lack, "volunteer");
@@ -346,7 +364,7 @@ impl AggregateNode {
             })
         };
         if let Some((relay, hop_count)) = self.relay.as_mut().zip(hop_count)
-            && (self.may_forward || hop_count == 0 || hop_count == LOCAL_HOP_COUNT)
+            && (context.may_forward || hop_count == 0 || hop_count == LOCAL_HOP_COUNT)
             && (bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot || has_head())
         {
             relay.forward_bundle(context, bundle, hop_count);
@@ -444,6 +462,7 @@ impl AggregateNode {
         let now = self.context.time.now;
         self.peers.refresh(now);
         self.spread_new_records();
+        self.survey.is_flooded = self.admission.is_flooded(now);
         self.survey.refresh(&self.context, &self.intake);
         if self.relay.as_mut().is_some_and(|relay| {
             self.election
@@ -485,14 +504,13 @@ impl AggregateNode {
             intake: &self.intake,
             primary: self.origin.get_primary(),
             is_relay,
-            needs_all_relays: !self.may_forward,
         };
         send_pulls(context, &mut self.peers, &inputs, &mut self.pull_pacer);
         let inputs = AnnounceInputs {
             peers: &self.peers,
             survey: &self.survey,
             needs_relay,
-            is_flooded: self.admission.is_flooded(now),
+            lost_relay: self.origin.get_last_relay(),
         };
         self.announcer.poll(context, &inputs, self.relay.as_mut());
         self.introduction.poll(

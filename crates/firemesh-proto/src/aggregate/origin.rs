@@ -38,6 +38,7 @@ const CENSORSHIP_SHUN_DURATION: Duration = ms(15_000);
 #[derive(Default)]
 pub struct Origin {
     primary: Option<UnitId>,
+    last_relay: Option<UnitId>,
     /// The primary relay has acknowledged this node, and polls it when an uplink is lost.
     is_follower: bool,
     needs_relay: bool,
@@ -66,6 +67,10 @@ pub struct Origin {
 impl Origin {
     pub fn get_primary(&self) -> Option<UnitId> {
         self.primary
+    }
+
+    pub fn get_last_relay(&self) -> Option<UnitId> {
+        self.last_relay
     }
 
     pub fn needs_relay(&self) -> bool {
@@ -168,6 +173,7 @@ impl Origin {
             tracing::debug!(%primary, %relay, "own updates do not reach another relay");
             peers.shun(primary, now + CENSORSHIP_SHUN_DURATION);
             self.follow(context, Some(relay));
+            self.resend(context);
         }
     }
 
@@ -325,7 +331,7 @@ impl Origin {
             .filter(|_| self.unconfirmed.is_none() && self.is_follower)
         {
             // The relay was only slow, and there was no other to go to.
-            peers.pardon(primary);
+            peers.pardon(now, primary);
         }
         if !peers
             .iter_usable(now)
@@ -352,7 +358,13 @@ impl Origin {
                 .is_some_and(|peer| peers.is_audible(now, peer));
             // A shunned relay is still better than none.
             if let Some(relay) = nearest.or_else(|| any_audible().filter(|_| !is_primary_audible)) {
+                let has_failed = self
+                    .primary
+                    .is_some_and(|primary| !is_primary_audible || peers.is_shunned(now, primary));
                 self.follow(context, Some(relay));
+                if has_failed {
+                    self.resend(context);
+                }
             }
         }
         self.primary.take_if(|unit| !peers.heard.contains_key(unit));
@@ -408,6 +420,13 @@ impl Origin {
         Some(())
     }
 
+    /// A relay that has failed may have kept the last updates to itself, whatever it confirmed.
+    fn resend(&mut self, context: &Context) {
+        self.receipt_slot = self.receipt_slot.saturating_sub(MAX_UPLINK_RUN_LENGTH);
+        self.confirmed_slot = self.confirmed_slot.saturating_sub(1);
+        (self.send_at, self.delayed_at) = (Some(context.time.now), context.time.now);
+    }
+
     fn follow(&mut self, context: &Context, relay: Option<UnitId>) {
         if self.primary == relay {
             return;
@@ -420,6 +439,7 @@ impl Origin {
             (self.send_at, self.delayed_at) = (Some(context.time.now), context.time.now);
         }
         (self.primary, self.is_follower, self.send_count) = (relay, false, 0);
+        self.last_relay = relay.or(self.last_relay);
         self.receipt_slot = self.confirmed_slot;
     }
 }

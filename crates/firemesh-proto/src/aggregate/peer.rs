@@ -8,6 +8,7 @@ use super::context::ms;
 use super::puller::PullState;
 use super::stream::erasure::{Decoder, FIRST_SYMBOL_NUMBER};
 use super::stream::fragments::Reassembler;
+use super::supply_audit::SupplyAudit;
 use super::token_chain::{Token, TokenAnchor};
 use super::wire::announce::{Announce, RelayState};
 use super::wire::pull::Nack;
@@ -25,6 +26,8 @@ const NACK_STALL: Duration = ms(80);
 /// A relay that signed its frames this recently is still signing.
 const SIGNING_TIMEOUT: Duration = ms(2000);
 const SUBSCRIPTION_DURATION: Duration = ms(3000);
+/// A new relay claims what it received before it began to forward.
+const AUDIT_DELAY: Duration = ms(300);
 const FORGERY_MEMORY: Duration = ms(20_000);
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
 
@@ -50,6 +53,7 @@ pub struct Peer {
     /// When this relay last supplied bundles that no other did, newest last.
     pub exclusive_at: [Option<Monotonic>; 2],
     pub pull: PullState,
+    pub audit: SupplyAudit,
     /// The last frame gave this node reason to ask for repair.
     is_nack_due: bool,
     /// Frames since the relay last sent repair, while the stream is stalled.
@@ -87,6 +91,7 @@ impl Peer {
             subscribed_until: now,
             exclusive_at: [None; 2],
             pull: PullState::default(),
+            audit: SupplyAudit::new(now + AUDIT_DELAY),
             is_nack_due: false,
             unrepaired_frame_count: 0,
             last_frame: (0, Vec::new()),
@@ -208,12 +213,16 @@ impl Peer {
         } else {
             OVERHEARD_STALL_LIMIT
         };
+        if !is_subscribed
+            && self
+                .stalled_since
+                .is_some_and(|since| now - since > NACK_STALL)
+        {
+            self.audit.restart(now);
+        }
         let mut items = Vec::new();
         loop {
             if std::mem::take(&mut has_gap) {
-                if is_subscribed {
-                    tracing::trace!(relay = %self.anchor.relay, "gap in a subscribed stream");
-                }
                 self.reassembler = Reassembler::default();
             }
             while let Some(symbol) = decoder.pop_symbol() {

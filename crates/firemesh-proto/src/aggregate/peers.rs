@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use firemesh_types::{Monotonic, UnitId};
 
-use super::context::ms;
+use super::context::{Context, ms};
 use super::peer::Peer;
 use super::wire::announce::{Announce, RelayState};
 
@@ -18,6 +18,8 @@ const BLACKOUT_LIMIT: Duration = ms(650);
 /// The most that one gap between frames adds to the activity clock.
 const MAX_ACTIVITY_STEP: Duration = ms(60);
 const CONGESTION_ALLOWANCE: Duration = ms(400);
+/// A longer gap between any frames is a pause or a long jamming burst.
+const BLACKOUT_SPAN: Duration = ms(550);
 const BUSY_SPAN: Duration = ms(450);
 pub const SHUN_DURATION: Duration = ms(60_000);
 
@@ -39,6 +41,9 @@ impl Peers {
     }
 
     pub fn note_activity(&mut self, now: Monotonic) {
+        if now - self.active_at > BLACKOUT_SPAN {
+            self.restart_audits(now);
+        }
         self.activity += (now - self.active_at).min(MAX_ACTIVITY_STEP);
         self.active_at = now;
     }
@@ -50,10 +55,45 @@ impl Peers {
         }
     }
 
-    pub fn note_supply(&mut self, now: Monotonic, unit: UnitId) {
+    /// Takes the members of a bundle from the relay, and whether it resolved.
+    pub fn note_supply(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        members: &[UnitId],
+        has_resolved: bool,
+    ) {
         if let Some(peer) = self.heard.get_mut(&unit) {
-            peer.supplied_at = now;
+            peer.audit.note_supply(now, members);
+            peer.supplied_at = if has_resolved { now } else { peer.supplied_at };
         }
+    }
+
+    /// Shuns the relay if its new digest claims much that it has not sent.
+    pub fn audit(&mut self, context: &Context, unit: UnitId) {
+        let (now, activity, is_congested) = (context.time.now, self.activity, self.is_congested);
+        let Some(peer) = self.heard.get_mut(&unit) else {
+            return;
+        };
+        if is_congested || !context.may_forward {
+            peer.audit.restart(now);
+        } else if peer.audit.is_withholding(
+            context,
+            &peer.announce.digest.live,
+            activity - peer.idle_at_activity > BUSY_SPAN,
+        ) {
+            if !self.is_shunned(now, unit) {
+                tracing::debug!(%unit, "relay withholds updates");
+            }
+            self.shun(unit, now + SHUN_DURATION / 4);
+        }
+    }
+
+    /// Starts every audit over, because this node has not been listening.
+    fn restart_audits(&mut self, now: Monotonic) {
+        self.heard
+            .values_mut()
+            .for_each(|peer| peer.audit.restart(now));
     }
 
     /// Returns whether the relay is new.
@@ -139,8 +179,15 @@ impl Peers {
         }
     }
 
-    pub fn pardon(&mut self, unit: UnitId) {
-        self.shunned_until.remove(&unit);
+    /// Lifts a shun for slowness. One for withholding is shorter, and stays.
+    pub fn pardon(&mut self, now: Monotonic, unit: UnitId) {
+        if self
+            .shunned_until
+            .get(&unit)
+            .is_some_and(|until| *until > now + SHUN_DURATION / 2)
+        {
+            self.shunned_until.remove(&unit);
+        }
     }
 
     pub fn get_mean_loss(&self) -> Option<f64> {

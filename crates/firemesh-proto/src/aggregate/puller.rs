@@ -71,8 +71,6 @@ pub struct PullInputs<'a> {
     pub intake: &'a Intake,
     pub primary: Option<UnitId>,
     pub is_relay: bool,
-    /// Relays do not forward for each other, because the radios flood by themselves.
-    pub needs_all_relays: bool,
 }
 
 impl PullState {
@@ -193,7 +191,6 @@ pub fn is_withheld(now: Monotonic, peers: &Peers) -> bool {
 /// Returns whether the node may ask the relay for repair symbols.
 pub fn is_subscribed(now: Monotonic, unit: UnitId, peer: &Peer, inputs: &PullInputs) -> bool {
     inputs.is_relay
-        || inputs.needs_all_relays
         || inputs.primary == Some(unit)
         || now < peer.subscribed_until
         || is_essential(now, peer)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, Slot, UnitId, UnitKind};
+use firemesh_types::{Fix, Monotonic, Slot, UnitId, UnitKind};
 use fixedbitset::FixedBitSet;
 
 use super::context::{Context, ms};
@@ -42,6 +42,9 @@ pub struct Survey {
     pub fresh: FixedBitSet,
     /// Units have recently become overdue, in a way that a lost uplink does not explain.
     pub is_missing_units: bool,
+    /// One of those units, and since when some have been missing.
+    pub missing: Option<(UnitId, Monotonic)>,
+    pub is_flooded: bool,
     /// The uplink of an overdue unit was overheard.
     pub has_unheard_neighbour: bool,
     /// Counts of overheard senders. They are hints: a flooder can raise them.
@@ -62,6 +65,16 @@ impl Survey {
             *overheard_at = Some(now);
             self.callers.set(unit.to_index(), is_caller);
         }
+    }
+
+    /// Returns the units that were overheard in their last two turns.
+    pub fn iter_neighbours(&self, context: &Context) -> impl Iterator<Item = UnitId> {
+        let (now, span) = (context.time.now, 2 * context.period + ms(500));
+        (0..)
+            .map(UnitId)
+            .zip(&self.overheard_at)
+            .filter(move |(_, at)| at.is_some_and(|at| now - at < span))
+            .map(|(unit, _)| unit)
     }
 
     /// Counts the neighbours whose last frame was a call for a relay.
@@ -114,6 +127,7 @@ impl Survey {
         let to_ms = |duration: Duration| duration.as_millis() as i64;
         let (schedule, slot_ms) = (context.schedule, i64::from(replica.get_incident().slot_ms));
         let (mut overdue_count, mut has_long_overdue) = (0, false);
+        let mut missing_unit = None;
         self.has_unheard_neighbour = false;
         for unit in replica.directory.iter_current() {
             let overdue_ms = replica.chains.get_head(unit).map_or(i64::MAX, |head| {
@@ -143,6 +157,7 @@ impl Survey {
             let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
             if overdue_ms < to_ms(SEARCH_SPAN) {
                 overdue_count += 1;
+                missing_unit = missing_unit.max(Some((overdue_ms, unit)));
                 has_long_overdue |= is_long_overdue;
             }
             self.has_unheard_neighbour |= is_long_overdue
@@ -150,6 +165,10 @@ impl Survey {
                     .is_some_and(|at| time.now - at < context.period * 2);
         }
         self.is_missing_units = has_long_overdue || overdue_count > 3 + unit_count / 50;
+        let since = self.missing.map_or(time.now, |(_, since)| since);
+        self.missing = missing_unit
+            .filter(|_| self.is_missing_units)
+            .map(|(_, unit)| (unit, since));
     }
 
     fn count_neighbours(&mut self, context: &Context) {
@@ -199,15 +218,37 @@ impl Survey {
 
 /// Returns the distance from this node to the unit's newest position.
 pub fn compute_distance_m(context: &Context, unit: UnitId) -> Option<f64> {
-    let fix = context
+    Some(
+        context
+            .replica
+            .own_log
+            .get_fix()?
+            .compute_distance_m(&get_fix(context, unit)?),
+    )
+}
+
+pub fn get_fix(context: &Context, unit: UnitId) -> Option<Fix> {
+    context
         .replica
         .chains
         .get_newest(unit)?
         .get_update()
         .update()
         .report
-        .fix?;
-    Some(context.replica.own_log.get_fix()?.compute_distance_m(&fix))
+        .fix
+}
+
+/// Returns how long after one of the unit's signatures the next is due.
+pub fn get_unit_period(context: &Context, unit: UnitId) -> Duration {
+    let run_length = context
+        .replica
+        .chains
+        .get_head(unit)
+        .map_or(0, |head| head.run_length);
+    ms(
+        u64::from(run_length.clamp(context.schedule.cadence, context.schedule.max_cadence))
+            * u64::from(context.replica.get_incident().slot_ms),
+    )
 }
 
 /// Returns the first slot whose heads do not count as silent at `slot`.

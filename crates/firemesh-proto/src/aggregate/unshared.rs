@@ -9,10 +9,11 @@ use firemesh_log::VerifiedBundle;
 use firemesh_types::{Monotonic, UnitId};
 
 use super::context::{Context, ms};
+use super::election::compute_volunteer_count;
 use super::intake::Supply;
 use super::peer::Peer;
 use super::peers::Peers;
-use super::survey::Survey;
+use super::survey::{Survey, get_silence_cutoff};
 use super::wire::item::LOCAL_HOP_COUNT;
 use crate::common::records::{HeldRecord, RecordKind};
 
@@ -118,7 +119,10 @@ impl Unshared {
                         .iter_recent(key.unit)
                         .find(|held| held.slot > head.slot())
                 };
+                // After a longer silence the update has spread as the head of a silent unit.
                 age > GRACE
+                    && next()
+                        .is_some_and(|held| head.slot() >= get_silence_cutoff(context, held.slot))
                     && replica.chains.get_tip(key.unit, head.slot()).is_some()
                     && (is_own_supply
                         || next().is_some_and(|held| held.get_update().update().previous.is_none()))
@@ -132,7 +136,12 @@ impl Unshared {
             .collect();
         let neighbour_count = survey.crew_neighbour_count + survey.drone_neighbour_count;
         if due_ids.is_empty()
-            || !is_relay && !context.win_contention(self.round_index, 0.3, neighbour_count)
+            || !is_relay
+                && !context.win_contention(
+                    0,
+                    compute_volunteer_count(self.round_index),
+                    neighbour_count,
+                )
         {
             self.round_index = if due_ids.is_empty() {
                 0
@@ -192,8 +201,8 @@ impl UnsharedRecords {
         } else if peers.iter_working(now).all(|(_, peer)| is_informed(peer)) {
             self.round_index += 1;
             if context.win_contention(
-                self.round_index,
-                0.3,
+                0,
+                compute_volunteer_count(self.round_index),
                 survey.crew_neighbour_count + survey.drone_neighbour_count,
             ) {
                 return std::mem::take(&mut self.records);

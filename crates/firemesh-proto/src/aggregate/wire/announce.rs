@@ -10,6 +10,7 @@ use crate::aggregate::token_chain::Token;
 use crate::common::bits::{BitReader, BitWriter, expand_truncated};
 use crate::common::records::RecordDigest;
 
+pub const MAX_NOMINEE_COUNT: usize = 2;
 const LENGTH_BYTES: usize = 2;
 const TIME_BYTES: usize = 4;
 
@@ -18,6 +19,10 @@ pub struct Announce {
     pub time_ms: UnixMs,
     /// The sender has no relay that works.
     pub needs_relay: bool,
+    /// The sender hears a relay, working or not.
+    pub hears_relay: bool,
+    /// The neighbours that the sender would most like as its relay, in increasing order.
+    pub nominees: Vec<UnitId>,
     /// The sender is already getting what it lacks, so nobody should volunteer.
     pub is_repairing: bool,
     /// The sender has started recently, and may not hold the last updates of silent units.
@@ -80,13 +85,14 @@ impl Announce {
             writer.write_units(relay.sponsor.as_slice());
             writer.write_units(&relay.neighbours);
         }
+        writer.write_units(&self.nominees);
         self.digest.write(&mut writer);
         let flags = [
             self.relay.is_some(),
             self.needs_relay,
             self.is_repairing,
             self.is_catching_up,
-            false,
+            self.hears_relay,
         ];
         let mut frame = Header {
             kind: FrameKind::Announce,
@@ -106,7 +112,13 @@ impl Announce {
     }
 
     pub fn decode(header: &Header, envelope: &Envelope) -> Option<Self> {
-        let [is_relay, needs_relay, is_repairing, is_catching_up, _] = header.flags;
+        let [
+            is_relay,
+            needs_relay,
+            is_repairing,
+            is_catching_up,
+            hears_relay,
+        ] = header.flags;
         let mut reader = BitReader::new(
             envelope
                 .signed
@@ -129,10 +141,15 @@ impl Announce {
                 neighbours: reader.read_units()?,
             });
         }
+        let nominees = reader
+            .read_units()
+            .filter(|nominees| nominees.len() <= MAX_NOMINEE_COUNT)?;
         let digest = Digest::read(&mut reader)?;
         Some(Self {
             time_ms: envelope.time_ms,
             needs_relay,
+            hears_relay,
+            nominees,
             is_repairing,
             is_catching_up,
             digest,
