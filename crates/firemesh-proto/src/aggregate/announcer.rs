@@ -144,11 +144,14 @@ impl Announcer {
             .filter(|_| !is_repairing && !inputs.needs_relay));
         let announce = Announce {
             time_ms: context.time.unix_ms,
-            hears_relay: inputs
-                .peers
-                .heard
-                .values()
-                .any(|peer| inputs.peers.is_audible(now, peer)),
+            primary: inputs.lost_relay.filter(|unit| {
+                relay.is_none()
+                    && inputs
+                        .peers
+                        .heard
+                        .get(unit)
+                        .is_some_and(|peer| inputs.peers.is_audible(now, peer))
+            }),
             nominees: target
                 .map(|(unit, since)| {
                     choose_nominees(context, inputs.peers, inputs.survey, unit, since)

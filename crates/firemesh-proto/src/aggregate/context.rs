@@ -99,6 +99,14 @@ impl Context {
         self.replica.get_own_key().unit
     }
 
+    /// Returns the time until the next signature of a unit whose last one covered `run_length` updates.
+    pub fn to_period(&self, run_length: u8) -> Duration {
+        ms(
+            u64::from(run_length.clamp(self.schedule.cadence, self.schedule.max_cadence))
+                * u64::from(self.replica.get_incident().slot_ms),
+        )
+    }
+
     pub fn get_send_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {
         self.pair_keys
             .get(&self.replica, unit)

@@ -24,11 +24,14 @@ const ROUND_INTERVAL: Duration = ms(50);
 /// Crews wait this many rounds for a drone, which reaches further.
 const CREW_DELAY_ROUND_COUNT: u32 = 4;
 /// The relays that one unit can keep working for it, and how often it can cause a new one.
-const MAX_SPONSORED_COUNT: usize = 3;
+const MAX_SPONSORED_COUNT: usize = 2;
 const SPONSOR_RATE_HZ: f64 = 0.04;
 const SPONSOR_BURST: f64 = 3.5;
 /// A nominee waits this long for anything but a call for a relay, in case it is on its way.
 const NOMINATION_DELAY: Duration = ms(40);
+const LAST_RESORT_DELAY: Duration = ms(1200);
+/// Time for a new relay to supply what its neighbours lack.
+const NEW_RELAY_PAUSE: Duration = ms(450);
 /// Beyond this many relays in range, each two more halve the odds of volunteering.
 const USUAL_PEER_COUNT: usize = 12;
 const COLD_START: Duration = ms(3000);
@@ -53,6 +56,7 @@ pub struct Election {
     /// The roster bounds the map.
     sponsor_budgets: BTreeMap<UnitId, Budget>,
     round_at: Monotonic,
+    new_relay_at: Monotonic,
     hold: Duration,
     retired_at: Option<Monotonic>,
     next_check_at: Monotonic,
@@ -71,7 +75,8 @@ struct Need {
 pub struct Request {
     pub sender: UnitId,
     pub lack: Lack,
-    pub hears_relay: bool,
+    /// The relay that the sender hears and follows, or has given up on.
+    pub primary: Option<UnitId>,
     pub is_nominated: bool,
 }
 
@@ -172,14 +177,37 @@ impl Election {
     ) -> bool {
         let (now, Request { sender, lack, .. }) = (context.time.now, request);
         // On a full channel, only a node that is cut off is worth the airtime of another relay.
-        let is_cut_off = lack == Lack::Relay && !request.hears_relay;
-        if peers.is_congested() && !is_cut_off || !self.may_sponsor(now, peers, sender) {
+        let is_cut_off = lack == Lack::Relay && request.primary.is_none();
+        // A relay that lacks units asks for them itself, sooner than its followers.
+        let is_own_lack = lack == Lack::Relay || lack == Lack::Unit(context.get_own_unit());
+        let is_represented = !is_own_lack
+            && request
+                .primary
+                .is_some_and(|unit| peers.heard.contains_key(&unit));
+        if is_represented
+            || peers.is_congested() && !is_cut_off
+            || !self.may_sponsor(now, peers, sender)
+        {
             return false;
         }
         let Some(need) = self.note_need(now, lack) else {
             return false;
         };
         let age = now - need.since;
+        let has_offer = peers.iter_working(now).any(|(unit, peer)| {
+            Some(unit) != request.primary && peer.state.offers.contains(&sender)
+        });
+        // The offers may all be lies, so a unit that has not caused a relay lately gets one in the end.
+        let is_last_resort =
+            age > LAST_RESORT_DELAY && self.get_sponsor_budget(sender).get_spent() < 0.5;
+        let pause = match lack {
+            _ if is_cut_off => Duration::ZERO,
+            Lack::Relay => NEW_RELAY_PAUSE / 3,
+            _ => NEW_RELAY_PAUSE,
+        };
+        if has_offer && !is_last_resort || now - self.new_relay_at < pause {
+            return false;
+        }
         if request.is_nominated && (lack == Lack::Relay || age > NOMINATION_DELAY) {
             return true;
         }
@@ -265,6 +293,7 @@ impl Election {
 
     /// A new relay may meet the needs, so the rounds fall back. It counts against its sponsor.
     pub fn note_new_relay(&mut self, now: Monotonic, sponsor: Option<UnitId>) {
+        self.new_relay_at = now;
         self.needs.iter_mut().for_each(|need| {
             need.round_index = need.round_index.min(CREW_DELAY_ROUND_COUNT + 2) / 2
         });

@@ -93,7 +93,7 @@ struct Entry {
 
 struct Seen {
     at: Monotonic,
-    members: Arc<[UnitId]>,
+    members: Arc<[(UnitId, u8)]>,
     /// `None` once a second relay has supplied it, or if it is not worth a credit.
     sole_supply: Option<Supply>,
 }
@@ -123,7 +123,11 @@ impl Resolver for Replica {
 
 impl Intake {
     /// Returns the bundle's members if these very bytes were taken recently.
-    pub fn note_encoding(&mut self, encoding: &[u8], supply: Supply) -> Option<Arc<[UnitId]>> {
+    pub fn note_encoding(
+        &mut self,
+        encoding: &[u8],
+        supply: Supply,
+    ) -> Option<Arc<[(UnitId, u8)]>> {
         let id = *self.encodings.get(encoding)?;
         self.note_duplicate(id, supply);
         Some(self.seen.get(&id)?.members.clone())
@@ -383,7 +387,7 @@ impl Intake {
                 id,
                 Seen {
                     at: now,
-                    members: wire.members.iter().map(|(unit, _)| *unit).collect(),
+                    members: wire.list_members(),
                     sole_supply,
                 },
             );

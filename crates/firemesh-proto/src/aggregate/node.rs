@@ -150,7 +150,7 @@ impl AggregateNode {
                 } else {
                     context.schedule.batch_delay
                 };
-                let members: Vec<_> = bundle.members.iter().map(|(unit, _)| *unit).collect();
+                let members = bundle.list_members();
                 let has_resolved = self
                     .intake
                     .add_wire_bundle(context, bundle, encoding, supply, delay);
@@ -223,7 +223,7 @@ impl AggregateNode {
         let request = lack.map(|lack| Request {
             sender,
             lack,
-            hears_relay: announce.hears_relay,
+            primary: announce.primary,
             is_nominated: announce.nominees.contains(&context.get_own_unit()),
         });
         if let Some(state) = announce.relay.take() {
@@ -246,8 +246,12 @@ impl AggregateNode {
             self.peers.audit(context, sender);
             self.origin.check_digest(context, &mut self.peers, sender);
         }
-        if self.relay.is_some() {
-            if lack.is_some() && !is_known_to_sender && (!self.peers.is_congested() || has_tags) {
+        if let Some(relay) = &mut self.relay {
+            let is_new_offer = lack.is_some() && relay.offer(now, sender);
+            if lack.is_some()
+                && !is_known_to_sender
+                && (is_new_offer && lack == Some(Lack::Relay) || has_tags)
+            {
                 self.announcer.request_reply(now, has_tags);
             }
         } else if context

@@ -60,7 +60,7 @@ impl Peers {
         &mut self,
         now: Monotonic,
         unit: UnitId,
-        members: &[UnitId],
+        members: &[(UnitId, u8)],
         has_resolved: bool,
     ) {
         if let Some(peer) = self.heard.get_mut(&unit) {
@@ -77,11 +77,13 @@ impl Peers {
         };
         if is_congested || !context.may_forward {
             peer.audit.restart(now);
-        } else if peer.audit.is_withholding(
-            context,
-            &peer.announce.digest.live,
-            activity - peer.idle_at_activity > BUSY_SPAN,
-        ) {
+        } else if peer.pull.is_refusing(now) && activity - peer.idle_at_activity < BUSY_SPAN
+            || peer.audit.is_withholding(
+                context,
+                &peer.announce.digest.live,
+                activity - peer.idle_at_activity > BUSY_SPAN,
+            )
+        {
             if !self.is_shunned(now, unit) {
                 tracing::debug!(%unit, "relay withholds updates");
             }

@@ -156,6 +156,14 @@ impl PullState {
             .is_some_and(|at| now - at < CATCH_UP_SPAN)
     }
 
+    /// Returns whether the relay has kept offering units through several pulls.
+    pub fn is_refusing(&self, now: Monotonic) -> bool {
+        self.lacking_since.is_some()
+            && self.has_defaulted(now)
+            && now - self.progressed_at > 2 * PROGRESS_TIMEOUT
+            && self.heads_pulled_at > self.progressed_at
+    }
+
     fn has_defaulted(&self, now: Monotonic) -> bool {
         self.defaulted_at
             .is_some_and(|at| now - at < DEFAULT_MEMORY)

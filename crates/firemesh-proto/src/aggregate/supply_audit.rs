@@ -9,15 +9,14 @@ use firemesh_types::{Monotonic, UnitId};
 use fixedbitset::FixedBitSet;
 
 use super::context::{Context, ms};
-use super::survey::get_unit_period;
 
 /// A relay's slack for late arrivals, and the time for its stream.
 const SLACK: Duration = ms(620);
 const BUSY_SLACK: Duration = ms(700);
 
 pub struct SupplyAudit {
-    /// Indexed by unit.
-    supplied_at: Vec<Monotonic>,
+    /// When each unit was last supplied, and with how many updates.
+    supplied_at: Vec<(Monotonic, u8)>,
     started_at: Monotonic,
 }
 
@@ -34,13 +33,13 @@ impl SupplyAudit {
         self.started_at = now;
     }
 
-    pub fn note_supply(&mut self, now: Monotonic, units: &[UnitId]) {
-        for unit in units {
+    pub fn note_supply(&mut self, now: Monotonic, members: &[(UnitId, u8)]) {
+        for (unit, run_length) in members {
             if self.supplied_at.len() <= unit.to_index() {
                 self.supplied_at
-                    .resize(unit.to_index() + 1, Monotonic::default());
+                    .resize(unit.to_index() + 1, (Monotonic::default(), 0));
             }
-            self.supplied_at[unit.to_index()] = now;
+            self.supplied_at[unit.to_index()] = (now, *run_length);
         }
     }
 
@@ -48,12 +47,13 @@ impl SupplyAudit {
     pub fn is_withholding(&self, context: &Context, claimed: &FixedBitSet, is_busy: bool) -> bool {
         let slack = SLACK + if is_busy { BUSY_SLACK } else { Duration::ZERO };
         let is_withheld = |index: &usize| {
-            let waited = context.time.now
-                - self
-                    .supplied_at
-                    .get(*index)
-                    .map_or(self.started_at, |at| self.started_at.max(*at));
-            waited > slack && waited - slack > get_unit_period(context, UnitId(*index as u16))
+            let (supplied_at, run_length) = self
+                .supplied_at
+                .get(*index)
+                .copied()
+                .filter(|(at, _)| *at > self.started_at)
+                .unwrap_or((self.started_at, u8::MAX));
+            context.time.now - supplied_at > slack + context.to_period(run_length)
         };
         claimed.ones().filter(is_withheld).count() > 2 + claimed.count_ones(..) / 8
     }

@@ -238,19 +238,6 @@ pub fn get_fix(context: &Context, unit: UnitId) -> Option<Fix> {
         .fix
 }
 
-/// Returns how long after one of the unit's signatures the next is due.
-pub fn get_unit_period(context: &Context, unit: UnitId) -> Duration {
-    let run_length = context
-        .replica
-        .chains
-        .get_head(unit)
-        .map_or(0, |head| head.run_length);
-    ms(
-        u64::from(run_length.clamp(context.schedule.cadence, context.schedule.max_cadence))
-            * u64::from(context.replica.get_incident().slot_ms),
-    )
-}
-
 /// Returns the first slot whose heads do not count as silent at `slot`.
 pub fn get_silence_cutoff(context: &Context, slot: Slot) -> Slot {
     slot.saturating_sub(SILENCE_MS.div_ceil(context.replica.get_incident().slot_ms.into()))

@@ -105,7 +105,7 @@ impl Unshared {
                 .map(|run| run.head());
             heads.any(|head| {
                 let (key, is_own_supply) = (head.key(), head.key().unit == relay);
-                if Some(relay) == primary && !is_own_supply
+                if !is_own_supply
                     || !replica.directory.is_current(key)
                     || replica.directory.get_proof(key).is_some()
                 {

@@ -56,7 +56,7 @@ impl Held {
 pub struct Head {
     pub slot: Slot,
     pub received_at: Monotonic,
-    /// How many updates its signature covered.
+    /// How many new updates arrived with it, itself included.
     pub run_length: u8,
 }
 
@@ -213,7 +213,10 @@ impl Chains {
             *head = Some(Head {
                 slot,
                 received_at: now,
-                run_length: run.updates.len() as u8,
+                run_length: head
+                    .filter(|head| head.received_at == now)
+                    .map_or(0, |head| head.run_length)
+                    .saturating_add(1),
             });
         }
         insertion.is_new = true;

@@ -27,7 +27,10 @@ const TRANSIT_GUARD: Duration = ms(200);
 const HEAD_BYTES: usize = 30;
 /// Items are queued this far ahead of the stream.
 const LANE_BYTES: usize = 1200;
-const RANK_STEP_BYTES: usize = 8000;
+pub const RANK_STEP_BYTES: usize = 8000;
+/// For a requester that has asked for more than a restart explains. It is served at a fraction of the rate.
+pub const GREEDY_RANK: usize = 1000;
+const GREEDY_COST_FACTOR: usize = 6;
 const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
 /// An answer is not the first copy, so it says nothing about the distance.
 const ANSWER_HOP_COUNT: u8 = 1;
@@ -44,6 +47,7 @@ pub struct Answers {
     /// The units and bundles whose answers are in the lane.
     queued_units: Vec<UnitId>,
     queued_ids: Vec<u64>,
+    greedy_paused_until: Monotonic,
     answer_budget: Budget,
     proof_budget: Budget,
 }
@@ -82,6 +86,7 @@ impl Answers {
             recent_ids: BTreeMap::new(),
             queued_units: Vec::new(),
             queued_ids: Vec::new(),
+            greedy_paused_until: context.time.now,
             answer_budget: Budget::new(
                 answer_rate.min(catch_up_rate),
                 answer_rate.min(2.0 * catch_up_rate),
@@ -152,18 +157,18 @@ impl Answers {
         byte_count
     }
 
-    /// Returns about how many bytes the pull adds to the answers. `spent_bytes` is the requester's,
+    /// Returns about how many bytes the pull adds to the answers. `base_rank` is the requester's,
     /// and `backlog` is how long the live lane has not been empty.
     pub fn add_requests(
         &mut self,
         context: &Context,
         pull: &Pull,
-        spent_bytes: usize,
+        base_rank: usize,
         backlog: Duration,
     ) -> usize {
         let (now, replica) = (context.time.now, &context.replica);
         let mut byte_count = 0;
-        let base_rank = spent_bytes / RANK_STEP_BYTES;
+
         let rank = base_rank + pull.heads.len() * HEAD_BYTES / RANK_STEP_BYTES;
         for (unit, slot) in &pull.heads {
             let Some(head) = replica
@@ -262,6 +267,19 @@ impl Answers {
         while fragmenter.count_bytes(Lane::Answer) < LANE_BYTES
             && self.answer_budget.has_balance(now)
         {
+            let ranks = self
+                .heads
+                .values()
+                .map(|request| request.rank)
+                .chain(self.bundles.iter().map(|request| request.rank));
+            let is_greedy = ranks
+                .chain(self.requested_records.values().map(|(_, rank)| *rank))
+                .all(|rank| rank >= GREEDY_RANK);
+            // The budget stays nearly full for the others.
+            if is_greedy && (self.answer_budget.get_spent() > 0.0 || now < self.greedy_paused_until)
+            {
+                return;
+            }
             let answer = self
                 .answer_record(context, fragmenter)
                 .or_else(|| self.answer_bundle(context, fragmenter));
@@ -269,6 +287,12 @@ impl Answers {
                 return;
             };
             self.answer_budget.charge(length as f64);
+            if is_greedy {
+                self.greedy_paused_until = now
+                    + Duration::from_secs_f64(
+                        (GREEDY_COST_FACTOR * length) as f64 / get_byte_rate(context, ANSWER_SHARE),
+                    );
+            }
         }
     }
 

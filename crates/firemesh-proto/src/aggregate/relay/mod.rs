@@ -12,7 +12,7 @@ use firemesh_log::VerifiedBundle;
 use firemesh_types::{Monotonic, UnitId, UnixMs};
 use rand::Rng;
 
-use self::answers::Answers;
+use self::answers::{Answers, GREEDY_RANK, RANK_STEP_BYTES};
 pub use self::collector::Collector;
 use self::forwarding::Forwarding;
 use self::transmitter::Transmitter;
@@ -32,6 +32,8 @@ const SIGNING_DURATION: Duration = ms(60_000);
 const SPONSOR_DURATION: Duration = ms(30_000);
 const CADENCE_RISE_INTERVAL: Duration = ms(2500);
 const CADENCE_HOLD: Duration = ms(2500);
+const OFFER_DURATION: Duration = ms(1000);
+const MAX_OFFER_COUNT: usize = 24;
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -42,6 +44,8 @@ pub struct Relay {
     transmitter: Transmitter,
     /// Only authenticated units get an entry, so the roster bounds it.
     requesters: BTreeMap<UnitId, Requester>,
+    /// When each neighbour last announced a need that this relay can meet.
+    offers: BTreeMap<UnitId, Monotonic>,
     sponsor: Option<(UnitId, Monotonic)>,
     dependent_heard_at: Option<Monotonic>,
     retiring_since: Option<Monotonic>,
@@ -68,6 +72,10 @@ impl Relay {
             fragmenter: Fragmenter::default(),
             transmitter: Transmitter::new(context),
             requesters: BTreeMap::new(),
+            offers: sponsor
+                .map(|unit| (unit, context.time.now))
+                .into_iter()
+                .collect(),
             sponsor: sponsor.map(|unit| (unit, context.time.now)),
             dependent_heard_at: None,
             retiring_since: None,
@@ -98,6 +106,12 @@ impl Relay {
         self.set_retiring(now, false);
     }
 
+    /// Returns whether the offer is new.
+    pub fn offer(&mut self, now: Monotonic, unit: UnitId) -> bool {
+        let has_room = self.offers.len() < MAX_OFFER_COUNT || self.offers.contains_key(&unit);
+        has_room && self.retiring_since.is_none() && self.offers.insert(unit, now).is_none()
+    }
+
     pub fn get_retiring_since(&self) -> Option<Monotonic> {
         self.retiring_since
     }
@@ -115,6 +129,8 @@ impl Relay {
 
     pub fn make_state(&mut self, context: &mut Context, peers: &Peers) -> RelayState {
         let now = context.time.now;
+        self.offers
+            .retain(|_, heard_at| now - *heard_at < OFFER_DURATION);
         let (token_index, token) = self.transmitter.take_token(context);
         self.sponsor
             .take_if(|(_, since)| now - *since > SPONSOR_DURATION);
@@ -127,6 +143,7 @@ impl Relay {
             is_retiring: self.retiring_since.is_some(),
             is_congested: self.is_congested(),
             sponsor: self.sponsor.map(|(unit, _)| unit),
+            offers: self.offers.keys().copied().collect(),
             neighbours: peers
                 .iter_usable(now)
                 .map(|(unit, _)| unit)
@@ -184,17 +201,18 @@ impl Relay {
         requester
             .answer_bytes
             .set_rate(catch_up_bytes / 60.0, 2.0 * catch_up_bytes);
-        // Half of all frames lost and nothing else to go by costs about one repair for each symbol.
+        // A sole listener needs about this much repair beyond what is sent unasked.
         let symbol_count = self.transmitter.count_source_symbols();
         let new_symbol_count =
             symbol_count - std::mem::replace(&mut requester.credited_symbol_count, symbol_count);
         requester
             .repair_symbols
-            .charge(-0.8 * new_symbol_count as f64);
-        if let Some(nack) = pull
-            .nack
-            .filter(|_| requester.repair_symbols.has_balance(now))
-        {
+            .charge(-0.5 * new_symbol_count as f64);
+        let is_greedy = !requester.answer_bytes.has_balance(now)
+            || requester.answer_bytes.get_spent() > 1.2 * catch_up_bytes;
+        let has_repair_budget = requester.repair_symbols.has_balance(now)
+            && !(is_greedy && requester.repair_symbols.get_spent() > 4.0);
+        if let Some(nack) = pull.nack.filter(|_| has_repair_budget) {
             requester
                 .repair_symbols
                 .charge(self.transmitter.handle_nack(nack));
@@ -205,7 +223,11 @@ impl Relay {
         let cost = self.answers.add_requests(
             context,
             pull,
-            requester.answer_bytes.get_spent() as usize,
+            if is_greedy {
+                GREEDY_RANK
+            } else {
+                requester.answer_bytes.get_spent() as usize / RANK_STEP_BYTES
+            },
             self.forwarding.get_backlog(now),
         );
         requester.answer_bytes.charge(cost as f64);
@@ -213,7 +235,7 @@ impl Relay {
             self.transmitter.sign_until(now + SIGNING_DURATION);
         }
         // A unit that has asked for this much cannot also keep every relay in range alive.
-        if pull.is_dependent && requester.answer_bytes.get_spent() < 1.5 * catch_up_bytes {
+        if pull.is_dependent && !is_greedy {
             self.note_dependent(now, sender);
         }
         Ok(())

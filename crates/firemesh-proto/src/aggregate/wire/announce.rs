@@ -19,8 +19,8 @@ pub struct Announce {
     pub time_ms: UnixMs,
     /// The sender has no relay that works.
     pub needs_relay: bool,
-    /// The sender hears a relay, working or not.
-    pub hears_relay: bool,
+    /// The relay that the sender follows, if it still hears it.
+    pub primary: Option<UnitId>,
     /// The neighbours that the sender would most like as its relay, in increasing order.
     pub nominees: Vec<UnitId>,
     /// The sender is already getting what it lacks, so nobody should volunteer.
@@ -54,6 +54,8 @@ pub struct RelayState {
     pub sponsor: Option<UnitId>,
     /// The other relays that it hears, in increasing order.
     pub neighbours: Vec<UnitId>,
+    /// The neighbours whose need it can meet, in increasing order. Nobody else has to volunteer.
+    pub offers: Vec<UnitId>,
 }
 
 /// The parts of a frame that admission reads before it spends a signature check.
@@ -84,7 +86,9 @@ impl Announce {
             writer.write_flag(relay.is_congested);
             writer.write_units(relay.sponsor.as_slice());
             writer.write_units(&relay.neighbours);
+            writer.write_units(&relay.offers);
         }
+        writer.write_units(self.primary.as_slice());
         writer.write_units(&self.nominees);
         self.digest.write(&mut writer);
         let flags = [
@@ -92,7 +96,7 @@ impl Announce {
             self.needs_relay,
             self.is_repairing,
             self.is_catching_up,
-            self.hears_relay,
+            false,
         ];
         let mut frame = Header {
             kind: FrameKind::Announce,
@@ -112,13 +116,7 @@ impl Announce {
     }
 
     pub fn decode(header: &Header, envelope: &Envelope) -> Option<Self> {
-        let [
-            is_relay,
-            needs_relay,
-            is_repairing,
-            is_catching_up,
-            hears_relay,
-        ] = header.flags;
+        let [is_relay, needs_relay, is_repairing, is_catching_up, _] = header.flags;
         let mut reader = BitReader::new(
             envelope
                 .signed
@@ -139,8 +137,10 @@ impl Announce {
                 is_congested: reader.read_flag()?,
                 sponsor: reader.read_units()?.first().copied(),
                 neighbours: reader.read_units()?,
+                offers: reader.read_units()?,
             });
         }
+        let primary = reader.read_units()?.first().copied();
         let nominees = reader
             .read_units()
             .filter(|nominees| nominees.len() <= MAX_NOMINEE_COUNT)?;
@@ -148,7 +148,7 @@ impl Announce {
         Some(Self {
             time_ms: envelope.time_ms,
             needs_relay,
-            hears_relay,
+            primary,
             nominees,
             is_repairing,
             is_catching_up,

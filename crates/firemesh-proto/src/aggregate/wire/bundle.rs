@@ -37,6 +37,19 @@ pub enum ResolveError {
 }
 
 impl WireBundle {
+    /// Returns each member with the number of its updates.
+    pub fn list_members(&self) -> Arc<[(UnitId, u8)]> {
+        self.members
+            .iter()
+            .map(|(unit, run)| {
+                (
+                    *unit,
+                    (run.steps.len() + usize::from(run.start.is_some())) as u8,
+                )
+            })
+            .collect()
+    }
+
     pub fn is_self_contained(&self) -> bool {
         self.members.iter().all(|(_, run)| run.start.is_some())
     }
