@@ -62,6 +62,7 @@ impl AggregateNode {
             self.admission.flooded_at = Some(now);
         }
         let (header, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
+        self.context.first_frame_at.get_or_insert(now);
         if !self.admission.is_flooded(now) {
             self.peers.note_activity(now);
         }

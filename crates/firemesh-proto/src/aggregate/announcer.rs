@@ -21,6 +21,7 @@ const BURST_COUNT: u8 = 4;
 /// For a node that has needed a relay for so long that none is likely in range.
 const ISOLATED_INTERVAL: Duration = ms(700);
 const UNANSWERED_DELAY: Duration = ms(500);
+const FIRST_NOMINATION_DELAY: Duration = ms(1500);
 const ISOLATION_DELAY: Duration = ms(2500);
 /// The airtime that all non-relays together spend on announces while they miss units, and otherwise.
 const SEARCH_SHARE: f64 = 0.08;
@@ -138,14 +139,23 @@ impl Announcer {
         if !is_ready || !context.is_due(self.last_sent_at + interval) {
             return;
         }
-        let target = inputs.lost_relay.zip(self.needy_since).or(inputs
-            .survey
-            .missing
-            .filter(|_| !is_repairing && !inputs.needs_relay));
+        // A node that has never had a relay leaves the first choice to the volunteers.
+        let target = match self.needy_since {
+            Some(since) => (inputs.lost_relay.is_some()
+                || self.is_unanswered(now)
+                    && context.get_listening_time() > FIRST_NOMINATION_DELAY)
+                .then_some((inputs.lost_relay, since)),
+            None => inputs
+                .survey
+                .missing
+                .filter(|_| !is_repairing)
+                .map(|(unit, since)| (Some(unit), since)),
+        };
         let announce = Announce {
             time_ms: context.time.unix_ms,
             primary: inputs.lost_relay.filter(|unit| {
                 relay.is_none()
+                    && (inputs.needs_relay || !is_withheld(now, inputs.peers))
                     && inputs
                         .peers
                         .heard
@@ -217,7 +227,10 @@ impl Announcer {
         let fleet_s = announce_s * context.replica.directory.get_unit_count() as f64;
         let is_congested = inputs.peers.is_congested();
         let interval = match self.needy_since {
-            Some(since) if now - since > ISOLATION_DELAY && self.count_rivals(now) < 1.0 => {
+            Some(since)
+                if now - since > ISOLATION_DELAY
+                    && survey.iter_neighbours(context).next().is_none() =>
+            {
                 ISOLATED_INTERVAL
             }
             // A relay that is merely busy needs the airtime more.
@@ -230,10 +243,16 @@ impl Announcer {
                 (NEEDY_INTERVAL * 4).mul_f64(1.0 + self.count_rivals(now).min(30.0))
             }
             // The more nodes call, the less each must. A new node does not know how many will.
-            Some(_) if context.replica.get_uptime(now) < ms(1200) => {
+            Some(_) if context.get_listening_time() < ms(600) => {
                 NEEDY_INTERVAL + Duration::from_secs_f64(fleet_s * 3.0)
             }
-            Some(_) => NEEDY_INTERVAL.mul_f64(1.0 + self.count_rivals(now).min(60.0) / 3.0),
+            Some(since) => NEEDY_INTERVAL
+                .mul_f64(if now - since > ISOLATION_DELAY {
+                    4.0
+                } else {
+                    1.0
+                })
+                .mul_f64(1.0 + self.count_rivals(now).min(60.0) / 3.0),
             None if (survey.is_missing_units || survey.has_unheard_neighbour)
                 && !is_repairing
                 && !is_congested =>

@@ -14,6 +14,7 @@ use crate::common::replica::{Replica, Time};
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 const CONTENTION_GROWTH: f64 = 2.5;
+const ELECTION_SPAN: Duration = ms(2300);
 const USUAL_QUEUE_DELAY: Duration = ms(12);
 const PACING_FACTOR: u32 = 8;
 const MAX_PACING_DELAY: Duration = ms(1500);
@@ -29,6 +30,10 @@ pub struct Context {
     pub may_forward: bool,
     pub pair_keys: PairKeyCache,
     pub outputs: Vec<Output>,
+    /// When the first frame arrived.
+    pub first_frame_at: Option<Monotonic>,
+    /// No relay has been heard that was running before this node began to listen.
+    pub is_mesh_new: bool,
     queued_count: u64,
     sent_count: u64,
     queue_moved_at: Monotonic,
@@ -88,6 +93,8 @@ impl Context {
             may_forward,
             pair_keys: PairKeyCache::default(),
             outputs: Vec::new(),
+            first_frame_at: None,
+            is_mesh_new: true,
             queued_count: 0,
             sent_count: 0,
             queue_moved_at: Monotonic::default(),
@@ -105,6 +112,18 @@ impl Context {
             u64::from(run_length.clamp(self.schedule.cadence, self.schedule.max_cadence))
                 * u64::from(self.replica.get_incident().slot_ms),
         )
+    }
+
+    pub fn get_listening_time(&self) -> Duration {
+        self.first_frame_at
+            .map_or(Duration::ZERO, |at| self.time.now - at)
+    }
+
+    /// Returns whether a large fleet has just been switched on and is still electing its relays.
+    /// Each relay must send every unit's explicit form once, which fills the channel for two seconds.
+    /// Bundles wait until all relays are up, so that it happens once and not again for each of them.
+    pub fn is_electing(&self) -> bool {
+        self.is_mesh_new && self.schedule.cadence > 1 && self.get_listening_time() < ELECTION_SPAN
     }
 
     pub fn get_send_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {

@@ -34,8 +34,8 @@ const LAST_RESORT_DELAY: Duration = ms(1200);
 const NEW_RELAY_PAUSE: Duration = ms(450);
 /// Beyond this many relays in range, each two more halve the odds of volunteering.
 const USUAL_PEER_COUNT: usize = 12;
-const COLD_START: Duration = ms(3000);
-const COLD_START_ROUND: Duration = ms(100);
+const COLD_START: Duration = ms(1900);
+const COLD_START_ROUND: Duration = ms(80);
 const COLD_START_CALLER_COUNT: usize = 8;
 const COLD_START_MAX_COUNT: f64 = 2.0;
 const VICTIM_CONTENDER_COUNT: usize = 8;
@@ -95,7 +95,7 @@ impl Lack {
     fn get_timing(self) -> (Duration, Duration) {
         match self {
             // Nominees come first.
-            Self::Relay => (ms(200), ms(900)),
+            Self::Relay => (ms(200), ms(1500)),
             Self::Unit(_) => (ms(150), ms(1000)),
             Self::Records(_) => (ms(600), ms(3500)),
             Self::SilentHead(_) => (ms(1800), ms(3500)),
@@ -179,14 +179,15 @@ impl Election {
         // On a full channel, only a node that is cut off is worth the airtime of another relay.
         let is_cut_off = lack == Lack::Relay && request.primary.is_none();
         // A relay that lacks units asks for them itself, sooner than its followers.
-        let is_own_lack = lack == Lack::Relay || lack == Lack::Unit(context.get_own_unit());
+        let is_victim = lack == Lack::Unit(context.get_own_unit());
+        let is_own_lack = lack == Lack::Relay || is_victim;
         let is_represented = !is_own_lack
             && request
                 .primary
                 .is_some_and(|unit| peers.heard.contains_key(&unit));
         if is_represented
             || peers.is_congested() && !is_cut_off
-            || !self.may_sponsor(now, peers, sender)
+            || !self.may_sponsor(now, peers, sender, is_victim)
         {
             return false;
         }
@@ -205,7 +206,7 @@ impl Election {
             Lack::Relay => NEW_RELAY_PAUSE / 3,
             _ => NEW_RELAY_PAUSE,
         };
-        if has_offer && !is_last_resort || now - self.new_relay_at < pause {
+        if has_offer && !is_last_resort && !is_victim || now - self.new_relay_at < pause {
             return false;
         }
         if request.is_nominated && (lack == Lack::Relay || age > NOMINATION_DELAY) {
@@ -243,7 +244,7 @@ impl Election {
             survey.crew_neighbour_count
         };
         let yields_to_drones = !is_drone && survey.drone_neighbour_count > 0;
-        if context.replica.get_uptime(now) < COLD_START {
+        if context.is_mesh_new && context.get_listening_time() < COLD_START {
             let caller_count = survey.count_callers(now);
             if yields_to_drones || lack == Lack::Relay && caller_count > COLD_START_CALLER_COUNT {
                 // There is time to prefer the drones that hear the most callers.
@@ -314,11 +315,18 @@ impl Election {
     }
 
     /// Bounds the relays that one unit can cause, at once and over time.
-    fn may_sponsor(&mut self, now: Monotonic, peers: &Peers, sender: UnitId) -> bool {
+    fn may_sponsor(
+        &mut self,
+        now: Monotonic,
+        peers: &Peers,
+        sender: UnitId,
+        is_victim: bool,
+    ) -> bool {
         let sponsored = peers
             .iter_working(now)
             .filter(|(_, peer)| peer.state.sponsor == Some(sender));
-        sponsored.count() < MAX_SPONSORED_COUNT && self.get_sponsor_budget(sender).has_balance(now)
+        sponsored.count() < MAX_SPONSORED_COUNT + usize::from(is_victim)
+            && self.get_sponsor_budget(sender).has_balance(now)
     }
 
     fn get_sponsor_budget(&mut self, sponsor: UnitId) -> &mut Budget {

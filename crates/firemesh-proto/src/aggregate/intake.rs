@@ -80,6 +80,7 @@ pub struct Intake {
     /// Spares the parsing of an encoding that another relay has already supplied.
     encodings: HashMap<Vec<u8>, [u8; 16]>,
     blocked: Vec<Blocked>,
+    next_full_retry_at: Monotonic,
     next_sweep_at: Monotonic,
 }
 
@@ -104,6 +105,8 @@ struct Blocked {
     supply: Supply,
     since: Monotonic,
     has_failed: bool,
+    /// One missing predecessor, which is cheaper to look for than all.
+    awaited: Option<(UnitId, Slot)>,
     /// The members whose explicit form it needs.
     stuck_units: Vec<UnitId>,
     missing_keys: Vec<KeyId>,
@@ -166,10 +169,20 @@ impl Intake {
 
     /// Tries the bundles that waited for something, after the replica has changed.
     pub fn retry_blocked(&mut self, context: &Context) {
-        let retried: Vec<_> = self
-            .blocked
-            .extract_if(.., |blocked| !blocked.has_failed)
-            .collect();
+        let is_full_retry = context.time.now >= self.next_full_retry_at;
+        if is_full_retry {
+            self.next_full_retry_at = context.time.now + SWEEP_INTERVAL;
+        }
+        let hints = &self.hints;
+        let is_ready = |blocked: &mut Blocked| {
+            let resolver = hints.get_resolver(&context.replica, blocked.supply.relay);
+            !blocked.has_failed
+                && (is_full_retry
+                    || blocked
+                        .awaited
+                        .is_none_or(|(unit, slot)| resolver.get_base(unit, slot).is_some()))
+        };
+        let retried: Vec<_> = self.blocked.extract_if(.., is_ready).collect();
         for blocked in retried {
             self.resolve(
                 context,
@@ -302,6 +315,7 @@ impl Intake {
                 supply,
                 since: now,
                 has_failed: true,
+                awaited: None,
                 stuck_units: Vec::new(),
                 missing_keys: Vec::new(),
             }),
@@ -362,6 +376,7 @@ impl Intake {
                         supply,
                         since,
                         has_failed: false,
+                        awaited: bases.last().copied(),
                         stuck_units,
                         missing_keys: keys,
                     });

@@ -227,6 +227,7 @@ impl AggregateNode {
             is_nominated: announce.nominees.contains(&context.get_own_unit()),
         });
         if let Some(state) = announce.relay.take() {
+            context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
             let sponsor = state.sponsor;
             if self.peers.add_announce(now, sender, announce, state) {
                 self.election.note_new_relay(now, sponsor);
@@ -338,7 +339,8 @@ impl AggregateNode {
             .map(|relay| relay.collector.take_bundles())
             .unwrap_or_default()
         {
-            has_accepted |= self.accept_bundle(bundle, Some(hop_count));
+            has_accepted |=
+                !self.context.is_electing() && self.accept_bundle(bundle, Some(hop_count));
         }
         if has_accepted {
             self.survey.invalidate();

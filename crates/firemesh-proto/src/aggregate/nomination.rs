@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::{Fix, Monotonic, UnitId, UnitKind};
+use firemesh_types::{Monotonic, UnitId, UnitKind};
 
 use super::context::{Context, ms};
 use super::peers::Peers;
@@ -24,38 +24,42 @@ pub fn choose_nominees(
     context: &Context,
     peers: &Peers,
     survey: &Survey,
-    target: UnitId,
+    target: Option<UnitId>,
     since: Monotonic,
 ) -> Vec<UnitId> {
-    let now = context.time.now;
-    let Some((own_fix, target_fix)) = context
-        .replica
-        .own_log
-        .get_fix()
-        .zip(get_fix(context, target))
-    else {
-        return Vec::new();
-    };
-    let directory = &context.replica.directory;
+    let (now, directory) = (context.time.now, &context.replica.directory);
     let get_kind = |unit| {
         directory
             .get_current(unit)
             .map(|certificate| certificate.kind)
     };
-    let target_distance_m = own_fix.compute_distance_m(&target_fix);
-    let rank = |unit: UnitId, fix: Fix| {
-        // A flooder can fake overheard names, but not a signed position nearer than the target's.
-        let is_further = own_fix.compute_distance_m(&fix) > target_distance_m * RANGE_MARGIN;
-        let is_doubtful = is_further && (survey.is_flooded || get_kind(target) != get_kind(unit));
+    let fixes = context
+        .replica
+        .own_log
+        .get_fix()
+        .zip(target.and_then(|unit| get_fix(context, unit)));
+    let rank = |unit: UnitId| {
+        let hint = fixes
+            .zip(get_fix(context, unit))
+            .map(|((own_fix, target_fix), fix)| {
+                // A flooder can fake overheard names, but not a signed position nearer than the target's.
+                let is_further = own_fix.compute_distance_m(&fix)
+                    > own_fix.compute_distance_m(&target_fix) * RANGE_MARGIN;
+                (
+                    is_further
+                        && (survey.is_flooded || target.and_then(get_kind) != get_kind(unit)),
+                    target_fix.compute_distance_m(&fix) as u64,
+                )
+            });
         (
             get_kind(unit) != Some(UnitKind::Drone),
-            is_doubtful,
-            target_fix.compute_distance_m(&fix) as u64,
+            hint.is_none(),
+            hint,
             unit,
         )
     };
     let is_eligible = |unit: &UnitId| {
-        *unit != target
+        Some(*unit) != target
             && !peers.heard.contains_key(unit)
             && !peers.is_shunned(now, *unit)
             && !peers.is_ignored(now, *unit)
@@ -66,12 +70,16 @@ pub fn choose_nominees(
     let mut ranks: Vec<_> = survey
         .iter_neighbours(context)
         .filter(is_eligible)
-        .filter_map(|unit| Some(rank(unit, get_fix(context, unit)?)))
+        .map(rank)
         .collect();
     ranks.sort_unstable();
     ranks.truncate(MAX_RANK);
     let turn_index = (now - since).div_duration_f64(TURN) as usize;
-    let indexes = (2 * turn_index).saturating_sub(1)..=2 * turn_index;
+    let indexes = if fixes.is_some() {
+        (2 * turn_index).saturating_sub(1)..=2 * turn_index
+    } else {
+        turn_index..=turn_index
+    };
     let mut nominees: Vec<_> = indexes
         .filter_map(|index| Some(ranks.get(index % ranks.len().max(1))?.3))
         .collect();

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::context::{Context, Ticket, ms};
 use super::peer::Peer;
-use super::peers::{Peers, SHUN_DURATION, get_queueing_allowance};
+use super::peers::{Peers, get_queueing_allowance};
 use super::schedule::Turn;
 use super::survey::{Survey, compute_distance_m};
 use super::wire::run::WireRun;
@@ -23,7 +23,7 @@ const CONFIRMATION_TIMEOUT: Duration = ms(650);
 /// Time to fetch what a bundle waits for, and to verify it.
 const RECEIPT_ALLOWANCE: Duration = ms(1500);
 /// After a cold start, every relay is busy with every unit's explicit form.
-const START_SPAN: Duration = ms(4300);
+const START_SPAN: Duration = ms(3800);
 const BUSY_ALLOWANCE: Duration = ms(500);
 const DELIVERY_SPAN: Duration = ms(900);
 /// A poll that seems older than the last uplink counts after this long, because clocks differ.
@@ -32,8 +32,6 @@ const MAX_SENDS_PER_SLOT: u8 = 10;
 const MAX_UPLINK_RUN_LENGTH: Slot = 6;
 /// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
 const CENSORSHIP_DELAY: Duration = ms(200);
-/// The other relay may be the liar, so this shun is short.
-const CENSORSHIP_SHUN_DURATION: Duration = ms(15_000);
 
 #[derive(Default)]
 pub struct Origin {
@@ -171,7 +169,7 @@ impl Origin {
         let (witness, since) = *self.censored_since.get_or_insert((relay, now));
         if witness == relay && now - since >= CENSORSHIP_DELAY {
             tracing::debug!(%primary, %relay, "own updates do not reach another relay");
-            peers.shun(primary, now + CENSORSHIP_SHUN_DURATION);
+            peers.shun(now, primary, true);
             self.follow(context, Some(relay));
             self.resend(context);
         }
@@ -380,6 +378,9 @@ impl Origin {
         is_verifying: bool,
     ) -> Option<()> {
         self.is_overdue = false;
+        if context.is_electing() {
+            self.unconfirmed.take_if(|_| self.is_follower);
+        }
         let (now, primary, (slot, sent_at_activity)) =
             (context.time.now, self.primary?, self.unconfirmed?);
         let peer = peers.heard.get(&primary)?;
@@ -393,7 +394,7 @@ impl Origin {
             now - peer.supplied_at < DELIVERY_SPAN || context.replica.picture.is_holding_back();
         let is_busy = peers.is_busy(peer);
         let allowance = match (has_receipt && is_delivering, is_busy && is_delivering) {
-            _ if context.replica.get_uptime(now) < START_SPAN => RECEIPT_ALLOWANCE * 2,
+            _ if context.get_listening_time() < START_SPAN => RECEIPT_ALLOWANCE * 2,
             (true, _) => RECEIPT_ALLOWANCE,
             (false, true) => BUSY_ALLOWANCE,
             (false, false) => Duration::ZERO,
@@ -404,7 +405,7 @@ impl Origin {
         if self.is_overdue && !(is_busy && peers.is_congested()) && !peers.is_shunned(now, primary)
         {
             tracing::debug!(%primary, has_receipt, "relay does not bundle own updates");
-            peers.shun(primary, now + SHUN_DURATION);
+            peers.shun(now, primary, false);
         } else if waited
             > REJOIN_DELAY
                 + if is_busy {

@@ -20,19 +20,30 @@ const MAX_ACTIVITY_STEP: Duration = ms(60);
 const CONGESTION_ALLOWANCE: Duration = ms(400);
 /// A longer gap between any frames is a pause or a long jamming burst.
 const BLACKOUT_SPAN: Duration = ms(550);
+/// A node that is catching up cannot tell what a relay has sent.
+const AUDIT_START: Duration = ms(3000);
 const BUSY_SPAN: Duration = ms(450);
-pub const SHUN_DURATION: Duration = ms(60_000);
+const MIN_SHUN_DURATION: Duration = ms(4000);
+const MAX_SHUN_DURATION: Duration = ms(60_000);
 
 #[derive(Default)]
 pub struct Peers {
     pub heard: BTreeMap<UnitId, Peer>,
     /// The roster bounds both maps. A shunned relay is not followed; an ignored one is not read.
-    shunned_until: BTreeMap<UnitId, Monotonic>,
+    shuns: BTreeMap<UnitId, Shun>,
     ignored_until: BTreeMap<UnitId, Monotonic>,
     /// Runs only while frames arrive, so that a jamming burst does not look like a dead relay.
     activity: Duration,
     active_at: Monotonic,
     is_congested: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Shun {
+    until: Monotonic,
+    duration: Duration,
+    /// Confirmations do not lift it, because the relay withholds from others.
+    is_firm: bool,
 }
 
 impl Peers {
@@ -75,7 +86,7 @@ impl Peers {
         let Some(peer) = self.heard.get_mut(&unit) else {
             return;
         };
-        if is_congested || !context.may_forward {
+        if is_congested || !context.may_forward || context.get_listening_time() < AUDIT_START {
             peer.audit.restart(now);
         } else if peer.pull.is_refusing(now) && activity - peer.idle_at_activity < BUSY_SPAN
             || peer.audit.is_withholding(
@@ -87,7 +98,7 @@ impl Peers {
             if !self.is_shunned(now, unit) {
                 tracing::debug!(%unit, "relay withholds updates");
             }
-            self.shun(unit, now + SHUN_DURATION / 4);
+            self.shun(now, unit, true);
         }
     }
 
@@ -133,6 +144,7 @@ impl Peers {
         let is_busy = |peer: &&Peer| {
             self.is_busy(peer)
                 && (peer.state.is_congested
+                    || peer.state.is_answering
                     || peer.heard_at_activity > peer.idle_at_activity + BUSY_SPAN / 2)
                 && now - peer.heard_at < BLACKOUT_LIMIT
         };
@@ -166,7 +178,9 @@ impl Peers {
 
     /// Returns whether the relay has had more to send than airtime for a while.
     pub fn is_busy(&self, peer: &Peer) -> bool {
-        peer.state.is_congested || self.activity - peer.idle_at_activity > BUSY_SPAN
+        peer.state.is_congested
+            || peer.state.is_answering
+            || self.activity - peer.idle_at_activity > BUSY_SPAN
     }
 
     /// Returns whether most relays in range are busy, and two at least, since one alone may lie.
@@ -181,14 +195,9 @@ impl Peers {
         }
     }
 
-    /// Lifts a shun for slowness. One for withholding is shorter, and stays.
     pub fn pardon(&mut self, now: Monotonic, unit: UnitId) {
-        if self
-            .shunned_until
-            .get(&unit)
-            .is_some_and(|until| *until > now + SHUN_DURATION / 2)
-        {
-            self.shunned_until.remove(&unit);
+        if let Some(shun) = self.shuns.get_mut(&unit).filter(|shun| !shun.is_firm) {
+            shun.until = shun.until.min(now);
         }
     }
 
@@ -197,14 +206,22 @@ impl Peers {
         (!self.heard.is_empty()).then(|| losses.sum::<f64>() / self.heard.len() as f64)
     }
 
-    pub fn shun(&mut self, unit: UnitId, until: Monotonic) {
-        self.shunned_until.insert(unit, until);
+    /// The first shun is short, because a busy honest relay can earn one. Each repeat is longer.
+    pub fn shun(&mut self, now: Monotonic, unit: UnitId, is_firm: bool) {
+        let shun = self.shuns.entry(unit).or_default();
+        if now >= shun.until {
+            let is_repeat = now - shun.until < MAX_SHUN_DURATION;
+            shun.duration = if is_repeat {
+                (shun.duration * 4).clamp(MIN_SHUN_DURATION, MAX_SHUN_DURATION)
+            } else {
+                MIN_SHUN_DURATION
+            };
+        }
+        (shun.until, shun.is_firm) = (now + shun.duration, is_firm);
     }
 
     pub fn is_shunned(&self, now: Monotonic, unit: UnitId) -> bool {
-        self.shunned_until
-            .get(&unit)
-            .is_some_and(|until| now < *until)
+        self.shuns.get(&unit).is_some_and(|shun| now < shun.until)
     }
 
     pub fn is_ignored(&self, now: Monotonic, unit: UnitId) -> bool {
@@ -218,7 +235,7 @@ impl Peers {
         tracing::debug!(%unit, was_signed, "corrupt stream");
         if was_signed {
             self.heard.remove(&unit);
-            self.ignored_until.insert(unit, now + SHUN_DURATION);
+            self.ignored_until.insert(unit, now + MAX_SHUN_DURATION);
         } else if let Some(peer) = self
             .heard
             .get_mut(&unit)

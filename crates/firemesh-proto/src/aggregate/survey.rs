@@ -174,7 +174,7 @@ impl Survey {
     fn count_neighbours(&mut self, context: &Context) {
         (self.crew_neighbour_count, self.drone_neighbour_count) = (0, 0);
         // Until it has listened for a while, the node assumes that the whole roster is in range.
-        let is_new = context.replica.get_uptime(context.time.now) < NEIGHBOUR_TIMEOUT;
+        let is_new = context.get_listening_time() < NEIGHBOUR_TIMEOUT;
         for (unit, overheard_at) in (0..).map(UnitId).zip(&self.overheard_at) {
             if is_new || overheard_at.is_some_and(|at| context.time.now - at < NEIGHBOUR_TIMEOUT) {
                 match context

@@ -17,7 +17,7 @@ use crate::common::budget::Budget;
 use crate::common::records::{HeldRecord, RecordKind};
 
 /// Shares of the channel for one relay, before coding. A dozen relays may answer at once.
-const ANSWER_SHARE: f64 = 0.018;
+const ANSWER_SHARE: f64 = 0.015;
 const PROOF_SHARE: f64 = 0.008;
 /// A request that arrives this soon after its answer was made before the answer arrived.
 const REPEAT_GUARD: Duration = ms(450);
@@ -30,6 +30,7 @@ const LANE_BYTES: usize = 1200;
 pub const RANK_STEP_BYTES: usize = 8000;
 /// For a requester that has asked for more than a restart explains. It is served at a fraction of the rate.
 pub const GREEDY_RANK: usize = 1000;
+const BULK_HEAD_COUNT: usize = 150;
 const GREEDY_COST_FACTOR: usize = 6;
 const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
 /// An answer is not the first copy, so it says nothing about the distance.
@@ -47,6 +48,7 @@ pub struct Answers {
     /// The units and bundles whose answers are in the lane.
     queued_units: Vec<UnitId>,
     queued_ids: Vec<u64>,
+    busy_until: Monotonic,
     greedy_paused_until: Monotonic,
     answer_budget: Budget,
     proof_budget: Budget,
@@ -86,6 +88,7 @@ impl Answers {
             recent_ids: BTreeMap::new(),
             queued_units: Vec::new(),
             queued_ids: Vec::new(),
+            busy_until: context.time.now,
             greedy_paused_until: context.time.now,
             answer_budget: Budget::new(
                 answer_rate.min(catch_up_rate),
@@ -93,6 +96,10 @@ impl Answers {
             ),
             proof_budget: Budget::new(proof_rate, 4.0 * proof_rate),
         }
+    }
+
+    pub fn is_busy(&self, now: Monotonic) -> bool {
+        now < self.busy_until
     }
 
     /// Takes a record that this relay has just learned.
@@ -235,6 +242,14 @@ impl Answers {
 
     pub fn fill_lanes(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) {
         let now = context.time.now;
+        if self.heads.len() > BULK_HEAD_COUNT
+            && self
+                .heads
+                .values()
+                .any(|request| request.rank < GREEDY_RANK)
+        {
+            self.busy_until = now + 2 * REPEAT_GUARD;
+        }
         self.recent_ids
             .retain(|_, sent_at| now - *sent_at < REPEAT_GUARD);
         while let Some(record) = self.pop_new_record(now, fragmenter) {

@@ -31,9 +31,10 @@ const SIGNING_DURATION: Duration = ms(60_000);
 /// A relay stops counting against its sponsor after it has been independent of it for this long.
 const SPONSOR_DURATION: Duration = ms(30_000);
 const CADENCE_RISE_INTERVAL: Duration = ms(2500);
-const CADENCE_HOLD: Duration = ms(2500);
+const CADENCE_HOLD: Duration = ms(1500);
 const OFFER_DURATION: Duration = ms(1000);
 const MAX_OFFER_COUNT: usize = 24;
+const COLD_START_SPAN: Duration = ms(5000);
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -65,8 +66,13 @@ struct Requester {
 
 impl Relay {
     pub fn new(context: &mut Context, peers: &Peers, sponsor: Option<UnitId>) -> Self {
+        let schedule = context.schedule;
+        let cadence = schedule.max_cadence.min(
+            schedule.cadence
+                + u8::from(context.is_electing() || peers.is_congested() && schedule.cadence > 1),
+        );
         Self {
-            collector: Collector::new(choose_turn(context, peers, context.schedule.cadence)),
+            collector: Collector::new(choose_turn(context, peers, cadence)),
             forwarding: Forwarding::new(context),
             answers: Answers::new(context),
             fragmenter: Fragmenter::default(),
@@ -91,6 +97,14 @@ impl Relay {
 
     pub fn is_congested(&self) -> bool {
         self.forwarding.is_congested()
+    }
+
+    /// Returns whether the relay is sending explicit heads in bulk, on request or after a cold start.
+    fn is_answering(&self, context: &Context) -> bool {
+        self.answers.is_busy(context.time.now)
+            || context.is_mesh_new
+                && context.schedule.cadence > 1
+                && context.get_listening_time() < COLD_START_SPAN
     }
 
     pub fn has_dependents(&self, context: &Context) -> bool {
@@ -142,6 +156,8 @@ impl Relay {
             follower_count: self.count_followers() as u16,
             is_retiring: self.retiring_since.is_some(),
             is_congested: self.is_congested(),
+            is_answering: self.is_answering(context),
+            is_established: context.get_listening_time() > COLD_START_SPAN,
             sponsor: self.sponsor.map(|(unit, _)| unit),
             offers: self.offers.keys().copied().collect(),
             neighbours: peers
@@ -250,11 +266,14 @@ impl Relay {
             self.collector.get_turn().cadence,
         );
         let is_backlogged = self.forwarding.is_backlogged();
-        if is_backlogged || peers.is_congested() {
+        // Bulk answers by many relays need their airtime before any backlog shows it.
+        let needs_airtime =
+            is_backlogged || context.is_electing() || peers.is_congested() && schedule.cadence > 1;
+        if needs_airtime {
             self.cadence_held_until = now + CADENCE_HOLD;
         }
         let step = match cadence - schedule.cadence.min(cadence) {
-            0 if is_backlogged && now - self.cadence_changed_at > ms(300) => 1,
+            0 if needs_airtime && now - self.cadence_changed_at > ms(300) => 1,
             _ if is_backlogged && now - self.cadence_changed_at > CADENCE_RISE_INTERVAL => 1,
             _ if now > self.cadence_held_until && now - self.cadence_changed_at > CADENCE_HOLD => {
                 -1

@@ -50,6 +50,10 @@ pub struct RelayState {
     pub follower_count: u16,
     pub is_retiring: bool,
     pub is_congested: bool,
+    /// It is sending many explicit heads, for which its stream is slow.
+    pub is_answering: bool,
+    /// It has been listening for longer than a cold start takes.
+    pub is_established: bool,
     /// The node whose request made this one a relay.
     pub sponsor: Option<UnitId>,
     /// The other relays that it hears, in increasing order.
@@ -84,6 +88,8 @@ impl Announce {
             writer.write_unsigned(4, relay.follower_count.into());
             writer.write_flag(relay.is_retiring);
             writer.write_flag(relay.is_congested);
+            writer.write_flag(relay.is_answering);
+            writer.write_flag(relay.is_established);
             writer.write_units(relay.sponsor.as_slice());
             writer.write_units(&relay.neighbours);
             writer.write_units(&relay.offers);
@@ -135,6 +141,8 @@ impl Announce {
                 follower_count: reader.read_unsigned(4)?.try_into().ok()?,
                 is_retiring: reader.read_flag()?,
                 is_congested: reader.read_flag()?,
+                is_answering: reader.read_flag()?,
+                is_established: reader.read_flag()?,
                 sponsor: reader.read_units()?.first().copied(),
                 neighbours: reader.read_units()?,
                 offers: reader.read_units()?,

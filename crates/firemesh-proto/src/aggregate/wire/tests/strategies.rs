@@ -137,7 +137,7 @@ prop_compose! {
         digest in generate_digest(),
         relay in option::of(generate_relay_state()),
     ) -> Announce {
-        Announce { time_ms, needs_relay, is_repairing, is_catching_up, digest, relay }
+        Announce { time_ms, needs_relay, primary: relay.as_ref().and_then(|state| state.sponsor), nominees: relay.iter().flat_map(|state| state.neighbours.iter().copied().take(2)).collect(), is_repairing, is_catching_up, digest, relay }
     }
 }
 
@@ -213,6 +213,7 @@ prop_compose! {
         neighbours in generate_units(),
     ) -> RelayState {
         RelayState {
+ is_answering: session % 2 == 0, is_established: session % 3 == 0, offers: neighbours.iter().copied().step_by(2).collect(),
             token_index,
             token,
             session,
