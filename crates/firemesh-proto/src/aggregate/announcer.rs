@@ -151,6 +151,9 @@ impl Announcer {
                 .filter(|_| !is_repairing)
                 .map(|(unit, since)| (Some(unit), since)),
         };
+        if inputs.needs_relay {
+            tracing::trace!(lost = ?inputs.lost_relay, heard_count = inputs.peers.heard.len(), "call");
+        }
         let announce = Announce {
             time_ms: context.time.unix_ms,
             primary: inputs.lost_relay.filter(|unit| {

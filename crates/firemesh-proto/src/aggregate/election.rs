@@ -281,11 +281,15 @@ impl Election {
             0
         }) {
             None => 0.0,
-            // The neighbour is then likely to hear a drone too.
+            // The neighbour is then likely to hear a drone too, and nominates a crew if not.
             Some(round_index)
                 if yields_to_drones && survey.drone_neighbour_count >= MANY_DRONES_COUNT =>
             {
-                compute_volunteer_count(round_index) / 5.0
+                if age < LAST_RESORT_DELAY {
+                    0.0
+                } else {
+                    compute_volunteer_count(round_index / 2) / 5.0
+                }
             }
             Some(round_index) => compute_volunteer_count(round_index),
         };

@@ -115,11 +115,11 @@ impl AggregateNode {
         if is_local && self.survey.near_drones.is_empty() {
             return Some(());
         }
-        if let Some(members) =
-            peeked.and_then(|(supply, encoding)| self.intake.note_encoding(encoding, supply))
+        if let Some((supply, encoding)) = peeked
+            && let Some(members) = self.intake.note_encoding(encoding, supply)
         {
             self.peers
-                .note_supply(self.context.time.now, relay, &members, true);
+                .note_supply(self.context.time.now, supply, &members, true);
             return Some(());
         }
         let context = &mut self.context;
@@ -155,7 +155,7 @@ impl AggregateNode {
                     .intake
                     .add_wire_bundle(context, bundle, encoding, supply, delay);
                 self.peers
-                    .note_supply(context.time.now, relay, &members, has_resolved);
+                    .note_supply(context.time.now, supply, &members, has_resolved);
             }
             item @ (Item::Record(record) | Item::Certificate(record) | Item::Proof(record)) => {
                 let result = context.replica.add_held_record(

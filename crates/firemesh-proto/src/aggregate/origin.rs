@@ -445,10 +445,7 @@ impl Origin {
     }
 }
 
-/// A relay that is catching up, repairing or shedding load lacks units for reasons of its own.
+/// A relay that is catching up or shedding load lacks units for reasons of its own.
 fn is_settled(peer: &Peer) -> bool {
-    !(peer.announce.is_catching_up
-        || peer.announce.is_repairing
-        || peer.state.is_congested
-        || peer.state.is_retiring)
+    !(peer.announce.is_catching_up || peer.state.is_congested || peer.state.is_retiring)
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, UnitId};
 
 use super::context::{Context, ms};
+use super::intake::Supply;
 use super::peer::Peer;
 use super::wire::announce::{Announce, RelayState};
 
@@ -70,30 +71,29 @@ impl Peers {
     pub fn note_supply(
         &mut self,
         now: Monotonic,
-        unit: UnitId,
+        supply: Supply,
         members: &[(UnitId, u8)],
         has_resolved: bool,
     ) {
-        if let Some(peer) = self.heard.get_mut(&unit) {
-            peer.audit.note_supply(now, members);
+        if let Some(peer) = self.heard.get_mut(&supply.relay) {
+            peer.audit.note_supply(now, members, supply.hop_count);
             peer.supplied_at = if has_resolved { now } else { peer.supplied_at };
         }
     }
 
     /// Shuns the relay if its new digest claims much that it has not sent.
     pub fn audit(&mut self, context: &Context, unit: UnitId) {
-        let (now, activity, is_congested) = (context.time.now, self.activity, self.is_congested);
+        let (now, is_congested) = (context.time.now, self.is_congested);
+        let is_busy = self.heard.get(&unit).is_some_and(|peer| self.is_busy(peer));
         let Some(peer) = self.heard.get_mut(&unit) else {
             return;
         };
         if is_congested || !context.may_forward || context.get_listening_time() < AUDIT_START {
             peer.audit.restart(now);
-        } else if peer.pull.is_refusing(now) && activity - peer.idle_at_activity < BUSY_SPAN
-            || peer.audit.is_withholding(
-                context,
-                &peer.announce.digest.live,
-                activity - peer.idle_at_activity > BUSY_SPAN,
-            )
+        } else if peer.pull.is_refusing(now) && !is_busy
+            || peer
+                .audit
+                .is_withholding(context, &peer.announce.digest.live, is_busy)
         {
             if !self.is_shunned(now, unit) {
                 tracing::debug!(%unit, "relay withholds updates");

@@ -9,15 +9,20 @@ use firemesh_types::{Monotonic, UnitId};
 use fixedbitset::FixedBitSet;
 
 use super::context::{Context, ms};
+use super::wire::item::MAX_HOP_COUNT;
 
 /// A relay's slack for late arrivals, and the time for its stream.
 const SLACK: Duration = ms(620);
-const BUSY_SLACK: Duration = ms(700);
+/// For a busy relay that still forwards something.
+const BUSY_SLACK: Duration = ms(2000);
+const FORWARDING_SPAN: Duration = ms(1300);
 
 pub struct SupplyAudit {
     /// When each unit was last supplied, and with how many updates.
     supplied_at: Vec<(Monotonic, u8)>,
     started_at: Monotonic,
+    /// When it last supplied another relay's bundle.
+    forwarded_at: Monotonic,
 }
 
 impl SupplyAudit {
@@ -25,6 +30,7 @@ impl SupplyAudit {
         Self {
             supplied_at: Vec::new(),
             started_at: now,
+            forwarded_at: now,
         }
     }
 
@@ -33,7 +39,10 @@ impl SupplyAudit {
         self.started_at = now;
     }
 
-    pub fn note_supply(&mut self, now: Monotonic, members: &[(UnitId, u8)]) {
+    pub fn note_supply(&mut self, now: Monotonic, members: &[(UnitId, u8)], hop_count: u8) {
+        if (1..=MAX_HOP_COUNT).contains(&hop_count) {
+            self.forwarded_at = now;
+        }
         for (unit, run_length) in members {
             if self.supplied_at.len() <= unit.to_index() {
                 self.supplied_at
@@ -45,7 +54,12 @@ impl SupplyAudit {
 
     /// Returns whether the relay withholds more of `claimed` than a lost straggler explains.
     pub fn is_withholding(&self, context: &Context, claimed: &FixedBitSet, is_busy: bool) -> bool {
-        let slack = SLACK + if is_busy { BUSY_SLACK } else { Duration::ZERO };
+        let slack = SLACK
+            + if is_busy && context.time.now - self.forwarded_at < FORWARDING_SPAN {
+                BUSY_SLACK
+            } else {
+                Duration::ZERO
+            };
         let is_withheld = |index: &usize| {
             let (supplied_at, run_length) = self
                 .supplied_at
