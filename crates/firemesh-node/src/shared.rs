@@ -1,10 +1,11 @@
 //! The state that the protocol thread publishes to the API and the outputs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_types::{
-    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, TimeBase, UnitId, UnitProfile,
-    UnixMs,
+    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, TimeBase, Trust, UnitId,
+    UnitProfile, UnixMs,
 };
 
 use crate::tracks::Tracks;
@@ -31,6 +32,10 @@ pub struct NodeState {
     pub units: Vec<Option<UnitState>>,
     pub tracks: Tracks,
     pub marked_keys: Vec<KeyId>,
+    /// The epoch of the newest key of each unit whose first key was replaced.
+    pub newest_epochs: BTreeMap<UnitId, u16>,
+    /// The highest revoked epoch of each unit that has one.
+    pub revoked_epochs: BTreeMap<UnitId, u16>,
     /// The version and the signed payload.
     pub perimeter: Option<(u32, Arc<[u8]>)>,
     pub status: ProtocolStatus,
@@ -48,6 +53,8 @@ impl NodeState {
             units: Vec::new(),
             tracks: Tracks::default(),
             marked_keys: Vec::new(),
+            newest_epochs: BTreeMap::new(),
+            revoked_epochs: BTreeMap::new(),
             perimeter: None,
             status: ProtocolStatus::default(),
             sent_airtime_fraction: 0.0,
@@ -57,6 +64,22 @@ impl NodeState {
 
     pub fn get_gnss_time_ms(&self, now: Monotonic) -> Option<UnixMs> {
         self.time_base.map(|time_base| time_base.to_unix_ms(now))
+    }
+
+    /// Returns the trust in the shown update's key, or in the newest key if no update is shown.
+    pub fn get_trust(&self, state: &UnitState) -> Trust {
+        if let Some(entry) = &state.entry {
+            return entry.trust;
+        }
+        let unit = state.profile.unit;
+        let epoch = self.newest_epochs.get(&unit).copied().unwrap_or(0);
+        if self.revoked_epochs.get(&unit) >= Some(&epoch) {
+            Trust::Revoked
+        } else if self.marked_keys.contains(&KeyId { unit, epoch }) {
+            Trust::Untrusted
+        } else {
+            Trust::Trusted
+        }
     }
 
     pub fn apply_event(&mut self, event: &FeedEvent) {
@@ -79,11 +102,49 @@ impl NodeState {
                     self.tracks.record_entry(entry);
                 }
             }
+            FeedEvent::KeyReplaced(key) => raise_epoch(&mut self.newest_epochs, key),
+            FeedEvent::KeyRevoked(key) => raise_epoch(&mut self.revoked_epochs, key),
             FeedEvent::KeyMarked(key) => self.marked_keys.push(*key),
             FeedEvent::PerimeterSet { version, payload } => {
                 self.perimeter = Some((*version, payload.as_slice().into()));
             }
             _ => {}
+        }
+    }
+}
+
+fn raise_epoch(epochs: &mut BTreeMap<UnitId, u16>, key: &KeyId) {
+    let epoch = epochs.entry(key.unit).or_default();
+    *epoch = key.epoch.max(*epoch);
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::UnitKind;
+
+    use super::*;
+
+    #[test]
+    fn unit_without_an_update_has_the_trust_of_its_newest_key() {
+        let unit = UnitId(0);
+        let make_key = |epoch| KeyId { unit, epoch };
+        let profile = UnitProfile {
+            unit,
+            callsign: "Engine 7".into(),
+            kind: UnitKind::Crew,
+        };
+        let mut state = NodeState::new(unit, 500);
+        for (event, expected) in [
+            (FeedEvent::Enrolled(profile), Trust::Trusted),
+            (FeedEvent::KeyMarked(make_key(0)), Trust::Untrusted),
+            (FeedEvent::KeyRevoked(make_key(0)), Trust::Revoked),
+            (FeedEvent::KeyReplaced(make_key(1)), Trust::Trusted),
+            (FeedEvent::KeyRevoked(make_key(1)), Trust::Revoked),
+            (FeedEvent::KeyRevoked(make_key(0)), Trust::Revoked),
+        ] {
+            state.apply_event(&event);
+            let trust = state.get_trust(state.units[0].as_ref().unwrap());
+            assert_eq!(trust, expected, "after {event:?}");
         }
     }
 }

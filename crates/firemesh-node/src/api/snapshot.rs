@@ -13,6 +13,8 @@ pub(super) struct Snapshot {
     /// Ordered by unit.
     pub units: Vec<UnitState>,
     pub marked_keys: Vec<KeyId>,
+    /// Indexed by unit.
+    trusts: Vec<Trust>,
 }
 
 impl Snapshot {
@@ -26,6 +28,12 @@ impl Snapshot {
                 time_ms: state.get_gnss_time_ms(read_monotonic_clock()),
                 units,
                 marked_keys: state.marked_keys.clone(),
+                trusts: (state.units.iter())
+                    .map(|unit| {
+                        unit.as_ref()
+                            .map_or(Trust::Trusted, |unit| state.get_trust(unit))
+                    })
+                    .collect(),
             }
         })
     }
@@ -37,18 +45,7 @@ impl Snapshot {
         index.ok().map(|index| &self.units[index])
     }
 
-    /// A proof can arrive before the unit's first update does.
     pub fn get_trust(&self, unit: &UnitState) -> Trust {
-        match unit.entry {
-            Some(entry) => entry.trust,
-            None if self
-                .marked_keys
-                .iter()
-                .any(|key| key.unit == unit.profile.unit) =>
-            {
-                Trust::Untrusted
-            }
-            None => Trust::Trusted,
-        }
+        self.trusts[unit.profile.unit.to_index()]
     }
 }
