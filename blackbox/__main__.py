@@ -15,7 +15,7 @@ from .attach import record_run
 from .fleet import Fleet
 from .mutations import check_mutations
 from .record import Recorder
-from .schedules import MIN_UNIT_COUNT, run_every_fault, run_random_faults
+from .schedules import MIN_UNIT_COUNT, run_combined_faults, run_every_fault, run_random_faults
 from .verdict import CHECK_NAMES, print_verdict
 
 NAMESPACE_VARIABLE = "FIREMESH_BLACKBOX_IN_NAMESPACES"
@@ -28,7 +28,7 @@ def main() -> int:
     directory = arguments.directory.resolve()
     if arguments.command == "mutate":
         return 0 if check_mutations(directory) else 1
-    if arguments.command in ["faults", "soak"]:
+    if arguments.command in ["faults", "combined", "soak"]:
         enter_namespaces()
     if arguments.command != "check":
         directory.mkdir(mode=0o700, parents=True)
@@ -44,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m blackbox", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     faults = commands.add_parser("faults", help="apply every fault once to a new fleet")
+    combined = commands.add_parser("combined", help="apply faults together to a new fleet")
     soak = commands.add_parser("soak", help="apply random faults to a new fleet")
     attach = commands.add_parser("attach", help="poll the nodes of a `firemesh run`")
     check = commands.add_parser("check", help="check an existing record")
@@ -51,12 +52,12 @@ def parse_arguments() -> argparse.Namespace:
     attach.add_argument("run_directory", type=Path, help="the --output of `firemesh run`")
     attach.add_argument("--observer-count", type=int, default=12)
     soak.add_argument("--duration-s", type=int, default=3600)
-    for command in [faults, soak]:
+    for command in [faults, combined, soak]:
         command.add_argument("--binary", type=Path, default=Path("target/release/firemesh"))
         command.add_argument("--unit-count", type=int, default=MIN_UNIT_COUNT)
         command.add_argument("--loss", type=float, default=0.4, help="for each datagram and link")
         command.add_argument("--seed", type=int, default=1)
-    for command in [faults, soak, attach, check]:
+    for command in [faults, combined, soak, attach, check]:
         command.add_argument(
             "--informational",
             action="append",
@@ -64,7 +65,7 @@ def parse_arguments() -> argparse.Namespace:
             choices=CHECK_NAMES,
             help="report this check, but leave the exit status alone",
         )
-    for command in [faults, soak, attach, check, mutate]:
+    for command in [faults, combined, soak, attach, check, mutate]:
         command.add_argument("directory", type=Path, help="the record's directory")
     arguments = parser.parse_args()
     if getattr(arguments, "unit_count", MIN_UNIT_COUNT) < MIN_UNIT_COUNT:
@@ -88,6 +89,8 @@ def record_fleet(recorder: Recorder, directory: Path, arguments: argparse.Namesp
     fleet = Fleet(arguments.binary.resolve(), directory, recorder, arguments.loss, arguments.seed)
     if arguments.command == "faults":
         run_every_fault(fleet, arguments.unit_count)
+    elif arguments.command == "combined":
+        run_combined_faults(fleet, arguments.unit_count)
     else:
         run_random_faults(fleet, arguments.unit_count, arguments.duration_s)
     fleet.kill_all_nodes()

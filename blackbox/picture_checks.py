@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from .findings import Findings
 from .record import EPOCH_MS, FAST_EPOCH_MS, Entry, Event, Sample
 from .track import METRES_PER_LATITUDE_DEG, METRES_PER_LONGITUDE_DEG
-from .world import STARTUP_MS, DeviceTruth, World
+from .world import HOP_KEY_RECOVERY_MS, STARTUP_MS, DeviceTruth, World
 
 DELIVERY_MS = 3000
 PROPAGATION_MS = 10_000
@@ -184,6 +184,12 @@ class PictureChecker:
             if unit_id == event["unit_id"] and sample.sent_ms > limit_ms:
                 for entry in sample.entries:
                     is_met = entry.id == unit_id or entry.fix_time <= limit_ms
+                    # An origin that missed the change is readable until it has caught up.
+                    is_met = is_met or any(
+                        self.world.devices[missed["device"]].unit_id == entry.id
+                        and entry.fix_time <= missed["time_ms"] + HOP_KEY_RECOVERY_MS
+                        for missed in self.world.events_by_kind["missed_hop_key"]
+                    )
                     self.require("exclusion", is_met, sample, entry, "reached a revoked device")
 
     def has_propagated(self, event_ms: int, sources: list[str], sample: Sample) -> bool:

@@ -1,4 +1,4 @@
-"""The two fault schedules: every fault once, and random faults for as long as requested."""
+"""The fault schedules: every fault once, faults in combination, and random faults."""
 
 import errno
 import shutil
@@ -105,6 +105,55 @@ def run_every_fault(fleet: Fleet, unit_count: int) -> None:
     fleet.record_expectation("datagrams were replayed", fleet.forwarder.replayed_count > 0, True)
 
 
+def run_combined_faults(fleet: Fleet, unit_count: int) -> None:
+    """Faults that meet a change of keys, a partition, or a restart of the whole fleet."""
+    devices = fleet.enroll_units(unit_count)
+    west, east = devices[: unit_count // 2], devices[unit_count // 2 :]
+    west_crews, east_crews = ([d for d in side if not d.is_drone] for side in [west, east])
+    operator, cloned, rotated, revoked, wiped = west_crews[:5]
+    silent, paused, absent, *_, witness = east_crews
+    for device in devices:
+        fleet.start_node(device)
+    fleet.recorder.write_event("warmup")
+    fleet.start_flood([devices[1], witness], SOAK_JUNK_RATE_HZ, duration_s=150)
+    stopwatch = Stopwatch()
+
+    # Both holders of one key fall silent, and a whole side restarts, before the partition heals.
+    stopwatch.wait_until(10)
+    fleet.set_partition(west)
+    clone = start_clone(fleet, cloned, [devices[1], witness])
+    stopwatch.wait_until(18)
+    for device in [clone, cloned, silent]:
+        fleet.kill_node(device)
+    stopwatch.wait_until(32)
+    restart_together(fleet, [device for device in east if device.process])
+    stopwatch.wait_until(42)
+    fleet.set_partition([])
+    stopwatch.wait_until(56)
+    fleet.start_node(cloned)
+    rotate_key(fleet, rotated, operator)
+
+    # Three nodes miss the new hop key: one is paused, one is off, and one loses its disk.
+    stopwatch.wait_until(68)
+    fleet.pause_node(paused)
+    fleet.kill_node(absent)
+    fleet.recorder.write_event("dishonest", device=revoked.name)
+    revoke_unit(fleet, revoked, operator)
+    stopwatch.wait_until(93)
+    fleet.resume_node(paused)
+    fleet.restart_node(absent, "intact")
+    fleet.kill_node(wiped)
+    fleet.restart_node(wiped, "empty")
+    for device in [paused, absent, wiped]:
+        fleet.recorder.write_event("missed_hop_key", device=device.name)
+    stopwatch.wait_until(108)
+    fleet.start_node(fleet.enroll_units(1)[0])
+
+    stopwatch.wait_until(122)
+    restart_together(fleet, [device for device in fleet.devices if device.process])
+    stopwatch.wait_until(145)
+
+
 def run_random_faults(fleet: Fleet, unit_count: int, duration_s: float) -> None:
     """Even-numbered units are never killed, so that their memory and disk can be followed."""
     devices = fleet.enroll_units(unit_count)
@@ -140,6 +189,13 @@ def run_random_faults(fleet: Fleet, unit_count: int, duration_s: float) -> None:
                 stopwatch.wait_until(end_s)
                 fleet.set_fix(device, True)
     stopwatch.wait_until(duration_s)
+
+
+def restart_together(fleet: Fleet, devices: list[Device]) -> None:
+    for device in devices:
+        fleet.kill_node(device)
+    for device in devices:
+        fleet.restart_node(device, "intact")
 
 
 def restart_within_slot(fleet: Fleet, device: Device) -> None:

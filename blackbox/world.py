@@ -9,6 +9,7 @@ from .record import Event
 from .track import Track
 
 STARTUP_MS = 3000
+HOP_KEY_RECOVERY_MS = 10_000
 WARMUP_MS = 10_000
 NEVER_MS = 1 << 62
 
@@ -116,7 +117,9 @@ class World:
             case "up":
                 self.devices[name].running.begin_interval(time_ms + STARTUP_MS)
             case "down":
-                self.devices[name].running.end_interval(int(event.get("last_seen_ms", time_ms)))
+                self.devices[name].running.end_interval(event.get("last_seen_ms") or time_ms)
+            case "missed_hop_key":
+                self.devices[name].running.bounds_ms[-1][0] = time_ms + HOP_KEY_RECOVERY_MS
             case "restart":
                 self.devices[name].restarts.append((time_ms, event["disk"]))
             case "mute":
