@@ -115,9 +115,24 @@ fn stored_proof_marks_its_key() {
 
 #[test]
 fn stored_head_of_a_silent_unit_is_shown() {
-    let feed = boot_from_fixture(|_| {});
-    assert!(
-        feed.iter()
-            .any(|event| matches!(event, FeedEvent::Shown(entry) if entry.key.unit == UnitId(5)))
-    );
+    assert!(is_shown(&boot_from_fixture(|_| {}), UnitId(5)));
+}
+
+/// A node loads a segment only for a neighbour's query. The heads file has the same format and reader.
+#[test]
+fn stored_history_holds_verifiable_updates_of_every_other_running_unit() {
+    let segment = fs::read(Path::new(FIXTURE).join("state/history-3598785519")).unwrap();
+    let feed = boot_from_fixture(|stored| stored.heads = segment);
+    for unit in (1..=3).map(UnitId) {
+        assert!(is_shown(&feed, unit), "unit {unit}");
+        assert!(!is_shown(
+            &boot_from_fixture(|stored| stored.heads.clear()),
+            unit
+        ));
+    }
+}
+
+fn is_shown(feed: &[FeedEvent], unit: UnitId) -> bool {
+    feed.iter()
+        .any(|event| matches!(event, FeedEvent::Shown(entry) if entry.key.unit == unit))
 }
