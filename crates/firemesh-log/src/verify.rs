@@ -26,25 +26,32 @@ impl VerifyJob {
     pub fn run(self) -> Vec<Verdict> {
         let claims: Vec<_> = self.bundles.iter().map(SealClaim::from_bundle).collect();
         let validities = verify_seals(&claims, &self.weight_seed);
-        self.into_verdicts(validities)
+        (self.bundles.into_iter().zip(validities))
+            .map(|(bundle, is_valid)| make_verdict(bundle, is_valid))
+            .collect()
     }
 
     /// Like `run`, but skips bundles that any user of `cache` has checked. For simulation only.
     pub fn run_cached(self, cache: &VerdictCache) -> Vec<Verdict> {
-        let mut validities: Vec<_> = self.bundles.iter().map(|item| cache.get(item)).collect();
-        let missing_indexes: Vec<_> = (0..validities.len())
-            .filter(|&index| validities[index].is_none())
+        let cached: Vec<_> = self.bundles.iter().map(|item| cache.get(item)).collect();
+        let claims: Vec<_> = (self.bundles.iter().zip(&cached))
+            .filter(|(_, entry)| entry.is_none())
+            .map(|(bundle, _)| SealClaim::from_bundle(bundle))
             .collect();
-        let claims: Vec<_> = missing_indexes
-            .iter()
-            .map(|&index| SealClaim::from_bundle(&self.bundles[index]))
-            .collect();
-        let results = verify_seals(&claims, &self.weight_seed);
-        for (index, is_valid) in missing_indexes.into_iter().zip(results) {
-            cache.insert(&self.bundles[index], is_valid);
-            validities[index] = Some(is_valid);
-        }
-        self.into_verdicts(validities.into_iter().flatten())
+        let mut validities = verify_seals(&claims, &self.weight_seed).into_iter();
+        let get_verdict = |(bundle, entry): (Bundle, Option<CacheEntry>)| match entry {
+            Some(Some(shared)) if *shared == bundle => Ok(shared),
+            Some(entry) => make_verdict(bundle, entry.is_some()),
+            None => {
+                let digest = *bundle.digest();
+                let verdict = make_verdict(bundle, validities.next() == Some(true));
+                cache.insert(digest, verdict.as_ref().ok().cloned());
+                verdict
+            }
+        };
+        (self.bundles.into_iter().zip(cached))
+            .map(get_verdict)
+            .collect()
     }
 
     /// Estimates the CPU time of `run` if every seal is valid.
@@ -64,16 +71,12 @@ impl VerifyJob {
         }
         micros
     }
+}
 
-    fn into_verdicts(self, validities: impl IntoIterator<Item = bool>) -> Vec<Verdict> {
-        let mut verdicts = Vec::with_capacity(self.bundles.len());
-        for (bundle, is_valid) in self.bundles.into_iter().zip(validities) {
-            verdicts.push(match is_valid {
-                true => Ok(VerifiedBundle::from_authentic(bundle)),
-                false => Err(bundle),
-            });
-        }
-        verdicts
+fn make_verdict(bundle: Bundle, is_valid: bool) -> Verdict {
+    match is_valid {
+        true => Ok(VerifiedBundle::from_authentic(bundle)),
+        false => Err(bundle),
     }
 }
 
@@ -86,36 +89,39 @@ impl fmt::Debug for VerifyJob {
     }
 }
 
-/// The validity of recently checked bundles, shared by the nodes of one simulation.
+/// Recently checked bundles. The nodes of one simulation share each verdict and its allocation.
 #[derive(Debug, Default)]
 pub struct VerdictCache {
     /// The current generation and the one before, which is dropped when the current one fills.
-    generations: Mutex<[HashMap<blake3::Hash, bool>; 2]>,
+    generations: Mutex<[HashMap<blake3::Hash, CacheEntry>; 2]>,
 }
 
+/// `None` for an invalid seal.
+type CacheEntry = Option<VerifiedBundle>;
+
 impl VerdictCache {
-    const GENERATION_CAPACITY: usize = 1 << 17;
+    const GENERATION_CAPACITY: usize = 1 << 13;
 
     pub fn new() -> Self {
         Self::default()
     }
 
-    fn get(&self, bundle: &Bundle) -> Option<bool> {
+    fn get(&self, bundle: &Bundle) -> Option<CacheEntry> {
         let generations = self.generations.lock();
         let generations = generations.unwrap_or_else(PoisonError::into_inner);
         generations
             .iter()
-            .find_map(|generation| generation.get(bundle.digest()).copied())
+            .find_map(|generation| generation.get(bundle.digest()).cloned())
     }
 
-    fn insert(&self, bundle: &Bundle, is_valid: bool) {
+    fn insert(&self, digest: blake3::Hash, entry: CacheEntry) {
         let generations = self.generations.lock();
         let mut generations = generations.unwrap_or_else(PoisonError::into_inner);
         if generations[0].len() >= Self::GENERATION_CAPACITY {
             generations.swap(0, 1);
             generations[0].clear();
         }
-        generations[0].insert(*bundle.digest(), is_valid);
+        generations[0].insert(digest, entry);
     }
 }
 
