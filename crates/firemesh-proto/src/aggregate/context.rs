@@ -142,6 +142,7 @@ impl Context {
         if self.sent_count == self.queued_count {
             self.queue_moved_at = self.time.now;
         }
+        tracing::trace!(?frame_type, length = frame.len(), "transmit");
         self.outputs.push(Output::Transmit { frame, frame_type });
         self.queued_count += 1;
         Ticket(self.queued_count)
