@@ -22,11 +22,15 @@ const BURST_COUNT: u8 = 4;
 const ISOLATED_INTERVAL: Duration = ms(700);
 const UNANSWERED_DELAY: Duration = ms(500);
 const FIRST_NOMINATION_DELAY: Duration = ms(1500);
+/// Calls are sparse at a cold start, when time alone would make every node send tags.
+const MIN_UNANSWERED_CALL_COUNT: u8 = 4;
 const ISOLATION_DELAY: Duration = ms(2500);
 /// The airtime that all non-relays together spend on announces while they miss units, and otherwise.
 const SEARCH_SHARE: f64 = 0.08;
 const BACKGROUND_SHARE: f64 = 0.004;
 const ANNOUNCE_BYTES: f64 = 100.0;
+/// Calls slow down in a fleet that takes longer than this to send one announce each.
+const USUAL_FLEET_AIRTIME_S: f64 = 0.23;
 const TAG_INTERVAL: Duration = ms(2000);
 
 pub struct Announcer {
@@ -35,6 +39,8 @@ pub struct Announcer {
     jitter: f64,
     burst_count: u8,
     needy_since: Option<Monotonic>,
+    /// Calls since `needy_since`.
+    call_count: u8,
     /// How many other nodes' calls for a relay were heard recently, decaying.
     rival_count: f64,
     rival_counted_at: Monotonic,
@@ -65,6 +71,7 @@ impl Default for Announcer {
             jitter: 0.0,
             burst_count: 0,
             needy_since: None,
+            call_count: 0,
             rival_count: 0.0,
             rival_counted_at: Monotonic::default(),
             reply_budget: Budget::new(3.0, 5.0),
@@ -92,6 +99,7 @@ impl Announcer {
     pub fn is_unanswered(&self, now: Monotonic) -> bool {
         self.needy_since
             .is_some_and(|since| now - since > UNANSWERED_DELAY)
+            && self.call_count >= MIN_UNANSWERED_CALL_COUNT
             && self.count_rivals(now) < 3.0
     }
 
@@ -110,6 +118,7 @@ impl Announcer {
         if self.jitter == 0.0 || inputs.needs_relay && self.needy_since.is_none() {
             // Neighbours tend to start or lose their relay at the same moment.
             (self.last_sent_at, self.jitter) = (now, draw_jitter(context) - 0.49);
+            self.call_count = 0;
         }
         self.needy_since = inputs.needs_relay.then(|| self.needy_since.unwrap_or(now));
         let is_in_window = context.replica.hop_schedule.is_in_fallback_window();
@@ -199,6 +208,7 @@ impl Announcer {
         );
         (self.last_sent_at, self.jitter) = (now, draw_jitter(context));
         self.burst_count = self.burst_count.saturating_sub(1);
+        self.call_count = self.call_count.saturating_add(1);
     }
 
     fn get_interval(
@@ -228,6 +238,8 @@ impl Announcer {
         let announce_s = (ANNOUNCE_BYTES + f64::from(context.radio.frame_overhead_bytes)) * 8.0
             / f64::from(context.radio.bitrate_bps);
         let fleet_s = announce_s * context.replica.directory.get_unit_count() as f64;
+        // Callers out of range take airtime too, and a large fleet has little to spare.
+        let fleet_scale = (fleet_s / USUAL_FLEET_AIRTIME_S).clamp(1.0, 3.0);
         let is_congested = inputs.peers.is_congested();
         let interval = match self.needy_since {
             Some(since)
@@ -247,7 +259,7 @@ impl Announcer {
             }
             // The more nodes call, the less each must. A new node does not know how many will.
             Some(_) if context.get_listening_time() < ms(600) => {
-                NEEDY_INTERVAL + Duration::from_secs_f64(fleet_s * 3.0)
+                NEEDY_INTERVAL + Duration::from_secs_f64(fleet_s * 3.0 * fleet_scale)
             }
             Some(since) => NEEDY_INTERVAL
                 .mul_f64(if now - since > ISOLATION_DELAY {
@@ -255,7 +267,7 @@ impl Announcer {
                 } else {
                     1.0
                 })
-                .mul_f64(1.0 + self.count_rivals(now).min(60.0) / 3.0),
+                .mul_f64(1.0 + self.count_rivals(now).min(60.0) / 3.0 * fleet_scale.powi(2)),
             None if (survey.is_missing_units || survey.has_unheard_neighbour)
                 && !is_repairing
                 && !is_congested =>
