@@ -201,6 +201,16 @@ impl Peers {
         }
     }
 
+    /// Returns whether no frame has arrived for longer than the relays in range explain.
+    pub fn is_blacked_out(&self, now: Monotonic) -> bool {
+        const SIX_HEARTBEATS: Duration = ms(150);
+        const TWO_DWELLS: Duration = ms(20);
+        let span = SIX_HEARTBEATS.checked_div(self.heard.len() as u32);
+        span.is_some_and(|span| {
+            (span + TWO_DWELLS..BLACKOUT_LIMIT).contains(&(now - self.active_at))
+        })
+    }
+
     pub fn get_mean_loss(&self) -> Option<f64> {
         let losses = self.heard.values().map(|peer| peer.loss);
         (!self.heard.is_empty()).then(|| losses.sum::<f64>() / self.heard.len() as f64)

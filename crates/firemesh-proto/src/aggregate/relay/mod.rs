@@ -18,7 +18,7 @@ use self::forwarding::Forwarding;
 use self::transmitter::Transmitter;
 use super::context::{Context, ms};
 use super::peers::Peers;
-use super::schedule::{DESIGN_LOSS, Turn};
+use super::schedule::Turn;
 use super::stream::fragments::{Fragmenter, Lane};
 use super::wire::announce::RelayState;
 use super::wire::item::Item;
@@ -303,12 +303,8 @@ impl Relay {
             let poll = self.collector.make_poll(context);
             // A new relay's first frames wait for its announce, without which nobody reads them.
             if !self.has_state_changed {
-                self.transmitter.send_frame(
-                    context,
-                    &mut self.fragmenter,
-                    poll,
-                    peers.get_mean_loss().unwrap_or(DESIGN_LOSS),
-                );
+                self.transmitter
+                    .send_frame(context, &mut self.fragmenter, poll, peers);
             }
         }
     }

@@ -10,6 +10,8 @@ use rand::Rng;
 
 use super::forwarding::get_byte_rate;
 use crate::aggregate::context::{Context, Ticket, ms};
+use crate::aggregate::peers::Peers;
+use crate::aggregate::schedule::DESIGN_LOSS;
 use crate::aggregate::stream::erasure::{Encoder, MAX_SPAN};
 use crate::aggregate::stream::fragments::{Fragmenter, Lane};
 use crate::aggregate::token_chain::{Token, TokenChain};
@@ -19,7 +21,8 @@ use crate::aggregate::wire::stream_frame::{FIXED_BYTES, Poll, StreamFrame, Symbo
 use crate::common::bits::expand_truncated;
 use crate::common::budget::Budget;
 
-const HEARTBEAT_INTERVAL: Duration = ms(35);
+/// A follower must miss 12 frames in a row before it calls for another relay.
+const HEARTBEAT_INTERVAL: Duration = ms(25);
 /// For this long after a symbol, idle frames follow in every dwell, to prompt those who lack it.
 const PROMPT_SPAN: Duration = ms(35);
 /// This many frames without a symbol end a burst.
@@ -179,23 +182,27 @@ impl Transmitter {
         context: &mut Context,
         fragmenter: &mut Fragmenter,
         mut poll: Option<Poll>,
-        loss: f64,
+        peers: &Peers,
     ) {
         let now = context.time.now;
-        self.loss = loss.clamp(0.1, 0.55);
+        self.loss = peers
+            .get_mean_loss()
+            .unwrap_or(DESIGN_LOSS)
+            .clamp(0.1, 0.55);
+        // Symbols sent into a long jamming burst are lost beyond the reach of unrequested repair.
+        let is_blacked_out = peers.is_blacked_out(now);
         // Receivers deliver in order, so repair must not fall far behind. Nor may it shut out new data.
         let is_repair_first = (!self.requests.is_empty() || self.repair_credit >= 2.0)
             && self.repair_streak < MAX_REPAIR_STREAK;
-        let source = if is_repair_first {
+        let source = if is_repair_first || is_blacked_out {
             None
         } else {
             self.take_source(context, fragmenter)
         };
-        let has_symbol = source.is_some() || self.has_repair();
+        let has_symbol = source.is_some() || self.has_repair() && !is_blacked_out;
         let is_prompting = now - self.symbol_sent_at < PROMPT_SPAN;
         if !has_symbol
-            && poll.is_none()
-            && !is_prompting
+            && (is_blacked_out || poll.is_none() && !is_prompting)
             && !context.is_due(self.sent_at + HEARTBEAT_INTERVAL)
         {
             return;
