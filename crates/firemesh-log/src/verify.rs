@@ -1,5 +1,10 @@
 //! Signature checks, packaged so that another thread can run them.
 
+#![expect(
+    clippy::result_large_err,
+    reason = "a verdict returns the rejected bundle"
+)]
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::sync::{Mutex, PoisonError};
