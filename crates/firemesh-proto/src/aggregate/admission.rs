@@ -212,7 +212,8 @@ impl AggregateNode {
         let (time, sender) = (self.context.time, header.sender);
         let envelope =
             Envelope::decode(header, frame, time.unix_ms).ok_or(DropReason::Malformed)?;
-        if envelope.time_ms.abs_diff(time.unix_ms) > FRESHNESS_MS {
+        let is_stale = envelope.time_ms.abs_diff(time.unix_ms) > FRESHNESS_MS;
+        if is_stale && self.context.replica.has_gnss_time() {
             return Err(DropReason::Stale);
         }
         let times_ms = &mut self.admission.announce_times_ms;
@@ -267,6 +268,12 @@ impl AggregateNode {
             // The sender may have a key that this node has not heard of.
             self.introduction.note_doubt(time.now);
             return Err(DropReason::BadSignature);
+        }
+        self.context
+            .replica
+            .observe_peer_time(time.now, sender, envelope.time_ms);
+        if is_stale {
+            return Err(DropReason::Stale);
         }
         self.admission.announce_times_ms[sender.to_index()] = envelope.time_ms;
         self.has_work = true;

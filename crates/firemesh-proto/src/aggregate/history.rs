@@ -5,19 +5,19 @@
 //! with its own history. A mismatch pulls the other half of the proof.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_log::{Bundle, Certificate, HashedUpdate};
 use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
-use rand::Rng;
 
 use super::bundle_encoder::{WrittenHeads, encode_bundle};
 use super::context::{Context, ms};
 use super::intake::{Intake, Source};
 use super::survey::get_silence_cutoff;
 use super::wire::bundle::{Resolver, WireBundle};
-use super::wire::item::{Item, MAX_TIP_COUNT, Tip, compute_tip_checksum};
+use super::wire::item::Tip;
 use crate::common::bits::{BitReader, BitWriter};
 use crate::common::budget::Budget;
 use crate::common::replica::Replica;
@@ -26,14 +26,11 @@ use crate::{Output, StateFile, StoredState};
 const FILE_VERSION: u8 = 1;
 const RETENTION_MS: u64 = 31 * 60 * 1000;
 const SEGMENT_MS: u64 = 10_000;
+const MIN_SEGMENT_COUNT: usize = (RETENTION_MS / SEGMENT_MS) as usize;
 const APPEND_INTERVAL: Duration = ms(2000);
 /// A bundle is written within this time of its slot.
 const ARRIVAL_MS: u64 = 4000;
 const HEADS_INTERVAL: Duration = ms(5000);
-/// Tips are sent twice after units resume: when their heads have crossed, and once more.
-const SWEEP_DELAY: Duration = ms(1500);
-const SWEEP_SPAN: Duration = ms(6000);
-const SWEEP_INTERVAL: Duration = ms(3000);
 const MAX_LOOKUP_COUNT: usize = 4096;
 
 pub struct History {
@@ -45,9 +42,6 @@ pub struct History {
     stored_heads: Vec<u8>,
     silent_heads: Vec<(UnitId, Slot)>,
     next_heads_at: Monotonic,
-    resumption_count: u64,
-    resumed_at: Option<Monotonic>,
-    next_sweep_at: Monotonic,
     /// Neighbours' tips that wait for a segment, with the salt and the relay that sent each.
     lookups: BTreeMap<(Slot, UnitId), (Tip, u32, UnitId)>,
     /// What the history holds at a tip, so that a repeated tip costs no load.
@@ -74,9 +68,6 @@ impl History {
             stored_heads: stored.heads.clone(),
             silent_heads: Vec::new(),
             next_heads_at: Monotonic::default(),
-            resumption_count: 0,
-            resumed_at: None,
-            next_sweep_at: Monotonic::default(),
             lookups: BTreeMap::new(),
             found: HashMap::new(),
             loading: None,
@@ -112,50 +103,7 @@ impl History {
             self.next_heads_at = now + HEADS_INTERVAL;
             self.store_silent_heads(context);
         }
-        if std::mem::replace(
-            &mut self.resumption_count,
-            context.replica.chains.get_resumption_count(),
-        ) != self.resumption_count
-        {
-            self.resumed_at = Some(now);
-            self.next_sweep_at = if self.next_sweep_at + SWEEP_INTERVAL < now {
-                now + SWEEP_DELAY
-            } else {
-                self.next_sweep_at
-            };
-        }
         self.request_segment(context);
-    }
-
-    /// Returns the items with which a relay broadcasts its tips, when that is due.
-    pub fn take_sweep(&mut self, context: &mut Context) -> Vec<Item<'static>> {
-        let now = context.time.now;
-        if now < self.next_sweep_at || self.resumed_at.is_none_or(|at| now - at > SWEEP_SPAN) {
-            return Vec::new();
-        }
-        self.next_sweep_at = now + SWEEP_INTERVAL;
-        let salt = context.replica.rng.random();
-        let replica = &context.replica;
-        let mut tips: Vec<_> = replica
-            .chains
-            .iter_tips()
-            .filter(|held| {
-                replica.directory.is_current(held.get_key())
-                    && replica.directory.get_proof(held.get_key()).is_none()
-            })
-            .map(|held| Tip {
-                unit: held.get_key().unit,
-                slot: held.slot,
-                checksum: compute_tip_checksum(held.get_update(), salt),
-            })
-            .collect();
-        tips.sort_by_key(|tip| (std::cmp::Reverse(tip.slot), tip.unit));
-        tips.chunks(MAX_TIP_COUNT)
-            .map(|tips| Item::Tips {
-                salt,
-                tips: tips.to_vec(),
-            })
-            .collect()
     }
 
     /// Returns the tips that contradict an update in memory. The others are looked up on disk.
@@ -167,25 +115,31 @@ impl History {
         tips: &[Tip],
     ) -> Vec<Contradiction> {
         let (chains, directory) = (&context.replica.chains, &context.replica.directory);
-        let is_open = |tip: &&Tip| {
-            directory
-                .get_current(tip.unit)
-                .is_some_and(|certificate| directory.get_proof(certificate.key).is_none())
-        };
+        let uptime_ms = context.replica.get_uptime(context.time.now).as_millis() as u64;
+        let boot_slot = (context.time.slot + 2).saturating_sub(to_slot_count(context, uptime_ms));
         let mut contradictions = Vec::new();
-        for tip in tips.iter().filter(is_open) {
-            let agrees = |update: &HashedUpdate| compute_tip_checksum(update, salt) == tip.checksum;
-            if let Some(held) = chains
-                .get(tip.unit, tip.slot)
-                .or_else(|| chains.get_tip(tip.unit, tip.slot))
-            {
-                contradictions.extend(
-                    (!agrees(held.get_update())).then_some(Contradiction { relay, tip: *tip }),
-                );
-            } else if self
-                .found
-                .get(&(tip.slot, tip.unit))
-                .is_none_or(|found| found.is_some_and(|update| !agrees(&update)))
+        for tip in tips {
+            let Some(key) = (directory.get_current(tip.unit))
+                .map(|certificate| certificate.key)
+                .filter(|key| directory.get_proof(*key).is_none())
+            else {
+                continue;
+            };
+            let agreement = (chains.iter_held(tip.unit))
+                .filter(|held| held.get_key() == key)
+                .find_map(|held| tip.agrees_with(held.get_update(), salt));
+            // Memory lacks what an earlier boot held, and what has left the recent updates.
+            let may_be_on_disk = tip.slot <= boot_slot
+                || chains
+                    .iter_recent(tip.unit)
+                    .next()
+                    .is_some_and(|held| tip.slot < held.slot);
+            if let Some(agrees) = agreement {
+                contradictions.extend((!agrees).then_some(Contradiction { relay, tip: *tip }));
+            } else if may_be_on_disk
+                && self.found.get(&(tip.slot, tip.unit)).is_none_or(|found| {
+                    found.is_some_and(|update| tip.agrees_with(&update, salt) == Some(false))
+                })
                 && self.lookups.len() < MAX_LOOKUP_COUNT
             {
                 self.lookups
@@ -207,19 +161,21 @@ impl History {
         for bundle in read_bundles(bytes, &context.replica) {
             for update in bundle.runs().iter().flat_map(|run| &run.updates) {
                 let unit = update.key().unit;
-                // A link that spans the tip's slot denies the tip too.
+                // A link confirms or denies the slots that it reaches back to.
                 let first_slot = update
                     .update()
                     .previous
-                    .map_or(update.slot(), |link| link.slot + 1);
-                let spanned = self
-                    .lookups
-                    .range((first_slot, UnitId(0))..=(update.slot(), unit))
-                    .map(|(key, _)| *key);
-                let keys: Vec<_> = if first_slot == update.slot() {
-                    vec![(first_slot, unit)]
+                    .map_or(update.slot(), |link| link.slot);
+                let keys: Vec<_> = if update.slot() - first_slot <= 1 {
+                    vec![(first_slot, unit), (update.slot(), unit)]
                 } else {
-                    spanned.filter(|key| key.1 == unit).collect()
+                    let spanned = self
+                        .lookups
+                        .range((first_slot, unit)..=(update.slot(), unit));
+                    spanned
+                        .map(|(key, _)| *key)
+                        .filter(|key| key.1 == unit)
+                        .collect()
                 };
                 for key in keys
                     .into_iter()
@@ -229,7 +185,7 @@ impl History {
                         continue;
                     };
                     self.found.insert(key, Some(*update));
-                    if compute_tip_checksum(update, salt) != tip.checksum {
+                    if tip.agrees_with(update, salt) == Some(false) {
                         intake.add_bundle(
                             context,
                             bundle.clone(),
@@ -291,13 +247,19 @@ impl History {
         self.append(context);
         let slot = context.time.slot;
         let oldest_slot = slot.saturating_sub(to_slot_count(context, RETENTION_MS));
-        let expired = self
-            .segments
-            .extract_if(.., |first_slot| !(oldest_slot..slot).contains(first_slot));
-        context
-            .outputs
-            .extend(expired.map(|first_slot| Output::Remove(StateFile::History(first_slot))));
-        context.replica.chains.remove_tips_before(oldest_slot);
+        // A segment of this name is from an earlier boot, and may end in a torn bundle.
+        let mut removed = Vec::from_iter(self.segments.take(&slot));
+        while let Some(expired) = take_expired(&mut self.segments, oldest_slot..slot) {
+            if expired < oldest_slot {
+                context.replica.chains.remove_tips_before(expired);
+            }
+            removed.push(expired);
+        }
+        context.outputs.extend(
+            removed
+                .into_iter()
+                .map(|first_slot| Output::Remove(StateFile::History(first_slot))),
+        );
         self.segments.insert(slot);
         self.open_segment = Some((slot, WrittenHeads::default()));
         self.unwritten.push(FILE_VERSION);
@@ -359,6 +321,20 @@ impl History {
     }
 }
 
+/// Removes a segment outside `retained_slots`, future ones first. Thirty minutes' worth always stay,
+/// so that a wrong time cannot erase the history.
+fn take_expired(segments: &mut BTreeSet<Slot>, retained_slots: Range<Slot>) -> Option<Slot> {
+    if segments.len() <= MIN_SEGMENT_COUNT {
+        return None;
+    }
+    let future = segments.last().filter(|slot| **slot >= retained_slots.end);
+    let past = segments
+        .first()
+        .filter(|slot| **slot < retained_slots.start);
+    let expired = *future.or(past)?;
+    segments.take(&expired)
+}
+
 fn to_slot_count(context: &Context, duration_ms: u64) -> Slot {
     duration_ms.div_ceil(context.replica.get_incident().slot_ms.into())
 }
@@ -410,5 +386,21 @@ impl Resolver for FileResolver<'_> {
 
     fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>> {
         self.replica.directory.get_certificate(key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_future_time_removes_only_the_oldest_segment_and_its_own_go_first() {
+        let last_slot = MIN_SEGMENT_COUNT as Slot * 20;
+        let mut segments: BTreeSet<Slot> = (0..=last_slot).step_by(20).collect();
+        assert_eq!(take_expired(&mut segments, 0..last_slot + 1), None);
+        assert_eq!(take_expired(&mut segments, 90_000..99_000), Some(0));
+        assert_eq!(take_expired(&mut segments, 90_000..99_000), None);
+        segments.insert(99_000);
+        assert_eq!(take_expired(&mut segments, 40..last_slot + 1), Some(99_000));
     }
 }

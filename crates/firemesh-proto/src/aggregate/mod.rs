@@ -14,6 +14,7 @@ mod context;
 mod election;
 mod hints;
 mod history;
+mod hold_back;
 mod intake;
 mod introduction;
 mod node;
@@ -26,6 +27,7 @@ mod relay;
 mod supply_audit;
 
 mod survey;
+mod tip_sweep;
 mod unshared;
 
 pub use node::AggregateNode;

@@ -11,6 +11,7 @@ use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, Pacer, ms};
 use super::election::{Election, Lack, Request, is_crowded};
 use super::history::{Contradiction, History};
+use super::hold_back::HoldBack;
 use super::intake::{Finding, Intake, Source, Supply};
 use super::introduction::Introduction;
 use super::origin::Origin;
@@ -19,21 +20,20 @@ use super::puller::{PullInputs, PullState, send_pulls};
 use super::relay::Relay;
 use super::schedule::Schedule;
 use super::survey::{Survey, get_head_slot};
+use super::tip_sweep::TipSweep;
 use super::unshared::UnsharedRecords;
 use super::wire::announce::Announce;
 use super::wire::item::{Item, LOCAL_HOP_COUNT, MAX_HOP_COUNT};
 use crate::common::chains::Held;
 use crate::common::drops::DropReason;
 use crate::common::records::RecordKind;
-use crate::common::replica::{RecordError, Replica};
+use crate::common::replica::{RecordError, Replica, Time};
 use crate::{Boot, Input, Output, Protocol, StateFile};
 
 /// The longest sleep. Timeouts that name no deadline are checked this often.
 const POLL_INTERVAL: Duration = ms(50);
 /// The same while frames arrive, when the node is awake anyway.
 const BUSY_POLL_INTERVAL: Duration = ms(20);
-/// The least time after boot before updates from before it are shown.
-const MIN_HOLD_BACK: Duration = ms(4000);
 
 pub struct AggregateNode {
     pub(super) context: Context,
@@ -47,6 +47,8 @@ pub struct AggregateNode {
     election: Election,
     announcer: Announcer,
     history: History,
+    hold_back: HoldBack,
+    tip_sweep: TipSweep,
     unshared_records: UnsharedRecords,
     pull_pacer: Pacer,
 
@@ -75,6 +77,8 @@ impl AggregateNode {
             election: Election::default(),
             announcer: Announcer::default(),
             history: History::new(&boot.stored),
+            hold_back: HoldBack::default(),
+            tip_sweep: TipSweep::default(),
             unshared_records: UnsharedRecords::default(),
             pull_pacer: Pacer::default(),
 
@@ -178,6 +182,7 @@ impl AggregateNode {
                 }
             }
             Item::Tips { salt, tips } => {
+                self.intake.unshared.note_tips(relay, &tips);
                 let contradictions = self.history.check_tips(context, relay, salt, &tips);
                 self.request_witnesses(contradictions);
             }
@@ -198,6 +203,8 @@ impl AggregateNode {
             .is_some_and(|certificate| replica.directory.get_proof(certificate.key).is_some());
         !is_marked
             && (announce.relay.is_some()
+                || !replica.has_gnss_time()
+                || HoldBack::needs_digests(replica)
                 || self
                     .election
                     .find_lack(&self.context, &self.survey, sender, announce)
@@ -215,6 +222,7 @@ impl AggregateNode {
             .election
             .find_lack(context, &self.survey, sender, &announce)
             .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
+        self.hold_back.compare_digest(context, sender, &announce);
         self.introduction.check_digest(context, &announce.digest);
         let is_known_to_sender = announce
             .relay
@@ -230,6 +238,8 @@ impl AggregateNode {
             context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
             let sponsor = state.sponsor;
             if self.peers.add_announce(now, sender, announce, state) {
+                self.intake.unshared.note_new_relay(now);
+                self.unshared_records.note_new_relay(now);
                 self.election.note_new_relay(now, sponsor);
             }
             let is_congested = self.peers.is_congested();
@@ -267,6 +277,13 @@ impl AggregateNode {
         {
             tracing::debug!(%sender, ?lack, "volunteer");
             self.become_relay(Some(sender));
+        }
+    }
+
+    fn set_time(&mut self, time: Time) {
+        self.context.time = time;
+        if std::mem::take(&mut self.context.replica.has_time_stepped_back) {
+            self.restart_schedules();
         }
     }
 
@@ -446,24 +463,6 @@ impl AggregateNode {
         }
     }
 
-    /// Ends the hold-back once no relay in range has a newer head of any silent unit.
-    fn finish_catching_up(&mut self) {
-        let (now, context) = (self.context.time.now, &mut self.context);
-        if !context.replica.picture.is_holding_back()
-            || context.replica.get_uptime(now) < MIN_HOLD_BACK
-        {
-            return;
-        }
-        let peers = || self.peers.iter_working(now).map(|(_, peer)| peer);
-        if peers().any(|peer| !peer.announce.is_catching_up)
-            && peers().all(|peer| !peer.pull.lacks_silent_heads() && !peer.state.is_congested)
-        {
-            context
-                .replica
-                .release_held_back(context.time, &mut context.outputs);
-        }
-    }
-
     fn poll_parts(&mut self) {
         let now = self.context.time.now;
         self.peers.refresh(now);
@@ -495,13 +494,15 @@ impl AggregateNode {
         self.survey.refresh(&self.context, &self.intake);
         self.publish_unshared();
         let context = &mut self.context;
+        self.tip_sweep.poll(context, self.peers.is_congested());
         self.history.poll(context, &mut self.intake);
         self.intake.poll(context, self.relay.is_some());
         if let Some(relay) = &mut self.relay {
-            self.history
-                .take_sweep(context)
-                .iter()
-                .for_each(|item| relay.send_bulk_item(context, item));
+            if relay.has_bulk_room() {
+                for item in self.tip_sweep.take_items(context) {
+                    relay.send_bulk_item(context, &item);
+                }
+            }
             relay.poll(context, &self.peers);
         }
         let (needs_relay, is_relay) = (self.origin.needs_relay(), self.relay.is_some());
@@ -526,7 +527,7 @@ impl AggregateNode {
             self.announcer.is_unanswered(now),
             is_relay,
         );
-        self.finish_catching_up();
+        self.hold_back.poll(context, self.peers.is_congested());
     }
 }
 
@@ -538,12 +539,10 @@ impl Protocol for AggregateNode {
         let Some(time) = self.context.replica.get_time(now) else {
             return;
         };
-        self.context.time = time;
-        if std::mem::take(&mut self.context.replica.has_time_stepped_back) {
-            self.restart_schedules();
-        }
+        self.set_time(time);
         match input {
             Input::Frame(frame) => {
+                self.hold_back.note_frame(now);
                 if let Err(reason) = self.admit_frame(frame) {
                     self.context.replica.drops.count(reason);
                     if reason == DropReason::Stale {
@@ -589,7 +588,7 @@ impl Protocol for AggregateNode {
         let Some(time) = self.context.replica.get_time(now) else {
             return deadline;
         };
-        self.context.time = time;
+        self.set_time(time);
         self.context.begin_poll(deadline);
         self.poll_parts();
         outputs.append(&mut self.context.outputs);

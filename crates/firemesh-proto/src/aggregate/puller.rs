@@ -137,10 +137,6 @@ impl PullState {
             .is_some_and(|at| now - at < 5 * SYNC_DELAY)
     }
 
-    pub fn lacks_silent_heads(&self) -> bool {
-        self.silent_heads_since.is_some()
-    }
-
     fn is_progressing(&self, now: Monotonic) -> bool {
         // A few units arrive at once or not at all. Many take their time.
         match self.lacking_since {

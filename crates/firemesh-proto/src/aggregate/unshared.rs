@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use firemesh_log::VerifiedBundle;
-use firemesh_types::{Monotonic, UnitId};
+use firemesh_types::{Monotonic, Slot, UnitId};
 
 use super::context::{Context, ms};
 use super::election::compute_volunteer_count;
@@ -14,7 +14,8 @@ use super::intake::Supply;
 use super::peer::Peer;
 use super::peers::Peers;
 use super::survey::{Survey, get_silence_cutoff};
-use super::wire::item::LOCAL_HOP_COUNT;
+use super::wire::item::{LOCAL_HOP_COUNT, Tip};
+use crate::common::chains::Held;
 use crate::common::records::{HeldRecord, RecordKind};
 
 /// Time for the bundle to come from another relay.
@@ -22,15 +23,60 @@ const GRACE: Duration = ms(900);
 /// A relay that has a record reports it within this time of a non-relay's getting it.
 const RECORD_GRACE: Duration = ms(200);
 /// After this long a unit that has not resumed is silent, and its head spreads as such.
-const LIFETIME: Duration = ms(7000);
-const ROUND_INTERVAL: Duration = ms(80);
+const LIFETIME: Duration = ms(8000);
+/// Long enough to hear the announce of a node that won the last round.
+const ROUND_INTERVAL: Duration = ms(120);
+/// Time for a new relay to publish what it holds.
+const PUBLICATION_SPAN: Duration = ms(600);
+/// After this many slots without an update, the unit may have rebooted. Other relays then send its
+/// tip, which is awaited.
+const REBOOT_SLOT_COUNT: Slot = 3;
+const TIP_DELAY_MS: i64 = 2500;
 const MAX_CANDIDATE_COUNT: usize = 256;
 
 #[derive(Default)]
 pub struct Unshared {
     candidates: Vec<Candidate>,
-    round_index: u32,
-    next_round_at: Monotonic,
+    rounds: Rounds,
+}
+
+/// Picks about one of the neighbours that hold the same thing, because each becomes a relay.
+#[derive(Default)]
+struct Rounds {
+    index: u32,
+    next_at: Monotonic,
+    paused_until: Monotonic,
+}
+
+impl Rounds {
+    fn begin(&mut self, now: Monotonic) -> bool {
+        let is_due = now >= self.next_at;
+        if is_due {
+            self.next_at = now + ROUND_INTERVAL;
+        }
+        is_due
+    }
+
+    /// The new relay may be the winner. Only one in each span counts, so that a liar cannot
+    /// pause the rounds for good.
+    fn note_new_relay(&mut self, now: Monotonic) {
+        if self.index > 0 && now > self.paused_until + PUBLICATION_SPAN {
+            (self.index, self.paused_until) = (0, now + PUBLICATION_SPAN);
+        }
+    }
+
+    fn win(&mut self, context: &mut Context, survey: &Survey) -> bool {
+        if context.time.now < self.paused_until {
+            return false;
+        }
+        self.index += 1;
+        let neighbour_count = survey.crew_neighbour_count + survey.drone_neighbour_count;
+        context.win_contention(
+            0,
+            compute_volunteer_count(self.index - 1) / 2.0,
+            neighbour_count,
+        )
+    }
 }
 
 struct Candidate {
@@ -67,6 +113,22 @@ impl Unshared {
             .retain(|candidate| candidate.id != *id || candidate.supply.relay == relay);
     }
 
+    /// A relay that sends the tip of another relay's segment holds that update, or a rival of it.
+    pub fn note_tips(&mut self, relay: UnitId, tips: &[Tip]) {
+        self.candidates.retain(|candidate| {
+            let slot = candidate.bundle.as_ref().map(|bundle| bundle.slot());
+            let supplier = candidate.supply.relay;
+            supplier == relay
+                || !tips
+                    .iter()
+                    .any(|tip| tip.unit == supplier && Some(tip.slot) == slot)
+        });
+    }
+
+    pub fn note_new_relay(&mut self, now: Monotonic) {
+        self.rounds.note_new_relay(now);
+    }
+
     /// Returns the bundles to publish, when it is this node's turn among those that hold them.
     pub fn take_due(
         &mut self,
@@ -76,10 +138,9 @@ impl Unshared {
         is_relay: bool,
     ) -> Vec<VerifiedBundle> {
         let now = context.time.now;
-        if now < self.next_round_at {
+        if !self.rounds.begin(now) {
             return Vec::new();
         }
-        self.next_round_at = now + ROUND_INTERVAL;
         // A relay forwards what it accepts. What the primary supplies is in the common stream,
         // unless the primary vouches for itself.
         self.candidates.retain(
@@ -94,39 +155,27 @@ impl Unshared {
                     && (Some(supply.relay) != primary || supply.hop_count == 0)
             },
         );
-        let replica = &context.replica;
-
+        let (chains, directory) = (&context.replica.chains, &context.replica.directory);
         let is_due = |candidate: &Candidate| {
-            let (relay, age) = (candidate.supply.relay, now - candidate.received_at);
-            let mut heads = candidate
-                .bundle
-                .iter()
-                .flat_map(|bundle| bundle.runs())
-                .map(|run| run.head());
-            heads.any(|head| {
-                let (key, is_own_supply) = (head.key(), head.key().unit == relay);
-                if !is_own_supply
-                    || !replica.directory.is_current(key)
-                    || replica.directory.get_proof(key).is_some()
-                {
-                    return false;
-                }
-
-                // A gap of this node's own making ends a segment too, but the next update has a link.
-                let next = || {
-                    replica
-                        .chains
-                        .iter_recent(key.unit)
-                        .find(|held| held.slot > head.slot())
-                };
-                // After a longer silence the update has spread as the head of a silent unit.
-                age > GRACE
-                    && next()
-                        .is_some_and(|held| head.slot() >= get_silence_cutoff(context, held.slot))
-                    && replica.chains.get_tip(key.unit, head.slot()).is_some()
-                    && (is_own_supply
-                        || next().is_some_and(|held| held.get_update().update().previous.is_none()))
-            })
+            let unit = candidate.supply.relay;
+            let Some(tip) = (candidate.bundle.as_ref())
+                .and_then(|bundle| Held::find(bundle, unit, bundle.slot()))
+                .filter(|held| chains.get_tip(unit, held.slot).is_some())
+            else {
+                return false;
+            };
+            let Some(next) = chains.iter_recent(unit).find(|held| held.slot > tip.slot) else {
+                return false;
+            };
+            let incident = context.replica.get_incident();
+            let awaits_tip = next.slot > tip.slot + REBOOT_SLOT_COUNT
+                && context.time.unix_ms < incident.to_start_ms(next.slot) + TIP_DELAY_MS;
+            // After a longer silence the update has spread as the head of a silent unit.
+            now - candidate.received_at > GRACE
+                && !awaits_tip
+                && tip.slot >= get_silence_cutoff(context, next.slot)
+                && directory.is_current(tip.get_key())
+                && directory.get_proof(tip.get_key()).is_none()
         };
         let due_ids: Vec<_> = self
             .candidates
@@ -134,20 +183,10 @@ impl Unshared {
             .filter(|candidate| is_due(candidate))
             .map(|candidate| candidate.id)
             .collect();
-        let neighbour_count = survey.crew_neighbour_count + survey.drone_neighbour_count;
-        if due_ids.is_empty()
-            || !is_relay
-                && !context.win_contention(
-                    0,
-                    compute_volunteer_count(self.round_index),
-                    neighbour_count,
-                )
-        {
-            self.round_index = if due_ids.is_empty() {
-                0
-            } else {
-                self.round_index + 1
-            };
+        if due_ids.is_empty() {
+            self.rounds.index = 0;
+        }
+        if due_ids.is_empty() || !is_relay && !self.rounds.win(context, survey) {
             return Vec::new();
         }
         self.candidates
@@ -162,8 +201,7 @@ impl Unshared {
 pub struct UnsharedRecords {
     records: Vec<HeldRecord>,
     added_at: Monotonic,
-    round_index: u32,
-    next_round_at: Monotonic,
+    rounds: Rounds,
 }
 
 impl UnsharedRecords {
@@ -174,8 +212,12 @@ impl UnsharedRecords {
         {
             self.records.truncate(MAX_CANDIDATE_COUNT);
             self.records.push(record.clone());
-            (self.added_at, self.round_index) = (now, 0);
+            (self.added_at, self.rounds.index) = (now, 0);
         }
+    }
+
+    pub fn note_new_relay(&mut self, now: Monotonic) {
+        self.rounds.note_new_relay(now);
     }
 
     /// Returns the records to publish, when no relay in range reports them and it is this node's turn.
@@ -186,10 +228,9 @@ impl UnsharedRecords {
         survey: &Survey,
     ) -> Vec<HeldRecord> {
         let now = context.time.now;
-        if self.records.is_empty() || now < self.next_round_at {
+        if self.records.is_empty() || !self.rounds.begin(now) {
             return Vec::new();
         }
-        self.next_round_at = now + ROUND_INTERVAL * 3 / 2;
         let digest = context.replica.records.get_digest();
         let is_behind = |peer: &Peer| digest.is_ahead_of(&peer.announce.digest.records);
         let is_informed = |peer: &Peer| peer.announced_at > self.added_at + RECORD_GRACE;
@@ -198,15 +239,10 @@ impl UnsharedRecords {
             || !peers.iter_working(now).all(|(_, peer)| is_behind(peer))
         {
             self.records.clear();
-        } else if peers.iter_working(now).all(|(_, peer)| is_informed(peer)) {
-            self.round_index += 1;
-            if context.win_contention(
-                0,
-                compute_volunteer_count(self.round_index),
-                survey.crew_neighbour_count + survey.drone_neighbour_count,
-            ) {
-                return std::mem::take(&mut self.records);
-            }
+        } else if peers.iter_working(now).all(|(_, peer)| is_informed(peer))
+            && self.rounds.win(context, survey)
+        {
+            return std::mem::take(&mut self.records);
         }
         Vec::new()
     }

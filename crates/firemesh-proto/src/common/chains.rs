@@ -68,12 +68,21 @@ pub struct Insertion {
     pub rival: Option<VerifiedBundle>,
 }
 
+/// A break in the chains that this node holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Gap {
+    /// The last slot before it, or 0 for a unit that had no update.
+    pub first_slot: Slot,
+    /// Longer than [`CHAIN_DEPTH`] / 2 slots.
+    pub is_long: bool,
+}
+
 #[derive(Default)]
 pub struct Chains {
     chains: Vec<Chain>,
     /// Apart from `chains`, because digests scan it many times a second.
     heads: Vec<Option<Head>>,
-    resumption_count: u64,
+    gap: Option<Gap>,
 }
 
 #[derive(Clone, Default)]
@@ -81,7 +90,8 @@ struct Chain {
     /// By increasing key epoch, then slot.
     recent: VecDeque<Held>,
     /// Updates that no held update links to. A fork that is hidden behind a gap ends in one.
-    tips: Vec<Held>,
+    /// Each has the slot of the update that followed it.
+    tips: Vec<(Held, Slot)>,
 }
 
 impl Chains {
@@ -109,8 +119,7 @@ impl Chains {
     pub fn get_tip(&self, unit: UnitId, slot: Slot) -> Option<&Held> {
         self.chains
             .get(unit.to_index())?
-            .tips
-            .iter()
+            .iter_tips()
             .find(|held| held.slot == slot)
     }
 
@@ -121,23 +130,34 @@ impl Chains {
             .find_rival(update)
     }
 
-    pub fn iter_tips(&self) -> impl Iterator<Item = &Held> {
-        self.chains.iter().flat_map(|chain| &chain.tips)
+    /// Returns the tips that an update in `slot` or later has followed.
+    pub fn iter_tips_since(&self, slot: Slot) -> impl Iterator<Item = &Held> {
+        let tips = self.chains.iter().flat_map(|chain| &chain.tips);
+        tips.filter(move |(_, next_slot)| *next_slot >= slot)
+            .map(|(held, _)| held)
     }
 
-    /// Grows whenever a unit resumes after a gap longer than [`CHAIN_DEPTH`] / 2 slots.
-    pub fn get_resumption_count(&self) -> u64 {
-        self.resumption_count
+    /// Returns the unit's recent updates and tips.
+    pub fn iter_held(&self, unit: UnitId) -> impl Iterator<Item = &Held> {
+        self.chains
+            .get(unit.to_index())
+            .into_iter()
+            .flat_map(Chain::iter_held)
+    }
+
+    /// Returns the union of the gaps that have ended since the last call.
+    pub fn take_gap(&mut self) -> Option<Gap> {
+        self.gap.take()
     }
 
     /// Keeps `held` in memory, so that a rival that arrives later yields a proof.
     pub fn add_tip(&mut self, held: Held) {
-        self.get_chain_mut(held.get_key().unit).add_tip(held);
+        self.get_chain_mut(held.get_key().unit).add_tip(held, 0);
     }
 
     pub fn remove_tips_before(&mut self, slot: Slot) {
         for chain in &mut self.chains {
-            chain.tips.retain(|tip| tip.slot >= slot);
+            chain.tips.retain(|(tip, _)| tip.slot >= slot);
         }
     }
 
@@ -169,7 +189,7 @@ impl Chains {
         let extends_newest = newest
             .is_some_and(|held| Some(held.get_update().to_link()) == update.update().previous);
         let mut index = chain.recent.len();
-        let mut is_resumption = false;
+        let mut gap = None;
         if !extends_newest {
             let position = chain
                 .recent
@@ -185,15 +205,17 @@ impl Chains {
                 Ok(_) => return insertion,
             }
             if index == chain.recent.len() {
-                is_resumption =
-                    newest.is_none_or(|held| slot > held.slot + CHAIN_DEPTH as Slot / 2);
+                gap = Some(Gap {
+                    first_slot: newest.map_or(0, |held| held.slot),
+                    is_long: newest.is_none_or(|held| slot > held.slot + CHAIN_DEPTH as Slot / 2),
+                });
                 if let Some(tip) = newest.cloned() {
-                    chain.add_tip(tip);
+                    chain.add_tip(tip, slot);
                 }
             } else {
-                chain
-                    .tips
-                    .retain(|tip| Some(tip.get_update().to_link()) != update.update().previous);
+                chain.tips.retain(|(tip, _)| {
+                    Some(tip.get_update().to_link()) != update.update().previous
+                });
             }
         }
         if chain.recent.len() == CHAIN_DEPTH {
@@ -207,7 +229,11 @@ impl Chains {
             update_index: update_index as u8,
         };
         chain.recent.insert(index, held);
-        self.resumption_count += u64::from(is_resumption);
+        if let Some(gap) = gap {
+            let union = self.gap.get_or_insert(gap);
+            union.first_slot = union.first_slot.min(gap.first_slot);
+            union.is_long |= gap.is_long;
+        }
         let head = &mut self.heads[key.unit.to_index()];
         if is_current_key && head.is_none_or(|head| head.slot < slot) {
             *head = Some(Head {
@@ -233,18 +259,24 @@ impl Chains {
 }
 
 impl Chain {
+    fn iter_tips(&self) -> impl Iterator<Item = &Held> {
+        self.tips.iter().map(|(held, _)| held)
+    }
+
+    fn iter_held(&self) -> impl Iterator<Item = &Held> {
+        self.recent.iter().chain(self.iter_tips())
+    }
+
     fn find_rival(&self, update: &HashedUpdate) -> Option<&Held> {
-        self.recent
-            .iter()
-            .chain(&self.tips)
+        self.iter_held()
             .find(|held| held.get_key() == update.key() && is_conflict(held.get_update(), update))
     }
 
-    fn add_tip(&mut self, held: Held) {
-        self.tips.retain(|tip| tip.slot != held.slot);
+    fn add_tip(&mut self, held: Held, next_slot: Slot) {
+        self.tips.retain(|(tip, _)| tip.slot != held.slot);
         if self.tips.len() == MAX_TIP_COUNT {
             self.tips.remove(0);
         }
-        self.tips.push(held);
+        self.tips.push((held, next_slot));
     }
 }

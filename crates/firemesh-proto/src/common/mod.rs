@@ -7,6 +7,7 @@ pub mod clock;
 pub mod directory;
 pub mod drops;
 pub mod hop_schedule;
+pub mod mesh_clock;
 pub mod own_log;
 pub mod picture;
 pub mod records;

@@ -1,5 +1,7 @@
 //! Decides what the node shows. A shown sequence number never decreases.
 
+use std::collections::BTreeSet;
+
 use firemesh_log::HashedUpdate;
 use firemesh_types::{
     FeedEvent, KeyId, PictureEntry, Report, Slot, Suspicion, Trust, UnitId, UnixMs,
@@ -17,9 +19,11 @@ const SUSPICION_MS: i64 = 60_000;
 
 pub struct Picture {
     units: Vec<Option<ShownUnit>>,
-    /// An earlier boot may have shown any slot below this one, so older updates are held back
-    /// until the node has caught up with its neighbours.
+    /// An earlier boot may have shown any slot below this one, so an older update becomes a
+    /// unit's first entry only when the protocol releases it.
     first_safe_slot: Slot,
+    held_back: BTreeSet<UnitId>,
+    is_catching_up: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -35,21 +39,56 @@ impl Default for Picture {
         Self {
             units: Vec::new(),
             first_safe_slot: Slot::MAX,
+            held_back: BTreeSet::new(),
+            is_catching_up: true,
         }
     }
 }
 
 impl Picture {
+    /// Returns whether the node has started recently and may still lack what its neighbours hold.
     pub fn is_holding_back(&self) -> bool {
-        self.first_safe_slot > 0
+        self.is_catching_up
     }
 
-    pub(super) fn lower_first_safe_slot(&mut self, slot: Slot) {
-        self.first_safe_slot = self.first_safe_slot.min(slot);
+    pub fn finish_catching_up(&mut self) {
+        self.is_catching_up = false;
+    }
+
+    /// Returns the units that have no entry because their heads are from before the boot.
+    pub fn iter_held_back(&self) -> impl Iterator<Item = UnitId> {
+        self.held_back.iter().copied()
+    }
+
+    pub(super) fn set_first_safe_slot(&mut self, slot: Slot) {
+        self.first_safe_slot = slot;
+    }
+
+    pub(super) fn remove_held_back(&mut self, unit: UnitId) {
+        self.held_back.remove(&unit);
+    }
+
+    /// As `set_entry`, unless the update must be held back.
+    pub(super) fn show(
+        &mut self,
+        key: KeyId,
+        update: &HashedUpdate,
+        trust: Trust,
+        now_ms: UnixMs,
+        outputs: &mut Vec<Output>,
+    ) -> bool {
+        if !matches!(self.units.get(key.unit.to_index()), Some(Some(_))) {
+            if update.slot() < self.first_safe_slot {
+                self.held_back.insert(key.unit);
+                return false;
+            }
+            self.remove_held_back(key.unit);
+        }
+        self.set_entry(key, update, trust, now_ms, outputs)
     }
 
     /// Shows `update` if it is the unit's newest. Returns whether it did.
-    pub(super) fn show(
+    pub(super) fn set_entry(
         &mut self,
         key: KeyId,
         update: &HashedUpdate,
@@ -62,9 +101,7 @@ impl Picture {
             self.units.resize(index + 1, None);
         }
         let before = self.units[index];
-        if update.slot() < self.first_safe_slot
-            || before.is_some_and(|shown| shown.entry.sequence >= update.slot())
-        {
+        if before.is_some_and(|shown| shown.entry.sequence >= update.slot()) {
             return false;
         }
         let report = update.update().report;

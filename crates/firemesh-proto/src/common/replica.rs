@@ -16,15 +16,16 @@ use super::clock::{GnssClock, JUMP_LIMIT_MICROS, PeerTimeCheck};
 use super::directory::Directory;
 use super::drops::DropCounters;
 use super::hop_schedule::HopSchedule;
+use super::mesh_clock::MeshClock;
 use super::own_log::OwnLog;
 use super::picture::Picture;
 use super::records::{HeldRecord, RecordKind, RecordSet, compute_record_id};
 use crate::{Boot, Input, Output, StateFile};
 
-/// Without GNSS time for this long after boot, the node receives by its wall clock.
+/// Without GNSS time for this long after boot, the node receives by its neighbours' time.
 const WALL_CLOCK_DELAY: Duration = Duration::from_millis(2000);
-/// Updates from before the boot are shown after this long, even if no neighbour has confirmed them.
-const MAX_HOLD_BACK: Duration = Duration::from_secs(9);
+/// Far enough from `i64::MAX` that a damaged file name cannot overflow a time in microseconds.
+const MAX_HISTORY_MS: UnixMs = 1 << 48;
 const RECORD_STORE_INTERVAL: Duration = Duration::from_secs(1);
 const RECORD_FILE_VERSION: u8 = 1;
 
@@ -69,7 +70,7 @@ pub struct Replica {
     /// Set when time is corrected backwards. The protocol clears it and restarts its schedules.
     pub has_time_stepped_back: bool,
     clock: GnssClock,
-    wall_clock: TimeBase,
+    mesh_clock: MeshClock,
     started_at: Monotonic,
     /// The chunks with this unit's last two hop keys. The record set drops the older one.
     own_hop_chunks: Vec<HeldRecord>,
@@ -83,6 +84,10 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(boot: &Boot, scheme: Scheme) -> Self {
+        // A wall clock that is behind the history is certainly wrong.
+        let history_ms = (boot.stored.history_segments.iter().max())
+            .map_or(0, |slot| boot.identity.incident.to_start_ms(*slot))
+            .min(MAX_HISTORY_MS);
         let mut replica = Self {
             identity: boot.identity.clone(),
             own_log: OwnLog::new(boot.identity.clone(), &boot.stored.counter, scheme),
@@ -97,9 +102,7 @@ impl Replica {
             peer_time_check: PeerTimeCheck::default(),
             has_time_stepped_back: false,
             clock: GnssClock::default(),
-            wall_clock: TimeBase {
-                offset_micros: boot.wall_clock_ms * 1000 - boot.now.micros as i64,
-            },
+            mesh_clock: MeshClock::new(boot.now, boot.wall_clock_ms.max(history_ms)),
             started_at: boot.now,
             own_hop_chunks: Vec::new(),
             hop_chunk_ids: BTreeMap::new(),
@@ -160,16 +163,23 @@ impl Replica {
         now - self.started_at
     }
 
+    pub fn has_gnss_time(&self) -> bool {
+        self.clock.get_time_base().is_some()
+    }
+
+    /// Takes the time in a frame that `unit` has signed, which a node without GNSS time follows.
+    pub fn observe_peer_time(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
+        if !self.has_gnss_time() {
+            let previous_base = self.get_time_base(now);
+            self.mesh_clock.add_vote(now, unit, time_ms);
+            self.apply_time_change(now, previous_base);
+        }
+    }
+
     /// Returns `None` for a moment after boot. A node without GNSS time then falls back to its
-    /// wall clock, which lets it receive, but neither sign nor state an age.
+    /// neighbours' time, which lets it receive, but neither sign nor state an age.
     pub fn get_time(&self, now: Monotonic) -> Option<Time> {
-        let wall_clock = (self.get_uptime(now) >= WALL_CLOCK_DELAY).then_some(self.wall_clock);
-        let unix_ms = self
-            .clock
-            .get_time_base()
-            .or(wall_clock)?
-            .to_unix_ms(now)
-            .max(0);
+        let unix_ms = self.get_time_base(now)?.to_unix_ms(now).max(0);
         let slot = self.get_incident().to_slot(unix_ms);
         Some(Time {
             now,
@@ -185,7 +195,8 @@ impl Replica {
         match input {
             Input::Frame(_) => self.hop_schedule.count_frame(),
             Input::Gnss(epoch) => {
-                let time_base = self.clock.get_time_base();
+                let (time_base, previous_base) =
+                    (self.clock.get_time_base(), self.get_time_base(now));
                 if self.clock.observe_epoch(now, epoch.time_ms) {
                     self.own_log.observe_epoch(epoch);
                 }
@@ -195,9 +206,7 @@ impl Replica {
                     .filter(|new_base| Some(*new_base) != time_base)
                 {
                     outputs.push(Output::Feed(FeedEvent::TimeSet(new_base)));
-                    if time_base.is_some_and(|base| {
-                        base.offset_micros - new_base.offset_micros > JUMP_LIMIT_MICROS
-                    }) {
+                    if self.apply_time_change(now, previous_base) && time_base.is_some() {
                         self.abandon_own_future();
                     }
                 }
@@ -249,9 +258,6 @@ impl Replica {
         let mut deadline_ms = self.hop_schedule.poll(time.unix_ms, outputs);
         if self.clock.get_time_base().is_some() {
             deadline_ms = deadline_ms.min(self.advance_own_log(time, outputs));
-        }
-        if self.get_uptime(now) >= MAX_HOLD_BACK {
-            self.release_held_back(time, outputs);
         }
         let deadline = time.to_monotonic(deadline_ms);
         self.records_store_due
@@ -362,25 +368,17 @@ impl Replica {
         }
     }
 
-    /// Shows the updates from before the boot. Call it once the node holds what its neighbours hold.
-    pub fn release_held_back(&mut self, time: Time, outputs: &mut Vec<Output>) {
-        if !self.picture.is_holding_back() {
-            return;
-        }
-        self.picture.lower_first_safe_slot(0);
-        for held in self
-            .directory
-            .iter_current()
-            .filter_map(|unit| self.chains.get_newest(unit))
+    /// Shows the unit's head although it is from before the boot. Call it once no connected node
+    /// can hold a newer one.
+    pub fn release_head(&mut self, time: Time, unit: UnitId, outputs: &mut Vec<Output>) {
+        self.picture.remove_held_back(unit);
+        if let Some(held) = self.chains.get_newest(unit)
+            && let key = held.get_key()
+            && self.directory.is_current(key)
         {
-            let key = held.get_key();
-            self.picture.show(
-                key,
-                held.get_update(),
-                self.directory.get_trust(key),
-                time.unix_ms,
-                outputs,
-            );
+            let trust = self.directory.get_trust(key);
+            self.picture
+                .set_entry(key, held.get_update(), trust, time.unix_ms, outputs);
         }
     }
 
@@ -407,13 +405,30 @@ impl Replica {
         self.directory.get_proof(key).map(Proof::export)
     }
 
+    fn get_time_base(&self, now: Monotonic) -> Option<TimeBase> {
+        self.clock.get_time_base().or_else(|| {
+            (self.get_uptime(now) >= WALL_CLOCK_DELAY).then(|| self.mesh_clock.get_time_base())
+        })
+    }
+
+    /// Call it after GNSS or a neighbour has given the time. Returns whether time stepped back.
+    fn apply_time_change(&mut self, now: Monotonic, previous_base: Option<TimeBase>) -> bool {
+        let Some(base) = self.get_time_base(now) else {
+            return false;
+        };
+        // The earlier boot accepted updates one slot ahead of its time.
+        let boot_ms = base.to_unix_ms(self.started_at).max(0);
+        self.picture
+            .set_first_safe_slot(self.get_incident().to_slot(boot_ms) + 2);
+        let has_stepped_back = previous_base.is_some_and(|previous| {
+            previous.offset_micros.saturating_sub(base.offset_micros) > JUMP_LIMIT_MICROS
+        });
+        self.has_time_stepped_back |= has_stepped_back;
+        has_stepped_back
+    }
+
     /// Returns when to call it again.
     fn advance_own_log(&mut self, time: Time, outputs: &mut Vec<Output>) -> UnixMs {
-        let boot_slot = time.slot.saturating_sub(
-            self.get_uptime(time.now).as_millis() as u64 / u64::from(self.get_incident().slot_ms),
-        );
-        // `boot_slot` may be one too high, which errs safely. The earlier boot accepted one slot ahead.
-        self.picture.lower_first_safe_slot(boot_slot + 2);
         let (key, next_slot_ms) = (
             self.get_own_key(),
             self.get_incident().to_start_ms(time.slot + 1),
@@ -446,7 +461,6 @@ impl Replica {
         self.own_log.end_segment();
         self.chains.remove_unit(unit);
         self.picture.remove_unit(unit);
-        self.has_time_stepped_back = true;
     }
 
     fn adopt_own_certificate(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {

@@ -22,6 +22,8 @@ use wire::{WireHead, kind};
 
 /// Covers the delivery deadline at 2 updates a second.
 pub const RUN_LENGTH: usize = 6;
+/// Heads from before the boot are shown after this long.
+const HOLD_BACK: Duration = Duration::from_secs(9);
 const MAX_PENDING_BUNDLES: usize = 1024;
 const MAX_PENDING_RECORDS: usize = 128;
 /// Frames are built when the radio has room, so that they carry the newest heads.
@@ -165,6 +167,11 @@ impl HeadStore {
     pub fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
         let deadline = self.replica.poll(now, outputs);
         if let Some(time) = self.replica.get_time(now) {
+            if self.replica.get_uptime(now) >= HOLD_BACK {
+                for unit in Vec::from_iter(self.replica.picture.iter_held_back()) {
+                    self.replica.release_head(time, unit, outputs);
+                }
+            }
             self.sign_own_head(time, outputs);
         }
         if !self.is_verifying && !self.unverified.is_empty() {

@@ -35,6 +35,7 @@ const CADENCE_HOLD: Duration = ms(1500);
 const OFFER_DURATION: Duration = ms(1000);
 const MAX_OFFER_COUNT: usize = 24;
 const COLD_START_SPAN: Duration = ms(5000);
+const MAX_BULK_BACKLOG_BYTES: usize = 4000;
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -179,6 +180,10 @@ impl Relay {
 
     pub fn forward_record(&mut self, record: &HeldRecord) {
         self.answers.push_new_record(record);
+    }
+
+    pub fn has_bulk_room(&self) -> bool {
+        self.fragmenter.count_bytes(Lane::Bulk) < MAX_BULK_BACKLOG_BYTES
     }
 
     pub fn send_bulk_item(&mut self, context: &Context, item: &Item) {

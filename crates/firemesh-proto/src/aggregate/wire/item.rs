@@ -1,6 +1,6 @@
 //! What a relay's stream carries.
 
-use firemesh_log::HashedUpdate;
+use firemesh_log::{HashedUpdate, Link};
 use firemesh_types::{Slot, UnitId};
 
 use super::bundle::WireBundle;
@@ -39,8 +39,21 @@ pub struct Tip {
 }
 
 /// The salt is drawn after the updates were signed, so their origin cannot make two collide.
-pub fn compute_tip_checksum(update: &HashedUpdate, salt: u32) -> u32 {
-    compute_mac(update.hash(), salt.into(), &[]) as u32
+pub fn compute_tip_checksum(link: &Link, salt: u32) -> u32 {
+    compute_mac(&link.hash, salt.into(), &[]) as u32
+}
+
+impl Tip {
+    /// Returns whether `update` confirms or denies the tip, by itself or by its link, or `None` if
+    /// it does neither.
+    pub fn agrees_with(&self, update: &HashedUpdate, salt: u32) -> Option<bool> {
+        let link = match update.update().previous {
+            _ if update.slot() == self.slot => update.to_link(),
+            Some(link) if (link.slot..update.slot()).contains(&self.slot) => link,
+            _ => return None,
+        };
+        Some(link.slot == self.slot && compute_tip_checksum(&link, salt) == self.checksum)
+    }
 }
 
 impl<'a> Item<'a> {

@@ -1,0 +1,166 @@
+//! Decides when a head from before the boot may be a unit's first entry.
+//!
+//! An earlier boot may have shown a newer one, and no disk can rule that out. So each such head
+//! waits until neighbours' signed digests show that they hold the same silent heads. No timeout
+//! alone ends the wait: a slow mesh delays the entry, and never makes it go backwards.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, Slot, UnitId};
+use fixedbitset::FixedBitSet;
+
+use super::context::{Context, ms};
+use super::survey::{compute_silent_age, get_silence_cutoff};
+use super::wire::announce::Announce;
+use crate::common::chains::Head;
+use crate::common::replica::Replica;
+
+/// By this uptime every update from before the boot is silent, and so counts in a digest.
+const MIN_UPTIME: Duration = ms(5000);
+/// A head waits this long, so that the neighbours that object are heard too.
+const MIN_WAIT: Duration = ms(700);
+/// An objection can be overruled only from this uptime. Silent units are due 2 s later.
+const OVERRULE_UPTIME: Duration = ms(11_000);
+/// Time for a relay that does hold a newer head to supply it, on a channel that is not congested.
+const SUPPLY_SPAN: Duration = ms(3000);
+const OPINION_LIFETIME: Duration = ms(4000);
+/// A node is alone when it has heard no frame for this long.
+const ISOLATION_SPAN: Duration = ms(3000);
+/// The same for a node that hears frames, but no digest that it can verify.
+const JUNK_ISOLATION_SPAN: Duration = ms(30_000);
+/// The node announces that it is catching up for no longer than this.
+const MAX_CATCH_UP: Duration = ms(9000);
+const MAX_OPINION_COUNT: usize = 64;
+const CHECK_INTERVAL: Duration = ms(100);
+
+#[derive(Default)]
+pub struct HoldBack {
+    opinions: BTreeMap<UnitId, Opinion>,
+    frame_heard_at: Monotonic,
+    digest_heard_at: Monotonic,
+    /// When the node last could not expect answers to its pulls.
+    impeded_at: Monotonic,
+    next_check_at: Monotonic,
+}
+
+/// How one neighbour's last digest compared with this node's heads.
+struct Opinion {
+    heard_at: Monotonic,
+    /// Heads before this slot took part in the comparison.
+    cutoff: Slot,
+    comparison: Comparison,
+    is_catching_up: bool,
+    live: FixedBitSet,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Comparison {
+    Ahead,
+    Equal,
+    /// It lacks something, which may mask a newer head of another unit.
+    Behind,
+}
+
+impl HoldBack {
+    /// Returns whether digests are worth a signature check even if they ask for nothing.
+    pub fn needs_digests(replica: &Replica) -> bool {
+        replica.picture.is_holding_back() || replica.picture.iter_held_back().next().is_some()
+    }
+
+    pub fn note_frame(&mut self, now: Monotonic) {
+        self.frame_heard_at = now;
+    }
+
+    /// Takes a verified announce.
+    pub fn compare_digest(&mut self, context: &Context, sender: UnitId, announce: &Announce) {
+        let (now, digest) = (context.time.now, &announce.digest);
+        self.digest_heard_at = now;
+        if !Self::needs_digests(&context.replica)
+            || self.opinions.len() >= MAX_OPINION_COUNT && !self.opinions.contains_key(&sender)
+        {
+            return;
+        }
+        let slot = context.replica.get_incident().to_slot(announce.time_ms);
+        let opinion = Opinion {
+            heard_at: now,
+            cutoff: get_silence_cutoff(context, slot),
+            comparison: match digest.silent_age.cmp(&compute_silent_age(context, slot)) {
+                std::cmp::Ordering::Less => Comparison::Ahead,
+                std::cmp::Ordering::Equal => Comparison::Equal,
+                std::cmp::Ordering::Greater => Comparison::Behind,
+            },
+            is_catching_up: announce.is_catching_up,
+            live: digest.live.clone(),
+        };
+        self.opinions.insert(sender, opinion);
+    }
+
+    pub fn poll(&mut self, context: &mut Context, is_congested: bool) {
+        let (now, replica) = (context.time.now, &mut context.replica);
+        if is_congested || replica.hop_schedule.is_stranded() {
+            self.impeded_at = now;
+        }
+        if now < self.next_check_at {
+            return;
+        }
+        self.next_check_at = now + CHECK_INTERVAL;
+        self.opinions
+            .retain(|_, opinion| now - opinion.heard_at < OPINION_LIFETIME);
+        let uptime = replica.get_uptime(now);
+        let is_caught_up =
+            |opinion: &Opinion| opinion.comparison == Comparison::Equal && !opinion.is_catching_up;
+        if uptime >= MAX_CATCH_UP || self.opinions.values().any(is_caught_up) {
+            replica.picture.finish_catching_up();
+        }
+        if uptime < MIN_UPTIME {
+            return;
+        }
+        let released: Vec<_> = replica
+            .picture
+            .iter_held_back()
+            .filter(|unit| {
+                replica
+                    .chains
+                    .get_head(*unit)
+                    .is_none_or(|head| self.is_confirmed(now, uptime, *unit, head))
+            })
+            .collect();
+        for unit in released {
+            replica.release_head(context.time, unit, &mut context.outputs);
+        }
+    }
+
+    fn is_confirmed(&self, now: Monotonic, uptime: Duration, unit: UnitId, head: Head) -> bool {
+        let waited = now - head.received_at;
+        if self.opinions.is_empty() {
+            return now - self.frame_heard_at > ISOLATION_SPAN
+                || waited.min(now - self.digest_heard_at) > JUNK_ISOLATION_SPAN;
+        }
+        let (mut objection_count, mut support_count) = (0, 0);
+        let (mut has_settled_support, mut has_informed_neighbour) = (false, false);
+        for opinion in self.opinions.values() {
+            if opinion.comparison == Comparison::Ahead || opinion.live.contains(unit.to_index()) {
+                objection_count += 1;
+            } else if opinion.heard_at > head.received_at && head.slot < opinion.cutoff {
+                has_informed_neighbour = true;
+                if opinion.comparison == Comparison::Equal {
+                    support_count += 1;
+                    has_settled_support |= !opinion.is_catching_up;
+                }
+            }
+        }
+        if uptime < OVERRULE_UPTIME || waited < SUPPLY_SPAN {
+            // One neighbour alone may be the liar that replayed the head.
+            return waited >= MIN_WAIT
+                && objection_count == 0
+                && support_count >= 2
+                && has_settled_support;
+        }
+        // An objector that has had time and airtime to supply a newer head does not hold one.
+        let was_supply_possible = now - self.impeded_at > SUPPLY_SPAN;
+        support_count > objection_count
+            || was_supply_possible
+                && (support_count > 0 || objection_count == 0 && has_informed_neighbour)
+    }
+}

@@ -1,0 +1,112 @@
+//! The time of a node that has had no GNSS time since boot, taken from neighbours' signed frames.
+//! It lets the node receive. It never selects a slot to sign and never yields an age.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, TimeBase, UnitId, UnixMs};
+
+const MAX_VOTE_COUNT: usize = 64;
+const VOTE_LIFETIME: Duration = Duration::from_secs(30);
+/// Offsets this close describe one time.
+const AGREEMENT_MICROS: i64 = 400_000;
+/// Smaller corrections only reflect queueing delays.
+const MIN_CORRECTION_MICROS: u64 = 30_000;
+
+pub struct MeshClock {
+    wall_clock: TimeBase,
+    /// Each unit's largest recent offset. A replay can only yield a smaller one.
+    votes: BTreeMap<UnitId, (i64, Monotonic)>,
+    time_base: Option<TimeBase>,
+}
+
+impl MeshClock {
+    pub fn new(now: Monotonic, wall_clock_ms: UnixMs) -> Self {
+        Self {
+            wall_clock: TimeBase {
+                offset_micros: compute_offset_micros(now, wall_clock_ms),
+            },
+            votes: BTreeMap::new(),
+            time_base: None,
+        }
+    }
+
+    /// Returns the wall clock until a neighbour has been heard.
+    pub fn get_time_base(&self) -> TimeBase {
+        self.time_base.unwrap_or(self.wall_clock)
+    }
+
+    /// Takes the time in a frame that `unit` has signed.
+    pub fn add_vote(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
+        self.votes.retain(|_, (_, at)| now - *at < VOTE_LIFETIME);
+        let offset_micros = compute_offset_micros(now, time_ms);
+        let vote = self.votes.entry(unit).or_insert((offset_micros, now));
+        if offset_micros >= vote.0 {
+            *vote = (offset_micros, now);
+        }
+        if self.votes.len() > MAX_VOTE_COUNT
+            && let Some((&earliest_unit, _)) = self.votes.iter().min_by_key(|(_, vote)| **vote)
+        {
+            self.votes.remove(&earliest_unit);
+        }
+        let offset_micros = self.choose_offset_micros();
+        if self
+            .time_base
+            .is_none_or(|base| base.offset_micros.abs_diff(offset_micros) > MIN_CORRECTION_MICROS)
+        {
+            self.time_base = Some(TimeBase { offset_micros });
+        }
+    }
+
+    /// Takes the latest time that two sources share, so that neither replays nor one unit that
+    /// signs a future time can move it. The wall clock counts as one source.
+    fn choose_offset_micros(&self) -> i64 {
+        let mut offsets: Vec<_> = self.votes.values().map(|(offset, _)| *offset).collect();
+        offsets.sort_unstable_by(|first, second| second.cmp(first));
+        let agrees = |first: i64, second: i64| first.abs_diff(second) <= AGREEMENT_MICROS as u64;
+        (0..offsets.len())
+            .find_map(|index| match offsets.get(index + 1) {
+                Some(&next) if agrees(offsets[index], next) => Some(next),
+                _ => Some(offsets[index])
+                    .filter(|offset| agrees(*offset, self.wall_clock.offset_micros)),
+            })
+            .unwrap_or(offsets[0])
+    }
+}
+
+fn compute_offset_micros(now: Monotonic, time_ms: UnixMs) -> i64 {
+    time_ms
+        .saturating_mul(1000)
+        .saturating_sub(now.micros as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRUE_MS: UnixMs = 1_800_000_000_000;
+
+    fn compute_error_ms(wall_clock_error_ms: i64, votes: &[(u16, i64)]) -> i64 {
+        let now = Monotonic::from_micros(5_000_000);
+        let mut clock = MeshClock::new(now, TRUE_MS + wall_clock_error_ms);
+        for (unit, error_ms) in votes {
+            clock.add_vote(now, UnitId(*unit), TRUE_MS + error_ms);
+        }
+        clock.get_time_base().to_unix_ms(now) - TRUE_MS
+    }
+
+    #[test]
+    fn one_neighbour_overrides_a_stepped_wall_clock() {
+        assert_eq!(compute_error_ms(3_600_000, &[]), 3_600_000);
+        assert_eq!(compute_error_ms(3_600_000, &[(1, 0)]), 0);
+        assert_eq!(compute_error_ms(-3_600_000, &[(1, 0)]), 0);
+    }
+
+    #[test]
+    fn replays_and_one_future_time_do_not_move_a_shared_time() {
+        let replays = [(1, -9000), (3, -9000), (4, -9000), (5, -9000)];
+        let votes = [&[(1, 0), (2, 0), (6, 60_000)], &replays[..]].concat();
+        assert_eq!(compute_error_ms(-3_600_000, &votes), 0);
+        assert_eq!(compute_error_ms(50, &[(1, 0), (6, 60_000)]), 0);
+    }
+}
