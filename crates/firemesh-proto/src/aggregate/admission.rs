@@ -269,9 +269,12 @@ impl AggregateNode {
             self.introduction.note_doubt(time.now);
             return Err(DropReason::BadSignature);
         }
-        self.context
-            .replica
-            .observe_peer_time(time.now, sender, envelope.time_ms);
+        self.context.replica.observe_peer_time(
+            time.now,
+            sender,
+            envelope.time_ms,
+            announce.time_source,
+        );
         if is_stale {
             return Err(DropReason::Stale);
         }

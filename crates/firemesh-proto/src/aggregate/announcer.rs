@@ -165,6 +165,7 @@ impl Announcer {
         }
         let announce = Announce {
             time_ms: context.time.unix_ms,
+            time_source: context.replica.get_time_source(),
             primary: inputs.lost_relay.filter(|unit| {
                 relay.is_none()
                     && (inputs.needs_relay || !is_withheld(now, inputs.peers))

@@ -31,7 +31,12 @@ const APPEND_INTERVAL: Duration = ms(2000);
 /// A bundle is written within this time of its slot.
 const ARRIVAL_MS: u64 = 4000;
 const HEADS_INTERVAL: Duration = ms(5000);
-const MAX_LOOKUP_COUNT: usize = 4096;
+/// For each relay. Relays take turns, so that false tips from one cannot delay those of another.
+const MAX_LOOKUP_COUNT: usize = 1024;
+const MAX_FOUND_COUNT: usize = 4096;
+
+/// A tip's unit and slot, and the relay that sent it.
+type LookupKey = (UnitId, Slot, UnitId);
 
 pub struct History {
     /// Each is named by the slot in which it was begun.
@@ -42,12 +47,13 @@ pub struct History {
     stored_heads: Vec<u8>,
     silent_heads: Vec<(UnitId, Slot)>,
     next_heads_at: Monotonic,
-    /// Neighbours' tips that wait for a segment, with the salt and the relay that sent each.
-    lookups: BTreeMap<(Slot, UnitId), (Tip, u32, UnitId)>,
+    /// The checksum and salt of each tip that waits for a segment.
+    lookups: BTreeMap<LookupKey, (u32, u32)>,
+    last_served_relay: UnitId,
     /// What the history holds at a tip, so that a repeated tip costs no load.
     found: HashMap<(Slot, UnitId), Option<HashedUpdate>>,
-    /// The segments still to load for the lookups up to this slot.
-    loading: Option<(Slot, Vec<Slot>)>,
+    /// The segments still to load for these lookups.
+    loading: Option<(Vec<LookupKey>, Vec<Slot>)>,
     is_load_pending: bool,
     load_budget: Budget,
 }
@@ -69,6 +75,7 @@ impl History {
             silent_heads: Vec::new(),
             next_heads_at: Monotonic::default(),
             lookups: BTreeMap::new(),
+            last_served_relay: UnitId(0),
             found: HashMap::new(),
             loading: None,
             is_load_pending: false,
@@ -117,6 +124,7 @@ impl History {
         let (chains, directory) = (&context.replica.chains, &context.replica.directory);
         let uptime_ms = context.replica.get_uptime(context.time.now).as_millis() as u64;
         let boot_slot = (context.time.slot + 2).saturating_sub(to_slot_count(context, uptime_ms));
+        let mut lookup_count = self.lookups.keys().filter(|key| key.2 == relay).count();
         let mut contradictions = Vec::new();
         for tip in tips {
             let Some(key) = (directory.get_current(tip.unit))
@@ -133,17 +141,19 @@ impl History {
                 || chains
                     .iter_recent(tip.unit)
                     .next()
-                    .is_some_and(|held| tip.slot < held.slot);
+                    .is_some_and(|held| tip.slot < held.slot)
+                    && !chains.is_in_gap(tip.unit, tip.slot);
             if let Some(agrees) = agreement {
                 contradictions.extend((!agrees).then_some(Contradiction { relay, tip: *tip }));
             } else if may_be_on_disk
                 && self.found.get(&(tip.slot, tip.unit)).is_none_or(|found| {
                     found.is_some_and(|update| tip.agrees_with(&update, salt) == Some(false))
                 })
-                && self.lookups.len() < MAX_LOOKUP_COUNT
+                && lookup_count < MAX_LOOKUP_COUNT
             {
                 self.lookups
-                    .insert((tip.slot, tip.unit), (*tip, salt, relay));
+                    .insert((tip.unit, tip.slot, relay), (tip.checksum, salt));
+                lookup_count += 1;
             }
         }
         contradictions
@@ -166,25 +176,19 @@ impl History {
                     .update()
                     .previous
                     .map_or(update.slot(), |link| link.slot);
-                let keys: Vec<_> = if update.slot() - first_slot <= 1 {
-                    vec![(first_slot, unit), (update.slot(), unit)]
-                } else {
-                    let spanned = self
-                        .lookups
-                        .range((first_slot, unit)..=(update.slot(), unit));
-                    spanned
-                        .map(|(key, _)| *key)
-                        .filter(|key| key.1 == unit)
-                        .collect()
-                };
-                for key in keys
-                    .into_iter()
-                    .filter(|_| context.replica.directory.is_current(update.key()))
+                if !context.replica.directory.is_current(update.key()) {
+                    continue;
+                }
+                let keys = (unit, first_slot, UnitId(0))..=(unit, update.slot(), UnitId(u16::MAX));
+                for ((_, slot, relay), (checksum, salt)) in
+                    self.lookups.extract_if(keys, |_, _| true)
                 {
-                    let Some((tip, salt, relay)) = self.lookups.remove(&key) else {
-                        continue;
+                    let tip = Tip {
+                        unit,
+                        slot,
+                        checksum,
                     };
-                    self.found.insert(key, Some(*update));
+                    self.found.insert((slot, unit), Some(*update));
                     if tip.agrees_with(update, salt) == Some(false) {
                         intake.add_bundle(
                             context,
@@ -199,7 +203,7 @@ impl History {
         contradictions
     }
 
-    /// Loads the segments for the oldest lookups, one at a time.
+    /// Loads the segments for the oldest lookups of the next relay, one at a time.
     fn request_segment(&mut self, context: &mut Context) {
         if self.is_load_pending
             || self.lookups.is_empty()
@@ -208,12 +212,23 @@ impl History {
             return;
         }
         let arrival_slots = to_slot_count(context, ARRIVAL_MS);
-        let (last_slot, segments) = self.loading.get_or_insert_with(|| {
-            let first_slot = self.lookups.keys().next().map_or(0, |(slot, _)| *slot);
+        let (searched, segments) = self.loading.get_or_insert_with(|| {
+            let get_turn = |relay: UnitId| {
+                relay
+                    .0
+                    .wrapping_sub(self.last_served_relay.0)
+                    .wrapping_sub(1)
+            };
+            let (_, first_slot, relay) = (self.lookups.keys().copied())
+                .min_by_key(|(_, slot, relay)| (get_turn(*relay), *slot))
+                .unwrap_or((UnitId(0), 0, UnitId(0)));
+            self.last_served_relay = relay;
             let last_slot = first_slot + arrival_slots;
             let covering = self.segments.range(..=first_slot).next_back();
             (
-                last_slot,
+                (self.lookups.keys().copied())
+                    .filter(|(_, slot, _)| (first_slot..=last_slot).contains(slot))
+                    .collect(),
                 self.segments
                     .range(first_slot + 1..=last_slot + arrival_slots)
                     .rev()
@@ -231,15 +246,14 @@ impl History {
                 .push(Output::Load(StateFile::History(segment)));
             return;
         }
-        if self.found.len() > MAX_LOOKUP_COUNT {
+        if self.found.len() > MAX_FOUND_COUNT {
             self.found.clear();
         }
-        let later = self.lookups.split_off(&(*last_slot + 1, UnitId(0)));
-        self.found.extend(
-            std::mem::replace(&mut self.lookups, later)
-                .into_keys()
-                .map(|key| (key, None)),
-        );
+        for (unit, slot, relay) in searched.drain(..) {
+            if self.lookups.remove(&(unit, slot, relay)).is_some() {
+                self.found.insert((slot, unit), None);
+            }
+        }
         self.loading = None;
     }
 

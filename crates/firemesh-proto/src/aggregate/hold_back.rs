@@ -14,7 +14,6 @@ use super::context::{Context, ms};
 use super::survey::{compute_silent_age, get_silence_cutoff};
 use super::wire::announce::Announce;
 use crate::common::chains::Head;
-use crate::common::replica::Replica;
 
 /// By this uptime every update from before the boot is silent, and so counts in a digest.
 const MIN_UPTIME: Duration = ms(5000);
@@ -31,6 +30,7 @@ const ISOLATION_SPAN: Duration = ms(3000);
 const JUNK_ISOLATION_SPAN: Duration = ms(30_000);
 /// The node announces that it is catching up for no longer than this.
 const MAX_CATCH_UP: Duration = ms(9000);
+const USUAL_OPINION_COUNT: usize = 12;
 const MAX_OPINION_COUNT: usize = 64;
 const CHECK_INTERVAL: Duration = ms(100);
 
@@ -63,9 +63,17 @@ enum Comparison {
 }
 
 impl HoldBack {
-    /// Returns whether digests are worth a signature check even if they ask for nothing.
-    pub fn needs_digests(replica: &Replica) -> bool {
-        replica.picture.is_holding_back() || replica.picture.iter_held_back().next().is_some()
+    /// Returns whether the digest of `sender` is worth a signature check even if it asks for nothing.
+    pub fn needs_digest(&self, context: &Context, sender: UnitId) -> bool {
+        let (now, replica) = (context.time.now, &context.replica);
+        replica.picture.iter_held_back().next().is_some()
+            && replica.get_uptime(now) >= MIN_UPTIME / 2
+            && self
+                .opinions
+                .get(&sender)
+                .map_or(self.opinions.len() < USUAL_OPINION_COUNT, |opinion| {
+                    now - opinion.heard_at > MIN_WAIT
+                })
     }
 
     pub fn note_frame(&mut self, now: Monotonic) {
@@ -76,7 +84,8 @@ impl HoldBack {
     pub fn compare_digest(&mut self, context: &Context, sender: UnitId, announce: &Announce) {
         let (now, digest) = (context.time.now, &announce.digest);
         self.digest_heard_at = now;
-        if !Self::needs_digests(&context.replica)
+        let picture = &context.replica.picture;
+        if !picture.is_holding_back() && picture.iter_held_back().next().is_none()
             || self.opinions.len() >= MAX_OPINION_COUNT && !self.opinions.contains_key(&sender)
         {
             return;

@@ -204,7 +204,7 @@ impl AggregateNode {
         !is_marked
             && (announce.relay.is_some()
                 || !replica.has_gnss_time()
-                || HoldBack::needs_digests(replica)
+                || self.hold_back.needs_digest(&self.context, sender)
                 || self
                     .election
                     .find_lack(&self.context, &self.survey, sender, announce)

@@ -145,6 +145,16 @@ impl Chains {
             .flat_map(Chain::iter_held)
     }
 
+    /// Returns whether this boot has certainly held nothing that confirms or denies `slot`.
+    pub fn is_in_gap(&self, unit: UnitId, slot: Slot) -> bool {
+        let mut tips = self
+            .chains
+            .get(unit.to_index())
+            .into_iter()
+            .flat_map(|chain| &chain.tips);
+        tips.any(|(tip, next_slot)| tip.slot < slot && slot + 1 < *next_slot)
+    }
+
     /// Returns the union of the gaps that have ended since the last call.
     pub fn take_gap(&mut self) -> Option<Gap> {
         self.gap.take()
@@ -190,6 +200,12 @@ impl Chains {
             .is_some_and(|held| Some(held.get_update().to_link()) == update.update().previous);
         let mut index = chain.recent.len();
         let mut gap = None;
+        let make_held = || Held {
+            slot,
+            bundle: bundle.clone(),
+            run_index: run_index as u8,
+            update_index: update_index as u8,
+        };
         if !extends_newest {
             let position = chain
                 .recent
@@ -213,22 +229,14 @@ impl Chains {
                     chain.add_tip(tip, slot);
                 }
             } else {
-                chain.tips.retain(|(tip, _)| {
-                    Some(tip.get_update().to_link()) != update.update().previous
-                });
+                chain.narrow_gap(make_held(), index);
             }
         }
         if chain.recent.len() == CHAIN_DEPTH {
             chain.recent.pop_front();
             index -= 1;
         }
-        let held = Held {
-            slot,
-            bundle: bundle.clone(),
-            run_index: run_index as u8,
-            update_index: update_index as u8,
-        };
-        chain.recent.insert(index, held);
+        chain.recent.insert(index, make_held());
         if let Some(gap) = gap {
             let union = self.gap.get_or_insert(gap);
             union.first_slot = union.first_slot.min(gap.first_slot);
@@ -270,6 +278,20 @@ impl Chain {
     fn find_rival(&self, update: &HashedUpdate) -> Option<&Held> {
         self.iter_held()
             .find(|held| held.get_key() == update.key() && is_conflict(held.get_update(), update))
+    }
+
+    /// Takes an update that belongs before `recent[index]`.
+    fn narrow_gap(&mut self, held: Held, index: usize) {
+        let (update, next) = (held.get_update(), &self.recent[index]);
+        self.tips
+            .retain(|(tip, _)| Some(tip.get_update().to_link()) != update.update().previous);
+        for (_, next_slot) in self.tips.iter_mut().filter(|(tip, _)| tip.slot < held.slot) {
+            *next_slot = held.slot.min(*next_slot);
+        }
+        if next.get_update().update().previous != Some(update.to_link()) {
+            let next_slot = next.slot;
+            self.add_tip(held, next_slot);
+        }
     }
 
     fn add_tip(&mut self, held: Held, next_slot: Slot) {

@@ -77,6 +77,17 @@ impl GnssClock {
         self.time_base.is_some() && self.candidate.is_some()
     }
 
+    /// Spares the wait for a second epoch if the first agrees with `time_base`.
+    pub fn add_independent_time(&mut self, now: Monotonic, time_base: TimeBase) {
+        if self.time_base.is_none() && self.candidate.is_none() {
+            self.candidate = Some(Candidate {
+                offset_micros: time_base.offset_micros,
+                first_time_ms: 0,
+                first_seen_at: now,
+            });
+        }
+    }
+
     /// Returns whether the epoch agrees with the carried time.
     pub fn observe_epoch(&mut self, now: Monotonic, time_ms: UnixMs) -> bool {
         let Some(time_micros) = time_ms.checked_mul(1000).filter(|micros| *micros > 0) else {
@@ -101,7 +112,13 @@ impl GnssClock {
                     {
                         return false;
                     }
-                    self.window_offsets = [candidate.offset_micros; 2];
+                    // An independent time only confirms the epoch, and contributes no offset.
+                    let is_epoch = candidate.first_time_ms > 0;
+                    self.window_offsets = [if is_epoch {
+                        candidate.offset_micros
+                    } else {
+                        offset_micros
+                    }; 2];
                 }
                 _ => {
                     self.candidate = Some(Candidate {

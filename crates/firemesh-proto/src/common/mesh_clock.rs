@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_types::{Monotonic, TimeBase, UnitId, UnixMs};
+use strum::FromRepr;
 
 const MAX_VOTE_COUNT: usize = 64;
 const VOTE_LIFETIME: Duration = Duration::from_secs(30);
@@ -13,10 +14,22 @@ const AGREEMENT_MICROS: i64 = 400_000;
 /// Smaller corrections only reflect queueing delays.
 const MIN_CORRECTION_MICROS: u64 = 30_000;
 
+/// Where a node's time comes from, by increasing credibility.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, FromRepr)]
+#[repr(u8)]
+pub enum TimeSource {
+    WallClock,
+    Neighbours,
+    #[default]
+    Gnss,
+}
+
 pub struct MeshClock {
     wall_clock: TimeBase,
     /// Each unit's largest recent offset. A replay can only yield a smaller one.
     votes: BTreeMap<UnitId, (i64, Monotonic)>,
+    /// Only the most credible source heard votes, so that nodes cannot echo each other's error.
+    vote_source: TimeSource,
     time_base: Option<TimeBase>,
 }
 
@@ -27,6 +40,7 @@ impl MeshClock {
                 offset_micros: compute_offset_micros(now, wall_clock_ms),
             },
             votes: BTreeMap::new(),
+            vote_source: TimeSource::Neighbours,
             time_base: None,
         }
     }
@@ -36,9 +50,20 @@ impl MeshClock {
         self.time_base.unwrap_or(self.wall_clock)
     }
 
+    /// Returns `None` until a neighbour has been heard.
+    pub fn get_voted_time_base(&self) -> Option<TimeBase> {
+        self.time_base
+    }
+
     /// Takes the time in a frame that `unit` has signed.
-    pub fn add_vote(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
+    pub fn add_vote(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs, source: TimeSource) {
         self.votes.retain(|_, (_, at)| now - *at < VOTE_LIFETIME);
+        if source > self.vote_source {
+            self.votes.clear();
+            self.vote_source = source;
+        } else if source < self.vote_source {
+            return;
+        }
         let offset_micros = compute_offset_micros(now, time_ms);
         let vote = self.votes.entry(unit).or_insert((offset_micros, now));
         if offset_micros >= vote.0 {
@@ -90,7 +115,13 @@ mod tests {
         let now = Monotonic::from_micros(5_000_000);
         let mut clock = MeshClock::new(now, TRUE_MS + wall_clock_error_ms);
         for (unit, error_ms) in votes {
-            clock.add_vote(now, UnitId(*unit), TRUE_MS + error_ms);
+            clock.add_vote(now, UnitId(*unit), TRUE_MS + error_ms, TimeSource::Gnss);
+            clock.add_vote(
+                now,
+                UnitId(99),
+                TRUE_MS + wall_clock_error_ms,
+                TimeSource::Neighbours,
+            );
         }
         clock.get_time_base().to_unix_ms(now) - TRUE_MS
     }

@@ -118,7 +118,8 @@ impl Picture {
             restart_count: 0,
             expiry_ms: 0,
         };
-        if let Some(before) = before {
+        // A thief may have signed the entry of a replaced key, so nothing carries over from it.
+        if let Some(before) = before.filter(|before| before.entry.key == key) {
             shown.entry.report.fix = report.fix.or(before.entry.report.fix);
             if now_ms < before.expiry_ms {
                 (shown.entry.suspicion, shown.restart_count) =

@@ -16,7 +16,7 @@ use super::clock::{GnssClock, JUMP_LIMIT_MICROS, PeerTimeCheck};
 use super::directory::Directory;
 use super::drops::DropCounters;
 use super::hop_schedule::HopSchedule;
-use super::mesh_clock::MeshClock;
+use super::mesh_clock::{MeshClock, TimeSource};
 use super::own_log::OwnLog;
 use super::picture::Picture;
 use super::records::{HeldRecord, RecordKind, RecordSet, compute_record_id};
@@ -26,6 +26,8 @@ use crate::{Boot, Input, Output, StateFile};
 const WALL_CLOCK_DELAY: Duration = Duration::from_millis(2000);
 /// Far enough from `i64::MAX` that a damaged file name cannot overflow a time in microseconds.
 const MAX_HISTORY_MS: UnixMs = 1 << 48;
+/// How far the GNSS times of two boots may differ, through the delay of the position source.
+const BOOT_TIME_MARGIN: Duration = Duration::from_millis(400);
 const RECORD_STORE_INTERVAL: Duration = Duration::from_secs(1);
 const RECORD_FILE_VERSION: u8 = 1;
 
@@ -167,12 +169,28 @@ impl Replica {
         self.clock.get_time_base().is_some()
     }
 
+    pub fn get_time_source(&self) -> TimeSource {
+        match self.mesh_clock.get_voted_time_base() {
+            _ if self.has_gnss_time() => TimeSource::Gnss,
+            Some(_) => TimeSource::Neighbours,
+            None => TimeSource::WallClock,
+        }
+    }
+
     /// Takes the time in a frame that `unit` has signed, which a node without GNSS time follows.
-    pub fn observe_peer_time(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
+    pub fn observe_peer_time(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        time_ms: UnixMs,
+        source: TimeSource,
+    ) {
         if !self.has_gnss_time() {
             let previous_base = self.get_time_base(now);
-            self.mesh_clock.add_vote(now, unit, time_ms);
-            self.apply_time_change(now, previous_base);
+            self.mesh_clock.add_vote(now, unit, time_ms, source);
+            if self.get_time_source() == TimeSource::Neighbours {
+                self.apply_time_change(now, previous_base);
+            }
         }
     }
 
@@ -197,6 +215,9 @@ impl Replica {
             Input::Gnss(epoch) => {
                 let (time_base, previous_base) =
                     (self.clock.get_time_base(), self.get_time_base(now));
+                if let Some(voted_base) = self.mesh_clock.get_voted_time_base() {
+                    self.clock.add_independent_time(now, voted_base);
+                }
                 if self.clock.observe_epoch(now, epoch.time_ms) {
                     self.own_log.observe_epoch(epoch);
                 }
@@ -437,6 +458,11 @@ impl Replica {
             return next_slot_ms;
         }
         self.own_log.reserve_slots(time.slot, outputs);
+        // An earlier boot may have signed any slot that began before this one, and its disk may be lost.
+        let slot_elapsed = Duration::from_millis(time.slot_elapsed_ms as u64);
+        if self.get_uptime(time.now) < slot_elapsed + BOOT_TIME_MARGIN {
+            return next_slot_ms;
+        }
         let due_ms = self.own_log.get_due_time_ms(time.slot);
         if time.unix_ms < due_ms {
             return due_ms;

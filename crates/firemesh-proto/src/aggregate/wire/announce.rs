@@ -8,6 +8,7 @@ use super::header::{FRAME_SIGNATURE_BYTES, FrameKind, HEADER_BYTES, Header, comp
 use crate::aggregate::schedule::Turn;
 use crate::aggregate::token_chain::Token;
 use crate::common::bits::{BitReader, BitWriter, expand_truncated};
+use crate::common::mesh_clock::TimeSource;
 use crate::common::records::RecordDigest;
 
 pub const MAX_NOMINEE_COUNT: usize = 2;
@@ -17,6 +18,7 @@ const TIME_BYTES: usize = 4;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Announce {
     pub time_ms: UnixMs,
+    pub time_source: TimeSource,
     /// The sender has no relay that works.
     pub needs_relay: bool,
     /// The relay that the sender follows, if it still hears it.
@@ -96,6 +98,7 @@ impl Announce {
         }
         writer.write_units(self.primary.as_slice());
         writer.write_units(&self.nominees);
+        writer.write_bits(2, self.time_source as u64);
         self.digest.write(&mut writer);
         let flags = [
             self.relay.is_some(),
@@ -152,9 +155,11 @@ impl Announce {
         let nominees = reader
             .read_units()
             .filter(|nominees| nominees.len() <= MAX_NOMINEE_COUNT)?;
+        let time_source = TimeSource::from_repr(reader.read_bits(2)? as u8)?;
         let digest = Digest::read(&mut reader)?;
         Some(Self {
             time_ms: envelope.time_ms,
+            time_source,
             needs_relay,
             primary,
             nominees,

@@ -134,10 +134,11 @@ prop_compose! {
     pub fn generate_announce()(
         time_ms in NOW_MS - 86_400_000..NOW_MS + 86_400_000,
         [needs_relay, is_repairing, is_catching_up] in any::<[bool; 3]>(),
+        time_source in (0..3u8).prop_filter_map("time source", crate::common::mesh_clock::TimeSource::from_repr),
         digest in generate_digest(),
         relay in option::of(generate_relay_state()),
     ) -> Announce {
-        Announce { time_ms, needs_relay, primary: relay.as_ref().and_then(|state| state.sponsor), nominees: relay.iter().flat_map(|state| state.neighbours.iter().copied().take(2)).collect(), is_repairing, is_catching_up, digest, relay }
+        Announce { time_ms, time_source, needs_relay, primary: relay.as_ref().and_then(|state| state.sponsor), nominees: relay.iter().flat_map(|state| state.neighbours.iter().copied().take(2)).collect(), is_repairing, is_catching_up, digest, relay }
     }
 }
 
