@@ -11,7 +11,7 @@ use firemesh_types::Perimeter;
 use geo::{Area, BooleanOps, LineString, MultiPolygon, Polygon};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const SQUARE_KML: &str = "<kml><Folder><Placemark><name>Oak</name><MultiGeometry><Polygon>\
@@ -145,7 +145,7 @@ fn unusable_files_are_refused_with_their_cause() {
 
 /// Returns a ring that may be a point, a line, spiky or self-intersecting, in either direction.
 fn generate_ring(rng: &mut ChaCha8Rng, vertex_count: usize, radius_deg: f64) -> LineString {
-    let centre = [-120.0, 37.0].map(|degrees| degrees + rng.random_range(-0.05..0.05));
+    let center = [-120.0, 37.0].map(|degrees| degrees + rng.random_range(-0.05..0.05));
     let direction = if rng.random() { TAU } else { -TAU };
     let noise_deg = radius_deg * rng.random_range(0.1..20.0) / vertex_count as f64;
     let mut radius_factor: f64 = 1.0;
@@ -153,7 +153,7 @@ fn generate_ring(rng: &mut ChaCha8Rng, vertex_count: usize, radius_deg: f64) -> 
         .map(|index| {
             radius_factor = (radius_factor + rng.random_range(-0.01..0.01)).clamp(0.3, 1.5);
             let angle = direction * index as f64 / vertex_count as f64;
-            [(centre[0], angle.cos()), (centre[1], angle.sin())].map(|(centre_deg, axis)| {
+            [(center[0], angle.cos()), (center[1], angle.sin())].map(|(centre_deg, axis)| {
                 let noise = rng.random_range(-noise_deg..noise_deg);
                 centre_deg + radius_deg * radius_factor * axis + noise
             })
