@@ -46,7 +46,7 @@ struct Cell {
     has_fix: bool,
 }
 
-/// The latencies of the pairs that have been settled.
+/// The latencies of the pairs that have been judged.
 #[derive(Default)]
 pub struct Latencies {
     pub connected: LatencyHistogram,
@@ -73,7 +73,7 @@ pub struct SecondLatencies {
 pub struct DeadlineTracker<'a> {
     obligations: &'a Obligations,
     observer: usize,
-    /// For each origin, the first row that is not settled.
+    /// For each origin, the first row that is not judged.
     next_rows: Vec<usize>,
     /// One bit for each row and origin: the observer had that very update.
     received_bits: Vec<u64>,
@@ -218,8 +218,8 @@ impl<'a> DeadlineTracker<'a> {
         *word |= mask;
     }
 
-    /// Settles the pairs of `origin` up to `sequence`. A `shown_time` of `None` means never.
-    pub fn settle(
+    /// Judges the pairs of `origin` up to `sequence`. A `shown_time` of `None` means never.
+    pub fn judge_pairs(
         &mut self,
         origin: usize,
         sequence: Slot,
@@ -232,12 +232,12 @@ impl<'a> DeadlineTracker<'a> {
             .saturating_sub(self.obligations.first_slot);
         let end_row = row_count.min(self.obligations.rows.len() as u64) as usize;
         for row_index in self.next_rows[origin]..end_row {
-            self.settle_pair(origin, row_index, shown_time, latencies, findings);
+            self.judge_pair(origin, row_index, shown_time, latencies, findings);
         }
         self.next_rows[origin] = self.next_rows[origin].max(end_row);
     }
 
-    fn settle_pair(
+    fn judge_pair(
         &self,
         origin: usize,
         row_index: usize,

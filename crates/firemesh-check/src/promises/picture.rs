@@ -131,7 +131,7 @@ impl<'a> Observer<'a> {
             (0..self.entries.len()).for_each(|origin| self.close_entry(origin, end));
         }
         for origin in 0..self.entries.len() {
-            self.tracker.settle(
+            self.tracker.judge_pairs(
                 origin,
                 Slot::MAX,
                 None,
@@ -310,7 +310,7 @@ impl<'a> Observer<'a> {
             update.note_shown(time);
         }
         self.note_received(time, origin, update_index);
-        self.tracker.settle(
+        self.tracker.judge_pairs(
             origin,
             sequence,
             Some(time),

@@ -231,7 +231,7 @@ impl Director {
             boot_index,
             disk,
         });
-        self.instruct_rogue(node);
+        self.send_role(node);
     }
 
     /// Returns the boot index of the new process.

@@ -196,7 +196,7 @@ impl Director {
             Step::Routine => {
                 self.record_airtime();
                 self.record_rogue_counts();
-                self.brief_rogues();
+                self.send_situations();
                 self.schedule_step(self.now + ROUTINE_PERIOD, Step::Routine);
             }
             Step::StartGroup(group_index) => self.start_group(group_index),

@@ -60,7 +60,7 @@ impl Director {
                 unit: to_unit(node),
                 behavior: entry.behavior.to_string(),
             });
-            self.instruct_rogue(node);
+            self.send_role(node);
         }
     }
 
@@ -74,7 +74,7 @@ impl Director {
     }
 
     /// Tells `node` its role, if it is an active rogue.
-    pub(super) fn instruct_rogue(&mut self, node: usize) {
+    pub(super) fn send_role(&mut self, node: usize) {
         let Some(entry) = self.find_active_entry(node) else {
             return;
         };
@@ -84,14 +84,14 @@ impl Director {
             shared_seed: derive_rng(self.scenario.seed, "all rogues", 0).random(),
         };
         self.send_to_rogue(node, &ToRogue::Start(Box::new(role)));
-        self.brief_rogue(node);
+        self.send_situation(node);
     }
 
-    pub(super) fn brief_rogues(&mut self) {
+    pub(super) fn send_situations(&mut self) {
         let nodes: Vec<usize> = self.rogues.keys().copied().collect();
         for node in nodes {
             if self.find_active_entry(node).is_some() {
-                self.brief_rogue(node);
+                self.send_situation(node);
             }
         }
     }
@@ -341,7 +341,7 @@ impl Director {
         Some(&self.scenario.rogues[rogue.entry_index])
     }
 
-    fn brief_rogue(&mut self, node: usize) {
+    fn send_situation(&mut self, node: usize) {
         let neighbors = self.channel.find_neighbors(node);
         let (across, near): (Vec<usize>, Vec<usize>) = (neighbors.ones())
             .filter(|&other| {

@@ -174,7 +174,8 @@ impl DigestPull {
     }
 
     fn get_duration(&self, timer: Timer) -> Duration {
-        self.store.stretch(timer.base, timer.queue_delay_factor)
+        self.store
+            .add_queue_delay(timer.base, timer.queue_delay_factor)
     }
 
     /// The random delay lets one node's pull suppress its neighbours'.
@@ -232,7 +233,7 @@ impl DigestPull {
                 outputs,
             );
         }
-        self.schedule_pull(earliest_pull.max(now + self.store.stretch(Duration::ZERO, 1)));
+        self.schedule_pull(earliest_pull.max(now + self.store.add_queue_delay(Duration::ZERO, 1)));
     }
 
     fn get_digest_due_time(&self) -> Monotonic {
@@ -339,8 +340,10 @@ impl Protocol for DigestPull {
                     } else {
                         ANSWER_HOLDOFF
                     };
-                    self.units[unit.to_index()].next_answer =
-                        now + self.store.stretch(holdoff.base, holdoff.queue_delay_factor);
+                    self.units[unit.to_index()].next_answer = now
+                        + self
+                            .store
+                            .add_queue_delay(holdoff.base, holdoff.queue_delay_factor);
                 }
             } else if self.pull_due.take_if(|due| *due <= now).is_some() {
                 self.send_pull(time, outputs);

@@ -87,7 +87,7 @@ impl Flood {
     fn draw_due_time(&mut self, now: Monotonic) -> Monotonic {
         let window = self
             .store
-            .stretch(self.tuning.window, self.tuning.queue_delay_factor);
+            .add_queue_delay(self.tuning.window, self.tuning.queue_delay_factor);
         let start = if self.store.is_drone() {
             Duration::ZERO
         } else {
@@ -192,7 +192,8 @@ impl Protocol for Flood {
             due_units.sort_by_key(|unit| self.rebroadcasts[unit].due);
             let sent_count = self.store.transmit_heads(now, &due_units, outputs);
             for &unit in &due_units[..sent_count] {
-                let due = self.draw_due_time(now + self.store.stretch(Duration::from_millis(1), 1));
+                let due = self
+                    .draw_due_time(now + self.store.add_queue_delay(Duration::from_millis(1), 1));
                 self.rebroadcasts
                     .entry(unit)
                     .and_modify(|entry| entry.due = due);

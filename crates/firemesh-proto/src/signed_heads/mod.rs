@@ -96,7 +96,7 @@ impl HeadStore {
     }
 
     /// Lengthens a timer with the wait for the channel, so that a busy channel gets fewer frames.
-    pub fn stretch(&self, base: Duration, queue_delay_factor: u32) -> Duration {
+    pub fn add_queue_delay(&self, base: Duration, queue_delay_factor: u32) -> Duration {
         base + self.queue_delay * queue_delay_factor
     }
 

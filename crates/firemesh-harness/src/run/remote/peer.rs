@@ -47,7 +47,7 @@ impl SharedStatus {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn set(&self, status: LinkStatus) {
+    fn set_status(&self, status: LinkStatus) {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = status;
     }
 }
@@ -134,6 +134,6 @@ fn read_messages(
             }
             Ok(FromMachine::Finished) | Err(_) => status.is_closed = true,
         }
-        shared_status.set(status);
+        shared_status.set_status(status);
     }
 }
