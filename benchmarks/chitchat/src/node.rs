@@ -17,7 +17,7 @@ use crate::link::Link;
 use crate::server::Server;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
-const NEIGHBOR_TIMEOUT: Duration = Duration::from_secs(5);
+const NEIGHBOUR_TIMEOUT: Duration = Duration::from_secs(5);
 /// With more frames waiting, a reply would be stale before it is sent.
 const MAX_BACKLOG_FRAMES: usize = 16;
 
@@ -139,22 +139,22 @@ impl Node {
             }
         } else if now >= self.next_handshake_time && backlog == 0 {
             self.next_handshake_time = now + Duration::from_millis(self.tuning.interval_ms / 2);
-            let peer = self.choose_neighbor(now).unwrap_or(addressee);
+            let peer = self.choose_neighbour(now).unwrap_or(addressee);
             self.link
                 .send_datagram(now, peer, &encode_envelope(envelope)?, FrameType::Digest)?;
         }
         Ok(())
     }
 
-    fn choose_neighbor(&mut self, now: Monotonic) -> Option<UnitId> {
+    fn choose_neighbour(&mut self, now: Monotonic) -> Option<UnitId> {
         self.heard_times
-            .retain(|_, heard_time| now - *heard_time < NEIGHBOR_TIMEOUT);
-        let neighbors: Vec<UnitId> = self.heard_times.keys().copied().collect();
+            .retain(|_, heard_time| now - *heard_time < NEIGHBOUR_TIMEOUT);
+        let neighbours: Vec<UnitId> = self.heard_times.keys().copied().collect();
         let get_weight = |unit: &UnitId| match self.boot.roster.certificates[unit.to_index()].kind {
             UnitKind::Crew => 1,
             UnitKind::Drone => u32::from(self.tuning.drone_weight),
         };
-        neighbors
+        neighbours
             .choose_weighted(&mut self.rng, get_weight)
             .ok()
             .copied()

@@ -137,10 +137,10 @@ impl<P> Channel<P> {
 
     /// Returns the switched-on radios that a frame from `radio` can reach. A frame that uses no
     /// airtime reaches all of them.
-    pub fn find_neighbors(&self, radio: usize) -> RadioSet {
-        let mut neighbors = self.topology.find_neighbors(radio);
-        neighbors.intersect_with(&self.powered);
-        neighbors
+    pub fn find_neighbours(&self, radio: usize) -> RadioSet {
+        let mut neighbours = self.topology.find_neighbours(radio);
+        neighbours.intersect_with(&self.powered);
+        neighbours
     }
 
     /// Returns the radios in range of `radio`, itself included, whatever their state or side.
@@ -277,7 +277,7 @@ impl<P> Channel<P> {
         }
         delivery
             .receivers
-            .intersect_with(&self.find_neighbors(delivery.transmitter));
+            .intersect_with(&self.find_neighbours(delivery.transmitter));
         if let Some(audience) = &transmission.audience {
             delivery.receivers.intersect_with(audience);
         }

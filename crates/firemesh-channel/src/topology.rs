@@ -58,15 +58,15 @@ impl Topology {
     }
 
     /// Returns the other radios in range that no partition separates from `radio`.
-    pub fn find_neighbors(&self, radio: usize) -> RadioSet {
-        let mut neighbors = self.coverage[radio].clone();
-        neighbors.remove(radio);
+    pub fn find_neighbours(&self, radio: usize) -> RadioSet {
+        let mut neighbours = self.coverage[radio].clone();
+        neighbours.remove(radio);
         if !self.bridges.contains(radio) {
             let sides = self.partitions.values().flatten();
             for side in sides.filter(|side| side.contains(radio)) {
-                neighbors.intersect_with(&(side | &self.bridges));
+                neighbours.intersect_with(&(side | &self.bridges));
             }
         }
-        neighbors
+        neighbours
     }
 }

@@ -372,7 +372,7 @@ fn a_keyed_jammer_silences_its_key_and_barely_touches_another() {
 }
 
 #[test]
-fn spatial_reuse_overlaps_frames_only_without_a_common_neighbor() {
+fn spatial_reuse_overlaps_frames_only_without_a_common_neighbour() {
     let config = ChannelConfig {
         spatial_reuse: true,
         ..ChannelConfig::default()

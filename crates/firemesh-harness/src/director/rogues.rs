@@ -122,7 +122,7 @@ impl Director {
                 );
             }
             Ok(FromRogue::Inject(frames)) => {
-                let receivers = self.channel.find_neighbors(radio);
+                let receivers = self.channel.find_neighbours(radio);
                 self.account_misbehavior(radio, &receivers, &frames, &[]);
                 self.commands.push(Command::Deliver {
                     receivers,
@@ -342,15 +342,15 @@ impl Director {
     }
 
     fn send_situation(&mut self, node: usize) {
-        let neighbors = self.channel.find_neighbors(node);
-        let (across, near): (Vec<usize>, Vec<usize>) = (neighbors.ones())
+        let neighbours = self.channel.find_neighbours(node);
+        let (across, near): (Vec<usize>, Vec<usize>) = (neighbours.ones())
             .filter(|&other| {
                 self.is_honest(other) && self.radios[other].process == ProcessState::Running
             })
             .partition(|&other| self.is_separated(node, other));
         let situation = Situation {
-            honest_neighbors: near.into_iter().map(to_unit).collect(),
-            honest_neighbors_across_partition: across.into_iter().map(to_unit).collect(),
+            honest_neighbours: near.into_iter().map(to_unit).collect(),
+            honest_neighbours_across_partition: across.into_iter().map(to_unit).collect(),
             time_to_heal: self
                 .partitions
                 .values()

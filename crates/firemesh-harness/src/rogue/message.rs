@@ -30,9 +30,9 @@ pub struct Role {
 /// The ground truth that a rogue needs to aim its frames. It is renewed every second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Situation {
-    pub honest_neighbors: Vec<UnitId>,
+    pub honest_neighbours: Vec<UnitId>,
     /// Empty unless the rogue is heard on both sides of a partition.
-    pub honest_neighbors_across_partition: Vec<UnitId>,
+    pub honest_neighbours_across_partition: Vec<UnitId>,
     /// `None` while there is no partition.
     pub time_to_heal: Option<Duration>,
 }

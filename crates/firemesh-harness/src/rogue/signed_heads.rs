@@ -53,14 +53,14 @@ struct Equivocate {
 
 impl Equivocate {
     fn sign_conflict(&mut self, context: &mut Context, genuine: HashedUpdate) {
-        let neighbors = &context.situation.honest_neighbors;
+        let neighbours = &context.situation.honest_neighbours;
         let Some(report) =
-            displace_report(genuine.update().report).filter(|_| neighbors.len() >= 2)
+            displace_report(genuine.update().report).filter(|_| neighbours.len() >= 2)
         else {
             return;
         };
-        let deceived_count = self.audience_size.unwrap_or(neighbors.len() / 2);
-        let deceived_units = neighbors.choose_multiple(&mut context.rng, deceived_count);
+        let deceived_count = self.audience_size.unwrap_or(neighbours.len() / 2);
+        let deceived_units = neighbours.choose_multiple(&mut context.rng, deceived_count);
         self.deceived_units = deceived_units.copied().collect();
         self.conflict_slot = Some(genuine.slot());
 

@@ -19,7 +19,7 @@ use super::rewriter::Rewriter;
 use crate::rogue::Audience;
 use crate::rogue::behavior::{Behavior, Context, IDLE_POLL_INTERVAL};
 
-const MAX_CLAIMED_NEIGHBOR_COUNT: usize = 32;
+const MAX_CLAIMED_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Blackhole {
     /// Half of all blackholes claim congestion, for which neighbours wait longer.
@@ -60,16 +60,16 @@ impl Blackhole {
                 .relays
                 .values()
                 .filter_map(|relay| relay.announce.relay.as_ref());
-            let mut neighbors: Vec<UnitId> = heard
+            let mut neighbours: Vec<UnitId> = heard
                 .flat_map(|other| &other.neighbours)
                 .chain(&state.neighbours)
                 .copied()
                 .collect();
-            neighbors.sort_unstable();
-            neighbors.dedup();
-            neighbors.truncate(MAX_CLAIMED_NEIGHBOR_COUNT);
+            neighbours.sort_unstable();
+            neighbours.dedup();
+            neighbours.truncate(MAX_CLAIMED_NEIGHBOUR_COUNT);
             (state.neighbours, state.is_retiring, state.is_congested) =
-                (neighbors, false, self.claims_congestion);
+                (neighbours, false, self.claims_congestion);
             state.follower_count = announce.digest.live.len() as u16;
         }
     }

@@ -115,12 +115,12 @@ impl BranchSender {
 
 /// Splits the honest neighbours at random. The second part has `second_count` of them, or half.
 /// Returns `None` if there are fewer than two.
-pub fn split_neighbors(
+pub fn split_neighbours(
     context: &mut Context,
     second_count: Option<usize>,
 ) -> Option<[Vec<UnitId>; 2]> {
     let mut first =
-        Some(context.situation.honest_neighbors.clone()).filter(|units| units.len() >= 2)?;
+        Some(context.situation.honest_neighbours.clone()).filter(|units| units.len() >= 2)?;
     first.shuffle(&mut context.rng);
     let second_count = second_count.unwrap_or(first.len() / 2).min(first.len() - 1);
     let second = first.split_off(first.len() - second_count);

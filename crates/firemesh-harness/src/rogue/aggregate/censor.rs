@@ -65,7 +65,7 @@ impl Behavior for Censor {
             return Some(output);
         };
         // A victim that is a relay would pass the honest stream on.
-        let victims: Vec<UnitId> = (context.situation.honest_neighbors.iter().copied())
+        let victims: Vec<UnitId> = (context.situation.honest_neighbours.iter().copied())
             .filter(|&unit| {
                 self.filter.is_victim(unit) && !self.observer.relays.contains_key(&unit)
             })

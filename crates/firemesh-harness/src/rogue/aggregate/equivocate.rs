@@ -6,7 +6,7 @@ use firemesh_log::{HashedUpdate, Update};
 use firemesh_proto::Output;
 use firemesh_types::{Monotonic, Slot, UnitId};
 
-use super::branch_sender::{BranchSender, SEND_DURATION, split_neighbors};
+use super::branch_sender::{BranchSender, SEND_DURATION, split_neighbours};
 use crate::rogue::Role;
 use crate::rogue::behavior::{Behavior, Context, displace_report};
 
@@ -57,12 +57,12 @@ impl Equivocate {
         let [first, second] = if self.is_across_partition {
             let situation = &context.situation;
             Some([
-                situation.honest_neighbors.clone(),
+                situation.honest_neighbours.clone(),
                 self.list_far_audience(context),
             ])
             .filter(|audiences| audiences.iter().all(|audience| !audience.is_empty()))?
         } else {
-            split_neighbors(context, self.audience_count)?
+            split_neighbours(context, self.audience_count)?
         };
         self.sender
             .send_updates(context, [(genuine, first), (rival, second)]);
@@ -111,7 +111,7 @@ impl Equivocate {
     fn list_far_audience(&self, context: &Context) -> Vec<UnitId> {
         let units = context
             .situation
-            .honest_neighbors_across_partition
+            .honest_neighbours_across_partition
             .iter()
             .copied();
         units

@@ -67,7 +67,7 @@ impl AggregateJunk {
     fn create_spoofed(&mut self, context: &mut Context) -> Option<Vec<u8>> {
         let victim = *context
             .situation
-            .honest_neighbors
+            .honest_neighbours
             .choose(&mut context.rng)?;
         let relay = self.observer.relays.values().choose(&mut context.rng);
         let mut frame = match (context.rng.random_range(0..10), relay) {

@@ -42,7 +42,7 @@ impl Observer {
         }
         let announce =
             decode_announce(context, frame).filter(|announce| announce.relay.is_some())?;
-        if !context.situation.honest_neighbors.contains(&header.sender) {
+        if !context.situation.honest_neighbours.contains(&header.sender) {
             return None;
         }
         let stream_frame = self
