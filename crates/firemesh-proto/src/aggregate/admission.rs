@@ -168,11 +168,11 @@ impl AggregateNode {
         let signature = StreamFrame::split_signature(header, bytes);
         let is_signed = signature
             .is_some_and(|(message, signature)| certificate.verify_frame(message, signature));
-        let was_signing = peer.is_signing(time.now);
+        let was_signing = peer.is_signing(time.now) && !peer.is_signing_ending;
         let is_acceptable =
             is_signed || signature.is_none() && !was_signing && !peer.has_seen_forgery(time.now);
         if is_signed {
-            peer.note_signed_frame(time.now);
+            peer.note_signed_frame(time.now, StreamFrame::is_signing_ending(header));
         } else if signature.is_some() && was_signing {
             peer.note_forgery(time.now);
         }

@@ -382,6 +382,7 @@ impl Election {
                     .rng
                     .random_bool(1.0 / (1.5 + relay.count_followers() as f64 / 8.0)) =>
             {
+                tracing::trace!("notice of retirement");
                 relay.set_retiring(now, true);
             }
             _ => {}

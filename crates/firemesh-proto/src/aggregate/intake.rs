@@ -23,13 +23,15 @@ use crate::common::replica::Replica;
 
 const SEEN_LIFETIME: Duration = ms(1500);
 const BLOCKED_LIFETIME: Duration = ms(3000);
+/// Time for a relay to explain a failed bundle with its self-contained form.
+const EXPLANATION_TIMEOUT: Duration = ms(1200);
 const SWEEP_INTERVAL: Duration = ms(250);
 const MAX_PENDING_AGE_MS: i64 = 1500;
 const MAX_BLOCKED_COUNT: usize = 256;
 const MAX_QUEUED_COUNT: usize = 512;
 const MAX_SEEN_COUNT: usize = 8192;
 /// More unexplained failures than this from one relay are not the work of forked members.
-const MAX_OPEN_FAILURE_COUNT: usize = 12;
+const MAX_OPEN_FAILURE_COUNT: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -61,6 +63,8 @@ pub enum Finding {
     },
     /// No honest relay sends what this one did.
     Corrupt(Supply),
+    /// Several of this relay's bundles have failed. Whoever is to blame, another relay is better.
+    Failing(UnitId),
     /// No other relay supplied a bundle that this one did.
     Exclusive(UnitId),
 }
@@ -307,9 +311,15 @@ impl Intake {
         self.hints.remove_relay(supply.relay);
         let is_open_failure =
             |blocked: &&Blocked| blocked.has_failed && blocked.supply.relay == supply.relay;
-        match wire.filter(|_| {
-            self.blocked.iter().filter(is_open_failure).count() < MAX_OPEN_FAILURE_COUNT
-        }) {
+        let open_count = self.blocked.iter().filter(is_open_failure).count();
+        if open_count > 0 && !supply.was_signed {
+            // Asking for signatures blames nobody, and takes time that should start now.
+            self.findings.push(Finding::Corrupt(supply));
+        }
+        if open_count >= 2 {
+            self.findings.push(Finding::Failing(supply.relay));
+        }
+        match wire.filter(|_| open_count < MAX_OPEN_FAILURE_COUNT) {
             Some(wire) => self.block(Blocked {
                 wire,
                 supply,
@@ -474,13 +484,18 @@ impl Intake {
             expired.filter_map(|(_, seen)| Some(Finding::Exclusive(seen.sole_supply?.relay))),
         );
         self.encodings.retain(|_, id| self.seen.contains_key(id));
-        let expired = self
-            .blocked
-            .extract_if(.., |blocked| now - blocked.since > BLOCKED_LIFETIME);
+        let expired = self.blocked.extract_if(.., |blocked| {
+            now - blocked.since
+                > if blocked.has_failed {
+                    EXPLANATION_TIMEOUT
+                } else {
+                    BLOCKED_LIFETIME
+                }
+        });
         self.findings.extend(
             expired
                 .filter(|blocked| blocked.has_failed)
-                .map(|blocked| Finding::Corrupt(blocked.supply)),
+                .map(|blocked| Finding::Failing(blocked.supply.relay)),
         );
     }
 }

@@ -57,8 +57,8 @@ impl Introduction {
             .newest_heard_hop_epoch
             .max(digest.records.hop_key_epoch);
         if digest.live.len() <= context.get_own_unit().to_index() {
+            // Anyone can claim that, so it counts only while the node's updates are not confirmed.
             self.unknown_until = now + MAX_INTERVAL;
-            self.note_doubt(now);
         }
         if context
             .replica
@@ -88,7 +88,10 @@ impl Introduction {
             return;
         }
         let now = context.time.now;
-        let is_new_key = context.replica.is_own_certificate_new() || now < self.unknown_until;
+        let is_new_key = context.replica.is_own_certificate_new()
+            || now < self.unknown_until
+                && is_unconfirmed
+                && survey.live.count_ones(..) * 2 > survey.live.len();
         // When the whole mesh stalls, a missing certificate is not the cause.
         let is_left_out = is_unconfirmed && survey.live.count_ones(..) * 4 > survey.live.len() * 3;
         if is_left_out

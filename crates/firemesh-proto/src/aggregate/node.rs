@@ -343,8 +343,13 @@ impl AggregateNode {
                     self.peers
                         .report_corruption(now, supply.relay, supply.was_signed)
                 }
+                (Finding::Failing(unit), _) => self.peers.shun(now, unit, true),
                 (Finding::Exclusive(unit), _) => {
-                    if let Some(peer) = self.peers.heard.get_mut(&unit) {
+                    // Streams that the node only overhears have gaps, so it proves nothing of its primary.
+                    let is_evidence = self.origin.get_primary() != Some(unit)
+                        && now - self.origin.get_followed_at() > ms(2500)
+                        && !self.peers.is_congested();
+                    if let Some(peer) = self.peers.heard.get_mut(&unit).filter(|_| is_evidence) {
                         peer.exclusive_at = [peer.exclusive_at[1], Some(now)];
                     }
                 }

@@ -37,6 +37,7 @@ const CENSORSHIP_DELAY: Duration = ms(200);
 pub struct Origin {
     primary: Option<UnitId>,
     last_relay: Option<UnitId>,
+    followed_at: Monotonic,
     /// The primary relay has acknowledged this node, and polls it when an uplink is lost.
     is_follower: bool,
     needs_relay: bool,
@@ -69,6 +70,10 @@ impl Origin {
 
     pub fn get_last_relay(&self) -> Option<UnitId> {
         self.last_relay
+    }
+
+    pub fn get_followed_at(&self) -> Monotonic {
+        self.followed_at
     }
 
     pub fn needs_relay(&self) -> bool {
@@ -440,7 +445,7 @@ impl Origin {
             (self.send_at, self.delayed_at) = (Some(context.time.now), context.time.now);
         }
         (self.primary, self.is_follower, self.send_count) = (relay, false, 0);
-        self.last_relay = relay.or(self.last_relay);
+        (self.last_relay, self.followed_at) = (relay.or(self.last_relay), context.time.now);
         self.receipt_slot = self.confirmed_slot;
     }
 }

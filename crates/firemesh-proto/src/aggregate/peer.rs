@@ -28,6 +28,7 @@ const SIGNING_TIMEOUT: Duration = ms(2000);
 const SUBSCRIPTION_DURATION: Duration = ms(3000);
 /// A new relay claims what it received before it began to forward.
 const AUDIT_DELAY: Duration = ms(300);
+const SIGNATURE_DEADLINE: Duration = ms(600);
 const FORGERY_MEMORY: Duration = ms(20_000);
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
 
@@ -62,9 +63,11 @@ pub struct Peer {
     /// The last stream frame and its token index.
     last_frame: (u16, Vec<u8>),
     signed_at: Option<Monotonic>,
-    signing_since: Monotonic,
-    reset_at: Monotonic,
+    pub is_signing_ending: bool,
+    /// When the decoder last took a frame without a signature.
+    unsigned_at: Option<Monotonic>,
     forged_at: Option<Monotonic>,
+    signatures_due_at: Monotonic,
     decoder: Option<Decoder>,
     reassembler: Reassembler,
     stalled_since: Option<Monotonic>,
@@ -96,9 +99,10 @@ impl Peer {
             unrepaired_frame_count: 0,
             last_frame: (0, Vec::new()),
             signed_at: None,
-            signing_since: now,
-            reset_at: now,
+            is_signing_ending: false,
+            unsigned_at: None,
             forged_at: None,
+            signatures_due_at: now,
             decoder: None,
             reassembler: Reassembler::default(),
             stalled_since: None,
@@ -157,25 +161,31 @@ impl Peer {
         self.forged_at.is_some_and(|at| now - at < FORGERY_MEMORY)
     }
 
-    pub fn note_signed_frame(&mut self, now: Monotonic) {
-        if !self.is_signing(now) {
-            self.signing_since = now;
-        }
+    /// Returns whether the relay has had time to start signing, and has not.
+    pub fn is_unreadable(&self, now: Monotonic) -> bool {
+        self.has_seen_forgery(now) && !self.is_signing(now) && now > self.signatures_due_at
+    }
+
+    pub fn note_signed_frame(&mut self, now: Monotonic, is_ending: bool) {
+        self.is_signing_ending = is_ending;
         self.signed_at = Some(now);
     }
 
     /// Returns whether the relay has signed for so long that nothing unsigned is left in the decoder.
     pub fn is_accountable(&self, now: Monotonic) -> bool {
-        now - self.signing_since > SIGNING_TIMEOUT || self.reset_at > self.signing_since
+        self.unsigned_at.is_none_or(|at| now - at > SIGNING_TIMEOUT)
     }
 
     /// From now on only signed frames count, and the node asks the relay to sign.
     pub fn note_forgery(&mut self, now: Monotonic) {
+        if !self.has_seen_forgery(now) {
+            self.signatures_due_at = now + SIGNATURE_DEADLINE;
+        }
         self.forged_at = Some(now);
     }
 
-    pub fn reset_stream(&mut self, now: Monotonic) {
-        self.reset_at = now;
+    pub fn reset_stream(&mut self) {
+        self.unsigned_at = None;
         (self.decoder, self.reassembler, self.stalled_since) = (None, Reassembler::default(), None);
         self.last_frame.1.clear();
     }
@@ -193,6 +203,9 @@ impl Peer {
             !last_bytes.is_empty() && last_index.wrapping_add(1) == self.anchor.index;
         if follows_last && compute_check(&frame.token, last_bytes) != frame.previous_check {
             return Err(Corruption);
+        }
+        if self.signed_at != Some(now) {
+            self.unsigned_at = Some(now);
         }
         *last_index = self.anchor.index;
         bytes.clone_into(last_bytes);

@@ -95,8 +95,10 @@ impl Peers {
                 .audit
                 .is_withholding(context, &peer.announce.digest.live, is_busy)
         {
+            let (is_refusing, is_stalled) =
+                (peer.pull.is_refusing(now), peer.make_nack().is_some());
             if !self.is_shunned(now, unit) {
-                tracing::debug!(%unit, "relay withholds updates");
+                tracing::debug!(is_refusing, is_stalled, is_busy, %unit, "relay withholds updates");
             }
             self.shun(now, unit, true);
         }
@@ -167,7 +169,9 @@ impl Peers {
     /// Returns the relays that are audible and not shunned.
     pub fn iter_working(&self, now: Monotonic) -> impl Iterator<Item = (UnitId, &Peer)> {
         let peers = self.heard.iter().map(|(unit, peer)| (*unit, peer));
-        peers.filter(move |(unit, peer)| self.is_audible(now, peer) && !self.is_shunned(now, *unit))
+        peers.filter(move |(unit, peer)| {
+            self.is_audible(now, peer) && !self.is_shunned(now, *unit) && !peer.is_unreadable(now)
+        })
     }
 
     /// Returns the working relays that are not about to retire.
@@ -252,7 +256,7 @@ impl Peers {
             .filter(|peer| !(peer.is_signing(now) && peer.is_accountable(now)))
         {
             peer.note_forgery(now);
-            peer.reset_stream(now);
+            peer.reset_stream();
         }
     }
 }

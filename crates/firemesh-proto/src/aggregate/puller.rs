@@ -36,8 +36,8 @@ const SYNC_DELAY: Duration = ms(600);
 
 /// A relay that was the only supplier twice within this time has no substitute.
 const EXCLUSIVE_SPAN: Duration = ms(4000);
-/// A relay signs its frames for a minute after each request.
-const SIGNATURE_RENEWAL_INTERVAL: Duration = ms(15_000);
+/// A relay signs its frames for 20 s after each request.
+const SIGNATURE_RENEWAL_INTERVAL: Duration = ms(12_000);
 const WITNESS_REQUEST_DURATION: Duration = ms(2000);
 
 /// What one relay offers that this node lacks.
@@ -395,7 +395,7 @@ fn make_requests(
     let state = &peer.pull;
     let mut pull = Pull {
         requests_signatures: peer.has_seen_forgery(now)
-            && (!peer.is_signing(now) || now >= state.next_renewal_at),
+            && (!peer.is_signing(now) || peer.is_signing_ending || now >= state.next_renewal_at),
         is_dependent: peer.state.is_retiring
             && (inputs.primary == Some(unit) || is_essential(now, peer)),
         bundles: state
@@ -405,7 +405,9 @@ fn make_requests(
             .collect(),
         ..Pull::default()
     };
-    inputs.intake.fill_pull(unit, &mut pull);
+    if is_subscribed(now, unit, peer, inputs) || peer.pull.lacking_since.is_some() {
+        inputs.intake.fill_pull(unit, &mut pull);
+    }
     // After a longer wait, every relay that offers is asked.
     let is_due = |since: Option<Monotonic>, delay: Duration, supplier| {
         since.is_some_and(|since| {

@@ -70,6 +70,7 @@ impl StreamWriter {
             previous_check: 0,
             symbol_count: self.symbol_count,
             is_idle: false,
+            ends_signing: false,
             poll: None,
             symbol: Some(Symbol { span: 0, data }),
         };

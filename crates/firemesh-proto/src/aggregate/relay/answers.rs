@@ -30,7 +30,7 @@ const LANE_BYTES: usize = 1200;
 pub const RANK_STEP_BYTES: usize = 8000;
 /// For a requester that has asked for more than a restart explains. It is served at a fraction of the rate.
 pub const GREEDY_RANK: usize = 1000;
-const BULK_HEAD_COUNT: usize = 150;
+pub const BULK_HEAD_COUNT: usize = 150;
 const GREEDY_COST_FACTOR: usize = 6;
 const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
 /// An answer is not the first copy, so it says nothing about the distance.

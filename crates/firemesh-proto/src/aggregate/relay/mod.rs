@@ -12,7 +12,7 @@ use firemesh_log::VerifiedBundle;
 use firemesh_types::{Monotonic, UnitId, UnixMs};
 use rand::Rng;
 
-use self::answers::{Answers, GREEDY_RANK, RANK_STEP_BYTES};
+use self::answers::{Answers, BULK_HEAD_COUNT, GREEDY_RANK, RANK_STEP_BYTES};
 pub use self::collector::Collector;
 use self::forwarding::Forwarding;
 use self::transmitter::Transmitter;
@@ -27,7 +27,7 @@ use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 use crate::common::records::HeldRecord;
 
-const SIGNING_DURATION: Duration = ms(60_000);
+const SIGNING_DURATION: Duration = ms(20_000);
 /// A relay stops counting against its sponsor after it has been independent of it for this long.
 const SPONSOR_DURATION: Duration = ms(30_000);
 const CADENCE_RISE_INTERVAL: Duration = ms(2500);
@@ -36,6 +36,7 @@ const OFFER_DURATION: Duration = ms(1000);
 const MAX_OFFER_COUNT: usize = 24;
 const COLD_START_SPAN: Duration = ms(5000);
 const MAX_BULK_BACKLOG_BYTES: usize = 4000;
+const MAX_BULK_SECONDS: f64 = 5.0;
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -60,6 +61,9 @@ pub struct Relay {
 struct Requester {
     last_pull_ms: UnixMs,
     answer_bytes: Budget,
+    /// How long it may go on asking for most of the fleet. Others' requests may have paid for the bytes.
+    bulk_seconds: Budget,
+    bulk_pulled_at: Monotonic,
     repair_symbols: Budget,
     /// The relay's source symbol count when `repair_symbols` was last credited.
     credited_symbol_count: u64,
@@ -118,6 +122,9 @@ impl Relay {
         self.sponsor = self
             .sponsor
             .map(|(sponsor, since)| (sponsor, if sponsor == unit { now } else { since }));
+        if self.retiring_since.is_some() {
+            tracing::debug!(%unit, "veto");
+        }
         self.set_retiring(now, false);
     }
 
@@ -212,6 +219,8 @@ impl Relay {
             answer_bytes: Budget::new(0.0, 2.0 * catch_up_bytes),
             repair_symbols: Budget::new(2.0, 16.0),
             credited_symbol_count: 0,
+            bulk_seconds: Budget::new(0.1, 7.0),
+            bulk_pulled_at: now,
         });
         if pull.time_ms <= requester.last_pull_ms && requester.last_pull_ms - pull.time_ms < 10_000
         {
@@ -229,7 +238,20 @@ impl Relay {
         requester
             .repair_symbols
             .charge(-0.5 * new_symbol_count as f64);
-        let is_greedy = !requester.answer_bytes.has_balance(now)
+        if pull.heads.len() > BULK_HEAD_COUNT {
+            let elapsed = now - std::mem::replace(&mut requester.bulk_pulled_at, now);
+            requester
+                .bulk_seconds
+                .try_spend(now, elapsed.min(ms(600)).as_secs_f64());
+        }
+        let directory = &context.replica.directory;
+        let is_marked = directory
+            .get_current(sender)
+            .is_some_and(|certificate| directory.get_proof(certificate.key).is_some());
+        let is_greedy = is_marked
+            || !requester.bulk_seconds.has_balance(now)
+            || requester.bulk_seconds.get_spent() > MAX_BULK_SECONDS
+            || !requester.answer_bytes.has_balance(now)
             || requester.answer_bytes.get_spent() > 1.2 * catch_up_bytes;
         let has_repair_budget = requester.repair_symbols.has_balance(now)
             && !(is_greedy && requester.repair_symbols.get_spent() > 4.0);
@@ -252,7 +274,7 @@ impl Relay {
             self.forwarding.get_backlog(now),
         );
         requester.answer_bytes.charge(cost as f64);
-        if pull.requests_signatures {
+        if pull.requests_signatures && !is_greedy {
             self.transmitter.sign_until(now + SIGNING_DURATION);
         }
         // A unit that has asked for this much cannot also keep every relay in range alive.

@@ -42,6 +42,8 @@ const BUSY_REPAIR_SHARE: f64 = 0.9;
 const SHARED_REPAIR_DISTANCE: u64 = MAX_UNREQUESTED_SPAN;
 const MAX_NACK_DEFICIT: u64 = 8;
 const MAX_REPAIR_STREAK: u32 = 3;
+/// This many signed frames say that signing ends, so that every listener hears one.
+const FINAL_SIGNATURE_COUNT: u8 = 14;
 const MIN_BULK_BYTES: usize = 120;
 /// Room for a poll beside the largest symbol.
 const POLL_BYTES: usize = 64;
@@ -66,6 +68,7 @@ pub struct Transmitter {
     loss: f64,
     bulk_budget: Budget,
     signing_until: Monotonic,
+    final_signature_count: u8,
     last_frame: Vec<u8>,
     sent_at: Monotonic,
     symbol_sent_at: Monotonic,
@@ -95,6 +98,7 @@ impl Transmitter {
             loss: 0.0,
             bulk_budget: Budget::new(bulk_rate, bulk_rate / 4.0),
             signing_until: Monotonic::default(),
+            final_signature_count: 0,
             last_frame: Vec::new(),
             sent_at: context.time.now,
             symbol_sent_at: Monotonic::default(),
@@ -218,7 +222,14 @@ impl Transmitter {
         } else {
             FrameType::Poll
         };
-        let signer = (now < self.signing_until).then_some(&*context.replica.identity);
+        let ends_signing = now >= self.signing_until && self.final_signature_count > 0;
+        self.final_signature_count = if now < self.signing_until {
+            FINAL_SIGNATURE_COUNT
+        } else {
+            self.final_signature_count.saturating_sub(1)
+        };
+        let signer =
+            (now < self.signing_until || ends_signing).then_some(&*context.replica.identity);
         let mut encode = || {
             let frame = StreamFrame {
                 index: index as u8,
@@ -226,6 +237,7 @@ impl Transmitter {
                 previous_check: compute_check(&token, &self.last_frame),
                 symbol_count: self.encoder.get_end() as u16,
                 is_idle: !self.has_repair() && !has_backlog,
+                ends_signing,
                 poll: poll.take(),
                 symbol: symbol
                     .as_ref()

@@ -22,6 +22,8 @@ pub struct StreamFrame<'a> {
     pub symbol_count: u16,
     /// No more repair follows unless a receiver asks.
     pub is_idle: bool,
+    /// On a signed frame: unsigned ones are about to follow.
+    pub ends_signing: bool,
     pub poll: Option<Poll>,
     pub symbol: Option<Symbol<'a>>,
 }
@@ -66,7 +68,7 @@ impl<'a> StreamFrame<'a> {
             self.is_idle,
             self.poll.is_some(),
             self.symbol.is_some(),
-            false,
+            self.ends_signing,
         ];
         let mut frame = Header {
             kind: FrameKind::Stream,
@@ -84,6 +86,10 @@ impl<'a> StreamFrame<'a> {
         frame
     }
 
+    pub fn is_signing_ending(header: &Header) -> bool {
+        header.flags[4]
+    }
+
     pub fn peek_token(body: &[u8]) -> Option<(u8, &Token)> {
         let (index, rest) = body.split_first()?;
         Some((*index, rest.first_chunk()?))
@@ -98,7 +104,7 @@ impl<'a> StreamFrame<'a> {
     }
 
     pub fn decode(header: &Header, body: &'a [u8], now_ms: UnixMs) -> Option<Self> {
-        let [is_signed, is_idle, has_poll, has_symbol, _] = header.flags;
+        let [is_signed, is_idle, has_poll, has_symbol, ends_signing] = header.flags;
         let body = if is_signed {
             body.split_last_chunk::<FRAME_SIGNATURE_BYTES>()?.0
         } else {
@@ -136,6 +142,7 @@ impl<'a> StreamFrame<'a> {
             previous_check: *previous_check,
             symbol_count,
             is_idle,
+            ends_signing,
             poll,
             symbol,
         })
