@@ -275,16 +275,21 @@ impl Peer {
         std::mem::take(&mut self.is_nack_due).then(|| self.unrepaired_frame_count.saturating_sub(1))
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_since.is_some()
+    }
+
     /// Returns `None` while the stream is complete.
     pub fn make_nack(&self) -> Option<Nack> {
         let decoder = self
             .decoder
             .as_ref()
             .filter(|_| self.stalled_since.is_some())?;
+        let (first_missing, deficit) = decoder.find_deficit();
         Some(Nack {
             frame_index: self.anchor.index as u8,
-            first_missing: decoder.get_next() as u16,
-            deficit: decoder.count_deficit().max(1) as u8,
+            first_missing: first_missing as u16,
+            deficit: deficit.max(1) as u8,
         })
     }
 }

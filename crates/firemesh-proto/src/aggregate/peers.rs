@@ -81,7 +81,7 @@ impl Peers {
         }
     }
 
-    /// Shuns the relay if its new digest claims much that it has not sent.
+    /// Compares the relay's new digest with what it has sent.
     pub fn audit(&mut self, context: &Context, unit: UnitId) {
         let (now, is_congested) = (context.time.now, self.is_congested);
         let is_busy = self.heard.get(&unit).is_some_and(|peer| self.is_busy(peer));
@@ -90,18 +90,19 @@ impl Peers {
         };
         if is_congested || !context.may_forward || context.get_listening_time() < AUDIT_START {
             peer.audit.restart(now);
-        } else if peer.pull.is_refusing(now) && !is_busy
-            || peer
-                .audit
-                .is_withholding(context, &peer.announce.digest.live, is_busy)
-        {
-            let (is_refusing, is_stalled) =
-                (peer.pull.is_refusing(now), peer.make_nack().is_some());
-            if !self.is_shunned(now, unit) {
-                tracing::debug!(is_refusing, is_stalled, is_busy, %unit, "relay withholds updates");
-            }
-            self.shun(now, unit, true);
+        } else if peer.pull.is_refusing(now) && !is_busy {
+            self.shun_for_withholding(now, unit);
+        } else {
+            peer.audit
+                .note_claims(context, &peer.announce.digest.live, is_busy);
         }
+    }
+
+    fn shun_for_withholding(&mut self, now: Monotonic, unit: UnitId) {
+        if !self.is_shunned(now, unit) {
+            tracing::debug!(%unit, "relay withholds updates");
+        }
+        self.shun(now, unit, true);
     }
 
     /// Starts every audit over, because this node has not been listening.
@@ -152,6 +153,16 @@ impl Peers {
         };
         self.is_congested =
             self.heard.values().filter(is_busy).count() * 2 >= self.heard.len().max(3);
+        let withholding: Vec<_> = self
+            .heard
+            .iter_mut()
+            .filter_map(|(unit, peer)| peer.audit.take_verdict(now).then_some(*unit))
+            .collect();
+        for unit in withholding {
+            if !self.is_congested {
+                self.shun_for_withholding(now, unit);
+            }
+        }
         self.heard
             .retain(|_, peer| now - peer.heard_at < PEER_TIMEOUT + get_queueing_allowance(peer));
     }

@@ -211,7 +211,7 @@ pub fn send_pulls(
         .heard
         .values_mut()
         .for_each(|peer| peer.pull.remove_arrived(now, inputs.survey));
-    let is_quiet = |peer: &Peer| now < peer.pull.next_round_at && peer.make_nack().is_none();
+    let is_quiet = |peer: &Peer| now < peer.pull.next_round_at && !peer.is_stalled();
     if !pacer.is_ready(context) || peers.heard.values().all(is_quiet) {
         return;
     }
@@ -273,7 +273,7 @@ fn draw_requests(
         return None;
     }
     let mut pull = make_requests(context, unit, peer, inputs, suppliers);
-    if peer.make_nack().is_some() && is_subscribed(now, unit, peer, inputs) {
+    if peer.is_stalled() && is_subscribed(now, unit, peer, inputs) {
         // What the node lacks may be in the symbols that it has not decoded yet.
         pull.heads.clear();
         pull.members.clear();

@@ -64,6 +64,7 @@ struct Requester {
     /// How long it may go on asking for most of the fleet. Others' requests may have paid for the bytes.
     bulk_seconds: Budget,
     bulk_pulled_at: Monotonic,
+    signatures_until: Monotonic,
     repair_symbols: Budget,
     /// The relay's source symbol count when `repair_symbols` was last credited.
     credited_symbol_count: u64,
@@ -221,6 +222,7 @@ impl Relay {
             credited_symbol_count: 0,
             bulk_seconds: Budget::new(0.1, 7.0),
             bulk_pulled_at: now,
+            signatures_until: now,
         });
         if pull.time_ms <= requester.last_pull_ms && requester.last_pull_ms - pull.time_ms < 10_000
         {
@@ -260,23 +262,36 @@ impl Relay {
                 .repair_symbols
                 .charge(self.transmitter.handle_nack(nack));
         }
-        if !requester.answer_bytes.has_balance(now) {
-            return Err(DropReason::OverBudget);
-        }
-        let cost = self.answers.add_requests(
-            context,
-            pull,
-            if is_greedy {
-                GREEDY_RANK
+        if pull.requests_signatures || is_greedy {
+            requester.signatures_until = if is_greedy {
+                now
             } else {
-                requester.answer_bytes.get_spent() as usize / RANK_STEP_BYTES
-            },
-            self.forwarding.get_backlog(now),
-        );
-        requester.answer_bytes.charge(cost as f64);
-        if pull.requests_signatures && !is_greedy {
-            self.transmitter.sign_until(now + SIGNING_DURATION);
+                now + SIGNING_DURATION
+            };
         }
+        let cost = match requester.answer_bytes.has_balance(now) {
+            false => 0,
+            true => self.answers.add_requests(
+                context,
+                pull,
+                if is_greedy {
+                    GREEDY_RANK
+                } else {
+                    requester.answer_bytes.get_spent() as usize / RANK_STEP_BYTES
+                },
+                self.forwarding.get_backlog(now),
+            ),
+        };
+        requester.answer_bytes.charge(cost as f64);
+        if pull.requests_signatures {
+            self.transmitter.sign_until(
+                self.requesters
+                    .values()
+                    .map(|requester| requester.signatures_until)
+                    .fold(now, Monotonic::max),
+            );
+        }
+
         // A unit that has asked for this much cannot also keep every relay in range alive.
         if pull.is_dependent && !is_greedy {
             self.note_dependent(now, sender);

@@ -98,16 +98,31 @@ impl Decoder {
         self.end
     }
 
-    /// Returns how many more independent symbols complete the stream.
-    pub fn count_deficit(&self) -> usize {
-        let unknown_count = (self.next..self.end)
+    /// Returns the first symbol that the receiver needs, and how many more independent symbols complete
+    /// the stream from it. A receiver that joined late must also solve for the earlier symbols
+    /// that the repair combines.
+    pub fn find_deficit(&self) -> (u64, usize) {
+        let is_relevant = |equation: &&Equation| {
+            (self.next..self.end).any(|number| equation.coefficients[to_index(number)] != 0)
+        };
+        let start = self
+            .equations
+            .iter()
+            .filter(is_relevant)
+            .map(|equation| equation.pivot)
+            .fold(self.next, u64::min)
+            .max(self.end - MAX_SPAN);
+        let unknown_count = (start..self.end)
             .filter(|number| self.known[to_index(*number)].is_none())
             .count();
-        unknown_count.saturating_sub(
-            self.equations
-                .iter()
-                .filter(|equation| equation.pivot >= self.next)
-                .count(),
+        (
+            start,
+            unknown_count.saturating_sub(
+                self.equations
+                    .iter()
+                    .filter(|equation| equation.pivot >= start)
+                    .count(),
+            ),
         )
     }
 
@@ -262,7 +277,7 @@ mod tests {
                     }
                 }
                 let lost_count = batch.iter().filter(|(_, is_lost)| *is_lost).count();
-                prop_assert_eq!(decoder.count_deficit(), lost_count);
+                prop_assert_eq!(decoder.find_deficit().1, lost_count);
                 for seed in 0..lost_count as u8 + 2 {
                     let (span, data) = encoder.make_repair(start, seed);
                     decoder.add_symbol(span, seed, &data);
