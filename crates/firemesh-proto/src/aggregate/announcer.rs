@@ -13,7 +13,7 @@ use super::survey::Survey;
 use super::wire::announce::{Announce, append_tags};
 use crate::common::budget::Budget;
 
-const RELAY_INTERVAL: Duration = ms(300);
+const RELAY_INTERVAL: Duration = ms(230);
 /// For a relay that lacks something, and for a node without a relay.
 const NEEDY_INTERVAL: Duration = ms(50);
 /// A change of role is announced this many times, in different dwells.

@@ -29,6 +29,7 @@ const SPONSOR_RATE_HZ: f64 = 0.04;
 const SPONSOR_BURST: f64 = 3.5;
 /// A nominee waits this long for anything but a call for a relay, in case it is on its way.
 const NOMINATION_DELAY: Duration = ms(40);
+const ACTIVATION_SPAN: Duration = ms(130);
 const LAST_RESORT_DELAY: Duration = ms(1200);
 /// Time for a new relay to supply what its neighbours lack.
 const NEW_RELAY_PAUSE: Duration = ms(450);
@@ -57,6 +58,7 @@ pub struct Election {
     sponsor_budgets: BTreeMap<UnitId, Budget>,
     round_at: Monotonic,
     new_relay_at: Monotonic,
+    planned: Option<(Monotonic, Request)>,
     hold: Duration,
     retired_at: Option<Monotonic>,
     next_check_at: Monotonic,
@@ -108,6 +110,7 @@ impl Election {
     pub fn find_lack(
         &self,
         context: &Context,
+        peers: &Peers,
         survey: &Survey,
         sender: UnitId,
         announce: &Announce,
@@ -129,6 +132,8 @@ impl Election {
         }
         let is_lacking = |unit: &UnitId| {
             survey.fresh.contains(unit.to_index()) && !digest.live.contains(unit.to_index())
+// A rogue relay's own updates reach only those who still listen to it.
+&& !peers.is_shunned(context.time.now, *unit)
         };
         let mut known_units = self.needs.iter().filter_map(|need| {
             if let Lack::Unit(unit) = need.lack {
@@ -142,7 +147,8 @@ impl Election {
             let lacking = survey
                 .fresh
                 .difference(&digest.live)
-                .map(|index| UnitId(index as u16));
+                .map(|index| UnitId(index as u16))
+                .filter(is_lacking);
             lacking.max_by_key(|unit| {
                 context
                     .replica
@@ -167,8 +173,37 @@ impl Election {
             .then_some(Lack::SilentHead(sender))
     }
 
-    /// Returns whether this node should become a relay for the sender of a verified announce.
-    pub fn should_volunteer(
+    /// Takes a verified announce, and may decide to become a relay for its sender. It waits a moment
+    /// first, so that of several neighbours that decide so at once, only the first does.
+    pub fn consider_request(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        survey: &Survey,
+        request: Request,
+    ) {
+        if self.planned.is_none() && self.should_volunteer(context, peers, survey, request) {
+            let is_successor = request.is_nominated && request.lack == Lack::Relay;
+            let span = if is_successor || context.is_electing() {
+                ACTIVATION_SPAN / 4
+            } else {
+                ACTIVATION_SPAN
+            };
+            self.planned = Some((
+                context.time.now + span.mul_f64(context.replica.rng.random()),
+                request,
+            ));
+        }
+    }
+
+    /// Returns the request for which the node should become a relay now.
+    pub fn take_due_request(&mut self, context: &mut Context) -> Option<Request> {
+        self.planned
+            .take_if(|(due, _)| context.is_due(*due))
+            .map(|(_, request)| request)
+    }
+
+    fn should_volunteer(
         &mut self,
         context: &mut Context,
         peers: &Peers,
@@ -299,6 +334,8 @@ impl Election {
     /// A new relay may meet the needs, so the rounds fall back. It counts against its sponsor.
     pub fn note_new_relay(&mut self, now: Monotonic, sponsor: Option<UnitId>) {
         self.new_relay_at = now;
+        // A caller that still hears no relay calls again.
+        self.planned = None;
         self.needs.iter_mut().for_each(|need| {
             need.round_index = need.round_index.min(CREW_DELAY_ROUND_COUNT + 2) / 2
         });

@@ -207,7 +207,7 @@ impl AggregateNode {
                 || self.hold_back.needs_digest(&self.context, sender)
                 || self
                     .election
-                    .find_lack(&self.context, &self.survey, sender, announce)
+                    .find_lack(&self.context, &self.peers, &self.survey, sender, announce)
                     .is_some())
     }
 
@@ -220,7 +220,7 @@ impl AggregateNode {
         let (now, context) = (self.context.time.now, &mut self.context);
         let lack = self
             .election
-            .find_lack(context, &self.survey, sender, &announce)
+            .find_lack(context, &self.peers, &self.survey, sender, &announce)
             .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
         self.hold_back.compare_digest(context, sender, &announce);
         self.introduction.check_digest(context, &announce.digest);
@@ -270,13 +270,10 @@ impl AggregateNode {
             .directory
             .get_proof(context.replica.get_own_key())
             .is_none()
-            && request.is_some_and(|request| {
-                self.election
-                    .should_volunteer(context, &self.peers, &self.survey, request)
-            })
+            && let Some(request) = request
         {
-            tracing::debug!(%sender, ?lack, "volunteer");
-            self.become_relay(Some(sender));
+            self.election
+                .consider_request(context, &self.peers, &self.survey, request);
         }
     }
 
@@ -480,6 +477,17 @@ impl AggregateNode {
         }) {
             tracing::debug!("retire");
             self.relay = None;
+        }
+        if let Some(Request {
+            sender,
+            lack,
+            is_nominated,
+            ..
+        }) = self.election.take_due_request(&mut self.context)
+            && self.relay.is_none()
+        {
+            tracing::debug!(%sender, ?lack, is_nominated, "volunteer");
+            self.become_relay(Some(sender));
         }
         let own_turn = self
             .relay

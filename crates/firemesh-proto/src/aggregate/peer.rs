@@ -49,6 +49,8 @@ pub struct Peer {
     /// Moving averages over the relay's frames, heard or not.
     pub frame_interval_ms: f64,
     pub loss: f64,
+    /// The share of its recent frames that carried a symbol.
+    pub symbol_share: f64,
     /// The node asks this relay for repair until then, even if it does not follow it.
     pub subscribed_until: Monotonic,
     /// When this relay last supplied bundles that no other did, newest last.
@@ -91,6 +93,7 @@ impl Peer {
             idle_at_activity: Duration::ZERO,
             frame_interval_ms: 0.0,
             loss: super::schedule::DESIGN_LOSS,
+            symbol_share: 1.0,
             subscribed_until: now,
             exclusive_at: [None; 2],
             pull: PullState::default(),
@@ -207,6 +210,8 @@ impl Peer {
         if self.signed_at != Some(now) {
             self.unsigned_at = Some(now);
         }
+        self.symbol_share +=
+            (f64::from(u8::from(frame.symbol.is_some())) - self.symbol_share) * 0.08;
         *last_index = self.anchor.index;
         bytes.clone_into(last_bytes);
         let decoder = self.decoder.get_or_insert_with(|| {

@@ -23,6 +23,7 @@ const CONGESTION_ALLOWANCE: Duration = ms(400);
 const BLACKOUT_SPAN: Duration = ms(550);
 /// A node that is catching up cannot tell what a relay has sent.
 const AUDIT_START: Duration = ms(3000);
+const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const BUSY_SPAN: Duration = ms(450);
 const MIN_SHUN_DURATION: Duration = ms(4000);
 const MAX_SHUN_DURATION: Duration = ms(60_000);
@@ -193,9 +194,11 @@ impl Peers {
 
     /// Returns whether the relay has had more to send than airtime for a while.
     pub fn is_busy(&self, peer: &Peer) -> bool {
-        peer.state.is_congested
-            || peer.state.is_answering
-            || self.activity - peer.idle_at_activity > BUSY_SPAN
+        // A relay that only says so, and sends little, is not.
+        peer.symbol_share > MIN_BUSY_SYMBOL_SHARE
+            && (peer.state.is_congested
+                || peer.state.is_answering
+                || self.activity - peer.idle_at_activity > BUSY_SPAN)
     }
 
     /// Returns whether most relays in range are busy, and two at least, since one alone may lie.
@@ -242,7 +245,14 @@ impl Peers {
                 MIN_SHUN_DURATION
             };
         }
-        (shun.until, shun.is_firm) = (now + shun.duration, is_firm);
+        (shun.until, shun.is_firm) = (
+            now + shun.duration.max(if is_firm {
+                MAX_SHUN_DURATION / 2
+            } else {
+                Duration::ZERO
+            }),
+            is_firm,
+        );
     }
 
     pub fn is_shunned(&self, now: Monotonic, unit: UnitId) -> bool {

@@ -309,8 +309,11 @@ impl Relay {
         );
         let is_backlogged = self.forwarding.is_backlogged();
         // Bulk answers by many relays need their airtime before any backlog shows it.
-        let needs_airtime =
-            is_backlogged || context.is_electing() || peers.is_congested() && schedule.cadence > 1;
+        let needs_airtime = is_backlogged
+            || context.is_mesh_new
+                && self.is_answering(context)
+                && context.get_listening_time() < ms(3500)
+            || peers.is_congested() && schedule.cadence > 1;
         if needs_airtime {
             self.cadence_held_until = now + CADENCE_HOLD;
         }

@@ -149,7 +149,7 @@ prop_compose! {
         poll in option::of((NOW_MS - 1000..NOW_MS + 1000, generate_units(), generate_units())),
     ) -> StreamFrame<'static> {
         let poll = poll.map(|(time_ms, missing, joined)| Poll { time_ms, missing, joined });
-        StreamFrame { index, token, previous_check, symbol_count, is_idle, poll, symbol: None }
+        StreamFrame { index, token, previous_check, symbol_count, is_idle, ends_signing: index % 2 == 0, poll, symbol: None }
     }
 }
 
