@@ -15,7 +15,7 @@ NEVER_MS = 1 << 62
 
 
 class Intervals:
-    """Closed intervals of time. They are added in order, and the last may have no end."""
+    """Half-open intervals of time, so that each change takes effect at its own millisecond."""
 
     def __init__(self) -> None:
         self.bounds_ms: list[list[int]] = []
@@ -28,10 +28,10 @@ class Intervals:
             self.bounds_ms[-1][1] = min(self.bounds_ms[-1][1], time_ms)
 
     def covers(self, start_ms: int, end_ms: int) -> bool:
-        return any(first <= start_ms and end_ms <= last for first, last in self.bounds_ms)
+        return any(first <= start_ms and end_ms < last for first, last in self.bounds_ms)
 
     def overlaps(self, start_ms: int, end_ms: int) -> bool:
-        return any(first <= end_ms and start_ms <= last for first, last in self.bounds_ms)
+        return any(first <= end_ms and start_ms < last for first, last in self.bounds_ms)
 
 
 @dataclass
