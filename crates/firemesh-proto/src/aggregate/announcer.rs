@@ -251,10 +251,7 @@ impl Announcer {
             }
             // A relay that is merely busy needs the airtime more.
             Some(since)
-                if now - since > UNANSWERED_DELAY
-                    && inputs.peers.heard.values().any(|peer| {
-                        inputs.peers.is_audible(now, peer) && inputs.peers.is_busy(peer)
-                    }) =>
+                if now - since > UNANSWERED_DELAY && hears_busy_relay(now, inputs.peers) =>
             {
                 (NEEDY_INTERVAL * 4).mul_f64(1.0 + self.count_rivals(now).min(30.0))
             }
@@ -276,12 +273,7 @@ impl Announcer {
                 // Each further relay in range makes it less likely that only a non-relay holds the units.
                 let relay_count = inputs.peers.iter_working(now).count().max(1) as f64;
                 let urgency = match is_withheld(now, inputs.peers) {
-                    _ if inputs.peers.heard.values().any(|peer| {
-                        inputs.peers.is_busy(peer) && inputs.peers.is_audible(now, peer)
-                    }) =>
-                    {
-                        2.0 * relay_count
-                    }
+                    _ if hears_busy_relay(now, inputs.peers) => 2.0 * relay_count,
                     true => 0.4,
                     false => relay_count / 2.0,
                 };
@@ -308,6 +300,7 @@ impl Announcer {
             // The neighbours of a node that nobody answers may be flooded without its noticing.
             inputs.survey.is_flooded && (inputs.needs_relay || inputs.survey.is_missing_units)
                 || self.is_unanswered(now)
+                    && !hears_busy_relay(now, inputs.peers)
                     && self
                         .needy_since
                         .is_some_and(|since| now - since < ISOLATION_DELAY)
@@ -336,6 +329,10 @@ impl Announcer {
         const HALF_LIFE_S: f64 = 0.15;
         self.rival_count * 0.5f64.powf((now - self.rival_counted_at).as_secs_f64() / HALF_LIFE_S)
     }
+}
+
+fn hears_busy_relay(now: Monotonic, peers: &Peers) -> bool {
+    (peers.heard.values()).any(|peer| peers.is_audible(now, peer) && peers.is_busy(peer))
 }
 
 fn draw_jitter(context: &mut Context) -> f64 {

@@ -398,8 +398,10 @@ impl Origin {
         let is_delivering =
             now - peer.supplied_at < DELIVERY_SPAN || context.replica.picture.is_holding_back();
         let is_busy = peers.is_busy(peer);
+        let start_extension = context.schedule.start_extension;
+        let is_starting = context.get_listening_time() < START_SPAN + start_extension;
         let allowance = match (has_receipt && is_delivering, is_busy && is_delivering) {
-            _ if context.get_listening_time() < START_SPAN => RECEIPT_ALLOWANCE * 2,
+            _ if is_starting => RECEIPT_ALLOWANCE * 2,
             (true, _) => RECEIPT_ALLOWANCE,
             (false, true) => BUSY_ALLOWANCE,
             (false, false) => Duration::ZERO,
@@ -413,7 +415,9 @@ impl Origin {
             peers.shun(now, primary, false);
         } else if waited
             > REJOIN_DELAY
-                + if is_busy {
+                + if is_busy && is_starting {
+                    BUSY_ALLOWANCE + start_extension / 4
+                } else if is_busy {
                     BUSY_ALLOWANCE
                 } else {
                     Duration::ZERO

@@ -14,6 +14,13 @@ const UPLINK_BYTES: f64 = 60.0;
 /// The share of the airtime up to which every fix is signed, and the most that uplinks may take.
 const EVERY_SLOT_SHARE: f64 = 0.2;
 const MAX_UPLINK_SHARE: f64 = 0.34;
+/// Streams grow with the fleet too, which leaves less for uplinks.
+const LARGE_FLEET_UPLINK_SHARE: f64 = 0.27;
+/// The start-up timeouts allow for the explicit forms of a fleet whose uplinks take this long.
+const USUAL_FLEET_UPLINK_MS: f64 = 150.0;
+/// The extra start-up time per millisecond beyond that: 4 s for 1200 units at 2.5 Mbit/s.
+const START_EXTENSION_FACTOR: f64 = 28.0;
+const MAX_START_EXTENSION_MS: f64 = 8000.0;
 const MAX_PERIOD_MS: u32 = 2000;
 const MAX_CADENCE: u8 = 4;
 /// Time for about six rounds of polls.
@@ -29,6 +36,8 @@ pub struct Schedule {
     pub has_spare_airtime: bool,
     /// How long a bundle waits at a non-relay for others to share its signature check.
     pub batch_delay: Duration,
+    /// How much longer than usual the relays need to stream every unit's explicit form.
+    pub start_extension: Duration,
     /// The rest are in milliseconds from the start of a slot.
     pub stagger_ms: i64,
     pub first_poll_ms: i64,
@@ -54,10 +63,10 @@ impl Schedule {
             |signer_count: f64| signer_count * uplink_ms / (1.0 - DESIGN_LOSS) / f64::from(slot_ms);
         let fits = |cadence: &u8| {
             get_share(unit_count / f64::from(*cadence))
-                <= if *cadence == 1 {
-                    EVERY_SLOT_SHARE
-                } else {
-                    MAX_UPLINK_SHARE
+                <= match *cadence {
+                    1 => EVERY_SLOT_SHARE,
+                    2 => MAX_UPLINK_SHARE,
+                    _ => LARGE_FLEET_UPLINK_SHARE,
                 }
         };
         let cadence = fixed_cadence
@@ -77,6 +86,10 @@ impl Schedule {
                 .unwrap_or(cadence.max((MAX_PERIOD_MS / slot_ms).min(MAX_CADENCE.into()) as u8)),
             has_spare_airtime,
             batch_delay: Duration::from_millis((first_round_ms * 2.0).min(250.0) as u64),
+            start_extension: Duration::from_millis(
+                ((unit_count * uplink_ms - USUAL_FLEET_UPLINK_MS) * START_EXTENSION_FACTOR)
+                    .clamp(0.0, MAX_START_EXTENSION_MS) as u64,
+            ),
             stagger_ms: (first_round_ms * 0.7) as i64 + 2 * i64::from(radio.dwell_ms),
             first_poll_ms: (first_round_ms * 0.7) as i64 + 3 * i64::from(radio.dwell_ms),
             close_ms: (first_round_ms / (1.0 - DESIGN_LOSS) + RETRY_MS) as i64,

@@ -19,7 +19,10 @@ use crate::common::drops::DropReason;
 
 /// An uplink that arrives after its slot has closed waits this long for others.
 const LATE_BATCH_DELAY: Duration = ms(50);
-
+/// From this cadence on, slots close later and late batches are spaced, to make fewer bundles.
+const SCARCE_AIRTIME_CADENCE: u8 = 3;
+const CLOSE_EXTENSION: Duration = ms(100);
+const MIN_LATE_BATCH_INTERVAL: Duration = ms(250);
 /// A follower is dropped this long after its signature was due. It joins again by itself.
 const FOLLOWER_TIMEOUT: Duration = ms(900);
 const JOIN_ACKNOWLEDGEMENT_COUNT: u8 = 4;
@@ -43,6 +46,7 @@ pub struct Collector {
     own_shared_slot: Slot,
     /// The slot and the arrival time of the oldest pending update.
     opened: Option<(Slot, Monotonic)>,
+    closed_at: Monotonic,
     joined_at: Monotonic,
     /// Checked updates, waiting to be summed, and whether each is local.
     verified: Vec<(VerifiedBundle, bool)>,
@@ -193,17 +197,23 @@ impl Collector {
         let Some((slot, opened_at)) = self.opened else {
             return;
         };
+        // A long cadence means scarce airtime, and every relay repeats each bundle's signature.
+        let (extension, min_interval) = if self.turn.cadence >= SCARCE_AIRTIME_CADENCE {
+            (CLOSE_EXTENSION, MIN_LATE_BATCH_INTERVAL)
+        } else {
+            (Duration::ZERO, Duration::ZERO)
+        };
         let close_ms = context
             .replica
             .get_incident()
             .to_start_ms(slot.min(context.time.slot))
             + context.schedule.close_ms
-            + self.poll_delay.as_millis() as i64;
+            + (self.poll_delay + extension).as_millis() as i64;
         let opened_ms = context.time.unix_ms - (now - opened_at).as_millis() as i64;
         let close_at = if opened_ms < close_ms {
             context.time.to_monotonic(close_ms)
         } else {
-            opened_at + LATE_BATCH_DELAY + self.poll_delay
+            (opened_at + LATE_BATCH_DELAY + self.poll_delay).max(self.closed_at + min_interval)
         };
         // Nodes that have not joined yet are not known to be missing.
         let is_complete =
@@ -211,7 +221,7 @@ impl Collector {
         if !context.is_due(close_at) && !is_complete {
             return;
         }
-        self.opened = None;
+        (self.opened, self.closed_at) = (None, now);
         let is_alone = self.pending.is_empty();
         for (bundle, source) in self.pending.drain(..) {
             intake.add_bundle(context, bundle, source);

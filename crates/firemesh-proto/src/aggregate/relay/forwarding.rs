@@ -17,7 +17,7 @@ use crate::common::budget::Budget;
 /// Bundles from this many hops or fewer are never held back.
 const NEAR_HOP_COUNT: u8 = 4;
 /// Encoded this far ahead, so that the order can follow what arrives meanwhile.
-const LANE_BYTES: usize = 2000;
+const LANE_BYTES: usize = 800;
 const MAX_QUEUE_LENGTH: usize = 1024;
 /// A queue delay that stays above the target for a whole interval means overload, as in CoDel.
 /// Bursts do not count, and a flooder adds only its own share of the round robin.

@@ -37,6 +37,12 @@ const MAX_OFFER_COUNT: usize = 24;
 const COLD_START_SPAN: Duration = ms(5000);
 const MAX_BULK_BACKLOG_BYTES: usize = 4000;
 const MAX_BULK_SECONDS: f64 = 5.0;
+/// Fleets with a shorter cadence have the airtime for uneven phases.
+const MIN_BALANCED_CADENCE: u8 = 3;
+const BALANCE_INTERVAL: Duration = ms(4000);
+const ELECTION_BALANCE_INTERVAL: Duration = ms(300);
+/// A relay moves to a phase with this many fewer signers. Each move costs one extra uplink per follower.
+const MIN_IMBALANCE: u32 = 60;
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -53,6 +59,7 @@ pub struct Relay {
     dependent_heard_at: Option<Monotonic>,
     retiring_since: Option<Monotonic>,
     cadence_changed_at: Monotonic,
+    next_balance_at: Monotonic,
     cadence_held_until: Monotonic,
     has_state_changed: bool,
 }
@@ -92,6 +99,7 @@ impl Relay {
             dependent_heard_at: None,
             retiring_since: None,
             cadence_changed_at: context.time.now,
+            next_balance_at: context.time.now,
             cadence_held_until: context.time.now,
             has_state_changed: true,
         }
@@ -110,7 +118,7 @@ impl Relay {
         self.answers.is_busy(context.time.now)
             || context.is_mesh_new
                 && context.schedule.cadence > 1
-                && context.get_listening_time() < COLD_START_SPAN
+                && context.get_listening_time() < COLD_START_SPAN + context.schedule.start_extension
     }
 
     pub fn has_dependents(&self, context: &Context) -> bool {
@@ -336,8 +344,30 @@ impl Relay {
         }
     }
 
+    /// Relays that start together choose their phases before they know each other's followers.
+    fn balance_phase(&mut self, context: &mut Context, peers: &Peers) {
+        let (now, turn) = (context.time.now, self.collector.get_turn());
+        if context.schedule.cadence < MIN_BALANCED_CADENCE || now < self.next_balance_at {
+            return;
+        }
+        self.next_balance_at = context.draw_time(if context.is_electing() {
+            ELECTION_BALANCE_INTERVAL
+        } else {
+            BALANCE_INTERVAL
+        });
+        let best_turn = choose_turn(context, peers, turn.cadence);
+        if count_signers(now, peers, turn) > count_signers(now, peers, best_turn) + MIN_IMBALANCE
+            && !peers.is_congested()
+        {
+            tracing::debug!(best_turn.phase, "rebalance");
+            self.collector.set_turn(best_turn);
+            self.has_state_changed = true;
+        }
+    }
+
     pub fn poll(&mut self, context: &mut Context, peers: &Peers) {
         self.adjust_cadence(context, peers);
+        self.balance_phase(context, peers);
         if let Some(queue_delay) = self.transmitter.take_queue_delay(context) {
             self.forwarding.note_queue_delay(context, queue_delay);
             self.collector.note_queue_delay(queue_delay);
@@ -357,27 +387,23 @@ impl Relay {
 
 /// Takes the phase in which the relays in range have the fewest followers.
 fn choose_turn(context: &mut Context, peers: &Peers, cadence: u8) -> Turn {
+    let first_phase = context.replica.rng.random_range(0..cadence);
+    (0..cadence)
+        .map(|offset| Turn {
+            cadence,
+            phase: (first_phase + offset) % cadence,
+        })
+        .min_by_key(|turn| count_signers(context.time.now, peers, *turn))
+        .unwrap_or_default()
+}
+
+/// Counts the followers of the relays in range that use `turn`.
+fn count_signers(now: Monotonic, peers: &Peers, turn: Turn) -> u32 {
     /// A relay that has just started will have about this many.
     const MIN_FOLLOWER_COUNT: u32 = 20;
-    let count_followers = |phase: &u8| -> u32 {
-        let states = peers
-            .iter_usable(context.time.now)
-            .map(|(_, peer)| &peer.state)
-            .filter(|state| {
-                state.turn
-                    == Turn {
-                        cadence,
-                        phase: *phase,
-                    }
-            });
-        states
-            .map(|state| u32::from(state.follower_count).max(MIN_FOLLOWER_COUNT))
-            .sum()
-    };
-    let first_phase = context.replica.rng.random_range(0..cadence);
-    let phase = (0..cadence)
-        .map(|offset| (first_phase + offset) % cadence)
-        .min_by_key(count_followers)
-        .unwrap_or(0);
-    Turn { cadence, phase }
+    peers
+        .iter_usable(now)
+        .filter(|(_, peer)| peer.state.turn == turn)
+        .map(|(_, peer)| u32::from(peer.state.follower_count).max(MIN_FOLLOWER_COUNT))
+        .sum()
 }

@@ -31,10 +31,8 @@ const PAUSE_FRAME_COUNT: u32 = 4;
 const MAX_UNREQUESTED_SPAN: u64 = 20;
 /// Smaller symbols waste airtime on headers, and larger ones on the repair of short symbols.
 const USUAL_SYMBOL_BYTES: usize = 240;
-/// On a busy channel a frame waits in proportion to its length.
-const MAX_SYMBOL_BYTES: usize = 600;
-/// A backlog is spread over about this many symbols.
-const BACKLOG_SYMBOL_COUNT: usize = 8;
+/// On a faster radio, a symbol takes this long instead.
+const SYMBOL_AIRTIME_S: f64 = 0.00075;
 /// The share of the channel for one relay's bulk lane, before coding.
 const BULK_SHARE: f64 = 0.011;
 const BUSY_REPAIR_SHARE: f64 = 0.9;
@@ -279,9 +277,9 @@ impl Transmitter {
         let backlog = fragmenter.count_bytes(Lane::Live) + fragmenter.count_bytes(Lane::Answer);
         let usual_length = USUAL_SYMBOL_BYTES
             + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
-        let length = (backlog / BACKLOG_SYMBOL_COUNT)
-            .max(usual_length)
-            .min(MAX_SYMBOL_BYTES.max(usual_length))
+        // The length ignores the backlog, because repair is padded to the longest symbol in its span.
+        let length = usual_length
+            .max((get_byte_rate(context, 1.0) * SYMBOL_AIRTIME_S) as usize)
             .min(max_length);
         let mut symbol = Vec::new();
         fragmenter.fill_symbol(Lane::Live, &mut symbol, length);
