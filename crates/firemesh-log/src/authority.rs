@@ -16,7 +16,7 @@ use crate::incident::Signed;
 use crate::record::RecordData;
 use crate::{
     Certificate, DecodeError, HopKeyChunk, Identity, Incident, MAX_CALLSIGN_BYTES,
-    MAX_PERIMETER_BYTES, Record, Roster, aggsig,
+    MAX_PERIMETER_BYTES, MAX_PREVIOUS_HOP_KEY_COUNT, Record, Roster, ScheduledHopKey, aggsig,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,8 +54,8 @@ pub struct Authority {
     /// Indexed by unit and then by key epoch.
     certificates: Vec<Vec<Arc<Certificate>>>,
     records: Vec<Record>,
-    hop_key: HopKey,
-    hop_key_epoch: u32,
+    hop_key: ScheduledHopKey,
+    previous_hop_keys: Vec<ScheduledHopKey>,
     units_by_callsign: HashMap<String, UnitId>,
     /// Every X and Y ever certified. Two keys that share either one allow forgery.
     units_by_key_component: HashMap<Vec<u8>, UnitId>,
@@ -72,8 +72,12 @@ impl Authority {
             signing_key,
             certificates: Vec::new(),
             records: Vec::new(),
-            hop_key: HopKey(blake3::derive_key("firemesh v1 first hop key", seed)),
-            hop_key_epoch: 0,
+            hop_key: ScheduledHopKey {
+                epoch: 0,
+                key: HopKey(blake3::derive_key("firemesh v1 first hop key", seed)),
+                activation_ms: 0,
+            },
+            previous_hop_keys: Vec::new(),
             units_by_callsign: HashMap::new(),
             units_by_key_component: HashMap::new(),
         }
@@ -202,7 +206,7 @@ impl Authority {
         FORMAT.encode(&AuthorityData {
             seed: self.seed,
             hop_key: self.hop_key,
-            hop_key_epoch: self.hop_key_epoch,
+            previous_hop_keys: self.previous_hop_keys.clone(),
             roster: self.build_roster().encode(),
         })
     }
@@ -213,7 +217,7 @@ impl Authority {
         let mut authority = Self {
             records: roster.records,
             hop_key: data.hop_key,
-            hop_key_epoch: data.hop_key_epoch,
+            previous_hop_keys: data.previous_hop_keys,
             ..Self::new(&data.seed, roster.incident.slot_ms)
         };
         if authority.incident != roster.incident {
@@ -294,8 +298,10 @@ impl Authority {
         Ok(Identity {
             incident: self.incident.clone(),
             certificate,
-            hop_key: self.hop_key,
-            hop_key_epoch: self.hop_key_epoch,
+            hop_key: self.hop_key.key,
+            hop_key_epoch: self.hop_key.epoch,
+            hop_key_activation_ms: self.hop_key.activation_ms,
+            previous_hop_keys: self.previous_hop_keys.clone(),
             fallback_hop_key: HopKey(blake3::derive_key(
                 "firemesh v1 fallback hop key",
                 &self.seed,
@@ -319,7 +325,7 @@ impl Authority {
     }
 
     fn replace_hop_key(&mut self, activation_ms: UnixMs, seed: &[u8; 32]) -> Vec<Record> {
-        let epoch = self.hop_key_epoch + 1;
+        let epoch = self.hop_key.epoch + 1;
         let material = serialize(&(self.seed, seed, epoch));
         let hop_key = HopKey(blake3::derive_key("firemesh v1 hop key", &material));
         let ephemeral_secret = blake3::derive_key("firemesh v1 hop key wrap", &material).into();
@@ -338,12 +344,19 @@ impl Authority {
             .map(|data| RecordData::HopKey(Box::new(self.sign(Domain::HopKeyChunk, data))))
             .map(|data| self.to_record(data))
             .collect();
+        self.previous_hop_keys.push(self.hop_key);
+        if self.previous_hop_keys.len() > MAX_PREVIOUS_HOP_KEY_COUNT {
+            self.previous_hop_keys.remove(0);
+        }
+        self.hop_key = ScheduledHopKey {
+            epoch,
+            key: hop_key,
+            activation_ms,
+        };
         // The previous key stays in the roster, because it is in use until `activation_ms`.
         self.records
             .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch + 1 < epoch));
         self.records.extend(chunks.iter().cloned());
-        self.hop_key = hop_key;
-        self.hop_key_epoch = epoch;
         chunks
     }
 
@@ -386,14 +399,14 @@ impl ProvenKeys {
 const FORMAT: FileFormat = FileFormat {
     name: "authority file",
     magic: *b"FMAU",
-    version: 1,
+    version: 2,
 };
 
 #[derive(Serialize, Deserialize)]
 struct AuthorityData {
     seed: [u8; 32],
-    hop_key: HopKey,
-    hop_key_epoch: u32,
+    hop_key: ScheduledHopKey,
+    previous_hop_keys: Vec<ScheduledHopKey>,
     #[serde(with = "serde_bytes")]
     roster: Vec<u8>,
 }

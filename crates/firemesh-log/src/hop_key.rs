@@ -10,6 +10,17 @@ use crate::incident::Signed;
 
 pub const UNITS_PER_HOP_KEY_CHUNK: usize = 16;
 
+/// An identity holds this many keys before the newest, any of which may still be in use.
+pub const MAX_PREVIOUS_HOP_KEY_COUNT: usize = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduledHopKey {
+    pub epoch: u32,
+    pub key: HopKey,
+    /// When radios change to this key.
+    pub activation_ms: UnixMs,
+}
+
 /// One hop key for [`UNITS_PER_HOP_KEY_CHUNK`] consecutive units. It fits in one frame.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HopKeyChunk {

@@ -4,14 +4,16 @@ use std::fmt;
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use firemesh_types::HopKey;
+use firemesh_types::{HopKey, UnixMs};
 use serde::{Deserialize, Serialize};
 use x25519_dalek::StaticSecret;
 
 use crate::certificate::{CertificateData, PublicKeys};
 use crate::format::{Domain, FileFormat, truncate_hash};
 use crate::incident::Signed;
-use crate::{Certificate, DecodeError, HashedUpdate, HopKeyChunk, Incident, Seal, aggsig};
+use crate::{
+    Certificate, DecodeError, HashedUpdate, HopKeyChunk, Incident, ScheduledHopKey, Seal, aggsig,
+};
 
 pub struct Identity {
     pub incident: Incident,
@@ -19,6 +21,9 @@ pub struct Identity {
     /// The newest hop key when this identity was issued.
     pub hop_key: HopKey,
     pub hop_key_epoch: u32,
+    pub hop_key_activation_ms: UnixMs,
+    /// Oldest first. One of them is in use until `hop_key_activation_ms`.
+    pub previous_hop_keys: Vec<ScheduledHopKey>,
     /// Never changes, so a unit that missed a new hop key can still ask for it.
     pub fallback_hop_key: HopKey,
     pub(crate) secrets: Secrets,
@@ -46,6 +51,8 @@ impl Identity {
             certificate: self.certificate.to_signed(),
             hop_key: self.hop_key,
             hop_key_epoch: self.hop_key_epoch,
+            hop_key_activation_ms: self.hop_key_activation_ms,
+            previous_hop_keys: self.previous_hop_keys.clone(),
             fallback_hop_key: self.fallback_hop_key,
             seed: self.secrets.seed,
         })
@@ -62,9 +69,23 @@ impl Identity {
             incident: data.incident,
             hop_key: data.hop_key,
             hop_key_epoch: data.hop_key_epoch,
+            hop_key_activation_ms: data.hop_key_activation_ms,
+            previous_hop_keys: data.previous_hop_keys,
             fallback_hop_key: data.fallback_hop_key,
             secrets,
         })
+    }
+
+    /// Returns the hop keys by increasing epoch. There is one at least.
+    pub fn iter_hop_keys(&self) -> impl Iterator<Item = ScheduledHopKey> {
+        self.previous_hop_keys
+            .iter()
+            .copied()
+            .chain([ScheduledHopKey {
+                epoch: self.hop_key_epoch,
+                key: self.hop_key,
+                activation_ms: self.hop_key_activation_ms,
+            }])
     }
 
     pub fn sign_frame(&self, message: &[u8]) -> [u8; 64] {
@@ -113,6 +134,7 @@ impl Clone for Identity {
             incident: self.incident.clone(),
             certificate: self.certificate.clone(),
             secrets: Secrets::from_seed(&self.secrets.seed),
+            previous_hop_keys: self.previous_hop_keys.clone(),
             ..*self
         }
     }
@@ -166,7 +188,7 @@ impl Secrets {
 const FORMAT: FileFormat = FileFormat {
     name: "identity file",
     magic: *b"FMID",
-    version: 1,
+    version: 2,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -175,6 +197,8 @@ struct IdentityData {
     certificate: Signed<CertificateData>,
     hop_key: HopKey,
     hop_key_epoch: u32,
+    hop_key_activation_ms: UnixMs,
+    previous_hop_keys: Vec<ScheduledHopKey>,
     fallback_hop_key: HopKey,
     seed: [u8; 32],
 }

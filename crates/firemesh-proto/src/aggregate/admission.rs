@@ -1,9 +1,11 @@
 //! Admits received frames. The checks run in order of cost, so junk never reaches a signature
 //! check except through a small budget. No tag or token ever authorises showing or marking.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, RadioProfile, UnitId};
+use firemesh_types::{Monotonic, RadioProfile};
+use rand::Rng;
 
 use super::context::ms;
 use super::node::AggregateNode;
@@ -13,6 +15,7 @@ use super::wire::header::{FrameKind, Header, has_valid_tag};
 use super::wire::pull::Pull;
 use super::wire::stream_frame::StreamFrame;
 use super::wire::uplink::Uplink;
+use super::work_stamp::is_valid_stamp;
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 use crate::common::records::compute_record_id;
@@ -23,12 +26,19 @@ const MAX_UPLINK_AGE_MS: i64 = 2000;
 const FLOOD_MEMORY: Duration = ms(2000);
 /// Shorter than any certificate or hop key chunk.
 const MIN_RECORD_BYTES: usize = 100;
+/// A work stamp or a pairwise tag.
+const RECORD_SUFFIX_BYTES: usize = 4;
+const MAX_STAMPED_ID_COUNT: usize = 256;
 
 /// Budgets for signature checks that nothing cheaper has justified, in checks per second.
 pub struct Admission {
     untagged_announces: Budget,
     tagged_announces: Budget,
     records: Budget,
+    /// For records with a work stamp, and for answers to this node's key requests.
+    preferred_records: Budget,
+    /// A stamp buys one check.
+    stamped_ids: VecDeque<u64>,
     /// More frames than the channel can carry mean a flood.
     frames: Budget,
     flooded_at: Option<Monotonic>,
@@ -44,6 +54,8 @@ impl Admission {
             untagged_announces: Budget::new(100.0, 100.0),
             tagged_announces: Budget::new(200.0, 50.0),
             records: Budget::new(60.0, 60.0),
+            preferred_records: Budget::new(30.0, 30.0),
+            stamped_ids: VecDeque::new(),
             frames: Budget::new(frame_rate * 0.75, frame_rate * 0.25),
             flooded_at: None,
             announce_times_ms: Vec::new(),
@@ -67,7 +79,7 @@ impl AggregateNode {
             self.peers.note_activity(now);
         }
         if header.kind == FrameKind::Record {
-            return self.admit_record(body);
+            return self.admit_record(&header, frame, body);
         }
         if self
             .context
@@ -91,7 +103,8 @@ impl AggregateNode {
             FrameKind::Announce => self.admit_announce(&header, frame),
             FrameKind::Pull => self.admit_pull(&header, frame, body),
             FrameKind::Record | FrameKind::KeyRequest => {
-                self.admit_key_request(header.sender, body)
+                self.key_recovery
+                    .handle_request(&mut self.context, header.sender, body)
             }
         }
     }
@@ -158,6 +171,10 @@ impl AggregateNode {
             .ok_or(DropReason::UnknownSender)?;
         let (index, token) = StreamFrame::peek_token(body).ok_or(DropReason::Malformed)?;
         peer.admit_token(time.now, self.context.radio.dwell_ms, index, token)?;
+        self.context
+            .replica
+            .hop_schedule
+            .count_authenticated_frame();
         // The token is new, so each of the relay's frames costs one signature check at most.
         let certificate = self
             .context
@@ -279,42 +296,71 @@ impl AggregateNode {
             return Err(DropReason::Stale);
         }
         self.admission.announce_times_ms[sender.to_index()] = envelope.time_ms;
+        self.context
+            .replica
+            .hop_schedule
+            .count_authenticated_frame();
         self.has_work = true;
         self.handle_announce(sender, announce, envelope.has_tags());
         Ok(())
     }
 
-    fn admit_record(&mut self, body: &[u8]) -> Result<(), DropReason> {
-        let context = &mut self.context;
-        if body.len() < MIN_RECORD_BYTES {
+    fn admit_record(
+        &mut self,
+        header: &Header,
+        frame: &[u8],
+        body: &[u8],
+    ) -> Result<(), DropReason> {
+        let (time, context, admission) =
+            (self.context.time, &mut self.context, &mut self.admission);
+        let [has_stamp, has_tag, ..] = header.flags;
+        let (record, suffix) = (body.split_last_chunk::<RECORD_SUFFIX_BYTES>())
+            .filter(|_| has_stamp || has_tag)
+            .map_or((body, 0), |(record, suffix)| {
+                (record, u32::from_be_bytes(*suffix))
+            });
+        if record.len() < MIN_RECORD_BYTES {
             return Err(DropReason::Malformed);
         }
-        if context
-            .replica
-            .records
-            .get(compute_record_id(body))
-            .is_some()
-        {
+        let id = compute_record_id(record);
+        if context.replica.records.get(id).is_some() {
+            self.key_recovery.note_answer(time.now, id);
             return Err(DropReason::Duplicate);
         }
-        if !self.admission.records.try_spend(context.time.now, 1.0) {
-            return Err(DropReason::OverBudget);
-        }
-        context
+        let is_stamped = has_stamp
+            && is_valid_stamp(id, time.unix_ms, suffix)
+            && !admission.stamped_ids.contains(&id);
+        let is_answer = has_tag
+            && self.key_recovery.has_asked(header.sender)
+            && (context.get_receive_key(header.sender))
+                .is_some_and(|key| has_valid_tag(frame, &key, 0));
+        let budget =
+            if (is_stamped || is_answer) && admission.preferred_records.has_balance(time.now) {
+                admission.stamped_ids.truncate(MAX_STAMPED_ID_COUNT - 1);
+                admission.stamped_ids.push_front(id);
+                &mut admission.preferred_records
+            } else {
+                // Each receiver checks its own random sample, so that junk cannot starve all alike.
+                let budget = &mut admission.records;
+                if !budget.has_balance(time.now)
+                    || !context
+                        .replica
+                        .rng
+                        .random_bool((2.0 * budget.get_fill_fraction()).min(1.0))
+                {
+                    return Err(DropReason::OverBudget);
+                }
+                budget
+            };
+        let result = context
             .replica
-            .add_held_record(context.time.now, false, body, &mut context.outputs)
-            .map_err(|_| DropReason::BadSignature)
-    }
-
-    fn admit_key_request(&mut self, sender: UnitId, body: &[u8]) -> Result<(), DropReason> {
-        let epoch = u32::from_be_bytes(body.try_into().map_err(|_| DropReason::Malformed)?);
-        let responder_count = if self.relay.is_some() {
-            1
+            .add_held_record(time.now, false, record, &mut context.outputs);
+        // Only the authority can add a record, so a new one costs nothing.
+        if context.replica.records.get(id).is_some() {
+            self.has_work = true;
         } else {
-            self.survey.crew_neighbour_count + self.survey.drone_neighbour_count
-        };
-        self.introduction
-            .answer_key_request(&mut self.context, sender, epoch, responder_count);
-        Ok(())
+            budget.charge(1.0);
+        }
+        result.map_err(|_| DropReason::BadSignature)
     }
 }

@@ -1,23 +1,23 @@
-//! Single-frame exchanges for nodes that cannot use a relay yet: one whose certificate the others
-//! lack, and one that missed a change of hop key.
+//! Sends the node's own certificate in a single frame, while neighbours may lack it.
 
 use std::time::Duration;
 
-use firemesh_log::{HopKeyChunk, Record};
-use firemesh_types::{FrameType, Monotonic, UnitId};
+use firemesh_log::Record;
+use firemesh_types::{FrameType, Monotonic};
 
 use super::context::{Context, Pacer, ms};
 use super::survey::Survey;
 use super::wire::announce::Digest;
 use super::wire::header::{FrameKind, Header};
-use crate::common::budget::Budget;
+use super::work_stamp::StampSearch;
+use crate::common::records::compute_record_id;
 
 const FIRST_INTERVAL: Duration = ms(60);
 const MAX_INTERVAL: Duration = ms(1000);
 /// A unit from the first roster can still be missing from a neighbour's, but rarely is.
 const ROSTER_UNIT_INTERVAL: Duration = ms(6000);
-const KEY_REQUEST_INTERVAL: Duration = ms(35);
 
+#[derive(Default)]
 pub struct Introduction {
     /// When the next certificate is due, and the interval after it. `None` while all is well.
     backoff: Option<(Monotonic, Duration)>,
@@ -25,24 +25,10 @@ pub struct Introduction {
     doubted_until: Monotonic,
     /// A neighbour whose roster ends before this unit was heard shortly before then.
     unknown_until: Monotonic,
-    newest_heard_hop_epoch: u32,
-    next_key_request_at: Monotonic,
-    answer_budget: Budget,
+    stamp_search: StampSearch,
+    /// A node on an old hop key is heard in the fallback window only.
+    is_sent_in_window: bool,
     pacer: Pacer,
-}
-
-impl Default for Introduction {
-    fn default() -> Self {
-        Self {
-            backoff: None,
-            doubted_until: Monotonic::default(),
-            unknown_until: Monotonic::default(),
-            newest_heard_hop_epoch: 0,
-            next_key_request_at: Monotonic::default(),
-            answer_budget: Budget::new(3.0, 8.0),
-            pacer: Pacer::default(),
-        }
-    }
 }
 
 impl Introduction {
@@ -53,9 +39,6 @@ impl Introduction {
 
     pub fn check_digest(&mut self, context: &Context, digest: &Digest) {
         let now = context.time.now;
-        self.newest_heard_hop_epoch = self
-            .newest_heard_hop_epoch
-            .max(digest.records.hop_key_epoch);
         if digest.live.len() <= context.get_own_unit().to_index() {
             // Anyone can claim that, so it counts only while the node's updates are not confirmed.
             self.unknown_until = now + MAX_INTERVAL;
@@ -82,7 +65,7 @@ impl Introduction {
         survey: &Survey,
         is_unconfirmed: bool,
         is_unanswered: bool,
-        is_relay: bool,
+        is_flooded: bool,
     ) {
         if !self.pacer.is_ready(context) {
             return;
@@ -106,9 +89,21 @@ impl Introduction {
                 )
             };
             let (due, interval) = *self.backoff.get_or_insert(first);
-            if context.is_due(due) {
-                let record = Record::Certificate(context.replica.identity.certificate.clone());
-                self.send(context, FrameKind::Record, &record.encode());
+            let record = Record::Certificate(context.replica.identity.certificate.clone()).encode();
+            // The neighbours of a node that gets no answer may be flooded without its noticing.
+            let stamp = (is_new_key && (is_flooded || interval > FIRST_INTERVAL * 3))
+                .then(|| {
+                    self.stamp_search
+                        .advance(compute_record_id(&record), context.time.unix_ms)
+                })
+                .flatten();
+            let is_in_window = context.replica.hop_schedule.is_in_fallback_window();
+            self.is_sent_in_window &= is_in_window;
+            let is_window_due =
+                is_new_key && is_unanswered && is_in_window && !self.is_sent_in_window;
+            if context.is_due(due) || is_window_due {
+                self.is_sent_in_window = is_in_window;
+                self.send(context, record, stamp);
                 self.backoff = Some((
                     context.draw_time(interval),
                     interval.max(MAX_INTERVAL.min(interval * 3 / 2)),
@@ -117,48 +112,16 @@ impl Introduction {
         } else {
             self.backoff.take_if(|(due, _)| now > *due + MAX_INTERVAL);
         }
-        let hop_schedule = &context.replica.hop_schedule;
-        let epoch = hop_schedule.get_newest_epoch();
-        let may_have_missed_key = is_unanswered
-            || hop_schedule.is_stranded() && is_unconfirmed
-            || is_relay && self.newest_heard_hop_epoch > epoch;
-        if hop_schedule.is_in_fallback_window()
-            && may_have_missed_key
-            && context.is_due(self.next_key_request_at)
-        {
-            self.next_key_request_at = context.draw_time(KEY_REQUEST_INTERVAL);
-            self.send(context, FrameKind::KeyRequest, &epoch.to_be_bytes());
-        }
     }
 
-    /// The request is not authenticated. The answer is public, and a budget bounds its cost.
-    pub fn answer_key_request(
-        &mut self,
-        context: &mut Context,
-        requester: UnitId,
-        epoch: u32,
-        responder_count: usize,
-    ) {
-        if epoch < context.replica.hop_schedule.get_epoch()
-            && self.pacer.is_ready(context)
-            && let Some(record) = context
-                .replica
-                .get_hop_chunk(HopKeyChunk::compute_index(requester))
-                .cloned()
-            && context.win_contention(0, 2.0, responder_count)
-            && self.answer_budget.try_spend(context.time.now, 1.0)
-        {
-            self.send(context, FrameKind::Record, &record.bytes);
-        }
-    }
-
-    fn send(&mut self, context: &mut Context, kind: FrameKind, body: &[u8]) {
+    fn send(&mut self, context: &mut Context, mut body: Vec<u8>, stamp: Option<u32>) {
+        body.extend(stamp.into_iter().flat_map(u32::to_be_bytes));
         let frame = Header {
-            kind,
-            flags: [false; 5],
+            kind: FrameKind::Record,
+            flags: [stamp.is_some(), false, false, false, false],
             sender: context.get_own_unit(),
         }
-        .encode(body);
+        .encode(&body);
         self.pacer.transmit(context, frame, FrameType::Record);
     }
 }

@@ -17,6 +17,7 @@ mod history;
 mod hold_back;
 mod intake;
 mod introduction;
+mod key_recovery;
 mod node;
 mod nomination;
 mod origin;
@@ -29,5 +30,6 @@ mod supply_audit;
 mod survey;
 mod tip_sweep;
 mod unshared;
+mod work_stamp;
 
 pub use node::AggregateNode;

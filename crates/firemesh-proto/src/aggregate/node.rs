@@ -14,6 +14,7 @@ use super::history::{Contradiction, History};
 use super::hold_back::HoldBack;
 use super::intake::{Finding, Intake, Source, Supply};
 use super::introduction::Introduction;
+use super::key_recovery::{KeyRecovery, RecoveryInputs};
 use super::origin::Origin;
 use super::peers::Peers;
 use super::puller::{PullInputs, PullState, send_pulls};
@@ -43,6 +44,7 @@ pub struct AggregateNode {
     pub(super) origin: Origin,
     pub(super) relay: Option<Relay>,
     pub(super) introduction: Introduction,
+    pub(super) key_recovery: KeyRecovery,
     intake: Intake,
     election: Election,
     announcer: Announcer,
@@ -73,6 +75,7 @@ impl AggregateNode {
             origin: Origin::default(),
             relay: None,
             introduction: Introduction::default(),
+            key_recovery: KeyRecovery::default(),
             intake: Intake::default(),
             election: Election::default(),
             announcer: Announcer::default(),
@@ -223,6 +226,8 @@ impl AggregateNode {
             .find_lack(context, &self.peers, &self.survey, sender, &announce)
             .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
         self.hold_back.compare_digest(context, sender, &announce);
+        self.key_recovery
+            .check_digest(context, sender, &announce.digest);
         self.introduction.check_digest(context, &announce.digest);
         let is_known_to_sender = announce
             .relay
@@ -533,13 +538,29 @@ impl AggregateNode {
             lost_relay: self.origin.get_last_relay(),
         };
         self.announcer.poll(context, &inputs, self.relay.as_mut());
+        let inputs = RecoveryInputs {
+            survey: &self.survey,
+            is_unconfirmed: self.origin.is_unconfirmed(context),
+            is_unanswered: self.announcer.is_unanswered(now),
+            is_relay,
+            is_flooded: self.admission.is_flooded(now),
+        };
         self.introduction.poll(
             context,
             &self.survey,
-            self.origin.is_unconfirmed(context),
-            self.announcer.is_unanswered(now),
-            is_relay,
+            inputs.is_unconfirmed,
+            inputs.is_unanswered,
+            inputs.is_flooded,
         );
+        self.key_recovery.poll(context, &inputs);
+        let has_followers = self
+            .relay
+            .as_ref()
+            .is_some_and(|relay| relay.count_followers() > 0);
+        context
+            .replica
+            .hop_schedule
+            .set_has_followers(has_followers);
         self.hold_back.poll(context, self.peers.is_congested());
     }
 }

@@ -87,6 +87,13 @@ impl Survey {
             .count()
     }
 
+    /// Returns the recent senders. It is a hint: a flooder can add to them.
+    pub fn iter_overheard(&self, now: Monotonic) -> impl Iterator<Item = UnitId> {
+        ((0..).map(UnitId).zip(&self.overheard_at))
+            .filter(move |(_, at)| at.is_some_and(|at| now - at < NEIGHBOUR_TIMEOUT))
+            .map(|(unit, _)| unit)
+    }
+
     /// Makes the next `refresh` take newly accepted updates into account.
     pub fn invalidate(&mut self) {
         self.next_survey_at = Monotonic::default();

@@ -44,6 +44,11 @@ impl Budget {
         self.capacity - self.balance
     }
 
+    /// As of the last `has_balance`, from 0 to 1.
+    pub fn get_fill_fraction(&self) -> f64 {
+        (self.balance / self.capacity).clamp(0.0, 1.0)
+    }
+
     /// May overdraw, so that a cost that is known only afterwards delays the next use.
     pub fn charge(&mut self, cost: f64) {
         self.balance -= cost;

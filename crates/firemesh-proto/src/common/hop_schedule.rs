@@ -5,15 +5,20 @@
 //! traffic only then is stranded, by a missed change or by a jammer that holds its key. It stays
 //! on the fallback key, and tries its own key in a second window.
 
-use firemesh_log::{HopKeyChunk, Identity};
+use std::collections::BTreeMap;
+
+use firemesh_log::{HopKeyChunk, Identity, ScheduledHopKey};
 use firemesh_types::{FeedEvent, HopKey, UnixMs};
 
 use crate::Output;
 
 const PERIOD_MS: i64 = 1000;
 const WINDOW_MS: i64 = 120;
-/// Frames in the fallback windows below which silence elsewhere proves nothing.
-const MIN_FRAME_COUNT: f32 = 8.0;
+/// Frames in the fallback windows below which silence elsewhere proves nothing, of any kind and authenticated.
+const MIN_FRAME_COUNTS: [f32; 2] = [8.0, 5.0];
+const MAX_PENDING_KEY_COUNT: usize = 16;
+/// How long a relay whose whole side missed a change stays to pass the new key on.
+const HANDOVER_MS: i64 = 3000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -26,16 +31,25 @@ pub struct HopSchedule {
     fallback_key: HopKey,
     key: HopKey,
     epoch: u32,
-    /// The epoch, key and activation time of a key that is not in use yet.
-    next: Option<(u32, HopKey, UnixMs)>,
+    /// The keys that are not in use yet, by epoch. Each is used in its turn, as at every other node.
+    pending: BTreeMap<u32, ScheduledHopKey>,
+    /// The last poll's time.
+    now_ms: UnixMs,
+    has_followers: bool,
     loaded_key: Option<HopKey>,
     is_stranded: bool,
     phase: Phase,
     phase_end_ms: UnixMs,
     period_index: i64,
-    /// Recently heard frames, decaying with each period.
-    fallback_frame_count: f32,
-    own_key_frame_count: f32,
+    /// Of all frames, and of authenticated ones. Junk can mask the first, and the second are few.
+    frame_counts: [FrameCounts; 2],
+}
+
+/// Recently heard frames, decaying with each period.
+#[derive(Clone, Copy, Default)]
+struct FrameCounts {
+    fallback: f32,
+    own_key: f32,
 }
 
 impl HopSchedule {
@@ -45,7 +59,10 @@ impl HopSchedule {
 
     /// The newest epoch whose key this node holds, in use or not.
     pub fn get_newest_epoch(&self) -> u32 {
-        self.next.map_or(self.epoch, |(epoch, ..)| epoch)
+        self.pending
+            .keys()
+            .next_back()
+            .map_or(self.epoch, |epoch| *epoch)
     }
 
     pub fn is_in_fallback_window(&self) -> bool {
@@ -56,62 +73,86 @@ impl HopSchedule {
         self.is_stranded
     }
 
+    /// Returns whether the key of `epoch` is held or no longer needed.
+    pub fn has_key(&self, epoch: u32) -> bool {
+        epoch <= self.epoch || self.pending.contains_key(&epoch)
+    }
+
+    pub fn set_has_followers(&mut self, has_followers: bool) {
+        self.has_followers = has_followers;
+    }
+
+    pub fn count_authenticated_frame(&mut self) {
+        self.add_to_count(1);
+    }
+
     pub(super) fn new(identity: &Identity) -> Self {
-        Self {
+        let (epoch, key) = (identity.previous_hop_keys.first())
+            .map_or((identity.hop_key_epoch, identity.hop_key), |first| {
+                (first.epoch, first.key)
+            });
+        let mut schedule = Self {
             fallback_key: identity.fallback_hop_key,
-            key: identity.hop_key,
-            epoch: identity.hop_key_epoch,
-            next: None,
+            key,
+            epoch,
+            pending: BTreeMap::new(),
+            now_ms: 0,
+            has_followers: false,
             loaded_key: None,
             is_stranded: false,
             phase: Phase::Other,
             phase_end_ms: 0,
             period_index: 0,
-            fallback_frame_count: 0.0,
-            own_key_frame_count: 0.0,
-        }
+            frame_counts: Default::default(),
+        };
+        schedule.add_identity(identity);
+        schedule
     }
 
-    /// Returns whether the chunk held a newer key for this unit.
-    pub(super) fn add_chunk(&mut self, identity: &Identity, chunk: &HopKeyChunk) -> bool {
-        chunk.epoch > self.get_newest_epoch()
-            && identity
-                .unwrap_hop_key(chunk)
-                .is_some_and(|key| self.add_key(chunk.epoch, key, chunk.activation_ms))
+    pub(super) fn add_identity(&mut self, identity: &Identity) {
+        identity.iter_hop_keys().for_each(|key| self.add_key(key));
     }
 
-    pub(super) fn add_key(&mut self, epoch: u32, key: HopKey, activation_ms: UnixMs) -> bool {
-        let is_newer = epoch > self.get_newest_epoch();
-        if is_newer {
-            // A superseded key that was never used is skipped: its activation time carries over.
-            let activation_ms = self.next.map_or(activation_ms, |(.., earlier_ms)| {
-                earlier_ms.max(activation_ms)
+    pub(super) fn add_chunk(&mut self, identity: &Identity, chunk: &HopKeyChunk) {
+        if let Some(key) = identity.unwrap_hop_key(chunk) {
+            self.add_key(ScheduledHopKey {
+                epoch: chunk.epoch,
+                key,
+                activation_ms: chunk.activation_ms,
             });
-            self.next = Some((epoch, key, activation_ms));
         }
-        is_newer
+    }
+
+    fn add_key(&mut self, mut key: ScheduledHopKey) {
+        if self.has_key(key.epoch) {
+            return;
+        }
+        if self.has_followers && !self.is_stranded && key.activation_ms < self.now_ms - HANDOVER_MS
+        {
+            key.activation_ms = self.now_ms + HANDOVER_MS;
+        }
+        self.pending.insert(key.epoch, key);
+        if self.pending.len() > MAX_PENDING_KEY_COUNT {
+            self.pending.pop_first();
+        }
     }
 
     pub(super) fn count_frame(&mut self) {
-        match self.phase {
-            Phase::FallbackWindow => self.fallback_frame_count += 1.0,
-            Phase::Other if self.is_stranded => {}
-            _ => self.own_key_frame_count += 1.0,
-        }
+        self.add_to_count(0);
     }
 
     /// Loads the key for `now_ms`, and returns when that may change.
     pub(super) fn poll(&mut self, now_ms: UnixMs, outputs: &mut Vec<Output>) -> UnixMs {
-        if let Some((epoch, key, _)) = self
-            .next
-            .take_if(|(.., activation_ms)| *activation_ms <= now_ms)
+        self.now_ms = now_ms;
+        if let Some(&ScheduledHopKey { epoch, key, .. }) = self
+            .pending
+            .values()
+            .rfind(|key| key.activation_ms <= now_ms)
         {
-            (
-                self.epoch,
-                self.key,
-                self.is_stranded,
-                self.fallback_frame_count,
-            ) = (epoch, key, false, 0.0);
+            self.pending
+                .retain(|pending_epoch, _| *pending_epoch > epoch);
+            (self.epoch, self.key, self.is_stranded) = (epoch, key, false);
+            self.frame_counts = Default::default();
             outputs.push(Output::Feed(FeedEvent::HopKeyAdopted { epoch }));
         }
         let period_index = now_ms.div_euclid(PERIOD_MS);
@@ -137,22 +178,34 @@ impl HopSchedule {
                 Output::LoadHopKey(key)
             });
         }
-        self.next.map_or(self.phase_end_ms, |(.., activation_ms)| {
-            activation_ms.min(self.phase_end_ms)
-        })
+        (self.pending.values().map(|key| key.activation_ms)).fold(self.phase_end_ms, UnixMs::min)
+    }
+
+    fn add_to_count(&mut self, index: usize) {
+        let counts = &mut self.frame_counts[index];
+        match self.phase {
+            Phase::FallbackWindow => counts.fallback += 1.0,
+            Phase::Other if self.is_stranded => {}
+            _ => counts.own_key += 1.0,
+        }
     }
 
     fn update_stranding(&mut self) {
         // On a working key a node hears seven times as much outside the fallback window as in it,
         // and about as much in the probe window. On a wrong one, it hears the few shared dwells.
-        self.is_stranded = if self.is_stranded {
-            self.own_key_frame_count * 4.0 < self.fallback_frame_count
-        } else {
-            self.fallback_frame_count >= MIN_FRAME_COUNT
-                && self.own_key_frame_count * 2.0 < self.fallback_frame_count
-        };
-        self.fallback_frame_count *= 0.5;
-        self.own_key_frame_count *= if self.is_stranded { 0.5 } else { 0.25 };
+        let was_stranded = self.is_stranded;
+        self.is_stranded =
+            std::iter::zip(self.frame_counts, MIN_FRAME_COUNTS).any(|(counts, min_count)| {
+                if was_stranded {
+                    counts.own_key * 4.0 < counts.fallback
+                } else {
+                    counts.fallback >= min_count && counts.own_key * 2.0 < counts.fallback
+                }
+            });
+        for counts in &mut self.frame_counts {
+            counts.fallback *= 0.5;
+            counts.own_key *= if self.is_stranded { 0.5 } else { 0.25 };
+        }
     }
 
     /// The windows move each period, so that a periodic jammer cannot cover them all.

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firemesh_types::KeyId;
+use firemesh_log::HopKeyChunk;
+use firemesh_types::{KeyId, UnixMs};
 use serde::{Deserialize, Serialize};
 
 pub const BUCKET_COUNT: usize = 64;
@@ -77,11 +78,22 @@ impl RecordDigest {
     }
 }
 
+/// What decides when a record is superseded.
+#[derive(Clone, Copy)]
+pub(super) enum Version<'a> {
+    Permanent,
+    HopKey(&'a HopKeyChunk),
+    Perimeter(u32),
+}
+
 /// Only the authority and equivocators can add to the set, so the roster bounds its size.
 #[derive(Default)]
 pub struct RecordSet {
     records: BTreeMap<u64, HeldRecord>,
     digest: RecordDigest,
+    /// The id and activation time of each chunk, by epoch and chunk index.
+    hop_chunks: BTreeMap<(u32, u16), (u64, UnixMs)>,
+    active_hop_epoch: u32,
 }
 
 impl RecordSet {
@@ -95,6 +107,19 @@ impl RecordSet {
 
     pub fn iter(&self) -> impl Iterator<Item = &HeldRecord> {
         self.records.values()
+    }
+
+    /// The newest epoch in the set whose activation time has passed, or 0.
+    pub fn get_active_hop_epoch(&self) -> u32 {
+        self.active_hop_epoch
+    }
+
+    pub fn get_active_hop_chunk(&self, chunk_index: u16) -> Option<&HeldRecord> {
+        self.get(
+            self.hop_chunks
+                .get(&(self.active_hop_epoch, chunk_index))?
+                .0,
+        )
     }
 
     /// `salt` varies the checksums, so that a collision hides a difference only once.
@@ -118,27 +143,52 @@ impl RecordSet {
         })
     }
 
-    /// Hop keys and perimeters have a `version`, and only the newest is kept.
+    /// Drops the hop keys before the one in use at `now_ms`. Every node does so at the same time.
+    pub(super) fn remove_expired_hop_keys(&mut self, now_ms: UnixMs) {
+        self.active_hop_epoch = (self.hop_chunks.iter())
+            .rfind(|(_, (_, activation_ms))| *activation_ms <= now_ms)
+            .map_or(0, |((epoch, _), _)| *epoch);
+        while let Some(entry) = self.hop_chunks.first_entry()
+            && entry.key().0 < self.active_hop_epoch
+        {
+            self.records.remove(&entry.remove().0);
+            self.refresh_digest();
+        }
+    }
+
     /// Returns whether the set changed.
-    pub(super) fn insert(&mut self, record: &HeldRecord, version: u32) -> bool {
-        let newest_version = match record.kind {
-            RecordKind::HopKey => &mut self.digest.hop_key_epoch,
-            RecordKind::Perimeter => &mut self.digest.perimeter_version,
-            _ => &mut 0,
-        };
-        if version < *newest_version || self.records.contains_key(&record.id) {
+    pub(super) fn insert(&mut self, record: &HeldRecord, version: Version) -> bool {
+        if self.records.contains_key(&record.id) {
             return false;
         }
-        if version > std::mem::replace(newest_version, version) {
-            self.records.retain(|_, held| held.kind != record.kind);
+        match version {
+            Version::HopKey(chunk) if chunk.epoch < self.active_hop_epoch => return false,
+            Version::HopKey(chunk) => {
+                self.digest.hop_key_epoch = self.digest.hop_key_epoch.max(chunk.epoch);
+                self.hop_chunks.insert(
+                    (chunk.epoch, chunk.chunk_index),
+                    (record.id, chunk.activation_ms),
+                );
+            }
+            Version::Perimeter(number) if number < self.digest.perimeter_version => return false,
+            Version::Perimeter(number) => {
+                if number > std::mem::replace(&mut self.digest.perimeter_version, number) {
+                    self.records.retain(|_, held| held.kind != record.kind);
+                }
+            }
+            Version::Permanent => {}
         }
         self.records.insert(record.id, record.clone());
+        self.refresh_digest();
+        true
+    }
+
+    fn refresh_digest(&mut self) {
         self.digest.count = self.records.len() as u32;
         self.digest.checksum = self
             .records
             .keys()
             .fold(0, |checksum, id| checksum ^ (id >> 32) as u32);
-        true
     }
 }
 

@@ -1,6 +1,5 @@
 //! A node's verified state. A protocol moves bundles and records; the replica judges and shows them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ use super::hop_schedule::HopSchedule;
 use super::mesh_clock::{MeshClock, TimeSource};
 use super::own_log::OwnLog;
 use super::picture::Picture;
-use super::records::{HeldRecord, RecordKind, RecordSet, compute_record_id};
+use super::records::{HeldRecord, RecordKind, RecordSet, Version, compute_record_id};
 use crate::{Boot, Input, Output, StateFile};
 
 /// Without GNSS time for this long after boot, the node receives by its neighbours' time.
@@ -74,10 +73,6 @@ pub struct Replica {
     clock: GnssClock,
     mesh_clock: MeshClock,
     started_at: Monotonic,
-    /// The chunks with this unit's last two hop keys. The record set drops the older one.
-    own_hop_chunks: Vec<HeldRecord>,
-    /// The record id of each chunk of the newest hop key.
-    hop_chunk_ids: BTreeMap<u16, u64>,
     is_own_certificate_new: bool,
     records_store_due: Option<Monotonic>,
     /// What happened during construction, for the first call that has an output list.
@@ -106,8 +101,6 @@ impl Replica {
             clock: GnssClock::default(),
             mesh_clock: MeshClock::new(boot.now, boot.wall_clock_ms.max(history_ms)),
             started_at: boot.now,
-            own_hop_chunks: Vec::new(),
-            hop_chunk_ids: BTreeMap::new(),
             is_own_certificate_new: false,
             records_store_due: None,
             boot_outputs: Vec::new(),
@@ -157,8 +150,11 @@ impl Replica {
         self.is_own_certificate_new
     }
 
-    pub fn get_hop_chunk(&self, chunk_index: u16) -> Option<&HeldRecord> {
-        self.records.get(*self.hop_chunk_ids.get(&chunk_index)?)
+    /// Returns whether the authority's records prove that the mesh uses a key that this node lacks.
+    pub fn has_missed_hop_key(&self) -> bool {
+        !self
+            .hop_schedule
+            .has_key(self.records.get_active_hop_epoch())
     }
 
     pub fn get_uptime(&self, now: Monotonic) -> Duration {
@@ -249,8 +245,7 @@ impl Replica {
             Input::Identity(identity) if identity.certificate.key > self.get_own_key() => {
                 self.identity = identity.clone();
                 self.own_log.set_identity(identity.clone());
-                self.hop_schedule
-                    .add_key(identity.hop_key_epoch, identity.hop_key, 0);
+                self.hop_schedule.add_identity(identity);
                 self.adopt_own_certificate(now, outputs);
             }
             _ => {}
@@ -261,11 +256,7 @@ impl Replica {
     pub fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
         outputs.append(&mut self.boot_outputs);
         if self.records_store_due.take_if(|due| *due <= now).is_some() {
-            let records: Vec<_> = self
-                .own_hop_chunks
-                .iter()
-                .chain(self.records.iter())
-                .collect();
+            let records: Vec<_> = self.records.iter().collect();
             let bytes = postcard::to_stdvec(&(RECORD_FILE_VERSION, records))
                 .expect("records serialize to a Vec");
             outputs.push(Output::Store {
@@ -276,6 +267,9 @@ impl Replica {
         let Some(time) = self.get_time(now) else {
             return self.started_at + WALL_CLOCK_DELAY;
         };
+        if self.get_time_source() != TimeSource::WallClock {
+            self.records.remove_expired_hop_keys(time.unix_ms);
+        }
         let mut deadline_ms = self.hop_schedule.poll(time.unix_ms, outputs);
         if self.clock.get_time_base().is_some() {
             deadline_ms = deadline_ms.min(self.advance_own_log(time, outputs));
@@ -384,7 +378,7 @@ impl Replica {
             self.insert_into_set(
                 now,
                 HeldRecord::new(RecordKind::RosterCertificate, bytes),
-                0,
+                Version::Permanent,
             );
         }
     }
@@ -507,24 +501,15 @@ impl Replica {
 
     fn insert_record(&mut self, now: Monotonic, record: &Record, outputs: &mut Vec<Output>) {
         let (kind, version) = match record {
-            Record::Certificate(_) => (RecordKind::Certificate, 0),
-            Record::Revocation(_) => (RecordKind::Revocation, 0),
-            Record::HopKey(chunk) => (RecordKind::HopKey, chunk.epoch),
-            Record::Perimeter(perimeter) => (RecordKind::Perimeter, perimeter.version),
+            Record::Certificate(_) => (RecordKind::Certificate, Version::Permanent),
+            Record::Revocation(_) => (RecordKind::Revocation, Version::Permanent),
+            Record::HopKey(chunk) => (RecordKind::HopKey, Version::HopKey(chunk)),
+            Record::Perimeter(perimeter) => {
+                (RecordKind::Perimeter, Version::Perimeter(perimeter.version))
+            }
         };
         let held = HeldRecord::new(kind, &record.encode());
-        if let Record::HopKey(chunk) = record
-            && self.hop_schedule.add_chunk(&self.identity, chunk)
-        {
-            self.own_hop_chunks
-                .drain(..self.own_hop_chunks.len().saturating_sub(1));
-            self.own_hop_chunks.push(held.clone());
-        }
-        let id = held.id;
         if self.insert_into_set(now, held, version) {
-            if let Record::HopKey(chunk) = record {
-                self.hop_chunk_ids.insert(chunk.chunk_index, id);
-            }
             self.apply_record(record, outputs);
         }
     }
@@ -552,19 +537,23 @@ impl Replica {
                     payload,
                 }));
             }
-            Record::HopKey(_) => {}
+            Record::HopKey(chunk) => self.hop_schedule.add_chunk(&self.identity, chunk),
         }
     }
 
     fn insert_proof(&mut self, now: Monotonic, proof: Proof, outputs: &mut Vec<Output>) {
         let key = proof.key();
-        self.insert_into_set(now, HeldRecord::from_proof(key, &proof.encode()), 0);
+        self.insert_into_set(
+            now,
+            HeldRecord::from_proof(key, &proof.encode()),
+            Version::Permanent,
+        );
         self.directory.add_proof(proof);
         outputs.push(Output::Feed(FeedEvent::KeyMarked(key)));
         self.refresh_trust(key.unit, outputs);
     }
 
-    fn insert_into_set(&mut self, now: Monotonic, record: HeldRecord, version: u32) -> bool {
+    fn insert_into_set(&mut self, now: Monotonic, record: HeldRecord, version: Version) -> bool {
         if !self.records.insert(&record, version) {
             return false;
         }

@@ -7,6 +7,7 @@ use firemesh_log::{Authority, HashedUpdate, Record, Update};
 use firemesh_proto::Output;
 use firemesh_proto::aggregate::wire::bundle::WireBundle;
 use firemesh_proto::aggregate::wire::header::{FrameKind, HEADER_BYTES, Header};
+use firemesh_proto::aggregate::wire::key_request::{KeyRequest, MAX_RESPONDER_COUNT};
 use firemesh_proto::aggregate::wire::uplink::Uplink;
 use firemesh_types::{MAX_UNIT_COUNT, Monotonic, UnitId, UnitKind};
 use rand::Rng;
@@ -90,14 +91,17 @@ impl AggregateJunk {
             }
             (3..5, _) => return replace_sender(&self.own_announce, victim),
             (5, _) => {
-                return Some(
-                    Header {
-                        kind: FrameKind::KeyRequest,
-                        flags: [false; 5],
-                        sender: victim,
-                    }
-                    .encode(&[0; 4]),
-                );
+                let neighbors = &context.situation.honest_neighbors;
+                let responders: Vec<_> = (neighbors
+                    .choose_multiple(&mut context.rng, MAX_RESPONDER_COUNT))
+                .map(|unit| (*unit, context.rng.random()))
+                .collect();
+                return Some(KeyRequest::encode(
+                    victim,
+                    0,
+                    context.get_unix_ms(),
+                    &responders,
+                ));
             }
             (6, _) => {
                 return replace_sender(

@@ -17,9 +17,9 @@ pub enum FrameKind {
     Stream,
     Announce,
     Pull,
-    /// The rest of the frame is one record that the authority signed.
+    /// The rest of the frame is one record that the authority signed. The first flag appends a
+    /// 4-byte work stamp, and the second a pairwise tag.
     Record,
-    /// The rest of the frame is the sender's newest hop key epoch, in 4 bytes.
     KeyRequest,
 }
 

@@ -4,6 +4,7 @@ pub mod announce;
 pub mod bundle;
 pub mod header;
 pub mod item;
+pub mod key_request;
 pub mod pull;
 pub mod run;
 pub mod stream_frame;
