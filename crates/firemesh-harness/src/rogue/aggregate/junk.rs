@@ -91,8 +91,8 @@ impl AggregateJunk {
             }
             (3..5, _) => return replace_sender(&self.own_announce, victim),
             (5, _) => {
-                let neighbors = &context.situation.honest_neighbors;
-                let responders: Vec<_> = (neighbors
+                let neighbours = &context.situation.honest_neighbours;
+                let responders: Vec<_> = (neighbours
                     .choose_multiple(&mut context.rng, MAX_RESPONDER_COUNT))
                 .map(|unit| (*unit, context.rng.random()))
                 .collect();
