@@ -30,6 +30,8 @@ const DELIVERY_SPAN: Duration = ms(900);
 const CLOCK_ALLOWANCE_MS: i64 = 150;
 const MAX_SENDS_PER_SLOT: u8 = 10;
 const MAX_UPLINK_RUN_LENGTH: Slot = 6;
+/// A run from the first update needs no link hash, which every relay would have to repeat.
+const MAX_FIRST_RUN_LENGTH: Slot = 12;
 /// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
 const CENSORSHIP_DELAY: Duration = ms(200);
 
@@ -237,9 +239,14 @@ impl Origin {
             return None;
         }
         self.send_at = None;
+        let max_run_length = if self.receipt_slot == 0 && context.is_mesh_new {
+            MAX_FIRST_RUN_LENGTH
+        } else {
+            MAX_UPLINK_RUN_LENGTH
+        };
         let run_length = head_slot
             .saturating_sub(self.receipt_slot)
-            .clamp(1, MAX_UPLINK_RUN_LENGTH) as usize;
+            .clamp(1, max_run_length) as usize;
         let is_local = signs_every_slot
             && (is_own_relay || self.is_follower)
             && (turn.get_due_slot(head_slot)..head_slot).contains(&self.shared_slot);
