@@ -283,7 +283,8 @@ impl Announcer {
                 } else {
                     SEARCH_SHARE
                 };
-                Duration::from_secs_f64(fleet_s / share * urgency).max(NEEDY_INTERVAL)
+                Duration::from_secs_f64(fleet_s / share * urgency * fleet_scale.powi(2))
+                    .max(NEEDY_INTERVAL)
             }
             None => Duration::from_secs_f64(fleet_s / BACKGROUND_SHARE).max(ms(1000)),
         };

@@ -88,7 +88,7 @@ impl Origin {
         let head = context.replica.own_log.get_segment().last();
         head.is_some_and(|head| {
             ms(head.slot().saturating_sub(self.confirmed_slot).min(1000) * slot_ms)
-                > context.period + ms(500)
+                > context.period + ms(500) + context.schedule.jitter_allowance
         })
     }
 
@@ -397,7 +397,8 @@ impl Origin {
             (context.time.now, self.primary?, self.unconfirmed?);
         let peer = peers.heard.get(&primary)?;
 
-        let schedule_allowance = ms(context.schedule.close_ms as u64);
+        let schedule_allowance =
+            ms(context.schedule.close_ms as u64) + context.schedule.jitter_allowance;
         let waited = (peers.get_activity() - sent_at_activity)
             .saturating_sub(schedule_allowance + get_queueing_allowance(peer) * 2);
         // Anyone can list a unit, so a receipt counts only from a relay that also delivers.

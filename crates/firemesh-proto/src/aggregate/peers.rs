@@ -89,7 +89,10 @@ impl Peers {
         let Some(peer) = self.heard.get_mut(&unit) else {
             return;
         };
-        if is_congested || !context.may_forward || context.get_listening_time() < AUDIT_START + 2 * context.schedule.start_extension {
+        if is_congested
+            || !context.may_forward
+            || context.get_listening_time() < AUDIT_START + 2 * context.schedule.start_extension
+        {
             peer.audit.restart(now);
         } else if peer.pull.is_refusing(now) && !is_busy {
             self.shun_for_withholding(now, unit);

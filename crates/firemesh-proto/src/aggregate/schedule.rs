@@ -38,6 +38,9 @@ pub struct Schedule {
     pub batch_delay: Duration,
     /// How much longer than usual the relays need to stream every unit's explicit form.
     pub start_extension: Duration,
+    /// Added to the timeouts that detect a failed relay. A large fleet's bundles arrive unevenly, and
+    /// its reaction to a false alarm fills the channel.
+    pub jitter_allowance: Duration,
     /// The rest are in milliseconds from the start of a slot.
     pub stagger_ms: i64,
     pub first_poll_ms: i64,
@@ -80,16 +83,18 @@ impl Schedule {
             unit_count / f64::from(cadence)
         };
         let first_round_ms = signer_count * uplink_ms;
+        let start_extension = Duration::from_millis(
+            ((unit_count * uplink_ms - USUAL_FLEET_UPLINK_MS) * START_EXTENSION_FACTOR)
+                .clamp(0.0, MAX_START_EXTENSION_MS) as u64,
+        );
         Self {
             cadence,
             max_cadence: fixed_cadence
                 .unwrap_or(cadence.max((MAX_PERIOD_MS / slot_ms).min(MAX_CADENCE.into()) as u8)),
             has_spare_airtime,
             batch_delay: Duration::from_millis((first_round_ms * 2.0).min(250.0) as u64),
-            start_extension: Duration::from_millis(
-                ((unit_count * uplink_ms - USUAL_FLEET_UPLINK_MS) * START_EXTENSION_FACTOR)
-                    .clamp(0.0, MAX_START_EXTENSION_MS) as u64,
-            ),
+            start_extension,
+            jitter_allowance: start_extension / 8,
             stagger_ms: (first_round_ms * 0.7) as i64 + 2 * i64::from(radio.dwell_ms),
             first_poll_ms: (first_round_ms * 0.7) as i64 + 3 * i64::from(radio.dwell_ms),
             close_ms: (first_round_ms / (1.0 - DESIGN_LOSS) + RETRY_MS) as i64,

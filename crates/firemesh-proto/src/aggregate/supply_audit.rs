@@ -62,6 +62,7 @@ impl SupplyAudit {
             return;
         }
         let slack = SLACK
+            + 2 * context.schedule.jitter_allowance
             + if is_busy && now - self.forwarded_at < FORWARDING_SPAN {
                 BUSY_SLACK
             } else {

@@ -145,7 +145,9 @@ impl Survey {
                     head.run_length
                         .clamp(schedule.cadence, schedule.max_cadence),
                 ) * slot_ms;
-                (waited_ms - to_ms(ARRIVAL_SLACK)).max(age_ms - to_ms(TRANSIT_SLACK)) - period_ms
+                (waited_ms - to_ms(ARRIVAL_SLACK)).max(age_ms - to_ms(TRANSIT_SLACK))
+                    - period_ms
+                    - to_ms(schedule.jitter_allowance)
             });
             if overdue_ms <= 0 {
                 self.live.insert(unit.to_index());

@@ -42,7 +42,7 @@ const MIN_BALANCED_CADENCE: u8 = 3;
 const BALANCE_INTERVAL: Duration = ms(4000);
 const ELECTION_BALANCE_INTERVAL: Duration = ms(300);
 /// A relay moves to a phase with this many fewer signers. Each move costs one extra uplink per follower.
-const MIN_IMBALANCE: u32 = 60;
+const MIN_IMBALANCE: u32 = 100;
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -355,8 +355,31 @@ impl Relay {
         } else {
             BALANCE_INTERVAL
         });
-        let best_turn = choose_turn(context, peers, turn.cadence);
-        if count_signers(now, peers, turn) > count_signers(now, peers, best_turn) + MIN_IMBALANCE
+        // Heads also show the relays out of range, and announces show a move sooner.
+        let chains = &context.replica.chains;
+        let estimate_signers = |other: Turn| {
+            let head_count = (context.replica.directory.iter_current())
+                .filter_map(|unit| chains.get_head(unit))
+                .filter(|head| {
+                    head.slot + 2 * u64::from(turn.cadence) > context.time.slot
+                        && other.get_due_slot(head.slot) == head.slot
+                })
+                .count();
+            let own_count = if other == turn {
+                self.count_followers()
+            } else {
+                0
+            };
+            count_signers(now, peers, other).max(head_count.saturating_sub(own_count) as u32)
+        };
+        let best_turn = (1..=turn.cadence)
+            .map(|offset| Turn {
+                phase: (turn.phase + offset) % turn.cadence,
+                ..turn
+            })
+            .min_by_key(|other| estimate_signers(*other))
+            .unwrap_or(turn);
+        if estimate_signers(turn) > estimate_signers(best_turn) + MIN_IMBALANCE
             && !peers.is_congested()
         {
             tracing::debug!(best_turn.phase, "rebalance");
