@@ -344,6 +344,10 @@ impl Election {
         }
     }
 
+    pub fn hold_until(&mut self, until: Monotonic) {
+        self.next_check_at = self.next_check_at.max(until);
+    }
+
     pub fn note_activation(&mut self, now: Monotonic) {
         let has_relapsed = self.retired_at.is_some_and(|at| now - at < RELAPSE_SPAN);
         self.hold = if has_relapsed {

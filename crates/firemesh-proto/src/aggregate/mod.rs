@@ -28,6 +28,7 @@ mod relay;
 mod supply_audit;
 
 mod survey;
+mod takeover;
 mod tip_sweep;
 mod unshared;
 mod work_stamp;

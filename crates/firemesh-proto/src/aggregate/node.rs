@@ -21,6 +21,7 @@ use super::puller::{PullInputs, PullState, send_pulls};
 use super::relay::Relay;
 use super::schedule::Schedule;
 use super::survey::{Survey, get_head_slot};
+use super::takeover::{TAKEOVER_HOLD, Takeover};
 use super::tip_sweep::TipSweep;
 use super::unshared::UnsharedRecords;
 use super::wire::announce::Announce;
@@ -47,6 +48,7 @@ pub struct AggregateNode {
     pub(super) key_recovery: KeyRecovery,
     intake: Intake,
     election: Election,
+    takeover: Takeover,
     announcer: Announcer,
     history: History,
     hold_back: HoldBack,
@@ -78,6 +80,7 @@ impl AggregateNode {
             key_recovery: KeyRecovery::default(),
             intake: Intake::default(),
             election: Election::default(),
+            takeover: Takeover::default(),
             announcer: Announcer::default(),
             history: History::new(&boot.stored),
             hold_back: HoldBack::default(),
@@ -493,6 +496,13 @@ impl AggregateNode {
         {
             tracing::debug!(%sender, ?lack, is_nominated, "volunteer");
             self.become_relay(Some(sender));
+        }
+        if self.relay.is_none()
+            && (self.takeover).should_volunteer(&mut self.context, &self.peers, &self.survey)
+        {
+            tracing::debug!("volunteer to replace crew relays");
+            self.become_relay(None);
+            self.election.hold_until(now + TAKEOVER_HOLD);
         }
         let own_turn = self
             .relay

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use firemesh_log::VerifiedBundle;
-use firemesh_types::{FeedEvent, Monotonic};
+use firemesh_types::{FeedEvent, Monotonic, UnitKind};
 
 use crate::Output;
 use crate::aggregate::bundle_encoder::{WrittenHeads, encode_bundle};
@@ -16,6 +16,8 @@ use crate::common::budget::Budget;
 
 /// Bundles from this many hops or fewer are never held back.
 const NEAR_HOP_COUNT: u8 = 4;
+/// The same for a crew. Crews relay in large numbers when there are no drones.
+const CREW_NEAR_HOP_COUNT: u8 = 2;
 /// Encoded this far ahead, so that the order can follow what arrives meanwhile.
 const LANE_BYTES: usize = 800;
 const MAX_QUEUE_LENGTH: usize = 1024;
@@ -38,6 +40,7 @@ const OLD_UPDATE_MS: i64 = 5000;
 pub struct Forwarding {
     queue: Vec<Queued>,
     written_heads: WrittenHeads,
+    near_hop_count: u8,
     far_share: f64,
     far_budget: Budget,
     min_queue_delay: Duration,
@@ -59,6 +62,10 @@ impl Forwarding {
         Self {
             queue: Vec::new(),
             written_heads: WrittenHeads::from_chains(&context.replica),
+            near_hop_count: match context.replica.identity.certificate.kind {
+                UnitKind::Drone => NEAR_HOP_COUNT,
+                UnitKind::Crew => CREW_NEAR_HOP_COUNT,
+            },
             far_share: MAX_FAR_SHARE,
             far_budget: Budget::new(rate, FAR_BURST_BYTES),
             min_queue_delay: Duration::MAX,
@@ -115,7 +122,10 @@ impl Forwarding {
         self.congested_at
             .take_if(|at| now - *at > CONGESTION_MEMORY);
         if fragmenter.count_bytes(Lane::Live) == 0
-            && self.queue.iter().all(|queued| !is_near(queued.hop_count))
+            && self
+                .queue
+                .iter()
+                .all(|queued| !self.is_near(queued.hop_count))
         {
             self.drained_at = now;
         }
@@ -145,7 +155,7 @@ impl Forwarding {
         while fragmenter.count_bytes(Lane::Live) < LANE_BYTES {
             let allows_far = self.far_budget.has_balance(now);
             let candidates = (0..self.queue.len())
-                .filter(|index| allows_far || is_near(self.queue[*index].hop_count));
+                .filter(|index| allows_far || self.is_near(self.queue[*index].hop_count));
             // The relay's own first, then the oldest. Past capacity, the most overdue for its distance.
             let chosen = match self.congested_at {
                 None => candidates.min_by_key(|index| self.queue[*index].hop_count > 0),
@@ -173,13 +183,15 @@ impl Forwarding {
             if let Some(wire) = wire {
                 let length =
                     push_bundle_item(context, fragmenter, Lane::Live, wire, hop_count, true);
-                self.far_budget.charge(if is_near(hop_count) {
-                    0.0
-                } else {
-                    length as f64
-                });
+                if !self.is_near(hop_count) {
+                    self.far_budget.charge(length as f64);
+                }
             }
         }
+    }
+
+    fn is_near(&self, hop_count: u8) -> bool {
+        hop_count <= self.near_hop_count || hop_count == LOCAL_HOP_COUNT
     }
 
     fn compute_priority(&self, queued: &Queued) -> (bool, u64) {
@@ -257,10 +269,6 @@ pub fn push_bundle_item(
     );
     fragmenter.push_item(lane, item);
     length
-}
-
-fn is_near(hop_count: u8) -> bool {
-    hop_count <= NEAR_HOP_COUNT || hop_count == LOCAL_HOP_COUNT
 }
 
 /// Returns `share` of the channel in bytes per second.

@@ -35,6 +35,9 @@ const USUAL_SYMBOL_BYTES: usize = 240;
 const SYMBOL_AIRTIME_S: f64 = 0.00075;
 /// The share of the channel for one relay's bulk lane, before coding.
 const BULK_SHARE: f64 = 0.011;
+/// While frames wait longer than this for airtime, the bulk lane gets one symbol per interval.
+const MAX_BULK_QUEUE_DELAY: Duration = ms(25);
+const MAX_BULK_INTERVAL: Duration = ms(4000);
 const BUSY_REPAIR_SHARE: f64 = 0.9;
 /// A repair serves the requests that start up to this many symbols after its own start.
 const SHARED_REPAIR_DISTANCE: u64 = MAX_UNREQUESTED_SPAN;
@@ -72,6 +75,8 @@ pub struct Transmitter {
     symbol_sent_at: Monotonic,
     ticket: Ticket,
     is_delay_pending: bool,
+    mean_queue_delay: Duration,
+    bulk_sent_at: Monotonic,
 }
 
 impl Transmitter {
@@ -102,6 +107,8 @@ impl Transmitter {
             symbol_sent_at: Monotonic::default(),
             ticket: Ticket::default(),
             is_delay_pending: false,
+            mean_queue_delay: Duration::ZERO,
+            bulk_sent_at: context.time.now,
         }
     }
 
@@ -169,8 +176,10 @@ impl Transmitter {
 
     /// Returns how long the last frame waited for airtime, once.
     pub fn take_queue_delay(&mut self, context: &Context) -> Option<Duration> {
-        (context.is_sent(self.ticket) && std::mem::take(&mut self.is_delay_pending))
-            .then(|| context.time.now - self.sent_at)
+        let delay = (context.is_sent(self.ticket) && std::mem::take(&mut self.is_delay_pending))
+            .then(|| context.time.now - self.sent_at)?;
+        self.mean_queue_delay = (self.mean_queue_delay * 3 + delay) / 4;
+        Some(delay)
     }
 
     pub fn is_ready(&self, context: &mut Context) -> bool {
@@ -284,9 +293,13 @@ impl Transmitter {
         let mut symbol = Vec::new();
         fragmenter.fill_symbol(Lane::Live, &mut symbol, length);
         fragmenter.fill_symbol(Lane::Answer, &mut symbol, length);
-        if self.bulk_budget.has_balance(context.time.now)
+        let now = context.time.now;
+        if self.bulk_budget.has_balance(now)
+            && (self.mean_queue_delay < MAX_BULK_QUEUE_DELAY
+                || now - self.bulk_sent_at > MAX_BULK_INTERVAL)
             && symbol.len() + MIN_BULK_BYTES.min(length) <= length
         {
+            self.bulk_sent_at = now;
             self.bulk_budget
                 .charge(fragmenter.fill_symbol(Lane::Bulk, &mut symbol, length) as f64);
         }
