@@ -226,7 +226,7 @@ impl Relay {
         let requester = self.requesters.entry(sender).or_insert_with(|| Requester {
             last_pull_ms: 0,
             answer_bytes: Budget::new(0.0, 2.0 * catch_up_bytes),
-            repair_symbols: Budget::new(2.0, 16.0),
+            repair_symbols: Budget::new(1.0, 16.0),
             credited_symbol_count: 0,
             bulk_seconds: Budget::new(0.1, 7.0),
             bulk_pulled_at: now,
@@ -241,13 +241,10 @@ impl Relay {
         requester
             .answer_bytes
             .set_rate(catch_up_bytes / 60.0, 2.0 * catch_up_bytes);
-        // A sole listener needs about this much repair beyond what is sent unasked.
         let symbol_count = self.transmitter.count_source_symbols();
         let new_symbol_count =
             symbol_count - std::mem::replace(&mut requester.credited_symbol_count, symbol_count);
-        requester
-            .repair_symbols
-            .charge(-0.5 * new_symbol_count as f64);
+
         if pull.heads.len() > BULK_HEAD_COUNT {
             let elapsed = now - std::mem::replace(&mut requester.bulk_pulled_at, now);
             requester
@@ -263,6 +260,10 @@ impl Relay {
             || requester.bulk_seconds.get_spent() > MAX_BULK_SECONDS
             || !requester.answer_bytes.has_balance(now)
             || requester.answer_bytes.get_spent() > 1.2 * catch_up_bytes;
+        // A sole listener needs about this much repair beyond what is sent unasked.
+        requester
+            .repair_symbols
+            .charge(if is_greedy { -0.05 } else { -0.5 } * new_symbol_count as f64);
         let has_repair_budget = requester.repair_symbols.has_balance(now)
             && !(is_greedy && requester.repair_symbols.get_spent() > 4.0);
         if let Some(nack) = pull.nack.filter(|_| has_repair_budget) {
