@@ -11,7 +11,7 @@ use crate::common::bits::{BitReader, BitWriter, expand_truncated};
 pub const FIXED_BYTES: usize = 10;
 const POLL_TIME_BITS: u32 = 11;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StreamFrame<'a> {
     /// The low byte of the token's index. It also seeds a repair symbol's coefficients.
     pub index: u8,

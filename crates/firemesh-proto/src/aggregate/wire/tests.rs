@@ -1,5 +1,6 @@
 //! Every frame and item decodes to what was encoded, and no bytes make a decoder panic.
 
+mod golden;
 mod strategies;
 
 use firemesh_log::{HashedUpdate, Update};
@@ -11,6 +12,7 @@ use proptest::sample::Index;
 use super::announce::{Announce, Envelope, append_tags};
 use super::header::{FrameKind, Header, WIRE_VERSION, has_valid_tag};
 use super::item::Item;
+use super::key_request::KeyRequest;
 use super::pull::Pull;
 use super::run::WireRun;
 use super::stream_frame::{StreamFrame, Symbol};
@@ -212,6 +214,7 @@ fn decode_prefixes(frame: &[u8]) {
         StreamFrame::decode(&header, body, NOW_MS);
         Envelope::decode(&header, prefix, NOW_MS)
             .and_then(|envelope| Announce::decode(&header, &envelope));
+        KeyRequest::decode(body);
         Item::decode(body, SLOT);
     }
 }
