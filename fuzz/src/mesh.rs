@@ -12,7 +12,7 @@ use firemesh_types::{
     FeedEvent, GnssEpoch, GnssFix, KeyId, Monotonic, Slot, UnitId, UnixMs, UpdateHash,
 };
 
-use crate::fleet::{FLEET, SLOT_MS, START_MS};
+use crate::fleet::{FLEET, SLOT_MS, START_MS, get_unit};
 use crate::node::{Disk, Node};
 use crate::patch::{Patch, apply_patches, select_element};
 pub use crate::rogue::RunPlan;
@@ -78,9 +78,17 @@ pub enum Content {
 #[derive(Arbitrary, Debug)]
 pub enum ItemPlan {
     Bytes(Vec<u8>),
-    Bundle { hop_count: u8, plan: RunPlan },
+    Bundle {
+        hop_count: u8,
+        plan: RunPlan,
+    },
     Record(u8),
     Tips(Vec<(u8, u8)>),
+    /// The rogue's signature over updates in an honest node's name.
+    Forgery {
+        node: u8,
+        plan: RunPlan,
+    },
 }
 
 pub struct Mesh {
@@ -283,6 +291,15 @@ impl ItemPlan {
                 bundle: rogue.sign_bundle(plan, now_ms)?,
             }
             .encode(slot),
+            Self::Forgery { node, plan } => {
+                let mut bundle = rogue.sign_bundle(plan, now_ms)?;
+                bundle.members[0].0 = get_unit(select_element(&FLEET.honest, *node)?);
+                Item::Bundle {
+                    hop_count: 0,
+                    bundle,
+                }
+                .encode(slot)
+            }
             Self::Record(index) => {
                 Item::Record(&select_element(&FLEET.records, *index)?.encode()).encode(slot)
             }
@@ -320,7 +337,6 @@ mod tests {
     use arbitrary::Unstructured;
 
     use super::*;
-    use crate::fleet::get_unit;
 
     fn build_plan() -> RunPlan {
         // The first four bytes select the last variant, which is an unlinked start.
@@ -370,6 +386,20 @@ mod tests {
             ProtocolKind::Aggregate,
             &[action]
         )));
+    }
+
+    #[test]
+    fn forgery_in_a_rogue_stream_is_verified_and_refused() {
+        let action = Action::StreamItem {
+            rogue: 0,
+            item: ItemPlan::Forgery {
+                node: 0,
+                plan: build_plan(),
+            },
+            patches: Vec::new(),
+        };
+        let mesh = Mesh::run(ProtocolKind::Aggregate, &[action]);
+        assert!(mesh.nodes.iter().any(|node| node.refused_bundle_count > 0));
     }
 
     #[test]

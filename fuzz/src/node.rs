@@ -19,6 +19,7 @@ pub struct Node {
     pub disk: Disk,
     pub sent_frames: Vec<Vec<u8>>,
     pub feed: Vec<FeedEvent>,
+    pub refused_bundle_count: usize,
 }
 
 impl Node {
@@ -49,6 +50,7 @@ impl Node {
             disk,
             sent_frames: Vec::new(),
             feed: Vec::new(),
+            refused_bundle_count: 0,
         }
     }
 
@@ -84,10 +86,12 @@ impl Node {
                     file,
                     bytes: self.disk.get(&file).map_or(&[], Vec::as_slice),
                 },
-                Output::Verify { job_id, job, .. } => Input::Verified {
-                    job_id,
-                    verdicts: job.run_cached(&VERDICT_CACHE),
-                },
+                Output::Verify { job_id, job, .. } => {
+                    let verdicts = job.run_cached(&VERDICT_CACHE);
+                    self.refused_bundle_count +=
+                        verdicts.iter().filter(|verdict| verdict.is_err()).count();
+                    Input::Verified { job_id, verdicts }
+                }
                 Output::Append { file, bytes } => {
                     self.disk.entry(file).or_default().extend(bytes);
                     continue;

@@ -12,12 +12,13 @@ use firemesh_proto::aggregate::wire::bundle::WireBundle;
 use firemesh_proto::aggregate::wire::header::{
     FRAME_SIGNATURE_BYTES, FrameKind, HEADER_BYTES, Header, append_tag,
 };
+use firemesh_proto::aggregate::wire::key_request::KeyRequest;
 use firemesh_proto::aggregate::wire::pull::Pull;
 use firemesh_proto::aggregate::wire::run::WireRun;
 use firemesh_proto::aggregate::wire::stream_frame::{StreamFrame, Symbol, compute_check};
 use firemesh_proto::aggregate::wire::uplink::Uplink;
 use firemesh_proto::signed_heads::encode_head_frame;
-use firemesh_types::{Fix, Report, Slot, UnixMs};
+use firemesh_types::{Fix, Report, Slot, UnitId, UnixMs};
 
 use crate::fleet::{FLEET, SLOT_MS, get_unit};
 use crate::patch::select_element;
@@ -80,7 +81,7 @@ impl Rogue {
     }
 
     /// Returns `frame` in this unit's name, fresh and authenticated, once for each honest node that
-    /// needs a tag of its own. The result is empty if the body cannot be decoded.
+    /// needs a tag of its own. Returns `None` if the body cannot be decoded.
     pub fn seal_frame(&mut self, frame: &[u8], now_ms: UnixMs) -> Option<Vec<Vec<u8>>> {
         let (mut header, body) = Header::decode(frame)?;
         header.sender = get_unit(&self.identity);
@@ -115,7 +116,16 @@ impl Rogue {
                 decoded.symbol_count = self.symbol_count.wrapping_add(step_count as u16);
                 self.seal_stream_frame(decoded, is_signed, now_ms)
             }
-            _ => vec![header.encode(body)],
+            FrameKind::KeyRequest => {
+                let epoch = KeyRequest::decode(body)?.epoch;
+                vec![KeyRequest::encode(
+                    header.sender,
+                    epoch,
+                    now_ms,
+                    &self.derive_send_keys(),
+                )]
+            }
+            FrameKind::Record => self.tag_for_each(|key| append_tag(header.encode(body), key, 0)),
         })
     }
 
@@ -126,16 +136,12 @@ impl Rogue {
         let mut data = Vec::new();
         while fragmenter.fill_symbol(Lane::Live, &mut data, 1000) > 0 {
             let frame = StreamFrame {
-                index: 0,
-                token: Token::default(),
-                previous_check: 0,
                 symbol_count: self.symbol_count.wrapping_add(1),
-                is_idle: false,
-                poll: None,
                 symbol: Some(Symbol {
                     span: 0,
                     data: &data,
                 }),
+                ..StreamFrame::default()
             };
             frames.extend(self.seal_stream_frame(frame, false, now_ms));
             data.clear();
@@ -260,10 +266,19 @@ impl Rogue {
     }
 
     fn tag_for_each(&self, encode: impl Fn(&[u8; 16]) -> Vec<u8>) -> Vec<Vec<u8>> {
-        let certificates = FLEET.honest.iter().map(|identity| &identity.certificate);
-        certificates
-            .map(|certificate| encode(&self.identity.derive_pair_keys(certificate).send))
+        self.derive_send_keys()
+            .iter()
+            .map(|(_, key)| encode(key))
             .collect()
+    }
+
+    fn derive_send_keys(&self) -> [(UnitId, [u8; 16]); 2] {
+        FLEET.honest.each_ref().map(|peer| {
+            (
+                get_unit(peer),
+                self.identity.derive_pair_keys(&peer.certificate).send,
+            )
+        })
     }
 }
 
