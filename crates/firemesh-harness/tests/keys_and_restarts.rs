@@ -1,0 +1,131 @@
+//! Key changes, restarts and forks against the real protocol, where several faults coincide.
+
+use std::path::Path;
+
+use firemesh_check::{Promise, Report, check_record};
+use firemesh_harness::scenario::{Overrides, Scenario};
+use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_proto::ProtocolKind;
+
+const FLEET: &str = r#"
+name = "test"
+duration_s = 36
+warmup_s = 4
+group = [
+    { name = "west", kind = "crew", count = 5, layout = { shape = "line", from_m = [-1000, 0], to_m = [0, 0] } },
+    { name = "east", kind = "crew", count = 5, layout = { shape = "line", from_m = [100, 0], to_m = [1000, 0] } },
+]
+"#;
+const JAMMER: &str = r#"jammer = [{ pattern = "random", loss = 0.3 }]"#;
+
+fn simulate_script(parts: &[&str]) -> Report {
+    let text = format!("{FLEET}{}", parts.join("\n"));
+    let scenario = Scenario::parse(Path::new("test.toml"), text, Overrides::default()).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let options = SimOptions::new(ProtocolKind::default(), Some(1));
+    simulate(scenario, options, directory.path()).unwrap();
+    let report = check_record(directory.path()).unwrap();
+    assert!(
+        report.harness.failures.is_empty(),
+        "{}",
+        report.format_verdict()
+    );
+    report
+}
+
+#[track_caller]
+fn assert_promises_hold(parts: &[&str]) {
+    let report = simulate_script(parts);
+    assert!(report.passed, "{}", report.format_verdict());
+}
+
+#[test]
+fn a_second_revocation_does_not_cancel_the_first_hop_key() {
+    assert_promises_hold(&[
+        JAMMER,
+        r#"event = [
+        { at_s = 5, action = "revoke", group = "east", count = 1 },
+        { at_s = 16, action = "revoke", group = "east", count = 1 },
+    ]"#,
+    ]);
+}
+
+#[test]
+fn a_unit_rotated_and_restarted_before_a_hop_key_change_keeps_both_keys() {
+    assert_promises_hold(&[
+        JAMMER,
+        r#"event = [
+        { at_s = 5, action = "revoke", group = "west", count = 1 },
+        { at_s = 5.1, action = "rotate_key", group = "east", count = 2 },
+        { at_s = 8, action = "kill", group = "east", duration_s = 1 },
+    ]"#,
+    ]);
+}
+
+#[test]
+fn a_hop_key_spreads_under_a_keyed_jammer_and_a_flood() {
+    assert_promises_hold(&[r#"
+        jammer = [{ pattern = "keyed", start_s = 5 }]
+        rogue = [{ group = "east", behavior = "flood", junk = "spoofed", rate_hz = 2000, start_s = 4 }]
+        event = [{ at_s = 9, action = "revoke", group = "west", count = 1 }]"#]);
+}
+
+#[test]
+fn a_partitioned_group_recovers_the_hop_key_during_a_flood() {
+    assert_promises_hold(&[
+        JAMMER,
+        r#"
+        rogue = [{ group = "west", behavior = "flood", junk = "spoofed", rate_hz = 4000, start_s = 17 }]
+        event = [
+            { at_s = 4, action = "partition", sides = [["east"]], duration_s = 15 },
+            { at_s = 5, action = "revoke", group = "east", count = 1 },
+        ]"#,
+    ]);
+}
+
+#[test]
+fn nodes_that_boot_without_gnss_time_on_a_wrong_wall_clock_receive() {
+    for offset_ms in [3_600_000, -3_600_000, -1200] {
+        let events = format!(
+            r#"event = [
+            {{ at_s = 5, action = "clock_step", group = "east", offset_ms = {offset_ms} }},
+            {{ at_s = 6, action = "gnss_loss", group = "east", duration_s = 22 }},
+            {{ at_s = 12, action = "kill", group = "east", count = 3, duration_s = 1 }},
+        ]"#
+        );
+        assert_promises_hold(&[JAMMER, &events]);
+    }
+}
+
+#[test]
+fn a_restart_on_an_overloaded_channel_never_shows_an_older_update() {
+    let report = simulate_script(&[
+        JAMMER,
+        r#"
+        channel = { bitrate_bps = 14_000 }
+        rogue = [{ group = "west", behavior = "replay", start_s = 5 }]
+        event = [{ at_s = 16, action = "kill", group = "east", count = 3, duration_s = 1 }]"#,
+    ]);
+    assert!(
+        report.promises[&Promise::Delivery].violations > 0,
+        "the channel is not overloaded"
+    );
+    let violation_count = report.promises[&Promise::Monotonicity].violations;
+    assert_eq!(violation_count, 0, "{}", report.format_verdict());
+}
+
+#[test]
+fn restarted_nodes_list_a_silent_unit_despite_a_lying_relay_and_replays() {
+    assert_promises_hold(&[
+        JAMMER,
+        r#"
+        rogue = [
+            { group = "west", behavior = "blackhole", start_s = 5 },
+            { group = "west", behavior = "replay", start_s = 5 },
+        ]
+        event = [
+            { at_s = 10, action = "kill", group = "west", count = 1 },
+            { at_s = 17, action = "kill", group = "east", count = 3, duration_s = 1, disk = "empty" },
+        ]"#,
+    ]);
+}
