@@ -203,21 +203,27 @@ impl Authority {
 
     /// The result is secret. It holds no unit's secret keys.
     pub fn encode(&self) -> Vec<u8> {
-        FORMAT.encode(&AuthorityData {
+        let data = AuthorityData {
             seed: self.seed,
-            hop_key: self.hop_key,
-            previous_hop_keys: self.previous_hop_keys.clone(),
+            hop_key: self.hop_key.key,
+            hop_key_epoch: self.hop_key.epoch,
             roster: self.build_roster().encode(),
-        })
+        };
+        FORMAT.encode(&(data, (self.hop_key.activation_ms, &self.previous_hop_keys)))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let data: AuthorityData = FORMAT.decode(bytes)?;
+        let (data, (activation_ms, previous_hop_keys)): (AuthorityData, _) =
+            FORMAT.decode_extended(bytes)?;
         let roster = Roster::decode(&data.roster)?;
         let mut authority = Self {
             records: roster.records,
-            hop_key: data.hop_key,
-            previous_hop_keys: data.previous_hop_keys,
+            hop_key: ScheduledHopKey {
+                epoch: data.hop_key_epoch,
+                key: data.hop_key,
+                activation_ms,
+            },
+            previous_hop_keys,
             ..Self::new(&data.seed, roster.incident.slot_ms)
         };
         if authority.incident != roster.incident {
@@ -405,8 +411,8 @@ const FORMAT: FileFormat = FileFormat {
 #[derive(Serialize, Deserialize)]
 struct AuthorityData {
     seed: [u8; 32],
-    hop_key: ScheduledHopKey,
-    previous_hop_keys: Vec<ScheduledHopKey>,
+    hop_key: HopKey,
+    hop_key_epoch: u32,
     #[serde(with = "serde_bytes")]
     roster: Vec<u8>,
 }

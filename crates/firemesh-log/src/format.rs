@@ -46,6 +46,22 @@ impl FileFormat {
         }
         deserialize(self.name, body)
     }
+
+    /// For a format whose newest version appends `Extension` to the body of the version before.
+    pub fn decode_extended<Body: DeserializeOwned, Extension: DeserializeOwned + Default>(
+        &self,
+        bytes: &[u8],
+    ) -> Result<(Body, Extension), DecodeError> {
+        match self.decode(bytes) {
+            Err(DecodeError::UnsupportedVersion { version, .. }) if version == self.version - 1 => {
+                Ok((
+                    Self { version, ..*self }.decode(bytes)?,
+                    Extension::default(),
+                ))
+            }
+            result => result,
+        }
+    }
 }
 
 /// Returns what follows the version byte.

@@ -46,20 +46,20 @@ pub struct PairKeys {
 impl Identity {
     /// The result is secret.
     pub fn encode(&self) -> Vec<u8> {
-        FORMAT.encode(&IdentityData {
+        let data = IdentityData {
             incident: self.incident.clone(),
             certificate: self.certificate.to_signed(),
             hop_key: self.hop_key,
             hop_key_epoch: self.hop_key_epoch,
-            hop_key_activation_ms: self.hop_key_activation_ms,
-            previous_hop_keys: self.previous_hop_keys.clone(),
             fallback_hop_key: self.fallback_hop_key,
             seed: self.secrets.seed,
-        })
+        };
+        FORMAT.encode(&(data, (self.hop_key_activation_ms, &self.previous_hop_keys)))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let data: IdentityData = FORMAT.decode(bytes)?;
+        let (data, (hop_key_activation_ms, previous_hop_keys)): (IdentityData, _) =
+            FORMAT.decode_extended(bytes)?;
         let secrets = Secrets::from_seed(&data.seed);
         if secrets.derive_public_keys() != data.certificate.body.public_keys {
             return Err(DecodeError::Corrupt(FORMAT.name));
@@ -69,8 +69,8 @@ impl Identity {
             incident: data.incident,
             hop_key: data.hop_key,
             hop_key_epoch: data.hop_key_epoch,
-            hop_key_activation_ms: data.hop_key_activation_ms,
-            previous_hop_keys: data.previous_hop_keys,
+            hop_key_activation_ms,
+            previous_hop_keys,
             fallback_hop_key: data.fallback_hop_key,
             secrets,
         })
@@ -197,8 +197,6 @@ struct IdentityData {
     certificate: Signed<CertificateData>,
     hop_key: HopKey,
     hop_key_epoch: u32,
-    hop_key_activation_ms: UnixMs,
-    previous_hop_keys: Vec<ScheduledHopKey>,
     fallback_hop_key: HopKey,
     seed: [u8; 32],
 }

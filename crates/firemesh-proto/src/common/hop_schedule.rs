@@ -153,6 +153,7 @@ impl HopSchedule {
                 .retain(|pending_epoch, _| *pending_epoch > epoch);
             (self.epoch, self.key, self.is_stranded) = (epoch, key, false);
             self.frame_counts = Default::default();
+            tracing::debug!(epoch, "hop key adopted");
             outputs.push(Output::Feed(FeedEvent::HopKeyAdopted { epoch }));
         }
         let period_index = now_ms.div_euclid(PERIOD_MS);
