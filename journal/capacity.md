@@ -76,3 +76,33 @@ Measured on a copy of `grounded-600` with an outage of 12 to 16 s. About 100 cre
 their bundles have 3 to 5 members. At first the mesh did not recover in the 12 s after the drones'
 return that were measured. Source symbols carried 109 kB/s for 28 kB/s of bundles. The rest was the bulk
 lane, of which every relay may use 1.1% of the channel.
+
+Three changes were kept, none of which meets the target:
+
+- A drone volunteers when it hears three congested crew relays that hear no drone, and crews shed
+  bundles from 2 hops instead of 4. Together they fired 4 takeovers and brought no recovery.
+- The bulk lane waits while frames queue for over 25 ms. Source symbols then carried 85 kB/s for 51 kB/s
+  of bundles (tip sweeps changed at the same time). 10 to 14 s after the return, 57 relays were left of 131.
+
+Cutting the far share faster on a backlog, with a lower floor, changed nothing and was dropped.
+
+**Unsolved.** During the outage each of 131 relays gets about 7 frames a second, a hop takes about 1 s,
+and the median latency within 1 km is about 3 s. 29 s after the return, three quarters of all pairs were
+still late. Once a relay lags by more than 12 slots, its bundles go out in the explicit form, at about
+28 bytes a member instead of 3, which keeps the channel full. Not tried: fewer crew relays, slower
+announces from them (17% of the channel), and an orderly restart of the streams as at a cold start.
+
+## Last measurement
+
+18 s runs. `incident-1200` also had no late pair on seeds 2 and 4, a few commits earlier.
+
+| scenario | seed | p99 | max | airtime |
+| --- | --- | --- | --- | --- |
+| `burst-600` | 1, 2 | 1335, 1096 ms | 1409, 1593 ms | 49%, 50% |
+| `fading-600` | 1 | 1199 ms | 1904 ms | 68% |
+| `long-fire-600` | 1 | 1218 ms | 1446 ms | 70% |
+| `jam50-600`, all pairs | 1, 2 | 1931, 3667 ms | 2209 ms, infinite | 62%, 82% |
+| `incident-1200` | 1, 3 | 2800, 2114 ms | 2974, 4509 ms (0.014% late) | 62%, 75% |
+
+`jam50-600` seed 2 had 628 shuns of honest relays and 84 cadence changes. In earlier runs such false
+alarms followed the step down to cadence 2, which leaves no slack at 50% loss.
