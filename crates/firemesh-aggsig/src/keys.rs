@@ -78,6 +78,11 @@ impl PublicKey {
         self.bytes.split_at(COMPONENT_BYTES).into()
     }
 
+    /// Builds the table for verification now, instead of in the first check.
+    pub fn prepare(&self) {
+        self.get_table();
+    }
+
     pub(crate) fn get_table(&self) -> &KeyTable {
         self.table.get_or_init(|| KeyTable::new(&self.points))
     }

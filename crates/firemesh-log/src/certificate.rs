@@ -72,6 +72,11 @@ impl Certificate {
         self.frame_verdicts.get_or_init(Mutex::default);
     }
 
+    /// Does the one-time work of checking this key's aggregate signatures, about 0.2 ms.
+    pub fn prepare_verification(&self) {
+        self.aggregate_key.prepare();
+    }
+
     pub fn get_profile(&self) -> UnitProfile {
         UnitProfile {
             unit: self.key.unit,

@@ -44,6 +44,11 @@ impl Daemon {
         let credentials = Credentials::load(&config.identity_file)?;
         let roster = credentials.load_roster(&config.roster_file)?;
         let state = StateDirectory::open(&config.state_directory, disk_observer)?;
+        // Left to the first check, this would delay it just when the node has to catch up.
+        roster
+            .certificates
+            .iter()
+            .for_each(|certificate| certificate.prepare_verification());
         let mut radio = open_radio(&config.radio)?;
 
         let (sender, inbox) = create_inbox()?;

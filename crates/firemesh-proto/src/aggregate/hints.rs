@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use firemesh_log::{Certificate, HashedUpdate};
+use firemesh_log::{Bundle, Certificate, HashedUpdate, Run};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use super::bundle_encoder::MAX_BASE_DISTANCE;
@@ -21,6 +21,9 @@ const MAX_ENTRY_COUNT: usize = 6000;
 pub struct Hints {
     /// By relay and unit, in increasing slots.
     updates: HashMap<(UnitId, UnitId), Vec<HashedUpdate>>,
+    /// By unit: the two newest heads that were handed to the verifier. Later bundles of any relay may
+    /// build on them, so that a slow processor does not make the node ask for what it has.
+    queued_heads: Vec<[Option<HashedUpdate>; 2]>,
 }
 
 /// Looks in the verified chains first, then in one relay's hints.
@@ -43,7 +46,44 @@ impl Hints {
         self.updates
             .get(&(relay, unit))
             .and_then(|updates| updates.last())
-            .map_or(0, HashedUpdate::slot)
+            .into_iter()
+            .chain(self.iter_queued(unit))
+            .map(HashedUpdate::slot)
+            .max()
+            .unwrap_or(0)
+    }
+
+    pub fn add_queued(&mut self, bundle: &Bundle) {
+        for head in bundle.runs().iter().map(Run::head) {
+            let index = head.key().unit.to_index();
+            if self.queued_heads.len() <= index {
+                self.queued_heads.resize(index + 1, [None; 2]);
+            }
+            let heads = &mut self.queued_heads[index];
+            *heads = [heads[1], Some(*head)];
+        }
+    }
+
+    /// Takes a bundle that has got its verdict.
+    pub fn remove_queued(&mut self, bundle: &Bundle) {
+        for head in bundle.runs().iter().map(Run::head) {
+            for queued in self
+                .queued_heads
+                .get_mut(head.key().unit.to_index())
+                .into_iter()
+                .flatten()
+            {
+                queued.take_if(|queued| queued.hash() == head.hash());
+            }
+        }
+    }
+
+    fn iter_queued(&self, unit: UnitId) -> impl Iterator<Item = &HashedUpdate> {
+        self.queued_heads
+            .get(unit.to_index())
+            .into_iter()
+            .flatten()
+            .flatten()
     }
 
     /// Keeps the members of `wire` that resolve. Returns whether any is new.
@@ -91,12 +131,14 @@ impl Hints {
 impl Resolver for HintResolver<'_> {
     fn get_base(&self, unit: UnitId, slot: Slot) -> Option<(&Arc<Certificate>, &HashedUpdate)> {
         self.replica.get_base(unit, slot).or_else(|| {
-            let update = self
-                .hints
-                .updates
-                .get(&(self.relay, unit))?
-                .iter()
-                .find(|update| update.slot() == slot)?;
+            let has_slot = |update: &&HashedUpdate| update.slot() == slot;
+            let update = self.hints.iter_queued(unit).find(has_slot).or_else(|| {
+                self.hints
+                    .updates
+                    .get(&(self.relay, unit))?
+                    .iter()
+                    .find(has_slot)
+            })?;
             Some((self.get_certificate(update.key())?, update))
         })
     }

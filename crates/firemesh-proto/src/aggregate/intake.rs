@@ -21,12 +21,12 @@ use crate::Output;
 use crate::common::chains::Held;
 use crate::common::replica::Replica;
 
-const SEEN_LIFETIME: Duration = ms(1500);
+const SEEN_LIFETIME: Duration = ms(2000);
 const BLOCKED_LIFETIME: Duration = ms(3000);
 /// Time for a relay to explain a failed bundle with its self-contained form.
 const EXPLANATION_TIMEOUT: Duration = ms(1200);
 const SWEEP_INTERVAL: Duration = ms(250);
-const MAX_PENDING_AGE_MS: i64 = 1500;
+const MAX_PENDING_AGE_MS: i64 = 2000;
 const MAX_BLOCKED_COUNT: usize = 256;
 const MAX_QUEUED_COUNT: usize = 512;
 const MAX_SEEN_COUNT: usize = 8192;
@@ -79,6 +79,7 @@ pub struct Intake {
     flush_at: Option<Monotonic>,
     in_flight: BTreeMap<u64, Vec<Entry>>,
     next_job_id: u64,
+    is_last_job_urgent: bool,
     /// By bundle id, which covers the whole content, so that a forgery cannot shut out the original.
     seen: HashMap<[u8; 16], Seen>,
     /// Spares the parsing of an encoding that another relay has already supplied.
@@ -247,7 +248,9 @@ impl Intake {
             self.retry_blocked(context);
         }
         // One job at a time: whatever arrives meanwhile shares the next one.
-        if self.in_flight.is_empty()
+        // A node that has just become a relay does not wait for its last job of low priority.
+        let is_free = self.in_flight.is_empty() || is_relay && !self.is_last_job_urgent;
+        if is_free
             && self
                 .flush_at
                 .is_some_and(|flush_at| context.is_due(flush_at))
@@ -258,7 +261,7 @@ impl Intake {
                 bundles,
                 weight_seed: context.replica.rng.random(),
             };
-            self.next_job_id += 1;
+            (self.next_job_id, self.is_last_job_urgent) = (self.next_job_id + 1, is_relay);
             self.in_flight.insert(self.next_job_id, entries);
             context.outputs.push(Output::Verify {
                 job_id: self.next_job_id,
@@ -276,6 +279,8 @@ impl Intake {
             .flatten()
             .zip(verdicts)
         {
+            self.hints
+                .remove_queued(verdict.as_deref().unwrap_or_else(|bundle| bundle));
             match (verdict, entry.source) {
                 (Ok(bundle), source) => {
                     self.blocked.retain(|blocked| {
@@ -455,6 +460,10 @@ impl Intake {
 
     fn enqueue(&mut self, bundle: Bundle, entry: Entry, flush_at: Monotonic) {
         if self.queued.len() < MAX_QUEUED_COUNT {
+            if matches!(entry.source, Source::Relay(_)) {
+                self.hints.add_queued(&bundle);
+                self.has_new_hints |= !self.blocked.is_empty();
+            }
             self.queued.push((bundle, entry));
             self.flush_at = Some(
                 self.flush_at
