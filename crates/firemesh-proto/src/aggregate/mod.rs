@@ -25,6 +25,7 @@ mod peer;
 mod peers;
 mod puller;
 mod relay;
+mod supersession;
 mod supply_audit;
 
 mod survey;
