@@ -168,3 +168,24 @@ fn first_release_files_still_open() {
     assert!(verify_proof(1, &proof, &other_key).starts_with("invalid:"));
     assert!(verify_proof(2, &proof[..100], &key).contains("truncated or corrupt"));
 }
+
+/// Both were written while a hop key was pending, which version 1 could not express.
+#[test]
+fn version_2_identity_and_authority_still_open() {
+    let identity = Identity::decode(include_bytes!("fixtures/v2/identity.key")).unwrap();
+    assert_eq!(
+        (identity.hop_key_epoch, identity.previous_hop_keys.len()),
+        (1, 1)
+    );
+
+    let workspace = Workspace::with_authority();
+    workspace.write_file(
+        "ca/authority.key",
+        include_bytes!("fixtures/v2/authority.key"),
+    );
+    workspace.write_file("late.csv", "Late,crew");
+    workspace.run_command(0, "authority enroll ca late.csv --output late");
+    let late = Identity::decode(&workspace.read_file("late/0003-late/identity.key")).unwrap();
+    assert_eq!(late.incident, identity.incident);
+    assert_eq!(late.hop_key, identity.hop_key);
+}
