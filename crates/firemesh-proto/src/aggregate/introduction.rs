@@ -25,6 +25,7 @@ pub struct Introduction {
     doubted_until: Monotonic,
     /// A neighbour whose roster ends before this unit was heard shortly before then.
     unknown_until: Monotonic,
+    has_seen_live_mesh: bool,
     stamp_search: StampSearch,
     /// A node on an old hop key is heard in the fallback window only.
     is_sent_in_window: bool,
@@ -71,10 +72,12 @@ impl Introduction {
             return;
         }
         let now = context.time.now;
+        // No relay answers a unit that it does not know, so such a unit sees no live mesh either.
+        self.has_seen_live_mesh |= survey.live.count_ones(..) * 2 > survey.live.len();
         let is_new_key = context.replica.is_own_certificate_new()
             || now < self.unknown_until
                 && is_unconfirmed
-                && survey.live.count_ones(..) * 2 > survey.live.len();
+                && (!self.has_seen_live_mesh || survey.live.count_ones(..) * 2 > survey.live.len());
         // When the whole mesh stalls, a missing certificate is not the cause.
         let is_left_out = is_unconfirmed && survey.live.count_ones(..) * 4 > survey.live.len() * 3;
         if is_left_out

@@ -43,6 +43,8 @@ const BALANCE_INTERVAL: Duration = ms(4000);
 const ELECTION_BALANCE_INTERVAL: Duration = ms(300);
 /// A relay moves to a phase with this many fewer signers. Each move costs one extra uplink per follower.
 const MIN_IMBALANCE: u32 = 100;
+const MAX_CADENCE_HOLD: Duration = ms(20_000);
+const RELAPSE_SPAN: Duration = ms(3000);
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -61,6 +63,8 @@ pub struct Relay {
     cadence_changed_at: Monotonic,
     next_balance_at: Monotonic,
     cadence_held_until: Monotonic,
+    cadence_hold: Duration,
+    has_lowered_cadence: bool,
     has_state_changed: bool,
 }
 
@@ -101,6 +105,8 @@ impl Relay {
             cadence_changed_at: context.time.now,
             next_balance_at: context.time.now,
             cadence_held_until: context.time.now,
+            cadence_hold: CADENCE_HOLD,
+            has_lowered_cadence: false,
             has_state_changed: true,
         }
     }
@@ -324,7 +330,7 @@ impl Relay {
                 && context.get_listening_time() < ms(3500)
             || peers.is_congested() && schedule.cadence > 1;
         if needs_airtime {
-            self.cadence_held_until = now + CADENCE_HOLD;
+            self.cadence_held_until = now + self.cadence_hold;
         }
         let step = match cadence - schedule.cadence.min(cadence) {
             0 if needs_airtime && now - self.cadence_changed_at > ms(300) => 1,
@@ -339,6 +345,17 @@ impl Relay {
             .clamp(schedule.cadence, schedule.max_cadence);
         if new_cadence != cadence {
             tracing::debug!(new_cadence, "cadence");
+            if new_cadence > cadence {
+                // Each change disturbs the followers, so a load that does not fit is tried less often.
+                let has_relapsed =
+                    self.has_lowered_cadence && now - self.cadence_changed_at < RELAPSE_SPAN;
+                self.cadence_hold = if has_relapsed {
+                    (self.cadence_hold * 3).min(MAX_CADENCE_HOLD)
+                } else {
+                    CADENCE_HOLD
+                };
+            }
+            self.has_lowered_cadence = new_cadence < cadence;
             self.collector
                 .set_turn(choose_turn(context, peers, new_cadence));
             (self.cadence_changed_at, self.has_state_changed) = (now, true);
