@@ -146,21 +146,15 @@ def insert_edit(defence_name: str, edit: Edit) -> None:
         f"if *IS_REMOVED {{ {edit.statement} }} }}"
     )
     pattern = rf"\bfn {edit.function}\b[^{{]*\{{"
-    text, match_count = re.subn(
-        pattern, lambda match: match[0] + guard, path.read_text()
-    )
+    text, match_count = re.subn(pattern, lambda match: match[0] + guard, path.read_text())
     if match_count != 1:
-        sys.exit(
-            f"{edit.path} has {match_count} functions named {edit.function}; expected 1"
-        )
+        sys.exit(f"{edit.path} has {match_count} functions named {edit.function}; expected 1")
     path.write_text(text)
 
 
 def build_binary() -> Path:
     """Build the workspace with every edit in it, and return the binary's path."""
-    tracked = subprocess.check_output(
-        ["git", "ls-files", "-z"], cwd=REPOSITORY, text=True
-    )
+    tracked = subprocess.check_output(["git", "ls-files", "-z"], cwd=REPOSITORY, text=True)
     for name in filter(None, tracked.split("\0")):
         (SCRATCH_DIRECTORY / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy2(REPOSITORY / name, SCRATCH_DIRECTORY / name)
@@ -169,15 +163,11 @@ def build_binary() -> Path:
             insert_edit(defence.name, edit)
     target_directory = SCRATCH_DIRECTORY / "target"
     command = ["cargo", "build", "--quiet", "--release", "--package", "firemesh"]
-    subprocess.run(
-        [*command, "--target-dir", target_directory], cwd=SCRATCH_DIRECTORY, check=True
-    )
+    subprocess.run([*command, "--target-dir", target_directory], cwd=SCRATCH_DIRECTORY, check=True)
     return target_directory / "release" / "firemesh"
 
 
-def count_violations(
-    binary: Path, scenario: str, removed_defence: str
-) -> dict[str, int]:
+def count_violations(binary: Path, scenario: str, removed_defence: str) -> dict[str, int]:
     """Simulate the scenario, and return the violation count of each promise."""
     path = REPOSITORY / "scenarios" / "defences" / f"{scenario}.toml"
     with tempfile.TemporaryDirectory() as output_directory:
@@ -205,13 +195,9 @@ def main() -> int:
     job_count = parser.parse_args().jobs
     binary = build_binary()
     rows = [
-        (defence.name, *item)
-        for defence in DEFENCES
-        for item in defence.expected_breaks.items()
+        (defence.name, *item) for defence in DEFENCES for item in defence.expected_breaks.items()
     ]
-    runs = sorted(
-        {(scenario, removed) for name, scenario, _ in rows for removed in ("", name)}
-    )
+    runs = sorted({(scenario, removed) for name, scenario, _ in rows for removed in ("", name)})
     with ThreadPoolExecutor(job_count) as executor:
         results = dict(
             zip(
@@ -230,9 +216,7 @@ def main() -> int:
         is_expected = with_count == 0 and without_count > 0
         failure_count += not is_expected
         verdict = "ok" if is_expected else "UNEXPECTED"
-        print(
-            f"| {name} | `{scenario}` | {promise} | {with_count} | {without_count} | {verdict} |"
-        )
+        print(f"| {name} | `{scenario}` | {promise} | {with_count} | {without_count} | {verdict} |")
     return int(failure_count > 0)
 
 
