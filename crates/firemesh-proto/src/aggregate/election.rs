@@ -29,6 +29,8 @@ const SPONSOR_RATE_HZ: f64 = 0.04;
 const SPONSOR_BURST: f64 = 3.5;
 /// A nominee waits this long for anything but a call for a relay, in case it is on its way.
 const NOMINATION_DELAY: Duration = ms(40);
+/// Followers name many different nominees for one unit, so those of relays come first.
+const FOLLOWER_NOMINATION_DELAY: Duration = ms(200);
 const ACTIVATION_SPAN: Duration = ms(130);
 const LAST_RESORT_DELAY: Duration = ms(1200);
 /// Time for a new relay to supply what its neighbours lack.
@@ -80,6 +82,7 @@ pub struct Request {
     /// The relay that the sender hears and follows, or has given up on.
     pub primary: Option<UnitId>,
     pub is_nominated: bool,
+    pub is_from_relay: bool,
 }
 
 /// What a neighbour lacks.
@@ -183,9 +186,13 @@ impl Election {
         request: Request,
     ) {
         if self.planned.is_none() && self.should_volunteer(context, peers, survey, request) {
-            let is_successor = request.is_nominated && request.lack == Lack::Relay;
+            // During a flood, callers distrust overheard names and so disagree on the nominee.
+            let is_successor =
+                request.is_nominated && request.lack == Lack::Relay && !survey.is_flooded;
             let span = if is_successor || context.is_electing() {
                 ACTIVATION_SPAN / 4
+            } else if request.is_nominated && !request.is_from_relay {
+                ACTIVATION_SPAN * 2
             } else {
                 ACTIVATION_SPAN
             };
@@ -244,7 +251,14 @@ impl Election {
         if has_offer && !is_last_resort && !is_victim || now - self.new_relay_at < pause {
             return false;
         }
-        if request.is_nominated && (lack == Lack::Relay || age > NOMINATION_DELAY) {
+        // Nominees are named for a lost relay or a missing unit, not for any other lack.
+        let nomination_delay = match lack {
+            Lack::Relay => Duration::ZERO,
+            Lack::Unit(_) if request.is_from_relay || is_victim => NOMINATION_DELAY,
+            Lack::Unit(_) => FOLLOWER_NOMINATION_DELAY,
+            Lack::Records(_) | Lack::SilentHead(_) => lack.get_timing().0,
+        };
+        if request.is_nominated && age >= nomination_delay {
             return true;
         }
         if age < lack.get_timing().0 || now - self.round_at < ROUND_INTERVAL {

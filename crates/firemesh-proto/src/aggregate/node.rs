@@ -240,6 +240,7 @@ impl AggregateNode {
             sender,
             lack,
             primary: announce.primary,
+            is_from_relay: announce.relay.is_some(),
             is_nominated: announce.nominees.contains(&context.get_own_unit()),
         });
         if let Some(state) = announce.relay.take() {

@@ -357,8 +357,12 @@ impl Origin {
             };
             let nearest = peers
                 .iter_usable(now)
-                .map(|(unit, _)| unit)
-                .min_by_key(|unit| get_cost(*unit));
+                .min_by_key(|(unit, peer)| {
+                    // A node may have become a relay because its last relay censored it.
+                    let was_left = self.primary.is_none() && self.last_relay == Some(*unit);
+                    (peer.audit.is_suspect(), was_left, get_cost(*unit))
+                })
+                .map(|(unit, _)| unit);
             let any_audible = || {
                 peers
                     .heard
@@ -412,7 +416,10 @@ impl Origin {
         let is_busy = peers.is_busy(peer);
         let start_extension = context.schedule.start_extension;
         let is_starting = context.get_listening_time() < START_SPAN + start_extension;
-        let allowance = match (has_receipt && is_delivering, is_busy && is_delivering) {
+        let allowance = match (
+            has_receipt && is_delivering,
+            is_busy || is_delivering && peer.is_stalled(),
+        ) {
             _ if is_starting => RECEIPT_ALLOWANCE * 2,
             (true, _) => RECEIPT_ALLOWANCE,
             (false, true) => BUSY_ALLOWANCE,
@@ -421,7 +428,9 @@ impl Origin {
         // On a congested channel the node only calls, and those who hear more relays decide.
         self.is_overdue =
             waited > CONFIRMATION_TIMEOUT + allowance && !(has_receipt && is_verifying);
-        if self.is_overdue && !(is_busy && peers.is_congested()) && !peers.is_shunned(now, primary)
+        if self.is_overdue
+            && !((is_busy || is_delivering) && peers.is_congested())
+            && !peers.is_shunned(now, primary)
         {
             tracing::debug!(%primary, has_receipt, "relay does not bundle own updates");
             peers.shun(now, primary, false);

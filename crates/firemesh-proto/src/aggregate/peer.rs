@@ -212,6 +212,7 @@ impl Peer {
         }
         self.symbol_share +=
             (f64::from(u8::from(frame.symbol.is_some())) - self.symbol_share) * 0.08;
+        let missed_count = self.anchor.index.wrapping_sub(*last_index).wrapping_sub(1);
         *last_index = self.anchor.index;
         bytes.clone_into(last_bytes);
         let decoder = self.decoder.get_or_insert_with(|| {
@@ -222,6 +223,8 @@ impl Peer {
         if end < decoder.get_end() {
             return Err(Corruption);
         }
+        self.audit
+            .note_frame(frame, end - decoder.get_end() > missed_count.into());
         let mut has_gap = decoder.extend_to(end);
         if let Some(symbol) = frame.symbol {
             decoder.add_symbol(symbol.span, frame.index, symbol.data);

@@ -95,16 +95,16 @@ impl Peers {
         {
             peer.audit.restart(now);
         } else if peer.pull.is_refusing(now) && !is_busy {
-            self.shun_for_withholding(now, unit);
+            self.shun_for_withholding(now, unit, "pull");
         } else {
             peer.audit
-                .note_claims(context, &peer.announce.digest.live, is_busy);
+                .note_claims(context, &peer.announce, &peer.state, is_busy);
         }
     }
 
-    fn shun_for_withholding(&mut self, now: Monotonic, unit: UnitId) {
+    fn shun_for_withholding(&mut self, now: Monotonic, unit: UnitId, evidence: &str) {
         if !self.is_shunned(now, unit) {
-            tracing::debug!(%unit, "relay withholds updates");
+            tracing::debug!(evidence, %unit, "relay withholds updates");
         }
         self.shun(now, unit, true);
     }
@@ -160,11 +160,14 @@ impl Peers {
         let withholding: Vec<_> = self
             .heard
             .iter_mut()
-            .filter_map(|(unit, peer)| peer.audit.take_verdict(now).then_some(*unit))
+            .filter_map(|(unit, peer)| {
+                let is_stalled = peer.is_stalled();
+                peer.audit.take_verdict(now, is_stalled).then_some(*unit)
+            })
             .collect();
         for unit in withholding {
             if !self.is_congested {
-                self.shun_for_withholding(now, unit);
+                self.shun_for_withholding(now, unit, "digest");
             }
         }
         self.heard
@@ -258,8 +261,13 @@ impl Peers {
         );
     }
 
+    /// An empty stream counts only until its next symbol, because unsigned frames prove nothing.
     pub fn is_shunned(&self, now: Monotonic, unit: UnitId) -> bool {
         self.shuns.get(&unit).is_some_and(|shun| now < shun.until)
+            || self
+                .heard
+                .get(&unit)
+                .is_some_and(|peer| peer.audit.is_stream_empty())
     }
 
     pub fn is_ignored(&self, now: Monotonic, unit: UnitId) -> bool {

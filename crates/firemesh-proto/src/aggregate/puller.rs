@@ -364,7 +364,13 @@ impl Suppliers {
         };
         let find_supplier = |offers| {
             iter_offering(offers)
-                .max_by_key(|(unit, peer)| (primary == Some(*unit), peer.subscribed_until))
+                .max_by_key(|(unit, peer)| {
+                    (
+                        !peer.audit.is_suspect(),
+                        primary == Some(*unit),
+                        peer.subscribed_until,
+                    )
+                })
                 .map(|(unit, _)| unit)
         };
         let offers_heads = |state: &PullState| state.lacking_since.is_some();
