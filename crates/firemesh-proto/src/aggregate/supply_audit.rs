@@ -142,12 +142,12 @@ impl SupplyAudit {
     /// Returns whether the relay has failed to send what it claimed, once. The claim may be for an
     /// update that it had only just received, so it gets time to stream that.
     pub fn take_verdict(&mut self, now: Monotonic, is_stalled: bool) -> bool {
-        let delay = if is_stalled || self.has_backlog {
-            MAX_STREAM_DELAY
-        } else if now - self.forwarded_at > FORWARDING_SPAN {
-            IDLE_STREAM_DELAY
-        } else {
-            STREAM_DELAY
+        let is_forwarding = now - self.forwarded_at < FORWARDING_SPAN;
+        let delay = match (is_forwarding, self.has_backlog) {
+            _ if is_stalled => MAX_STREAM_DELAY,
+            (true, true) => MAX_STREAM_DELAY,
+            (false, false) => IDLE_STREAM_DELAY,
+            _ => STREAM_DELAY,
         };
         self.suspicion
             .take_if(|suspicion| now - suspicion.since > delay)
