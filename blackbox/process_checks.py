@@ -14,7 +14,7 @@ MIN_LEVEL_MS = 5 * 60_000
 # After FILL_MS, the growth per minute must be under this share of that before it.
 MAX_GROWTH_RATIO = 0.2
 # One allocation or one history file may add this much without being a trend.
-GROWTH_NOISE_KIB = 256
+GROWTH_NOISE_KIB = {"memory_kib": 256, "disk_kib": 16}
 
 
 def check_processes(world: World, findings: dict[str, Findings]) -> None:
@@ -30,7 +30,7 @@ def check_processes(world: World, findings: dict[str, Findings]) -> None:
         peak = max(readings, key=lambda reading: reading["peak_memory_kib"])
         require(findings["memory"], peak["peak_memory_kib"] <= MAX_MEMORY_KIB, name, peak)
         if readings[-1]["time_ms"] - readings[0]["time_ms"] >= FILL_MS + MIN_LEVEL_MS:
-            for field in ["memory_kib", "disk_kib"]:
+            for field in GROWTH_NOISE_KIB:
                 check_growth(findings["growth"], readings, field)
 
 
@@ -54,7 +54,7 @@ def check_growth(findings: Findings, readings: list[Event], field: str) -> None:
         for start_ms in [first_ms, first_ms + FILL_MS, last_ms]
     )
     continued_kib = max(0, filled_kib - first_kib) * (last_ms - first_ms - FILL_MS) / FILL_MS
-    is_met = last_kib - filled_kib <= continued_kib * MAX_GROWTH_RATIO + GROWTH_NOISE_KIB
+    is_met = last_kib - filled_kib <= continued_kib * MAX_GROWTH_RATIO + GROWTH_NOISE_KIB[field]
     details = {"first": first_kib, "filled": filled_kib, "last": last_kib}
     require(findings, is_met, f"{field} of {readings[0]['device']}", details)
 
