@@ -47,6 +47,6 @@ could not have failed. It is now 16 KiB.
 
 ## Runs that missed
 
-- The soak had one episode in which an update took 3.5 to 3.75 s. It began 5 s after a neighbour's restart, and
+- The soak had one episode in which an update took 3.5 to 3.75 s. It began 5 s after another node's restart, and
   its cause was not found.
 - BIG
