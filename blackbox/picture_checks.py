@@ -28,8 +28,10 @@ class PictureChecker:
         self.age_counts: Counter[int] = Counter()
         # For each observer and unit: the last response that listed the unit, and its entry.
         self.last_shown: dict[str, dict[int, tuple[Sample, Entry]]] = defaultdict(dict)
-        # For each unit: the newest entry that an honest node has shown, and that response.
-        self.newest_shown: dict[int, tuple[Sample, Entry]] = {}
+        # For each unit: the newest entry that an honest node has shown.
+        self.newest_shown: dict[int, Entry] = {}
+        # For each observer: since when it has shown each unit and sequence of its last response.
+        self.shown_since: dict[str, dict[tuple[int, int], int]] = {}
         # For each observer and marked key: the last response that showed the mark.
         self.marks: dict[tuple[str, int, int], Sample] = {}
 
@@ -61,8 +63,13 @@ class PictureChecker:
         for entry in sample.entries:
             last_shown[entry.id] = (sample, entry)
             newest = self.newest_shown.get(entry.id)
-            if newest is None or newest[1].sequence < entry.sequence:
-                self.newest_shown[entry.id] = (sample, entry)
+            if newest is None or newest.sequence < entry.sequence:
+                self.newest_shown[entry.id] = entry
+        since_ms = self.shown_since.get(sample.observer, {})
+        updates = ((entry.id, entry.sequence) for entry in sample.entries)
+        self.shown_since[sample.observer] = {
+            update: since_ms.get(update, sample.received_ms) for update in updates
+        }
 
     def check_authenticity(self, sample: Sample, entry: Entry) -> None:
         holders = [self.world.devices[name] for name in self.world.holders.get(entry.id, [])]
@@ -70,7 +77,7 @@ class PictureChecker:
         is_fed = is_fed and entry.fix_time <= sample.received_ms + AGE_TOLERANCE_MS
         self.require("authenticity", is_fed, sample, entry, "was never fed to its origin")
         if self.has_one_honest_holder(entry.id) and entry.id in self.newest_shown:
-            rival = self.newest_shown[entry.id][1]
+            rival = self.newest_shown[entry.id]
             if rival.sequence == entry.sequence and rival.condition == entry.condition == "live":
                 is_equal = get_content(rival) == get_content(entry)
                 self.require("authenticity", is_equal, sample, entry, "differs at another node")
@@ -123,18 +130,16 @@ class PictureChecker:
     def check_silent_units(self, sample: Sample, entries: dict[int, Entry]) -> None:
         start_ms = sample.sent_ms - PROPAGATION_MS
         peers = self.world.get_component(sample.observer, start_ms, sample.received_ms)
-        for unit_id, (first_sample, newest) in self.newest_shown.items():
-            if first_sample.received_ms > start_ms or not self.has_one_honest_holder(unit_id):
-                continue
-            holder_sample, held = self.last_shown[first_sample.observer][unit_id]
-            is_still_held = (
-                holder_sample.pid == first_sample.pid and held.sequence == newest.sequence
-            )
-            if is_still_held and first_sample.observer in peers:
-                entry = entries.get(unit_id)
-                is_met = entry is not None and entry.sequence >= newest.sequence
-                problem = f"lacks the last update, sequence {newest.sequence}"
-                self.require("silent_units", is_met, sample, entry or unit_id, problem)
+        required: dict[int, int] = {}
+        for peer in peers.intersection(self.shown_since):
+            for (unit_id, sequence), since_ms in self.shown_since[peer].items():
+                if since_ms <= start_ms and self.has_one_honest_holder(unit_id):
+                    required[unit_id] = max(sequence, required.get(unit_id, 0))
+        for unit_id, sequence in required.items():
+            entry = entries.get(unit_id)
+            is_met = entry is not None and entry.sequence >= sequence
+            problem = f"lacks the last update, sequence {sequence}"
+            self.require("silent_units", is_met, sample, entry or unit_id, problem)
 
     def check_trust(self, sample: Sample, entry: Entry) -> None:
         if self.is_honest_key(entry):

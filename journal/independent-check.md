@@ -26,7 +26,7 @@ check therefore had to use real enrolment, real position inputs and only the pub
 | 3 | After a restart, the API showed a revoked unit as `trusted`. By reading, it also showed a successor key as `untrusted` until its first update. | `combined`: 596 violations in each of two runs. | A unit without an update has the trust of its newest key. |
 | 4 | A thief's position could carry over to the successor key while that had no fix. | By reading. | The position does not cross keys. |
 | 5 | One relay's false tips could starve the search of the history. | By reading. | A quota for each relay, served in turn. |
-| 6 | A unit enrolled during the incident stayed invisible for 7 s or more. A change against false digests made it wait to see a live mesh, which no relay would show it. | `faults` and `combined`, on a re-run. Four enrolments gave 4,978 and 4,988 late pairs in two runs. | FIX6 |
+| 6 | A unit enrolled during the incident stayed invisible for 7 s or more. A change against false digests made it wait to see a live mesh, which no relay would show it. | `faults` and `combined`, on a re-run. Four enrolments gave 4,978 and 4,988 late pairs in two runs. | A unit that has never seen a live mesh sends its certificate. The same runs then gave 0. |
 
 Two mismatches with real receivers are documented and not fixed: GGA fix quality 9, and several devices on
 one gpsd.
@@ -43,10 +43,14 @@ still reports all 21 faults, and the records of faults 1 to 3 still fail.
   kill made a dead node count as running.
 
 One allowance was too loose: 256 KiB of growth is more than 15 nodes write in 10 minutes, so the disk check
-could not have failed. It is now 16 KiB.
+could not have failed. It is now 16 KiB. And `mutate` found that `silent_units` checked nothing in a run in
+which the silent unit was the first to show its own last update. It now counts every connected holder.
 
 ## Runs that missed
 
 - The soak had one episode in which an update took 3.5 to 3.75 s. It began 5 s after another node's restart, and
   its cause was not found.
-- BIG
+- `rogues-600` at 691d10f, with a load average of 63 beforehand, collapsed before any rogue began: 92% of the
+  sampled deadlines were missed, and the product's checker also found marks late. No wrong position was shown.
+- `rogues-600` shortly before 156db5d, with a load average of 15 beforehand, missed deadlines lastingly from 62 s,
+  when the busiest relays had become blackholes. This checker counted 24% late and the product's 27%.
