@@ -497,6 +497,13 @@ impl AggregateNode {
         {
             tracing::debug!(%sender, ?lack, is_nominated, "volunteer");
             self.become_relay(Some(sender));
+            if let Some(relay) = self
+                .relay
+                .as_mut()
+                .filter(|_| lack == Lack::Relay && !self.peers.is_congested())
+            {
+                relay.send_recent_heads(&self.context, &self.survey);
+            }
         }
         if self.relay.is_none()
             && (self.takeover).should_volunteer(&mut self.context, &self.peers, &self.survey)

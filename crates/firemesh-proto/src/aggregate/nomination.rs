@@ -10,12 +10,13 @@ use firemesh_types::{Monotonic, UnitId, UnitKind};
 
 use super::context::{Context, ms};
 use super::peers::Peers;
-use super::survey::{Survey, get_fix};
+use super::survey::{Survey, compute_distance_m, get_fix};
 
 /// Time for a nominee to hear one of several announces and to be heard in turn.
 const TURN: Duration = ms(220);
-/// A nominee this much nearer than the lost relay is unlikely to drift out of range at once.
-const RANGE_MARGIN: f64 = 0.97;
+/// A nominee within this share of the range is unlikely to drift out of it soon.
+const RANGE_MARGIN: f64 = 0.9;
+const EDGE_SHARE: f64 = 0.95;
 const MAX_RANK: usize = 12;
 
 /// Returns one nominee at first and two later. `target` is the unit whose place is to be taken, or
@@ -38,16 +39,29 @@ pub fn choose_nominees(
         .own_log
         .get_fix()
         .zip(target.and_then(|unit| get_fix(context, unit)));
+    let is_like_target = |unit| get_kind(unit) == target.and_then(get_kind);
+    let target_distance_m = fixes.map_or(0.0, |(own_fix, target_fix)| {
+        own_fix.compute_distance_m(&target_fix)
+    });
+    let reach_m = survey
+        .iter_neighbours(context)
+        .filter(|unit| is_like_target(*unit))
+        .filter_map(|unit| compute_distance_m(context, unit))
+        .fold(0.0, f64::max);
+    // A relay at the edge of the range has probably drifted out of it, and so will its neighbours.
+    // A flooder can fake overheard names, but not a signed position nearer than the target's.
+    let is_at_edge = target_distance_m > reach_m * EDGE_SHARE || survey.is_flooded;
     let rank = |unit: UnitId| {
         let hint = fixes
             .zip(get_fix(context, unit))
             .map(|((own_fix, target_fix), fix)| {
-                // A flooder can fake overheard names, but not a signed position nearer than the target's.
-                let is_further = own_fix.compute_distance_m(&fix)
-                    > own_fix.compute_distance_m(&target_fix) * RANGE_MARGIN;
+                let limit_m = if is_at_edge || !is_like_target(unit) {
+                    target_distance_m.min(reach_m.max(1.0))
+                } else {
+                    reach_m
+                };
                 (
-                    is_further
-                        && (survey.is_flooded || target.and_then(get_kind) != get_kind(unit)),
+                    own_fix.compute_distance_m(&fix) > limit_m * RANGE_MARGIN,
                     target_fix.compute_distance_m(&fix) as u64,
                 )
             });

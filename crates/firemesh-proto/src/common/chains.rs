@@ -8,7 +8,7 @@ use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
 /// Updates kept in memory for each unit. Older ones are on disk.
 pub const CHAIN_DEPTH: usize = 16;
 /// Segment ends kept for each unit.
-const MAX_TIP_COUNT: usize = 4;
+const MAX_TIP_COUNT: usize = 16;
 
 /// An update, with the bundle that verifies it.
 #[derive(Clone)]

@@ -102,6 +102,12 @@ impl Answers {
         now < self.busy_until
     }
 
+    /// Queues each unit's updates after `slot`.
+    pub fn push_heads(&mut self, units: impl Iterator<Item = UnitId>, slot: Slot) {
+        self.heads
+            .extend(units.map(|unit| (unit, HeadRequest { slot, rank: 0 })));
+    }
+
     /// Takes a record that this relay has just learned.
     pub fn push_new_record(&mut self, record: &HeldRecord) {
         self.new_records
@@ -242,11 +248,14 @@ impl Answers {
 
     pub fn fill_lanes(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) {
         let now = context.time.now;
-        if self.heads.len() > BULK_HEAD_COUNT
-            && self
-                .heads
-                .values()
-                .any(|request| request.rank < GREEDY_RANK)
+        if self
+            .heads
+            .values()
+            .filter(|request| {
+                request.rank < GREEDY_RANK && request.slot + MAX_BASE_DISTANCE < context.time.slot
+            })
+            .count()
+            > BULK_HEAD_COUNT
         {
             self.busy_until = now + 2 * REPEAT_GUARD;
         }

@@ -20,6 +20,7 @@ use super::context::{Context, ms};
 use super::peers::Peers;
 use super::schedule::Turn;
 use super::stream::fragments::{Fragmenter, Lane};
+use super::survey::Survey;
 use super::wire::announce::RelayState;
 use super::wire::item::Item;
 use super::wire::pull::Pull;
@@ -45,6 +46,8 @@ const ELECTION_BALANCE_INTERVAL: Duration = ms(300);
 const MIN_IMBALANCE: u32 = 100;
 const MAX_CADENCE_HOLD: Duration = ms(20_000);
 const RELAPSE_SPAN: Duration = ms(3000);
+/// A node that has just lost its relay holds every update that is this old.
+const MISSED_SPAN_MS: u64 = 3000;
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -198,6 +201,21 @@ impl Relay {
     /// Sends a bundle in its self-contained form.
     pub fn publish_bundle(&mut self, bundle: VerifiedBundle) {
         self.answers.push_bundle(&bundle, None, 0);
+    }
+
+    /// Sends what a caller has missed since it lost its relay, without waiting for its pull.
+    pub fn send_recent_heads(&mut self, context: &Context, survey: &Survey) {
+        let slot = context
+            .time
+            .slot
+            .saturating_sub(MISSED_SPAN_MS.div_ceil(context.replica.get_incident().slot_ms.into()));
+        let has_base = |unit: &UnitId| context.replica.chains.get(*unit, slot).is_some();
+        let units = survey
+            .live
+            .ones()
+            .map(|index| UnitId(index as u16))
+            .filter(has_base);
+        self.answers.push_heads(units, slot);
     }
 
     pub fn forward_record(&mut self, record: &HeldRecord) {
