@@ -12,7 +12,6 @@ use rand::Rng;
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, ms};
 use super::hints::Hints;
-use super::supersession::fold_superseded;
 use super::survey::get_head_slot;
 use super::unshared::Unshared;
 use super::wire::bundle::{ResolveError, Resolver, WireBundle};
@@ -257,12 +256,6 @@ impl Intake {
                 .is_some_and(|flush_at| context.is_due(flush_at))
         {
             self.flush_at = None;
-            // A relay needs each bundle verified by itself, to forward it.
-            if !is_relay {
-                fold_superseded(&mut self.queued)
-                    .iter()
-                    .for_each(|bundle| self.hints.remove_queued(bundle));
-            }
             let (bundles, entries) = std::mem::take(&mut self.queued).into_iter().unzip();
             let job = VerifyJob {
                 bundles,

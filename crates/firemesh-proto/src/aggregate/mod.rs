@@ -25,7 +25,6 @@ mod peer;
 mod peers;
 mod puller;
 mod relay;
-mod supersession;
 mod supply_audit;
 
 mod survey;

@@ -87,11 +87,7 @@ impl Origin {
         let slot_ms = u64::from(context.replica.get_incident().slot_ms);
         let head = context.replica.own_log.get_segment().last();
         head.is_some_and(|head| {
-            ms(head
-                .slot()
-                .saturating_sub(self.confirmed_slot.max(self.receipt_slot))
-                .min(1000)
-                * slot_ms)
+            ms(head.slot().saturating_sub(self.confirmed_slot).min(1000) * slot_ms)
                 > context.period + ms(500) + context.schedule.jitter_allowance
         })
     }
