@@ -50,7 +50,7 @@ unverified predecessors, nodes pulled what they already held, and each answer wa
 | --- | --- |
 | before | never recovered (1 run) |
 | bundles resolve against heads that wait for their check; key tables are built before the node starts | 2 of 6 runs had no late pair; the others recovered in 2 to 16 s |
-| a lagging non-relay folds superseded bundles into their successors | 2 of 6 again; the slowest group's worst p99 for a second fell from 4.2 to 2.9 s, another's was unchanged |
+| a lagging non-relay folds superseded bundles into their successors | 2 of 6 again; the slowest group's worst p99 for a second fell from 4.2 to 2.9 s, another's was unchanged. Reverted: valid bundles were lost with a successor that failed its check |
 
 The slowest machine of each group was 90% busy, so those runs show the limit and not the usual case.
 

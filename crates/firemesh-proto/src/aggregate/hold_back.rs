@@ -166,10 +166,9 @@ impl HoldBack {
                 && support_count >= 2
                 && has_settled_support;
         }
-        // An objector that has had time and airtime to supply a newer head does not hold one.
+        // Only a majority overrules an objector, because a lone supporter may be the replayer.
         let was_supply_possible = now - self.impeded_at > SUPPLY_SPAN;
-        support_count > objection_count
-            || was_supply_possible
-                && (support_count > 0 || objection_count == 0 && has_informed_neighbour)
+        support_count > objection_count.max(1)
+            || was_supply_possible && objection_count == 0 && has_informed_neighbour
     }
 }
