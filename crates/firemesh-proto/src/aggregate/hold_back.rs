@@ -166,9 +166,9 @@ impl HoldBack {
                 && support_count >= 2
                 && has_settled_support;
         }
-        // Only a majority overrules an objector, because a lone supporter may be the replayer.
+        // Supporters may be the replayer and other restarted nodes, so it takes more than two thirds.
         let was_supply_possible = now - self.impeded_at > SUPPLY_SPAN;
-        support_count > objection_count.max(1)
+        support_count > (2 * objection_count).max(1)
             || was_supply_possible && objection_count == 0 && has_informed_neighbour
     }
 }
