@@ -24,6 +24,8 @@ const OVERRULE_UPTIME: Duration = ms(11_000);
 /// Time for a relay that does hold a newer head to supply it, on a channel that is not congested.
 const SUPPLY_SPAN: Duration = ms(3000);
 const OPINION_LIFETIME: Duration = ms(4000);
+/// An objection that expired unanswered still counts for this long.
+const EXPIRED_OBJECTION_SPAN: Duration = ms(30_000);
 /// A node is alone when it has heard no frame for this long.
 const ISOLATION_SPAN: Duration = ms(3000);
 /// The same for a node that hears frames, but no digest that it can verify.
@@ -39,6 +41,8 @@ pub struct HoldBack {
     opinions: BTreeMap<UnitId, Opinion>,
     frame_heard_at: Monotonic,
     digest_heard_at: Monotonic,
+    /// When the last objection expired without a newer digest from its sender.
+    objection_expired_at: Option<Monotonic>,
     /// When the node last could not expect answers to its pulls.
     impeded_at: Monotonic,
     next_check_at: Monotonic,
@@ -114,8 +118,13 @@ impl HoldBack {
             return;
         }
         self.next_check_at = now + CHECK_INTERVAL;
-        self.opinions
-            .retain(|_, opinion| now - opinion.heard_at < OPINION_LIFETIME);
+        self.opinions.retain(|_, opinion| {
+            let is_current = now - opinion.heard_at < OPINION_LIFETIME;
+            if !is_current && opinion.comparison == Comparison::Ahead {
+                self.objection_expired_at = Some(now);
+            }
+            is_current
+        });
         let uptime = replica.get_uptime(now);
         let is_caught_up =
             |opinion: &Opinion| opinion.comparison == Comparison::Equal && !opinion.is_catching_up;
@@ -165,6 +174,13 @@ impl HoldBack {
                 && objection_count == 0
                 && support_count >= 2
                 && has_settled_support;
+        }
+        // An objector that is no longer heard may only be starved of airtime.
+        if self
+            .objection_expired_at
+            .is_some_and(|at| now - at < EXPIRED_OBJECTION_SPAN)
+        {
+            objection_count = objection_count.max(1);
         }
         // Supporters may be the replayer and other restarted nodes, so it takes more than two thirds.
         let was_supply_possible = now - self.impeded_at > SUPPLY_SPAN;
