@@ -53,3 +53,10 @@ relay now counts as busy only if most of its frames carry symbols.
 Relay counts stayed above 20 for 15 s after a disturbance. A follower that moved away from a retiring relay
 vetoed the retirement, because that relay had been its only complete source. Such evidence now counts only
 for a relay that the node does not follow. This was changed together with others and not measured alone.
+
+## Nominees at the edge of range
+
+A lone crew could lose its only relay as the two drifted apart. A nominee is now chosen within 0.9 of the
+range, and a relay that starts for such a unit sends its recent heads. Before, `incident-600` failed four of
+seeds 1 to 8 in `sim`, with a maximum of 7921 ms. After, it passes seeds 1 to 10, with a maximum of 3000 ms.
+The changes in [failover-speed.md](failover-speed.md) came in between, so the gain is not split among them.
