@@ -153,7 +153,7 @@ impl Mesh {
                 let rogue = self.get_rogue(*rogue);
                 return Some(match scheme {
                     Scheme::Ed25519 => vec![rogue.sign_head_frame(plan, now_ms)?],
-                    Scheme::Aggregate => {
+                    Scheme::Aggregate | Scheme::HalfAggregate => {
                         let bundle = rogue.sign_bundle(plan, now_ms)?;
                         rogue.encode_uplinks(bundle, *flags)
                     }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arbitrary::Arbitrary;
-use firemesh_log::aggsig::Signature;
 use firemesh_log::{HashedUpdate, Identity, Link, MAX_RUN_LENGTH, Run, Scheme, Update};
 use firemesh_proto::aggregate::stream::fragments::{Fragmenter, Lane};
 use firemesh_proto::aggregate::token_chain::{Token, TokenChain};
@@ -157,7 +156,7 @@ impl Rogue {
         let seal = self.identity.sign_update(Scheme::Aggregate, run.head());
         Some(WireBundle {
             slot: run.head().slot(),
-            signature: Signature(seal.as_bytes().try_into().unwrap()),
+            signature: seal,
             members: vec![(get_unit(&self.identity), wire_run)],
         })
     }

@@ -12,14 +12,23 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 pub use ed25519_dalek::VerifyingKey;
 use sha2::{Digest, Sha512};
 
+/// Returns the length in bytes of an aggregate of `signature_count` signatures.
+pub fn get_length(signature_count: usize) -> usize {
+    ELEMENT_BYTES * (signature_count + 1)
+}
+
 /// Aggregates signatures without verifying them. One forged signature invalidates the result.
-pub fn aggregate(entries: &[(VerifyingKey, &[u8], [u8; 64])]) -> Vec<u8> {
-    let mut output = Vec::with_capacity(ELEMENT_BYTES * (entries.len() + 1));
+pub fn aggregate(entries: &[(VerifyingKey, impl AsRef<[u8]>, [u8; 64])]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(get_length(entries.len()));
     let (mut challenges, mut responses) = (Vec::new(), Vec::new());
     for (key, message, signature) in entries {
         let signature = ed25519_dalek::Signature::from_bytes(signature);
         output.extend(signature.r_bytes());
-        challenges.push(compute_challenge(signature.r_bytes(), key, message));
+        challenges.push(compute_challenge(
+            signature.r_bytes(),
+            key,
+            message.as_ref(),
+        ));
         responses.push(Scalar::from_bytes_mod_order(*signature.s_bytes()));
     }
     let terms = generate_coefficients(&challenges).zip(responses);
@@ -31,7 +40,7 @@ pub fn aggregate(entries: &[(VerifyingKey, &[u8], [u8; 64])]) -> Vec<u8> {
 }
 
 /// Verifies an aggregate of `entries`, in the same order. Refuses an empty list.
-pub fn verify(entries: &[(VerifyingKey, &[u8])], aggregate: &[u8]) -> bool {
+pub fn verify(entries: &[(VerifyingKey, impl AsRef<[u8]>)], aggregate: &[u8]) -> bool {
     let ([commitments @ .., response_sum], []) = aggregate.as_chunks::<ELEMENT_BYTES>() else {
         return false;
     };
@@ -45,7 +54,7 @@ pub fn verify(entries: &[(VerifyingKey, &[u8])], aggregate: &[u8]) -> bool {
         return false;
     };
     let challenges: Vec<_> = (entries.iter().zip(commitments))
-        .map(|((key, message), commitment)| compute_challenge(commitment, key, message))
+        .map(|((key, message), commitment)| compute_challenge(commitment, key, message.as_ref()))
         .collect();
     let mut scalars = vec![-response_sum];
     let mut points = vec![Some(ED25519_BASEPOINT_POINT)];

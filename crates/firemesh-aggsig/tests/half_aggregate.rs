@@ -71,7 +71,8 @@ fn changed_key_message_or_order_is_refused() {
 
 #[test]
 fn empty_list_is_refused() {
-    assert!(!verify(&[], &aggregate(&[])));
+    let no_entries: [(_, &[u8]); 0] = [];
+    assert!(!verify(&no_entries, &[0; 32]));
 }
 
 #[test]

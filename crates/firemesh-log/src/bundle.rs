@@ -7,36 +7,11 @@ use firemesh_types::{KeyId, Slot};
 use smallvec::SmallVec;
 
 use crate::format::truncate_hash;
-use crate::{Certificate, HashedUpdate, aggsig};
+use crate::{Certificate, HashedUpdate, Seal};
 
 /// An aggregate cannot be split, so this also bounds the size of a proof.
 pub const MAX_BUNDLE_MEMBERS: usize = 128;
 pub const MAX_RUN_LENGTH: usize = 16;
-
-/// The signature over the heads of a bundle's runs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Seal {
-    Aggregate(aggsig::Signature),
-    /// For exactly one member.
-    Ed25519([u8; 64]),
-}
-
-impl Seal {
-    pub fn as_bytes(&self) -> &[u8] {
-        match self {
-            Self::Aggregate(signature) => &signature.0,
-            Self::Ed25519(signature) => signature,
-        }
-    }
-
-    /// Tells the scheme from the length.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        match bytes.try_into() {
-            Ok(signature) => Some(Self::Aggregate(aggsig::Signature(signature))),
-            Err(_) => bytes.try_into().ok().map(Self::Ed25519),
-        }
-    }
-}
 
 /// Consecutive updates of one key, oldest first. The last is signed, and vouches for the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,7 +54,7 @@ impl Run {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BundleError {
-    #[error("a bundle has {0} members; expected 1 to {MAX_BUNDLE_MEMBERS}, or 1 under Ed25519")]
+    #[error("a bundle has {0} members, which its seal cannot cover")]
     MemberCount(usize),
     #[error("the members are not in strictly increasing unit order")]
     MemberOrder,
@@ -93,8 +68,8 @@ pub enum BundleError {
     BrokenChain(KeyId),
     #[error("the head of unit {} is not in the bundle's slot, or precedes first_slot", .0.unit)]
     WrongSlot(KeyId),
-    #[error("only aggregate seals can be merged")]
-    NotAggregate,
+    #[error("the seals are neither all aggregates nor all plain Ed25519 signatures")]
+    UnmergeableSeals,
 }
 
 /// A bundle whose structure is valid and whose seal has not been checked.
@@ -112,6 +87,7 @@ impl Bundle {
         validate_members(&seal, runs.iter().map(|run| &*run.certificate))?;
         let mut content = Vec::with_capacity(73 + 20 * runs.len());
         content.extend(slot.to_le_bytes());
+        // A half-aggregate's length wraps, but never to 48, and the content's length implies it.
         content.push(seal.as_bytes().len() as u8);
         content.extend(seal.as_bytes());
         for run in &runs {
@@ -165,23 +141,17 @@ impl Bundle {
 pub struct VerifiedBundle(Arc<Bundle>);
 
 impl VerifiedBundle {
-    /// Sums aggregate bundles of one slot that have no unit in common.
+    /// Combines bundles of one slot that have no unit in common. Aggregate seals are summed, and
+    /// Ed25519 seals are half-aggregated.
     pub fn merge(bundles: &[Self]) -> Result<Self, BundleError> {
         let first = bundles.first().ok_or(BundleError::MemberCount(0))?;
-        let signatures = bundles
-            .iter()
-            .map(|bundle| match bundle.seal {
-                Seal::Aggregate(signature) => Ok(signature),
-                Seal::Ed25519(_) => Err(BundleError::NotAggregate),
-            })
-            .collect::<Result<Vec<_>, _>>()?;
-        let sum = aggsig::add_signatures(&signatures).map_err(|_| BundleError::NotAggregate)?;
         let mut runs: Vec<Run> = bundles
             .iter()
             .flat_map(|bundle| bundle.runs.iter().cloned())
             .collect();
         runs.sort_by_key(|run| run.certificate.key);
-        Bundle::new(first.slot, runs, Seal::Aggregate(sum)).map(Self::from_authentic)
+        let seal = Seal::merge(bundles).ok_or(BundleError::UnmergeableSeals)?;
+        Bundle::new(first.slot, runs, seal).map(Self::from_authentic)
     }
 
     pub(crate) fn from_authentic(bundle: Bundle) -> Self {
@@ -202,11 +172,7 @@ pub(crate) fn validate_members<'a>(
     seal: &Seal,
     members: impl ExactSizeIterator<Item = &'a Certificate> + Clone,
 ) -> Result<(), BundleError> {
-    let max_member_count = match seal {
-        Seal::Aggregate(_) => MAX_BUNDLE_MEMBERS,
-        Seal::Ed25519(_) => 1,
-    };
-    if !(1..=max_member_count).contains(&members.len()) {
+    if !seal.can_cover(members.len()) {
         return Err(BundleError::MemberCount(members.len()));
     }
     for (left, right) in members.clone().zip(members.skip(1)) {

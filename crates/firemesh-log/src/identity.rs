@@ -12,7 +12,8 @@ use crate::certificate::{CertificateData, PublicKeys};
 use crate::format::{Domain, FileFormat, truncate_hash};
 use crate::incident::Signed;
 use crate::{
-    Certificate, DecodeError, HashedUpdate, HopKeyChunk, Incident, ScheduledHopKey, Seal, aggsig,
+    Certificate, DecodeError, HashedUpdate, HopKeyChunk, Incident, ScheduledHopKey, Scheme, Seal,
+    aggsig,
 };
 
 pub struct Identity {
@@ -27,13 +28,6 @@ pub struct Identity {
     /// Never changes, so a unit that missed a new hop key can still ask for it.
     pub fallback_hop_key: HopKey,
     pub(crate) secrets: Secrets,
-}
-
-/// The signature scheme of a log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scheme {
-    Aggregate,
-    Ed25519,
 }
 
 /// MAC keys shared with one peer. One side's `send` is the other's `receive`.
@@ -121,7 +115,7 @@ impl Identity {
                 let period = aggsig::Period::new(&self.incident.id, slot);
                 Seal::Aggregate(self.secrets.aggregate.sign(&period, hash))
             }
-            Scheme::Ed25519 => {
+            Scheme::Ed25519 | Scheme::HalfAggregate => {
                 Seal::Ed25519(Domain::Update.sign(&self.secrets.ed25519, &slot.to_le_bytes(), hash))
             }
         }

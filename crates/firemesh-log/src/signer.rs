@@ -55,6 +55,10 @@ impl Signer {
         }
     }
 
+    pub fn get_scheme(&self) -> Scheme {
+        self.scheme
+    }
+
     /// Changes keys. The next update starts a segment, because links never cross keys.
     pub fn set_identity(&mut self, identity: Arc<Identity>) {
         if let Some(last_signed) = self.last_signed.take() {

@@ -14,7 +14,7 @@ use firemesh_types::{Slot, UpdateHash};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 
-use crate::format::Domain;
+use crate::seal::{build_update_message, verify_half_aggregate};
 use crate::{Bundle, Certificate, Seal, VerifiedBundle, aggsig};
 
 /// `Err` returns a bundle whose seal is invalid.
@@ -61,7 +61,7 @@ impl VerifyJob {
 
     /// Estimates the CPU time of `run` if every seal is valid.
     pub fn estimate_micros(&self) -> u64 {
-        let (aggregates, singles): (Vec<_>, Vec<_>) = self
+        let (aggregates, ed25519_bundles): (Vec<_>, Vec<_>) = self
             .bundles
             .iter()
             .partition(|bundle| matches!(bundle.seal(), Seal::Aggregate(_)));
@@ -71,10 +71,15 @@ impl VerifyJob {
             let slots: BTreeSet<_> = aggregates.iter().map(|bundle| bundle.slot()).collect();
             micros += aggsig::estimate_verify_micros(aggregates.len(), member_count, slots.len());
         }
-        if !singles.is_empty() {
-            micros += ED25519_BATCH_MICROS + ED25519_ITEM_MICROS * singles.len() as u64;
-        }
+        // Each half-aggregate is one equation, and all plain signatures share another.
+        let member_counts = ed25519_bundles
+            .iter()
+            .map(|bundle| bundle.runs().len() as u64);
+        let equation_count = member_counts.clone().filter(|count| *count > 1).count() as u64
+            + u64::from(member_counts.clone().any(|count| count == 1));
         micros
+            + ED25519_BATCH_MICROS * equation_count
+            + ED25519_ITEM_MICROS * member_counts.sum::<u64>()
     }
 }
 
@@ -156,6 +161,7 @@ impl<'a> SealClaim<'a> {
 pub(crate) fn verify_seals(claims: &[SealClaim<'_>], weight_seed: &[u8; 32]) -> Vec<bool> {
     let mut aggregates_by_incident: BTreeMap<_, (Vec<_>, Vec<_>)> = BTreeMap::new();
     let mut singles = Vec::new();
+    let mut validities = vec![false; claims.len()];
     for (index, claim) in claims.iter().enumerate() {
         let (certificate, hash) = claim.members[0];
         match claim.seal {
@@ -173,13 +179,15 @@ pub(crate) fn verify_seals(claims: &[SealClaim<'_>], weight_seed: &[u8; 32]) -> 
                 });
             }
             Seal::Ed25519(signature) => {
-                let message = Domain::Update.build_message(&claim.slot.to_le_bytes(), hash);
+                let message = build_update_message(claim.slot, hash);
                 let item = (certificate.ed25519_key.into(), signature.into(), &message);
                 singles.push((index, batch::Item::from(item)));
             }
+            Seal::HalfAggregate(bytes) => {
+                validities[index] = verify_half_aggregate(claim.slot, &claim.members, bytes);
+            }
         }
     }
-    let mut validities = vec![false; claims.len()];
     for (incident_id, (indexes, aggregates)) in aggregates_by_incident {
         let results = aggsig::verify_claims(&incident_id, &aggregates, weight_seed);
         for (index, is_valid) in indexes.into_iter().zip(results) {

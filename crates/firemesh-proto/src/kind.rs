@@ -1,5 +1,6 @@
 //! The selectable protocols.
 
+use firemesh_log::Scheme;
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString, VariantNames};
 
@@ -28,6 +29,8 @@ pub enum ProtocolKind {
     Aggregate,
     /// Signs every fix whatever the fleet's size. See `journal/fixes-per-signature.md`.
     AggregateEveryFix,
+    /// Half-aggregated Ed25519 in place of the pairing aggregate. See `journal/half-aggregate.md`.
+    HalfAggregate,
     /// The baseline. See `journal/baseline.md`.
     DigestPull,
     /// A comparison peer. See `journal/baseline.md`.
@@ -37,8 +40,11 @@ pub enum ProtocolKind {
 impl ProtocolKind {
     pub fn start(self, boot: Boot) -> Box<dyn Protocol> {
         match self {
-            Self::Aggregate => Box::new(AggregateNode::new(boot, None)),
-            Self::AggregateEveryFix => Box::new(AggregateNode::new(boot, Some(1))),
+            Self::Aggregate => Box::new(AggregateNode::new(boot, Scheme::Aggregate, None)),
+            Self::AggregateEveryFix => {
+                Box::new(AggregateNode::new(boot, Scheme::Aggregate, Some(1)))
+            }
+            Self::HalfAggregate => Box::new(AggregateNode::new(boot, Scheme::HalfAggregate, None)),
             Self::DigestPull => Box::new(DigestPull::new(&boot)),
             Self::Flood => Box::new(Flood::new(&boot)),
         }

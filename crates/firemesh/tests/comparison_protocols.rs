@@ -1,4 +1,4 @@
-//! `digest-pull` and `flood` keep every promise on a small mesh of several hops.
+//! The comparison protocols keep every promise on a small mesh of several hops.
 
 use std::fs;
 use std::process::Command;
@@ -53,6 +53,11 @@ fn assert_promises_hold(protocol: &str) {
 #[test]
 fn digest_pull_keeps_the_promises() {
     assert_promises_hold("digest-pull");
+}
+
+#[test]
+fn half_aggregate_keeps_the_promises() {
+    assert_promises_hold("half-aggregate");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_check::record::SignedUpdate;
-use firemesh_log::{Certificate, HashedUpdate, Link, Update};
+use firemesh_log::{Certificate, HashedUpdate, Link, Scheme, Update};
 use firemesh_proto::{Boot, Output};
 use firemesh_types::{
     FeedEvent, FrameType, Monotonic, RADIO_QUEUE_CAPACITY, Report, Slot, TimeBase, UnitId, UnixMs,
@@ -49,6 +49,8 @@ pub struct Context {
     pub now: Monotonic,
     /// The node's current identity, its roster and its radio. The stored state is empty.
     pub boot: Boot,
+    /// The signature scheme of the honest protocol.
+    pub scheme: Scheme,
     /// GNSS time once the honest protocol knows it, and the wall clock before.
     pub time_base: TimeBase,
     pub situation: Situation,
@@ -68,6 +70,7 @@ impl Context {
     pub fn new(boot: Boot) -> Self {
         Self {
             now: boot.now,
+            scheme: Scheme::Aggregate,
             time_base: TimeBase {
                 offset_micros: boot.wall_clock_ms * 1000 - boot.now.micros as i64,
             },

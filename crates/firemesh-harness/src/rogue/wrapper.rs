@@ -19,7 +19,10 @@ pub type ProtocolFactory = Arc<dyn Fn(Boot) -> Box<dyn Protocol> + Send + Sync>;
 pub fn wrap(factory: ProtocolFactory, mut boot: Boot) -> Box<dyn Protocol> {
     let inner = factory(boot.clone());
     boot.stored = StoredState::default();
-    let context = Context::new(boot);
+    let context = Context {
+        scheme: inner.get_scheme(),
+        ..Context::new(boot)
+    };
     Box::new(Wrapper {
         factory,
         inner,
@@ -92,8 +95,10 @@ impl Wrapper {
         match ToRogue::decode(message) {
             Ok(ToRogue::Start(role)) => {
                 self.context.rng = ChaCha8Rng::from_seed(role.seed);
-                self.behavior = match self.inner.get_scheme() {
-                    Scheme::Aggregate => Some(aggregate::create_behavior(&role, &mut self.context)),
+                self.behavior = match self.context.scheme {
+                    Scheme::Aggregate | Scheme::HalfAggregate => {
+                        Some(aggregate::create_behavior(&role, &mut self.context))
+                    }
                     Scheme::Ed25519 => signed_heads::create_behavior(&role, &mut self.context),
                 };
             }

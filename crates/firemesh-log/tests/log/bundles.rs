@@ -173,7 +173,7 @@ fn merged_bundle_verifies_and_overlaps_are_refused() {
     );
     assert_eq!(
         get_error(sign(1, Scheme::Ed25519, 7)),
-        BundleError::NotAggregate
+        BundleError::UnmergeableSeals
     );
 }
 

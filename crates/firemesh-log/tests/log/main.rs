@@ -3,5 +3,6 @@
 mod authority;
 mod bundles;
 mod fleet;
+mod half_aggregate;
 mod proofs;
 mod signer;

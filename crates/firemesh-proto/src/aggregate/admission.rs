@@ -129,7 +129,13 @@ impl AggregateNode {
             .get_receive_key(header.sender)
             .filter(|key| has_valid_tag(frame, key, slot))
             .ok_or(DropReason::NotAddressed)?;
-        let uplink = Uplink::decode(header, body, time.slot).ok_or(DropReason::Malformed)?;
+        let uplink = Uplink::decode(
+            header,
+            body,
+            time.slot,
+            context.replica.own_log.get_scheme(),
+        )
+        .ok_or(DropReason::Malformed)?;
         if uplink.is_dependent {
             relay.note_dependent(time.now, header.sender);
         }

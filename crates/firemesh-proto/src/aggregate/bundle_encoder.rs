@@ -1,6 +1,6 @@
 //! Encodes a verified bundle for readers that hold known earlier updates.
 
-use firemesh_log::{Bundle, HashedUpdate, Run, Seal, Update};
+use firemesh_log::{Bundle, HashedUpdate, Run, Scheme, Seal, Update};
 use firemesh_types::{KeyId, Slot, Trust};
 
 use super::wire::bundle::WireBundle;
@@ -67,9 +67,11 @@ pub fn encode_bundle(
     bundle: &Bundle,
     get_known_slot: impl Fn(&Run) -> Option<Slot>,
 ) -> Option<WireBundle> {
-    let Seal::Aggregate(signature) = *bundle.seal() else {
+    let signature = bundle.seal().clone();
+    let scheme = replica.own_log.get_scheme();
+    if matches!(signature, Seal::Aggregate(_)) != (scheme == Scheme::Aggregate) {
         return None;
-    };
+    }
     let is_old = bundle.slot() + MAX_BASE_DISTANCE < current_slot;
     let encode_run = |run: &Run| {
         let key = run.certificate.key;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Bundle, Certificate, HashedUpdate};
+use firemesh_log::{Bundle, Certificate, HashedUpdate, Scheme};
 use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
 
 use super::bundle_encoder::{WrittenHeads, encode_bundle};
@@ -24,6 +24,8 @@ use crate::common::replica::Replica;
 use crate::{Output, StateFile, StoredState};
 
 const FILE_VERSION: u8 = 1;
+/// Set in the version of a file whose seals are not aggregates, which no other scheme can parse.
+const ED25519_VERSION_FLAG: u8 = 0x80;
 const RETENTION_MS: u64 = 31 * 60 * 1000;
 const SEGMENT_MS: u64 = 10_000;
 const MIN_SEGMENT_COUNT: usize = (RETENTION_MS / SEGMENT_MS) as usize;
@@ -276,7 +278,7 @@ impl History {
         );
         self.segments.insert(slot);
         self.open_segment = Some((slot, WrittenHeads::default()));
-        self.unwritten.push(FILE_VERSION);
+        self.unwritten.push(get_file_version(&context.replica));
     }
 
     fn append(&mut self, context: &mut Context) {
@@ -318,7 +320,7 @@ impl History {
             return;
         }
         self.silent_heads = silent_heads;
-        let mut bytes = vec![FILE_VERSION];
+        let mut bytes = vec![get_file_version(replica)];
         for bundle in silent
             .iter()
             .map(|held| (held.bundle.id(), &held.bundle))
@@ -353,6 +355,13 @@ fn to_slot_count(context: &Context, duration_ms: u64) -> Slot {
     duration_ms.div_ceil(context.replica.get_incident().slot_ms.into())
 }
 
+fn get_file_version(replica: &Replica) -> u8 {
+    match replica.own_log.get_scheme() {
+        Scheme::Aggregate => FILE_VERSION,
+        Scheme::Ed25519 | Scheme::HalfAggregate => FILE_VERSION | ED25519_VERSION_FLAG,
+    }
+}
+
 /// A file is its version and then bundles in their wire form, with full slot numbers.
 fn write_bundle(file: &mut Vec<u8>, wire: &WireBundle) {
     let mut writer = BitWriter::default();
@@ -363,7 +372,7 @@ fn write_bundle(file: &mut Vec<u8>, wire: &WireBundle) {
 /// Returns the bundles up to the first that does not parse. They are not verified, so a damaged
 /// file can lose evidence but not invent any.
 fn read_bundles(file: &[u8], replica: &Replica) -> Vec<Bundle> {
-    let Some((&FILE_VERSION, mut rest)) = file.split_first() else {
+    let Some(mut rest) = file.strip_prefix(&[get_file_version(replica)]) else {
         return Vec::new();
     };
     let mut resolver = FileResolver {
@@ -373,7 +382,7 @@ fn read_bundles(file: &[u8], replica: &Replica) -> Vec<Bundle> {
     let mut bundles = Vec::new();
     loop {
         let mut reader = BitReader::new(rest);
-        let Some(wire) = WireBundle::read(&mut reader, 0) else {
+        let Some(wire) = WireBundle::read(&mut reader, 0, replica.own_log.get_scheme()) else {
             return bundles;
         };
         rest = reader.into_remainder();

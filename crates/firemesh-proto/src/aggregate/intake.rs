@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Bundle, Certificate, HashedUpdate, Seal, Verdict, VerifiedBundle, VerifyJob};
+use firemesh_log::{Bundle, Certificate, HashedUpdate, Verdict, VerifiedBundle, VerifyJob};
 use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
 use fixedbitset::FixedBitSet;
 use rand::Rng;
@@ -283,9 +283,8 @@ impl Intake {
                 .remove_queued(verdict.as_deref().unwrap_or_else(|bundle| bundle));
             match (verdict, entry.source) {
                 (Ok(bundle), source) => {
-                    self.blocked.retain(|blocked| {
-                        *bundle.seal() != Seal::Aggregate(blocked.wire.signature)
-                    });
+                    self.blocked
+                        .retain(|blocked| *bundle.seal() != blocked.wire.signature);
                     self.unshared.note_verified(&bundle);
                     self.findings.push(Finding::Verified(bundle, source));
                 }

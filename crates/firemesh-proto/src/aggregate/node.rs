@@ -66,8 +66,8 @@ pub struct AggregateNode {
 
 impl AggregateNode {
     /// `fixed_cadence` overrides the fixes per signature (1 to 4), for comparisons.
-    pub fn new(boot: Boot, fixed_cadence: Option<u8>) -> Self {
-        let replica = Replica::new(&boot, Scheme::Aggregate);
+    pub fn new(boot: Boot, scheme: Scheme, fixed_cadence: Option<u8>) -> Self {
+        let replica = Replica::new(&boot, scheme);
         let schedule = Schedule::new(&replica, &boot.radio, fixed_cadence);
         Self {
             context: Context::new(replica, boot.radio, boot.may_relay, schedule),
@@ -133,7 +133,11 @@ impl AggregateNode {
             return Some(());
         }
         let context = &mut self.context;
-        match Item::decode(bytes, context.time.slot)? {
+        match Item::decode(
+            bytes,
+            context.time.slot,
+            context.replica.own_log.get_scheme(),
+        )? {
             Item::Bundle { bundle, .. } => {
                 let (supply, encoding) = peeked?;
                 let has_near_drone = bundle
@@ -671,6 +675,10 @@ impl Protocol for AggregateNode {
             Some(relay) => relay.note_dependent(self.context.time.now, self.context.get_own_unit()),
             None => self.become_relay(None),
         }
+    }
+
+    fn get_scheme(&self) -> Scheme {
+        self.context.replica.own_log.get_scheme()
     }
 
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firemesh_log::{Seal, VerifiedBundle};
+use firemesh_log::VerifiedBundle;
 use firemesh_types::{FrameType, Monotonic, Slot, UnitId, UnixMs};
 use rand::Rng;
 
@@ -278,10 +278,12 @@ impl Origin {
         signs_every_slot: bool,
     ) -> Option<()> {
         let send_key = context.get_send_key(self.primary?)?;
-        let Seal::Aggregate(signature) = *context.replica.own_log.sign_head(run_length)?.seal()
-        else {
-            return None;
-        };
+        let signature = context
+            .replica
+            .own_log
+            .sign_head(run_length)?
+            .seal()
+            .clone();
         let segment = context.replica.own_log.get_segment();
         let slot = segment.last()?.slot();
         self.send_count = if slot == self.sent_slot {

@@ -92,6 +92,11 @@ impl<'a> BitReader<'a> {
         self.0.read_bytes(&mut bytes).ok().map(|()| bytes)
     }
 
+    pub fn read_bytes(&mut self, length: usize) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.0.read_bytes(&mut bytes).ok().map(|()| bytes)
+    }
+
     pub fn read_unary(&mut self, limit: u32) -> Option<u32> {
         let mut value = 0;
         while value < limit && self.read_flag()? {

@@ -43,6 +43,10 @@ impl OwnLog {
         &self.segment
     }
 
+    pub fn get_scheme(&self) -> Scheme {
+        self.signer.get_scheme()
+    }
+
     pub fn get_fix(&self) -> Option<&Fix> {
         self.report.fix.as_ref()
     }

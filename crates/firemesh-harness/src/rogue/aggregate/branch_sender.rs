@@ -56,7 +56,11 @@ impl BranchSender {
             context.report_update(&update);
             self.branches.push(Branch {
                 audience,
-                symbol: encode_symbol(build_bundle(&context.boot.identity, &update)),
+                symbol: encode_symbol(build_bundle(
+                    &context.boot.identity,
+                    context.scheme,
+                    &update,
+                )),
                 label: Label {
                     key: update.key(),
                     sequence: update.slot(),

@@ -14,7 +14,6 @@ use firemesh_types::{Slot, UnitId};
 
 use super::observer::Observer;
 use super::rewriter::Rewriter;
-use super::stream_writer::sign_update;
 use crate::rogue::behavior::{Behavior, Context, IDLE_POLL_INTERVAL};
 use crate::rogue::{Audience, Role};
 
@@ -107,10 +106,12 @@ impl Filter {
         if let Some(update) = context.read_made_update(output) {
             self.signatures
                 .retain(|(slot, _), _| slot + KEPT_SLOT_COUNT > update.slot());
-            self.signatures.insert(
-                (update.slot(), context.get_unit()),
-                sign_update(&context.boot.identity, &update),
-            );
+            if let Seal::Aggregate(signature) =
+                context.boot.identity.sign_update(context.scheme, &update)
+            {
+                self.signatures
+                    .insert((update.slot(), context.get_unit()), signature);
+            }
         } else if let Output::Verify { job, .. } = output {
             for bundle in &job.bundles {
                 if let ([run], Seal::Aggregate(signature)) = (bundle.runs(), bundle.seal()) {
@@ -131,7 +132,7 @@ impl Filter {
                 .map(|(unit, _)| self.signatures.get(&(bundle.slot, *unit)).copied())
                 .collect::<Option<Vec<_>>>()
                 .filter(|signatures| !signatures.is_empty())?;
-            bundle.signature = add_signatures(&signatures).ok()?;
+            bundle.signature = Seal::Aggregate(add_signatures(&signatures).ok()?);
         }
         Some(item.encode(context.get_slot()))
     }

@@ -16,7 +16,6 @@ use rand::Rng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 
 use super::rewriter::Rewriter;
-use super::stream_writer::sign_update;
 use crate::rogue::behavior::{
     Behavior, Context, DISPLACEMENT_STEPS, IDLE_POLL_INTERVAL, displace_report,
 };
@@ -99,10 +98,10 @@ fn forge_future_bundle(context: &mut Context, bundles: &VecDeque<Bundle>) -> Opt
     };
     let bundle = WireBundle {
         slot: update.slot,
-        signature: sign_update(
-            &context.boot.identity,
-            &HashedUpdate::new(&run.certificate, update),
-        ),
+        signature: context
+            .boot
+            .identity
+            .sign_update(context.scheme, &HashedUpdate::new(&run.certificate, update)),
         members: vec![(
             run.certificate.key.unit,
             WireRun::new(&run.certificate, None, &[&update]),
@@ -135,11 +134,11 @@ fn forge_proof(context: &mut Context, bundles: &VecDeque<Bundle>) -> Option<Vec<
         }
         1 => encode_excerpt(&rival, Some((bundle, key)), bundle.seal()),
         _ => {
-            let signature = sign_update(
-                &context.boot.identity,
-                &HashedUpdate::new(&run.certificate, rival),
-            );
-            encode_excerpt(&rival, None, &Seal::Aggregate(signature))
+            let signature = context
+                .boot
+                .identity
+                .sign_update(context.scheme, &HashedUpdate::new(&run.certificate, rival));
+            encode_excerpt(&rival, None, &signature)
         }
     };
     let first = encode_excerpt(&head, Some((bundle, key)), bundle.seal());

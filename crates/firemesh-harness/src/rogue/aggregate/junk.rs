@@ -187,8 +187,11 @@ impl AggregateJunk {
         }
         let update = context.hash_update(update);
         context.report_update(&update);
-        self.signed_bundles
-            .push_front(build_bundle(&context.boot.identity, &update));
+        self.signed_bundles.push_front(build_bundle(
+            &context.boot.identity,
+            context.scheme,
+            &update,
+        ));
         self.signed_bundles.truncate(KEPT_BUNDLE_COUNT);
     }
 }
@@ -246,6 +249,7 @@ impl Stranger {
             announce: build_needy_announce(context).encode(&identity),
             bundle: build_bundle(
                 &identity,
+                context.scheme,
                 &HashedUpdate::new(&identity.certificate, *update),
             ),
         })
@@ -256,7 +260,7 @@ fn build_uplink(bundle: &WireBundle) -> Uplink {
     let run = bundle.members[0].1.clone();
     Uplink {
         slot: bundle.slot,
-        signature: bundle.signature,
+        signature: bundle.signature.clone(),
         run,
         is_joining: true,
         is_dependent: true,

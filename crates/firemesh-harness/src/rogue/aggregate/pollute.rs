@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firemesh_log::aggsig::Signature;
+use firemesh_log::Seal;
 use firemesh_proto::Output;
 use firemesh_proto::aggregate::wire::header::{FrameKind, Header};
 use firemesh_proto::aggregate::wire::item::Item;
@@ -26,7 +26,7 @@ pub struct Pollute {
     observer: Observer,
     rewriter: Rewriter,
     /// A valid point that is the signature of something else.
-    stale_signature: Option<Signature>,
+    stale_signature: Option<Seal>,
     impersonated: Option<UnitId>,
     impersonated_until: Monotonic,
 }
@@ -49,7 +49,7 @@ impl Pollute {
         let update = context.read_made_update(output)?;
         let uplink = Uplink {
             slot: update.slot(),
-            signature: self.stale_signature?,
+            signature: self.stale_signature.clone()?,
             run: WireRun::new(&context.boot.identity.certificate, None, &[update.update()]),
             is_joining: true,
             is_dependent: false,
@@ -97,7 +97,8 @@ impl Behavior for Pollute {
         };
         let corrupt_item = |context: &mut Context, mut item: Item<'_>| {
             if let Item::Bundle { bundle, .. } = &mut item
-                && let Some(stale_signature) = self.stale_signature.replace(bundle.signature)
+                && let Some(stale_signature) =
+                    self.stale_signature.replace(bundle.signature.clone())
                 && context.rng.random_bool(CORRUPT_BUNDLE_SHARE)
             {
                 bundle.signature = stale_signature;

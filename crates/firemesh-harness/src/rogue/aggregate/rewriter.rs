@@ -82,7 +82,11 @@ impl Rewriter {
             .saturating_sub(HEADER_BYTES + FIXED_BYTES + 1 + FRAME_SIGNATURE_BYTES);
         let (mut items, slot) = (Vec::new(), context.get_slot());
         self.reassembler.add_symbol(original, &mut items);
-        for item in items.iter().filter_map(|item| Item::decode(item, slot)) {
+        let scheme = context.scheme;
+        for item in items
+            .iter()
+            .filter_map(|item| Item::decode(item, slot, scheme))
+        {
             for replacement in rewrite_item(context, item) {
                 if self.fragmenter.count_bytes(Lane::Live) < MAX_BACKLOG_BYTES {
                     self.fragmenter.push_item(Lane::Live, replacement);

@@ -1,6 +1,5 @@
 //! A relay stream of the rogue's own making, which neighbours read like any other.
 
-use firemesh_log::aggsig::Signature;
 use firemesh_log::{HashedUpdate, Identity, Scheme};
 use firemesh_proto::aggregate::stream::fragments::{Fragmenter, Lane};
 use firemesh_proto::aggregate::token_chain::{Token, TokenChain};
@@ -87,21 +86,12 @@ impl StreamWriter {
     }
 }
 
-pub fn sign_update(identity: &Identity, update: &HashedUpdate) -> Signature {
-    let seal = identity.sign_update(Scheme::Aggregate, update);
-    Signature(
-        seal.as_bytes()
-            .try_into()
-            .expect("the aggregate scheme makes an aggregate signature"),
-    )
-}
-
 /// Returns a self-contained bundle of one update.
-pub fn build_bundle(identity: &Identity, update: &HashedUpdate) -> WireBundle {
+pub fn build_bundle(identity: &Identity, scheme: Scheme, update: &HashedUpdate) -> WireBundle {
     let run = WireRun::new(&identity.certificate, None, &[update.update()]);
     WireBundle {
         slot: update.slot(),
-        signature: sign_update(identity, update),
+        signature: identity.sign_update(scheme, update),
         members: vec![(update.key().unit, run)],
     }
 }

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_log::aggsig::Signature;
-use firemesh_log::{Bundle, MAX_BUNDLE_MEMBERS, VerifiedBundle};
+use firemesh_log::{Bundle, Seal, VerifiedBundle};
 use firemesh_types::{Monotonic, Slot, UnitId};
 
 use crate::aggregate::context::{Context, ms};
@@ -62,7 +61,7 @@ struct Follower {
     /// How many more polls acknowledge its joining.
     acknowledgement_count: u8,
     /// Of the last few slots.
-    signatures: Vec<(Slot, Signature)>,
+    signatures: Vec<(Slot, Seal)>,
 }
 
 struct Penalty {
@@ -123,7 +122,10 @@ impl Collector {
         follower
             .signatures
             .retain(|(held_slot, _)| held_slot + 8 > context.time.slot);
-        if follower.signatures.contains(&(slot, uplink.signature)) {
+        if follower
+            .signatures
+            .contains(&(slot, uplink.signature.clone()))
+        {
             return Err(DropReason::Duplicate);
         }
         if follower
@@ -137,7 +139,7 @@ impl Collector {
         }
         let wire = WireBundle {
             slot,
-            signature: uplink.signature,
+            signature: uplink.signature.clone(),
             members: vec![(origin, uplink.run)],
         };
         // Without the predecessor the uplink is of no use. The origin sees no bundle and joins again.
@@ -242,7 +244,7 @@ impl Collector {
         for (update, is_local) in self.verified.drain(..) {
             let fits = |(group, is_group_local): &&mut (Vec<VerifiedBundle>, bool)| {
                 (group[0].slot(), *is_group_local) == (update.slot(), is_local)
-                    && group.len() < MAX_BUNDLE_MEMBERS
+                    && group.len() < update.seal().get_merge_limit()
                     && group
                         .iter()
                         .all(|member| get_unit(member) != get_unit(&update))

@@ -1,9 +1,8 @@
-//! A bundle as it travels: one slot, one aggregate signature, and a run for each member.
+//! A bundle as it travels: one slot, one seal, and a run for each member.
 
 use std::sync::Arc;
 
-use firemesh_log::aggsig::Signature;
-use firemesh_log::{Bundle, Certificate, HashedUpdate, MAX_BUNDLE_MEMBERS, Run, Seal};
+use firemesh_log::{Bundle, Certificate, HashedUpdate, MAX_BUNDLE_MEMBERS, Run, Scheme, Seal};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use super::run::WireRun;
@@ -15,7 +14,7 @@ const FULL_SLOT_BITS: u32 = 44;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WireBundle {
     pub slot: Slot,
-    pub signature: Signature,
+    pub signature: Seal,
     /// By increasing unit.
     pub members: Vec<(UnitId, WireRun)>,
 }
@@ -102,13 +101,15 @@ impl WireBundle {
                     .ok_or(ResolveError::Invalid)?,
             });
         }
-        Bundle::new(self.slot, runs, Seal::Aggregate(self.signature))
-            .map_err(|_| ResolveError::Invalid)
+        Bundle::new(self.slot, runs, self.signature.clone()).map_err(|_| ResolveError::Invalid)
     }
 
     /// A reader whose `current_slot` is within 32 slots of the writer's gets the same bundle.
     pub fn write(&self, writer: &mut BitWriter, current_slot: Slot) {
-        writer.write_bytes(&self.signature.0);
+        if !matches!(self.signature, Seal::Aggregate(_)) {
+            writer.write_bits(8, self.members.len() as u64);
+        }
+        writer.write_bytes(self.signature.as_bytes());
         let is_recent = self.slot.abs_diff(current_slot) < 1 << (RECENT_SLOT_BITS - 2);
         writer.write_flag(is_recent);
         writer.write_bits(
@@ -141,8 +142,14 @@ impl WireBundle {
             .for_each(|(_, run)| run.write(writer, usual_length));
     }
 
-    pub fn read(reader: &mut BitReader, current_slot: Slot) -> Option<Self> {
-        let signature = Signature(reader.read_array()?);
+    /// Only the seals of `scheme` parse.
+    pub fn read(reader: &mut BitReader, current_slot: Slot, scheme: Scheme) -> Option<Self> {
+        let sealed_count = match scheme {
+            Scheme::Aggregate => 1,
+            Scheme::Ed25519 | Scheme::HalfAggregate => reader.read_bits(8)? as usize,
+        };
+        let signature =
+            Seal::from_bytes(&reader.read_bytes(scheme.get_seal_length(sealed_count))?)?;
         let slot = if reader.read_flag()? {
             expand_truncated(
                 reader.read_bits(RECENT_SLOT_BITS)?,

@@ -1,6 +1,6 @@
 //! What a relay's stream carries.
 
-use firemesh_log::{HashedUpdate, Link};
+use firemesh_log::{HashedUpdate, Link, Scheme};
 use firemesh_types::{Slot, UnitId};
 
 use super::bundle::WireBundle;
@@ -89,13 +89,13 @@ impl<'a> Item<'a> {
             .map(|(first, rest)| (*first, rest))
     }
 
-    pub fn decode(bytes: &'a [u8], current_slot: Slot) -> Option<Self> {
+    pub fn decode(bytes: &'a [u8], current_slot: Slot, scheme: Scheme) -> Option<Self> {
         let (first, rest) = bytes.split_first()?;
         let mut reader = BitReader::new(rest);
         Some(match first >> 6 {
             0 => Self::Bundle {
                 hop_count: *first,
-                bundle: WireBundle::read(&mut reader, current_slot)?,
+                bundle: WireBundle::read(&mut reader, current_slot, scheme)?,
             },
             1 if first & 1 == 1 => Self::Certificate(rest),
             1 => Self::Record(rest),

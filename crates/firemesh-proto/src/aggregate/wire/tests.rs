@@ -3,7 +3,7 @@
 mod golden;
 mod strategies;
 
-use firemesh_log::{HashedUpdate, Update};
+use firemesh_log::{HashedUpdate, MAX_HALF_AGGREGATE_MEMBERS, Scheme, Seal, Update};
 use firemesh_types::{Fix, Report};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -73,7 +73,7 @@ proptest! {
         let frame = uplink.encode(sender, &KEY);
         let (header, body) = Header::decode(&frame).unwrap();
         prop_assert_eq!((header.kind, header.sender), (FrameKind::Uplink, sender));
-        prop_assert_eq!(Uplink::decode(&header, body, SLOT.wrapping_add_signed(skew)), Some(uplink));
+        prop_assert_eq!(Uplink::decode(&header, body, SLOT.wrapping_add_signed(skew), Scheme::Aggregate), Some(uplink));
         prop_assert!(has_valid_tag(&frame, &KEY, SLOT));
         // The frame's truncated slot recurs after 256 slots.
         prop_assert!(!has_valid_tag(&frame, &KEY, SLOT + 256));
@@ -132,15 +132,31 @@ proptest! {
     fn bundle_and_tips_round_trip(item in generate_item(), skew in -32i64..=32, length: Index) {
         let bytes = item.encode(SLOT);
         prop_assert_eq!(Item::peek_bundle(&bytes).is_some(), matches!(item, Item::Bundle { .. }));
-        prop_assert_eq!(Item::decode(&bytes, SLOT.wrapping_add_signed(skew)), Some(item));
-        prop_assert_eq!(Item::decode(&bytes[..length.index(bytes.len())], SLOT), None);
+        prop_assert_eq!(Item::decode(&bytes, SLOT.wrapping_add_signed(skew), Scheme::Aggregate), Some(item));
+        prop_assert_eq!(Item::decode(&bytes[..length.index(bytes.len())], SLOT, Scheme::Aggregate), None);
+    }
+
+    #[test]
+    fn half_aggregate_seals_round_trip(mut uplink in generate_uplink(), mut item in generate_item(), byte: u8) {
+        let scheme = Scheme::HalfAggregate;
+        let build_seal = |member_count| Seal::from_bytes(&vec![byte; scheme.get_seal_length(member_count)]).unwrap();
+        uplink.signature = build_seal(1);
+        let frame = uplink.encode(IDENTITY.certificate.key.unit, &KEY);
+        let (header, body) = Header::decode(&frame).unwrap();
+        prop_assert_eq!(Uplink::decode(&header, body, SLOT, scheme), Some(uplink));
+        if let Item::Bundle { bundle, .. } = &mut item {
+            bundle.members.truncate(MAX_HALF_AGGREGATE_MEMBERS);
+            bundle.signature = build_seal(bundle.members.len());
+        }
+        let bytes = item.encode(SLOT);
+        prop_assert_eq!(Item::decode(&bytes, SLOT, scheme), Some(item));
     }
 
     #[test]
     fn record_and_proof_round_trip(bytes: Vec<u8>) {
         for item in [Item::Record(&bytes), Item::Proof(&bytes)] {
             let encoding = item.encode(SLOT);
-            prop_assert_eq!(Item::decode(&encoding, SLOT), Some(item));
+            prop_assert_eq!(Item::decode(&encoding, SLOT, Scheme::Aggregate), Some(item));
         }
     }
 
@@ -209,12 +225,14 @@ fn decode_prefixes(frame: &[u8]) {
         let Some((header, body)) = Header::decode(prefix) else {
             continue;
         };
-        Uplink::decode(&header, body, SLOT);
+        Uplink::decode(&header, body, SLOT, Scheme::Aggregate);
+        Uplink::decode(&header, body, SLOT, Scheme::HalfAggregate);
         Pull::decode(&header, body, NOW_MS);
         StreamFrame::decode(&header, body, NOW_MS);
         Envelope::decode(&header, prefix, NOW_MS)
             .and_then(|envelope| Announce::decode(&header, &envelope));
         KeyRequest::decode(body);
-        Item::decode(body, SLOT);
+        Item::decode(body, SLOT, Scheme::Aggregate);
+        Item::decode(body, SLOT, Scheme::HalfAggregate);
     }
 }

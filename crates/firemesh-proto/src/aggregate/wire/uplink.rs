@@ -1,6 +1,6 @@
 //! An origin's newest signature, and the fixes that it covers, for one relay.
 
-use firemesh_log::aggsig::Signature;
+use firemesh_log::{Scheme, Seal};
 use firemesh_types::{Slot, UnitId};
 
 use super::header::{FrameKind, Header, append_tag};
@@ -12,7 +12,7 @@ const USUAL_RUN_LENGTH: usize = 2;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Uplink {
     pub slot: Slot,
-    pub signature: Signature,
+    pub signature: Seal,
     pub run: WireRun,
     /// The origin repeats the frame until the relay acknowledges it as a follower.
     pub is_joining: bool,
@@ -27,7 +27,7 @@ impl Uplink {
     pub fn encode(&self, sender: UnitId, send_key: &[u8; 16]) -> Vec<u8> {
         let mut writer = BitWriter::default();
         writer.write_bits(8, self.slot);
-        writer.write_bytes(&self.signature.0);
+        writer.write_bytes(self.signature.as_bytes());
         self.run.write(&mut writer, USUAL_RUN_LENGTH);
         let flags = [
             self.is_joining,
@@ -52,11 +52,16 @@ impl Uplink {
         Some(expand_truncated((*body.first()?).into(), 8, current_slot))
     }
 
-    pub fn decode(header: &Header, body: &[u8], current_slot: Slot) -> Option<Self> {
+    pub fn decode(
+        header: &Header,
+        body: &[u8],
+        current_slot: Slot,
+        scheme: Scheme,
+    ) -> Option<Self> {
         let [is_joining, is_dependent, signs_every_slot, ..] = header.flags;
         let slot = Self::peek_slot(body, current_slot)?;
         let mut reader = BitReader::new(&body[1..]);
-        let signature = Signature(reader.read_array()?);
+        let signature = Seal::from_bytes(&reader.read_bytes(scheme.get_seal_length(1))?)?;
         let run = WireRun::read(&mut reader, USUAL_RUN_LENGTH)?;
         Some(Self {
             slot,

@@ -1,7 +1,7 @@
 //! The bytes of wire version 1. A change here needs a new `WIRE_VERSION`.
 
 use firemesh_log::aggsig::Signature;
-use firemesh_log::{HashedUpdate, Link};
+use firemesh_log::{HashedUpdate, Link, Seal};
 use firemesh_types::{Fix, KeyId, Report, UnitId};
 
 use super::KEY;
@@ -17,7 +17,7 @@ use crate::aggregate::wire::uplink::Uplink;
 use crate::common::records::{BUCKET_COUNT, RecordDigest};
 
 const SENDER: UnitId = UnitId(599);
-const SIGNATURE: Signature = Signature([0xa5; 48]);
+const SIGNATURE: Seal = Seal::Aggregate(Signature([0xa5; 48]));
 
 #[test]
 fn encodings_match_the_released_bytes() {

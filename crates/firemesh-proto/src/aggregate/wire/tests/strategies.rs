@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use firemesh_log::Seal;
 use firemesh_log::aggsig::Signature;
 use firemesh_log::{Authority, HashedUpdate, Identity, Link, MAX_RUN_LENGTH, Update};
 use firemesh_types::{Fix, KeyId, MAX_UNIT_COUNT, Report, Slot, UnitId, UnitKind, UnixMs};
@@ -270,8 +271,8 @@ fn generate_units() -> impl Strategy<Value = Vec<UnitId>> {
     btree_set(generate_unit(), 0..40).prop_map(Vec::from_iter)
 }
 
-fn generate_signature() -> impl Strategy<Value = Signature> {
-    any::<[u8; 48]>().prop_map(Signature)
+fn generate_signature() -> impl Strategy<Value = Seal> {
+    any::<[u8; 48]>().prop_map(|bytes| Seal::Aggregate(Signature(bytes)))
 }
 
 impl Measurement {
