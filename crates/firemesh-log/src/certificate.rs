@@ -1,8 +1,7 @@
 //! The authority's statement that a set of public keys belongs to a unit.
 
-use std::collections::VecDeque;
 use std::fmt;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::Arc;
 
 use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitKind, UnitProfile};
 use serde::{Deserialize, Serialize};
@@ -29,47 +28,12 @@ pub struct Certificate {
     /// A hash of the incident, `key` and the public keys. It keys the hash of every update.
     pub(crate) digest: [u8; 32],
     signature: [u8; 64],
-    /// Unset outside a simulation. See [`Self::share_frame_verdicts`].
-    frame_verdicts: OnceLock<Mutex<VecDeque<FrameVerdict>>>,
-}
-
-struct FrameVerdict {
-    message: Vec<u8>,
-    signature: [u8; 64],
-    is_valid: bool,
 }
 
 impl Certificate {
     /// Checks a signature made by [`crate::Identity::sign_frame`].
     pub fn verify_frame(&self, message: &[u8], signature: &[u8; 64]) -> bool {
-        const MAX_VERDICT_COUNT: usize = 4;
-        let verify =
-            || Domain::Frame.verify_strict(&self.ed25519_key, &self.digest, message, signature);
-        let Some(verdicts) = self.frame_verdicts.get() else {
-            return verify();
-        };
-        let mut verdicts = verdicts.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(verdict) = verdicts
-            .iter()
-            .find(|verdict| verdict.signature == *signature && verdict.message == message)
-        {
-            return verdict.is_valid;
-        }
-        let is_valid = verify();
-        verdicts.truncate(MAX_VERDICT_COUNT - 1);
-        verdicts.push_front(FrameVerdict {
-            message: message.to_vec(),
-            signature: *signature,
-            is_valid,
-        });
-        is_valid
-    }
-
-    /// Makes [`Self::verify_frame`] cache its last few results. Off by default, because a node checks
-    /// each frame once. A simulator, whose nodes share one certificate, turns it on so that one
-    /// check serves every receiver (journal/simulator-cpu.md).
-    pub fn share_frame_verdicts(&self) {
-        self.frame_verdicts.get_or_init(Mutex::default);
+        Domain::Frame.verify_strict(&self.ed25519_key, &self.digest, message, signature)
     }
 
     /// Does the one-time work of checking this key's aggregate signatures, about 0.2 ms.
@@ -118,7 +82,6 @@ impl Certificate {
             aggregate_key,
             digest: data.public_keys.compute_digest(incident, data.key),
             signature: signed.signature,
-            frame_verdicts: OnceLock::new(),
         }))
     }
 

@@ -4,6 +4,8 @@ use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::signature_cache::verify_cached;
+
 /// Why bytes were refused. Each variant names the format that was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -131,8 +133,10 @@ impl Domain {
         signature: &[u8; 64],
     ) -> bool {
         let message = self.build_message(context, payload);
-        VerifyingKey::from_bytes(public_key)
-            .and_then(|key| key.verify_strict(&message, &signature.into()))
-            .is_ok()
+        verify_cached((*public_key, message, *signature), || {
+            VerifyingKey::from_bytes(public_key)
+                .and_then(|key| key.verify_strict(&message, &signature.into()))
+                .is_ok()
+        })
     }
 }

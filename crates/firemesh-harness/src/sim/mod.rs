@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::Context;
 use firemesh_channel::RadioSet;
 use firemesh_check::record::{Mode, TruthWriter, create_record_directory};
-use firemesh_log::{Roster, VerdictCache};
+use firemesh_log::{Roster, VerdictCache, enable_signature_cache};
 use firemesh_proto::ProtocolKind;
 use firemesh_types::{RadioProfile, UnixMs};
 use rand::Rng;
@@ -132,9 +132,7 @@ impl Simulation {
         let mut director = Director::new(scenario)?;
         director.begin(start_unix_ms);
         let roster = director.get_fleet().roster.clone();
-        for certificate in &roster.certificates {
-            certificate.share_frame_verdicts();
-        }
+        enable_signature_cache();
         let thread_count = match options.thread_count {
             Some(thread_count) => thread_count,
             None => std::thread::available_parallelism()?
@@ -157,7 +155,12 @@ impl Simulation {
                 .collect(),
             wake_times: vec![Duration::MAX; director.get_radio_count()],
             pool: (thread_count > 1)
-                .then(|| ThreadPoolBuilder::new().num_threads(thread_count).build())
+                .then(|| {
+                    ThreadPoolBuilder::new()
+                        .num_threads(thread_count)
+                        .start_handler(|_| enable_signature_cache())
+                        .build()
+                })
                 .transpose()?,
             director,
         })
