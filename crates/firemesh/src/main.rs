@@ -15,6 +15,11 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+/// Its transparent huge pages are off, because they add 4 MiB or more to a node's resident memory.
+/// `MIMALLOC_ALLOW_THP=1` turns them on, which suits a long `sim` (journal/simulator-cpu.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Exit status for bad input or a broken harness. Status 1 means that a check failed.
 const EXIT_BAD_INPUT: u8 = 2;
 

@@ -1,42 +1,60 @@
 //! Variable-length bit codes. A reader returns `None` for input that is cut short or out of range.
 
-use bitstream_io::{BigEndian, BitRead, BitWrite};
 use firemesh_types::{MAX_UNIT_COUNT, UnitId};
 
 /// Longest accepted Exp-Golomb prefix, which keeps sums of decoded values far from overflow.
 const MAX_CODE_BITS: u32 = 56;
-const INFALLIBLE: &str = "a write of a value that fits its width to a Vec cannot fail";
+/// The bits that a 64-bit load yields at any bit offset, rounded down to whole bytes.
+const WINDOW_BITS: u32 = 56;
 
-pub struct BitWriter(bitstream_io::BitWriter<Vec<u8>, BigEndian>);
+/// Writes the most significant bit first.
+pub struct BitWriter {
+    bytes: Vec<u8>,
+    /// Its low `pending_width` bits follow `bytes`.
+    pending: u128,
+    /// Below 64.
+    pending_width: u32,
+}
 
 impl Default for BitWriter {
     fn default() -> Self {
-        Self(bitstream_io::BitWriter::new(Vec::with_capacity(256)))
+        Self {
+            bytes: Vec::with_capacity(256),
+            pending: 0,
+            pending_width: 0,
+        }
     }
 }
 
 impl BitWriter {
+    #[inline]
     pub fn write_flag(&mut self, flag: bool) {
-        self.0.write_bit(flag).expect(INFALLIBLE);
+        self.write_bits(1, flag.into());
     }
 
     /// Writes the low `width` bits of `value`. `width` is below 64.
+    #[inline]
     pub fn write_bits(&mut self, width: u32, value: u64) {
-        self.0
-            .write_var(width, value & ((1 << width) - 1))
-            .expect(INFALLIBLE);
+        self.pending = self.pending << (width % 64) | u128::from(value & ((1 << width) - 1));
+        self.pending_width += width;
+        if self.pending_width >= u64::BITS {
+            self.pending_width -= u64::BITS;
+            let word = (self.pending >> self.pending_width) as u64;
+            self.bytes.extend_from_slice(&word.to_be_bytes());
+        }
     }
 
     pub fn write_bytes(&mut self, bytes: &[u8]) {
-        self.0.write_bytes(bytes).expect(INFALLIBLE);
+        for byte in bytes {
+            self.write_bits(8, (*byte).into());
+        }
     }
 
     /// Writes `value` one bits, then a zero bit unless `value` equals `limit`.
+    #[inline]
     pub fn write_unary(&mut self, value: u32, limit: u32) {
-        self.write_bits(value, u64::MAX);
-        if value < limit {
-            self.write_flag(false);
-        }
+        let terminator_width = u32::from(value < limit);
+        self.write_bits(value + terminator_width, u64::MAX << terminator_width);
     }
 
     /// Writes an Exp-Golomb code of the given order.
@@ -67,41 +85,60 @@ impl BitWriter {
 
     /// Pads to a byte boundary with zero bits.
     pub fn finish(mut self) -> Vec<u8> {
-        self.0.byte_align().expect(INFALLIBLE);
-        self.0.into_writer()
+        let word = (self.pending << (u64::BITS - self.pending_width)) as u64;
+        let byte_count = self.pending_width.div_ceil(8) as usize;
+        self.bytes.extend(&word.to_be_bytes()[..byte_count]);
+        self.bytes
     }
 }
 
-pub struct BitReader<'a>(bitstream_io::BitReader<&'a [u8], BigEndian>);
+pub struct BitReader<'a> {
+    bytes: &'a [u8],
+    /// The bits consumed. It never exceeds the bits of `bytes`.
+    position: usize,
+}
 
 impl<'a> BitReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self(bitstream_io::BitReader::new(bytes))
+        Self { bytes, position: 0 }
     }
 
+    #[inline]
     pub fn read_flag(&mut self) -> Option<bool> {
-        self.0.read_bit().ok()
+        Some(self.read_bits(1)? == 1)
     }
 
+    /// `width` is at most 64.
+    #[inline]
     pub fn read_bits(&mut self, width: u32) -> Option<u64> {
-        self.0.read_var(width).ok()
+        let high_width = width.saturating_sub(WINDOW_BITS);
+        let high_bits = match high_width {
+            0 => 0,
+            _ => self.read_window(high_width)?,
+        };
+        Some(high_bits << WINDOW_BITS | self.read_window(width - high_width)?)
     }
 
     pub fn read_array<const LENGTH: usize>(&mut self) -> Option<[u8; LENGTH]> {
         let mut bytes = [0; LENGTH];
-        self.0.read_bytes(&mut bytes).ok().map(|()| bytes)
-    }
-
-    pub fn read_bytes(&mut self, length: usize) -> Option<Vec<u8>> {
-        let mut bytes = vec![0; length];
-        self.0.read_bytes(&mut bytes).ok().map(|()| bytes)
-    }
-
-    pub fn read_unary(&mut self, limit: u32) -> Option<u32> {
-        let mut value = 0;
-        while value < limit && self.read_flag()? {
-            value += 1;
+        for byte in &mut bytes {
+            *byte = self.read_bits(8)? as u8;
         }
+        Some(bytes)
+    }
+
+    pub fn read_bytes(&mut self, byte_count: usize) -> Option<Vec<u8>> {
+        (0..byte_count)
+            .map(|_| Some(self.read_bits(8)? as u8))
+            .collect()
+    }
+
+    /// `limit` is at most 56.
+    #[inline]
+    pub fn read_unary(&mut self, limit: u32) -> Option<u32> {
+        debug_assert!(limit <= WINDOW_BITS);
+        let value = self.peek_window().leading_ones().min(limit);
+        self.skip_bits(value + u32::from(value < limit))?;
         Some(value)
     }
 
@@ -148,7 +185,31 @@ impl<'a> BitReader<'a> {
 
     /// Skips the padding up to a byte boundary and returns the remaining bytes.
     pub fn into_remainder(self) -> &'a [u8] {
-        self.0.into_reader()
+        &self.bytes[self.position.div_ceil(8)..]
+    }
+
+    #[inline]
+    fn read_window(&mut self, width: u32) -> Option<u64> {
+        let value = self.peek_window().unbounded_shr(u64::BITS - width);
+        self.skip_bits(width).map(|()| value)
+    }
+
+    /// Returns at least [`WINDOW_BITS`] next bits, left-aligned, with zeros past the end.
+    #[inline]
+    fn peek_window(&self) -> u64 {
+        let rest = &self.bytes[self.position / 8..];
+        let window = rest.first_chunk().copied().unwrap_or_else(|| {
+            let mut padded = [0; 8];
+            padded[..rest.len()].copy_from_slice(rest);
+            padded
+        });
+        u64::from_be_bytes(window) << (self.position % 8)
+    }
+
+    #[inline]
+    fn skip_bits(&mut self, width: u32) -> Option<()> {
+        let position = self.position + width as usize;
+        (position <= 8 * self.bytes.len()).then(|| self.position = position)
     }
 }
 
@@ -183,6 +244,27 @@ mod tests {
             prop_assert_eq!(reader.read_signed(order), Some(value));
             prop_assert_eq!(reader.read_units(), Some(units));
             prop_assert_eq!(reader.into_remainder(), [7]);
+        }
+
+        #[test]
+        fn fields_match_a_reference_writer_and_a_truncated_one_is_refused(
+            fields in prop::collection::vec((0u32..64, any::<u64>()), 0..40),
+        ) {
+            use bitstream_io::{BigEndian, BitWrite};
+            let mut writer = BitWriter::default();
+            let mut reference = bitstream_io::BitWriter::<_, BigEndian>::new(Vec::new());
+            for &(width, value) in &fields {
+                writer.write_bits(width, value);
+                reference.write_var(width, value % (1 << width)).unwrap();
+            }
+            reference.byte_align().unwrap();
+            let bytes = writer.finish();
+            prop_assert_eq!(&bytes, &reference.into_writer());
+            let mut reader = BitReader::new(&bytes);
+            for (width, value) in fields {
+                prop_assert_eq!(reader.read_bits(width), Some(value % (1 << width)));
+            }
+            prop_assert_eq!(reader.read_bits(8), None);
         }
 
         #[test]

@@ -1,6 +1,7 @@
 //! The recent verified updates of every unit, and the detection of conflicts among them.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 
 use firemesh_log::{HashedUpdate, Run, VerifiedBundle, is_conflict};
 use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
@@ -168,6 +169,18 @@ impl Chains {
     pub fn remove_tips_before(&mut self, slot: Slot) {
         for chain in &mut self.chains {
             chain.tips.retain(|(tip, _)| tip.slot >= slot);
+        }
+    }
+
+    /// Loads what inserting the updates of `unit` reads. A loop of only these loads overlaps their
+    /// cache misses, which the reference counting in `insert` would serialize.
+    pub(super) fn prefetch_unit(&self, unit: UnitId) {
+        if let Some(chain) = self.chains.get(unit.to_index()) {
+            let ends = [chain.recent.front(), chain.recent.back()];
+            black_box((
+                ends.map(|held| held.map(|held| held.slot)),
+                self.get_head(unit).map(|head| head.slot),
+            ));
         }
     }
 

@@ -5,54 +5,48 @@ use std::sync::Arc;
 
 use firemesh_log::{Certificate, Proof};
 use firemesh_types::{KeyId, Trust, UnitId};
+use smallvec::SmallVec;
 
 #[derive(Default)]
 pub struct Directory {
-    units: Vec<UnitKeys>,
+    /// By unit, then by increasing epoch. Replaced keys stay, because aggregates that include them
+    /// must verify.
+    certificates: Vec<SmallVec<[Arc<Certificate>; 1]>>,
+    /// By unit: the epoch of the newest certificate, unless it is revoked. Every update reads it,
+    /// so it is packed apart from the rest.
+    current_epochs: Vec<Option<u16>>,
+    revoked_epochs: BTreeMap<UnitId, u16>,
     proofs: BTreeMap<KeyId, Proof>,
-}
-
-#[derive(Clone, Default)]
-struct UnitKeys {
-    /// By increasing epoch. Replaced keys stay, because aggregates that include them must verify.
-    certificates: Vec<Arc<Certificate>>,
-    revoked_epoch: Option<u16>,
-    /// The epoch of the newest certificate, unless it is revoked.
-    current_epoch: Option<u16>,
 }
 
 impl Directory {
     /// One more than the highest known unit index.
     pub fn get_unit_count(&self) -> usize {
-        self.units.len()
+        self.current_epochs.len()
     }
 
     pub fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>> {
-        self.units
+        self.certificates
             .get(key.unit.to_index())?
-            .certificates
             .iter()
             .rfind(|certificate| certificate.key == key)
     }
 
     /// Returns the unit's newest certificate, unless it is revoked.
     pub fn get_current(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
-        let keys = self.units.get(unit.to_index())?;
-        keys.current_epoch.and(keys.certificates.last())
+        self.get_current_epoch(unit)?;
+        self.certificates[unit.to_index()].last()
     }
 
     pub fn is_current(&self, key: KeyId) -> bool {
-        self.units
-            .get(key.unit.to_index())
-            .is_some_and(|keys| keys.current_epoch == Some(key.epoch))
+        self.get_current_epoch(key.unit) == Some(key.epoch)
     }
 
     pub fn iter_current(&self) -> impl Iterator<Item = UnitId> {
         (0..)
             .map(UnitId)
-            .zip(&self.units)
-            .filter(|(_, keys)| keys.current_epoch.is_some())
-            .map(|(unit, _)| unit)
+            .zip(&self.current_epochs)
+            .filter_map(|(unit, epoch)| epoch.and(Some(unit)))
     }
 
     pub fn get_proof(&self, key: KeyId) -> Option<&Proof> {
@@ -60,11 +54,7 @@ impl Directory {
     }
 
     pub fn get_trust(&self, key: KeyId) -> Trust {
-        if self
-            .units
-            .get(key.unit.to_index())
-            .is_some_and(|keys| keys.revoked_epoch >= Some(key.epoch))
-        {
+        if self.revoked_epochs.get(&key.unit) >= Some(&key.epoch) {
             Trust::Revoked
         } else if self.proofs.contains_key(&key) {
             Trust::Untrusted
@@ -76,39 +66,42 @@ impl Directory {
     /// Returns whether the certificate is new and is now the unit's newest.
     pub(super) fn add_certificate(&mut self, certificate: Arc<Certificate>) -> bool {
         let key = certificate.key;
-        self.update_keys(key.unit, |keys| {
-            let Err(index) = keys
-                .certificates
-                .binary_search_by_key(&key, |held| held.key)
-            else {
-                return false;
-            };
-            keys.certificates.insert(index, certificate);
-            index + 1 == keys.certificates.len()
-        })
+        let certificates = self.get_certificates_mut(key.unit);
+        let Err(index) = certificates.binary_search_by_key(&key, |held| held.key) else {
+            return false;
+        };
+        certificates.insert(index, certificate);
+        let is_newest = index + 1 == certificates.len();
+        self.update_current_epoch(key.unit);
+        is_newest
     }
 
     pub(super) fn revoke(&mut self, key: KeyId) {
-        self.update_keys(key.unit, |keys| {
-            keys.revoked_epoch = keys.revoked_epoch.max(Some(key.epoch))
-        });
+        let epoch = self.revoked_epochs.entry(key.unit).or_default();
+        *epoch = key.epoch.max(*epoch);
+        self.update_current_epoch(key.unit);
     }
 
     pub(super) fn add_proof(&mut self, proof: Proof) {
         self.proofs.entry(proof.key()).or_insert(proof);
     }
 
-    fn update_keys<T>(&mut self, unit: UnitId, update: impl FnOnce(&mut UnitKeys) -> T) -> T {
-        if self.units.len() <= unit.to_index() {
-            self.units.resize(unit.to_index() + 1, UnitKeys::default());
-        }
-        let keys = &mut self.units[unit.to_index()];
-        let result = update(keys);
-        let newest_epoch = keys
-            .certificates
-            .last()
-            .map(|certificate| certificate.key.epoch);
-        keys.current_epoch = newest_epoch.filter(|_| newest_epoch > keys.revoked_epoch);
-        result
+    fn get_current_epoch(&self, unit: UnitId) -> Option<u16> {
+        *self.current_epochs.get(unit.to_index())?
+    }
+
+    fn get_certificates_mut(&mut self, unit: UnitId) -> &mut SmallVec<[Arc<Certificate>; 1]> {
+        let unit_count = self.get_unit_count().max(unit.to_index() + 1);
+        self.certificates.resize(unit_count, SmallVec::new());
+        self.current_epochs.resize(unit_count, None);
+        &mut self.certificates[unit.to_index()]
+    }
+
+    fn update_current_epoch(&mut self, unit: UnitId) {
+        let newest_epoch =
+            (self.get_certificates_mut(unit).last()).map(|certificate| certificate.key.epoch);
+        let revoked_epoch = self.revoked_epochs.get(&unit).copied();
+        self.current_epochs[unit.to_index()] =
+            newest_epoch.filter(|_| newest_epoch > revoked_epoch);
     }
 }

@@ -1,6 +1,7 @@
 //! Decides what the node shows. A shown sequence number never decreases.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 
 use firemesh_log::HashedUpdate;
 use firemesh_types::{
@@ -66,6 +67,11 @@ impl Picture {
 
     pub(super) fn remove_held_back(&mut self, unit: UnitId) {
         self.held_back.remove(&unit);
+    }
+
+    /// Loads the unit's entry into the cache.
+    pub(super) fn prefetch_unit(&self, unit: UnitId) {
+        black_box(self.units.get(unit.to_index()).copied());
     }
 
     /// As `set_entry`, unless the update must be held back.

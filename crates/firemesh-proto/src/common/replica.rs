@@ -291,6 +291,10 @@ impl Replica {
         if bundle.slot() > time.slot + 1 {
             return 0;
         }
+        for run in bundle.runs() {
+            self.chains.prefetch_unit(run.certificate.key.unit);
+            self.picture.prefetch_unit(run.certificate.key.unit);
+        }
         let mut new_count = 0;
         for (run_index, run) in bundle.runs().iter().enumerate() {
             let key = run.certificate.key;
