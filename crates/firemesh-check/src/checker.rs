@@ -10,6 +10,7 @@ use crate::promises::{Evidence, accountability, keys, picture, restart, silence}
 use crate::record::Promise;
 use crate::report::{Example, Heal, LateNode, LatePairs, PromiseReport, Report, TimelineSecond};
 use crate::summary::NodeSummary;
+use crate::topology::measure_topology;
 use crate::updates::UnitLog;
 use crate::world::World;
 
@@ -76,6 +77,7 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
             stale_updates_sent: measurements::count_stale_updates(&evidence),
         },
         airtime: measurements::measure_airtime(world),
+        topology: measure_topology(world, &evidence.network),
         node,
         harness,
         late_pairs: build_late_pairs(world, &latencies),

@@ -16,6 +16,7 @@ mod measurements;
 mod network;
 mod promises;
 mod summary;
+mod topology;
 mod updates;
 mod verdict;
 mod world;

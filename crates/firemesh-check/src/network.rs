@@ -141,7 +141,7 @@ impl<'a> Network<'a> {
 }
 
 /// The geometry and partitions of one window.
-struct Links<'a> {
+pub struct Links<'a> {
     world: &'a World<'a>,
     samples: &'a [(HarnessMicros, Vec<[f32; 2]>)],
     partition_sides: Vec<&'a [u8]>,
@@ -150,7 +150,7 @@ struct Links<'a> {
 }
 
 impl<'a> Links<'a> {
-    fn new(world: &'a World<'a>, window: Window) -> Self {
+    pub fn new(world: &'a World<'a>, window: Window) -> Self {
         let header = &world.header;
         let partitions = world
             .partitions
@@ -170,7 +170,7 @@ impl<'a> Links<'a> {
         }
     }
 
-    fn is_up(&self, first: usize, second: usize) -> bool {
+    pub fn is_up(&self, first: usize, second: usize) -> bool {
         let count_drones =
             |index: usize| usize::from(self.world.header.nodes[index].kind == UnitKind::Drone);
         let squared_range = self.squared_ranges[count_drones(first) + count_drones(second)];

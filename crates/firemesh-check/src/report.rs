@@ -34,6 +34,7 @@ pub struct Report {
     pub detection_ms_max: Option<u64>,
     pub heal: Heal,
     pub airtime: Airtime,
+    pub topology: Topology,
     pub node: Option<NodeResources>,
     pub harness: Harness,
     pub late_pairs: LatePairs,
@@ -79,6 +80,14 @@ pub struct Airtime {
     pub utilization: f64,
     pub bits_per_second_by_frame_type: BTreeMap<FrameType, u64>,
     pub utilization_by_frame_type: BTreeMap<FrameType, f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Topology {
+    /// The mean number of radios that relayed within a second, after the warm-up.
+    pub relay_count: Option<f64>,
+    /// The diameter of the graph of links at the end of the warm-up.
+    pub hop_count: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

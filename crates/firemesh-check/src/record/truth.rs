@@ -139,6 +139,10 @@ pub enum TruthEvent {
     HarnessFailure(String),
     /// Describes the start or end of an outage that the scenario did not order, such as a machine's.
     UnscriptedOutage(String),
+    /// How many radios sent a [`FrameType::Relay`] frame within the last second.
+    Relaying {
+        radio_count: u32,
+    },
 }
 
 /// The state of a node's disk when its process starts.

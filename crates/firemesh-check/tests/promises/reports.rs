@@ -61,6 +61,27 @@ fn the_json_report_has_every_documented_key() {
 }
 
 #[test]
+fn topology_counts_relays_after_the_warmup_and_hops_of_the_longest_path() {
+    // Crews reach 1500 m, so one hop spans three of them.
+    let mut run = Run::new(70, 12.0);
+    run.set_positions(5.0, (0..70).map(|index| 500.0 * index as f32));
+    assert_eq!(run.check().topology.relay_count, None);
+    for (time_s, radio_count) in [(9.0, 50), (11.0, 4), (12.0, 7)] {
+        run.truth
+            .push((time_s, TruthEvent::Relaying { radio_count }));
+    }
+    let (report, _) = write_reports(&run);
+    assert_eq!(
+        report["topology"],
+        json!({"relay_count": 5.5, "hop_count": 23})
+    );
+    run.kill(0, 8.0);
+    run.kill(1, 8.0);
+    run.kill(2, 8.0);
+    assert_eq!(run.check().topology.hop_count, Some(22));
+}
+
+#[test]
 fn an_informational_promise_leaves_the_exit_status_alone() {
     let run = Run::new(2, 20.0).play_with(|_, _, _| None);
     assert_eq!(run.check().get_exit_status(), 1);

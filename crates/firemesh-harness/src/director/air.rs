@@ -1,6 +1,6 @@
 //! Frames on their way through the channel, and the airtime that they use.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ pub(super) struct AirtimeLedger {
     /// The end, transmitter and airtime of each frame within [`BUSIEST_WINDOW`].
     recent: VecDeque<(Duration, usize, Duration)>,
     unrecorded: BTreeMap<FrameType, Usage>,
+    /// The radios that have relayed since the last `record_relay_count`.
+    relaying_radios: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -105,6 +107,11 @@ impl Director {
         }
     }
 
+    pub(super) fn record_relay_count(&mut self) {
+        let radio_count = std::mem::take(&mut self.airtime.relaying_radios).len() as u32;
+        self.record(TruthEvent::Relaying { radio_count });
+    }
+
     fn account_airtime(&mut self, delivery: &Delivery<Payload>) {
         let airtime = delivery.end - delivery.start;
         let overhead_bytes = u64::from(self.scenario.channel.frame_overhead_bytes);
@@ -116,6 +123,9 @@ impl Director {
         usage.frame_count += 1;
         usage.bit_count += (delivery.payload.bytes.len() as u64 + overhead_bytes) * 8;
         usage.airtime += airtime;
+        if delivery.payload.frame_type == FrameType::Relay {
+            self.airtime.relaying_radios.insert(delivery.transmitter);
+        }
         let recent = &mut self.airtime.recent;
         recent.push_back((delivery.end, delivery.transmitter, airtime));
         while recent

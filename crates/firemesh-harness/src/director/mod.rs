@@ -195,6 +195,7 @@ impl Director {
             Step::GnssEpoch => self.run_gnss_epoch(),
             Step::Routine => {
                 self.record_airtime();
+                self.record_relay_count();
                 self.record_rogue_counts();
                 self.send_situations();
                 self.schedule_step(self.now + ROUTINE_PERIOD, Step::Routine);
