@@ -16,13 +16,17 @@ from pymavlink import mavutil
 SCHEMA_DIRECTORY = REPOSITORY.parent / "shared/samples/cot"
 
 
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        return reservation.getsockname()[1]
+
+
 def test_track_from_gpsfake_reaches_a_peer(fleet):
     start_s = int(time.time())
     log_file = fleet.directory / "track.log"
     epochs = (format_epoch(start_s + second, 4 + second * 0.001) for second in range(120))
     log_file.write_text("".join(epochs))
-    with socket.create_server(("127.0.0.1", 0)) as reservation:
-        port = reservation.getsockname()[1]
+    port = find_free_port()
     config = f"position.gpsd.link = 'tcp:127.0.0.1:{port}'"
     # The nodes start first, so they must keep trying to connect.
     fleet.start_node(0, config)
@@ -40,6 +44,23 @@ def test_track_from_gpsfake_reaches_a_peer(fleet):
         assert unit["latitude_deg"] == pytest.approx(44 + (4 + second * 0.001) / 60, abs=0.6e-5)
         assert unit["longitude_deg"] == -121.3
         assert (unit["altitude_hae_m"], unit["velocity_north_mps"]) == (1108, 2)
+
+
+def test_one_of_two_gpsfake_receivers_is_read(fleet):
+    start_s = int(time.time())
+    log_files = [fleet.directory / f"receiver-{index}.log" for index in range(2)]
+    for north_minutes, log_file in zip((3, 6), log_files, strict=True):
+        epochs = (format_epoch(start_s + second, north_minutes) for second in range(120))
+        log_file.write_text("".join(epochs))
+    port = find_free_port()
+    alpha = fleet.start_node(0, f"position.gpsd.link = 'tcp:127.0.0.1:{port}'")
+    # gpsfake waits once for each sentence of each log.
+    fleet.start_process(["gpsfake", "-1", "-q", "-c", "0.25", "-P", str(port), *log_files])
+    latitudes_deg = set()
+    for _ in range(30):
+        latitudes_deg.add(alpha.wait_until_live("Alpha")["latitude_deg"])
+        time.sleep(0.2)
+    assert latitudes_deg in ({44.05}, {44.1})
 
 
 class Autopilot:

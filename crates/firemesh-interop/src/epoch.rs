@@ -88,7 +88,9 @@ impl EpochAssembler {
 
     /// Ends the current epoch, and returns it unless it was already emitted.
     pub fn finish(&mut self) -> Option<ReceiverEpoch> {
-        let current = self.current.take()?;
+        // A message with only a time, sent between two epochs, does not say that the fix is lost.
+        let current = (self.current.take())
+            .filter(|current| current.is_invalid || current.position_deg.is_some())?;
         let epoch = self.emit(&current);
         self.is_current_emitted = false;
         if !current.is_invalid {

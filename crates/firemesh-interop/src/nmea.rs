@@ -1,14 +1,18 @@
-//! NMEA 0183 input: GGA, RMC and ZDA sentences from any talker.
+//! NMEA 0183 input: GGA, GNS, RMC and ZDA sentences from any talker.
+//!
+//! Only the fields in use are parsed, because receivers deviate from the standard in the others.
+//! `journal/specification-review.md` lists what a parser of whole sentences lost.
 
-use chrono::{NaiveDate, NaiveTime, Timelike};
-use nmea::ParseResult;
-use nmea::sentences::rmc::RmcStatusOfFix;
-use nmea::sentences::{FaaMode, GgaData, RmcData};
+use jiff::civil::{Date, Time};
 
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
 use crate::velocity::to_ground_velocity_mps;
 
 const MPS_PER_KNOT: f64 = 1852.0 / 3600.0;
+/// Autonomous, differential, precise, RTK and float RTK.
+const MEASURED_GNS_MODES: [char; 5] = ['A', 'D', 'P', 'R', 'F'];
+/// Estimated, manual, not valid and simulated.
+const UNMEASURED_RMC_MODES: [&str; 4] = ["E", "M", "N", "S"];
 
 #[derive(Debug, Default)]
 pub struct NmeaDecoder {
@@ -19,10 +23,11 @@ impl NmeaDecoder {
     /// Returns the epochs that `line` completes. Sentences with a bad checksum are skipped.
     pub fn decode_line(&mut self, line: &[u8]) -> Vec<ReceiverEpoch> {
         let mut epochs = Vec::new();
-        let text = String::from_utf8_lossy(line);
         // A serial overrun joins a sentence to the remains of the previous one.
-        for (start_index, _) in text.match_indices('$') {
-            if let Some(observation) = parse_sentence(&text[start_index..]) {
+        for text in String::from_utf8_lossy(line).split('$').skip(1) {
+            if let Some(observation) =
+                Sentence::parse(text).and_then(|sentence| sentence.to_observation())
+            {
                 self.assembler.push(observation, &mut epochs);
             }
         }
@@ -35,54 +40,125 @@ impl NmeaDecoder {
     }
 }
 
-fn parse_sentence(text: &str) -> Option<Observation> {
-    let sentence = text.get(..text.find('*')? + 3)?;
-    match nmea::parse_str(sentence).ok()? {
-        ParseResult::GGA(gga) => convert_gga(&gga),
-        ParseResult::RMC(rmc) => convert_rmc(&rmc),
-        ParseResult::ZDA(zda) => make_observation(zda.utc_time, zda.utc_date()),
-        _ => None,
+/// Field 0 is the talker and the type, so that indexes equal the standard's field numbers.
+struct Sentence<'a>(Vec<&'a str>);
+
+impl<'a> Sentence<'a> {
+    /// `text` follows a `$`.
+    fn parse(text: &'a str) -> Option<Self> {
+        let (body, suffix) = text.split_once('*')?;
+        let checksum = u8::from_str_radix(suffix.get(..2)?, 16).ok()?;
+        (body.bytes().fold(0, |sum, byte| sum ^ byte) == checksum)
+            .then(|| Self(body.split(',').collect()))
+    }
+
+    fn to_observation(&self) -> Option<Observation> {
+        let time = Time::strptime("%H%M%S%.f", self.get_field(1)).ok()?;
+        let observation = match self.get_field(0).get(2..)? {
+            "GGA" => self.convert_gga()?,
+            "GNS" => self.convert_gns()?,
+            "RMC" => self.convert_rmc()?,
+            "ZDA" => Observation {
+                midnight_ms: parse_date("%d,%m,%Y", &self.0.get(2..5)?.join(",")),
+                ..Observation::default()
+            },
+            _ => return None,
+        };
+        Some(Observation {
+            time_of_day_ms: time.duration_since(Time::midnight()).as_millis() as i64,
+            ..observation
+        })
+    }
+
+    fn convert_gga(&self) -> Option<Observation> {
+        let is_measured = match self.get_field(6).parse::<u8>().ok()? {
+            // Quality 9 is NovAtel's for SBAS.
+            1..=5 | 9 => true,
+            // No fix, estimated, manual and simulated.
+            0 | 6..=8 => false,
+            _ => return None,
+        };
+        let parse_metres = |index| {
+            self.parse_number(index)
+                .filter(|_| matches!(self.get_field(index + 1), "M" | ""))
+        };
+        Some(self.convert_fix_data(is_measured, parse_metres(9), parse_metres(11)))
+    }
+
+    /// The mode has one letter for each constellation. A sentence without it only adds detail.
+    fn convert_gns(&self) -> Option<Observation> {
+        let modes = Some(self.get_field(6)).filter(|modes| !modes.is_empty())?;
+        let is_measured = modes.contains(MEASURED_GNS_MODES);
+        Some(self.convert_fix_data(is_measured, self.parse_number(9), self.parse_number(10)))
+    }
+
+    fn convert_fix_data(
+        &self,
+        is_measured: bool,
+        altitude_msl_m: Option<f64>,
+        separation_m: Option<f64>,
+    ) -> Observation {
+        Observation {
+            is_invalid: !is_measured,
+            position_deg: self.parse_position_deg(2),
+            altitude_msl_m,
+            altitude_hae_m: (altitude_msl_m.zip(separation_m))
+                .map(|(msl_m, separation_m)| msl_m + separation_m),
+            parts: [true, false],
+            ..Observation::default()
+        }
+    }
+
+    fn convert_rmc(&self) -> Option<Observation> {
+        let is_invalid = match self.get_field(2) {
+            "A" | "D" => UNMEASURED_RMC_MODES.contains(&self.get_field(12)),
+            "V" => true,
+            _ => return None,
+        };
+        Some(Observation {
+            midnight_ms: parse_date("%d%m%y", self.get_field(9)),
+            is_invalid,
+            position_deg: self.parse_position_deg(3),
+            ground_velocity_mps: self.parse_number(7).and_then(|knots| {
+                to_ground_velocity_mps(knots * MPS_PER_KNOT, self.parse_number(8))
+            }),
+            parts: [false, true],
+            ..Observation::default()
+        })
+    }
+
+    /// Reads four fields from `index`: `ddmm.mmmm`, N or S, `dddmm.mmmm`, and E or W.
+    fn parse_position_deg(&self, index: usize) -> Option<[f64; 2]> {
+        let parse_coordinate = |index, [positive, negative]: [&str; 2]| {
+            let value = self.parse_number(index).filter(|&value| value >= 0.0)?;
+            // A receiver may round 59.99999 minutes up without a carry.
+            let minutes = Some(value % 100.0).filter(|&minutes| minutes <= 60.0)?;
+            let degrees = (value / 100.0).floor() + minutes / 60.0;
+            match self.get_field(index + 1) {
+                hemisphere if hemisphere == positive => Some(degrees),
+                hemisphere if hemisphere == negative => Some(-degrees),
+                _ => None,
+            }
+        };
+        Some([
+            parse_coordinate(index, ["N", "S"])?,
+            parse_coordinate(index + 2, ["E", "W"])?,
+        ])
+    }
+
+    fn parse_number(&self, index: usize) -> Option<f64> {
+        let value: f64 = self.get_field(index).parse().ok()?;
+        value.is_finite().then_some(value)
+    }
+
+    /// Earlier versions of the standard have fewer fields, so a missing field is empty.
+    fn get_field(&self, index: usize) -> &'a str {
+        self.0.get(index).copied().unwrap_or_default()
     }
 }
 
-fn convert_gga(gga: &GgaData) -> Option<Observation> {
-    let altitude_msl_m = gga.altitude.map(f64::from);
-    let separation_m = gga.geoid_separation.map(f64::from);
-    Some(Observation {
-        is_invalid: !gga.fix_type.is_some_and(|fix_type| fix_type.is_valid()),
-        position_deg: gga.latitude.zip(gga.longitude).map(Into::into),
-        altitude_msl_m,
-        altitude_hae_m: (altitude_msl_m.zip(separation_m))
-            .map(|(msl_m, separation_m)| msl_m + separation_m),
-        parts: [true, false],
-        ..make_observation(gga.fix_time, None)?
-    })
-}
-
-fn convert_rmc(rmc: &RmcData) -> Option<Observation> {
-    let is_unmeasured = matches!(
-        rmc.faa_mode,
-        Some(FaaMode::DataNotValid | FaaMode::Estimated | FaaMode::Manual | FaaMode::Simulator)
-    );
-    Some(Observation {
-        is_invalid: rmc.status_of_fix == RmcStatusOfFix::Invalid || is_unmeasured,
-        position_deg: rmc.lat.zip(rmc.lon).map(Into::into),
-        ground_velocity_mps: rmc.speed_over_ground.and_then(|knots| {
-            let course_deg = rmc.true_course.map(f64::from);
-            to_ground_velocity_mps(f64::from(knots) * MPS_PER_KNOT, course_deg)
-        }),
-        parts: [false, true],
-        ..make_observation(rmc.fix_time, rmc.fix_date)?
-    })
-}
-
-fn make_observation(time: Option<NaiveTime>, date: Option<NaiveDate>) -> Option<Observation> {
-    let time = time?;
-    Some(Observation {
-        time_of_day_ms: i64::from(
-            time.num_seconds_from_midnight() * 1000 + time.nanosecond() / 1_000_000,
-        ),
-        midnight_ms: date.map(|date| date.and_time(NaiveTime::MIN).and_utc().timestamp_millis()),
-        ..Observation::default()
-    })
+/// Returns the Unix time of the date's midnight.
+fn parse_date(format: &str, text: &str) -> Option<i64> {
+    let date = Date::strptime(format, text).ok()?;
+    Some(date.duration_since(Date::constant(1970, 1, 1)).as_millis() as i64)
 }

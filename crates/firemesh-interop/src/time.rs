@@ -1,7 +1,8 @@
 //! Which receiver times to believe, and how to print them.
 
-use chrono::{DateTime, SecondsFormat, Utc};
 use firemesh_types::UnixMs;
+use jiff::Timestamp;
+use jiff::fmt::temporal::DateTimePrinter;
 
 /// The period of the 10-bit GPS week number.
 pub const WEEK_ROLLOVER_MS: i64 = 1024 * 7 * DAY_MS;
@@ -28,17 +29,21 @@ pub fn correct_week_rollover(time_ms: UnixMs, reference_ms: UnixMs) -> UnixMs {
     }
 }
 
-/// Formats `time_ms` as RFC 3339 in UTC, with milliseconds.
-pub fn format_time(time_ms: UnixMs) -> String {
-    DateTime::from_timestamp_millis(time_ms)
-        .unwrap_or_default()
-        .to_rfc3339_opts(SecondsFormat::Millis, true)
+/// Formats as RFC 3339 in UTC, with milliseconds. Returns `None` outside the years 1970 to 9999.
+pub fn try_format_time(time_ms: UnixMs) -> Option<String> {
+    const PRINTER: DateTimePrinter = DateTimePrinter::new().precision(Some(3));
+    let timestamp = Timestamp::from_millisecond(time_ms).ok()?;
+    (time_ms >= 0).then(|| PRINTER.timestamp_to_string(&timestamp))
 }
 
-/// Parses an RFC 3339 time. The colon of its offset is optional.
-pub fn parse_time(text: &str) -> Result<UnixMs, chrono::ParseError> {
-    text.parse::<DateTime<Utc>>()
-        .map(|time| time.timestamp_millis())
+/// As [`try_format_time`], with the Unix epoch for a time out of range.
+pub fn format_time(time_ms: UnixMs) -> String {
+    try_format_time(time_ms).unwrap_or_else(|| format_time(0))
+}
+
+/// Parses an RFC 3339 time. The colon and the minutes of its offset are optional.
+pub fn parse_time(text: &str) -> Result<UnixMs, jiff::Error> {
+    text.parse().map(Timestamp::as_millisecond)
 }
 
 /// Passes the times of fixes, and the times that run on from a fix. A receiver that has had no

@@ -8,7 +8,8 @@ use firemesh_types::{
 };
 use mavlink::MavHeader;
 use mavlink::dialects::common::{
-    GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType, SYSTEM_TIME_DATA,
+    GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType, HEARTBEAT_DATA, MavAutopilot,
+    SYSTEM_TIME_DATA,
 };
 
 const BOOT_TIME_MS: UnixMs = 1_800_000_000_000;
@@ -99,6 +100,26 @@ fn autopilot_position_needs_a_recent_gnss_fix() {
     autopilot.send_gnss_status(GpsFixType::GPS_FIX_TYPE_2D_FIX);
     let fix = autopilot.send_position().unwrap().fix.unwrap();
     assert_eq!(fix.altitude_hae_m, None);
+}
+
+#[test]
+fn fix_type_8_is_a_fix_unless_the_autopilot_is_px4() {
+    for (kind, expected_has_fix) in [
+        (MavAutopilot::MAV_AUTOPILOT_ARDUPILOTMEGA, true),
+        (MavAutopilot::MAV_AUTOPILOT_PX4, false),
+    ] {
+        let mut autopilot = Autopilot::start_with_fix();
+        autopilot.send_position();
+        autopilot.send_message(MavMessage::HEARTBEAT(HEARTBEAT_DATA {
+            autopilot: kind,
+            ..HEARTBEAT_DATA::default()
+        }));
+        autopilot.send_gnss_status(GpsFixType::GPS_FIX_TYPE_PPP);
+        assert_eq!(
+            autopilot.send_position().unwrap().fix.is_some(),
+            expected_has_fix
+        );
+    }
 }
 
 #[test]

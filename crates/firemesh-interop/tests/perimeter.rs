@@ -92,6 +92,36 @@ fn published_perimeters_give_their_area_and_probe_results() {
 }
 
 #[test]
+fn name_and_mapping_time_are_read_from_kml_data_and_geojson_properties() {
+    for (time, expected_ms) in [
+        ("1656669600000", Some(1_656_669_600_000)),
+        ("2022-07-01T10:00:00Z", Some(1_656_669_600_000)),
+        ("2022/07/01 10:00:00+00", Some(1_656_669_600_000)),
+        ("Fri, 01 Jul 2022 10:00:00 GMT", Some(1_656_669_600_000)),
+        ("2022-07-01 10:00:00", None),
+        ("20220701", None),
+    ] {
+        let data = format!(
+            "<ExtendedData><Data name='poly_IncidentName'><value>Elm</value></Data><SchemaData>\
+             <SimpleData name='poly_PolygonDateTime'>{time}</SimpleData></SchemaData></ExtendedData>"
+        );
+        let properties =
+            format!(r#"{{"poly_IncidentName":"Elm","poly_PolygonDateTime":"{time}"}}"#);
+        for text in [
+            SQUARE_KML.replace("<name>Oak</name>", &data),
+            format!(
+                r#"{{"type":"Feature","properties":{properties},"geometry":{SQUARE_GEOJSON}}}"#
+            ),
+        ] {
+            let file = PerimeterFile::parse(text.as_bytes()).unwrap();
+            assert_eq!(file.list_names(), ["Elm"]);
+            assert_eq!(file.get_mapped_time_ms(), expected_ms, "{text}");
+            assert_eq!(file.unreadable_time.is_some(), expected_ms.is_none());
+        }
+    }
+}
+
+#[test]
 fn all_formats_and_encodings_give_the_same_area() {
     let utf16 = format!("\u{FEFF}{SQUARE_GEOJSON}");
     for bytes in [

@@ -89,6 +89,59 @@ fn unmeasured_positions_are_not_fixes_and_need_an_earlier_fix_for_their_time() {
 }
 
 #[test]
+fn sentences_that_deviate_in_unused_fields_give_the_same_fix() {
+    let decode_pair = |[first, second]: [&str; 2]| {
+        let mut decoder = NmeaDecoder::default();
+        decode_sentence(&mut decoder, first);
+        decode_sentence(&mut decoder, second)
+    };
+    let expected = decode_pair([GGA, RMC]);
+    assert_eq!(expected.len(), 1);
+    let long_position = format!("4404.1305{0},N,12118.8515{0},W", "0".repeat(20));
+    for pair in [
+        [&GGA.replace(",W,1,", ",W,9,"), RMC],
+        [
+            &GGA.replace("4404.1305,N,12118.8515,W", &long_position),
+            RMC,
+        ],
+        [GGA, &RMC.replace(",,,A", ",0,N")],
+        [GGA, &RMC.replace(",,,A", ",,W,A")],
+        [
+            "GNGNS,235959.00,4404.1305,N,12118.8515,W,NANN,13,0.9,1127.4,-19.6,,",
+            RMC,
+        ],
+    ] {
+        assert_eq!(decode_pair(pair), expected, "{pair:?}");
+    }
+    let fix = decode_pair(
+        [GGA, RMC]
+            .map(|body| body.replace("4404.", "804."))
+            .each_ref()
+            .map(String::as_str),
+    )[0]
+    .epoch
+    .fix;
+    assert!((fix.unwrap().latitude_deg - 8.068_841_67).abs() < 1e-8);
+    let estimated = "GNGNS,235959.00,4404.1305,N,12118.8515,W,EN,0,0.9,1127.4,-19.6,,";
+    assert_eq!(decode_pair([RMC, estimated]), []);
+}
+
+#[test]
+fn zda_between_two_epochs_does_not_report_a_lost_fix() {
+    let earlier = [GGA, RMC].map(|body| body.replace("235959.00", "235957.80"));
+    let log = [
+        &earlier[0],
+        &earlier[1],
+        "GPZDA,235958.00,31,12,2026,,",
+        GGA,
+        RMC,
+    ];
+    let epochs = decode_log(&log.map(|body| append_checksum(body.as_bytes())).concat());
+    let has_fixes = Vec::from_iter(epochs.iter().map(|epoch| epoch.epoch.fix.is_some()));
+    assert_eq!(has_fixes, [true, true]);
+}
+
+#[test]
 fn missing_separation_comes_from_the_geoid_model() {
     let mut decoder = NmeaDecoder::default();
     decode_sentence(&mut decoder, RMC);
@@ -193,6 +246,61 @@ fn gpsd_time_settles_and_partial_reports_merge() {
         None
     );
     assert_eq!(decode_report(4, r#""mode":1"#)[0].epoch.fix, None);
+    assert_eq!(
+        decode_report(5, r#""mode":3,"status":7"#)[0].epoch.fix,
+        None
+    );
+}
+
+/// Feeds five seconds of reports from each device, given as name, mode and latitude. Returns the
+/// latitudes that were read, and the last warning.
+fn decode_devices(
+    decoder: &mut GpsdDecoder,
+    devices: &[(&str, u8, u8)],
+) -> (Vec<f64>, Option<String>) {
+    let (mut latitudes_deg, mut warning) = (Vec::new(), None);
+    for second in 0..5 {
+        for (device, mode, latitude_deg) in devices {
+            let report = serde_json::json!({
+                "class": "TPV", "device": device, "mode": mode, "lat": latitude_deg, "lon": -121,
+                "time": format!("2027-01-01T00:00:0{second}.000Z"), "altHAE": 80, "speed": 0,
+            });
+            let epochs = decoder.decode_line(report.to_string().as_bytes());
+            latitudes_deg.extend(
+                epochs
+                    .iter()
+                    .map(|epoch| epoch.epoch.fix.unwrap().latitude_deg),
+            );
+            warning = decoder.take_warning().or(warning);
+        }
+    }
+    (latitudes_deg, warning)
+}
+
+#[test]
+fn gpsd_devices_are_not_mixed() {
+    let devices = [("/dev/cold", 1, 89), ("/dev/a", 3, 44), ("/dev/b", 3, 45)];
+    let mut decoder = GpsdDecoder::default();
+    decoder.decode_line(br#"{"class":"DEVICES","devices":[]}"#);
+    assert!(decoder.take_warning().unwrap().contains("no receiver"));
+    let (latitudes_deg, warning) = decode_devices(&mut decoder, &devices);
+    assert_eq!(latitudes_deg, [44.0; 3]);
+    assert!(
+        warning
+            .unwrap()
+            .contains(r#""/dev/a" is read and "/dev/b" is ignored"#)
+    );
+    decoder.decode_line(br#"{"class":"DEVICE","path":"/dev/a","activated":0}"#);
+    assert_eq!(
+        decode_devices(&mut decoder, &devices[2..]),
+        (vec![45.0; 3], None)
+    );
+
+    let decode_configured =
+        |device: &str| decode_devices(&mut GpsdDecoder::new(Some(device.into())), &devices);
+    assert_eq!(decode_configured("/dev/b").0, [45.0; 3]);
+    let (latitudes_deg, warning) = decode_configured("/dev/misspelled");
+    assert!(latitudes_deg.is_empty() && warning.unwrap().contains("none from device"));
 }
 
 proptest! {

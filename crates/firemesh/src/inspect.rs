@@ -64,7 +64,7 @@ fn inspect_nmea(path: &Path) -> anyhow::Result<()> {
     decoder.finish().into_iter().for_each(print_epoch);
     ensure!(
         previous_time_ms.is_some(),
-        "{} holds no valid fix; expected ASCII sentences with checksums: RMC, or GGA with ZDA",
+        "{} holds no valid fix; expected ASCII sentences with checksums: RMC, or ZDA with GGA or GNS",
         path.display()
     );
     match write_result {

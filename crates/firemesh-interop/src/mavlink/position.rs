@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use firemesh_types::{Monotonic, UnixMs};
 use mavlink::dialects::common::{
-    COMMAND_LONG_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType, MavCmd, MavMessage,
-    SYSTEM_TIME_DATA,
+    COMMAND_LONG_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType, MavAutopilot,
+    MavCmd, MavMessage, SYSTEM_TIME_DATA,
 };
 use mavlink::{MavHeader, MessageData};
 
@@ -20,6 +20,8 @@ const UNIX_TIME_RANGE_MS: std::ops::Range<u64> = 315_532_800_000..7_258_118_400_
 #[derive(Debug)]
 pub struct MavlinkDecoder {
     system_id: u8,
+    /// Known from its heartbeat.
+    autopilot: Option<MavAutopilot>,
     assembler: EpochAssembler,
     gnss_status: Option<GnssStatus>,
     /// Unix time of the autopilot's boot.
@@ -40,6 +42,7 @@ impl MavlinkDecoder {
     pub fn new(system_id: u8) -> Self {
         Self {
             system_id,
+            autopilot: None,
             assembler: EpochAssembler::default(),
             gnss_status: None,
             boot_time_ms: None,
@@ -63,7 +66,10 @@ impl MavlinkDecoder {
         self.gnss_status
             .take_if(|status| now - status.received_at > GNSS_STATUS_TIMEOUT);
         match message {
-            MavMessage::GPS_RAW_INT(raw) => self.gnss_status = Some(convert_gps_raw(now, raw)),
+            MavMessage::HEARTBEAT(heartbeat) => self.autopilot = Some(heartbeat.autopilot),
+            MavMessage::GPS_RAW_INT(raw) => {
+                self.gnss_status = Some(convert_gps_raw(now, raw, self.autopilot));
+            }
             MavMessage::SYSTEM_TIME(time) => self.handle_system_time(time),
             MavMessage::GLOBAL_POSITION_INT(position) => {
                 self.observe_uptime(position.time_boot_ms);
@@ -143,11 +149,19 @@ pub fn make_stream_requests(system_id: u8) -> [MavMessage; 3] {
     })
 }
 
-fn convert_gps_raw(now: Monotonic, raw: &GPS_RAW_INT_DATA) -> GnssStatus {
+fn convert_gps_raw(
+    now: Monotonic,
+    raw: &GPS_RAW_INT_DATA,
+    autopilot: Option<MavAutopilot>,
+) -> GnssStatus {
     GnssStatus {
         received_at: now,
         dimension_count: match raw.fix_type {
-            GpsFixType::GPS_FIX_TYPE_NO_GPS | GpsFixType::GPS_FIX_TYPE_NO_FIX => 0,
+            GpsFixType::GPS_FIX_TYPE_NO_GPS
+            | GpsFixType::GPS_FIX_TYPE_NO_FIX
+            | GpsFixType::GPS_FIX_TYPE_STATIC => 0,
+            // PX4 uses this value for "extrapolated".
+            GpsFixType::GPS_FIX_TYPE_PPP if autopilot == Some(MavAutopilot::MAV_AUTOPILOT_PX4) => 0,
             GpsFixType::GPS_FIX_TYPE_2D_FIX => 2,
             _ => 3,
         },

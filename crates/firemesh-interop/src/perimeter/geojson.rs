@@ -1,20 +1,10 @@
-//! GeoJSON, with the property names of the interagency perimeter service (WFIGS).
+//! GeoJSON.
 
 use geo::LineString;
-use geojson::{GeoJson, Geometry, GeometryValue, JsonObject, JsonValue, Position};
+use geojson::{GeoJson, Geometry, GeometryValue, JsonValue, Position};
 use serde::Deserialize;
 
-use super::{Feature, ImportError, PerimeterFile};
-use crate::time::parse_time;
-
-const NAME_PROPERTIES: [&str; 4] = [
-    "poly_IncidentName",
-    "attr_IncidentName",
-    "IncidentName",
-    "name",
-];
-/// `poly_DateCurrent` is not listed: it is the time of the last edit, which can be months later.
-const MAPPED_TIME_PROPERTIES: [&str; 2] = ["poly_PolygonDateTime", "PolygonDateTime"];
+use super::{ImportError, PerimeterFile};
 
 pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
     let features = match serde_json::from_str(text)? {
@@ -32,19 +22,12 @@ pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
         if let Some(geometry) = &feature.geometry {
             collect_rings(geometry, &mut rings, &mut file.ignored_geometry_count)?;
         }
-        let mapped_time = find_property(&properties, &MAPPED_TIME_PROPERTIES);
-        let mapped_time_ms =
-            mapped_time.and_then(|time| time.as_i64().or_else(|| parse_time(time.as_str()?).ok()));
-        if let (Some(time), None) = (mapped_time, mapped_time_ms) {
-            file.unreadable_time = Some(time.to_string());
-        }
-        file.features.push(Feature {
-            name: find_property(&properties, &NAME_PROPERTIES)
-                .and_then(JsonValue::as_str)
-                .map(|name| name.trim().to_owned()),
-            mapped_time_ms,
-            rings,
+        let attributes = properties.iter().filter_map(|(key, value)| match value {
+            JsonValue::String(text) => Some((key.as_str(), text.clone())),
+            JsonValue::Number(number) => Some((key.as_str(), number.to_string())),
+            _ => None,
         });
+        file.push_feature(&Vec::from_iter(attributes), rings);
     }
     Ok(file)
 }
@@ -62,15 +45,6 @@ impl TransferStatus {
         self.exceeded_transfer_limit == Some(true)
             || self.properties.as_deref().is_some_and(Self::is_incomplete)
     }
-}
-
-fn find_property<'a>(properties: &'a JsonObject, names: &[&str]) -> Option<&'a JsonValue> {
-    names.iter().find_map(|name| {
-        properties
-            .iter()
-            .find(|(key, value)| key.eq_ignore_ascii_case(name) && !value.is_null())
-            .map(|(_, value)| value)
-    })
 }
 
 fn collect_rings(

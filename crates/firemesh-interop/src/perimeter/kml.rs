@@ -7,7 +7,7 @@ use roxmltree::{Document, Node};
 use zip::ZipArchive;
 use zip::result::ZipError;
 
-use super::{Feature, ImportError, MAX_FILE_BYTES, PerimeterFile, decode_text};
+use super::{ImportError, MAX_FILE_BYTES, PerimeterFile, decode_text};
 
 pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
     let mut file = PerimeterFile::default();
@@ -54,18 +54,31 @@ fn append_features(text: &str, file: &mut PerimeterFile) -> Result<bool, ImportE
             .flat_map(|ring| find_elements(ring, "coordinates"))
             .map(parse_coordinates)
             .collect::<Result<_, _>>()?;
-        let name = placemark.children().find(|node| node.has_tag_name("name"));
-        file.features.push(Feature {
-            name: name.and_then(|node| Some(node.text()?.trim().to_owned())),
-            mapped_time_ms: None,
-            rings,
-        });
+        file.push_feature(&list_attributes(placemark), rings);
         file.ignored_geometry_count += find_elements(placemark, "LineString").count();
         file.ignored_geometry_count += find_elements(placemark, "Point").count();
     }
     Ok(find_elements(document.root(), "NetworkLink")
         .next()
         .is_some())
+}
+
+/// Returns the placemark's name, and its extended data in both of KML's forms.
+fn list_attributes<'a>(placemark: Node<'a, '_>) -> Vec<(&'a str, String)> {
+    let name = placemark.children().find(|node| node.has_tag_name("name"));
+    let simple_data = find_elements(placemark, "SimpleData")
+        .filter_map(|node| Some((node.attribute("name")?, node)));
+    let data = find_elements(placemark, "Data").filter_map(|node| {
+        Some((
+            node.attribute("name")?,
+            find_elements(node, "value").next()?,
+        ))
+    });
+    (name.map(|node| ("name", node)).into_iter())
+        .chain(simple_data)
+        .chain(data)
+        .filter_map(|(key, node)| Some((key, node.text()?.to_owned())))
+        .collect()
 }
 
 fn find_elements<'a, 'input>(

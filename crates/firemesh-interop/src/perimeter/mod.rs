@@ -1,5 +1,6 @@
 //! Fire perimeters as agencies publish them: GeoJSON, KML and KMZ.
 
+mod attributes;
 mod geojson;
 mod kml;
 mod outline;

@@ -1,12 +1,12 @@
 //! The body of `GET /v1/alerts`.
 
 use firemesh_alerts::{AlertMonitor, Cause};
+use firemesh_interop::time::try_format_time;
 use firemesh_types::{UnitId, UnixMs};
 use serde::Serialize;
 
 use super::perimeter::LoadedPerimeter;
 use super::snapshot::Snapshot;
-use super::time::format_time;
 
 #[derive(Debug, Serialize)]
 pub(super) struct AlertReport {
@@ -84,7 +84,7 @@ impl AlertReport {
             alerts
         });
         Self {
-            time: snapshot.time_ms.and_then(format_time),
+            time: snapshot.time_ms.and_then(try_format_time),
             has_perimeter: perimeter.is_some(),
             alerts,
         }
@@ -140,7 +140,7 @@ impl Alert {
             kind,
             callsigns: units.map(|unit| unit.profile.callsign.clone()).collect(),
             unit_ids,
-            raised_time: format_time(alert.raised_ms),
+            raised_time: try_format_time(alert.raised_ms),
             is_clearing: alert.confirmed_ms != now_ms,
             measurements,
         }

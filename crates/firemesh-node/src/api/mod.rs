@@ -18,7 +18,6 @@ mod routes;
 mod server;
 mod snapshot;
 mod status;
-mod time;
 mod track;
 
 use std::net::SocketAddr;

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use firemesh_alerts::BurnedGround;
+use firemesh_interop::time::try_format_time;
 use firemesh_types::{Perimeter, UnixMs};
 use serde::{Deserialize, Serialize};
-
-use super::time::format_time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PerimeterSummary {
@@ -67,9 +66,9 @@ impl LoadedPerimeter {
         PerimeterSummary {
             name: name.clone(),
             version: self.version,
-            mapped_time: mapped_time_ms.and_then(format_time),
+            mapped_time: mapped_time_ms.and_then(try_format_time),
             mapped_age_ms: mapped_time_ms.and_then(compute_age_ms),
-            signed_time: format_time(*signed_time_ms),
+            signed_time: try_format_time(*signed_time_ms),
             signed_age_ms: compute_age_ms(*signed_time_ms),
         }
     }

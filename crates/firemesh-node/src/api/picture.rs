@@ -1,11 +1,11 @@
 //! The body of `GET /v1/picture`.
 
 use firemesh_alerts::{compute_fix_age_ms, compute_last_heard_ms};
+use firemesh_interop::time::try_format_time;
 use firemesh_types::{PictureEntry, Slot, Suspicion, Trust, UnitId, UnitKind, UnixMs};
 use serde::{Deserialize, Serialize};
 
 use super::snapshot::Snapshot;
-use super::time::format_time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Picture {
@@ -83,7 +83,7 @@ impl Condition {
 impl Picture {
     pub(super) fn build(snapshot: &Snapshot, stale_after_ms: u32) -> Self {
         let mut picture = Self {
-            time: snapshot.time_ms.and_then(format_time),
+            time: snapshot.time_ms.and_then(try_format_time),
             own_id: snapshot.own_unit,
             stale_after_ms,
             units: Vec::with_capacity(snapshot.units.len()),
@@ -136,7 +136,7 @@ impl Picture {
                 key_epoch: entry.key.epoch,
                 sequence: entry.sequence,
                 has_fix: entry.report.has_fix,
-                fix_time: format_time(fix.time_ms),
+                fix_time: try_format_time(fix.time_ms),
                 age_ms,
                 last_heard_ms,
                 latitude_deg: position.latitude_deg,

@@ -6,13 +6,13 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use firemesh_interop::time::try_format_time;
 use firemesh_types::{COORDINATE_STEPS_PER_DEGREE, Trust, UnitId};
 use serde::Serialize;
 
 use super::context::Context;
 use super::error::ApiError;
 use super::snapshot::Snapshot;
-use super::time::format_time;
 use crate::tracks::TrackPoint;
 
 #[derive(Serialize)]
@@ -32,7 +32,7 @@ pub(super) struct Point {
 impl From<TrackPoint> for Point {
     fn from(point: TrackPoint) -> Self {
         Self {
-            fix_time: format_time(point.time_ms),
+            fix_time: try_format_time(point.time_ms),
             latitude_deg: f64::from(point.latitude) / COORDINATE_STEPS_PER_DEGREE,
             longitude_deg: f64::from(point.longitude) / COORDINATE_STEPS_PER_DEGREE,
         }

@@ -14,6 +14,7 @@ use serde::Deserialize;
 
 use crate::handle::NodeHandle;
 use crate::link::{Link, LinkAddress};
+use crate::warning::ThrottledWarning;
 pub(crate) use autopilot::Autopilot;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
@@ -38,6 +39,8 @@ pub enum PositionConfig {
     Gpsd {
         #[serde(default = "get_default_gpsd_link")]
         link: LinkAddress,
+        /// gpsd's name of the receiver to read, such as `/dev/ttyACM0`.
+        device: Option<String>,
     },
     Mavlink {
         link: LinkAddress,
@@ -79,11 +82,17 @@ pub(crate) fn start(
         Some(PositionConfig::NmeaFile { path, shift_to_now }) => {
             replay::start(path, *shift_to_now, sink)?;
         }
-        Some(PositionConfig::Gpsd { link }) => {
+        Some(PositionConfig::Gpsd { link, device }) => {
+            let (device, mut warning) = (device.clone(), ThrottledWarning::default());
             Link::start(link.clone(), move |link, reader| {
                 link.send_bytes(WATCH_REQUEST);
-                let mut decoder = GpsdDecoder::default();
-                read_lines(reader, |line| sink.send_epochs(decoder.decode_line(line)))
+                let mut decoder = GpsdDecoder::new(device.clone());
+                read_lines(reader, |line| {
+                    sink.send_epochs(decoder.decode_line(line));
+                    if let Some(message) = decoder.take_warning() {
+                        warning.print(message);
+                    }
+                })
             })?;
         }
         Some(PositionConfig::Mavlink { link, system_id }) => {

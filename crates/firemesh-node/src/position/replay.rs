@@ -13,6 +13,7 @@ use firemesh_interop::nmea::NmeaDecoder;
 use super::read_lines;
 use super::sink::EpochSink;
 use crate::clock::read_wall_clock_ms;
+use crate::warning::print_warning;
 
 /// An older epoch would set the node's clock back, and make an old position look current.
 const MAX_LATENESS_MS: i64 = 500;
@@ -52,10 +53,10 @@ pub(super) fn start(path: &Path, shift_to_now: bool, mut sink: EpochSink) -> any
             });
             decoder.finish().into_iter().for_each(replay_epoch);
             let cause = result.map_or_else(|error| error.to_string(), |()| "end of file".into());
-            eprintln!(
-                "warning: {name}: {cause} after {sent_count} epochs, and {skipped_count} that were \
-             skipped because their time had passed"
-            );
+            print_warning(format_args!(
+                "{name}: {cause} after {sent_count} epochs, and {skipped_count} that were skipped \
+                 because their time had passed"
+            ));
         })?;
     Ok(())
 }

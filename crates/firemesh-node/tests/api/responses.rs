@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 
+use firemesh_interop::time::parse_time;
 use firemesh_node::api::{Condition, Picture};
 use firemesh_node::tracks::MAX_TRACK_POINT_COUNT;
 use firemesh_types::{FeedEvent, UnitId};
@@ -115,10 +116,10 @@ fn picture_lists_every_unit_once_with_its_condition() {
         no_fix_unit.fix_time.as_deref(),
         Some("2027-08-11T15:59:40.000Z")
     );
-    let now: jiff::Timestamp = picture.time.as_ref().unwrap().parse().unwrap();
+    let now_ms = parse_time(picture.time.as_ref().unwrap()).unwrap();
     assert_eq!(
         no_fix_unit.age_ms,
-        Some((now.as_millisecond() - START_TIME_MS + 20_000) as u64)
+        Some((now_ms - START_TIME_MS + 20_000) as u64)
     );
     assert!(no_fix_unit.age_ms.unwrap() > no_fix_unit.last_heard_ms.unwrap() + 18_000);
 }
