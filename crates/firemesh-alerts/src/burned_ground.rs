@@ -46,10 +46,9 @@ impl BurnedGround {
         }
     }
 
-    /// Whether `fix`, moved by `shift_m` north and east, lies in any polygon.
-    pub fn contains(&self, fix: &Fix, shift_m: [f64; 2]) -> bool {
+    /// Whether `fix` lies in any polygon.
+    pub fn contains(&self, fix: &Fix) -> bool {
         let [north_m, east_m] = self.origin.compute_offset_m(fix);
-        let [north_m, east_m] = [north_m + shift_m[0], east_m + shift_m[1]];
         let eastward_ray = AABB::from_corners([north_m, east_m], [north_m, f64::MAX]);
         let mut winding_numbers = BTreeMap::<usize, i32>::new();
         for edge in self.edges.locate_in_envelope_intersecting(eastward_ray) {
@@ -66,10 +65,28 @@ impl BurnedGround {
             .any(|&winding_number| winding_number != 0)
     }
 
+    /// Whether the straight path from `fix`, of `path_m` north and east, crosses an edge.
+    pub fn is_crossed_by_path(&self, fix: &Fix, path_m: [f64; 2]) -> bool {
+        let start = self.origin.compute_offset_m(fix);
+        let path = Line::new(start, [start[0] + path_m[0], start[1] + path_m[1]]);
+        (self.edges)
+            .locate_in_envelope_intersecting(AABB::from_corners(path.from, path.to))
+            .any(|edge| separates_ends(&path, edge.geom()) && separates_ends(edge.geom(), &path))
+    }
+
     /// Returns the distance from `fix` to the nearest edge, or infinity for an empty perimeter.
     pub fn compute_edge_distance_m(&self, fix: &Fix) -> f64 {
         let point = self.origin.compute_offset_m(fix);
         let nearest_edge = self.edges.nearest_neighbor(point);
         nearest_edge.map_or(f64::INFINITY, |edge| edge.distance_2(&point).sqrt())
     }
+}
+
+/// Whether the ends of `segment` lie on different sides of the infinite extension of `line`.
+fn separates_ends(line: &Line<Point>, segment: &Line<Point>) -> bool {
+    let Line { from, to } = line;
+    let is_left = |point: Point| {
+        (to[0] - from[0]) * (point[1] - from[1]) < (to[1] - from[1]) * (point[0] - from[0])
+    };
+    is_left(segment.from) != is_left(segment.to)
 }

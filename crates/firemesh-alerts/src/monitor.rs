@@ -145,7 +145,7 @@ impl AlertMonitor {
         crew: &AgedFix,
         burned_ground: &BurnedGround,
     ) -> Option<Cause> {
-        if burned_ground.contains(&crew.fix, [0.0; 2]) {
+        if burned_ground.contains(&crew.fix) {
             return Some(Cause::InsideBurnedGround);
         }
         let distance_m = burned_ground.compute_edge_distance_m(&crew.fix);
@@ -170,7 +170,7 @@ impl AlertMonitor {
         let is_heading_in = || {
             distance_m < speed_mps * travel_s
                 && burned_ground
-                    .contains(&crew.fix, velocity_mps.map(|axis_mps| axis_mps * travel_s))
+                    .is_crossed_by_path(&crew.fix, velocity_mps.map(|axis_mps| axis_mps * travel_s))
         };
         (is_within_margin || is_heading_in()).then_some(Cause::NearBurnedGround { distance_m })
     }

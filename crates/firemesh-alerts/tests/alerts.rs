@@ -225,6 +225,16 @@ fn crew_is_inside_near_or_clear_of_burned_ground() {
 }
 
 #[test]
+fn engine_whose_path_crosses_burned_ground_and_ends_beyond_it_is_warned() {
+    // The path of 30 s cuts the square's south-western corner, or passes south of it.
+    let count_alerts = |north_m| {
+        let engine = make_entry(0, NOW_MS, [north_m, -200.0, 0.0], [-15.0, 15.0, 0.0]);
+        find_causes(UnitKind::Crew, &[engine]).len()
+    };
+    assert_eq!([300.0, 150.0].map(count_alerts), [1, 0]);
+}
+
+#[test]
 fn crew_on_the_edge_does_not_flap() {
     let mut monitor = AlertMonitor::new(AlertConfig::default());
     let is_inside = [3.0, -3.0, 3.0, -20.0].map(|east_m| {
@@ -251,7 +261,7 @@ fn overlapping_polygons_of_either_direction_form_a_union() {
             .report
             .fix
             .unwrap();
-        burned_ground.contains(&fix, [0.0; 2])
+        burned_ground.contains(&fix)
     });
     assert_eq!(is_burned, [false, true, true, true, false]);
 }
