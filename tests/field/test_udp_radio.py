@@ -11,7 +11,7 @@ import time
 
 import pytest
 from blake3 import blake3
-from conftest import MARKUP_CALLSIGN
+from conftest import MARKUP_CALLSIGN, wait_until
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
@@ -25,6 +25,12 @@ def run_command(command):
     return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def add_radio_interface(index):
+    run_command(f"ip link add port{index} up master air type veth peer radio0 netns host{index}")
+    run_command(f"ip -netns host{index} address add 192.0.2.1{index}/24 dev radio0")
+    run_command(f"ip -netns host{index} link set radio0 up")
+
+
 @pytest.fixture
 def namespaces():
     """Three hosts on a bridge. Hosts 0 and 2 do not hear each other."""
@@ -32,14 +38,9 @@ def namespaces():
     run_command("ip link add air up type bridge mcast_snooping 0")
     prefixes = [f"ip netns exec host{index}" for index in range(3)]
     for index, prefix in enumerate(prefixes):
-        for command in [
-            f"ip netns add host{index}",
-            f"ip link add port{index} up master air type veth peer radio0 netns host{index}",
-            f"{prefix} ip address add 192.0.2.1{index}/24 dev radio0",
-            f"{prefix} ip link set radio0 up",
-            f"{prefix} ip link set lo up",
-        ]:
-            run_command(command)
+        run_command(f"ip netns add host{index}")
+        run_command(f"{prefix} ip link set lo up")
+        add_radio_interface(index)
         out_of_range = f"ip saddr 192.0.2.1{2 - index} drop;" if index != 1 else ""
         rules = f"""table ip radio {{ chain input {{
             type filter hook input priority 0; {out_of_range}
@@ -92,9 +93,12 @@ def count_repeated_windows(messages):
     return windows.total() - len(windows)
 
 
-@pytest.mark.parametrize(
+for_each_addressing = pytest.mark.parametrize(
     "radio_config", ["", "destinations = ['192.0.2.255:7601']"], ids=["multicast", "broadcast"]
 )
+
+
+@for_each_addressing
 def test_positions_cross_two_lossy_hops_in_time(namespaces, fleet, radio_config):
     alpha, _, crew = start_nodes(fleet, namespaces, radio_config)
     assert alpha.wait_until_live(MARKUP_CALLSIGN)["latitude_deg"] == 44.07
@@ -106,6 +110,17 @@ def test_positions_cross_two_lossy_hops_in_time(namespaces, fleet, radio_config)
             assert unit["last_heard_ms"] <= 3500
         time.sleep(0.1)
     assert "counter packets 0 " not in run_command(f"{namespaces[0]} nft list ruleset")
+
+
+@for_each_addressing
+def test_radio_that_is_plugged_in_again_is_used_again(namespaces, fleet, radio_config):
+    alpha, bravo, _ = start_nodes(fleet, namespaces, radio_config)
+    alpha.wait_until_live("Bravo")
+    run_command("ip link delete port0")
+    wait_until(lambda: not alpha.find_live_unit("Bravo") and not bravo.find_live_unit("Alpha"))
+    add_radio_interface(0)
+    alpha.wait_until_live("Bravo")
+    bravo.wait_until_live("Alpha")
 
 
 def test_neighbours_see_each_other_when_no_node_may_relay(namespaces, fleet):

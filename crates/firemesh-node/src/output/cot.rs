@@ -73,11 +73,12 @@ pub(super) fn start(config: &CotConfig, handle: &NodeHandle) -> anyhow::Result<(
             is_unicast || config.udp_interface.is_some(),
             "udp_destination {destination} needs udp_interface, to keep CoT off the radio"
         );
-        let socket = create_udp_socket(config.udp_interface.as_deref())?.into();
+        let interface = config.udp_interface.clone();
+        let socket = create_udp_socket(interface.as_deref())?.into();
         let events = events.clone();
         thread::Builder::new()
             .name("cot-udp".into())
-            .spawn(move || send_datagrams(&socket, destination, &events))?;
+            .spawn(move || send_datagrams(socket, interface.as_deref(), destination, &events))?;
     }
     if let Some(address) = config.tcp_listen {
         let listener =
@@ -122,15 +123,19 @@ impl EventSource {
 }
 
 fn send_datagrams(
-    socket: &UdpSocket,
+    mut socket: UdpSocket,
+    interface: Option<&str>,
     destination: SocketAddrV4,
     events: &EventSource,
 ) -> io::Result<()> {
     let mut warning = ThrottledWarning::default();
     events.send_batches(|batch| {
-        for event in batch {
-            if let Err(error) = socket.send_to(event.as_bytes(), destination) {
-                warning.print(format_args!("cannot send CoT to {destination}: {error}"));
+        let send_event = |event: &String| socket.send_to(event.as_bytes(), destination).map(drop);
+        if let Err(error) = batch.iter().try_for_each(send_event) {
+            warning.print(format_args!("cannot send CoT to {destination}: {error}"));
+            // An interface that is plugged in again has a new index.
+            if let Ok(reopened) = create_udp_socket(interface) {
+                socket = reopened.into();
             }
         }
         Ok(())

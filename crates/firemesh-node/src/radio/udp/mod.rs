@@ -29,9 +29,10 @@ const MAX_BURST: Duration = Duration::from_millis(2);
 /// Datagrams read in one turn of the event loop, so that a flood cannot starve its timers.
 const RECEIVE_BATCH_SIZE: usize = 64;
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `[radio.udp]` table.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct UdpConfig {
     /// Multicast groups, broadcast addresses or unicast peers. Each gets every frame.
@@ -65,9 +66,10 @@ impl Default for UdpConfig {
 
 pub struct UdpRadio {
     socket: UdpSocket,
-    destinations: Vec<SocketAddrV4>,
+    /// Set from a failed send until the socket is known to match the interface.
+    reopen_at: Option<Monotonic>,
+    config: UdpConfig,
     profile: RadioProfile,
-    may_relay: bool,
     cipher: DatagramCipher,
     queue: VecDeque<Vec<u8>>,
     refused_frame_count: usize,
@@ -90,7 +92,8 @@ impl UdpRadio {
         );
         Ok(Self {
             socket: open_socket(config).context("[radio.udp]")?,
-            destinations: config.destinations.clone(),
+            reopen_at: None,
+            config: config.clone(),
             profile: RadioProfile {
                 bitrate_bps: config.bitrate_bps / destination_count as u32,
                 frame_overhead_bytes: CIPHER_OVERHEAD_BYTES as u16
@@ -98,13 +101,25 @@ impl UdpRadio {
                     + u16::from(config.link_overhead_bytes),
                 ..RadioProfile::default()
             },
-            may_relay: config.may_relay,
             cipher: DatagramCipher::new()?,
             queue: VecDeque::new(),
             refused_frame_count: 0,
             idle_at: Monotonic::default(),
             warning: ThrottledWarning::default(),
         })
+    }
+
+    /// A radio that is plugged in again gets a new interface index, and a socket's binding and
+    /// multicast memberships name the old one.
+    fn reopen_socket(&mut self, now: Monotonic) {
+        self.reopen_at = None;
+        match open_socket(&self.config) {
+            Ok(socket) => self.socket = socket,
+            // The current socket holds the address, so it is still bound to the right interface.
+            Err(error)
+                if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::AddrInUse) => {}
+            Err(_) => self.reopen_at = Some(now + REOPEN_INTERVAL),
+        }
     }
 
     fn compute_airtime(&self, datagram: &[u8]) -> Duration {
@@ -120,7 +135,7 @@ impl Radio for UdpRadio {
     }
 
     fn may_relay(&self) -> bool {
-        self.may_relay
+        self.config.may_relay
     }
 
     fn get_socket(&self) -> BorrowedFd<'_> {
@@ -163,16 +178,22 @@ impl Radio for UdpRadio {
     }
 
     fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome> {
+        if self.reopen_at.is_some_and(|time| time <= now) {
+            self.reopen_socket(now);
+        }
         let mut sent_frame_count = std::mem::take(&mut self.refused_frame_count);
         let earliest_start = now.micros.saturating_sub(MAX_BURST.as_micros() as u64);
         self.idle_at = self.idle_at.max(Monotonic::from_micros(earliest_start));
         while self.idle_at <= now
             && let Some(datagram) = self.queue.pop_front()
         {
-            for destination in &self.destinations {
+            for destination in &self.config.destinations {
                 // A frame that the interface refuses is lost like a jammed one.
                 if let Err(error) = self.socket.send_to(&datagram, destination) {
                     (self.warning).print(format_args!("cannot send to {destination}: {error}"));
+                    if error.kind() != io::ErrorKind::WouldBlock {
+                        self.reopen_at.get_or_insert(now + REOPEN_INTERVAL);
+                    }
                 }
             }
             self.idle_at = self.idle_at + self.compute_airtime(&datagram);
