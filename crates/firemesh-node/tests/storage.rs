@@ -1,8 +1,8 @@
 //! The state directory under crashes, torn writes, full disks and a second node.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use firemesh_node::storage::{DiskObserver, DiskStep, OpenedState, StateDirectory};
@@ -84,6 +84,30 @@ fn torn_counter_write_keeps_the_previous_or_the_new_contents() {
     }
     fs::write(&path, after).unwrap();
     assert_eq!(open_state(directory.path()).stored.counter, [3; 50]);
+}
+
+#[test]
+fn newest_counter_copy_is_written_again_before_it_is_synced_at_start() {
+    struct StepLog(Mutex<Vec<String>>);
+    impl DiskObserver for StepLog {
+        fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+            self.0.lock().unwrap().push(format!("{step:?}"));
+            Ok(())
+        }
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("counter");
+    open_state(directory.path()).counter.store(b"one").unwrap();
+    let expected_bytes = fs::read(&path).unwrap();
+    let log = Arc::new(StepLog(Mutex::default()));
+    StateDirectory::open(directory.path(), Some(log.clone())).unwrap();
+    let expected_steps = [
+        r#"Written("counter")"#,
+        r#"FileSynced("counter")"#,
+        "DirectorySynced",
+    ];
+    assert_eq!(*log.0.lock().unwrap(), expected_steps);
+    assert_eq!(fs::read(&path).unwrap(), expected_bytes);
 }
 
 #[test]

@@ -26,9 +26,8 @@ impl CounterFile {
     pub(super) fn open(disk: Arc<Disk>) -> io::Result<(Self, Vec<u8>)> {
         let file_bytes = disk.read_file(COUNTER_FILE_NAME)?;
         let newest = file_bytes.chunks(BLOCK_BYTES).filter_map(decode_copy).max();
-        // A killed process may have left the newest copy unsynced. It must be durable before the
-        // other copy is overwritten.
-        let file = newest.and_then(|_| open_and_sync(&disk).ok());
+        let file = newest
+            .and_then(|(generation, contents)| open_and_rewrite(&disk, generation, contents).ok());
         let (generation, contents) = newest.unwrap_or_default();
         let counter_file = Self {
             disk,
@@ -43,7 +42,7 @@ impl CounterFile {
     pub fn store(&mut self, contents: &[u8]) -> io::Result<()> {
         let generation = self.generation.wrapping_add(1);
         let block = encode_copy(generation, contents)?;
-        let offset = (generation % 2) as usize * BLOCK_BYTES;
+        let offset = compute_offset(generation);
         // A failed sync leaves the state of the file unknown, so the next store replaces the file.
         self.file = Some(match self.file.take() {
             Some(file) => {
@@ -64,11 +63,25 @@ impl CounterFile {
     }
 }
 
-fn open_and_sync(disk: &Disk) -> io::Result<File> {
+/// Makes the newest copy durable, which it must be before the other copy is overwritten.
+///
+/// A sync alone is not enough. If the previous process's sync failed, Linux has marked the page
+/// clean, so reads return a copy that is not on the disk and no later sync writes it.
+fn open_and_rewrite(disk: &Disk, generation: u64, contents: &[u8]) -> io::Result<File> {
     let file = disk.open_file(COUNTER_FILE_NAME, &mut File::options())?;
-    disk.sync_file(COUNTER_FILE_NAME, &file)?;
+    let block = encode_copy(generation, contents)?;
+    disk.write_durably(
+        COUNTER_FILE_NAME,
+        &file,
+        &block,
+        compute_offset(generation) as u64,
+    )?;
     disk.sync_directory()?;
     Ok(file)
+}
+
+fn compute_offset(generation: u64) -> usize {
+    (generation % 2) as usize * BLOCK_BYTES
 }
 
 /// A copy is postcard `(generation, contents)`, the BLAKE3 hash of those bytes, and zero padding.

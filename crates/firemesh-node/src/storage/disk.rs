@@ -64,7 +64,8 @@ impl Disk {
     ) -> io::Result<()> {
         file.write_all_at(bytes, offset)?;
         self.report_step(DiskStep::Written(name))?;
-        self.sync_file(name, file)
+        file.sync_data()?;
+        self.report_step(DiskStep::FileSynced(name))
     }
 
     pub fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -78,11 +79,6 @@ impl Disk {
             .write(true)
             .mode(FILE_MODE)
             .open(self.path.join(name))
-    }
-
-    pub fn sync_file(&self, name: &str, file: &File) -> io::Result<()> {
-        file.sync_data()?;
-        self.report_step(DiskStep::FileSynced(name))
     }
 
     pub fn sync_directory(&self) -> io::Result<()> {
