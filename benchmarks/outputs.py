@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """Measures one node's CPU and memory with every output in use, in a run of 600 processes.
 
-The scenario restarts one drone, which then reads the outputs from its extra.toml.
+The scenario restarts one drone, which then reads the outputs from its extra.toml. The exit status
+is 1 if that node's picture was incomplete, because a node that verifies less uses less CPU.
 """
 
 import collections
 import contextlib
 import http.client
+import json
 import os
 import socket
 import statistics
@@ -21,7 +23,10 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[1]
 HOST = "127.0.6.1"
 API_URL = f"http://{HOST}:17600"
-POLLED_PATHS = ["/v1/picture", "/v1/picture.geojson", "/v1/alerts", "/v1/status", "/metrics"]
+# An open map requests its three paths twice a second.
+POLLED_PATHS = ["/v1/picture", "/v1/alerts", "/v1/status"] * 2 + ["/v1/picture.geojson", "/metrics"]
+UNIT_COUNT = 600
+MIN_LIVE_UNIT_COUNT = UNIT_COUNT * 99 // 100
 SETTLING_S = 8
 MEASUREMENT_S = 30
 SCENARIO = f"""
@@ -86,15 +91,20 @@ def read_peak_memory_mib(process: Path) -> float:
     return int((process / "status").read_text().split("VmHWM:")[1].split()[0]) / 1024
 
 
-def measure_nodes(nodes_directory: Path) -> None:
+def measure_nodes(nodes_directory: Path) -> bool:
+    """Prints the figures, and returns whether the picture stayed complete."""
     time.sleep(SETTLING_S)
     processes = find_node_processes(nodes_directory)
     start_cpu_s = {process: read_cpu_s(process) for process in processes}
     started_at = time.monotonic()
     received_bytes.clear()
+    statuses = []
     while time.monotonic() - started_at < MEASUREMENT_S:
         for path in POLLED_PATHS:
-            received_bytes[path] += len(urllib.request.urlopen(API_URL + path).read())
+            body = urllib.request.urlopen(API_URL + path).read()
+            received_bytes[path] += len(body)
+            if path == "/v1/status":
+                statuses.append(json.loads(body))
         time.sleep(1 - (time.monotonic() - started_at) % 1)
     elapsed_s = time.monotonic() - started_at
     for label, has_outputs in [("with every output", True), ("median of the others", False)]:
@@ -104,6 +114,14 @@ def measure_nodes(nodes_directory: Path) -> None:
         print(f"{label}: {cpu_s / elapsed_s:.1%} of a core, peak {memory_mib:.1f} MiB")
     for name, byte_count in sorted(received_bytes.items()):
         print(f"  {name}: {byte_count / elapsed_s / 1000:.1f} kB/s")
+    live_count: int = min(status["unit_counts"]["live"] for status in statuses)
+    age_ms = max(status["age_ms"]["p99"] for status in statuses)
+    print(f"its worst picture: {live_count} of {UNIT_COUNT} units live, p99 age {age_ms} ms")
+    return live_count >= MIN_LIVE_UNIT_COUNT
+
+
+def list_config_files(output_directory: Path) -> list[Path]:
+    return list(output_directory.glob("nodes/*/node.toml"))
 
 
 def main() -> None:
@@ -114,14 +132,14 @@ def main() -> None:
         with subprocess.Popen(
             [firemesh, "run", scenario_file, "--output", output_directory]
         ) as run:
-            while (
-                run.poll() is None and len(list(output_directory.glob("nodes/*/node.toml"))) < 600
-            ):
+            while run.poll() is None and len(list_config_files(output_directory)) < UNIT_COUNT:
                 time.sleep(0.2)
-            for config_file in output_directory.glob("nodes/*/node.toml"):
+            for config_file in list_config_files(output_directory):
                 config_file.with_name("extra.toml").write_text(EXTRA_CONFIG)
             connect_clients(run)
-            measure_nodes(output_directory / "nodes")
+            is_picture_complete = measure_nodes(output_directory / "nodes")
+    if not is_picture_complete:
+        raise SystemExit(f"invalid run: fewer than {MIN_LIVE_UNIT_COUNT} units were live")
 
 
 if __name__ == "__main__":
