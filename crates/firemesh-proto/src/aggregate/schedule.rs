@@ -4,18 +4,22 @@
 
 use std::time::Duration;
 
+use firemesh_log::Scheme;
 use firemesh_types::{RadioProfile, Slot, UnitKind};
 
 use crate::common::replica::Replica;
 
 /// The loss that the promises cover.
 pub const DESIGN_LOSS: f64 = 0.4;
-const UPLINK_BYTES: f64 = 60.0;
+/// Without the seal.
+const UPLINK_BYTES: f64 = 12.0;
 /// The share of the airtime up to which every fix is signed, and the most that uplinks may take.
 const EVERY_SLOT_SHARE: f64 = 0.2;
 const MAX_UPLINK_SHARE: f64 = 0.34;
 /// Streams grow with the fleet too, which leaves less for uplinks.
 const LARGE_FLEET_UPLINK_SHARE: f64 = 0.27;
+/// Every relay repeats half of each Ed25519 signature. See `journal/half-aggregate.md`.
+const HALF_AGGREGATE_UPLINK_SHARE: f64 = 0.11;
 /// The start-up timeouts allow for the explicit forms of a fleet whose uplinks take this long.
 const USUAL_FLEET_UPLINK_MS: f64 = 150.0;
 /// The extra start-up time per millisecond beyond that: 4 s for 1200 units at 2.5 Mbit/s.
@@ -60,23 +64,29 @@ impl Schedule {
             kinds().filter(|kind| *kind == UnitKind::Drone).count() as f64,
         );
         let slot_ms = replica.get_incident().slot_ms;
-        let uplink_ms = (UPLINK_BYTES + f64::from(radio.frame_overhead_bytes)) * 8000.0
+        let scheme = replica.own_log.get_scheme();
+        let share_limit = match scheme {
+            Scheme::Aggregate => MAX_UPLINK_SHARE,
+            Scheme::Ed25519 | Scheme::HalfAggregate => HALF_AGGREGATE_UPLINK_SHARE,
+        };
+        let uplink_bytes = UPLINK_BYTES + scheme.get_seal_length(1) as f64;
+        let uplink_ms = (uplink_bytes + f64::from(radio.frame_overhead_bytes)) * 8000.0
             / f64::from(radio.bitrate_bps);
         let get_share =
             |signer_count: f64| signer_count * uplink_ms / (1.0 - DESIGN_LOSS) / f64::from(slot_ms);
         let fits = |cadence: &u8| {
             get_share(unit_count / f64::from(*cadence))
-                <= match *cadence {
+                <= share_limit.min(match *cadence {
                     1 => EVERY_SLOT_SHARE,
                     2 => MAX_UPLINK_SHARE,
                     _ => LARGE_FLEET_UPLINK_SHARE,
-                }
+                })
         };
         let cadence = fixed_cadence
             .or_else(|| (1..MAX_CADENCE).find(fits))
             .unwrap_or(MAX_CADENCE);
         let count_with_drones = (unit_count - drone_count) / f64::from(cadence) + drone_count;
-        let has_spare_airtime = get_share(count_with_drones) <= MAX_UPLINK_SHARE;
+        let has_spare_airtime = get_share(count_with_drones) <= share_limit;
         let signer_count = if has_spare_airtime {
             count_with_drones
         } else {

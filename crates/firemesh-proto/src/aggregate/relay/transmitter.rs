@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use firemesh_log::Scheme;
 use firemesh_types::{FrameType, Monotonic};
 use rand::Rng;
 
@@ -31,6 +32,8 @@ const PAUSE_FRAME_COUNT: u32 = 4;
 const MAX_UNREQUESTED_SPAN: u64 = 20;
 /// Smaller symbols waste airtime on headers, and larger ones on the repair of short symbols.
 const USUAL_SYMBOL_BYTES: usize = 240;
+/// At one frame a dwell, the usual size cannot carry 32 bytes for each signer.
+const HALF_AGGREGATE_SYMBOL_BYTES: usize = 600;
 /// On a faster radio, a symbol takes this long instead.
 const SYMBOL_AIRTIME_S: f64 = 0.00075;
 /// The share of the channel for one relay's bulk lane, before coding.
@@ -284,8 +287,12 @@ impl Transmitter {
             .saturating_sub(overhead + POLL_BYTES.min(frame_bytes / 8))
             .max(16);
         let backlog = fragmenter.count_bytes(Lane::Live) + fragmenter.count_bytes(Lane::Answer);
-        let usual_length = USUAL_SYMBOL_BYTES
-            + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
+        let symbol_bytes = match context.replica.own_log.get_scheme() {
+            Scheme::Aggregate => USUAL_SYMBOL_BYTES,
+            Scheme::Ed25519 | Scheme::HalfAggregate => HALF_AGGREGATE_SYMBOL_BYTES,
+        };
+        let usual_length =
+            symbol_bytes + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
         // The length ignores the backlog, because repair is padded to the longest symbol in its span.
         let length = usual_length
             .max((get_byte_rate(context, 1.0) * SYMBOL_AIRTIME_S) as usize)
