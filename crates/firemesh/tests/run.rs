@@ -160,14 +160,20 @@ fn killed_launcher_leaves_no_process_even_if_it_is_paused() {
 }
 
 #[test]
-fn interrupt_ends_the_run_with_a_report_and_a_second_run_is_refused_meanwhile() {
+fn interrupt_makes_the_run_invalid_and_a_second_run_is_refused_meanwhile() {
     let (directory, run) = start_run("duration_s = 600", "");
     let nodes = wait_for_nodes(&directory, 9);
     let output =
         Program::start(directory.path(), "run small.toml --output out").expect_exit_status(2);
     assert!(output.contains("another run is using"), "{output}");
     run.send_signal(Signal::INT);
-    run.expect_exit_status(0);
+    let run_output = run.expect_exit_status(2);
+    let check_output = Program::start(directory.path(), "check out").expect_exit_status(2);
+    for output in [run_output, check_output] {
+        assert!(output.contains("the run was interrupted at"), "{output}");
+        assert!(!output.contains("PASSED"), "{output}");
+    }
+    assert_eq!(read_report(&directory)["passed"], false);
     assert_eq!(count_live_processes(&nodes), 0);
     assert_eq!(read_report(&directory)["node_count"], 9);
 }

@@ -51,7 +51,7 @@ pub struct RunOptions {
     pub batch_interval: Duration,
     /// `None` keeps the run on this machine, which then opens no port beyond loopback.
     pub cluster: Option<ClusterOptions>,
-    /// Once set, the run ends early, with a complete record of the time until then.
+    /// Once set, the run ends early. Its record covers the time until then, and is marked invalid.
     pub is_interrupted: Arc<AtomicBool>,
 }
 
@@ -164,9 +164,12 @@ pub fn run_scenario(
     header.write(output_directory)?;
     on_start(arbiter.list_nodes());
     let elapsed = run_urgently(|| arbiter.run_scenario())?;
-    if elapsed < arbiter.director.get_end_time() {
+    let is_interrupted = elapsed < arbiter.director.get_end_time();
+    arbiter.finish(|| drop(router))?;
+    // Last, so that no record has the shorter duration without the interruption.
+    if is_interrupted {
         header.duration_s = elapsed.as_secs_f64();
         header.write(output_directory)?;
     }
-    arbiter.finish(|| drop(router))
+    Ok(())
 }
