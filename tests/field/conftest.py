@@ -19,6 +19,10 @@ API_PORT = 17600
 MARKUP_CALLSIGN = "<b>Crew & 'Co'</b>"
 
 
+def format_sentence(body):
+    return f"${body}*{functools.reduce(operator.xor, body.encode()):02X}\r\n"
+
+
 def format_epoch(time_s, north_minutes):
     clock, date = (time.strftime(pattern, time.gmtime(time_s)) for pattern in ("%H%M%S", "%d%m%y"))
     position = f"44{north_minutes:07.4f},N,12118.0000,W"
@@ -26,9 +30,7 @@ def format_epoch(time_s, north_minutes):
         f"GPGGA,{clock}.00,{position},1,09,0.9,1127.4,M,-19.6,M,,",
         f"GPRMC,{clock}.00,A,{position},3.89,0.00,{date},,,A",
     ]
-    return "".join(
-        f"${body}*{functools.reduce(operator.xor, body.encode()):02X}\r\n" for body in bodies
-    )
+    return "".join(map(format_sentence, bodies))
 
 
 def wait_until(probe, timeout_s=25):

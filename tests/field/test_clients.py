@@ -10,7 +10,7 @@ from xml.etree import ElementTree
 
 import pytak
 import pytest
-from conftest import MARKUP_CALLSIGN, REPOSITORY, format_epoch
+from conftest import MARKUP_CALLSIGN, REPOSITORY, format_epoch, format_sentence
 from pymavlink import mavutil
 
 SCHEMA_DIRECTORY = REPOSITORY.parent / "shared/samples/cot"
@@ -49,8 +49,13 @@ def test_track_from_gpsfake_reaches_a_peer(fleet):
 def test_one_of_two_gpsfake_receivers_is_read(fleet):
     start_s = int(time.time())
     log_files = [fleet.directory / f"receiver-{index}.log" for index in range(2)]
-    for north_minutes, log_file in zip((3, 6), log_files, strict=True):
-        epochs = (format_epoch(start_s + second, north_minutes) for second in range(120))
+    # Each receiver misses other epochs, so a node that reads both alternates between them.
+    filler = format_sentence("GPTXT,01,01,02,idle") * 2
+    for index, log_file in enumerate(log_files):
+        epochs = (
+            filler if second % 4 == 2 * index else format_epoch(start_s + second, 3 + 3 * index)
+            for second in range(120)
+        )
         log_file.write_text("".join(epochs))
     port = find_free_port()
     alpha = fleet.start_node(0, f"position.gpsd.link = 'tcp:127.0.0.1:{port}'")
