@@ -90,15 +90,23 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Returns whether the radio and the inbox are readable.
+    /// Returns whether the radio and the inbox may have input.
     fn wait_until(&self, deadline: Monotonic) -> io::Result<[bool; 2]> {
-        let timeout =
-            Timespec::try_from(deadline - read_monotonic_clock()).map_err(io::Error::other)?;
-        let mut descriptors = [self.radio.get_socket(), self.inbox.get_waker()]
-            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        let (now, receive_time) = (read_monotonic_clock(), self.radio.get_next_receive_time());
+        let is_radio_deferred = now < receive_time;
+        let (deadline, radio_flags) = match is_radio_deferred {
+            true => (deadline.min(receive_time), PollFlags::empty()),
+            false => (deadline, PollFlags::IN),
+        };
+        let timeout = Timespec::try_from(deadline - now).map_err(io::Error::other)?;
+        let mut descriptors = [
+            PollFd::from_borrowed_fd(self.radio.get_socket(), radio_flags),
+            PollFd::from_borrowed_fd(self.inbox.get_waker(), PollFlags::IN),
+        ];
         match poll(&mut descriptors, Some(&timeout)) {
             Ok(_) | Err(Errno::INTR) => {
-                Ok(descriptors.map(|descriptor| !descriptor.revents().is_empty()))
+                let [radio, inbox] = descriptors.map(|descriptor| descriptor.revents());
+                Ok([is_radio_deferred || !radio.is_empty(), !inbox.is_empty()])
             }
             Err(error) => Err(error.into()),
         }
@@ -235,7 +243,9 @@ impl EventLoop {
     }
 
     fn publish_status(&mut self, now: Monotonic) {
-        let status = self.protocol.get_status(now);
+        let mut status = self.protocol.get_status(now);
+        (status.dropped_frames)
+            .insert("undecryptable".into(), self.radio.get_undecryptable_count());
         self.handle.update_state(|state| {
             state.status = status;
             state.sent_airtime_fraction = self.sent_airtime.take_fraction(now);

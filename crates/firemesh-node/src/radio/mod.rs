@@ -39,6 +39,17 @@ pub trait Radio {
     /// Hands a bounded number of waiting events to `deliver`.
     fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()>;
 
+    /// Until this time the event loop does not wake for the socket, so that frames share a wake-up.
+    /// It still calls `receive` in every turn.
+    fn get_next_receive_time(&self) -> Monotonic {
+        Monotonic::default()
+    }
+
+    /// Counts the received frames that `receive` dropped because no hop key in use decrypts them.
+    fn get_undecryptable_count(&self) -> u64 {
+        0
+    }
+
     /// Queues `frame`. Each call is later counted once, sent or refused, by
     /// [`RadioEvent::FramesSent`] or [`FlushOutcome::sent_frame_count`].
     fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType);

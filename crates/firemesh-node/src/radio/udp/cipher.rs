@@ -6,9 +6,8 @@
 use std::io;
 use std::time::Duration;
 
-use chacha20poly1305::aead::{Aead, Payload};
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use firemesh_types::{FrameType, HopKey, Monotonic};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 pub(super) const CIPHER_OVERHEAD_BYTES: usize = 1 + NONCE_BYTES + TAG_BYTES;
 
@@ -27,6 +26,7 @@ pub(super) struct DatagramCipher {
     replaced_key: Option<(HopKey, Monotonic)>,
     fallback_key: Option<HopKey>,
     is_on_fallback: bool,
+    plaintext: Vec<u8>,
 }
 
 impl DatagramCipher {
@@ -38,6 +38,7 @@ impl DatagramCipher {
             replaced_key: None,
             fallback_key: None,
             is_on_fallback: false,
+            plaintext: Vec::new(),
         })
     }
 
@@ -72,16 +73,23 @@ impl DatagramCipher {
         let mut nonce = [0; NONCE_BYTES];
         nonce[..SENDER_ID_BYTES].copy_from_slice(&self.sender_id);
         nonce[SENDER_ID_BYTES..].copy_from_slice(&self.counter.to_le_bytes());
-        let cipher = ChaCha20Poly1305::new(&key.0.into());
-        let ciphertext = cipher.encrypt(&nonce.into(), make_payload(frame)).ok()?;
+        let mut ciphertext = frame.to_vec();
+        let unique_nonce = Nonce::assume_unique_for_key(nonce);
+        load_key(key)
+            .seal_in_place_append_tag(unique_nonce, Aad::from([FORMAT_VERSION]), &mut ciphertext)
+            .ok()?;
         Some([&[FORMAT_VERSION][..], &nonce, &ciphertext].concat())
     }
 
+    pub fn is_echo(&self, datagram: &[u8]) -> bool {
+        datagram.get(1..=SENDER_ID_BYTES) == Some(&self.sender_id)
+    }
+
     /// Returns `None` for an echo, another version, and a datagram that no key in use verifies.
-    pub fn decrypt(&self, datagram: &[u8], now: Monotonic) -> Option<Vec<u8>> {
+    pub fn decrypt(&mut self, datagram: &[u8], now: Monotonic) -> Option<&[u8]> {
         let body = datagram.strip_prefix(&[FORMAT_VERSION])?;
         let (nonce, ciphertext) = body.split_first_chunk::<NONCE_BYTES>()?;
-        if nonce.starts_with(&self.sender_id) {
+        if self.is_echo(datagram) {
             return None;
         }
         let replaced_key =
@@ -89,10 +97,17 @@ impl DatagramCipher {
         let mut keys = [self.current_key, self.fallback_key, replaced_key]
             .into_iter()
             .flatten();
-        keys.find_map(|key| {
-            let cipher = ChaCha20Poly1305::new(&key.0.into());
-            cipher.decrypt(nonce.into(), make_payload(ciphertext)).ok()
-        })
+        let length = keys.find_map(|key| {
+            // A failed attempt overwrites its buffer, so each key needs a copy.
+            ciphertext.clone_into(&mut self.plaintext);
+            let (nonce, aad) = (
+                Nonce::assume_unique_for_key(*nonce),
+                Aad::from([FORMAT_VERSION]),
+            );
+            let frame = load_key(key).open_in_place(nonce, aad, &mut self.plaintext);
+            Some(frame.ok()?.len())
+        })?;
+        Some(&self.plaintext[..length])
     }
 }
 
@@ -100,11 +115,8 @@ fn derive_key(hop_key: HopKey) -> HopKey {
     HopKey(blake3::derive_key(KEY_CONTEXT, &hop_key.0))
 }
 
-fn make_payload(message: &[u8]) -> Payload<'_, 'static> {
-    Payload {
-        msg: message,
-        aad: &[FORMAT_VERSION],
-    }
+fn load_key(key: HopKey) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key.0).expect("a hop key has 32 bytes"))
 }
 
 #[cfg(test)]
@@ -126,7 +138,7 @@ mod tests {
 
     #[test]
     fn only_an_intact_datagram_of_another_sender_decrypts() {
-        let (mut sender, receiver) = (make_cipher(OLD_KEY), make_cipher(OLD_KEY));
+        let (mut sender, mut receiver) = (make_cipher(OLD_KEY), make_cipher(OLD_KEY));
         let datagram = sender.encrypt(FRAME, FrameType::Uplink).unwrap();
         assert_eq!(datagram.len(), FRAME.len() + CIPHER_OVERHEAD_BYTES);
         assert_eq!(receiver.decrypt(&datagram, START).unwrap(), FRAME);
@@ -140,8 +152,24 @@ mod tests {
     }
 
     #[test]
+    fn second_implementation_decrypts_a_datagram() {
+        use chacha20poly1305::aead::{Aead, Payload};
+        use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+        let datagram = make_cipher(OLD_KEY)
+            .encrypt(FRAME, FrameType::Uplink)
+            .unwrap();
+        let (aad, body) = datagram.split_at(1);
+        let (nonce, msg) = body.split_first_chunk::<NONCE_BYTES>().unwrap();
+        let cipher = ChaCha20Poly1305::new(&derive_key(OLD_KEY).0.into());
+        assert_eq!(
+            cipher.decrypt(nonce.into(), Payload { msg, aad }).unwrap(),
+            FRAME
+        );
+    }
+
+    #[test]
     fn revoked_unit_reads_only_records_of_the_fallback_window() {
-        let (mut sender, revoked) = (make_cipher(NEW_KEY), make_cipher(OLD_KEY));
+        let (mut sender, mut revoked) = (make_cipher(NEW_KEY), make_cipher(OLD_KEY));
         let record = sender.encrypt(FRAME, FrameType::Record).unwrap();
         assert_eq!(revoked.decrypt(&record, START), None);
         sender.load_fallback_key(FALLBACK_KEY);

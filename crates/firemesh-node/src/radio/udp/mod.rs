@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use firemesh_types::{FrameType, HopKey, Monotonic, RADIO_QUEUE_CAPACITY, RadioProfile};
+use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
 use socket2::InterfaceIndexOrAddress;
 
@@ -27,7 +28,12 @@ const IP_AND_UDP_HEADER_BYTES: u16 = 28;
 /// A late wake-up may be made up for by this much, so that it does not lower the bit rate.
 const MAX_BURST: Duration = Duration::from_millis(2);
 /// Datagrams read in one turn of the event loop, so that a flood cannot starve its timers.
-const RECEIVE_BATCH_SIZE: usize = 64;
+const RECEIVE_BATCH_SIZE: usize = 256;
+/// The least time between wake-ups for datagrams. A wake-up costs ten times what a datagram does
+/// (journal/junk-cost.md). The first datagram after a silence is not delayed.
+const RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
+/// This many datagrams in one read double the interval. A 2.5 Mbit/s channel carries about 10.
+const FLOOD_DATAGRAM_COUNT: usize = 32;
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -75,6 +81,8 @@ pub struct UdpRadio {
     refused_frame_count: usize,
     /// When the frames sent so far have left the air, at the configured bit rate.
     idle_at: Monotonic,
+    next_receive_time: Monotonic,
+    undecryptable_count: u64,
     warning: ThrottledWarning,
 }
 
@@ -105,6 +113,8 @@ impl UdpRadio {
             queue: VecDeque::new(),
             refused_frame_count: 0,
             idle_at: Monotonic::default(),
+            next_receive_time: Monotonic::default(),
+            undecryptable_count: 0,
             warning: ThrottledWarning::default(),
         })
     }
@@ -146,15 +156,31 @@ impl Radio for UdpRadio {
         let now = read_monotonic_clock();
         // A longer datagram is cut short, and then fails authentication.
         let mut buffer = vec![0; usize::from(self.profile.max_frame_bytes) + CIPHER_OVERHEAD_BYTES];
-        for _ in 0..RECEIVE_BATCH_SIZE {
-            let Ok(length) = self.socket.recv(&mut buffer) else {
-                break;
+        for datagram_count in 0..RECEIVE_BATCH_SIZE {
+            let Ok((length, _)) = recv(&self.socket, &mut buffer[..], RecvFlags::empty()) else {
+                self.next_receive_time = match datagram_count {
+                    0 => now,
+                    1..FLOOD_DATAGRAM_COUNT => now + RECEIVE_INTERVAL,
+                    _ => now + 2 * RECEIVE_INTERVAL,
+                };
+                return Ok(());
             };
-            if let Some(frame) = self.cipher.decrypt(&buffer[..length], now) {
-                deliver(RadioEvent::Frame(&frame));
+            let datagram = &buffer[..length];
+            match self.cipher.decrypt(datagram, now) {
+                Some(frame) => deliver(RadioEvent::Frame(frame)),
+                None => self.undecryptable_count += u64::from(!self.cipher.is_echo(datagram)),
             }
         }
+        self.next_receive_time = now;
         Ok(())
+    }
+
+    fn get_next_receive_time(&self) -> Monotonic {
+        self.next_receive_time
+    }
+
+    fn get_undecryptable_count(&self) -> u64 {
+        self.undecryptable_count
     }
 
     fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) {
