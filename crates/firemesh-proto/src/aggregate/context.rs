@@ -7,6 +7,7 @@ use rand::Rng;
 
 use super::pair_keys::PairKeyCache;
 use super::schedule::Schedule;
+use super::survey::SilentWeights;
 use crate::Output;
 use crate::common::replica::{Replica, Time};
 
@@ -21,6 +22,7 @@ const MAX_PACING_DELAY: Duration = ms(1500);
 
 pub struct Context {
     pub time: Time,
+    pub silent_weights: SilentWeights,
     pub replica: Replica,
     pub schedule: Schedule,
     /// The time between two signatures under this node's relay.
@@ -86,6 +88,7 @@ impl Context {
     ) -> Self {
         Self {
             time: Time::default(),
+            silent_weights: SilentWeights::new(replica.get_incident()),
             replica,
             schedule,
             period: Duration::ZERO,

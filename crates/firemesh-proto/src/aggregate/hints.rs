@@ -23,7 +23,8 @@ pub struct Hints {
     updates: HashMap<(UnitId, UnitId), Vec<HashedUpdate>>,
     /// By unit: the two newest heads that were handed to the verifier. Later bundles of any relay may
     /// build on them, so that a slow processor does not make the node ask for what it has.
-    queued_heads: Vec<[Option<HashedUpdate>; 2]>,
+    /// Most entries are empty, so boxes keep the table small.
+    queued_heads: Vec<[Option<Box<HashedUpdate>>; 2]>,
 }
 
 /// Looks in the verified chains first, then in one relay's hints.
@@ -57,10 +58,10 @@ impl Hints {
         for head in bundle.runs().iter().map(Run::head) {
             let index = head.key().unit.to_index();
             if self.queued_heads.len() <= index {
-                self.queued_heads.resize(index + 1, [None; 2]);
+                self.queued_heads.resize(index + 1, [None, None]);
             }
             let heads = &mut self.queued_heads[index];
-            *heads = [heads[1], Some(*head)];
+            *heads = [heads[1].take(), Some(Box::new(*head))];
         }
     }
 
@@ -83,7 +84,7 @@ impl Hints {
             .get(unit.to_index())
             .into_iter()
             .flatten()
-            .flatten()
+            .filter_map(Option::as_deref)
     }
 
     /// Keeps the members of `wire` that resolve. Returns whether any is new.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use firemesh_types::{Fix, Monotonic, Slot, UnitId, UnitKind};
+use firemesh_log::Incident;
+use firemesh_types::{Fix, MAX_UNIT_COUNT, Monotonic, Slot, UnitId, UnitKind};
 use fixedbitset::FixedBitSet;
 
 use super::context::{Context, ms};
@@ -136,6 +137,8 @@ impl Survey {
         let (mut overdue_count, mut has_long_overdue) = (0, false);
         let mut missing_unit = None;
         self.has_unheard_neighbour = false;
+        let settled_before = (time.now.micros).saturating_sub(RECOVERY_MARGIN.as_micros() as u64);
+        let allowance_ms = to_ms(schedule.jitter_allowance);
         for unit in replica.directory.iter_current() {
             let overdue_ms = replica.chains.get_head(unit).map_or(i64::MAX, |head| {
                 let waited_ms =
@@ -147,11 +150,11 @@ impl Survey {
                 ) * slot_ms;
                 (waited_ms - to_ms(ARRIVAL_SLACK)).max(age_ms - to_ms(TRANSIT_SLACK))
                     - period_ms
-                    - to_ms(schedule.jitter_allowance)
+                    - allowance_ms
             });
             if overdue_ms <= 0 {
                 self.live.insert(unit.to_index());
-                let has_settled = time.now - self.overdue_at[unit.to_index()] > RECOVERY_MARGIN;
+                let has_settled = self.overdue_at[unit.to_index()].micros < settled_before;
                 self.fresh.set(
                     unit.to_index(),
                     has_settled && overdue_ms <= -to_ms(FRESH_MARGIN),
@@ -257,6 +260,16 @@ pub fn get_head_slot(chains: &Chains, unit: UnitId) -> Slot {
     chains.get_head(unit).map_or(0, |head| head.slot)
 }
 
+/// Each unit's weight in [`compute_silent_age`], less 1.
+pub struct SilentWeights(Box<[u8]>);
+
+impl SilentWeights {
+    pub fn new(incident: &Incident) -> Self {
+        let compute_weight = |index| compute_mac(&incident.id, index as u64, &[]) as u8;
+        Self((0..MAX_UNIT_COUNT).map(compute_weight).collect())
+    }
+}
+
 /// See [`Digest::silent_age`]. The weights keep differences in two units from cancelling.
 pub fn compute_silent_age(context: &Context, slot: Slot) -> u64 {
     const MAX_AGE_SLOTS: Slot = 1 << 24;
@@ -272,8 +285,7 @@ pub fn compute_silent_age(context: &Context, slot: Slot) -> u64 {
         })
         .filter(|(_, age)| *age > 0)
         .map(|(unit, age)| {
-            age.min(MAX_AGE_SLOTS)
-                * (1 + compute_mac(&replica.get_incident().id, unit.0.into(), &[]) % 256)
+            age.min(MAX_AGE_SLOTS) * (1 + u64::from(context.silent_weights.0[unit.to_index()]))
         })
         .sum()
 }

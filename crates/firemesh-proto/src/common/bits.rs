@@ -121,16 +121,12 @@ impl<'a> BitReader<'a> {
 
     pub fn read_array<const LENGTH: usize>(&mut self) -> Option<[u8; LENGTH]> {
         let mut bytes = [0; LENGTH];
-        for byte in &mut bytes {
-            *byte = self.read_bits(8)? as u8;
-        }
-        Some(bytes)
+        self.fill_bytes(&mut bytes).map(|()| bytes)
     }
 
     pub fn read_bytes(&mut self, byte_count: usize) -> Option<Vec<u8>> {
-        (0..byte_count)
-            .map(|_| Some(self.read_bits(8)? as u8))
-            .collect()
+        let mut bytes = vec![0; byte_count];
+        self.fill_bytes(&mut bytes).map(|()| bytes)
     }
 
     /// `limit` is at most 56.
@@ -142,12 +138,13 @@ impl<'a> BitReader<'a> {
         Some(value)
     }
 
+    #[inline]
     pub fn read_unsigned(&mut self, order: u32) -> Option<u64> {
         let width = order + self.read_unary(MAX_CODE_BITS)?;
         if width >= MAX_CODE_BITS {
             return None;
         }
-        Some((1 << width | self.read_bits(width)?) - (1 << order))
+        Some((1 << width | self.read_window(width)?) - (1 << order))
     }
 
     pub fn read_signed(&mut self, order: u32) -> Option<i64> {
@@ -174,18 +171,27 @@ impl<'a> BitReader<'a> {
         }
         let order = self.read_bits(3)? as u32;
         let mut next_index = 0;
-        (0..count)
-            .map(|_| {
-                let index = next_index + self.read_unsigned(order)?;
-                next_index = index + 1;
-                (index < MAX_UNIT_COUNT as u64).then_some(UnitId(index as u16))
-            })
-            .collect()
+        // Each unit takes at least one bit, which bounds the allocation by the input's length.
+        let mut units = Vec::with_capacity(count.min(8 * self.bytes.len() as u64) as usize);
+        for _ in 0..count {
+            let index = next_index + self.read_unsigned(order)?;
+            next_index = index + 1;
+            units.push((index < MAX_UNIT_COUNT as u64).then_some(UnitId(index as u16))?);
+        }
+        Some(units)
     }
 
     /// Skips the padding up to a byte boundary and returns the remaining bytes.
     pub fn into_remainder(self) -> &'a [u8] {
         &self.bytes[self.position.div_ceil(8)..]
+    }
+
+    fn fill_bytes(&mut self, bytes: &mut [u8]) -> Option<()> {
+        for chunk in bytes.chunks_mut(WINDOW_BITS as usize / 8) {
+            chunk.copy_from_slice(&self.peek_window().to_be_bytes()[..chunk.len()]);
+            self.skip_bits(8 * chunk.len() as u32)?;
+        }
+        Some(())
     }
 
     #[inline]

@@ -82,8 +82,16 @@ pub struct Gap {
 pub struct Chains {
     chains: Vec<Chain>,
     /// Apart from `chains`, because digests scan it many times a second.
-    heads: Vec<Option<Head>>,
+    heads: Vec<PackedHead>,
     gap: Option<Gap>,
+}
+
+/// An optional [`Head`] in half the bytes. A slot fits in 56 bits, because it is near the present.
+#[derive(Clone, Copy, Default)]
+struct PackedHead {
+    /// The low byte is the run length, which is 0 for no head.
+    slot_and_run_length: u64,
+    received_at: Monotonic,
 }
 
 #[derive(Clone, Default)]
@@ -97,7 +105,7 @@ struct Chain {
 
 impl Chains {
     pub fn get_head(&self, unit: UnitId) -> Option<Head> {
-        *self.heads.get(unit.to_index())?
+        self.heads.get(unit.to_index())?.unpack()
     }
 
     /// Returns the unit's recent updates by increasing key epoch, then slot.
@@ -187,7 +195,7 @@ impl Chains {
     /// Forgets the unit's head, because its key is no longer current.
     pub(super) fn clear_head(&mut self, unit: UnitId) {
         if let Some(head) = self.heads.get_mut(unit.to_index()) {
-            *head = None;
+            *head = PackedHead::default();
         }
     }
 
@@ -255,9 +263,9 @@ impl Chains {
             union.first_slot = union.first_slot.min(gap.first_slot);
             union.is_long |= gap.is_long;
         }
-        let head = &mut self.heads[key.unit.to_index()];
+        let head = self.get_head(key.unit);
         if is_current_key && head.is_none_or(|head| head.slot < slot) {
-            *head = Some(Head {
+            self.heads[key.unit.to_index()] = PackedHead::pack(Head {
                 slot,
                 received_at: now,
                 run_length: head
@@ -273,9 +281,28 @@ impl Chains {
     fn get_chain_mut(&mut self, unit: UnitId) -> &mut Chain {
         if self.chains.len() <= unit.to_index() {
             self.chains.resize(unit.to_index() + 1, Chain::default());
-            self.heads.resize(unit.to_index() + 1, None);
+            self.heads
+                .resize(unit.to_index() + 1, PackedHead::default());
         }
         &mut self.chains[unit.to_index()]
+    }
+}
+
+impl PackedHead {
+    fn pack(head: Head) -> Self {
+        Self {
+            slot_and_run_length: head.slot << u8::BITS | u64::from(head.run_length),
+            received_at: head.received_at,
+        }
+    }
+
+    fn unpack(&self) -> Option<Head> {
+        let run_length = self.slot_and_run_length as u8;
+        (run_length > 0).then_some(Head {
+            slot: self.slot_and_run_length >> u8::BITS,
+            received_at: self.received_at,
+            run_length,
+        })
     }
 }
 

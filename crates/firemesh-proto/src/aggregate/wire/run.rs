@@ -91,7 +91,8 @@ impl WireRun {
         certificate: &Arc<Certificate>,
         base: Option<&HashedUpdate>,
     ) -> Option<Run> {
-        let mut updates = SmallVec::new();
+        let mut updates =
+            SmallVec::with_capacity(self.steps.len() + usize::from(self.start.is_some()));
         let mut previous = match &self.start {
             None => *base?,
             Some(start) => {
@@ -180,12 +181,11 @@ impl WireRun {
         if !(1..=MAX_RUN_LENGTH).contains(&(step_count + usize::from(start.is_some()))) {
             return None;
         }
-        Some(Self {
-            start,
-            steps: (0..step_count)
-                .map(|_| Step::read(reader))
-                .collect::<Option<_>>()?,
-        })
+        let mut steps = SmallVec::with_capacity(step_count);
+        for _ in 0..step_count {
+            steps.push(Step::read(reader)?);
+        }
+        Some(Self { start, steps })
     }
 }
 
