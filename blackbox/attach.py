@@ -9,8 +9,9 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from .client import Endpoint, poll_picture_forever, record_resources
-from .fleet import start_thread
-from .record import EPOCH_MS, Recorder, read_clock_ms
+from .clock import EPOCH_MS, read_clock_ms
+from .record import Recorder
+from .threads import start_thread
 
 START_TIMEOUT_S = 120
 WATCH_INTERVAL_S = 0.5
@@ -28,7 +29,7 @@ def record_run(recorder: Recorder, run_directory: Path, observer_count: int) -> 
     candidates = [get_name(node) for node in nodes if not node["rogue"]]
     for name in random.Random(0).sample(candidates, min(observer_count, len(candidates))):
         get_endpoint = functools.partial(endpoints.get, name)
-        start_thread(poll_picture_forever, recorder, name, EPOCH_MS, get_endpoint)
+        start_thread(poll_picture_forever, recorder, name, get_endpoint, EPOCH_MS)
     recorder.write_event("warmup")
     rogues: set[str] = set()
     last_pids: dict[str, int] = {}
@@ -84,4 +85,6 @@ def find_endpoint(node: dict[str, Any]) -> Endpoint | None:
     except (FileNotFoundError, ProcessLookupError):
         return None
     api_port = urlsplit(node["api_url"]).port
-    return Endpoint(node["pid"], api_port) if api_port and state not in "TZ" else None
+    if not api_port or state in "TZ":
+        return None
+    return Endpoint(pid=node["pid"], boot_id=node["pid"], api_port=api_port)

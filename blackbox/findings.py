@@ -1,6 +1,5 @@
 """Counts what each check examined, and keeps examples of its violations."""
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 MAX_EXAMPLE_COUNT = 8
@@ -10,12 +9,20 @@ MAX_EXAMPLE_COUNT = 8
 class Findings:
     checked: int = 0
     violations: int = 0
+    # Failures that a stall of the checker itself may have caused. They make the run invalid.
+    inconclusive: int = 0
     # The first example of each subject, so that one lasting fault does not hide the others.
     examples: dict[str, str] = field(default_factory=dict)
 
-    def require(self, is_met: bool, subject: str, describe: Callable[[], str]) -> None:
-        self.checked += 1
-        if not is_met:
-            self.violations += 1
-            if len(self.examples) < MAX_EXAMPLE_COUNT and subject not in self.examples:
-                self.examples[subject] = describe()
+    def count_failures(self) -> int:
+        return self.violations + self.inconclusive
+
+    def add_example(self, subject: str, example: str) -> None:
+        if len(self.examples) < MAX_EXAMPLE_COUNT:
+            self.examples.setdefault(subject, example)
+
+    def merge(self, other: "Findings") -> None:
+        self.checked += other.checked
+        self.violations += other.violations
+        self.inconclusive += other.inconclusive
+        self.examples = dict(sorted((other.examples | self.examples).items())[:MAX_EXAMPLE_COUNT])

@@ -1,77 +1,98 @@
-"""The radio channel: forwards each node's datagrams to its neighbours on loopback, with loss."""
+"""Delivers each node's datagrams to its neighbours on loopback, with loss, partitions and replays.
+
+A node is identified by its port.
+"""
 
 import random
 import socket
 import struct
 import time
-from collections import deque
+from collections import defaultdict, deque
+from contextlib import suppress
 
-from .record import Recorder, read_clock_ms
+from .client import LOOPBACK
+from .clock import convert_system_time, read_clock_ms
+from .record import Recorder
+from .threads import request_real_time_scheduling
+from .transit import MAX_DATAGRAM_BYTES, Address, Transit, bind_socket
 
-LOOPBACK = "127.0.0.1"
-FORWARDER_PORT = 7000
-# A longer delay in the checker itself is recorded as an outage of every link.
-MAX_LAG_MS = 250
+FIRST_NODE_PORT = 10_000
 SO_TIMESTAMP = 29
 TIMEVAL = struct.Struct("ll")
 REPLAY_HISTORY_LENGTH = 30_000
-JUNK_BATCH_INTERVAL_S = 0.01
 
 
 class Forwarder:
-    def __init__(self, recorder: Recorder, loss: float, seed: int) -> None:
+    def __init__(
+        self, recorder: Recorder, loss: float, seed: int, port: int, air: Address | None = None
+    ) -> None:
+        """With `air`, its nodes' datagrams go there, and it delivers what comes from there."""
         self.recorder = recorder
         self.loss = loss
         self.random = random.Random(seed)
-        self.neighbour_ports: dict[int, list[int]] = {}
+        # This forwarder's nodes, and those of them in range of each source.
+        self.node_ports: list[int] = []
+        self.receivers: dict[int, list[int]] = defaultdict(list)
+        # The datagrams that wait for each receiver, and the time of the oldest.
+        self.batch: dict[int, list[bytes]] = defaultdict(list)
+        self.oldest_sent_ms: int | None = None
         self.partition_ports: frozenset[int] = frozenset()
         self.is_replaying = False
         self.replayed_count = 0
         self.history: deque[tuple[int, bytes]] = deque(maxlen=REPLAY_HISTORY_LENGTH)
-        self.socket = socket.socket(type=socket.SOCK_DGRAM)
+        self.socket = bind_socket(("" if air else LOOPBACK, port))
         self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-        self.socket.bind((LOOPBACK, FORWARDER_PORT))
+        self.transit = Transit(recorder, [air]) if air else None
 
-    def forward_forever(self) -> None:
+    def forward_forever(self, batch_interval_s: float = 0) -> None:
+        """A node gets its datagrams of one `batch_interval_s` together, so it wakes less often."""
+        request_real_time_scheduling()
         while True:
-            datagram, ancillary, _, (_, port) = self.socket.recvmsg(2048, 64)
-            self.broadcast_datagram(port, datagram)
-            seconds, microseconds = TIMEVAL.unpack(ancillary[0][2])
-            record_lag(self.recorder, seconds * 1000 + microseconds // 1000)
-            self.history.append((port, datagram))
-            if self.is_replaying:
-                # The exponent spreads the ages evenly over orders of magnitude.
-                distance = int(len(self.history) ** self.random.random())
-                self.replay_datagram(*self.history[-distance])
+            self.receive_datagram(flags=0)
+            if batch_interval_s:
+                time.sleep(batch_interval_s)
+                with suppress(BlockingIOError):
+                    while True:
+                        self.receive_datagram(socket.MSG_DONTWAIT)
+            self.send_batch()
 
-    def broadcast_datagram(self, source_port: int, datagram: bytes) -> None:
-        side = self.partition_ports
-        for port in self.neighbour_ports.get(source_port, []):
-            if (port in side) == (source_port in side) and self.random.random() >= self.loss:
-                self.socket.sendto(datagram, (LOOPBACK, port))
+    def receive_datagram(self, flags: int) -> None:
+        datagram, ancillary, _, sender = self.socket.recvmsg(MAX_DATAGRAM_BYTES, 64, flags)
+        if sender[0] == LOOPBACK and sender[1] in self.node_ports:
+            seconds, microseconds = TIMEVAL.unpack(ancillary[0][2])
+            sent_ms = convert_system_time(seconds + microseconds / 1e6)
+            transmit = self.transit.send_datagram if self.transit else self.queue_datagram
+            transmit(sender[1], datagram, sent_ms)
+        elif self.transit:
+            self.queue_datagram(*self.transit.parse_message(sender, datagram))
+
+    def send_batch(self) -> None:
+        for port, datagrams in self.batch.items():
+            address = (LOOPBACK, port)
+            for datagram in datagrams:
+                self.socket.sendto(datagram, address)
+        self.recorder.record_lag(self.oldest_sent_ms or read_clock_ms())
+        self.batch.clear()
+        self.oldest_sent_ms = None
+
+    def queue_datagram(self, source_port: int, datagram: bytes, sent_ms: int) -> None:
+        receivers = self.receivers.get(source_port, [])
+        if side := self.partition_ports:
+            receivers = [port for port in receivers if (port in side) == (source_port in side)]
+        if self.loss:
+            receivers = [port for port in receivers if self.random.random() >= self.loss]
+        for port in receivers:
+            self.batch[port].append(datagram)
+        self.oldest_sent_ms = min(sent_ms, self.oldest_sent_ms or sent_ms)
+        self.history.append((source_port, datagram))
+        if self.is_replaying:
+            # The exponent spreads the ages evenly over orders of magnitude.
+            distance = int(len(self.history) ** self.random.random())
+            self.replay_datagram(*self.history[-distance])
 
     def replay_datagram(self, source_port: int, datagram: bytes) -> None:
         """Sends `datagram` to any node, in range or not, on the same side of the partition."""
-        port = self.random.choice(list(self.neighbour_ports))
+        port = self.random.choice(self.node_ports)
         if (port in self.partition_ports) == (source_port in self.partition_ports):
-            self.socket.sendto(datagram, (LOOPBACK, port))
+            self.batch[port].append(datagram)
             self.replayed_count += 1
-
-
-def record_lag(recorder: Recorder, due_ms: int) -> None:
-    if read_clock_ms() - due_ms > MAX_LAG_MS:
-        recorder.write_event("stall", start_ms=due_ms)
-
-
-def send_junk(ports: list[int], rate_hz: int, duration_s: float) -> None:
-    """Sends random datagrams, most with a valid version byte. It runs in a process of its own."""
-    sender = socket.socket(type=socket.SOCK_DGRAM)
-    generator = random.Random(0)
-    datagrams = [b"", b"\1", generator.randbytes(9000)]
-    datagrams += [b"\1" + generator.randbytes(generator.randrange(300)) for _ in range(997)]
-    start_s, sent_count = time.monotonic(), 0
-    while (elapsed_s := time.monotonic() - start_s) < duration_s:
-        for index in range(sent_count, sent_count := int(elapsed_s * rate_hz)):
-            sender.sendto(datagrams[index % len(datagrams)], (LOOPBACK, generator.choice(ports)))
-        time.sleep(JUNK_BATCH_INTERVAL_S)

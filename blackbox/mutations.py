@@ -1,39 +1,50 @@
 """Shows that no check is vacuous: each must report a fault that is put into a real record."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from .record import Entry, Event, Sample, read_events, read_samples
-from .verdict import CHECK_NAMES, apply_checks
-from .world import World
+from .findings import Findings
+from .process_checks import check_processes
+from .record import Entry, Event, Mark, Sample, read_events, read_samples
+from .verdict import CHECK_NAMES, UNIT_ID_COUNT, check_samples
+from .world import HOP_KEY_DELAY_MS, World
 
-# Returns the entry that a faulty node would have shown, or None to leave it out.
-EntryMutation = Callable[[Sample, Entry], Entry | None]
+# Returns what a faulty node would have shown, or None for a trusted unit without a position.
+EntryMutation = Callable[[Sample, Entry], Entry | Mark | None]
 SOAK_MINUTE_COUNT = 40
 
 
 def check_mutations(directory: Path) -> bool:
     """`directory` holds the record of `faults`. Returns whether every mutation was reported."""
-    events, samples = read_events(directory), list(read_samples(directory))
+    events, samples = read_events(directory), list(read_samples(directory, range(UNIT_ID_COUNT)))
     world = World(events)
-    baseline, _ = apply_checks(world, samples)
+    baseline = apply_checks(world, samples)
     results = []
     for check, description, mutate in list_entry_mutations(world, samples):
         mutated = (mutate_sample(sample, mutate) for sample in samples)
-        results.append((check, description, apply_checks(world, mutated)[0]))
+        results.append((check, description, apply_checks(world, mutated)))
     for check, description, added_events in list_event_mutations(world):
-        results.append((check, description, apply_checks(World(events + added_events), [])[0]))
+        results.append((check, description, apply_checks(World(events + added_events), [])))
     is_passed = {check for check, _, _ in results} == set(CHECK_NAMES)
     for check, description, findings in results:
-        count = findings[check].violations - baseline[check].violations
+        count = findings[check].count_failures() - baseline[check].count_failures()
         is_passed &= count > 0
         print(f"{'reported' if count > 0 else 'MISSED':8} {count:6} by {check}: {description}")
     return is_passed
 
 
+def apply_checks(world: World, samples: Iterable[Sample]) -> dict[str, Findings]:
+    findings = check_samples(world, samples, world.holders.keys()).findings
+    check_processes(world, findings)
+    return findings
+
+
 def mutate_sample(sample: Sample, mutate: EntryMutation) -> Sample:
-    entries = (mutate(sample, entry) for entry in sample.entries)
-    return sample._replace(entries=[entry for entry in entries if entry])
+    units = [mutate(sample, entry) for entry in sample.entries]
+    return sample._replace(
+        entries=[unit for unit in units if isinstance(unit, Entry)],
+        marks=[*sample.marks, *(unit for unit in units if isinstance(unit, Mark))],
+    )
 
 
 def list_entry_mutations(
@@ -61,11 +72,11 @@ def list_entry_mutations(
         for sample in samples
         if sample.observer == restart["device"]
         and sample.sent_ms > restart["time_ms"]
-        and any(entry.id == origin_id for entry in sample.entries)
+        and {origin_id, hidden_id} <= {entry.id for entry in sample.entries}
     )
 
     def alter_one(
-        unit_id: int, alter: Callable[[Entry], Entry | None], at: Sample = target
+        unit_id: int, alter: Callable[[Entry], Entry | Mark | None], at: Sample = target
     ) -> EntryMutation:
         return lambda sample, entry: alter(entry) if sample is at and entry.id == unit_id else entry
 
@@ -78,7 +89,20 @@ def list_entry_mutations(
 
     def refresh_revoked_device(sample: Sample, entry: Entry) -> Entry:
         is_revoked = world.devices[sample.observer].unit_id == revoked_id
-        return entry._replace(fix_time=sample.sent_ms) if is_revoked else entry
+        leak_ms = by_kind["revocation"][0]["time_ms"] + HOP_KEY_DELAY_MS + 500
+        return (
+            entry._replace(fix_time=leak_ms) if is_revoked and sample.sent_ms > leak_ms else entry
+        )
+
+    def forget_mark(sample: Sample, entry: Entry) -> Entry | None:
+        return None if sample is first_after_restart and entry.id == hidden_id else entry
+
+    def hide_lost_fix(_: Sample, entry: Entry) -> Entry:
+        return entry._replace(condition="live") if entry.condition == "no_fix" else entry
+
+    def withhold_last_fixes(_: Sample, entry: Entry) -> Entry:
+        is_altered = entry.condition == "no_fix"
+        return entry._replace(fix_time=entry.fix_time - 1000 * is_altered)
 
     def move_north(entry: Entry) -> Entry:
         return entry._replace(latitude_deg=entry.latitude_deg + 0.00002)
@@ -123,7 +147,25 @@ def list_entry_mutations(
             alter_one(rotated_id, lambda entry: entry._replace(key_epoch=0)),
         ),
         ("withdrawn_keys", "a revocation ignored", alter_one(revoked_id, set_trust("untrusted"))),
-        ("exclusion", "a revoked device keeps receiving", refresh_revoked_device),
+        (
+            "withdrawn_keys",
+            "a revoked unit without a position only untrusted",
+            alter_one(revoked_id, lambda entry: Mark(entry.id, "untrusted", None)),
+        ),
+        (
+            "withdrawn_keys",
+            "a new update under a key shown as revoked",
+            alter_one(revoked_id, lambda entry: entry._replace(sequence=entry.sequence + 1)),
+        ),
+        (
+            "false_marks",
+            "a successor key without a position marked",
+            alter_one(rotated_id, lambda entry: Mark(entry.id, "untrusted", None)),
+        ),
+        ("marks", "a mark missing in the first response after a restart", forget_mark),
+        ("delivery", "a unit without a fix shown as live", hide_lost_fix),
+        ("delivery", "the last updates before a lost fix withheld", withhold_last_fixes),
+        ("exclusion", "a revoked device receives for 0.5 s too long", refresh_revoked_device),
     ]
 
 
@@ -134,9 +176,9 @@ def list_event_mutations(world: World) -> list[tuple[str, str, list[Event]]]:
     )
     time_ms = reading["time_ms"] - 5000
 
-    def grow_steadily(field: str) -> list[Event]:
+    def grow_steadily(field: str, rate_kib: int) -> list[Event]:
         return [
-            {**reading, "pid": 0, "time_ms": time_ms + minute * 60_000, field: 100 * minute}
+            {**reading, "pid": 0, "time_ms": time_ms + minute * 60_000, field: rate_kib * minute}
             for minute in range(SOAK_MINUTE_COUNT)
         ]
 
@@ -146,6 +188,6 @@ def list_event_mutations(world: World) -> list[tuple[str, str, list[Event]]]:
         ("operations", "a node that ended by itself", [{**expectation, "actual": 101}]),
         ("operations", "one failed request", [{**failed_request, "time_ms": time_ms}]),
         ("memory", "a peak of 65 MiB", [{**reading, "peak_memory_kib": 65 * 1024}]),
-        ("growth", "memory grows by 100 KiB a minute", grow_steadily("memory_kib")),
-        ("growth", "disk use grows by 100 KiB a minute", grow_steadily("disk_kib")),
+        ("growth", "memory grows by 100 KiB a minute", grow_steadily("memory_kib", 100)),
+        ("growth", "disk use grows by 20 KiB a minute", grow_steadily("disk_kib", 20)),
     ]

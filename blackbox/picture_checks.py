@@ -1,103 +1,106 @@
-"""Checks each response of an honest node against the ground truth and the earlier responses."""
+"""Checks the positions in each response against the ground truth and the earlier responses."""
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Set as AbstractSet
 
+from .clock import EPOCH_MS, FAST_EPOCH_MS
 from .findings import Findings
-from .record import EPOCH_MS, FAST_EPOCH_MS, Entry, Event, Sample
+from .record import Entry, Sample
+from .sample_checker import PROPAGATION_MS, SampleChecker
 from .track import METRES_PER_LATITUDE_DEG, METRES_PER_LONGITUDE_DEG
-from .world import HOP_KEY_RECOVERY_MS, STARTUP_MS, DeviceTruth, World
+from .world import STARTUP_MS, DeviceTruth, World
 
 DELIVERY_MS = 3000
-PROPAGATION_MS = 10_000
 STALE_AFTER_MS = 5000
 AGE_TOLERANCE_MS = 200
-FIRST_KEY_EPOCH = 0
 POSITION_TOLERANCE_M = 1
 VELOCITY_TOLERANCE_MPS = 1
-# The schedule's delay until the hop key changes, and the time for which the old one is heard.
-HOP_KEY_CHANGE_MS = 13_000 + 10_000
+# Requests are aligned with multiples of this.
+TICK_MS = 250
 
 
-class PictureChecker:
-    def __init__(self, world: World, findings: dict[str, Findings]) -> None:
-        self.world = world
-        self.findings = findings
-        self.start_ms = world.events_by_kind["start"][0]["time_ms"]
+class PictureChecker(SampleChecker):
+    def __init__(
+        self, world: World, findings: dict[str, Findings], unit_ids: AbstractSet[int]
+    ) -> None:
+        super().__init__(world, findings, unit_ids)
+        self.origins = {name for name, each in world.devices.items() if each.unit_id in unit_ids}
         # Of honest origins that were connected to the observer.
         self.age_counts: Counter[int] = Counter()
-        # For each observer and unit: the last response that listed the unit, and its entry.
-        self.last_shown: dict[str, dict[int, tuple[Sample, Entry]]] = defaultdict(dict)
+        # For each observer and unit: the boot that last listed the unit, and its entry.
+        self.last_shown: dict[str, dict[int, tuple[int, Entry]]] = defaultdict(dict)
         # For each unit: the newest entry that an honest node has shown.
         self.newest_shown: dict[int, Entry] = {}
-        # For each observer: since when it has shown each unit and sequence of its last response.
-        self.shown_since: dict[str, dict[tuple[int, int], int]] = {}
-        # For each observer and marked key: the last response that showed the mark.
-        self.marks: dict[tuple[str, int, int], Sample] = {}
+        # For each observer and unit: since when it has shown its last entry.
+        self.shown_since: dict[str, dict[int, int]] = defaultdict(dict)
+        # For each observer: the honest entries of its last response that were past their deadline.
+        self.silent_entries: dict[str, list[Entry]] = {}
+        # For each tick and set of connected nodes: the sequence that each silent unit must have.
+        self.required_sequences: dict[tuple[int, frozenset[str]], dict[int, int]] = {}
 
     def check_sample(self, sample: Sample) -> None:
         if not self.world.devices[sample.observer].is_honest:
-            self.check_exclusion(sample)
             return
         entries = {entry.id: entry for entry in sample.entries}
         last_shown = self.last_shown[sample.observer]
         for entry in sample.entries:
             before = last_shown.get(entry.id)
             self.check_age(sample, entry)
-            self.check_trust(sample, entry)
             if before is None or get_content(before[1]) != get_content(entry):
                 self.check_authenticity(sample, entry)
+                self.shown_since[sample.observer][entry.id] = sample.received_ms
             if before is not None:
                 self.check_monotonicity(sample, entry, *before)
-        if sample.sent_ms - DELIVERY_MS >= self.world.warmup_end_ms:
-            self.check_delivery(sample, entries)
-            self.check_silent_units(sample, entries)
-        for unit_id in sample.marked_ids:
-            is_met = not self.has_one_honest_holder(unit_id)
-            self.require("false_marks", is_met, sample, unit_id, "is honest")
-        self.check_conflicts(sample, entries)
-        self.check_withdrawn_keys(sample, entries)
-        for unit_id, (previous_sample, entry) in last_shown.items():
-            if unit_id not in entries and previous_sample.pid == sample.pid:
-                self.require("silent_units", False, sample, entry, "is no longer listed")
-        for entry in sample.entries:
-            last_shown[entry.id] = (sample, entry)
+            last_shown[entry.id] = (sample.boot_id, entry)
             newest = self.newest_shown.get(entry.id)
             if newest is None or newest.sequence < entry.sequence:
                 self.newest_shown[entry.id] = entry
-        since_ms = self.shown_since.get(sample.observer, {})
-        updates = ((entry.id, entry.sequence) for entry in sample.entries)
-        self.shown_since[sample.observer] = {
-            update: since_ms.get(update, sample.received_ms) for update in updates
-        }
+        if sample.sent_ms - DELIVERY_MS >= self.world.warmup_end_ms:
+            self.check_delivery(sample, entries)
+            self.check_silent_units(sample, entries)
+        for unit_id in last_shown.keys() - entries.keys():
+            boot_id, entry = last_shown[unit_id]
+            if boot_id == sample.boot_id:
+                self.require("silent_units", False, sample, entry, "is no longer listed")
+        self.silent_entries[sample.observer] = [
+            entry
+            for entry in sample.entries
+            if entry.fix_time < sample.sent_ms - DELIVERY_MS
+            and self.is_honest_key(entry.id, entry.key_epoch)
+        ]
 
     def check_authenticity(self, sample: Sample, entry: Entry) -> None:
         holders = [self.world.devices[name] for name in self.world.holders.get(entry.id, [])]
+        if entry.id in self.rotated_ids and self.is_honest_key(entry.id, entry.key_epoch):
+            holders = [holder for holder in holders if holder.is_honest]
         is_fed = any(matches_device(entry, holder) for holder in holders)
         is_fed = is_fed and entry.fix_time <= sample.received_ms + AGE_TOLERANCE_MS
         self.require("authenticity", is_fed, sample, entry, "was never fed to its origin")
-        if self.has_one_honest_holder(entry.id) and entry.id in self.newest_shown:
+        if entry.id in self.honest_ids and entry.id in self.newest_shown:
             rival = self.newest_shown[entry.id]
             if rival.sequence == entry.sequence and rival.condition == entry.condition == "live":
                 is_equal = get_content(rival) == get_content(entry)
                 self.require("authenticity", is_equal, sample, entry, "differs at another node")
 
     def check_monotonicity(
-        self, sample: Sample, entry: Entry, previous_sample: Sample, previous: Entry
+        self, sample: Sample, entry: Entry, previous_boot_id: int, previous: Entry
     ) -> None:
-        is_met = entry.sequence >= previous.sequence
-        if previous_sample.pid == sample.pid:
+        is_met, deadline_ms = entry.sequence >= previous.sequence, None
+        if previous_boot_id == sample.boot_id:
             if entry.sequence == previous.sequence:
                 is_met = get_content(entry) == get_content(previous)
         elif not is_met:
-            # A restarted node may go back only if no connected node holds what it last showed.
+            # A restarted node may go back only to the newest update that a connected node holds.
             peers = self.world.get_component(sample.observer, sample.sent_ms, sample.sent_ms)
+            deadline_ms = PROPAGATION_MS if peers else None
             is_met = bool(peers) and not any(
-                self.last_shown[peer][entry.id][1].sequence >= previous.sequence
+                self.last_shown[peer][entry.id][1].sequence > entry.sequence
                 for peer in peers - {sample.observer}
                 if entry.id in self.last_shown[peer]
             )
-        self.require("monotonicity", is_met, sample, entry, f"follows sequence {previous.sequence}")
+        problem = f"follows sequence {previous.sequence}"
+        self.require("monotonicity", is_met, sample, entry, problem, deadline_ms)
 
     def check_age(self, sample: Sample, entry: Entry) -> None:
         if entry.age_ms is None:
@@ -110,125 +113,48 @@ class PictureChecker:
                 and (entry.condition != "live" or entry.age_ms <= STALE_AFTER_MS)
             )
         # A stalled receiver feed makes a node's time late by as much.
-        if not self.world.stalls.overlaps(sample.sent_ms - STARTUP_MS, sample.received_ms):
-            self.require("age", is_met, sample, entry, "has a wrong age or condition")
+        self.require("age", is_met, sample, entry, "has a wrong age or condition", STARTUP_MS)
 
     def check_delivery(self, sample: Sample, entries: dict[int, Entry]) -> None:
         due_fix_ms = (sample.sent_ms - DELIVERY_MS) // EPOCH_MS * EPOCH_MS
-        for name in self.world.get_component(sample.observer, due_fix_ms, sample.received_ms):
+        if not self.world.devices[sample.observer].running.covers(due_fix_ms, sample.received_ms):
+            return
+        peers = self.world.get_component(sample.observer, due_fix_ms, due_fix_ms + DELIVERY_MS)
+        elapsed_ms = sample.sent_ms - due_fix_ms
+        for name in peers & self.origins:
             origin = self.world.devices[name]
-            if origin.muted.overlaps(due_fix_ms, sample.sent_ms):
-                continue
             if origin.recovering.overlaps(due_fix_ms, due_fix_ms):
                 continue
             entry = entries.get(origin.unit_id)
+            if origin.muted.overlaps(due_fix_ms, due_fix_ms):
+                if entry and origin.muted.covers(due_fix_ms - EPOCH_MS * 2, sample.received_ms):
+                    is_met, problem = entry.condition != "live", "hides that it has no fix"
+                    self.require("delivery", is_met, sample, entry, problem, elapsed_ms)
+                continue
             is_met = entry is not None and entry.fix_time >= due_fix_ms
-            self.require("delivery", is_met, sample, entry or origin.unit_id, "is late")
+            self.require("delivery", is_met, sample, entry or origin.unit_id, "is late", elapsed_ms)
             if entry is not None and entry.age_ms is not None and name != sample.observer:
                 self.age_counts[entry.age_ms] += 1
 
     def check_silent_units(self, sample: Sample, entries: dict[int, Entry]) -> None:
-        start_ms = sample.sent_ms - PROPAGATION_MS
+        start_ms = (sample.sent_ms - PROPAGATION_MS) // TICK_MS * TICK_MS
         peers = self.world.get_component(sample.observer, start_ms, sample.received_ms)
-        required: dict[int, int] = {}
-        for peer in peers.intersection(self.shown_since):
-            for (unit_id, sequence), since_ms in self.shown_since[peer].items():
-                if since_ms <= start_ms and self.has_one_honest_holder(unit_id):
-                    required[unit_id] = max(sequence, required.get(unit_id, 0))
-        for unit_id, sequence in required.items():
+        if (start_ms, peers) not in self.required_sequences:
+            self.required_sequences[start_ms, peers] = self.list_silent_heads(start_ms, peers)
+        for unit_id, sequence in self.required_sequences[start_ms, peers].items():
             entry = entries.get(unit_id)
             is_met = entry is not None and entry.sequence >= sequence
             problem = f"lacks the last update, sequence {sequence}"
-            self.require("silent_units", is_met, sample, entry or unit_id, problem)
+            self.require("silent_units", is_met, sample, entry or unit_id, problem, PROPAGATION_MS)
 
-    def check_trust(self, sample: Sample, entry: Entry) -> None:
-        if self.is_honest_key(entry):
-            self.require("false_marks", entry.trust == "trusted", sample, entry, "is honest")
-        key = (sample.observer, entry.id, entry.key_epoch)
-        if entry.trust != "trusted":
-            self.marks[key] = sample
-            self.require("marks", entry.condition == entry.trust, sample, entry, "hides the mark")
-        elif key in self.marks:
-            is_met = self.marks[key].pid != sample.pid and self.may_have_lost_marks(sample)
-            self.require("marks", is_met, sample, entry, "was marked before")
-
-    def may_have_lost_marks(self, sample: Sample) -> bool:
-        restarts = self.world.devices[sample.observer].restarts
-        earliest_ms = sample.sent_ms - STARTUP_MS - PROPAGATION_MS
-        return any(earliest_ms <= time_ms and disk != "intact" for time_ms, disk in restarts)
-
-    def check_conflicts(self, sample: Sample, entries: dict[int, Entry]) -> None:
-        for event in self.world.events_by_kind["conflict"]:
-            if self.has_propagated(event["time_ms"] + STARTUP_MS, event["witnesses"], sample):
-                entry = entries.get(event["unit_id"])
-                is_met = (
-                    entry.trust != "trusted" if entry else event["unit_id"] in sample.marked_ids
-                )
-                self.require("marks", is_met, sample, entry or event["unit_id"], "is not marked")
-
-    def check_withdrawn_keys(self, sample: Sample, entries: dict[int, Entry]) -> None:
-        for event in self.get_key_events():
-            if not self.has_propagated(event["time_ms"], [event["submitted_to"]], sample):
-                continue
-            entry = entries.get(event["unit_id"])
-            if event["kind"] == "rotation":
-                is_met = entry is not None and entry.key_epoch > FIRST_KEY_EPOCH
-            elif entry is None:
-                is_met = event["unit_id"] in sample.marked_ids
-            else:
-                latest_fix_ms = event["time_ms"] + PROPAGATION_MS
-                is_met = entry.trust == "revoked" and entry.fix_time <= latest_fix_ms
-            subject = entry or event["unit_id"]
-            self.require("withdrawn_keys", is_met, sample, subject, f"ignores the {event['kind']}")
-
-    def check_exclusion(self, sample: Sample) -> None:
-        """A revoked device learns no honest position from after the change of the hop key."""
-        for event in self.world.events_by_kind["revocation"]:
-            limit_ms = event["time_ms"] + HOP_KEY_CHANGE_MS
-            unit_id = self.world.devices[sample.observer].unit_id
-            if unit_id == event["unit_id"] and sample.sent_ms > limit_ms:
-                for entry in sample.entries:
-                    is_met = entry.id == unit_id or entry.fix_time <= limit_ms
-                    # An origin that missed the change is readable until it has caught up.
-                    is_met = is_met or any(
-                        self.world.devices[missed["device"]].unit_id == entry.id
-                        and entry.fix_time <= missed["time_ms"] + HOP_KEY_RECOVERY_MS
-                        for missed in self.world.events_by_kind["missed_hop_key"]
-                    )
-                    self.require("exclusion", is_met, sample, entry, "reached a revoked device")
-
-    def has_propagated(self, event_ms: int, sources: list[str], sample: Sample) -> bool:
-        start_ms = sample.sent_ms - PROPAGATION_MS
-        peers = self.world.get_component(sample.observer, start_ms, sample.received_ms)
-        return start_ms >= event_ms and peers.issuperset(sources)
-
-    def get_key_events(self) -> list[Event]:
-        return self.world.events_by_kind["rotation"] + self.world.events_by_kind["revocation"]
-
-    def has_one_honest_holder(self, unit_id: int) -> bool:
-        holders = self.world.holders.get(unit_id, [])
-        return len(holders) == 1 and self.world.devices[holders[0]].is_honest
-
-    def is_honest_key(self, entry: Entry) -> bool:
-        if any(event["unit_id"] == entry.id for event in self.world.events_by_kind["rotation"]):
-            return entry.key_epoch > FIRST_KEY_EPOCH
-        return self.has_one_honest_holder(entry.id)
-
-    def require(
-        self, check: str, is_met: bool, sample: Sample, entry: Entry | int, problem: str
-    ) -> None:
-        def describe() -> str:
-            elapsed_s = (sample.sent_ms - self.start_ms) / 1000
-            shown = f"unit {entry}, not listed,"
-            if isinstance(entry, Entry):
-                shown = (
-                    f"unit {entry.id} (key epoch {entry.key_epoch}, sequence {entry.sequence}, "
-                    f"age_ms {entry.age_ms}, {entry.condition})"
-                )
-            return f"{elapsed_s:.2f} s, at {sample.observer}: {shown} {problem}"
-
-        window = f"{(sample.sent_ms - self.start_ms) // 5000}"
-        self.findings[check].require(is_met, window, describe)
+    def list_silent_heads(self, start_ms: int, peers: frozenset[str]) -> dict[int, int]:
+        """Returns the highest sequence of each unit that one of `peers` shows since `start_ms`."""
+        heads: dict[int, int] = {}
+        for peer in peers.intersection(self.silent_entries):
+            for entry in self.silent_entries[peer]:
+                if self.shown_since[peer][entry.id] <= start_ms:
+                    heads[entry.id] = max(entry.sequence, heads.get(entry.id, 0))
+        return heads
 
 
 def get_content(entry: Entry) -> tuple[object, ...]:

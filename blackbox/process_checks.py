@@ -60,4 +60,7 @@ def check_growth(findings: Findings, readings: list[Event], field: str) -> None:
 
 
 def require(findings: Findings, is_met: bool, subject: str, details: Event) -> None:
-    findings.require(is_met, subject, lambda: f"{subject}: {details}")
+    findings.checked += 1
+    if not is_met:
+        findings.violations += 1
+        findings.add_example(subject, f"{subject}: {details}")

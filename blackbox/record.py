@@ -1,21 +1,27 @@
-"""The record of a check: what was done to the nodes, and what their clients received."""
+"""The record of a check: what was done to the nodes, and what their clients received.
+
+Each process of the checker writes one part, which is a file of events and a file of samples.
+"""
 
 import gzip
+import heapq
 import json
 import threading
-import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
+from contextlib import suppress
+from io import BufferedIOBase
 from pathlib import Path
 from typing import Any, NamedTuple
 
-FORMAT_VERSION = 1
-EPOCH_MS = 500
-# The interval of the fastest receivers.
-FAST_EPOCH_MS = 100
-EVENT_FILE_NAME = "events.jsonl"
-SAMPLE_FILE_NAME = "samples.jsonl.gz"
+from .clock import read_clock_ms
+
+FORMAT_VERSION = 2
+# A shorter delay of the checker is not recorded.
+MIN_LAG_MS = 50
 
 Event = dict[str, Any]
+# Takes a file name, and returns that new file of the record.
+FileOpener = Callable[[str], BufferedIOBase]
 
 
 class Entry(NamedTuple):
@@ -36,68 +42,109 @@ class Entry(NamedTuple):
     velocity_east_mps: float | None
 
 
+class Mark(NamedTuple):
+    """One element of `units_without_position` that is untrusted or revoked."""
+
+    id: int
+    trust: str
+    # None if the node has no update from the unit. `trust` is then that of its newest key.
+    key_epoch: int | None
+
+
 class Sample(NamedTuple):
     """One response. The node read its state between `sent_ms` and `received_ms`."""
 
     observer: str
-    pid: int
+    # Differs for each process of the observer, also if a restarted machine reuses a pid.
+    boot_id: int
     sent_ms: int
     received_ms: int
     is_time_known: bool
     entries: list[Entry]
-    # The units of `units_without_position` that are untrusted or revoked.
-    marked_ids: Sequence[int] = ()
-
-
-def read_clock_ms() -> int:
-    return time.time_ns() // 1_000_000
-
-
-def sleep_until(time_ms: float) -> None:
-    time.sleep(max(0, time_ms / 1000 - time.time()))
-
-
-def compute_next_tick_ms(interval_ms: int) -> int:
-    return (read_clock_ms() // interval_ms + 1) * interval_ms
+    marks: Sequence[Mark] = ()
+    # False if both lists are empty, as they are while a node boots.
+    is_roster_listed: bool = True
 
 
 class Recorder:
-    """Writes a record. Any thread may call it, and writes after `close` are discarded."""
+    """Writes one part. Any thread may call it, and writes after `close` are discarded."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, open_file: FileOpener, suffix: str = "", **start_fields: Any) -> None:
         self.lock = threading.Lock()
-        self.event_file = (directory / EVENT_FILE_NAME).open("x", buffering=1)
-        self.sample_file = gzip.GzipFile(directory / SAMPLE_FILE_NAME, "x", compresslevel=1)
-        self.write_event("start", version=FORMAT_VERSION)
+        self.event_file = open_file(f"events{suffix}.jsonl")
+        self.compressed_file = open_file(f"samples{suffix}.jsonl.gz")
+        self.sample_file = gzip.GzipFile("", "wb", 1, self.compressed_file)
+        self.last_lag_ms = (0, 0)
+        self.write_event("start", version=FORMAT_VERSION, **start_fields)
 
     def write_event(self, kind: str, **fields: Any) -> None:
         line = json.dumps({"kind": kind, "time_ms": read_clock_ms(), **fields})
-        with self.lock:
-            if not self.event_file.closed:
-                print(line, file=self.event_file)
+        self.write_line(self.event_file, line)
 
     def write_sample(self, sample: Sample) -> None:
-        line = json.dumps(sample, separators=(",", ":")) + "\n"
-        with self.lock:
-            if not self.event_file.closed:
-                self.sample_file.write(line.encode())
+        self.write_line(self.sample_file, json.dumps(sample, separators=(",", ":")))
+
+    def record_lag(self, due_ms: int) -> None:
+        """Records that the checker is only now doing what was due at `due_ms`."""
+        now_ms = read_clock_ms()
+        last_due_ms, last_write_ms = self.last_lag_ms
+        # One event for each datagram of a backlog would prolong it.
+        is_repeat = due_ms >= last_due_ms and now_ms - last_write_ms < MIN_LAG_MS
+        if now_ms - due_ms > MIN_LAG_MS and not is_repeat:
+            self.last_lag_ms = (due_ms, now_ms)
+            self.write_event("stall", start_ms=due_ms)
 
     def close(self) -> None:
         with self.lock:
-            self.event_file.close()
             self.sample_file.close()
+            self.compressed_file.close()
+            self.event_file.close()
+
+    def write_line(self, file: BufferedIOBase, line: str) -> None:
+        with self.lock:
+            if not file.closed:
+                file.write(f"{line}\n".encode())
+                file.flush()
+
+
+def create_file(directory: Path, name: str) -> BufferedIOBase:
+    return (directory / name).open("xb")
 
 
 def read_events(directory: Path) -> list[Event]:
-    path = directory / EVENT_FILE_NAME
-    events = [json.loads(line) for line in path.read_text().splitlines()]
-    if not events or events[0].get("version") != FORMAT_VERSION:
-        raise ValueError(f"{path}: line 1 does not declare version {FORMAT_VERSION}")
+    """Returns the events of all parts in order of time."""
+    events = read_event_file(directory / "events.jsonl")
+    for path in sorted(directory.glob("events-*.jsonl")):
+        events += read_event_file(path)
+    return sorted(events, key=lambda event: event["time_ms"])
+
+
+def read_event_file(path: Path) -> list[Event]:
+    # A power loss can leave a last line without its end.
+    events = [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+    if events and events[0].get("version") not in range(1, FORMAT_VERSION + 1):
+        raise ValueError(f"{path}: line 1 does not declare a version from 1 to {FORMAT_VERSION}")
     return events
 
 
-def read_samples(directory: Path) -> Iterator[Sample]:
-    with gzip.open(directory / SAMPLE_FILE_NAME) as file:
+def read_samples(directory: Path, unit_ids: Container[int]) -> Iterator[Sample]:
+    """Returns the samples of all parts, with only the entries and marks of `unit_ids`."""
+    parts = [read_sample_file(path, unit_ids) for path in directory.glob("samples*.jsonl.gz")]
+    return iter(heapq.merge(*parts, key=lambda sample: sample.received_ms))
+
+
+def read_sample_file(path: Path, unit_ids: Container[int]) -> Iterator[Sample]:
+    # The parts of a machine that lost power have no gzip trailer.
+    with gzip.open(path) as file, suppress(EOFError):
         for line in file:
             sample = Sample(*json.loads(line))
-            yield sample._replace(entries=[Entry(*fields) for fields in sample.entries])
+            marks = map(parse_mark, sample.marks)
+            yield sample._replace(
+                entries=[Entry(*fields) for fields in sample.entries if fields[0] in unit_ids],
+                marks=[mark for mark in marks if mark.id in unit_ids],
+            )
+
+
+def parse_mark(fields: Any) -> Mark:
+    # Version 1 stored only the id, and accepted any mark as a revocation.
+    return Mark(fields, "revoked", None) if isinstance(fields, int) else Mark(*fields)

@@ -1,47 +1,52 @@
 """The fault schedules: every fault once, faults in combination, and random faults."""
 
 import errno
-import shutil
-import signal
+import stat
 import subprocess
-from datetime import UTC, datetime
+from contextlib import suppress
 from pathlib import Path
 
-from .fleet import Device, Fleet, send_signal, write_config
-from .forwarder import FORWARDER_PORT, LOOPBACK
-from .record import EPOCH_MS, FAST_EPOCH_MS, compute_next_tick_ms, read_clock_ms, sleep_until
+from .actions import (
+    check_alert,
+    check_proof,
+    revoke_unit,
+    rotate_key,
+    start_clone,
+    submit_perimeter,
+)
+from .client import fetch_mesh_status
+from .clock import (
+    EPOCH_MS,
+    FAST_EPOCH_MS,
+    Stopwatch,
+    compute_next_tick_ms,
+    read_clock_ms,
+    sleep_until,
+)
+from .fleet import FORWARDER_PORT, Fleet
+from .host import DISKS, Device
 
 MIN_UNIT_COUNT = 15
 JUNK_RATE_HZ = 20_000
 SOAK_JUNK_RATE_HZ = 1000
-HOP_KEY_DELAY_MS = 12_000
-DISKS = ["intact", "old", "empty", "damaged"]
-
-
-class Stopwatch:
-    def __init__(self) -> None:
-        self.start_ms = read_clock_ms()
-
-    def wait_until(self, elapsed_s: float) -> None:
-        sleep_until(self.start_ms + elapsed_s * 1000)
-
-    def get_elapsed_s(self) -> float:
-        return (read_clock_ms() - self.start_ms) / 1000
 
 
 def run_every_fault(fleet: Fleet, unit_count: int) -> None:
     devices = fleet.enroll_units(unit_count)
     west, east = devices[: unit_count // 2], devices[unit_count // 2 :]
     # Each role is a crew, so that the drones keep the line connected.
-    west_crews, east_crews = ([d for d in side if not d.is_drone] for side in [west, east])
+    west_crews, east_crews = (
+        [d for d in side if not d.placement.is_drone] for side in [west, east]
+    )
     operator, cloned, hidden_cloned, rotated, full = west_crews[:5]
     silent, read_only, without_fix, *_, witness = east_crews
     restartable = [device for device in devices if device is not full]
+    full.state_directory.mkdir()
     run_mount("-t", "tmpfs", "-o", "size=4m", "tmpfs", full.state_directory)
     for device in devices:
         fleet.start_node(device)
     fleet.recorder.write_event("warmup")
-    stopwatch = Stopwatch()
+    stopwatch = Stopwatch(read_clock_ms())
 
     stopwatch.wait_until(5)
     for device in restartable:
@@ -50,7 +55,7 @@ def run_every_fault(fleet: Fleet, unit_count: int) -> None:
     stopwatch.wait_until(12)
     for disk in DISKS:
         device = fleet.random.choice(restartable)
-        fleet.kill_node(device)
+        fleet.kill_nodes(device)
         fleet.restart_node(device, disk)
     fill_disk(full)
     stopwatch.wait_until(16)
@@ -58,13 +63,13 @@ def run_every_fault(fleet: Fleet, unit_count: int) -> None:
         restart_within_slot(fleet, device)
     stopwatch.wait_until(18)
     relay = fleet.choose_relay(restartable)
-    fleet.kill_node(relay)
+    fleet.kill_nodes(relay)
     check_second_daemon(fleet, full)
     stopwatch.wait_until(24)
     fleet.restart_node(relay, "old")
     relay = fleet.choose_relay([device for device in devices if device not in [relay, read_only]])
     fleet.pause_node(relay)
-    fleet.kill_node(read_only)
+    fleet.kill_nodes(read_only)
     fleet.recorder.write_event("mute", device=read_only.name)
     run_mount("--bind", "-o", "ro", read_only.state_directory, read_only.state_directory)
     fleet.restart_node(read_only, "intact")
@@ -72,7 +77,7 @@ def run_every_fault(fleet: Fleet, unit_count: int) -> None:
     stopwatch.wait_until(31)
     fleet.resume_node(relay)
     fleet.set_fix(without_fix, True)
-    signing_state = fleet.fetch_mesh_status(read_only).get("signing")
+    signing_state = fetch_mesh_status(read_only.port).get("signing")
     fleet.record_expectation("status on a read-only disk", signing_state, "storage_failed")
     fleet.recorder.write_event("unmute", device=read_only.name)
     run_mount("-o", "remount,bind,rw", read_only.state_directory)
@@ -81,26 +86,34 @@ def run_every_fault(fleet: Fleet, unit_count: int) -> None:
     # One clone is heard only by the east side, and is gone before the partition heals.
     stopwatch.wait_until(36)
     fleet.set_partition(west)
-    hidden_clone = start_clone(fleet, hidden_cloned, [devices[1], witness])
+    hidden_clone = fleet.clone_device(hidden_cloned, beside=witness)
+    start_clone(fleet, hidden_cloned, hidden_clone, [devices[1], witness])
     stopwatch.wait_until(40)
-    fleet.kill_node(silent)
+    fleet.kill_nodes(silent)
     stopwatch.wait_until(45)
-    fleet.kill_node(hidden_clone)
+    fleet.kill_nodes(hidden_clone)
     stopwatch.wait_until(50)
     fleet.set_partition([])
 
     stopwatch.wait_until(55)
     fleet.start_node(fleet.enroll_units(1)[0])
-    rotate_key(fleet, rotated, operator)
+    thief = fleet.clone_device(rotated, beside=fleet.devices[-1])
+    rotate_key(fleet, fleet.authority, rotated, thief, operator)
     stopwatch.wait_until(61)
-    start_clone(fleet, cloned, [devices[1], witness])
+    start_clone(fleet, cloned, fleet.clone_device(cloned, beside=witness), [devices[1], witness])
     stopwatch.wait_until(75)
     for device in [cloned, hidden_cloned]:
-        check_proof(fleet, device, operator)
-    revoke_unit(fleet, cloned, operator)
+        check_proof(fleet, fleet.authority, device, operator)
+    revoke_unit(fleet, fleet.authority, cloned, operator)
     for device, disk in [(without_fix, "intact"), (rotated, "empty")]:
-        fleet.kill_node(device)
+        fleet.kill_nodes(device)
         fleet.restart_node(device, disk)
+    stopwatch.wait_until(100)
+    submit_perimeter(fleet.authority, operator, witness)
+    stopwatch.wait_until(110)
+    for observer in [witness, without_fix, read_only]:
+        check_alert(fleet, operator, observer)
+    check_file_modes(fleet, rotated)
     stopwatch.wait_until(112)
     fleet.record_expectation("datagrams were replayed", fleet.forwarder.replayed_count > 0, True)
 
@@ -109,40 +122,42 @@ def run_combined_faults(fleet: Fleet, unit_count: int) -> None:
     """Faults that meet a change of keys, a partition, or a restart of the whole fleet."""
     devices = fleet.enroll_units(unit_count)
     west, east = devices[: unit_count // 2], devices[unit_count // 2 :]
-    west_crews, east_crews = ([d for d in side if not d.is_drone] for side in [west, east])
+    west_crews, east_crews = (
+        [d for d in side if not d.placement.is_drone] for side in [west, east]
+    )
     operator, cloned, rotated, revoked, wiped = west_crews[:5]
     silent, paused, absent, *_, witness = east_crews
     for device in devices:
         fleet.start_node(device)
     fleet.recorder.write_event("warmup")
     fleet.start_flood([devices[1], witness], SOAK_JUNK_RATE_HZ, duration_s=150)
-    stopwatch = Stopwatch()
+    stopwatch = Stopwatch(read_clock_ms())
 
     # Both holders of one key fall silent, and a whole side restarts, before the partition heals.
     stopwatch.wait_until(10)
     fleet.set_partition(west)
-    clone = start_clone(fleet, cloned, [devices[1], witness])
+    clone = fleet.clone_device(cloned, beside=witness)
+    start_clone(fleet, cloned, clone, [devices[1], witness])
     stopwatch.wait_until(18)
-    for device in [clone, cloned, silent]:
-        fleet.kill_node(device)
+    fleet.kill_nodes(clone, cloned, silent)
     stopwatch.wait_until(32)
     restart_together(fleet, [device for device in east if device.process])
     stopwatch.wait_until(42)
     fleet.set_partition([])
     stopwatch.wait_until(56)
     fleet.start_node(cloned)
-    rotate_key(fleet, rotated, operator)
+    thief = fleet.clone_device(rotated, beside=fleet.devices[-1])
+    rotate_key(fleet, fleet.authority, rotated, thief, operator)
 
     # Three nodes miss the new hop key: one is paused, one is off, and one loses its disk.
     stopwatch.wait_until(68)
     fleet.pause_node(paused)
-    fleet.kill_node(absent)
-    fleet.recorder.write_event("dishonest", device=revoked.name)
-    revoke_unit(fleet, revoked, operator)
+    fleet.kill_nodes(absent)
+    revoke_unit(fleet, fleet.authority, revoked, operator)
     stopwatch.wait_until(93)
     fleet.resume_node(paused)
     fleet.restart_node(absent, "intact")
-    fleet.kill_node(wiped)
+    fleet.kill_nodes(wiped)
     fleet.restart_node(wiped, "empty")
     for device in [paused, absent, wiped]:
         fleet.recorder.write_event("missed_hop_key", device=device.name)
@@ -150,7 +165,7 @@ def run_combined_faults(fleet: Fleet, unit_count: int) -> None:
     fleet.start_node(fleet.enroll_units(1)[0])
 
     stopwatch.wait_until(122)
-    restart_together(fleet, [device for device in fleet.devices if device.process])
+    restart_together(fleet, fleet.list_started_devices())
     stopwatch.wait_until(145)
 
 
@@ -160,7 +175,7 @@ def run_random_faults(fleet: Fleet, unit_count: int, duration_s: float) -> None:
     for device in devices:
         fleet.start_node(device)
     fleet.recorder.write_event("warmup")
-    stopwatch, generator = Stopwatch(), fleet.random
+    stopwatch, generator = Stopwatch(read_clock_ms()), fleet.random
     fleet.start_flood(devices[:2], SOAK_JUNK_RATE_HZ, duration_s)
     stopwatch.wait_until(5)
     for device in devices[1::2]:
@@ -171,7 +186,7 @@ def run_random_faults(fleet: Fleet, unit_count: int, duration_s: float) -> None:
         match generator.choice(["kill", "kill", "pause", "partition", "no_fix"]):
             case "kill":
                 device = fleet.choose_relay(devices[1::2])
-                fleet.kill_node(device)
+                fleet.kill_nodes(device)
                 stopwatch.wait_until(end_s)
                 fleet.restart_node(device, generator.choice(DISKS))
             case "pause":
@@ -192,8 +207,7 @@ def run_random_faults(fleet: Fleet, unit_count: int, duration_s: float) -> None:
 
 
 def restart_together(fleet: Fleet, devices: list[Device]) -> None:
-    for device in devices:
-        fleet.kill_node(device)
+    fleet.kill_nodes(*devices)
     for device in devices:
         fleet.restart_node(device, "intact")
 
@@ -201,69 +215,27 @@ def restart_together(fleet: Fleet, devices: list[Device]) -> None:
 def restart_within_slot(fleet: Fleet, device: Device) -> None:
     """With a fast receiver, the new process knows the time in the killed one's last slot."""
     sleep_until(compute_next_tick_ms(EPOCH_MS) + FAST_EPOCH_MS * 2.5)
-    fleet.kill_node(device)
+    fleet.kill_nodes(device)
     fleet.restart_node(device, "empty")
-
-
-def start_clone(fleet: Fleet, device: Device, witnesses: list[Device]) -> Device:
-    """`witnesses` are one honest neighbour of `device`, and the one that the clone joins."""
-    clone = fleet.clone_device(device, beside=witnesses[1])
-    for holder in [device, clone]:
-        fleet.recorder.write_event("dishonest", device=holder.name)
-    fleet.start_node(clone)
-    names = [witness.name for witness in witnesses]
-    fleet.recorder.write_event("conflict", unit_id=device.unit_id, witnesses=names)
-    return clone
-
-
-def rotate_key(fleet: Fleet, device: Device, operator: Device) -> None:
-    """Moves `device` to new keys, while a second device goes on with the replaced ones."""
-    thief = fleet.clone_device(device, beside=fleet.devices[-1])
-    fleet.recorder.write_event("dishonest", device=thief.name)
-    issue_directory = fleet.issue_records("rotate", device.callsign)
-    fleet.submit_records(issue_directory, operator)
-    shutil.copy(next(issue_directory.glob("*/identity.key")), device.directory)
-    send_signal(device, signal.SIGHUP)
-    fleet.recorder.write_event("rotation", unit_id=device.unit_id, submitted_to=operator.name)
-    fleet.start_node(thief)
-
-
-def revoke_unit(fleet: Fleet, device: Device, operator: Device) -> None:
-    hop_key_ms = read_clock_ms() + HOP_KEY_DELAY_MS + 1000
-    hop_key_time = datetime.fromtimestamp(hop_key_ms / 1000, UTC).isoformat()
-    issue_directory = fleet.issue_records("revoke", device.callsign, "--at", hop_key_time)
-    fleet.submit_records(issue_directory, operator)
-    fleet.recorder.write_event("revocation", unit_id=device.unit_id, submitted_to=operator.name)
 
 
 def check_second_daemon(fleet: Fleet, device: Device) -> None:
     # It has other ports, so that only the state directory's lock can stop it.
-    config = write_config(device, "second.toml", FORWARDER_PORT - 1)
-    result = fleet.run_command("node", "--config", config)
+    config = device.write_config("second.toml", FORWARDER_PORT - 1)
+    result = fleet.authority.run_command("node", "--config", config)
     actual = [result.returncode, "state directory" in result.stderr]
     fleet.record_expectation("a second daemon on one directory", actual, [2, True])
 
 
-def check_proof(fleet: Fleet, device: Device, exporter: Device) -> None:
-    path, url = fleet.directory / f"{device.name}.proof", f"http://{LOOPBACK}:{exporter.port}"
-    result = fleet.run_command("proof", "export", device.callsign, "--output", path, "--api", url)
-    fleet.record_expectation(f"export of {path.name}", result.returncode, 0)
-    if result.returncode != 0:
-        return
-    other_directory = fleet.directory / f"{device.name}-other-authority"
-    fleet.run_command("authority", "init", other_directory).check_returncode()
-    altered = bytearray(path.read_bytes())
-    altered[-1] ^= 1
-    altered_path = path.with_suffix(".altered")
-    altered_path.write_bytes(altered)
-    for description, proof_path, authority_directory, is_valid in [
-        ("as exported", path, fleet.authority_directory, True),
-        ("with one bit inverted", altered_path, fleet.authority_directory, False),
-        ("under another authority", path, other_directory, False),
-    ]:
-        key = fleet.run_command("authority", "public-key", authority_directory).stdout.strip()
-        status = fleet.run_command("proof", "verify", proof_path, "--authority", key).returncode
-        fleet.record_expectation(f"{path.name} verifies {description}", status == 0, is_valid)
+def check_file_modes(fleet: Fleet, device: Device) -> None:
+    """The node of `device` has created its state directory by itself."""
+    file_modes = set()
+    for path in device.state_directory.iterdir():
+        # The node may rename or remove a file at any time.
+        with suppress(FileNotFoundError):
+            file_modes.add(stat.filemode(path.stat().st_mode))
+    actual = [stat.filemode(device.state_directory.stat().st_mode), *sorted(file_modes)]
+    fleet.record_expectation("modes of the state", actual, ["drwx------", "-rw-------"])
 
 
 def fill_disk(device: Device) -> None:

@@ -1,17 +1,26 @@
 """Applies every check to a record, and reports the result."""
 
 import bisect
+import functools
 import itertools
+import multiprocessing
+import os
 from collections import Counter
 from collections.abc import Iterable
+from collections.abc import Set as AbstractSet
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from .findings import Findings
 from .picture_checks import PictureChecker
+from .power_loss import find_power_losses
 from .process_checks import check_processes, compute_minute_mean, group_readings
-from .record import Sample, read_events, read_samples
+from .record import MIN_LAG_MS, Event, Sample, read_events, read_samples
+from .trust_checks import TrustChecker
 from .world import World
 
+UNIT_ID_COUNT = 1 << 16
 CHECK_NAMES = [
     "authenticity",
     "monotonicity",
@@ -26,47 +35,128 @@ CHECK_NAMES = [
     "memory",
     "growth",
 ]
-# A run in which the checker itself was stalled for a larger share of the time is invalid.
-MAX_STALLED_SHARE = 0.05
 RESOURCE_REPORT_INTERVAL_MS = 5 * 60_000
+UNITS_PER_PROCESS = 75
 
 
-def apply_checks(
-    world: World, samples: Iterable[Sample]
-) -> tuple[dict[str, Findings], Counter[int]]:
-    """Returns each check's findings, and how often each age was shown for a connected unit."""
-    findings = {name: Findings() for name in CHECK_NAMES}
-    checker = PictureChecker(world, findings)
-    for sample in samples:
-        checker.check_sample(sample)
-    check_processes(world, findings)
-    return findings, checker.age_counts
+class Outcome(NamedTuple):
+    findings: dict[str, Findings]
+    # How often each age was shown for a connected unit.
+    age_counts: Counter[int]
+    # How often a request took each number of milliseconds.
+    request_time_counts: Counter[int]
 
 
 def print_verdict(directory: Path, informational_checks: list[str]) -> int:
     """Returns the exit status."""
     events = read_events(directory)
     world = World(events)
-    findings, age_counts = apply_checks(world, read_samples(directory))
+    findings, age_counts, request_time_counts = check_record(directory, world)
     for name, result in findings.items():
-        print(f"{name:15} {result.checked:9} checked {result.violations:7} violations")
+        suffix = f" {result.inconclusive:7} inconclusive" if result.inconclusive else ""
+        print(f"{name:15} {result.checked:9} checked {result.violations:7} violations{suffix}")
         for example in result.examples.values():
             print(f"    {example}")
-    if age_counts:
-        p50, p99, maximum = (find_percentile(age_counts, share) for share in [0.5, 0.99, 1])
-        print(f"Ages of connected units in ms: p50 {p50}, p99 {p99}, max {maximum}")
+    print_percentiles("Ages of connected units", age_counts)
+    print_percentiles(f"Times of {request_time_counts.total()} requests", request_time_counts)
     print_resources(world)
-    duration_ms = events[-1]["time_ms"] - events[0]["time_ms"]
-    stalled_ms = sum(end_ms - start_ms for start_ms, end_ms in world.stalls.bounds_ms)
-    print(f"Recorded {duration_ms / 1000:.0f} s. The checker was stalled for {stalled_ms} ms.")
-    if any(findings[name].violations for name in CHECK_NAMES if name not in informational_checks):
+    print_conditions(world, events)
+    binding = [result for name, result in findings.items() if name not in informational_checks]
+    if any(result.violations for result in binding):
         print("FAILED")
         return 1
-    if stalled_ms > duration_ms * MAX_STALLED_SHARE or not findings["delivery"].checked:
-        print("INVALID: too little of the run could be checked")
-        return 2
-    print("PASSED")
-    return 0
+    problems = list_validity_problems(world, events, findings)
+    if any(result.inconclusive for result in binding):
+        problems.append("a check failed after a stall of the checker")
+    print(f"INVALID: {'; '.join(problems)}" if problems else "PASSED")
+    return 2 if problems else 0
+
+
+def check_record(directory: Path, world: World) -> Outcome:
+    unit_count = len(world.holders)
+    process_count = max(1, min(unit_count // UNITS_PER_PROCESS, len(os.sched_getaffinity(0))))
+    # Ids that were never enrolled get a share too, so that a phantom unit is reported.
+    shares = [range(index, UNIT_ID_COUNT, process_count) for index in range(process_count)]
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+        total, *others = pool.map(functools.partial(check_units, directory, world), shares)
+    for outcome in others:
+        total.age_counts.update(outcome.age_counts)
+        for name, findings in outcome.findings.items():
+            total.findings[name].merge(findings)
+    check_processes(world, total.findings)
+    return total
+
+
+def check_units(directory: Path, world: World, unit_ids: range) -> Outcome:
+    return check_samples(world, read_samples(directory, unit_ids), set(unit_ids))
+
+
+def check_samples(world: World, samples: Iterable[Sample], unit_ids: AbstractSet[int]) -> Outcome:
+    findings = {name: Findings() for name in CHECK_NAMES}
+    picture_checker = PictureChecker(world, findings, unit_ids)
+    trust_checker = TrustChecker(world, findings, unit_ids)
+    request_time_counts: Counter[int] = Counter()
+    for sample in samples:
+        picture_checker.check_sample(sample)
+        trust_checker.check_sample(sample)
+        request_time_counts[sample.received_ms - sample.sent_ms] += 1
+    return Outcome(findings, picture_checker.age_counts, request_time_counts)
+
+
+def list_validity_problems(
+    world: World, events: list[Event], findings: dict[str, Findings]
+) -> list[str]:
+    by_kind = world.events_by_kind
+    problems = []
+    # Version 1 has no event for the end.
+    if events[0]["version"] > 1 and not by_kind["end"]:
+        problems.append("the run was interrupted")
+    for incident in by_kind["incident"]:
+        finished = {event["machine_index"] for event in by_kind["machine_finished"]}
+        if unfinished := sorted(set(range(incident["machine_count"])) - finished):
+            problems.append(f"machines {unfinished} did not finish")
+    required = ["delivery"]
+    required += ["marks"] if by_kind["conflict"] else []
+    required += ["withdrawn_keys", "exclusion"] if by_kind["revocation"] else []
+    return problems + [f"{name} checked nothing" for name in required if not findings[name].checked]
+
+
+def print_conditions(world: World, events: list[Event]) -> None:
+    """Prints what the machines and the checker itself added to the scripted faults."""
+    # Partitions may be recorded ahead.
+    end_ms = max(event["time_ms"] for event in events if event["kind"] != "partition")
+    print(f"Recorded {(end_ms - world.start_ms) / 1000:.0f} s.")
+    for machine_index, *times_ms in find_power_losses(events):
+        lost, back = (
+            f"{(each - world.start_ms) / 1000:.1f} s" if each else "never" for each in times_ms
+        )
+        print(f"Machine {machine_index} lost its processes at {lost}. Restart: {back}.")
+    for description, kind in [
+        ("Delays of the checker", "stall"),
+        ("Slow fsync calls", "slow_fsync"),
+    ]:
+        delays = [
+            event for event in world.events_by_kind[kind] if event["time_ms"] > world.start_ms
+        ]
+        if delays:
+            worst = max(delays, key=lambda event: event["time_ms"] - event["start_ms"])
+            print(
+                f"{description}: {len(delays)} over {MIN_LAG_MS} ms, the longest "
+                f"{worst['time_ms'] - worst['start_ms']} ms "
+                f"from {(worst['start_ms'] - world.start_ms) / 1000:.1f} s"
+            )
+    if reports := [e for e in world.events_by_kind["airtime"] if e["time_ms"] > world.start_ms]:
+        utilization = sum(report["utilization"] for report in reports) / len(reports)
+        refused_count = sum(report["refused_count"] for report in reports)
+        print(f"Airtime: {utilization:.0%}. Frames refused by full radio queues: {refused_count}")
+    if lost_count := sum(event["count"] for event in world.events_by_kind["transit_loss"]):
+        print(f"Datagrams lost or reordered inside the checker: {lost_count}")
+
+
+def print_percentiles(description: str, counts: Counter[int]) -> None:
+    if counts:
+        p50, p99, maximum = (find_percentile(counts, share) for share in [0.5, 0.99, 1])
+        print(f"{description} in ms: p50 {p50}, p99 {p99}, max {maximum}")
 
 
 def find_percentile(counts: Counter[int], share: float) -> int:

@@ -5,12 +5,17 @@ import functools
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from .power_loss import list_power_loss_events
 from .record import Event
 from .track import Track
 
 STARTUP_MS = 3000
 HOP_KEY_RECOVERY_MS = 10_000
 WARMUP_MS = 10_000
+# From a revocation until radios change the hop key. The manual asks for 12 s after the submission.
+HOP_KEY_DELAY_MS = 13_000
+# A longer delay of the checker is a stall.
+MAX_LAG_MS = 250
 NEVER_MS = 1 << 62
 
 
@@ -31,7 +36,9 @@ class Intervals:
         return any(first <= start_ms and end_ms < last for first, last in self.bounds_ms)
 
     def overlaps(self, start_ms: int, end_ms: int) -> bool:
-        return any(first <= end_ms and start_ms < last for first, last in self.bounds_ms)
+        return bool(self.bounds_ms) and any(
+            first <= end_ms and start_ms < last for first, last in self.bounds_ms
+        )
 
 
 @dataclass
@@ -48,6 +55,8 @@ class DeviceTruth:
     muted: Intervals = field(default_factory=Intervals)
     # The first STARTUP_MS after a disk has become writable again.
     recovering: Intervals = field(default_factory=Intervals)
+    # From its last kill or pause before a missed hop key, until it must have caught up.
+    lacking_hop_key: Intervals = field(default_factory=Intervals)
     restarts: list[tuple[int, str]] = field(default_factory=list)
 
 
@@ -59,11 +68,13 @@ class World:
         self.partitions: list[tuple[Intervals, frozenset[str]]] = []
         self.stalls = Intervals()
         self.warmup_end_ms = NEVER_MS
-        for event in events:
+        derived_events = list_power_loss_events(events, HOP_KEY_DELAY_MS)
+        for event in sorted(events + derived_events, key=lambda event: event["time_ms"]):
             self.events_by_kind[event["kind"]].append(event)
             self.apply_event(event)
+        self.start_ms = (self.events_by_kind["schedule"] or events)[0]["time_ms"]
         self.has_topology = any(device.track for device in self.devices.values())
-        all_intervals = [self.stalls, *(intervals for intervals, _ in self.partitions)]
+        all_intervals = [intervals for intervals, _ in self.partitions]
         all_intervals += [device.running for device in self.devices.values()]
         self.change_times_ms = sorted(
             {time_ms for each in all_intervals for bounds in each.bounds_ms for time_ms in bounds}
@@ -79,8 +90,6 @@ class World:
         return self.components[key].get(name, frozenset())
 
     def compute_components(self, start_ms: int, end_ms: int) -> dict[str, frozenset[str]]:
-        if self.stalls.overlaps(start_ms, end_ms):
-            return {}
         remaining = {
             name
             for name, device in self.devices.items()
@@ -119,7 +128,11 @@ class World:
             case "down":
                 self.devices[name].running.end_interval(event.get("last_seen_ms") or time_ms)
             case "missed_hop_key":
-                self.devices[name].running.bounds_ms[-1][0] = time_ms + HOP_KEY_RECOVERY_MS
+                device = self.devices[name]
+                *earlier_bounds_ms, last_bounds_ms = device.running.bounds_ms
+                last_bounds_ms[0] = time_ms + HOP_KEY_RECOVERY_MS
+                down_ms = earlier_bounds_ms[-1][1]
+                device.lacking_hop_key.bounds_ms.append([down_ms, last_bounds_ms[0]])
             case "restart":
                 self.devices[name].restarts.append((time_ms, event["disk"]))
             case "mute":
@@ -134,7 +147,7 @@ class World:
                 if event["side"]:
                     self.partitions.append((Intervals(), frozenset(event["side"])))
                     self.partitions[-1][0].begin_interval(time_ms)
-            case "stall":
+            case "stall" if time_ms - event["start_ms"] > MAX_LAG_MS:
                 if self.stalls.overlaps(event["start_ms"], time_ms):
                     last_bounds_ms = self.stalls.bounds_ms[-1]
                     last_bounds_ms[:] = [min(last_bounds_ms[0], event["start_ms"]), time_ms]

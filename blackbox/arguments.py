@@ -1,0 +1,118 @@
+"""Parses and validates the command line."""
+
+import argparse
+import os
+from pathlib import Path
+
+from .client import LOOPBACK
+from .forwarder import FIRST_NODE_PORT
+from .incident.air import BITRATE_BPS
+from .incident.plan import FULL_UNIT_COUNT, MAX_UNIT_COUNT, MIN_DURATION_S, MIN_UNITS_PER_MACHINE
+from .schedules import MIN_UNIT_COUNT
+from .transit import Address
+from .verdict import CHECK_NAMES
+
+DEFAULT_PORT = 7000
+# A machine's forwarders use the ports from its own upwards, and its nodes those from 10,000.
+MAX_PORT = FIRST_NODE_PORT - 100
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = create_parser()
+    arguments = parser.parse_args()
+    if "unit_count" in arguments:
+        minimum = max(
+            MIN_UNIT_COUNT, MIN_UNITS_PER_MACHINE * len(getattr(arguments, "machines", []))
+        )
+        if not minimum <= arguments.unit_count <= MAX_UNIT_COUNT:
+            parser.error(
+                f"--unit-count is {arguments.unit_count}; expected {minimum} to {MAX_UNIT_COUNT}"
+            )
+        if not 0 <= arguments.loss <= 1:
+            parser.error(f"--loss is {arguments.loss}; expected 0 to 1")
+    if arguments.command == "incident":
+        for option, value, minimum in [
+            ("--duration-s", arguments.duration_s, MIN_DURATION_S),
+            ("--capacity-bps", arguments.capacity_bps, 1),
+            ("--frame-overhead-bytes", arguments.frame_overhead_bytes, 0),
+        ]:
+            if value < minimum:
+                parser.error(f"{option} is {value}; expected {minimum} or more")
+    if "binary" in arguments and not os.access(arguments.binary, os.X_OK):
+        parser.error(f"--binary is {arguments.binary}, which is not an executable file")
+    if arguments.command not in ["join", "check", "mutate"] and arguments.directory.exists():
+        parser.error(f"directory {arguments.directory} exists; expected a new one")
+    return arguments
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="python3 -m blackbox",
+        description="Exit status: 0 if every check held, 1 if one did not, 2 for an invalid run.",
+    )
+    commands = parser.add_subparsers(dest="command", required=True)
+    faults = commands.add_parser("faults", help="apply every fault once to a small fleet")
+    combined = commands.add_parser("combined", help="apply faults together to a small fleet")
+    soak = commands.add_parser("soak", help="apply random faults to a small fleet")
+    incident = commands.add_parser("incident", help="apply faults to a full-size fleet")
+    join = commands.add_parser("join", help="run one further machine's part of `incident`")
+    attach = commands.add_parser("attach", help="poll the nodes of a `firemesh run`")
+    check = commands.add_parser("check", help="check an existing record")
+    mutate = commands.add_parser("mutate", help="show that each check fails on an altered record")
+    attach.add_argument("run_directory", type=Path, help="the --output of `firemesh run`")
+    attach.add_argument("--observer-count", type=int, default=12)
+    soak.add_argument("--duration-s", type=int, default=3600)
+    incident.add_argument("--duration-s", type=int, default=MIN_DURATION_S)
+    incident.add_argument(
+        "--machines",
+        type=lambda text: [parse_address(each) for each in text.split(",")],
+        default=[(LOOPBACK, DEFAULT_PORT)],
+        metavar="HOST[:PORT],...",
+        help="every machine in order of --machine-index, this one first",
+    )
+    incident.add_argument(
+        "--capacity-bps", type=int, default=BITRATE_BPS, help="for the whole mesh"
+    )
+    incident.add_argument("--frame-overhead-bytes", type=int, default=16)
+    incident.add_argument(
+        "--fading", action="store_true", help="draw --loss for each receiver, not for each frame"
+    )
+    join.add_argument("address", type=parse_address, help="the first machine's HOST[:PORT]")
+    join.add_argument("--machine-index", type=int, required=True)
+    for command in [incident, join]:
+        command.add_argument(
+            "--state-directory",
+            type=parse_path,
+            required=command is join,
+            help="holds the nodes' disks; give the same one after a power loss",
+        )
+    for command in [faults, combined, soak, incident]:
+        unit_count = FULL_UNIT_COUNT if command is incident else MIN_UNIT_COUNT
+        command.add_argument("--unit-count", type=int, default=unit_count)
+        command.add_argument("--loss", type=float, default=0.4, help="on each link")
+        command.add_argument("--seed", type=int, default=1)
+    for command in [faults, combined, soak, incident, join]:
+        command.add_argument("--binary", type=parse_path, default="target/release/firemesh")
+    for command in [faults, combined, soak, incident, attach, check]:
+        command.add_argument(
+            "--informational",
+            action="append",
+            default=[],
+            choices=CHECK_NAMES,
+            help="report this check, but leave the exit status alone",
+        )
+    for command in [faults, combined, soak, incident, attach, check, mutate]:
+        command.add_argument("directory", type=parse_path, help="the record's directory")
+    return parser
+
+
+def parse_path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def parse_address(text: str) -> Address:
+    host, _, port = text.partition(":")
+    port = port or str(DEFAULT_PORT)
+    if not host or not port.isdecimal() or not 0 < int(port) <= MAX_PORT:
+        raise argparse.ArgumentTypeError(f"{text!r} is not HOST or HOST:PORT up to {MAX_PORT}")
+    return host, int(port)

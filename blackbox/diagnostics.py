@@ -1,0 +1,35 @@
+"""Records what can explain a missed deadline. No check reads any of it."""
+
+import os
+import time
+from pathlib import Path
+
+from .client import NodeHandle, fetch_mesh_status
+from .clock import EPOCH_MS, compute_next_tick_ms, read_clock_ms, sleep_until
+from .record import MIN_LAG_MS, Recorder
+
+PROBE_INTERVAL_S = 0.1
+STATUS_FIELDS = ["signing", "is_relay", "primary_relay", "heard_relay_count", "is_congested"]
+
+
+def probe_fsync_forever(recorder: Recorder, directory: Path) -> None:
+    """Overwrites and syncs one block, as a node does with its counter."""
+    descriptor = os.open(directory / "fsync-probe", os.O_WRONLY | os.O_CREAT, 0o600)
+    while True:
+        start_ms = read_clock_ms()
+        os.pwrite(descriptor, bytes(4096), 0)
+        os.fdatasync(descriptor)
+        if read_clock_ms() - start_ms > MIN_LAG_MS:
+            recorder.write_event("slow_fsync", start_ms=start_ms)
+        time.sleep(PROBE_INTERVAL_S)
+
+
+def record_status_changes_forever(recorder: Recorder, handle: NodeHandle) -> None:
+    previous: dict[str, object] = {}
+    while True:
+        sleep_until(compute_next_tick_ms(EPOCH_MS, EPOCH_MS // 4))
+        if mesh := fetch_mesh_status(handle.port):
+            status = {field: mesh[field] for field in STATUS_FIELDS}
+            if status != previous:
+                recorder.write_event("status", device=handle.name, **status)
+            previous = status

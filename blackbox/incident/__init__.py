@@ -1,0 +1,1 @@
+"""A full-size fleet around a fire, on one machine or on several."""
