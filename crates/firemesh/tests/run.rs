@@ -170,7 +170,7 @@ fn interrupt_makes_the_run_invalid_and_a_second_run_is_refused_meanwhile() {
     let run_output = run.expect_exit_status(2);
     let check_output = Program::start(directory.path(), "check out").expect_exit_status(2);
     for output in [run_output, check_output] {
-        assert!(output.contains("the run was interrupted at"), "{output}");
+        assert!(output.contains("the run was interrupted"), "{output}");
         assert!(!output.contains("PASSED"), "{output}");
     }
     assert_eq!(read_report(&directory)["passed"], false);

@@ -1,6 +1,6 @@
 //! The ground truth: what the harness did and measured.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context;
@@ -178,11 +178,14 @@ impl From<&HopKey> for HopKeyDigest {
 impl TruthWriter {
     /// Creates the part named `part`, which must be unique in the run, such as a machine's name.
     pub fn create(output_directory: &Path, part: &str) -> io::Result<Self> {
-        let path = get_record_directory(output_directory).join(format!("truth-{part}.bin"));
         Ok(Self {
-            file: ChunkWriter::create(path)?,
+            file: ChunkWriter::create(Self::get_path(output_directory, part))?,
             buffer: Vec::new(),
         })
+    }
+
+    pub fn get_path(output_directory: &Path, part: &str) -> PathBuf {
+        get_record_directory(output_directory).join(format!("truth-{part}.bin"))
     }
 
     pub fn push(&mut self, time: HarnessMicros, event: &TruthEvent) -> io::Result<()> {

@@ -117,13 +117,6 @@ impl Arbiter<'_> {
                 self.print_progress(elapsed);
             }
         }
-        if elapsed < end {
-            self.record_failure(format!(
-                "the run was interrupted at {:.1} s of {} s",
-                elapsed.as_secs_f64(),
-                end.as_secs_f64()
-            ))?;
-        }
         Ok(elapsed)
     }
 

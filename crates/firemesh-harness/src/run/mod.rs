@@ -7,6 +7,7 @@
 mod arbiter;
 mod clock;
 mod hub;
+mod interruption;
 mod machines;
 mod messages;
 mod node_list;
@@ -27,6 +28,7 @@ use firemesh_check::record::{Mode, create_record_directory};
 use self::arbiter::Arbiter;
 use self::clock::MachineClock;
 use self::hub::{Hub, NodeDirectories, lock_directory};
+use self::interruption::InterruptionMarker;
 use self::machines::Machines;
 use self::messages::HubSetup;
 pub use self::node_list::NodeEntry;
@@ -105,6 +107,7 @@ pub fn run_scenario(
     };
 
     let clock = MachineClock::from_wall_clock();
+    let interruption = InterruptionMarker::create(output_directory, clock.read_time())?;
     let (router, reports) = ReportRouter::start(output_directory, node_count)?;
     let router = Arc::new(router);
     let joining_peers = listener.map(|listener| {
@@ -166,10 +169,11 @@ pub fn run_scenario(
     let elapsed = run_urgently(|| arbiter.run_scenario())?;
     let is_interrupted = elapsed < arbiter.director.get_end_time();
     arbiter.finish(|| drop(router))?;
-    // Last, so that no record has the shorter duration without the interruption.
     if is_interrupted {
         header.duration_s = elapsed.as_secs_f64();
         header.write(output_directory)?;
+    } else {
+        interruption.remove()?;
     }
     Ok(())
 }
