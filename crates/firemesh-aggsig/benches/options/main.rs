@@ -1,5 +1,6 @@
 //! Times blst's primitives and every candidate method for the weighted key sum of one slot.
 //! Each candidate's result is compared with plain scalar multiplication.
+//! The argument `designs` selects the candidates of `designs.rs` instead.
 
 #![allow(unsafe_code)]
 
@@ -9,6 +10,7 @@ mod common;
 #[allow(dead_code)]
 #[path = "../../src/curve.rs"]
 mod curve;
+mod designs;
 #[allow(dead_code, unused_imports)]
 #[path = "../../src/table.rs"]
 mod table;
@@ -29,6 +31,11 @@ use table::PowerTable;
 
 fn main() {
     let workload: &'static Workload = Box::leak(Box::new(Workload::new()));
+    if std::env::args().any(|argument| argument == "designs") {
+        add_powers::<6>(workload, None);
+        designs::add_designs(workload);
+        return workload.report_candidates();
+    }
     report_primitives(workload);
     add_pippenger(workload);
     for window_bits in [6, 7, 8] {
@@ -70,6 +77,7 @@ type ClaimRange = (usize, Range<usize>);
 
 struct Workload {
     keys: Vec<[G2Affine; 2]>,
+    secrets: Vec<[[u8; 32]; 2]>,
     messages: Vec<Message>,
     weights: Vec<[u8; 8]>,
     claims: Vec<ClaimRange>,
@@ -87,7 +95,7 @@ impl Workload {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let generator = G2Affine::get_generator().to_jacobian();
         let (mut keys, mut messages, mut weights, mut claims) = (vec![], vec![], vec![], vec![]);
-        let mut expected = G2::default();
+        let (mut expected, mut all_secrets) = (G2::default(), Vec::new());
         for (claim_index, size) in CLAIM_SIZES.into_iter().enumerate() {
             claims.push((claim_index, keys.len()..keys.len() + size));
             let weight: [u8; 8] = rng.random();
@@ -99,11 +107,13 @@ impl Workload {
                     (x + y * &Scalar::from_le_bytes(&message)) * &Scalar::from_le_bytes(&weight);
                 keys.push([x.to_affine(), y.to_affine()]);
                 messages.push(message);
+                all_secrets.push(secrets);
             }
             weights.push(weight);
         }
         Self {
             keys,
+            secrets: all_secrets,
             messages,
             weights,
             claims,
