@@ -1,5 +1,6 @@
 //! The firemesh command line.
 
+mod allocator;
 mod authority;
 mod check;
 mod inspect;
@@ -14,11 +15,6 @@ mod sweep;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-/// Its transparent huge pages are off, because they add 4 MiB or more to a node's resident memory.
-/// `MIMALLOC_ALLOW_THP=1` turns them on, which suits a long `sim` (journal/simulator-cpu.md).
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exit status for bad input or a broken harness. Status 1 means that a check failed.
 const EXIT_BAD_INPUT: u8 = 2;
@@ -65,6 +61,9 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    if matches!(command, Command::Sim(_) | Command::Sweep(_)) {
+        allocator::enable_mimalloc();
+    }
     match command {
         Command::Demo(arguments) => run::run_demo(arguments),
         Command::Node(arguments) => node::run_node(arguments),

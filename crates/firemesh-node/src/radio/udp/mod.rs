@@ -259,6 +259,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_read_that_finds_datagrams_defers_the_next_and_foreign_ones_are_counted() {
+        let mut radio = UdpRadio::open(&UdpConfig {
+            destinations: vec![SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)],
+            listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
+            ..UdpConfig::default()
+        })
+        .unwrap();
+        radio.load_hop_key(HopKey([1; 32]));
+        let echo = radio.cipher.encrypt(b"own", FrameType::Uplink).unwrap();
+        let (peer, address) = (
+            UdpSocket::bind("127.0.0.1:0").unwrap(),
+            radio.socket.local_addr().unwrap(),
+        );
+        for datagram in [&echo[..], b"junk", b""] {
+            peer.send_to(datagram, address).unwrap();
+        }
+        let start = read_monotonic_clock();
+        radio.receive(&mut |event| panic!("{event:?}")).unwrap();
+        assert_eq!(radio.get_undecryptable_count(), 2);
+        assert!(radio.get_next_receive_time() >= start + RECEIVE_INTERVAL);
+        radio.receive(&mut |event| panic!("{event:?}")).unwrap();
+        assert!(radio.get_next_receive_time() <= read_monotonic_clock());
+    }
+
+    #[test]
     fn frames_are_paced_to_the_bit_rate_and_each_is_counted_once() {
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
         let mut radio = UdpRadio::open(&UdpConfig {
