@@ -29,8 +29,8 @@ pub enum ProtocolKind {
     Aggregate,
     /// Signs every fix whatever the fleet's size. See `journal/fixes-per-signature.md`.
     AggregateEveryFix,
-    /// Half-aggregated Ed25519 in place of the pairing aggregate. It needs less CPU and no pairing,
-    /// but carries under half the fleet, so use it only for small ones. See `journal/half-aggregate.md`.
+    /// Half-aggregated Ed25519 in place of the pairing aggregate. It saves about 30% of the CPU,
+    /// but carries 250 units, not 900, so it suits only small fleets. See `journal/half-aggregate.md`.
     HalfAggregate,
     /// The baseline. See `journal/baseline.md`.
     DigestPull,
