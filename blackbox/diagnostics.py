@@ -24,6 +24,24 @@ def probe_fsync_forever(recorder: Recorder, directory: Path) -> None:
         time.sleep(PROBE_INTERVAL_S)
 
 
+def record_processor_load_forever(recorder: Recorder, machine_index: int) -> None:
+    """Records the share of each second in which the machine's processors were not idle."""
+    total, idle = read_processor_ticks()
+    while True:
+        time.sleep(1)
+        previous_total, previous_idle = total, idle
+        total, idle = read_processor_ticks()
+        busy_share = 1 - (idle - previous_idle) / max(1, total - previous_total)
+        recorder.write_event("load", machine_index=machine_index, busy_share=round(busy_share, 3))
+
+
+def read_processor_ticks() -> tuple[int, int]:
+    """Returns all ticks since the boot, and the idle ones."""
+    # User, nice, system, idle, iowait, irq, softirq and steal.
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    return sum(ticks), ticks[3] + ticks[4]
+
+
 def record_status_changes_forever(recorder: Recorder, handle: NodeHandle) -> None:
     previous: dict[str, object] = {}
     while True:

@@ -6,7 +6,7 @@ from pathlib import Path
 from .authority import Authority
 from .client import NodeHandle, poll_picture_forever, record_resources_forever
 from .clock import EPOCH_MS, FAST_EPOCH_MS
-from .diagnostics import record_status_changes_forever
+from .diagnostics import record_processor_load_forever, record_status_changes_forever
 from .flooder import send_junk
 from .forwarder import FIRST_NODE_PORT, Forwarder
 from .host import Device, Host, Placement
@@ -27,6 +27,7 @@ class Fleet(Host):
         self.forwarder = Forwarder(recorder, loss, seed, FORWARDER_PORT)
         self.handles: list[NodeHandle] = []
         self.unit_count = 0
+        start_thread(record_processor_load_forever, recorder, 0)
         start_thread(self.forwarder.forward_forever)
         start_thread(record_resources_forever, recorder, self.handles)
 

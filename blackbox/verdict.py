@@ -5,11 +5,12 @@ import functools
 import itertools
 import multiprocessing
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from collections.abc import Set as AbstractSet
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from statistics import mean
 from typing import NamedTuple
 
 from .findings import Findings
@@ -37,6 +38,7 @@ CHECK_NAMES = [
 ]
 RESOURCE_REPORT_INTERVAL_MS = 5 * 60_000
 UNITS_PER_PROCESS = 75
+SATURATED_SHARE = 0.95
 
 
 class Outcome(NamedTuple):
@@ -146,9 +148,18 @@ def print_conditions(world: World, events: list[Event]) -> None:
                 f"from {(worst['start_ms'] - world.start_ms) / 1000:.1f} s"
             )
     if reports := [e for e in world.events_by_kind["airtime"] if e["time_ms"] > world.start_ms]:
-        utilization = sum(report["utilization"] for report in reports) / len(reports)
+        utilization = mean(report["utilization"] for report in reports)
         refused_count = sum(report["refused_count"] for report in reports)
         print(f"Airtime: {utilization:.0%}. Frames refused by full radio queues: {refused_count}")
+    loads = defaultdict(list)
+    for event in world.events_by_kind["load"]:
+        if event["time_ms"] > world.start_ms:
+            loads[event["machine_index"]].append(event["busy_share"])
+    for machine_index, shares in sorted(loads.items()):
+        print(
+            f"Processors of machine {machine_index}: {mean(shares):.0%} busy, and over "
+            f"{SATURATED_SHARE:.0%} for {sum(share > SATURATED_SHARE for share in shares)} s"
+        )
     if lost_count := sum(event["count"] for event in world.events_by_kind["transit_loss"]):
         print(f"Datagrams lost or reordered inside the checker: {lost_count}")
 

@@ -131,7 +131,7 @@ class World:
                 device = self.devices[name]
                 *earlier_bounds_ms, last_bounds_ms = device.running.bounds_ms
                 last_bounds_ms[0] = time_ms + HOP_KEY_RECOVERY_MS
-                down_ms = earlier_bounds_ms[-1][1]
+                down_ms = earlier_bounds_ms[-1][1] if earlier_bounds_ms else 0
                 device.lacking_hop_key.bounds_ms.append([down_ms, last_bounds_ms[0]])
             case "restart":
                 self.devices[name].restarts.append((time_ms, event["disk"]))

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from ..client import NodeHandle, fetch_mesh_status, poll_picture_forever, record_resources_forever
 from ..clock import EPOCH_MS, Stopwatch, read_clock_ms, set_clock_offset, sleep_until
+from ..diagnostics import record_processor_load_forever
 from ..forwarder import Forwarder
 from ..host import Device, Host, Placement
 from ..record import FileOpener, Recorder
@@ -81,6 +82,7 @@ class Machine:
             identity = setup.identities[placement.unit_id]
             port = context.get_forwarder_port(placement)
             self.host.install_device(placement, identity, setup.roster, port, radio_config)
+        start_thread(record_processor_load_forever, self.recorder, context.machine_index)
         start_thread(self.send_heartbeats)
 
     def start(self, flooded_ports: list[int]) -> None:
@@ -105,8 +107,8 @@ class Machine:
         self.recorder.write_event("warmup")
 
     def restart_nodes(self, devices: list[Device]) -> None:
-        """Real units boot on their own processors, so no more boot at once than there are."""
-        batch_size = len(os.sched_getaffinity(0))
+        """Real units boot on their own processors, so only one boots for every two of ours."""
+        batch_size = max(1, len(os.sched_getaffinity(0)) // 2)
         for index in range(0, len(devices), batch_size):
             for device in devices[index : index + batch_size]:
                 self.host.restart_node(device, "power_loss")
