@@ -176,7 +176,8 @@ function startNode(index, unitId, extraConfig = "") {
   const config = [
     "position.nmea_file.path = 'fixes.nmea'",
     `radio.udp = { listen = '${RADIO_ADDRESSES[index]}', destinations = ${JSON.stringify(peers)} }`,
-    "api.listen = '127.0.0.1:0'",
+    // On 127.0.0.1, a node of another run could take the port of a killed one.
+    `api.listen = '${RADIO_ADDRESSES[index].split(":")[0]}:0'`,
     extraConfig,
   ];
   writeFileSync(`${nodeDirectory}/node.toml`, config.join("\n"));
