@@ -156,9 +156,39 @@ when all claims are invalid, and this needs `n`. For 12 claims of 375 members, a
 and all invalid took 14.2, 17.8 and 27.8 ms in one run at the slower level. For 35 single-member
 claims they took 8.0, 15.3 and 51.1 ms.
 
+## A second search, which kept nothing
+
+`cargo bench -p firemesh-aggsig --bench options -- designs` times the weighted key sum of one slot. These are
+the minima of three runs, in ms. "All powers" is a table without omissions and with 5-bit windows.
+
+| Candidate | Minima | Gain alone | Why it is not used |
+| --- | --- | --- | --- |
+| The crate's method | 7.73, 7.52, 7.63 | | |
+| All powers in one block of 4 KiB pages | 7.61, 7.49, 7.42 | | |
+| The same on 2 MiB pages | 7.57, 7.48, 7.41 | under 1% | No gain |
+| All powers, X summed each time | 7.74, 7.60, 7.36 | | |
+| The same with the sum of X cached | 7.21, 7.16, 7.04 | 4 to 7% | That needs every claim to repeat its members exactly. |
+| One unweighted sum per call, 3 calls | 5.98, 5.88, 5.82 | 22% | Colluders' errors cancel, so no single bundle would be evidence. |
+| The same in 1 call | 5.33, 5.04, 5.12 | 32% | The same |
+| G2 sums from the relay, checked in G1 | 4.51, 4.47, 4.39 | 42% | The airtime below, G1 keys in certificates, and a new security argument |
+
+Building blst with `force-adx` and `-march=native` gave minima of 8.43, 7.96 and 8.00 ms, against 8.05, 7.77
+and 7.86 for the portable build in alternation. It already selects the ADX code at run time.
+
+Other variants ran side by side in one `run` of `incident-600`, 120 nodes each, on an overloaded machine.
+The median verifier thread took 20.9 ms/s unchanged, 21.1 with prefetched points and preallocated buckets,
+and 20.8 with huge pages. Copying points is 6% of that thread, so prefetching had been expected to help.
+
+In a run that kept its promises, the median node took 31.8 ms/s: 22.6 for verification and 8.9 for the protocol
+thread. A third of the latter is the kernel, for 100 wake-ups a second, and fewer wake-ups
+[cost more than they save](batch-interval.md). Even the last row would leave a node above 20 ms/s.
+
+`estimate_verify_micros` was compared with the thread CPU time of every job over 10 s of another overloaded
+run. It gave 14.9 ms/s for a measured 13.7, and 20.3 for 18.6 at relays, so it was left as it is.
+
 ## Not built
 
-None of these was measured.
+Apart from the second, none of these was measured.
 
 - Batch-affine additions across all buckets of a call would remove most of the gap to the floor, and
   the processor's AVX-512 IFMA could lower the floor itself. Both need curve or field arithmetic

@@ -1,0 +1,40 @@
+# What junk costs a node on a UDP radio
+
+## Problem
+
+A node that hears 20,000 junk frames a second may spend 5% of a core on them. The stand-in hands a node
+its frames in batches every 5 ms, so it hid what an IP radio does: one wake-up for each datagram.
+`cargo bench -p firemesh --bench junk` sends the `flood` rogue's frames, evenly spaced, to two real
+processes with a roster of 600. They cost 20 to 28% of a core. Datagrams that no key decrypted were not
+counted at all.
+
+## Options
+
+Each row adds to the one before, and is one 5 s sample on a shared EPYC virtual machine whose other load
+varied. The values are the extra share of a core, in percent, for a relay / a follower.
+
+| Change | No hop key | Random | Spoofed | Unknown | Signed | Mixed |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 25.0 / 21.9 | 23.3 / 21.2 | 25.6 / 22.5 | 23.4 / 20.3 | 27.7 / 21.6 | 26.9 / 23.0 |
+| At most one wake-up in 4 ms | 8.9 / 9.2 | 6.4 / 6.5 | 8.7 / 8.9 | 7.8 / 7.7 | 10.2 / 7.6 | 10.1 / 9.0 |
+| ChaCha20-Poly1305 from `ring` | 3.8 / 4.0 | 3.5 / 3.6 | 5.2 / 5.3 | 4.4 / 4.4 | 6.9 / 4.2 | 7.3 / 5.7 |
+| 8 ms in a flood, no allocation, `recv` without libc | 3.5 / 3.4 | 3.0 / 2.9 | 4.8 / 4.4 | 3.9 / 3.7 | 6.2 / 3.7 | 6.9 / 5.1 |
+| Preallocated lists, system allocator (kept) | 3.5 / 3.5 | 3.2 / 2.9 | 4.9 / 4.5 | 4.0 / 3.8 | 5.8 / 3.6 | 6.5 / 5.0 |
+| `recvmmsg`, and repeated pulls refused before decoding | | 3.0 / 2.9 | | | 5.5 / 3.5 | 6.5 / 5.0 |
+
+- The first datagram after a silence is read at once, and the socket is read before every timer fires, so
+  a timeout never overlooks a waiting frame. The stand-in's 5 ms batches already impose a like delay.
+- The `chacha20poly1305` crate spent about 45% of the node's time on these short messages. The format is
+  unchanged, and a test decrypts a datagram with that crate.
+- `recvmmsg` was expected to save half a percent. It saved nothing measurable, and was not kept: the
+  kernel's time goes to the queue's lock and to copying, not to entering the system call.
+
+## What remains
+
+**The limit is missed for a relay under signed and mixed junk**, and a follower under mixed junk is at it.
+The benchmark exits with an error for those cases. Any datagram costs 1.5 µs, which is 3% of a core:
+most of it in the kernel, and about a quarter in the cipher. Admission's budgets allow 160 failed Ed25519
+checks a second, about 1.3% of a core, and halving them is the next lever. The rest of the profile is flat.
+
+On loopback the sender pays for the network stack's receive path. With a real interface that cost falls on
+the node's machine, outside its process, and is not in these figures.
