@@ -20,7 +20,8 @@ timed apart.
 
 **One Ed25519 cache per thread (kept, in place of the first).** Under a flood, Ed25519 was still 28% of the
 profile: junk records were not cached, and spoofed announces evicted the four results. With every check of
-a frame or record cached, 50 s of `flood-600` on four threads went from 254 to 209 CPU seconds.
+a frame or record cached, 50 s of `flood-600` on four threads went from 254 to 209 CPU seconds. The
+two runs were not simultaneous, and the second had no huge pages.
 
 ## Memory latency
 
