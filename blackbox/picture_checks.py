@@ -133,7 +133,10 @@ class PictureChecker(SampleChecker):
                 continue
             is_met = entry is not None and entry.fix_time >= due_fix_ms
             self.require("delivery", is_met, sample, entry or origin.unit_id, "is late", elapsed_ms)
-            if entry is not None and entry.age_ms is not None and name != sample.observer:
+            is_counted = name != sample.observer and not origin.muted.overlaps(
+                due_fix_ms, sample.sent_ms
+            )
+            if is_counted and entry is not None and entry.age_ms is not None:
                 self.age_counts[entry.age_ms] += 1
 
     def check_silent_units(self, sample: Sample, entries: dict[int, Entry]) -> None:

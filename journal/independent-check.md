@@ -33,8 +33,8 @@ one gpsd.
 
 ## Faults of the checker itself
 
-Each was corrected after it had failed a run. No second reviewer has checked the corrections. `mutate`
-still reports all 21 faults, and the records of faults 1 to 3 still fail.
+Each was corrected after it had failed a run. `mutate` then still reported all 21 faults, and the records of
+faults 1 to 3 still failed. The next section reviews the corrections.
 
 - It ignored `units_without_position`, where a restarted node lists a revoked unit. It now requires the mark there.
 - It required that a revoked device read nothing at all. The manual exempts a unit that missed the new hop
@@ -46,9 +46,74 @@ One allowance was too loose: 256 KiB of growth is more than 15 nodes write in 10
 could not have failed. It is now 16 KiB. And `mutate` found that `silent_units` checked nothing in a run in
 which the silent unit was the first to show its own last update. It now counts every connected holder.
 
+## Review of the corrections
+
+This review is model-made, by a model that wrote neither the product nor the first checker. It compared each
+corrected rule with the promises and the manual.
+
+| Correction | Verdict | Change |
+| --- | --- | --- |
+| Marks in `units_without_position` | Too loose. Only the id was recorded, so `untrusted` passed for `revoked`, a marked successor key passed, and a mark could be missing for 13 s after a restart on an intact disk. | Trust and key epoch are recorded, and all three fail. |
+| Units that missed the hop key are exempt from `exclusion` | The 10 s are right. But the exemption had no start, and every unit had 10 s beyond the key's activation, which is how long the old key is heard and not how long it is used. | The exemption starts when the unit goes down. Other units get no allowance. |
+| Half-open intervals (0f2ec1e) | As strict. It gives up the millisecond of a kill, and agrees with the cache. The window around it was too loose: it ran to the response instead of the deadline, and a fix lost after an update excused that update. | The window is exactly the 3 s, and only a fix missing at the update's own time excuses it. |
+| Disk growth allowance of 16 KiB | As strict. No promise gives a figure. | The mutation now grows by 20 KiB a minute, the rate at which history fills, instead of 100. |
+| `silent_units` counts every holder | Right, but it left out a rotated unit, because a thief also holds that id. | It follows the key. |
+
+Rules that no correction had touched were also looser than the promises:
+
+- A stall of the checker excused every deadline that overlapped it, up to 5% of the time. One stall of 250 ms every 5 s
+  would have passed without any 10 s rule being applied. Now a stall excuses nothing, and a miss after one makes the run invalid.
+- A mark could take 13 s to return after an old or empty disk. The promise is 10 s.
+- A restarted node that was allowed to go back could show any older update, not only the newest that its peers hold.
+- Nothing required that a node which had shown a revocation or a rotation kept to it.
+
+The list of promises lacked the `no_fix` condition, the burned-ground alert and the modes of the state files. These are
+now checked, and the manual's page lists what is still not. `mutate` reports all 27 faults, on the record of `faults` and on one of
+three machines.
+
+One of the new rules was itself corrected after it had failed a run, and **no second reviewer has checked that**. It read a unit
+that was in neither list as trusted. For some milliseconds after a start, the API lists no unit at all. Such a
+response is now skipped by that rule, and only while the node does not yet count as running.
+
+## 600 units
+
+`attach` already polled 600 nodes, but knows no tracks and no topology. So `incident` runs standalone daemons.
+
+| Option | Outcome |
+| --- | --- |
+| Poll all 600 nodes on every deadline | Not built. Each response is parsed and stored, and 110 a second already take about a core. |
+| Six forwarders and no airtime limit, as in the small fleet | Wrong guess: I expected the mesh to stay near 2.5 Mbit/s by itself. The forwarders delivered 220,000 datagrams a second on 3.8 cores and fell 33 s behind. |
+| One air process, forwarders divided by receiver, batches of 5 ms, `SCHED_FIFO` | Kept. In a whole run the checker took 3.3 cores and was never 50 ms late. These changes were not measured one by one. |
+| Boot in batches, with the channel off until time 0 or on throughout | The mesh collapsed both times, with 298 relays in the second. That air had a fault which left it 10% idle under backlog. Nodes now boot together. |
+| The UDP radio's default configuration | It counts 71 bytes for each frame, and so chose 4 fixes per signature. Nodes are now told the air's real cost, and choose 2. |
+| Radio queues of 1,000 or 32 frames at 2.5 Mbit/s | Both collapse at the start, with 42 and 103 relays and over 99% late. 1,000 is kept, because a UDP radio cannot see its queue. |
+| 10 Mbit/s for the whole mesh | The start peaks at 3.7 Mbit/s, then 8 relays use 1.4 Mbit/s with no late update. |
+| A record on each machine, merged afterwards | Not built. A power cut would take it too. Parts are streamed to the first machine. |
+| Faults on every machine | Not built. A restarted machine would have to catch up with the schedule. Units are dealt in turn, so the first machine's are a fair sample. |
+
+These runs found the following in the product. The causes are from reading the code, and are untested.
+
+| Finding | Likely cause |
+| --- | --- |
+| On a shared 2.5 Mbit/s, 600 UDP radios collapse at the start and none reports congestion. | The radio counts a frame as sent once it is paced at the whole bit rate, so a relay never sees a backlog. |
+| A clone replaced its owner in every picture for 20 s, as `suspect`, and was marked after 22 s. | An origin takes any bundle with its slot as confirmation, so the owner kept sending implicit uplinks, which resolve against the clone's chain. |
+| Updates were late for 15 s after a partition of 20 s had healed. | Not found. |
+| In a run in which 80% were late, one node understated every age by 246 ms, and three passed 64 MiB. | An epoch is timed when the protocol thread handles it. That run did not record processor load, so the checker now does. |
+
+## The soak
+
+A soak of 61 minutes, with 102 restarts and 53 pauses, missed none of 2,963,199 deadlines. Three more of 18 minutes with other
+seeds missed none of 2,665,405. The first also logged every datagram and each node's status and run-queue delay. Its checker
+stalled for up to 508 ms and its slowest `fsync` took 374 ms, and neither made an update take 2 s.
+
+Seven episodes took over 2 s. Five were within 3 s of a kill, a pause or a partition. The other two came 5 and 7 s after a
+node was paused or came back, like the unexplained miss below. In both, the status log shows the westmost unit following relay 7, **which is out
+of its range**. It can have heard that relay only through the forwarder's replays. In the first, it stayed for 2 s. A fresh replayed announce
+therefore costs an origin one confirmation timeout, and two in a row could pass the deadline. That fits the earlier miss, but does not prove its cause.
+
 ## Runs that missed
 
-- The soak had one episode in which an update took 3.5 to 3.75 s. It began 5 s after another node's restart, and
+- The first soak had one episode in which an update took 3.5 to 3.75 s. It began 5 s after another node's restart, and
   its cause was not found.
 - `rogues-600` at 691d10f, with a load average of 63 beforehand, collapsed before any rogue began: 92% of the
   sampled deadlines were missed, and the product's checker also found marks late. No wrong position was shown.
