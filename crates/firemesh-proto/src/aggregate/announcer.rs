@@ -7,8 +7,9 @@ use firemesh_types::{FrameType, Monotonic, UnitId};
 use super::context::{Context, Pacer, ms};
 use super::nomination::choose_nominees;
 use super::peers::Peers;
-use super::puller::{is_repairing, is_withheld};
+use super::puller::is_repairing;
 use super::relay::Relay;
+use super::search::Search;
 use super::survey::Survey;
 use super::wire::announce::{Announce, append_tags};
 use crate::common::budget::Budget;
@@ -25,8 +26,9 @@ const FIRST_NOMINATION_DELAY: Duration = ms(1500);
 /// Calls are sparse at a cold start, when time alone would make every node send tags.
 const MIN_UNANSWERED_CALL_COUNT: u8 = 4;
 const ISOLATION_DELAY: Duration = ms(2500);
-/// The airtime that all non-relays together spend on announces while they miss units, and otherwise.
-const SEARCH_SHARE: f64 = 0.08;
+/// Time for the successor of a lost relay to be heard.
+const SUCCESSION_DELAY: Duration = ms(130);
+/// The airtime that all non-relays together spend on announces while they lack nothing.
 const BACKGROUND_SHARE: f64 = 0.004;
 const ANNOUNCE_BYTES: f64 = 100.0;
 /// Calls slow down in a fleet that takes longer than this to send one announce each.
@@ -34,6 +36,7 @@ const USUAL_FLEET_AIRTIME_S: f64 = 0.23;
 const TAG_INTERVAL: Duration = ms(2000);
 
 pub struct Announcer {
+    pub search: Search,
     last_sent_at: Monotonic,
     /// Scales each interval, and is drawn anew after each announce.
     jitter: f64,
@@ -67,6 +70,7 @@ pub struct AnnounceInputs<'a> {
 impl Default for Announcer {
     fn default() -> Self {
         Self {
+            search: Search::default(),
             last_sent_at: Monotonic::default(),
             jitter: 0.0,
             burst_count: 0,
@@ -117,7 +121,10 @@ impl Announcer {
         let now = context.time.now;
         if self.jitter == 0.0 || inputs.needs_relay && self.needy_since.is_none() {
             // Neighbours tend to start or lose their relay at the same moment.
-            (self.last_sent_at, self.jitter) = (now, draw_jitter(context) - 0.49);
+            let delay = inputs
+                .lost_relay
+                .map_or(Duration::ZERO, |_| SUCCESSION_DELAY);
+            (self.last_sent_at, self.jitter) = (now + delay, draw_jitter(context) - 0.49);
             self.call_count = 0;
         }
         self.needy_since = inputs.needs_relay.then(|| self.needy_since.unwrap_or(now));
@@ -145,7 +152,9 @@ impl Announcer {
         self.needy_budget.has_balance(now);
         let interval = self.get_interval(context, inputs, relay.as_deref(), is_repairing);
         let is_ready = self.pacer.is_ready(context) || relay.is_some() && self.pacer.is_idle();
-        if !is_ready || !context.is_due(self.last_sent_at + interval) {
+        let is_due = self.is_search_due(context, inputs, relay.is_some() || is_repairing)
+            || context.is_due(self.last_sent_at + interval);
+        if !is_ready || !is_due {
             return;
         }
         // A node that has never had a relay leaves the first choice to the volunteers.
@@ -168,7 +177,6 @@ impl Announcer {
             time_source: context.replica.get_time_source(),
             primary: inputs.lost_relay.filter(|unit| {
                 relay.is_none()
-                    && (inputs.needs_relay || !is_withheld(now, inputs.peers))
                     && inputs
                         .peers
                         .heard
@@ -212,6 +220,28 @@ impl Announcer {
         self.call_count = self.call_count.saturating_add(1);
     }
 
+    /// `is_served` is true if the node needs no search to get what it lacks.
+    fn is_search_due(
+        &mut self,
+        context: &mut Context,
+        inputs: &AnnounceInputs,
+        is_served: bool,
+    ) -> bool {
+        let (now, survey, peers) = (context.time.now, inputs.survey, inputs.peers);
+        if is_served
+            || inputs.needs_relay
+            || peers.is_congested()
+            || !(survey.is_missing_units || survey.has_unheard_neighbour)
+        {
+            self.search.stop();
+            return false;
+        }
+        let is_represented = hears_busy_relay(now, peers)
+            || (peers.iter_working(now))
+                .all(|(_, peer)| peer.announce.digest.live.difference_count(&survey.live) == 0);
+        self.search.draw_turn(context, survey, is_represented)
+    }
+
     fn get_interval(
         &self,
         context: &Context,
@@ -241,7 +271,7 @@ impl Announcer {
         let fleet_s = announce_s * context.replica.directory.get_unit_count() as f64;
         // Callers out of range take airtime too, and a large fleet has little to spare.
         let fleet_scale = (fleet_s / USUAL_FLEET_AIRTIME_S).clamp(1.0, 3.0);
-        let is_congested = inputs.peers.is_congested();
+
         let interval = match self.needy_since {
             Some(since)
                 if now - since > ISOLATION_DELAY
@@ -266,26 +296,6 @@ impl Announcer {
                     1.0
                 })
                 .mul_f64(1.0 + self.count_rivals(now).min(60.0) / 3.0 * fleet_scale.powi(2)),
-            None if (survey.is_missing_units || survey.has_unheard_neighbour)
-                && !is_repairing
-                && !is_congested =>
-            {
-                // Each further relay in range makes it less likely that only a non-relay holds the units.
-                let relay_count = inputs.peers.iter_working(now).count().max(1) as f64;
-                let urgency = match is_withheld(now, inputs.peers) {
-                    _ if hears_busy_relay(now, inputs.peers) => 2.0 * relay_count,
-                    true => 0.4,
-                    false => relay_count / 2.0,
-                };
-                // A fleet that signs every fix leaves most of the channel free.
-                let share = if context.schedule.cadence == 1 {
-                    2.0 * SEARCH_SHARE
-                } else {
-                    SEARCH_SHARE
-                };
-                Duration::from_secs_f64(fleet_s / share * urgency * fleet_scale.powi(2))
-                    .max(NEEDY_INTERVAL)
-            }
             None => Duration::from_secs_f64(fleet_s / BACKGROUND_SHARE).max(ms(1000)),
         };
         interval.mul_f64(self.jitter)

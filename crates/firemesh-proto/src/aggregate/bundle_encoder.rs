@@ -76,8 +76,11 @@ pub fn encode_bundle(
     let encode_run = |run: &Run| {
         let key = run.certificate.key;
         // Readers may hold either branch of a marked key, or either key of a rotated unit.
-        let has_one_history =
-            replica.directory.is_current(key) && replica.directory.get_trust(key) == Trust::Trusted;
+        let has_one_history = replica.directory.is_current(key)
+            && replica.directory.get_trust(key) == Trust::Trusted
+            && (key.epoch == 0
+                || (replica.chains.iter_recent(key.unit).next())
+                    .is_none_or(|oldest| oldest.get_key() == key));
         let known_slot = get_known_slot(run).filter(|_| has_one_history && !is_old);
         known_slot
             .and_then(|known_slot| encode_implicit(replica, run, known_slot))

@@ -1,7 +1,9 @@
 //! What every part of the node works with.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use firemesh_log::Certificate;
 use firemesh_types::{FrameType, Monotonic, RadioProfile, UnitId};
 use rand::Rng;
 
@@ -109,12 +111,11 @@ impl Context {
         self.replica.get_own_key().unit
     }
 
-    /// Returns the time until the next signature of a unit whose last one covered `run_length` updates.
-    pub fn to_period(&self, run_length: u8) -> Duration {
-        ms(
-            u64::from(run_length.clamp(self.schedule.cadence, self.schedule.max_cadence))
-                * u64::from(self.replica.get_incident().slot_ms),
-        )
+    /// Returns the unit's current certificate, unless a proof shows that its key lies.
+    pub fn get_unmarked(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
+        let directory = &self.replica.directory;
+        (directory.get_current(unit))
+            .filter(|certificate| directory.get_proof(certificate.key).is_none())
     }
 
     pub fn get_listening_time(&self) -> Duration {
@@ -188,7 +189,7 @@ impl Context {
 
     /// Decides whether to act on round `round_index` of a request that any of `contender_count` nodes
     /// may share. About `initial_count` act on the first round, and each round multiplies that.
-    pub fn win_contention(
+    pub fn draw_contention(
         &mut self,
         round_index: u32,
         initial_count: f64,

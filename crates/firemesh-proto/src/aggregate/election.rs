@@ -11,9 +11,10 @@ use firemesh_types::{Monotonic, UnitId, UnitKind};
 use rand::Rng;
 
 use super::context::{Context, ms};
+use super::peer::Peer;
 use super::peers::Peers;
 use super::relay::Relay;
-use super::survey::{Survey, compute_silent_age};
+use super::survey::{Survey, compute_distance_m, compute_silent_age, get_fix};
 use super::wire::announce::Announce;
 use crate::common::budget::Budget;
 use crate::common::records::RecordDigest;
@@ -31,6 +32,10 @@ const SPONSOR_BURST: f64 = 3.5;
 const NOMINATION_DELAY: Duration = ms(40);
 /// Followers name many different nominees for one unit, so those of relays come first.
 const FOLLOWER_NOMINATION_DELAY: Duration = ms(200);
+/// Time for a working relay to supply its follower, or to ask for a gateway itself.
+const REPRESENTATION_DELAY: Duration = ms(450);
+/// Time for a caller to hear a new relay in its range.
+const DISCOVERY_SPAN: Duration = ms(550);
 const ACTIVATION_SPAN: Duration = ms(130);
 const LAST_RESORT_DELAY: Duration = ms(1200);
 /// Time for a new relay to supply what its neighbours lack.
@@ -136,7 +141,7 @@ impl Election {
         let is_lacking = |unit: &UnitId| {
             survey.fresh.contains(unit.to_index()) && !digest.live.contains(unit.to_index())
 // A rogue relay's own updates reach only those who still listen to it.
-&& !peers.is_shunned(context.time.now, *unit)
+&& !peers.is_suspended(context.time.now, *unit)
         };
         let mut known_units = self.needs.iter().filter_map(|need| {
             if let Lack::Unit(unit) = need.lack {
@@ -226,8 +231,8 @@ impl Election {
         let is_represented = !is_own_lack
             && request
                 .primary
-                .is_some_and(|unit| peers.heard.contains_key(&unit));
-        if is_represented
+                .is_some_and(|unit| peers.is_working(now, unit));
+        if lack == Lack::Relay && has_nearer_new_relay(context, peers, sender)
             || peers.is_congested() && !is_cut_off
             || !self.may_sponsor(now, peers, sender, is_victim)
         {
@@ -236,7 +241,14 @@ impl Election {
         let Some(need) = self.note_need(now, lack) else {
             return false;
         };
-        let age = now - need.since;
+        let delay = if is_represented {
+            REPRESENTATION_DELAY
+        } else {
+            Duration::ZERO
+        };
+        let Some(age) = (now - need.since).checked_sub(delay) else {
+            return false;
+        };
         let has_offer = peers.iter_working(now).any(|(unit, peer)| {
             Some(unit) != request.primary && peer.state.offers.contains(&sender)
         });
@@ -273,7 +285,7 @@ impl Election {
         let (expected_count, contender_count) =
             self.compute_odds(context, survey, lack, round_index, age);
         let crowding = peers.heard.len().saturating_sub(USUAL_PEER_COUNT).min(30) / 2;
-        context.win_contention(0, expected_count, contender_count << crowding)
+        context.draw_contention(0, expected_count, contender_count << crowding)
     }
 
     /// Returns how many neighbours should volunteer in this round, and among how many.
@@ -374,7 +386,7 @@ impl Election {
     }
 
     /// Bounds the relays that one unit can cause, at once and over time.
-    fn may_sponsor(
+    pub fn may_sponsor(
         &mut self,
         now: Monotonic,
         peers: &Peers,
@@ -422,8 +434,12 @@ impl Election {
             return false;
         }
         self.next_check_at = context.draw_time(RETIREMENT_CHECK_INTERVAL);
+        let records = context.replica.records.get_digest();
+        let has_all_records =
+            |(_, peer): (_, &Peer)| !records.is_ahead_of(&peer.announce.digest.records);
         let is_redundant = !relay.has_dependents(context)
-            && is_connected_without(now, peers, context.get_own_unit());
+            && is_connected_without(now, peers, context.get_own_unit())
+            && peers.iter_usable(now).any(has_all_records);
         match relay.get_retiring_since() {
             Some(_) if !is_redundant => relay.set_retiring(now, false),
             Some(since) if now - since > RETIREMENT_NOTICE && relay.count_followers() == 0 => {
@@ -446,6 +462,23 @@ impl Election {
     }
 }
 
+/// Returns whether a relay has just started that should reach `caller` if this node does.
+fn has_nearer_new_relay(context: &Context, peers: &Peers, caller: UnitId) -> bool {
+    let (now, own_kind) = (context.time.now, context.replica.identity.certificate.kind);
+    let Some((caller_fix, own_distance_m)) =
+        get_fix(context, caller).zip(compute_distance_m(context, caller))
+    else {
+        return false;
+    };
+    peers.iter_usable(now).any(|(unit, peer)| {
+        now - peer.first_heard_at < DISCOVERY_SPAN
+            && (context.get_unmarked(unit))
+                .is_some_and(|certificate| [own_kind, UnitKind::Drone].contains(&certificate.kind))
+            && get_fix(context, unit)
+                .is_some_and(|fix| fix.compute_distance_m(&caller_fix) < own_distance_m)
+    })
+}
+
 /// Returns whether the relays in range, one at least, are connected by links that avoid `own_unit`.
 /// The neighbour lists are self-reported. A lie opens a gap, and the gap makes a volunteer.
 fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool {
@@ -459,8 +492,9 @@ fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool
             .get(unit)
             .is_some_and(|peer| peer.state.is_retiring)
     };
-    let is_link =
-        |unit: &&UnitId| **unit != own_unit && !is_retiring(unit) && !peers.is_shunned(now, **unit);
+    let is_link = |unit: &&UnitId| {
+        **unit != own_unit && !is_retiring(unit) && !peers.is_suspended(now, **unit)
+    };
     let mut reached: BTreeSet<UnitId> = first_peer
         .state
         .neighbours

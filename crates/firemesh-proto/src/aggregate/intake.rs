@@ -33,6 +33,9 @@ const MAX_SEEN_COUNT: usize = 8192;
 /// More unexplained failures than this from one relay are not the work of forked members.
 const MAX_OPEN_FAILURE_COUNT: usize = 6;
 
+/// Each unit with the number of its updates.
+type Members = Arc<[(UnitId, u8)]>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     Relay(Supply),
@@ -52,6 +55,7 @@ pub struct Supply {
     pub relay: UnitId,
     pub hop_count: u8,
     pub was_signed: bool,
+    pub received_at: Monotonic,
 }
 
 /// What the intake has found out, for the node to act on.
@@ -99,7 +103,8 @@ struct Entry {
 
 struct Seen {
     at: Monotonic,
-    members: Arc<[(UnitId, u8)]>,
+    slot: Slot,
+    members: Members,
     /// `None` once a second relay has supplied it, or if it is not worth a credit.
     sole_supply: Option<Supply>,
 }
@@ -119,9 +124,12 @@ struct Blocked {
 
 impl Resolver for Replica {
     fn get_base(&self, unit: UnitId, slot: Slot) -> Option<(&Arc<Certificate>, &HashedUpdate)> {
-        self.chains
-            .get(unit, slot)
-            .map(|held| (&held.get_run().certificate, held.get_update()))
+        let mut held = self.chains.get(unit, slot)?;
+        if held.get_key().epoch > 0 {
+            // A relay that holds updates of both keys sends the explicit form, so this one has the older.
+            held = (self.chains.iter_recent(unit)).find(|held| held.slot == slot)?;
+        }
+        Some((&held.get_run().certificate, held.get_update()))
     }
 
     fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>> {
@@ -130,15 +138,13 @@ impl Resolver for Replica {
 }
 
 impl Intake {
-    /// Returns the bundle's members if these very bytes were taken recently.
-    pub fn note_encoding(
-        &mut self,
-        encoding: &[u8],
-        supply: Supply,
-    ) -> Option<Arc<[(UnitId, u8)]>> {
+    /// Returns the bundle's slot and members if these very bytes were taken recently.
+    pub fn note_encoding(&mut self, encoding: &[u8], supply: Supply) -> Option<(Slot, Members)> {
         let id = *self.encodings.get(encoding)?;
         self.note_duplicate(id, supply);
-        Some(self.seen.get(&id)?.members.clone())
+        self.seen
+            .get(&id)
+            .map(|seen| (seen.slot, seen.members.clone()))
     }
 
     /// `delay` is how long the bundle may wait for others to share its signature check.
@@ -416,6 +422,7 @@ impl Intake {
                 id,
                 Seen {
                     at: now,
+                    slot: wire.slot,
                     members: wire.list_members(),
                     sole_supply,
                 },

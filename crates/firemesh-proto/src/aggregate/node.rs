@@ -2,34 +2,30 @@
 
 use std::time::Duration;
 
-use firemesh_log::{Scheme, VerifiedBundle};
-use firemesh_types::{KeyId, Monotonic, ProtocolStatus, UnitId};
+use firemesh_log::Scheme;
+use firemesh_types::{KeyId, Monotonic, ProtocolStatus};
 
 use super::admission::Admission;
 use super::announcer::{AnnounceInputs, Announcer};
-use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, Pacer, ms};
-use super::election::{Election, Lack, Request, is_crowded};
-use super::history::{Contradiction, History};
+use super::election::Election;
+use super::history::History;
 use super::hold_back::HoldBack;
-use super::intake::{Finding, Intake, Source, Supply};
+use super::intake::Intake;
 use super::introduction::Introduction;
 use super::key_recovery::{KeyRecovery, RecoveryInputs};
 use super::origin::Origin;
 use super::peers::Peers;
-use super::puller::{PullInputs, PullState, send_pulls};
+use super::puller::{PullInputs, send_pulls};
 use super::relay::Relay;
 use super::schedule::Schedule;
-use super::survey::{Survey, get_head_slot};
-use super::takeover::{TAKEOVER_HOLD, Takeover};
+use super::succession::Succession;
+use super::survey::Survey;
+use super::takeover::Takeover;
 use super::tip_sweep::TipSweep;
 use super::unshared::UnsharedRecords;
-use super::wire::announce::Announce;
-use super::wire::item::{Item, LOCAL_HOP_COUNT, MAX_HOP_COUNT};
-use crate::common::chains::Held;
 use crate::common::drops::DropReason;
-use crate::common::records::RecordKind;
-use crate::common::replica::{RecordError, Replica, Time};
+use crate::common::replica::{Replica, Time};
 use crate::{Boot, Input, Output, Protocol, StateFile};
 
 /// The longest sleep. Timeouts that name no deadline are checked this often.
@@ -46,19 +42,20 @@ pub struct AggregateNode {
     pub(super) relay: Option<Relay>,
     pub(super) introduction: Introduction,
     pub(super) key_recovery: KeyRecovery,
-    intake: Intake,
-    election: Election,
-    takeover: Takeover,
-    announcer: Announcer,
-    history: History,
-    hold_back: HoldBack,
+    pub(super) intake: Intake,
+    pub(super) election: Election,
+    pub(super) succession: Succession,
+    pub(super) takeover: Takeover,
+    pub(super) announcer: Announcer,
+    pub(super) history: History,
+    pub(super) hold_back: HoldBack,
     tip_sweep: TipSweep,
-    unshared_records: UnsharedRecords,
+    pub(super) unshared_records: UnsharedRecords,
     pull_pacer: Pacer,
 
-    fixed_cadence: Option<u8>,
+    pub(super) fixed_cadence: Option<u8>,
     /// An operator has handed this node a record, which no other node holds.
-    has_submitted_record: bool,
+    pub(super) has_submitted_record: bool,
     /// Most frames are for other nodes, and leave nothing to do before the next deadline.
     pub(super) has_work: bool,
     polled_at: Monotonic,
@@ -80,6 +77,7 @@ impl AggregateNode {
             key_recovery: KeyRecovery::default(),
             intake: Intake::default(),
             election: Election::default(),
+            succession: Succession::default(),
             takeover: Takeover::default(),
             announcer: Announcer::default(),
             history: History::new(&boot.stored),
@@ -104,192 +102,6 @@ impl AggregateNode {
         }
     }
 
-    /// Takes an item from a relay's stream. Returns `None` if no honest relay would send it.
-    pub(super) fn handle_item(
-        &mut self,
-        relay: UnitId,
-        was_signed: bool,
-        bytes: &[u8],
-    ) -> Option<()> {
-        let peeked = Item::peek_bundle(bytes).map(|(hop_count, encoding)| {
-            (
-                Supply {
-                    relay,
-                    hop_count,
-                    was_signed,
-                },
-                encoding,
-            )
-        });
-        let is_local = peeked.is_some_and(|(supply, _)| supply.hop_count == LOCAL_HOP_COUNT);
-        if is_local && self.survey.near_drones.is_empty() {
-            return Some(());
-        }
-        if let Some((supply, encoding)) = peeked
-            && let Some(members) = self.intake.note_encoding(encoding, supply)
-        {
-            self.peers
-                .note_supply(self.context.time.now, supply, &members, true);
-            return Some(());
-        }
-        let context = &mut self.context;
-        match Item::decode(
-            bytes,
-            context.time.slot,
-            context.replica.own_log.get_scheme(),
-        )? {
-            Item::Bundle { bundle, .. } => {
-                let (supply, encoding) = peeked?;
-                let has_near_drone = bundle
-                    .members
-                    .iter()
-                    .any(|(unit, _)| self.survey.near_drones.contains(unit));
-                if is_local {
-                    let Some(peer) = self.peers.heard.get_mut(&relay).filter(|_| has_near_drone)
-                    else {
-                        return Some(());
-                    };
-                    peer.subscribe(context.time.now);
-                } else if bundle
-                    .members
-                    .iter()
-                    .any(|(unit, _)| *unit == context.get_own_unit())
-                {
-                    self.origin.note_receipt(bundle.slot);
-                }
-                // A check has a fixed cost that dwarfs one member's, so a node that nobody waits on batches.
-                let is_urgent = self.relay.is_some() || has_near_drone;
-                let delay = if is_urgent {
-                    Duration::ZERO
-                } else {
-                    context.schedule.batch_delay
-                };
-                let members = bundle.list_members();
-                let has_resolved = self
-                    .intake
-                    .add_wire_bundle(context, bundle, encoding, supply, delay);
-                self.peers
-                    .note_supply(context.time.now, supply, &members, has_resolved);
-            }
-            item @ (Item::Record(record) | Item::Certificate(record) | Item::Proof(record)) => {
-                let result = context.replica.add_held_record(
-                    context.time.now,
-                    matches!(item, Item::Proof(_)),
-                    record,
-                    &mut context.outputs,
-                );
-                if result == Err(RecordError::Invalid) {
-                    return None;
-                }
-                if matches!(item, Item::Record(_))
-                    && self
-                        .peers
-                        .heard
-                        .get(&relay)
-                        .is_some_and(|peer| peer.pull.has_pulled_records(context.time.now))
-                {
-                    context.replica.adopt_certificate(context.time.now, record);
-                }
-            }
-            Item::Tips { salt, tips } => {
-                self.intake.unshared.note_tips(relay, &tips);
-                let contradictions = self.history.check_tips(context, relay, salt, &tips);
-                self.request_witnesses(contradictions);
-            }
-        }
-        Some(())
-    }
-
-    /// Returns whether an announce, if it is authentic, could change anything here.
-    pub(super) fn is_announce_relevant(&mut self, sender: UnitId, announce: &Announce) -> bool {
-        if announce.needs_relay {
-            self.announcer.note_rival(self.context.time.now);
-        }
-        let replica = &self.context.replica;
-        // A key that is proved to lie neither serves as a relay nor makes one.
-        let is_marked = replica
-            .directory
-            .get_current(sender)
-            .is_some_and(|certificate| replica.directory.get_proof(certificate.key).is_some());
-        !is_marked
-            && (announce.relay.is_some()
-                || !replica.has_gnss_time()
-                || self.hold_back.needs_digest(&self.context, sender)
-                || self
-                    .election
-                    .find_lack(&self.context, &self.peers, &self.survey, sender, announce)
-                    .is_some())
-    }
-
-    pub(super) fn handle_announce(
-        &mut self,
-        sender: UnitId,
-        mut announce: Announce,
-        has_tags: bool,
-    ) {
-        let (now, context) = (self.context.time.now, &mut self.context);
-        let lack = self
-            .election
-            .find_lack(context, &self.peers, &self.survey, sender, &announce)
-            .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
-        self.hold_back.compare_digest(context, sender, &announce);
-        self.key_recovery
-            .check_digest(context, sender, &announce.digest);
-        self.introduction.check_digest(context, &announce.digest);
-        let is_known_to_sender = announce
-            .relay
-            .as_ref()
-            .is_some_and(|state| state.neighbours.contains(&context.get_own_unit()));
-        let request = lack.map(|lack| Request {
-            sender,
-            lack,
-            primary: announce.primary,
-            is_from_relay: announce.relay.is_some(),
-            is_nominated: announce.nominees.contains(&context.get_own_unit()),
-        });
-        if let Some(state) = announce.relay.take() {
-            context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
-            let sponsor = state.sponsor;
-            if self.peers.add_announce(now, sender, announce, state) {
-                self.intake.unshared.note_new_relay(now);
-                self.unshared_records.note_new_relay(now);
-                self.election.note_new_relay(now, sponsor);
-            }
-            let is_congested = self.peers.is_congested();
-            if let Some(peer) = self.peers.heard.get_mut(&sender) {
-                PullState::compare_digest(context, &self.survey, peer, is_congested);
-            }
-            if let Some(peer) = self
-                .peers
-                .heard
-                .get_mut(&sender)
-                .filter(|_| !context.may_forward)
-            {
-                peer.subscribe(now);
-            }
-            self.peers.audit(context, sender);
-            self.origin.check_digest(context, &mut self.peers, sender);
-        }
-        if let Some(relay) = &mut self.relay {
-            let is_new_offer = lack.is_some() && relay.offer(now, sender);
-            if lack.is_some()
-                && !is_known_to_sender
-                && (is_new_offer && lack == Some(Lack::Relay) || has_tags)
-            {
-                self.announcer.request_reply(now, has_tags);
-            }
-        } else if context
-            .replica
-            .directory
-            .get_proof(context.replica.get_own_key())
-            .is_none()
-            && let Some(request) = request
-        {
-            self.election
-                .consider_request(context, &self.peers, &self.survey, request);
-        }
-    }
-
     fn set_time(&mut self, time: Time) {
         self.context.time = time;
         if std::mem::take(&mut self.context.replica.has_time_stepped_back) {
@@ -305,217 +117,14 @@ impl AggregateNode {
         self.survey = Survey::default();
     }
 
-    fn become_relay(&mut self, sponsor: Option<UnitId>) {
-        self.election.note_activation(self.context.time.now);
-        self.relay = Some(Relay::new(&mut self.context, &self.peers, sponsor));
-    }
-
-    fn request_witnesses(&mut self, contradictions: Vec<Contradiction>) {
-        for Contradiction { relay, tip } in contradictions {
-            if let Some(peer) = self.peers.heard.get_mut(&relay) {
-                peer.pull
-                    .request_witness(self.context.time.now, tip.unit, tip.slot);
-            }
-        }
-    }
-
-    fn handle_findings(&mut self) {
-        let now = self.context.time.now;
-        let mut has_accepted = false;
-        for finding in std::mem::take(&mut self.intake.findings) {
-            match (finding, &mut self.relay) {
-                (Finding::Verified(bundle, Source::Uplink { is_local, .. }), Some(relay)) => {
-                    relay.collector.add_verified(bundle, is_local)
-                }
-                (Finding::Verified(bundle, Source::StoredWitness(unit, slot)), _) => {
-                    Held::find(&bundle, unit, slot)
-                        .into_iter()
-                        .for_each(|held| self.context.replica.chains.add_tip(held));
-                }
-                (Finding::Verified(bundle, source), _) => {
-                    let hop_count = match source {
-                        Source::Relay(supply) if supply.hop_count != LOCAL_HOP_COUNT => {
-                            Some(MAX_HOP_COUNT.min(supply.hop_count + 1))
-                        }
-                        _ => None,
-                    };
-                    has_accepted |= self.accept_bundle(bundle, hop_count);
-                }
-                (
-                    Finding::InvalidUplink {
-                        origin,
-                        is_self_contained,
-                    },
-                    Some(relay),
-                ) => relay.collector.penalize(now, origin, is_self_contained),
-                (Finding::InvalidUplink { .. }, None) => {}
-                (Finding::Corrupt(supply), _) => {
-                    self.peers
-                        .report_corruption(now, supply.relay, supply.was_signed)
-                }
-                (Finding::Failing(unit), _) => self.peers.shun(now, unit, true),
-                (Finding::Exclusive(unit), _) => {
-                    // Streams that the node only overhears have gaps, so it proves nothing of its primary.
-                    let is_evidence = self.origin.get_primary() != Some(unit)
-                        && now - self.origin.get_followed_at() > ms(2500)
-                        && !self.peers.is_congested();
-                    if let Some(peer) = self.peers.heard.get_mut(&unit).filter(|_| is_evidence) {
-                        peer.exclusive_at = [peer.exclusive_at[1], Some(now)];
-                    }
-                }
-            }
-        }
-        for (bundle, hop_count) in self
-            .relay
-            .as_mut()
-            .map(|relay| relay.collector.take_bundles())
-            .unwrap_or_default()
-        {
-            has_accepted |=
-                !self.context.is_electing() && self.accept_bundle(bundle, Some(hop_count));
-        }
-        if has_accepted {
-            self.survey.invalidate();
-            self.intake.retry_blocked(&self.context);
-        }
-    }
-
-    /// Shows, records and forwards a bundle. Returns whether it held anything new.
-    fn accept_bundle(&mut self, bundle: VerifiedBundle, hop_count: Option<u8>) -> bool {
-        let context = &mut self.context;
-        if hop_count.is_some_and(|count| count != LOCAL_HOP_COUNT)
-            && bundle.find_run(context.replica.get_own_key()).is_some()
-        {
-            self.origin.confirm(context, bundle.slot());
-        }
-        if context
-            .replica
-            .accept_bundle(context.time, &bundle, &mut context.outputs)
-            == 0
-        {
-            return false;
-        }
-        self.history.add_bundle(context, &bundle);
-        let has_head = || {
-            bundle.runs().iter().any(|run| {
-                get_head_slot(&context.replica.chains, run.certificate.key.unit) == bundle.slot()
-            })
-        };
-        if let Some((relay, hop_count)) = self.relay.as_mut().zip(hop_count)
-            && (context.may_forward || hop_count == 0 || hop_count == LOCAL_HOP_COUNT)
-            && (bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot || has_head())
-        {
-            relay.forward_bundle(context, bundle, hop_count);
-        }
-        true
-    }
-
-    fn publish_unshared(&mut self) {
-        if self.relay.is_none() && is_crowded(&self.peers) {
-            return;
-        }
-        let bundles = self.intake.unshared.take_due(
-            &mut self.context,
-            &self.survey,
-            self.origin.get_primary(),
-            self.relay.is_some(),
-        );
-        let records = self
-            .unshared_records
-            .take_due(&mut self.context, &self.peers, &self.survey);
-        if !(bundles.is_empty() && records.is_empty()) && self.relay.is_none() {
-            tracing::debug!("volunteer to publish");
-            self.become_relay(None);
-        }
-        if let Some(relay) = &mut self.relay {
-            bundles
-                .into_iter()
-                .for_each(|bundle| relay.publish_bundle(bundle));
-            records
-                .iter()
-                .for_each(|record| relay.forward_record(record));
-        }
-    }
-
-    fn spread_new_records(&mut self) {
-        let records = std::mem::take(&mut self.context.replica.new_records);
-        if std::mem::take(&mut self.has_submitted_record)
-            && !records.is_empty()
-            && self.relay.is_none()
-        {
-            self.become_relay(None);
-        }
-        if records.is_empty() {
-            return;
-        }
-        match &mut self.relay {
-            Some(relay) => records
-                .iter()
-                .for_each(|record| relay.forward_record(record)),
-            None => self
-                .unshared_records
-                .add_records(self.context.time.now, &records),
-        }
-        self.peers
-            .heard
-            .values_mut()
-            .for_each(|peer| peer.pull.note_new_record());
-        if records.iter().any(|record| {
-            matches!(
-                record.kind,
-                RecordKind::Certificate | RecordKind::Revocation | RecordKind::Proof
-            )
-        }) {
-            let context = &mut self.context;
-            context.schedule = Schedule::new(&context.replica, &context.radio, self.fixed_cadence);
-            let directory = &context.replica.directory;
-            self.peers.heard.retain(|unit, _| {
-                directory
-                    .get_current(*unit)
-                    .is_some_and(|certificate| directory.get_proof(certificate.key).is_none())
-            });
-            self.intake.retry_blocked(context);
-        }
-    }
-
     fn poll_parts(&mut self) {
         let now = self.context.time.now;
-        self.peers.refresh(now);
+        self.peers
+            .refresh(&self.context, self.survey.live.count_ones(..));
         self.spread_new_records();
         self.survey.is_flooded = self.admission.is_flooded(now);
         self.survey.refresh(&self.context, &self.intake);
-        if self.relay.as_mut().is_some_and(|relay| {
-            self.election
-                .should_retire(&mut self.context, &self.peers, relay)
-        }) {
-            tracing::debug!("retire");
-            self.relay = None;
-        }
-        if let Some(Request {
-            sender,
-            lack,
-            is_nominated,
-            ..
-        }) = self.election.take_due_request(&mut self.context)
-            && self.relay.is_none()
-        {
-            tracing::debug!(%sender, ?lack, is_nominated, "volunteer");
-            self.become_relay(Some(sender));
-            if let Some(relay) = self
-                .relay
-                .as_mut()
-                .filter(|_| lack == Lack::Relay && !self.peers.is_congested())
-            {
-                relay.send_recent_heads(&self.context, &self.survey);
-            }
-        }
-        if self.relay.is_none()
-            && (self.takeover).should_volunteer(&mut self.context, &self.peers, &self.survey)
-        {
-            tracing::debug!("volunteer to replace crew relays");
-            self.become_relay(None);
-            self.election.hold_until(now + TAKEOVER_HOLD);
-        }
+        self.update_role();
         let own_turn = self
             .relay
             .as_ref()

@@ -75,11 +75,9 @@ pub fn choose_nominees(
     let is_eligible = |unit: &UnitId| {
         Some(*unit) != target
             && !peers.heard.contains_key(unit)
-            && !peers.is_shunned(now, *unit)
+            && !peers.is_suspended(now, *unit)
             && !peers.is_ignored(now, *unit)
-            && directory
-                .get_current(*unit)
-                .is_some_and(|certificate| directory.get_proof(certificate.key).is_none())
+            && context.get_unmarked(*unit).is_some()
     };
     let mut ranks: Vec<_> = survey
         .iter_neighbours(context)

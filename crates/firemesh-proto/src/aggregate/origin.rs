@@ -35,6 +35,9 @@ const MAX_FIRST_RUN_LENGTH: Slot = 12;
 /// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
 const CENSORSHIP_DELAY: Duration = ms(200);
 
+/// A relay whose stream lacks this share of the recent updates may be about to count as failed.
+const SUSPECT_LAG: f64 = 0.15;
+
 #[derive(Default)]
 pub struct Origin {
     primary: Option<UnitId>,
@@ -146,7 +149,7 @@ impl Origin {
 
     /// A censor can show its victim a bundle that it hides from all others, so another relay's
     /// digest outranks a confirmation.
-    pub fn check_digest(&mut self, context: &Context, peers: &mut Peers, relay: UnitId) {
+    pub fn check_digest(&mut self, context: &mut Context, peers: &mut Peers, relay: UnitId) {
         let now = context.time.now;
         let Some((primary, peer)) = self.primary.zip(peers.heard.get(&relay)) else {
             return;
@@ -156,7 +159,7 @@ impl Origin {
         // A relay that lacks the primary too is cut off from it, and gets a gateway instead.
         let is_credible = relay != primary
             && peer.announce.digest.live.contains(primary.to_index())
-            && !peers.is_shunned(now, relay)
+            && !peers.is_suspended(now, relay)
             && is_settled(peer);
         if !is_punctual
             || !is_credible
@@ -176,7 +179,7 @@ impl Origin {
         let (witness, since) = *self.censored_since.get_or_insert((relay, now));
         if witness == relay && now - since >= CENSORSHIP_DELAY {
             tracing::debug!(%primary, %relay, "own updates do not reach another relay");
-            peers.shun(now, primary, true);
+            peers.suspend(now, primary, true);
             self.follow(context, Some(relay));
             self.resend(context);
         }
@@ -322,7 +325,7 @@ impl Origin {
 
     fn select_primary(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         peers: &mut Peers,
         survey: &Survey,
         is_own_relay: bool,
@@ -343,7 +346,7 @@ impl Origin {
             .filter(|_| self.unconfirmed.is_none() && self.is_follower)
         {
             // The relay was only slow, and there was no other to go to.
-            peers.pardon(now, primary);
+            peers.lift_suspension(now, primary);
         }
         if !peers
             .iter_usable(now)
@@ -358,7 +361,7 @@ impl Origin {
                 .min_by_key(|(unit, peer)| {
                     // A node may have become a relay because its last relay censored it.
                     let was_left = self.primary.is_none() && self.last_relay == Some(*unit);
-                    (peer.audit.is_suspect(), was_left, get_cost(*unit))
+                    (peer.lag > SUSPECT_LAG, was_left, get_cost(*unit))
                 })
                 .map(|(unit, _)| unit);
             let any_audible = || {
@@ -372,11 +375,11 @@ impl Origin {
                 .primary
                 .and_then(|unit| peers.heard.get(&unit))
                 .is_some_and(|peer| peers.is_audible(now, peer));
-            // A shunned relay is still better than none.
+            // A suspended relay is still better than none.
             if let Some(relay) = nearest.or_else(|| any_audible().filter(|_| !is_primary_audible)) {
                 let has_failed = self
                     .primary
-                    .is_some_and(|primary| !is_primary_audible || peers.is_shunned(now, primary));
+                    .is_some_and(|primary| !is_primary_audible || peers.is_suspended(now, primary));
                 self.follow(context, Some(relay));
                 if has_failed {
                     self.resend(context);
@@ -388,7 +391,7 @@ impl Origin {
             peers.iter_working(now).next().is_none() || self.is_overdue && peers.heard.len() <= 2;
     }
 
-    /// Joins the primary relay again, and later shuns it, while it does not bundle this node's updates.
+    /// Joins the primary relay again, and later suspends it, while it does not bundle this node's updates.
     fn judge_primary(
         &mut self,
         context: &Context,
@@ -421,6 +424,7 @@ impl Origin {
             is_busy || is_delivering && is_delayed,
         ) {
             _ if is_starting => RECEIPT_ALLOWANCE * 2,
+            (true, _) if context.replica.picture.is_holding_back() => RECEIPT_ALLOWANCE * 2,
             (true, _) => RECEIPT_ALLOWANCE,
             (false, true) => BUSY_ALLOWANCE,
             (false, false) => Duration::ZERO,
@@ -430,10 +434,10 @@ impl Origin {
             waited > CONFIRMATION_TIMEOUT + allowance && !(has_receipt && is_verifying);
         if self.is_overdue
             && !((is_busy || is_delivering) && peers.is_congested())
-            && !peers.is_shunned(now, primary)
+            && !peers.is_suspended(now, primary)
         {
             tracing::debug!(%primary, has_receipt, "relay does not bundle own updates");
-            peers.shun(now, primary, false);
+            peers.suspend(now, primary, false);
         } else if waited
             > REJOIN_DELAY
                 + if is_busy && is_starting {
@@ -452,13 +456,20 @@ impl Origin {
     }
 
     /// A relay that has failed may have kept the last updates to itself, whatever it confirmed.
-    fn resend(&mut self, context: &Context) {
+    fn resend(&mut self, context: &mut Context) {
         self.receipt_slot = self.receipt_slot.saturating_sub(MAX_UPLINK_RUN_LENGTH);
         self.confirmed_slot = self.confirmed_slot.saturating_sub(1);
-        (self.send_at, self.delayed_at) = (Some(context.time.now), context.time.now);
+        self.send_soon(context);
     }
 
-    fn follow(&mut self, context: &Context, relay: Option<UnitId>) {
+    /// All followers of a relay leave it together. Sent at once, their uplinks would starve the relays.
+    fn send_soon(&mut self, context: &mut Context) {
+        let delay_ms = (context.replica.rng).random_range(0..=2 * context.schedule.stagger_ms);
+        let now = context.time.now;
+        (self.send_at, self.delayed_at) = (Some(now + ms(delay_ms as u64)), now);
+    }
+
+    fn follow(&mut self, context: &mut Context, relay: Option<UnitId>) {
         if self.primary == relay {
             return;
         }
@@ -467,7 +478,7 @@ impl Origin {
             || self.censored_since.take().is_some()
             || self.is_unconfirmed(context)
         {
-            (self.send_at, self.delayed_at) = (Some(context.time.now), context.time.now);
+            self.send_soon(context);
         }
         (self.primary, self.is_follower, self.send_count) = (relay, false, 0);
         (self.last_relay, self.followed_at) = (relay.or(self.last_relay), context.time.now);

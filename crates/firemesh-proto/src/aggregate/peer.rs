@@ -5,10 +5,10 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, UnitId};
 
 use super::context::ms;
+use super::coverage::Coverage;
 use super::puller::PullState;
 use super::stream::erasure::{Decoder, FIRST_SYMBOL_NUMBER};
 use super::stream::fragments::Reassembler;
-use super::supply_audit::SupplyAudit;
 use super::token_chain::{Token, TokenAnchor};
 use super::wire::announce::{Announce, RelayState};
 use super::wire::pull::Nack;
@@ -18,6 +18,8 @@ use crate::common::drops::DropReason;
 
 /// How far back a new listener starts, which is about half a second of data.
 const JOIN_SYMBOL_COUNT: u64 = 4;
+/// A stream that is no longer than this is read from its start, which holds what its sponsor lacks.
+const NEW_STREAM_SYMBOL_COUNT: u64 = 24;
 /// How long a gap may hold up a stream, with and without the right to ask for repair.
 const SUBSCRIBED_STALL_LIMIT: Duration = ms(1200);
 const OVERHEARD_STALL_LIMIT: Duration = ms(250);
@@ -26,8 +28,6 @@ const NACK_STALL: Duration = ms(80);
 /// A relay that signed its frames this recently is still signing.
 const SIGNING_TIMEOUT: Duration = ms(2000);
 const SUBSCRIPTION_DURATION: Duration = ms(3000);
-/// A new relay claims what it received before it began to forward.
-const AUDIT_DELAY: Duration = ms(300);
 const SIGNATURE_DEADLINE: Duration = ms(600);
 const FORGERY_MEMORY: Duration = ms(20_000);
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
@@ -38,6 +38,7 @@ pub struct Corruption;
 pub struct Peer {
     pub announce: Announce,
     pub state: RelayState,
+    pub first_heard_at: Monotonic,
     pub announced_at: Monotonic,
     pub heard_at: Monotonic,
     /// When it last sent a bundle that this node could resolve.
@@ -56,7 +57,13 @@ pub struct Peer {
     /// When this relay last supplied bundles that no other did, newest last.
     pub exclusive_at: [Option<Monotonic>; 2],
     pub pull: PullState,
-    pub audit: SupplyAudit,
+    pub coverage: Coverage,
+    /// The share of recent updates that its stream lacks.
+    pub lag: f64,
+    /// Its stream has recently lacked much more than another relay's.
+    pub lagging_until: Monotonic,
+    /// When this node last gave up on a part of the stream.
+    pub skipped_at: Option<Monotonic>,
     /// The last frame gave this node reason to ask for repair.
     is_nack_due: bool,
     /// Frames since the relay last sent repair, while the stream is stalled.
@@ -86,6 +93,7 @@ impl Peer {
             },
             announce,
             state,
+            first_heard_at: now,
             announced_at: now,
             heard_at: now,
             supplied_at: now,
@@ -97,7 +105,10 @@ impl Peer {
             subscribed_until: now,
             exclusive_at: [None; 2],
             pull: PullState::default(),
-            audit: SupplyAudit::new(now + AUDIT_DELAY),
+            coverage: Coverage::default(),
+            lag: 0.0,
+            lagging_until: now,
+            skipped_at: None,
             is_nack_due: false,
             unrepaired_frame_count: 0,
             last_frame: (0, Vec::new()),
@@ -217,13 +228,18 @@ impl Peer {
         bytes.clone_into(last_bytes);
         let decoder = self.decoder.get_or_insert_with(|| {
             let end = FIRST_SYMBOL_NUMBER + u64::from(frame.symbol_count);
-            Decoder::new((end - JOIN_SYMBOL_COUNT).max(FIRST_SYMBOL_NUMBER))
+            let is_new = u64::from(frame.symbol_count) <= NEW_STREAM_SYMBOL_COUNT;
+            Decoder::new(if is_new {
+                FIRST_SYMBOL_NUMBER
+            } else {
+                end - JOIN_SYMBOL_COUNT
+            })
         });
         let end = expand_truncated(frame.symbol_count.into(), 16, decoder.get_end());
         if end < decoder.get_end() {
             return Err(Corruption);
         }
-        self.audit
+        self.coverage
             .note_frame(frame, end - decoder.get_end() > missed_count.into());
         let mut has_gap = decoder.extend_to(end);
         if let Some(symbol) = frame.symbol {
@@ -234,17 +250,10 @@ impl Peer {
         } else {
             OVERHEARD_STALL_LIMIT
         };
-        if !is_subscribed
-            && self
-                .stalled_since
-                .is_some_and(|since| now - since > NACK_STALL)
-        {
-            self.audit.restart(now);
-        }
         let mut items = Vec::new();
         loop {
             if std::mem::take(&mut has_gap) {
-                self.reassembler = Reassembler::default();
+                (self.reassembler, self.skipped_at) = (Reassembler::default(), Some(now));
             }
             while let Some(symbol) = decoder.pop_symbol() {
                 self.stalled_since = None;

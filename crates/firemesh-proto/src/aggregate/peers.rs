@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, UnitId};
+use firemesh_log::VerifiedBundle;
+use firemesh_types::{Monotonic, Slot, UnitId};
 
 use super::context::{Context, ms};
+use super::coverage::Arrivals;
 use super::intake::Supply;
 use super::peer::Peer;
+use super::schedule::DESIGN_LOSS;
 use super::wire::announce::{Announce, RelayState};
+use crate::common::replica::Time;
 
 const MAX_PEER_COUNT: usize = 64;
 const PEER_TIMEOUT: Duration = ms(2500);
@@ -21,27 +25,39 @@ const MAX_ACTIVITY_STEP: Duration = ms(60);
 const CONGESTION_ALLOWANCE: Duration = ms(400);
 /// A longer gap between any frames is a pause or a long jamming burst.
 const BLACKOUT_SPAN: Duration = ms(550);
-/// A node that is catching up cannot tell what a relay has sent.
-const AUDIT_START: Duration = ms(3000);
+const LAG_CHECK_INTERVAL: Duration = ms(50);
+/// How long after its arrival an update is due in a stream that has not drained since.
+const STREAM_DELAY: Duration = ms(700);
+const CONGESTED_STREAM_DELAY: Duration = ms(1500);
+/// How much more of the recent updates than the best stream another may lack. The second is for a
+/// stream that is busy or that this node has not decoded whole.
+const LAG_TOLERANCE: f64 = 0.3;
+const WIDE_LAG_TOLERANCE: f64 = 0.65;
+const SKIP_MEMORY: Duration = ms(1500);
+const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const BUSY_SPAN: Duration = ms(450);
-const MIN_SHUN_DURATION: Duration = ms(4000);
-const MAX_SHUN_DURATION: Duration = ms(60_000);
+const MIN_SUSPENSION_DURATION: Duration = ms(4000);
+const MAX_SUSPENSION_DURATION: Duration = ms(60_000);
 
 #[derive(Default)]
 pub struct Peers {
     pub heard: BTreeMap<UnitId, Peer>,
-    /// The roster bounds both maps. A shunned relay is not followed; an ignored one is not read.
-    shuns: BTreeMap<UnitId, Shun>,
+    /// The roster bounds both maps. A suspended relay is not followed; an ignored one is not read.
+    suspensions: BTreeMap<UnitId, Suspension>,
     ignored_until: BTreeMap<UnitId, Monotonic>,
     /// Runs only while frames arrive, so that a jamming burst does not look like a dead relay.
     activity: Duration,
     active_at: Monotonic,
     is_congested: bool,
+    arrivals: Arrivals,
+    next_lag_check_at: Monotonic,
+    /// The node has not listened for a while, and must not judge streams by what it has missed.
+    has_missed_frames: bool,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Shun {
+struct Suspension {
     until: Monotonic,
     duration: Duration,
     /// Confirmations do not lift it, because the relay withholds from others.
@@ -54,9 +70,7 @@ impl Peers {
     }
 
     pub fn note_activity(&mut self, now: Monotonic) {
-        if now - self.active_at > BLACKOUT_SPAN {
-            self.restart_audits(now);
-        }
+        self.has_missed_frames |= now - self.active_at > BLACKOUT_SPAN;
         self.activity += (now - self.active_at).min(MAX_ACTIVITY_STEP);
         self.active_at = now;
     }
@@ -71,55 +85,83 @@ impl Peers {
     /// Takes the members of a bundle from the relay, and whether it resolved.
     pub fn note_supply(
         &mut self,
-        now: Monotonic,
         supply: Supply,
+        slot: Slot,
         members: &[(UnitId, u8)],
         has_resolved: bool,
     ) {
         if let Some(peer) = self.heard.get_mut(&supply.relay) {
-            peer.audit.note_supply(now, members, supply.hop_count);
-            peer.supplied_at = if has_resolved { now } else { peer.supplied_at };
+            peer.coverage
+                .note_supply(slot, members.iter().map(|(unit, _)| *unit));
+            if has_resolved {
+                peer.supplied_at = supply.received_at;
+            }
         }
     }
 
-    /// Compares the relay's new digest with what it has sent.
-    pub fn audit(&mut self, context: &Context, unit: UnitId) {
-        let (now, is_congested) = (context.time.now, self.is_congested);
-        let is_busy = self.heard.get(&unit).is_some_and(|peer| self.is_busy(peer));
-        let Some(peer) = self.heard.get_mut(&unit) else {
-            return;
-        };
-        if is_congested
-            || !context.may_forward
-            || context.get_listening_time() < AUDIT_START + 2 * context.schedule.start_extension
-        {
-            peer.audit.restart(now);
-        } else if peer.pull.is_refusing(now) && !is_busy {
-            self.shun_for_withholding(now, unit, "pull");
+    /// Takes a new bundle that arrived `age` ago, and that every relay should forward.
+    pub fn note_arrival(&mut self, bundle: &VerifiedBundle, age: Duration) {
+        self.arrivals
+            .add_bundle(self.activity.saturating_sub(age), bundle);
+    }
+
+    /// Notes each relay whose stream lacks much more than the best of the others.
+    fn check_lags(&mut self, context: &Context, live_count: usize) {
+        let now = context.time.now;
+        let delay = if self.is_congested {
+            CONGESTED_STREAM_DELAY
         } else {
-            peer.audit
-                .note_claims(context, &peer.announce, &peer.state, is_busy);
+            STREAM_DELAY
+        };
+        let due_activity = self
+            .activity
+            .saturating_sub(delay + context.schedule.jitter_allowance);
+        let has_missed_frames = std::mem::take(&mut self.has_missed_frames);
+        for peer in self.heard.values_mut() {
+            if has_missed_frames {
+                peer.coverage.restart(context.time.slot);
+            }
+            peer.lag = peer
+                .coverage
+                .compute_lag(&self.arrivals, due_activity, live_count * 2 / 3);
         }
+        let best_lag = (self.heard.values())
+            .map(|peer| peer.lag)
+            .fold(1.0, f64::min);
+        let is_lagging = |peer: &Peer| {
+            let is_unclear = self.is_congested
+                || self.is_busy(peer)
+                || peer.is_stalled()
+                || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY);
+            peer.lag - best_lag
+                > if is_unclear {
+                    WIDE_LAG_TOLERANCE
+                } else {
+                    LAG_TOLERANCE
+                }
+        };
+        let lagging: Vec<_> = (self.heard.iter())
+            .filter(|(_, peer)| is_lagging(peer))
+            .map(|(unit, _)| *unit)
+            .collect();
+        lagging
+            .into_iter()
+            .for_each(|unit| self.note_lagging(now, unit));
     }
 
-    fn shun_for_withholding(&mut self, now: Monotonic, unit: UnitId, evidence: &str) {
-        if !self.is_shunned(now, unit) {
-            tracing::debug!(evidence, %unit, "relay withholds updates");
+    pub fn note_lagging(&mut self, now: Monotonic, unit: UnitId) {
+        if let Some(peer) = self.heard.get_mut(&unit) {
+            if now >= peer.lagging_until && now - peer.heard_at < SILENCE_LIMIT {
+                tracing::debug!(%unit, "lagging relay");
+            }
+            peer.lagging_until = now + LAG_MEMORY;
         }
-        self.shun(now, unit, true);
-    }
-
-    /// Starts every audit over, because this node has not been listening.
-    fn restart_audits(&mut self, now: Monotonic) {
-        self.heard
-            .values_mut()
-            .for_each(|peer| peer.audit.restart(now));
     }
 
     /// Returns whether the relay is new.
     pub fn add_announce(
         &mut self,
-        now: Monotonic,
+        Time { now, slot, .. }: Time,
         unit: UnitId,
         announce: Announce,
         state: RelayState,
@@ -139,14 +181,16 @@ impl Peers {
             None => return false,
         }
         self.note_heard(now, unit);
-        if is_new {
-            self.note_idle(unit);
+        if let Some(peer) = self.heard.get_mut(&unit).filter(|_| is_new) {
+            peer.idle_at_activity = self.activity;
+            peer.coverage.restart(slot);
         }
         is_new
     }
 
     /// Forgets silent relays and judges congestion anew.
-    pub fn refresh(&mut self, now: Monotonic) {
+    pub fn refresh(&mut self, context: &Context, live_count: usize) {
+        let now = context.time.now;
         // A dead relay is not idle either, but it is not heard.
         let is_busy = |peer: &&Peer| {
             self.is_busy(peer)
@@ -157,18 +201,9 @@ impl Peers {
         };
         self.is_congested =
             self.heard.values().filter(is_busy).count() * 2 >= self.heard.len().max(3);
-        let withholding: Vec<_> = self
-            .heard
-            .iter_mut()
-            .filter_map(|(unit, peer)| {
-                let is_stalled = peer.is_stalled();
-                peer.audit.take_verdict(now, is_stalled).then_some(*unit)
-            })
-            .collect();
-        for unit in withholding {
-            if !self.is_congested {
-                self.shun_for_withholding(now, unit, "digest");
-            }
+        if now >= self.next_lag_check_at && context.may_forward {
+            self.next_lag_check_at = now + LAG_CHECK_INTERVAL;
+            self.check_lags(context, live_count);
         }
         self.heard
             .retain(|_, peer| now - peer.heard_at < PEER_TIMEOUT + get_queueing_allowance(peer));
@@ -180,16 +215,23 @@ impl Peers {
         } else {
             Duration::ZERO
         });
-        self.activity - peer.heard_at_activity < SILENCE_LIMIT + allowance
+        // Beyond the design loss, as many frames in a row are lost much more often.
+        let limit = SILENCE_LIMIT.mul_f64((1.0 + 4.0 * (peer.loss - DESIGN_LOSS)).clamp(1.0, 1.6));
+        self.activity - peer.heard_at_activity < limit + allowance
             && now - peer.heard_at < BLACKOUT_LIMIT + allowance
     }
 
-    /// Returns the relays that are audible and not shunned.
+    /// Returns the relays that are audible and not suspended.
     pub fn iter_working(&self, now: Monotonic) -> impl Iterator<Item = (UnitId, &Peer)> {
         let peers = self.heard.iter().map(|(unit, peer)| (*unit, peer));
-        peers.filter(move |(unit, peer)| {
-            self.is_audible(now, peer) && !self.is_shunned(now, *unit) && !peer.is_unreadable(now)
-        })
+        peers.filter(move |(unit, _)| self.is_working(now, *unit))
+    }
+
+    pub fn is_working(&self, now: Monotonic, unit: UnitId) -> bool {
+        self.heard
+            .get(&unit)
+            .is_some_and(|peer| self.is_audible(now, peer) && !peer.is_unreadable(now))
+            && !self.is_suspended(now, unit)
     }
 
     /// Returns the working relays that are not about to retire.
@@ -216,12 +258,19 @@ impl Peers {
     pub fn note_idle(&mut self, unit: UnitId) {
         if let Some(peer) = self.heard.get_mut(&unit) {
             peer.idle_at_activity = self.activity;
+            if !peer.is_stalled() {
+                peer.coverage.note_drained(self.activity);
+            }
         }
     }
 
-    pub fn pardon(&mut self, now: Monotonic, unit: UnitId) {
-        if let Some(shun) = self.shuns.get_mut(&unit).filter(|shun| !shun.is_firm) {
-            shun.until = shun.until.min(now);
+    pub fn lift_suspension(&mut self, now: Monotonic, unit: UnitId) {
+        if let Some(suspension) = self
+            .suspensions
+            .get_mut(&unit)
+            .filter(|suspension| !suspension.is_firm)
+        {
+            suspension.until = suspension.until.min(now);
         }
     }
 
@@ -240,34 +289,29 @@ impl Peers {
         (!self.heard.is_empty()).then(|| losses.sum::<f64>() / self.heard.len() as f64)
     }
 
-    /// The first shun is short, because a busy honest relay can earn one. Each repeat is longer.
-    pub fn shun(&mut self, now: Monotonic, unit: UnitId, is_firm: bool) {
-        let shun = self.shuns.entry(unit).or_default();
-        if now >= shun.until {
-            let is_repeat = now - shun.until < MAX_SHUN_DURATION;
-            shun.duration = if is_repeat {
-                (shun.duration * 4).clamp(MIN_SHUN_DURATION, MAX_SHUN_DURATION)
+    /// The first suspension is short, because a busy honest relay can earn one. Each repeat is longer.
+    pub fn suspend(&mut self, now: Monotonic, unit: UnitId, is_firm: bool) {
+        let suspension = self.suspensions.entry(unit).or_default();
+        if now >= suspension.until {
+            let is_repeat = now - suspension.until < MAX_SUSPENSION_DURATION;
+            suspension.duration = if is_repeat {
+                (suspension.duration * 4).clamp(MIN_SUSPENSION_DURATION, MAX_SUSPENSION_DURATION)
             } else {
-                MIN_SHUN_DURATION
+                MIN_SUSPENSION_DURATION
             };
         }
-        (shun.until, shun.is_firm) = (
-            now + shun.duration.max(if is_firm {
-                MAX_SHUN_DURATION / 2
-            } else {
-                Duration::ZERO
-            }),
-            is_firm,
-        );
+        (suspension.until, suspension.is_firm) = (now + suspension.duration, is_firm);
     }
 
     /// An empty stream counts only until its next symbol, because unsigned frames prove nothing.
-    pub fn is_shunned(&self, now: Monotonic, unit: UnitId) -> bool {
-        self.shuns.get(&unit).is_some_and(|shun| now < shun.until)
+    pub fn is_suspended(&self, now: Monotonic, unit: UnitId) -> bool {
+        self.suspensions
+            .get(&unit)
+            .is_some_and(|suspension| now < suspension.until)
             || self
                 .heard
                 .get(&unit)
-                .is_some_and(|peer| peer.audit.is_stream_empty())
+                .is_some_and(|peer| now < peer.lagging_until || peer.coverage.is_stream_empty())
     }
 
     pub fn is_ignored(&self, now: Monotonic, unit: UnitId) -> bool {
@@ -281,7 +325,8 @@ impl Peers {
         tracing::debug!(%unit, was_signed, "corrupt stream");
         if was_signed {
             self.heard.remove(&unit);
-            self.ignored_until.insert(unit, now + MAX_SHUN_DURATION);
+            self.ignored_until
+                .insert(unit, now + MAX_SUSPENSION_DURATION);
         } else if let Some(peer) = self
             .heard
             .get_mut(&unit)

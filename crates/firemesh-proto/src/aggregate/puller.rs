@@ -152,14 +152,6 @@ impl PullState {
             .is_some_and(|at| now - at < CATCH_UP_SPAN)
     }
 
-    /// Returns whether the relay has kept offering units through several pulls.
-    pub fn is_refusing(&self, now: Monotonic) -> bool {
-        self.lacking_since.is_some()
-            && self.has_defaulted(now)
-            && now - self.progressed_at > 2 * PROGRESS_TIMEOUT
-            && self.heads_pulled_at > self.progressed_at
-    }
-
     fn has_defaulted(&self, now: Monotonic) -> bool {
         self.defaulted_at
             .is_some_and(|at| now - at < DEFAULT_MEMORY)
@@ -182,14 +174,6 @@ pub fn is_repairing(now: Monotonic, peers: &Peers) -> bool {
     peers
         .iter_working(now)
         .any(|(_, peer)| peer.pull.is_progressing(now))
-}
-
-/// Returns whether a relay offers units and does not supply them, which no dead unit explains.
-pub fn is_withheld(now: Monotonic, peers: &Peers) -> bool {
-    peers
-        .heard
-        .values()
-        .any(|peer| peer.pull.lacking_since.is_some() && peer.pull.has_defaulted(now))
 }
 
 /// Returns whether the node may ask the relay for repair symbols.
@@ -290,7 +274,7 @@ fn draw_requests(
     }
     // A relay asks sooner, because others wait on it. A long list is asked for less often.
     let size_factor = 1.0 + pull.heads.len() as f64 / 100.0;
-    if !context.win_contention(
+    if !context.draw_contention(
         state.round_index,
         if inputs.is_relay { 20.0 } else { 1.5 } / size_factor,
         listener_count,
@@ -339,7 +323,7 @@ fn draw_nack(
     };
     now >= peer.pull.next_nack_at
         && is_subscribed(now, unit, peer, inputs)
-        && context.win_contention(
+        && context.draw_contention(
             round_index,
             if inputs.is_relay { 8.0 } else { 1.5 },
             listener_count,
@@ -364,13 +348,7 @@ impl Suppliers {
         };
         let find_supplier = |offers| {
             iter_offering(offers)
-                .max_by_key(|(unit, peer)| {
-                    (
-                        !peer.audit.is_suspect(),
-                        primary == Some(*unit),
-                        peer.subscribed_until,
-                    )
-                })
+                .max_by_key(|(unit, peer)| (primary == Some(*unit), peer.subscribed_until))
                 .map(|(unit, _)| unit)
         };
         let offers_heads = |state: &PullState| state.lacking_since.is_some();

@@ -110,6 +110,14 @@ impl Schedule {
             close_ms: (first_round_ms / (1.0 - DESIGN_LOSS) + RETRY_MS) as i64,
         }
     }
+
+    /// Returns how long a bundle may wait for others, `age_ms` after the start of its slot. A late one waits less.
+    pub fn compute_batch_delay(&self, age_ms: i64) -> Duration {
+        let late_ms = (age_ms - self.close_ms).max(0) as u64;
+        (self.batch_delay * 2)
+            .saturating_sub(Duration::from_millis(late_ms))
+            .clamp(self.batch_delay / 4, self.batch_delay)
+    }
 }
 
 /// The slots in which a relay's followers sign: those congruent to `phase` modulo `cadence`.

@@ -45,6 +45,8 @@ pub struct Survey {
     pub is_missing_units: bool,
     /// One of those units, and since when some have been missing.
     pub missing: Option<(UnitId, Monotonic)>,
+    /// A large part of the fleet has recently become overdue.
+    pub is_starved: bool,
     pub is_flooded: bool,
     /// The uplink of an overdue unit was overheard.
     pub has_unheard_neighbour: bool,
@@ -177,6 +179,7 @@ impl Survey {
                     .is_some_and(|at| time.now - at < context.period * 2);
         }
         self.is_missing_units = has_long_overdue || overdue_count > 3 + unit_count / 50;
+        self.is_starved = overdue_count > 2 + self.live.count_ones(..) / 4;
         let since = self.missing.map_or(time.now, |(_, since)| since);
         self.missing = missing_unit
             .filter(|_| self.is_missing_units)

@@ -50,7 +50,7 @@ impl Takeover {
             })
             .count();
         replaced_count >= MIN_REPLACED_COUNT
-            && context.win_contention(
+            && context.draw_contention(
                 0,
                 (replaced_count as f64 / FULL_REPLACED_COUNT).min(1.5),
                 1 + survey.drone_neighbour_count,

@@ -9,7 +9,7 @@ use firemesh_log::VerifiedBundle;
 use firemesh_types::{Monotonic, Slot, UnitId};
 
 use super::context::{Context, ms};
-use super::election::compute_volunteer_count;
+
 use super::intake::Supply;
 use super::peer::Peer;
 use super::peers::Peers;
@@ -32,6 +32,7 @@ const PUBLICATION_SPAN: Duration = ms(600);
 /// tip, which is awaited.
 const REBOOT_SLOT_COUNT: Slot = 3;
 const TIP_DELAY_MS: i64 = 2500;
+const FIRST_ROUND_PUBLISHER_COUNT: f64 = 0.4;
 const MAX_CANDIDATE_COUNT: usize = 256;
 
 #[derive(Default)]
@@ -65,17 +66,13 @@ impl Rounds {
         }
     }
 
-    fn win(&mut self, context: &mut Context, survey: &Survey) -> bool {
+    fn draw_turn(&mut self, context: &mut Context, survey: &Survey) -> bool {
         if context.time.now < self.paused_until {
             return false;
         }
         self.index += 1;
         let neighbour_count = survey.crew_neighbour_count + survey.drone_neighbour_count;
-        context.win_contention(
-            0,
-            compute_volunteer_count(self.index - 1) / 2.0,
-            neighbour_count,
-        )
+        context.draw_contention(self.index - 1, FIRST_ROUND_PUBLISHER_COUNT, neighbour_count)
     }
 }
 
@@ -186,7 +183,7 @@ impl Unshared {
         if due_ids.is_empty() {
             self.rounds.index = 0;
         }
-        if due_ids.is_empty() || !is_relay && !self.rounds.win(context, survey) {
+        if due_ids.is_empty() || !is_relay && !self.rounds.draw_turn(context, survey) {
             return Vec::new();
         }
         self.candidates
@@ -240,7 +237,7 @@ impl UnsharedRecords {
         {
             self.records.clear();
         } else if peers.iter_working(now).all(|(_, peer)| is_informed(peer))
-            && self.rounds.win(context, survey)
+            && self.rounds.draw_turn(context, survey)
         {
             return std::mem::take(&mut self.records);
         }

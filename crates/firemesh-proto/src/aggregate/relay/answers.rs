@@ -17,7 +17,7 @@ use crate::common::budget::Budget;
 use crate::common::records::{HeldRecord, RecordKind};
 
 /// Shares of the channel for one relay, before coding. A dozen relays may answer at once.
-const ANSWER_SHARE: f64 = 0.015;
+const ANSWER_SHARE: f64 = 0.035;
 const PROOF_SHARE: f64 = 0.008;
 /// A request that arrives this soon after its answer was made before the answer arrived.
 const REPEAT_GUARD: Duration = ms(450);
@@ -31,7 +31,7 @@ pub const RANK_STEP_BYTES: usize = 8000;
 /// For a requester that has asked for more than a restart explains. It is served at a fraction of the rate.
 pub const GREEDY_RANK: usize = 1000;
 pub const BULK_HEAD_COUNT: usize = 150;
-const GREEDY_COST_FACTOR: usize = 6;
+const GREEDY_COST_FACTOR: usize = 24;
 const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
 /// An answer is not the first copy, so it says nothing about the distance.
 const ANSWER_HOP_COUNT: u8 = 1;
@@ -76,9 +76,9 @@ impl Answers {
             get_byte_rate(context, ANSWER_SHARE),
             get_byte_rate(context, PROOF_SHARE),
         );
-        // A restarted node has about four seconds to get every head.
+        // A restarted node, or one side of a partition, has about two seconds to get every head.
         let catch_up_rate =
-            1000.0 + (context.replica.directory.get_unit_count() * HEAD_BYTES) as f64 / 3.0;
+            2000.0 + (context.replica.directory.get_unit_count() * HEAD_BYTES) as f64 / 2.0;
         Self {
             heads: BTreeMap::new(),
             answered: BTreeMap::new(),
@@ -92,7 +92,7 @@ impl Answers {
             greedy_paused_until: context.time.now,
             answer_budget: Budget::new(
                 answer_rate.min(catch_up_rate),
-                answer_rate.min(2.0 * catch_up_rate),
+                answer_rate.min(catch_up_rate) / 2.0,
             ),
             proof_budget: Budget::new(proof_rate, 4.0 * proof_rate),
         }
@@ -102,10 +102,10 @@ impl Answers {
         now < self.busy_until
     }
 
-    /// Queues each unit's updates after `slot`.
-    pub fn push_heads(&mut self, units: impl Iterator<Item = UnitId>, slot: Slot) {
+    /// Queues each unit's updates after its slot.
+    pub fn push_heads(&mut self, heads: impl Iterator<Item = (UnitId, Slot)>) {
         self.heads
-            .extend(units.map(|unit| (unit, HeadRequest { slot, rank: 0 })));
+            .extend(heads.map(|(unit, slot)| (unit, HeadRequest { slot, rank: 0 })));
     }
 
     /// Takes a record that this relay has just learned.
@@ -357,6 +357,7 @@ impl Answers {
             }
             _ => Item::Record(&record.bytes),
         };
+        tracing::trace!(kind = ?record.kind, length = record.bytes.len(), "item");
         self.recent_ids.insert(record.id, context.time.now);
         fragmenter.push_item(
             if record.kind >= RecordKind::HopKey {

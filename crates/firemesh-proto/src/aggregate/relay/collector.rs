@@ -203,7 +203,7 @@ impl Collector {
         let (extension, min_interval) = if self.turn.cadence >= SCARCE_AIRTIME_CADENCE {
             (CLOSE_EXTENSION, MIN_LATE_BATCH_INTERVAL)
         } else {
-            (Duration::ZERO, Duration::ZERO)
+            (Duration::ZERO, MIN_LATE_BATCH_INTERVAL / 2)
         };
         let close_ms = context
             .replica

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_log::VerifiedBundle;
-use firemesh_types::{Monotonic, UnitId, UnixMs};
+use firemesh_types::{Monotonic, Slot, UnitId, UnixMs};
 use rand::Rng;
 
 use self::answers::{Answers, BULK_HEAD_COUNT, GREEDY_RANK, RANK_STEP_BYTES};
@@ -87,10 +87,9 @@ struct Requester {
 impl Relay {
     pub fn new(context: &mut Context, peers: &Peers, sponsor: Option<UnitId>) -> Self {
         let schedule = context.schedule;
-        let cadence = schedule.max_cadence.min(
-            schedule.cadence
-                + u8::from(context.is_electing() || peers.is_congested() && schedule.cadence > 1),
-        );
+        let cadence = schedule
+            .max_cadence
+            .min(schedule.cadence + u8::from(context.is_electing()));
         Self {
             collector: Collector::new(choose_turn(context, peers, cadence)),
             forwarding: Forwarding::new(context),
@@ -203,19 +202,20 @@ impl Relay {
         self.answers.push_bundle(&bundle, None, 0);
     }
 
-    /// Sends what a caller has missed since it lost its relay, without waiting for its pull.
-    pub fn send_recent_heads(&mut self, context: &Context, survey: &Survey) {
-        let slot = context
-            .time
-            .slot
-            .saturating_sub(MISSED_SPAN_MS.div_ceil(context.replica.get_incident().slot_ms.into()));
-        let has_base = |unit: &UnitId| context.replica.chains.get(*unit, slot).is_some();
-        let units = survey
-            .live
-            .ones()
-            .map(|index| UnitId(index as u16))
-            .filter(has_base);
-        self.answers.push_heads(units, slot);
+    /// Sends what listeners have missed, without waiting for their pulls. `get_held_slot` returns
+    /// the newest slot of a unit that they may hold, or `None` if they lack nothing of it.
+    pub fn send_missed_heads(
+        &mut self,
+        context: &Context,
+        survey: &Survey,
+        get_held_slot: impl Fn(UnitId) -> Option<Slot>,
+    ) {
+        let slot_count = MISSED_SPAN_MS.div_ceil(context.replica.get_incident().slot_ms.into());
+        let oldest_slot = context.time.slot.saturating_sub(slot_count);
+        let heads = (survey.live.ones().map(|index| UnitId(index as u16)))
+            .filter_map(|unit| Some((unit, get_held_slot(unit)?.max(oldest_slot))))
+            .filter(|(unit, slot)| context.replica.chains.get(*unit, *slot).is_some());
+        self.answers.push_heads(heads);
     }
 
     pub fn forward_record(&mut self, record: &HeldRecord) {
@@ -227,8 +227,9 @@ impl Relay {
     }
 
     pub fn send_bulk_item(&mut self, context: &Context, item: &Item) {
-        self.fragmenter
-            .push_item(Lane::Bulk, item.encode(context.time.slot));
+        let bytes = item.encode(context.time.slot);
+        tracing::trace!(kind = "Tips", length = bytes.len(), "item");
+        self.fragmenter.push_item(Lane::Bulk, bytes);
     }
 
     /// Takes a pull whose tag is valid.
@@ -341,12 +342,11 @@ impl Relay {
             self.collector.get_turn().cadence,
         );
         let is_backlogged = self.forwarding.is_backlogged();
-        // Bulk answers by many relays need their airtime before any backlog shows it.
+        // The explicit forms of a cold start need their airtime before any backlog shows it.
         let needs_airtime = is_backlogged
             || context.is_mesh_new
                 && self.is_answering(context)
-                && context.get_listening_time() < ms(3500)
-            || peers.is_congested() && schedule.cadence > 1;
+                && context.get_listening_time() < ms(3500);
         if needs_airtime {
             self.cadence_held_until = now + self.cadence_hold;
         }

@@ -1,0 +1,144 @@
+//! Measures how much of what this node has received a relay's stream has carried too.
+//!
+//! Every relay forwards every bundle, so a stream that lacks what others carried has failed,
+//! whatever its relay claims. Only verified updates count against it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use firemesh_log::VerifiedBundle;
+use firemesh_types::{Slot, UnitId};
+
+use super::context::ms;
+use super::wire::stream_frame::StreamFrame;
+
+/// Time for a relay to receive and verify a bundle that this node has received.
+const RECEPTION_DELAY: Duration = ms(280);
+const ARRIVAL_LIFETIME: Duration = ms(3000);
+const MAX_ARRIVAL_COUNT: usize = 256;
+/// After a gap of this many slots, relays get as many slots to fetch the unit's explicit form.
+const CATCH_UP_SLOT_COUNT: Slot = 8;
+/// An honest relay sends no such frame, but one may be forged with an overheard token.
+const MIN_EMPTY_ADVANCE_COUNT: u8 = 2;
+
+/// The bundles that this node has recently accepted. Times are on the activity clock.
+#[derive(Default)]
+pub struct Arrivals {
+    bundles: VecDeque<Arrival>,
+    /// By unit: its newest slot, and the first that relays must carry.
+    slots: Vec<(Slot, Slot)>,
+}
+
+struct Arrival {
+    activity: Duration,
+    slot: Slot,
+    units: Vec<UnitId>,
+}
+
+/// What one relay's stream has carried.
+#[derive(Default)]
+pub struct Coverage {
+    /// By unit.
+    supplied_slots: Vec<Slot>,
+    /// Earlier slots may have passed before this node listened.
+    first_slot: Slot,
+    /// When the relay last had nothing queued, and this node had decoded all of its stream.
+    drained_at_activity: Duration,
+    /// Frames since the last symbol that counted a source symbol which was never sent.
+    empty_advance_count: u8,
+}
+
+impl Arrivals {
+    pub fn add_bundle(&mut self, activity: Duration, bundle: &VerifiedBundle) {
+        let (slot, mut units) = (bundle.slot(), Vec::with_capacity(bundle.runs().len()));
+        for unit in bundle.runs().iter().map(|run| run.certificate.key.unit) {
+            if self.slots.len() <= unit.to_index() {
+                self.slots.resize(unit.to_index() + 1, (0, 0));
+            }
+            let (newest_slot, first_due_slot) = &mut self.slots[unit.to_index()];
+            if slot > *newest_slot + CATCH_UP_SLOT_COUNT {
+                *first_due_slot = slot + CATCH_UP_SLOT_COUNT;
+            }
+            if slot > *newest_slot && slot >= *first_due_slot {
+                units.push(unit);
+            }
+            *newest_slot = slot.max(*newest_slot);
+        }
+        while self.bundles.len() >= MAX_ARRIVAL_COUNT
+            || (self.bundles.front())
+                .is_some_and(|oldest| oldest.activity + ARRIVAL_LIFETIME < activity)
+        {
+            self.bundles.pop_front();
+        }
+        self.bundles.push_back(Arrival {
+            activity,
+            slot,
+            units,
+        });
+    }
+}
+
+impl Coverage {
+    /// Leaves out every slot up to `slot`, whose bundles this node may have missed in the stream.
+    pub fn restart(&mut self, slot: Slot) {
+        self.first_slot = slot + 1;
+    }
+
+    /// Takes a stream frame. `has_advanced` is true if it raises the source symbol count by more
+    /// than the number of frames that were missed.
+    pub fn note_frame(&mut self, frame: &StreamFrame, has_advanced: bool) {
+        self.empty_advance_count = match frame.symbol {
+            Some(_) => 0,
+            None => self.empty_advance_count.saturating_add(has_advanced.into()),
+        };
+    }
+
+    pub fn note_drained(&mut self, activity: Duration) {
+        self.drained_at_activity = activity;
+    }
+
+    pub fn note_supply(&mut self, slot: Slot, units: impl Iterator<Item = UnitId>) {
+        for unit in units {
+            if self.supplied_slots.len() <= unit.to_index() {
+                self.supplied_slots.resize(unit.to_index() + 1, 0);
+            }
+            let supplied_slot = &mut self.supplied_slots[unit.to_index()];
+            *supplied_slot = slot.max(*supplied_slot);
+        }
+    }
+
+    /// Returns 0 if the stream has carried no update of `unit`.
+    pub fn get_supplied_slot(&self, unit: UnitId) -> Slot {
+        (self.supplied_slots.get(unit.to_index())).map_or(0, |slot| *slot)
+    }
+
+    /// Returns whether the relay keeps counting source symbols that it does not send.
+    pub fn is_stream_empty(&self) -> bool {
+        self.empty_advance_count >= MIN_EMPTY_ADVANCE_COUNT
+    }
+
+    /// Returns the share that the stream lacks of the newest `sample_size` updates that are due in
+    /// it. An update is due once the stream has drained after it, or if it arrived by `due_activity`.
+    pub fn compute_lag(
+        &self,
+        arrivals: &Arrivals,
+        due_activity: Duration,
+        sample_size: usize,
+    ) -> f64 {
+        let due_activity =
+            due_activity.max(self.drained_at_activity.saturating_sub(RECEPTION_DELAY));
+        let (mut due_count, mut missing_count) = (0, 0);
+        for arrival in (arrivals.bundles.iter().rev())
+            .filter(|arrival| arrival.activity <= due_activity && arrival.slot >= self.first_slot)
+        {
+            if due_count >= sample_size {
+                break;
+            }
+            due_count += arrival.units.len();
+            missing_count += (arrival.units.iter())
+                .filter(|unit| self.get_supplied_slot(**unit) < arrival.slot)
+                .count();
+        }
+        missing_count as f64 / due_count.max(sample_size).max(1) as f64
+    }
+}

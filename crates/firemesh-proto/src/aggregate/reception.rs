@@ -1,0 +1,324 @@
+//! Acts on what the node has admitted: stream items, announces and verdicts.
+
+use std::time::Duration;
+
+use super::wire::announce::RelayState;
+use firemesh_log::VerifiedBundle;
+use firemesh_types::{Monotonic, UnitId};
+
+use super::bundle_encoder::MAX_BASE_DISTANCE;
+use super::context::ms;
+use super::election::{Lack, Request};
+use super::history::Contradiction;
+use super::intake::{Finding, Source, Supply};
+use super::puller::PullState;
+use super::survey::get_head_slot;
+use super::wire::announce::Announce;
+use super::wire::item::{Item, LOCAL_HOP_COUNT, MAX_HOP_COUNT};
+use crate::common::chains::Held;
+use crate::common::replica::RecordError;
+
+use super::node::AggregateNode;
+
+impl AggregateNode {
+    /// Takes an item from a relay's stream. Returns `None` if no honest relay would send it.
+    pub(super) fn handle_item(
+        &mut self,
+        relay: UnitId,
+        was_signed: bool,
+        bytes: &[u8],
+    ) -> Option<()> {
+        if let Some((hop_count, encoding)) = Item::peek_bundle(bytes) {
+            let supply = Supply {
+                relay,
+                hop_count,
+                was_signed,
+                received_at: self.context.time.now,
+            };
+            return self.handle_bundle(supply, bytes, encoding);
+        }
+        let context = &mut self.context;
+        match Item::decode(
+            bytes,
+            context.time.slot,
+            context.replica.own_log.get_scheme(),
+        )? {
+            Item::Bundle { .. } => return None,
+            item @ (Item::Record(record) | Item::Certificate(record) | Item::Proof(record)) => {
+                let result = context.replica.add_held_record(
+                    context.time.now,
+                    matches!(item, Item::Proof(_)),
+                    record,
+                    &mut context.outputs,
+                );
+                if result == Err(RecordError::Invalid) {
+                    return None;
+                }
+                if matches!(item, Item::Record(_))
+                    && self
+                        .peers
+                        .heard
+                        .get(&relay)
+                        .is_some_and(|peer| peer.pull.has_pulled_records(context.time.now))
+                {
+                    context.replica.adopt_certificate(context.time.now, record);
+                }
+            }
+            Item::Tips { salt, tips } => {
+                self.intake.unshared.note_tips(relay, &tips);
+                let contradictions = self.history.check_tips(context, relay, salt, &tips);
+                self.request_witnesses(contradictions);
+            }
+        }
+        Some(())
+    }
+
+    fn handle_bundle(&mut self, supply: Supply, bytes: &[u8], encoding: &[u8]) -> Option<()> {
+        let (context, is_local) = (&self.context, supply.hop_count == LOCAL_HOP_COUNT);
+        if is_local && self.survey.near_drones.is_empty() {
+            return Some(());
+        }
+        if let Some((slot, members)) = self.intake.note_encoding(encoding, supply) {
+            self.peers.note_supply(supply, slot, &members, true);
+            return Some(());
+        }
+        let Item::Bundle { bundle, .. } = Item::decode(
+            bytes,
+            context.time.slot,
+            context.replica.own_log.get_scheme(),
+        )?
+        else {
+            return None;
+        };
+        let (slot, members) = (bundle.slot, bundle.list_members());
+        let has_near_drone =
+            (members.iter()).any(|(unit, _)| self.survey.near_drones.contains(unit));
+        if is_local {
+            let Some(peer) = self
+                .peers
+                .heard
+                .get_mut(&supply.relay)
+                .filter(|_| has_near_drone)
+            else {
+                return Some(());
+            };
+            peer.subscribe(context.time.now);
+        } else if members
+            .iter()
+            .any(|(unit, _)| *unit == context.get_own_unit())
+        {
+            self.origin.note_receipt(slot);
+        }
+        // A check has a fixed cost that dwarfs one member's, so a node that nobody waits on batches.
+        let delay = if self.relay.is_some() || has_near_drone {
+            Duration::ZERO
+        } else {
+            let start_ms = context.replica.get_incident().to_start_ms(slot);
+            context
+                .schedule
+                .compute_batch_delay(context.time.unix_ms.saturating_sub(start_ms))
+        };
+        let has_resolved = self
+            .intake
+            .add_wire_bundle(context, bundle, encoding, supply, delay);
+        self.peers.note_supply(supply, slot, &members, has_resolved);
+        Some(())
+    }
+
+    /// Returns whether an announce, if it is authentic, could change anything here.
+    pub(super) fn is_announce_relevant(&mut self, sender: UnitId, announce: &Announce) -> bool {
+        if announce.needs_relay {
+            self.announcer.note_rival(self.context.time.now);
+        }
+        if !self.survey.is_flooded {
+            self.announcer
+                .search
+                .note_announce(&self.survey, sender, announce);
+        }
+        // A key that is proved to lie neither serves as a relay nor makes one.
+        self.context.get_unmarked(sender).is_some()
+            && (announce.relay.is_some()
+                || !self.context.replica.has_gnss_time()
+                || self.hold_back.needs_digest(&self.context, sender)
+                || self
+                    .election
+                    .find_lack(&self.context, &self.peers, &self.survey, sender, announce)
+                    .is_some())
+    }
+
+    pub(super) fn handle_announce(
+        &mut self,
+        sender: UnitId,
+        mut announce: Announce,
+        has_tags: bool,
+    ) {
+        let (now, context) = (self.context.time.now, &mut self.context);
+        let lack = self
+            .election
+            .find_lack(context, &self.peers, &self.survey, sender, &announce)
+            .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
+        self.hold_back.compare_digest(context, sender, &announce);
+        self.key_recovery
+            .check_digest(context, sender, &announce.digest);
+        self.introduction.check_digest(context, &announce.digest);
+        let is_known_to_sender = announce
+            .relay
+            .as_ref()
+            .is_some_and(|state| state.neighbours.contains(&context.get_own_unit()));
+        let request = lack.map(|lack| Request {
+            sender,
+            lack,
+            primary: announce.primary,
+            is_from_relay: announce.relay.is_some(),
+            is_nominated: announce.nominees.contains(&context.get_own_unit()),
+        });
+        if let Some(state) = announce.relay.take() {
+            self.handle_relay_announce(sender, announce, state);
+        }
+        let context = &mut self.context;
+        if let Some(relay) = &mut self.relay {
+            let is_new_offer = lack.is_some() && relay.offer(now, sender);
+            if lack.is_some()
+                && !is_known_to_sender
+                && (is_new_offer && lack == Some(Lack::Relay) || has_tags)
+            {
+                self.announcer.request_reply(now, has_tags);
+            }
+        } else if context.get_unmarked(context.get_own_unit()).is_some()
+            && let Some(request) = request
+        {
+            self.election
+                .consider_request(context, &self.peers, &self.survey, request);
+        }
+    }
+
+    fn handle_relay_announce(&mut self, sender: UnitId, announce: Announce, state: RelayState) {
+        let (now, context) = (self.context.time.now, &mut self.context);
+        context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
+        let sponsor = state.sponsor;
+        if self
+            .peers
+            .add_announce(context.time, sender, announce, state)
+        {
+            self.intake.unshared.note_new_relay(now);
+            self.unshared_records.note_new_relay(now);
+            self.election.note_new_relay(now, sponsor);
+            // A node that hears no other stream has only its own lack to confirm a successor's verdict.
+            if let Some(replaced) = sponsor.filter(|_| self.survey.is_starved) {
+                self.peers.note_lagging(now, replaced);
+            }
+        }
+        let is_congested = self.peers.is_congested();
+        if let Some(peer) = self.peers.heard.get_mut(&sender) {
+            PullState::compare_digest(context, &self.survey, peer, is_congested);
+            if !context.may_forward {
+                peer.subscribe(now);
+            }
+        }
+        self.origin.check_digest(context, &mut self.peers, sender);
+    }
+
+    pub(super) fn request_witnesses(&mut self, contradictions: Vec<Contradiction>) {
+        for Contradiction { relay, tip } in contradictions {
+            if let Some(peer) = self.peers.heard.get_mut(&relay) {
+                peer.pull
+                    .request_witness(self.context.time.now, tip.unit, tip.slot);
+            }
+        }
+    }
+
+    pub(super) fn handle_findings(&mut self) {
+        let now = self.context.time.now;
+        let mut has_accepted = false;
+        for finding in std::mem::take(&mut self.intake.findings) {
+            match (finding, &mut self.relay) {
+                (Finding::Verified(bundle, Source::Uplink { is_local, .. }), Some(relay)) => {
+                    relay.collector.add_verified(bundle, is_local)
+                }
+                (Finding::Verified(bundle, Source::StoredWitness(unit, slot)), _) => {
+                    Held::find(&bundle, unit, slot)
+                        .into_iter()
+                        .for_each(|held| self.context.replica.chains.add_tip(held));
+                }
+                (Finding::Verified(bundle, source), _) => {
+                    let route = match source {
+                        Source::Relay(supply) if supply.hop_count != LOCAL_HOP_COUNT => {
+                            Some((MAX_HOP_COUNT.min(supply.hop_count + 1), supply.received_at))
+                        }
+                        _ => None,
+                    };
+                    has_accepted |= self.accept_bundle(bundle, route);
+                }
+                (
+                    Finding::InvalidUplink {
+                        origin,
+                        is_self_contained,
+                    },
+                    Some(relay),
+                ) => relay.collector.penalize(now, origin, is_self_contained),
+                (Finding::InvalidUplink { .. }, None) => {}
+                (Finding::Corrupt(supply), _) => {
+                    self.peers
+                        .report_corruption(now, supply.relay, supply.was_signed)
+                }
+                (Finding::Failing(unit), _) => self.peers.suspend(now, unit, true),
+                (Finding::Exclusive(unit), _) => {
+                    // Streams that the node only overhears have gaps, so it proves nothing of its primary.
+                    let is_evidence = self.origin.get_primary() != Some(unit)
+                        && now - self.origin.get_followed_at() > ms(2500)
+                        && !self.peers.is_congested();
+                    if let Some(peer) = self.peers.heard.get_mut(&unit).filter(|_| is_evidence) {
+                        peer.exclusive_at = [peer.exclusive_at[1], Some(now)];
+                    }
+                }
+            }
+        }
+        for (bundle, hop_count) in self
+            .relay
+            .as_mut()
+            .map(|relay| relay.collector.take_bundles())
+            .unwrap_or_default()
+        {
+            has_accepted |=
+                !self.context.is_electing() && self.accept_bundle(bundle, Some((hop_count, now)));
+        }
+        if has_accepted {
+            self.survey.invalidate();
+            self.intake.retry_blocked(&self.context);
+        }
+    }
+
+    /// Shows, records and forwards a bundle. Returns whether it held anything new.
+    /// `route` is the hop count and the arrival time of a bundle that is to be forwarded.
+    fn accept_bundle(&mut self, bundle: VerifiedBundle, route: Option<(u8, Monotonic)>) -> bool {
+        let context = &mut self.context;
+        let shared_route = route.filter(|(hop_count, _)| *hop_count != LOCAL_HOP_COUNT);
+        if shared_route.is_some() && bundle.find_run(context.replica.get_own_key()).is_some() {
+            self.origin.confirm(context, bundle.slot());
+        }
+        if context
+            .replica
+            .accept_bundle(context.time, &bundle, &mut context.outputs)
+            == 0
+        {
+            return false;
+        }
+        self.history.add_bundle(context, &bundle);
+        if let Some((_, received_at)) = shared_route {
+            self.peers
+                .note_arrival(&bundle, context.time.now - received_at);
+        }
+        let has_head = || {
+            bundle.runs().iter().any(|run| {
+                get_head_slot(&context.replica.chains, run.certificate.key.unit) == bundle.slot()
+            })
+        };
+        if let Some((relay, (hop_count, _))) = self.relay.as_mut().zip(route)
+            && (context.may_forward || hop_count == 0 || hop_count == LOCAL_HOP_COUNT)
+            && (bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot || has_head())
+        {
+            relay.forward_bundle(context, bundle, hop_count);
+        }
+        true
+    }
+}

@@ -1,0 +1,128 @@
+//! Starts and ends the relay role, and publishes what no relay has.
+
+use firemesh_types::{Slot, UnitId};
+
+use super::election::{Lack, Request, is_crowded};
+use super::relay::Relay;
+use super::schedule::Schedule;
+use super::takeover::TAKEOVER_HOLD;
+use crate::common::records::RecordKind;
+
+use super::node::AggregateNode;
+
+impl AggregateNode {
+    pub(super) fn update_role(&mut self) {
+        let (now, context) = (self.context.time.now, &mut self.context);
+        let request = self.election.take_due_request(context);
+        if let Some(relay) = &mut self.relay {
+            if self.election.should_retire(context, &self.peers, relay) {
+                tracing::debug!("retire");
+                self.relay = None;
+            }
+        } else if let Some(failed) = (self.succession.poll(context, &mut self.peers, &self.survey))
+            .filter(|failed| self.election.may_sponsor(now, &self.peers, *failed, false))
+        {
+            tracing::debug!(%failed, "volunteer as successor");
+            self.become_relay(Some(failed));
+            let coverage = self.peers.heard.get(&failed).map(|peer| &peer.coverage);
+            // The last bundles in the failed stream may not have reached all of its listeners.
+            let cadence = Slot::from(self.context.schedule.cadence);
+            let get_held_slot = |unit| {
+                Some(coverage.map_or(0, |coverage| {
+                    coverage.get_supplied_slot(unit).saturating_sub(cadence)
+                }))
+            };
+            if let Some(relay) = &mut self.relay {
+                relay.send_missed_heads(&self.context, &self.survey, get_held_slot);
+            }
+        } else if let Some(Request {
+            sender,
+            lack,
+            is_nominated,
+            ..
+        }) = request
+        {
+            tracing::debug!(%sender, ?lack, is_nominated, "volunteer");
+            self.become_relay(Some(sender));
+            if let Some(relay) =
+                (self.relay.as_mut()).filter(|_| lack == Lack::Relay && !self.peers.is_congested())
+            {
+                relay.send_missed_heads(&self.context, &self.survey, |_| Some(0));
+            }
+        } else if (self.takeover).should_volunteer(context, &self.peers, &self.survey) {
+            tracing::debug!("volunteer to replace crew relays");
+            self.become_relay(None);
+            self.election.hold_until(now + TAKEOVER_HOLD);
+        }
+    }
+
+    pub(super) fn become_relay(&mut self, sponsor: Option<UnitId>) {
+        self.election.note_activation(self.context.time.now);
+        self.relay = Some(Relay::new(&mut self.context, &self.peers, sponsor));
+    }
+
+    pub(super) fn publish_unshared(&mut self) {
+        if self.relay.is_none() && is_crowded(&self.peers) {
+            return;
+        }
+        let bundles = self.intake.unshared.take_due(
+            &mut self.context,
+            &self.survey,
+            self.origin.get_primary(),
+            self.relay.is_some(),
+        );
+        let records = self
+            .unshared_records
+            .take_due(&mut self.context, &self.peers, &self.survey);
+        if !(bundles.is_empty() && records.is_empty()) && self.relay.is_none() {
+            tracing::debug!("volunteer to publish");
+            self.become_relay(None);
+        }
+        if let Some(relay) = &mut self.relay {
+            bundles
+                .into_iter()
+                .for_each(|bundle| relay.publish_bundle(bundle));
+            records
+                .iter()
+                .for_each(|record| relay.forward_record(record));
+        }
+    }
+
+    pub(super) fn spread_new_records(&mut self) {
+        let records = std::mem::take(&mut self.context.replica.new_records);
+        if std::mem::take(&mut self.has_submitted_record)
+            && !records.is_empty()
+            && self.relay.is_none()
+        {
+            self.become_relay(None);
+        }
+        if records.is_empty() {
+            return;
+        }
+        match &mut self.relay {
+            Some(relay) => records
+                .iter()
+                .for_each(|record| relay.forward_record(record)),
+            None => self
+                .unshared_records
+                .add_records(self.context.time.now, &records),
+        }
+        self.peers
+            .heard
+            .values_mut()
+            .for_each(|peer| peer.pull.note_new_record());
+        if records.iter().any(|record| {
+            matches!(
+                record.kind,
+                RecordKind::Certificate | RecordKind::Revocation | RecordKind::Proof
+            )
+        }) {
+            let context = &mut self.context;
+            context.schedule = Schedule::new(&context.replica, &context.radio, self.fixed_cadence);
+            self.peers
+                .heard
+                .retain(|unit, _| context.get_unmarked(*unit).is_some());
+            self.intake.retry_blocked(context);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Decides when a non-relay announces that it is missing units.
+//!
+//! Usually hundreds of nodes miss the same ones, and one announce in each neighbourhood tells as
+//! much as all. So the odds start low, rise in every round, and fall with each such announce heard.
+
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, UnitId};
+
+use super::context::{Context, ms};
+use super::survey::Survey;
+use super::wire::announce::Announce;
+
+const ROUND_INTERVAL: Duration = ms(45);
+/// The same where a working relay misses the units too, and so searches by itself.
+const REPRESENTED_ROUND_INTERVAL: Duration = ms(130);
+const INITIAL_SENDER_COUNT: f64 = 0.3;
+/// Rounds beyond this would not raise the odds, and would delay their fall.
+const MAX_ROUND_INDEX: u32 = 8;
+
+#[derive(Default)]
+pub struct Search {
+    round_index: u32,
+    /// `None` while the node misses nothing.
+    next_round_at: Option<Monotonic>,
+    /// Each lowers the odds only once in a while, so that a few liars cannot silence the search.
+    recent_senders: [Option<UnitId>; 4],
+}
+
+impl Search {
+    /// Takes an announce that need not be verified.
+    pub fn note_announce(&mut self, survey: &Survey, sender: UnitId, announce: &Announce) {
+        let is_same_search = self.next_round_at.is_some()
+            && announce.relay.is_none()
+            && !announce.is_repairing
+            && announce.digest.live.difference_count(&survey.live) == 0;
+        if is_same_search && !self.recent_senders.contains(&Some(sender)) {
+            self.recent_senders.rotate_right(1);
+            self.recent_senders[0] = Some(sender);
+            self.round_index = self.round_index.saturating_sub(1);
+        }
+    }
+
+    pub fn stop(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Returns whether to announce now.
+    pub fn draw_turn(
+        &mut self,
+        context: &mut Context,
+        survey: &Survey,
+        is_represented: bool,
+    ) -> bool {
+        let interval = if is_represented {
+            REPRESENTED_ROUND_INTERVAL
+        } else {
+            ROUND_INTERVAL
+        };
+        let due = *(self.next_round_at).get_or_insert_with(|| context.draw_time(interval));
+        if !context.is_due(due) {
+            return false;
+        }
+        self.next_round_at = Some(context.draw_time(interval));
+        let neighbour_count = survey.crew_neighbour_count + survey.drone_neighbour_count;
+        let is_turn =
+            context.draw_contention(self.round_index, INITIAL_SENDER_COUNT, neighbour_count);
+        self.round_index = if is_turn {
+            self.round_index.saturating_sub(1)
+        } else {
+            MAX_ROUND_INDEX.min(self.round_index + 1)
+        };
+        is_turn
+    }
+}

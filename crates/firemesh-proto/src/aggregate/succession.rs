@@ -1,0 +1,119 @@
+//! Replaces a failed relay by the unit nearest to it, without a call.
+//!
+//! Every node holds the same positions, so all agree on a relay's successors, and one new relay
+//! covers about the same ground. Positions are only a hint: whoever is left out calls as usual.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, UnitId, UnitKind};
+
+use super::context::{Context, ms};
+use super::peers::Peers;
+use super::survey::{Survey, get_fix};
+
+const SUCCESSOR_COUNT: u32 = 4;
+/// Time for the previous successor to notice the failure, and for its announces to be heard.
+const RANK_DELAY: Duration = ms(170);
+const RANKING_INTERVAL: Duration = ms(700);
+/// A relay that failed this long ago has been replaced, or is not needed.
+const WATCH_DURATION: Duration = ms(3000);
+
+#[derive(Default)]
+pub struct Succession {
+    watches: BTreeMap<UnitId, Watch>,
+    next_ranking_at: Monotonic,
+}
+
+struct Watch {
+    /// How many successors come before this node.
+    rank: u32,
+    worked_at: Monotonic,
+    /// When the relay or a successor of it last worked.
+    served_at: Monotonic,
+}
+
+impl Succession {
+    /// Returns the relay that this node, which is not one, should replace now.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        survey: &Survey,
+    ) -> Option<UnitId> {
+        let now = context.time.now;
+        if now >= self.next_ranking_at {
+            self.next_ranking_at = context.draw_time(RANKING_INTERVAL);
+            self.update_ranks(context, peers, survey);
+        }
+        self.watches.retain(|relay, watch| {
+            let peer = peers.heard.get(relay);
+            if peers.is_working(now, *relay) {
+                (watch.worked_at, watch.served_at) = (now, now);
+            } else if (peers.iter_working(now)).any(|(_, peer)| peer.state.sponsor == Some(*relay))
+            {
+                watch.served_at = now;
+            }
+            now - watch.worked_at < WATCH_DURATION
+                && peer.is_none_or(|peer| !peer.state.is_retiring)
+        });
+        let (&relay, _) = self.watches.iter().find(|(_, watch)| {
+            watch.served_at < now && context.is_due(watch.served_at + RANK_DELAY * watch.rank)
+        })?;
+        self.watches.clear();
+        Some(relay)
+    }
+
+    fn update_ranks(&mut self, context: &Context, peers: &mut Peers, survey: &Survey) {
+        let now = context.time.now;
+        let relays: Vec<_> = peers.iter_usable(now).map(|(unit, _)| unit).collect();
+        for relay in relays {
+            let Some(rank) = compute_rank(context, peers, survey, relay) else {
+                self.watches.remove(&relay);
+                continue;
+            };
+            let watch = Watch {
+                rank,
+                worked_at: now,
+                served_at: now,
+            };
+            self.watches.insert(relay, watch);
+            // Without repair, this node's own losses would look like the relay's failure.
+            if let Some(peer) = peers.heard.get_mut(&relay) {
+                peer.subscribe(now);
+            }
+        }
+    }
+}
+
+/// Returns `None` unless this node is among the successors of `relay`.
+fn compute_rank(context: &Context, peers: &Peers, survey: &Survey, relay: UnitId) -> Option<u32> {
+    let (now, directory) = (context.time.now, &context.replica.directory);
+    let get_kind = |unit| -> Option<UnitKind> { Some(context.get_unmarked(unit)?.kind) };
+    let kind = directory.get_current(relay)?.kind;
+    if get_kind(context.get_own_unit()) != Some(kind) {
+        return None;
+    }
+    let relay_fix = get_fix(context, relay)?;
+    let compute_distance_m = |unit| Some(relay_fix.compute_distance_m(&get_fix(context, unit)?));
+    let own_distance_m = compute_distance_m(context.get_own_unit())?;
+    let mut rank = 0;
+    for unit in survey.live.ones().map(|index| UnitId(index as u16)) {
+        if unit == relay
+            || get_kind(unit) != Some(kind)
+            || compute_distance_m(unit).is_none_or(|distance_m| distance_m >= own_distance_m)
+        {
+            continue;
+        }
+        rank += match peers.heard.get(&unit) {
+            None => 1,
+            // A relay that is nearer already covers that ground.
+            Some(peer) if peers.is_working(now, unit) && !peer.state.is_retiring => return None,
+            Some(_) => 0,
+        };
+        if rank >= SUCCESSOR_COUNT {
+            return None;
+        }
+    }
+    Some(rank)
+}
