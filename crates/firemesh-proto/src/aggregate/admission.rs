@@ -269,7 +269,7 @@ impl AggregateNode {
             return Err(DropReason::OverBudget);
         }
         let announce = Announce::decode(header, &envelope).ok_or(DropReason::Malformed)?;
-        if !self.is_announce_relevant(sender, &announce) {
+        if !self.is_announce_relevant(sender, &announce, has_tag) {
             return Ok(());
         }
         let budget = if has_tag {

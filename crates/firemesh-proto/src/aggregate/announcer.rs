@@ -236,7 +236,7 @@ impl Announcer {
             self.search.stop();
             return false;
         }
-        let is_represented = hears_busy_relay(now, peers)
+        let is_represented = peers.hears_busy_relay(now)
             || (peers.iter_working(now))
                 .all(|(_, peer)| peer.announce.digest.live.difference_count(&survey.live) == 0);
         self.search.draw_turn(context, survey, is_represented)
@@ -280,9 +280,7 @@ impl Announcer {
                 ISOLATED_INTERVAL
             }
             // A relay that is merely busy needs the airtime more.
-            Some(since)
-                if now - since > UNANSWERED_DELAY && hears_busy_relay(now, inputs.peers) =>
-            {
+            Some(since) if now - since > UNANSWERED_DELAY && inputs.peers.hears_busy_relay(now) => {
                 (NEEDY_INTERVAL * 4).mul_f64(1.0 + self.count_rivals(now).min(30.0))
             }
             // The more nodes call, the less each must. A new node does not know how many will.
@@ -311,7 +309,7 @@ impl Announcer {
             // The neighbours of a node that nobody answers may be flooded without its noticing.
             inputs.survey.is_flooded && (inputs.needs_relay || inputs.survey.is_missing_units)
                 || self.is_unanswered(now)
-                    && !hears_busy_relay(now, inputs.peers)
+                    && !inputs.peers.hears_busy_relay(now)
                     && self
                         .needy_since
                         .is_some_and(|since| now - since < ISOLATION_DELAY)
@@ -340,10 +338,6 @@ impl Announcer {
         const HALF_LIFE_S: f64 = 0.15;
         self.rival_count * 0.5f64.powf((now - self.rival_counted_at).as_secs_f64() / HALF_LIFE_S)
     }
-}
-
-fn hears_busy_relay(now: Monotonic, peers: &Peers) -> bool {
-    (peers.heard.values()).any(|peer| peers.is_audible(now, peer) && peers.is_busy(peer))
 }
 
 fn draw_jitter(context: &mut Context) -> f64 {

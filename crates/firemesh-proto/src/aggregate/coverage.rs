@@ -29,8 +29,11 @@ pub struct Arrivals {
     slots: Vec<(Slot, Slot)>,
 }
 
-struct Arrival {
-    activity: Duration,
+pub struct Arrival {
+    /// The relay that carried it first, and whether that relay made it.
+    pub supplier: UnitId,
+    pub is_first_hand: bool,
+    pub activity: Duration,
     slot: Slot,
     units: Vec<UnitId>,
 }
@@ -49,7 +52,13 @@ pub struct Coverage {
 }
 
 impl Arrivals {
-    pub fn add_bundle(&mut self, activity: Duration, bundle: &VerifiedBundle) {
+    pub fn add_bundle(
+        &mut self,
+        activity: Duration,
+        bundle: &VerifiedBundle,
+        supplier: UnitId,
+        is_first_hand: bool,
+    ) {
         let (slot, mut units) = (bundle.slot(), Vec::with_capacity(bundle.runs().len()));
         for unit in bundle.runs().iter().map(|run| run.certificate.key.unit) {
             if self.slots.len() <= unit.to_index() {
@@ -71,6 +80,8 @@ impl Arrivals {
             self.bundles.pop_front();
         }
         self.bundles.push_back(Arrival {
+            supplier,
+            is_first_hand,
             activity,
             slot,
             units,
@@ -112,6 +123,10 @@ impl Coverage {
         (self.supplied_slots.get(unit.to_index())).map_or(0, |slot| *slot)
     }
 
+    pub fn has_carried(&self, arrival: &Arrival) -> bool {
+        (arrival.units.first()).is_some_and(|unit| self.get_supplied_slot(*unit) >= arrival.slot)
+    }
+
     /// Returns whether the relay keeps counting source symbols that it does not send.
     pub fn is_stream_empty(&self) -> bool {
         self.empty_advance_count >= MIN_EMPTY_ADVANCE_COUNT
@@ -124,6 +139,7 @@ impl Coverage {
         arrivals: &Arrivals,
         due_activity: Duration,
         sample_size: usize,
+        is_excused: impl Fn(&Arrival) -> bool,
     ) -> f64 {
         let due_activity =
             due_activity.max(self.drained_at_activity.saturating_sub(RECEPTION_DELAY));
@@ -135,6 +151,9 @@ impl Coverage {
                 break;
             }
             due_count += arrival.units.len();
+            if is_excused(arrival) {
+                continue;
+            }
             missing_count += (arrival.units.iter())
                 .filter(|unit| self.get_supplied_slot(**unit) < arrival.slot)
                 .count();

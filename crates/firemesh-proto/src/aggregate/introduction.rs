@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use firemesh_log::Record;
-use firemesh_types::{FrameType, Monotonic};
+use firemesh_types::{FrameType, KeyId, Monotonic};
 
 use super::context::{Context, Pacer, ms};
 use super::survey::Survey;
@@ -25,6 +25,8 @@ pub struct Introduction {
     doubted_until: Monotonic,
     /// A neighbour whose roster ends before this unit was heard shortly before then.
     unknown_until: Monotonic,
+    /// A change of key is sent at once.
+    introduced_key: Option<KeyId>,
     has_seen_live_mesh: bool,
     stamp_search: StampSearch,
     /// A node on an old hop key is heard in the fallback window only.
@@ -54,12 +56,6 @@ impl Introduction {
         }
     }
 
-    /// Sends the node's certificate at once after a key change.
-    pub fn restart(&mut self, now: Monotonic) {
-        self.backoff = Some((now, FIRST_INTERVAL));
-        self.note_doubt(now);
-    }
-
     pub fn poll(
         &mut self,
         context: &mut Context,
@@ -68,6 +64,15 @@ impl Introduction {
         is_unanswered: bool,
         is_flooded: bool,
     ) {
+        let key = context.replica.get_own_key();
+        if self
+            .introduced_key
+            .replace(key)
+            .is_some_and(|previous| previous != key)
+        {
+            self.backoff = Some((context.time.now, FIRST_INTERVAL));
+            self.note_doubt(context.time.now);
+        }
         if !self.pacer.is_ready(context) {
             return;
         }

@@ -119,8 +119,11 @@ impl AggregateNode {
 
     fn poll_parts(&mut self) {
         let now = self.context.time.now;
-        self.peers
-            .refresh(&self.context, self.survey.live.count_ones(..));
+        self.peers.refresh(
+            &self.context,
+            self.survey.live.count_ones(..),
+            self.origin.get_primary(),
+        );
         self.spread_new_records();
         self.survey.is_flooded = self.admission.is_flooded(now);
         self.survey.refresh(&self.context, &self.intake);
@@ -231,7 +234,7 @@ impl Protocol for AggregateNode {
                         .search_segment(&self.context, &mut self.intake, bytes);
                 self.request_witnesses(contradictions);
             }
-            Input::Identity(_) => self.introduction.restart(now),
+
             _ => {}
         }
         outputs.append(&mut self.context.outputs);

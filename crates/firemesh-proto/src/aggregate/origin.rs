@@ -35,6 +35,13 @@ const MAX_FIRST_RUN_LENGTH: Slot = 12;
 /// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
 const CENSORSHIP_DELAY: Duration = ms(200);
 
+const BUSY_MEMORY: Duration = ms(1200);
+/// A joining node assumes for this many uplinks that the relay holds its last confirmed update.
+const IMPLICIT_JOIN_COUNT: u8 = 3;
+/// A relay that keeps polling may lack the predecessor.
+const IMPLICIT_REPEAT_COUNT: u8 = 4;
+/// This late in a slot, a repeat waits for the next, and shares the bundle of that turn.
+const LATE_SLOT_SHARE: f64 = 0.7;
 /// A relay whose stream lacks this share of the recent updates may be about to count as failed.
 const SUSPECT_LAG: f64 = 0.15;
 
@@ -56,12 +63,16 @@ pub struct Origin {
     /// When an uplink last needed more than its own slot, which makes this unit overdue elsewhere.
     delayed_at: Monotonic,
     censored_since: Option<(UnitId, Monotonic)>,
+    /// Until then the mesh needs the airtime that signatures between turns would take.
+    busy_until: Monotonic,
     scheduled_slot: Slot,
     send_at: Option<Monotonic>,
     sent_slot: Slot,
     /// The newest slot that was sent for the whole mesh, not only for near drones.
     shared_slot: Slot,
     send_count: u8,
+    /// Uplinks since the node chose its relay that asked to join it.
+    join_count: u8,
     ticket: Ticket,
     queued_ms: UnixMs,
     /// When the last uplink left the radio, or `None` while it is queued.
@@ -200,8 +211,12 @@ impl Origin {
         let turn = own_turn
             .or(peer.map(|peer| peer.state.turn))
             .unwrap_or_default();
-        let has_spare_airtime =
-            context.schedule.has_spare_airtime && turn.cadence <= context.schedule.cadence;
+        if survey.is_starved || peers.hears_busy_relay(context.time.now) {
+            self.busy_until = context.time.now + BUSY_MEMORY;
+        }
+        let has_spare_airtime = context.schedule.has_spare_airtime
+            && turn.cadence <= context.schedule.cadence
+            && context.time.now >= self.busy_until;
         let signs_every_slot = has_spare_airtime && !survey.near_drones.is_empty();
 
         context.period = ms(u64::from(
@@ -297,10 +312,12 @@ impl Origin {
         if self.send_count > MAX_SENDS_PER_SLOT {
             return None;
         }
+        self.join_count = self.join_count.saturating_add((!self.is_follower).into());
         let (older, run) = segment.split_at(segment.len().saturating_sub(run_length));
-        let base = older
-            .last()
-            .filter(|base| self.is_follower && base.slot() == self.receipt_slot);
+        let base = older.last().filter(|base| match self.is_follower {
+            true => base.slot() == self.receipt_slot && self.send_count <= IMPLICIT_REPEAT_COUNT,
+            false => base.slot() <= self.confirmed_slot && self.join_count <= IMPLICIT_JOIN_COUNT,
+        });
         let updates: Vec<_> = run.iter().map(|update| update.update()).collect();
         let run = WireRun::new(
             &context.replica.identity.certificate,
@@ -450,7 +467,7 @@ impl Origin {
             && !has_receipt
             && context.time.unix_ms - self.sent_ms? > 300
         {
-            self.is_follower = false;
+            (self.is_follower, self.join_count) = (false, IMPLICIT_JOIN_COUNT);
         }
         Some(())
     }
@@ -464,7 +481,14 @@ impl Origin {
 
     /// All followers of a relay leave it together. Sent at once, their uplinks would starve the relays.
     fn send_soon(&mut self, context: &mut Context) {
-        let delay_ms = (context.replica.rng).random_range(0..=2 * context.schedule.stagger_ms);
+        let slot_ms = i64::from(context.replica.get_incident().slot_ms);
+        let mut delay_ms = (context.replica.rng).random_range(0..=2 * context.schedule.stagger_ms);
+        let rest_ms = slot_ms - context.time.slot_elapsed_ms;
+        if context.schedule.cadence > 1
+            && ((slot_ms - rest_ms + delay_ms) as f64) > slot_ms as f64 * LATE_SLOT_SHARE
+        {
+            delay_ms = rest_ms + 1 + delay_ms / 2;
+        }
         let now = context.time.now;
         (self.send_at, self.delayed_at) = (Some(now + ms(delay_ms as u64)), now);
     }
@@ -480,7 +504,12 @@ impl Origin {
         {
             self.send_soon(context);
         }
-        (self.primary, self.is_follower, self.send_count) = (relay, false, 0);
+        (
+            self.primary,
+            self.is_follower,
+            self.send_count,
+            self.join_count,
+        ) = (relay, false, 0, 0);
         (self.last_relay, self.followed_at) = (relay.or(self.last_relay), context.time.now);
         self.receipt_slot = self.confirmed_slot;
     }

@@ -62,6 +62,8 @@ pub struct Peer {
     pub lag: f64,
     /// Its stream has recently lacked much more than another relay's.
     pub lagging_until: Monotonic,
+    /// A working relay says that it has replaced this one.
+    pub is_replaced: bool,
     /// When this node last gave up on a part of the stream.
     pub skipped_at: Option<Monotonic>,
     /// The last frame gave this node reason to ask for repair.
@@ -108,6 +110,7 @@ impl Peer {
             coverage: Coverage::default(),
             lag: 0.0,
             lagging_until: now,
+            is_replaced: false,
             skipped_at: None,
             is_nack_due: false,
             unrepaired_frame_count: 0,

@@ -7,7 +7,7 @@ use firemesh_log::VerifiedBundle;
 use firemesh_types::{Monotonic, Slot, UnitId};
 
 use super::context::{Context, ms};
-use super::coverage::Arrivals;
+use super::coverage::{Arrival, Arrivals};
 use super::intake::Supply;
 use super::peer::Peer;
 use super::schedule::DESIGN_LOSS;
@@ -34,6 +34,11 @@ const CONGESTED_STREAM_DELAY: Duration = ms(1500);
 const LAG_TOLERANCE: f64 = 0.3;
 const WIDE_LAG_TOLERANCE: f64 = 0.65;
 const SKIP_MEMORY: Duration = ms(1500);
+/// Time for a relay to get a gateway to the relays that it does not hear.
+const GATEWAY_DELAY: Duration = ms(1400);
+const SETTLING_SPAN: Duration = ms(2000);
+/// A relay announces ten times in this span.
+const ANNOUNCE_TIMEOUT: Duration = ms(2500);
 const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const BUSY_SPAN: Duration = ms(450);
@@ -100,13 +105,23 @@ impl Peers {
     }
 
     /// Takes a new bundle that arrived `age` ago, and that every relay should forward.
-    pub fn note_arrival(&mut self, bundle: &VerifiedBundle, age: Duration) {
-        self.arrivals
-            .add_bundle(self.activity.saturating_sub(age), bundle);
+    pub fn note_arrival(
+        &mut self,
+        bundle: &VerifiedBundle,
+        age: Duration,
+        supplier: UnitId,
+        hop_count: u8,
+    ) {
+        self.arrivals.add_bundle(
+            self.activity.saturating_sub(age),
+            bundle,
+            supplier,
+            hop_count == 0,
+        );
     }
 
     /// Notes each relay whose stream lacks much more than the best of the others.
-    fn check_lags(&mut self, context: &Context, live_count: usize) {
+    fn check_lags(&mut self, context: &Context, live_count: usize, primary: Option<UnitId>) {
         let now = context.time.now;
         let delay = if self.is_congested {
             CONGESTED_STREAM_DELAY
@@ -116,20 +131,31 @@ impl Peers {
         let due_activity = self
             .activity
             .saturating_sub(delay + context.schedule.jitter_allowance);
-        let has_missed_frames = std::mem::take(&mut self.has_missed_frames);
-        for peer in self.heard.values_mut() {
-            if has_missed_frames {
-                peer.coverage.restart(context.time.slot);
-            }
-            peer.lag = peer
-                .coverage
-                .compute_lag(&self.arrivals, due_activity, live_count * 2 / 3);
+        if std::mem::take(&mut self.has_missed_frames) {
+            (self.heard.values_mut()).for_each(|peer| peer.coverage.restart(context.time.slot));
         }
+        let lags: Vec<_> = (self.heard.values())
+            .map(|peer| {
+                let is_excused = |arrival: &Arrival| self.is_excused(peer, arrival, primary);
+                (peer.coverage).compute_lag(
+                    &self.arrivals,
+                    due_activity,
+                    live_count * 2 / 3,
+                    is_excused,
+                )
+            })
+            .collect();
+        std::iter::zip(self.heard.values_mut(), lags).for_each(|(peer, lag)| peer.lag = lag);
         let best_lag = (self.heard.values())
             .map(|peer| peer.lag)
             .fold(1.0, f64::min);
+        // New relays catch up, which delays every stream for a moment.
+        let new_count = (self.heard.values())
+            .filter(|peer| now - peer.first_heard_at < SETTLING_SPAN)
+            .count();
         let is_lagging = |peer: &Peer| {
             let is_unclear = self.is_congested
+                || new_count >= 2
                 || self.is_busy(peer)
                 || peer.is_stalled()
                 || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY);
@@ -149,7 +175,34 @@ impl Peers {
             .for_each(|unit| self.note_lagging(now, unit));
     }
 
-    pub fn note_lagging(&mut self, now: Monotonic, unit: UnitId) {
+    /// Returns whether `peer` may have had no way to receive the bundle yet.
+    fn is_excused(&self, peer: &Peer, arrival: &Arrival, primary: Option<UnitId>) -> bool {
+        // A relay can show its own bundles to its followers alone.
+        let may_be_private = || {
+            arrival.is_first_hand
+                && primary == Some(arrival.supplier)
+                && !(self.heard.iter()).any(|(unit, other)| {
+                    *unit != arrival.supplier && other.coverage.has_carried(arrival)
+                })
+        };
+        self.activity < arrival.activity + GATEWAY_DELAY
+            && (!peer.state.neighbours.contains(&arrival.supplier) || may_be_private())
+    }
+
+    /// A censor's victims see a complete stream, so they take the word of a successor that works.
+    fn mark_replaced(&mut self, now: Monotonic) {
+        self.heard
+            .values_mut()
+            .for_each(|peer| peer.is_replaced = false);
+        let replaced: Vec<_> = (self.iter_working(now))
+            .filter_map(|(_, peer)| peer.state.sponsor.filter(|_| peer.state.is_successor))
+            .collect();
+        for (unit, peer) in &mut self.heard {
+            peer.is_replaced = replaced.contains(unit);
+        }
+    }
+
+    fn note_lagging(&mut self, now: Monotonic, unit: UnitId) {
         if let Some(peer) = self.heard.get_mut(&unit) {
             if now >= peer.lagging_until && now - peer.heard_at < SILENCE_LIMIT {
                 tracing::debug!(%unit, "lagging relay");
@@ -189,7 +242,7 @@ impl Peers {
     }
 
     /// Forgets silent relays and judges congestion anew.
-    pub fn refresh(&mut self, context: &Context, live_count: usize) {
+    pub fn refresh(&mut self, context: &Context, live_count: usize, primary: Option<UnitId>) {
         let now = context.time.now;
         // A dead relay is not idle either, but it is not heard.
         let is_busy = |peer: &&Peer| {
@@ -203,7 +256,8 @@ impl Peers {
             self.heard.values().filter(is_busy).count() * 2 >= self.heard.len().max(3);
         if now >= self.next_lag_check_at && context.may_forward {
             self.next_lag_check_at = now + LAG_CHECK_INTERVAL;
-            self.check_lags(context, live_count);
+            self.check_lags(context, live_count, primary);
+            self.mark_replaced(now);
         }
         self.heard
             .retain(|_, peer| now - peer.heard_at < PEER_TIMEOUT + get_queueing_allowance(peer));
@@ -228,10 +282,11 @@ impl Peers {
     }
 
     pub fn is_working(&self, now: Monotonic, unit: UnitId) -> bool {
-        self.heard
-            .get(&unit)
-            .is_some_and(|peer| self.is_audible(now, peer) && !peer.is_unreadable(now))
-            && !self.is_suspended(now, unit)
+        self.heard.get(&unit).is_some_and(|peer| {
+            self.is_audible(now, peer)
+                && !peer.is_unreadable(now)
+                && now - peer.announced_at < ANNOUNCE_TIMEOUT + 4 * get_queueing_allowance(peer)
+        }) && !self.is_suspended(now, unit)
     }
 
     /// Returns the working relays that are not about to retire.
@@ -247,6 +302,10 @@ impl Peers {
             && (peer.state.is_congested
                 || peer.state.is_answering
                 || self.activity - peer.idle_at_activity > BUSY_SPAN)
+    }
+
+    pub fn hears_busy_relay(&self, now: Monotonic) -> bool {
+        (self.heard.values()).any(|peer| self.is_audible(now, peer) && self.is_busy(peer))
     }
 
     /// Returns whether most relays in range are busy, and two at least, since one alone may lie.
@@ -308,10 +367,9 @@ impl Peers {
         self.suspensions
             .get(&unit)
             .is_some_and(|suspension| now < suspension.until)
-            || self
-                .heard
-                .get(&unit)
-                .is_some_and(|peer| now < peer.lagging_until || peer.coverage.is_stream_empty())
+            || self.heard.get(&unit).is_some_and(|peer| {
+                now < peer.lagging_until || peer.is_replaced || peer.coverage.is_stream_empty()
+            })
     }
 
     pub fn is_ignored(&self, now: Monotonic, unit: UnitId) -> bool {

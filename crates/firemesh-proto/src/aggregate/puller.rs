@@ -25,6 +25,7 @@ const NACK_INTERVAL: Duration = ms(20);
 const FEW_UNITS_GRACE: Duration = ms(200);
 const MANY_UNITS_GRACE: Duration = ms(120);
 const BULK_UNIT_COUNT: usize = 100;
+const PRIMARY_CATCH_UP_SPAN: Duration = ms(1200);
 const CATCH_UP_SPAN: Duration = ms(3500);
 /// A relay that has not supplied what it offered is not believed for this long.
 const DEFAULT_MEMORY: Duration = ms(8000);
@@ -199,7 +200,7 @@ pub fn send_pulls(
     if !pacer.is_ready(context) || peers.heard.values().all(is_quiet) {
         return;
     }
-    let suppliers = Suppliers::choose(now, peers, inputs.primary);
+    let suppliers = Suppliers::choose(now, peers, inputs);
     let mut allowance = MAX_BATCH_PULL_COUNT;
     for (unit, peer) in &mut peers.heard {
         if allowance == 0 || context.time.unix_ms == peer.pull.last_pull_ms {
@@ -340,7 +341,8 @@ struct Suppliers {
 impl Suppliers {
     /// One relay at a time is asked for each kind of data, the primary first. If that one makes no
     /// progress, the others take turns, so that liars cannot use up the deadline.
-    fn choose(now: Monotonic, peers: &Peers, primary: Option<UnitId>) -> Self {
+    fn choose(now: Monotonic, peers: &Peers, inputs: &PullInputs) -> Self {
+        let (primary, survey) = (inputs.primary, inputs.survey);
         let iter_offering = |offers: fn(&PullState) -> bool| {
             peers
                 .iter_working(now)
@@ -352,9 +354,29 @@ impl Suppliers {
                 .map(|(unit, _)| unit)
         };
         let offers_heads = |state: &PullState| state.lacking_since.is_some();
+        // After a heal the primary fetches the same units, and sends them to all its listeners.
+        let awaits_primary = primary
+            .and_then(|unit| {
+                peers
+                    .heard
+                    .get(&unit)
+                    .filter(|_| peers.is_working(now, unit))
+            })
+            .is_some_and(|peer| {
+                peer.pull.lacking.count_ones(..) < BULK_UNIT_COUNT
+                    && iter_offering(offers_heads).any(|(_, other)| {
+                        other.pull.lacking.count_ones(..) >= BULK_UNIT_COUNT
+                            && other
+                                .pull
+                                .lacking_since
+                                .is_some_and(|since| now - since < PRIMARY_CATCH_UP_SPAN)
+                    })
+                    && !survey.is_starved
+            });
         Self {
-            heads: find_supplier(offers_heads),
+            heads: find_supplier(offers_heads).filter(|_| !awaits_primary),
             substitute: iter_offering(offers_heads)
+                .filter(|_| !awaits_primary)
                 .min_by_key(|(_, peer)| peer.pull.heads_pulled_at)
                 .map(|(unit, _)| unit),
             silent_heads: find_supplier(|state| state.silent_heads_since.is_some()),

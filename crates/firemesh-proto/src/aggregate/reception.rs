@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::wire::announce::RelayState;
 use firemesh_log::VerifiedBundle;
-use firemesh_types::{Monotonic, UnitId};
+use firemesh_types::UnitId;
 
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::ms;
@@ -126,11 +126,16 @@ impl AggregateNode {
     }
 
     /// Returns whether an announce, if it is authentic, could change anything here.
-    pub(super) fn is_announce_relevant(&mut self, sender: UnitId, announce: &Announce) -> bool {
+    pub(super) fn is_announce_relevant(
+        &mut self,
+        sender: UnitId,
+        announce: &Announce,
+        has_tag: bool,
+    ) -> bool {
         if announce.needs_relay {
             self.announcer.note_rival(self.context.time.now);
         }
-        if !self.survey.is_flooded {
+        if has_tag || !self.survey.is_flooded {
             self.announcer
                 .search
                 .note_announce(&self.survey, sender, announce);
@@ -138,6 +143,7 @@ impl AggregateNode {
         // A key that is proved to lie neither serves as a relay nor makes one.
         self.context.get_unmarked(sender).is_some()
             && (announce.relay.is_some()
+                || self.peers.heard.contains_key(&sender)
                 || !self.context.replica.has_gnss_time()
                 || self.hold_back.needs_digest(&self.context, sender)
                 || self
@@ -174,6 +180,8 @@ impl AggregateNode {
         });
         if let Some(state) = announce.relay.take() {
             self.handle_relay_announce(sender, announce, state);
+        } else {
+            self.peers.heard.remove(&sender);
         }
         let context = &mut self.context;
         if let Some(relay) = &mut self.relay {
@@ -203,10 +211,6 @@ impl AggregateNode {
             self.intake.unshared.note_new_relay(now);
             self.unshared_records.note_new_relay(now);
             self.election.note_new_relay(now, sponsor);
-            // A node that hears no other stream has only its own lack to confirm a successor's verdict.
-            if let Some(replaced) = sponsor.filter(|_| self.survey.is_starved) {
-                self.peers.note_lagging(now, replaced);
-            }
         }
         let is_congested = self.peers.is_congested();
         if let Some(peer) = self.peers.heard.get_mut(&sender) {
@@ -241,13 +245,21 @@ impl AggregateNode {
                         .for_each(|held| self.context.replica.chains.add_tip(held));
                 }
                 (Finding::Verified(bundle, source), _) => {
-                    let route = match source {
+                    let hop_count = match source {
                         Source::Relay(supply) if supply.hop_count != LOCAL_HOP_COUNT => {
-                            Some((MAX_HOP_COUNT.min(supply.hop_count + 1), supply.received_at))
+                            Some(MAX_HOP_COUNT.min(supply.hop_count + 1))
                         }
                         _ => None,
                     };
-                    has_accepted |= self.accept_bundle(bundle, route);
+                    if let (Source::Relay(supply), Some(_)) = (source, hop_count) {
+                        self.peers.note_arrival(
+                            &bundle,
+                            now - supply.received_at,
+                            supply.relay,
+                            supply.hop_count,
+                        );
+                    }
+                    has_accepted |= self.accept_bundle(bundle, hop_count);
                 }
                 (
                     Finding::InvalidUplink {
@@ -280,7 +292,7 @@ impl AggregateNode {
             .unwrap_or_default()
         {
             has_accepted |=
-                !self.context.is_electing() && self.accept_bundle(bundle, Some((hop_count, now)));
+                !self.context.is_electing() && self.accept_bundle(bundle, Some(hop_count));
         }
         if has_accepted {
             self.survey.invalidate();
@@ -289,11 +301,11 @@ impl AggregateNode {
     }
 
     /// Shows, records and forwards a bundle. Returns whether it held anything new.
-    /// `route` is the hop count and the arrival time of a bundle that is to be forwarded.
-    fn accept_bundle(&mut self, bundle: VerifiedBundle, route: Option<(u8, Monotonic)>) -> bool {
+    fn accept_bundle(&mut self, bundle: VerifiedBundle, hop_count: Option<u8>) -> bool {
         let context = &mut self.context;
-        let shared_route = route.filter(|(hop_count, _)| *hop_count != LOCAL_HOP_COUNT);
-        if shared_route.is_some() && bundle.find_run(context.replica.get_own_key()).is_some() {
+        if hop_count.is_some_and(|count| count != LOCAL_HOP_COUNT)
+            && bundle.find_run(context.replica.get_own_key()).is_some()
+        {
             self.origin.confirm(context, bundle.slot());
         }
         if context
@@ -304,16 +316,12 @@ impl AggregateNode {
             return false;
         }
         self.history.add_bundle(context, &bundle);
-        if let Some((_, received_at)) = shared_route {
-            self.peers
-                .note_arrival(&bundle, context.time.now - received_at);
-        }
         let has_head = || {
             bundle.runs().iter().any(|run| {
                 get_head_slot(&context.replica.chains, run.certificate.key.unit) == bundle.slot()
             })
         };
-        if let Some((relay, (hop_count, _))) = self.relay.as_mut().zip(route)
+        if let Some((relay, hop_count)) = self.relay.as_mut().zip(hop_count)
             && (context.may_forward || hop_count == 0 || hop_count == LOCAL_HOP_COUNT)
             && (bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot || has_head())
         {

@@ -33,6 +33,7 @@ impl AggregateNode {
                 }))
             };
             if let Some(relay) = &mut self.relay {
+                relay.is_successor = true;
                 relay.send_missed_heads(&self.context, &self.survey, get_held_slot);
             }
         } else if let Some(Request {

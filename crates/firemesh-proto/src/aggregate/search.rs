@@ -14,6 +14,8 @@ use super::wire::announce::Announce;
 const ROUND_INTERVAL: Duration = ms(45);
 /// The same where a working relay misses the units too, and so searches by itself.
 const REPRESENTED_ROUND_INTERVAL: Duration = ms(130);
+/// Tags make an announce several times as long.
+const TAGGED_INTERVAL_FACTOR: u32 = 3;
 const INITIAL_SENDER_COUNT: f64 = 0.3;
 /// Rounds beyond this would not raise the odds, and would delay their fall.
 const MAX_ROUND_INDEX: u32 = 8;
@@ -56,6 +58,10 @@ impl Search {
             REPRESENTED_ROUND_INTERVAL
         } else {
             ROUND_INTERVAL
+        } * if survey.is_flooded {
+            TAGGED_INTERVAL_FACTOR
+        } else {
+            1
         };
         let due = *(self.next_round_at).get_or_insert_with(|| context.draw_time(interval));
         if !context.is_due(due) {

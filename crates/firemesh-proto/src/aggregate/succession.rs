@@ -14,7 +14,7 @@ use super::survey::{Survey, get_fix};
 
 const SUCCESSOR_COUNT: u32 = 4;
 /// Time for the previous successor to notice the failure, and for its announces to be heard.
-const RANK_DELAY: Duration = ms(170);
+const RANK_DELAY: Duration = ms(130);
 const RANKING_INTERVAL: Duration = ms(700);
 /// A relay that failed this long ago has been replaced, or is not needed.
 const WATCH_DURATION: Duration = ms(3000);

@@ -13,8 +13,10 @@ use super::context::{Context, ms};
 use super::survey::get_silence_cutoff;
 use super::wire::item::{Item, MAX_TIP_COUNT, Tip, compute_tip_checksum};
 
-/// Lets the gaps of one heal gather, and lets a late bundle close a gap.
+/// Lets a late bundle close a gap.
 const FIRST_DELAY: Duration = ms(400);
+/// After a long gap, the heads of a large fleet need the airtime first.
+const CATCH_UP_DELAY: Duration = ms(2500);
 /// Tips are repeated for this long after a gap, for the neighbours that join meanwhile.
 const SWEEP_SPAN: Duration = ms(6000);
 const MIN_INTERVAL: Duration = ms(1200);
@@ -40,6 +42,12 @@ impl TipSweep {
         if let Some(gap) = context.replica.chains.take_gap() {
             if self.gaps.is_empty() {
                 self.next_sweep_at = self.next_sweep_at.max(now + FIRST_DELAY);
+            }
+            if gap.is_long
+                && context.schedule.cadence > 1
+                && self.gaps.keys().all(|(_, is_long)| !is_long)
+            {
+                self.next_sweep_at = now + CATCH_UP_DELAY;
             }
             self.gaps
                 .insert((gap.first_slot, gap.is_long), now + SWEEP_SPAN);

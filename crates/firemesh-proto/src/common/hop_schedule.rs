@@ -203,6 +203,10 @@ impl HopSchedule {
                     counts.fallback >= min_count && counts.own_key * 2.0 < counts.fallback
                 }
             });
+        // A holder of the fallback key can fill its window with junk, but cannot silence the own key.
+        let [_, authentic] = self.frame_counts;
+        self.is_stranded &=
+            authentic.own_key < MIN_FRAME_COUNTS[1] || authentic.own_key * 2.0 < authentic.fallback;
         for counts in &mut self.frame_counts {
             counts.fallback *= 0.5;
             counts.own_key *= if self.is_stranded { 0.5 } else { 0.25 };

@@ -74,6 +74,8 @@ pub struct Replica {
     mesh_clock: MeshClock,
     started_at: Monotonic,
     is_own_certificate_new: bool,
+    /// New keys whose first slot has not begun. The old ones sign until then.
+    next_identity: Option<Arc<Identity>>,
     records_store_due: Option<Monotonic>,
     /// What happened during construction, for the first call that has an output list.
     boot_outputs: Vec<Output>,
@@ -102,6 +104,7 @@ impl Replica {
             mesh_clock: MeshClock::new(boot.now, boot.wall_clock_ms.max(history_ms)),
             started_at: boot.now,
             is_own_certificate_new: false,
+            next_identity: None,
             records_store_due: None,
             boot_outputs: Vec::new(),
         };
@@ -243,10 +246,8 @@ impl Replica {
                 let _ = self.add_held_record(now, false, bytes, outputs);
             }
             Input::Identity(identity) if identity.certificate.key > self.get_own_key() => {
-                self.identity = identity.clone();
-                self.own_log.set_identity(identity.clone());
-                self.hop_schedule.add_identity(identity);
-                self.adopt_own_certificate(now, outputs);
+                self.next_identity = Some(identity.clone());
+                self.adopt_next_identity(now, outputs);
             }
             _ => {}
         }
@@ -255,6 +256,7 @@ impl Replica {
     /// Makes the node's own update, switches hop keys and saves records. Returns the next deadline.
     pub fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
         outputs.append(&mut self.boot_outputs);
+        self.adopt_next_identity(now, outputs);
         if self.records_store_due.take_if(|due| *due <= now).is_some() {
             let records: Vec<_> = self.records.iter().collect();
             let bytes = postcard::to_stdvec(&(RECORD_FILE_VERSION, records))
@@ -485,6 +487,19 @@ impl Replica {
         self.own_log.end_segment();
         self.chains.remove_unit(unit);
         self.picture.remove_unit(unit);
+    }
+
+    fn adopt_next_identity(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
+        let slot = self.get_time(now).map_or(Slot::MAX, |time| time.slot);
+        let may_sign = self.directory.is_current(self.get_own_key());
+        if let Some(identity) = (self.next_identity)
+            .take_if(|identity| identity.certificate.first_slot <= slot || !may_sign)
+        {
+            self.identity = identity.clone();
+            self.own_log.set_identity(identity.clone());
+            self.hop_schedule.add_identity(&identity);
+            self.adopt_own_certificate(now, outputs);
+        }
     }
 
     fn adopt_own_certificate(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {

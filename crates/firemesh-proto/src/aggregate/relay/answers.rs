@@ -228,12 +228,19 @@ impl Answers {
             .iter()
             .filter_map(|key| replica.directory.get_certificate(*key))
         {
+            let record = HeldRecord::new(
+                RecordKind::Certificate,
+                &Record::Certificate(certificate.clone()).encode(),
+            );
+            // Nearly every node has the roster, and its certificates are the cheapest large answer to ask for.
+            let is_from_roster = replica.records.get(record.id).is_none();
             byte_count += self.request_record(
-                &HeldRecord::new(
-                    RecordKind::Certificate,
-                    &Record::Certificate(certificate.clone()).encode(),
-                ),
-                base_rank,
+                &record,
+                if is_from_roster {
+                    GREEDY_RANK
+                } else {
+                    base_rank
+                },
             );
         }
         if let Some(checksums) = &pull.record_checksums {
@@ -244,6 +251,37 @@ impl Answers {
                 .sum::<usize>();
         }
         byte_count
+    }
+
+    /// Queues the new records, of which key changes must precede the bundles that need them.
+    pub fn send_new_records(&mut self, context: &Context, fragmenter: &mut Fragmenter) {
+        let now = context.time.now;
+        while let Some(record) = self.pop_new_record(now, fragmenter) {
+            let is_key_change = matches!(
+                record.kind,
+                RecordKind::Certificate | RecordKind::Revocation
+            );
+            self.send_record(
+                context,
+                fragmenter,
+                &record,
+                if is_key_change {
+                    Lane::Live
+                } else {
+                    Lane::Answer
+                },
+            );
+        }
+    }
+
+    /// An explicit head in the live lane answers every request for it.
+    pub fn note_explicit_heads(&mut self, now: Monotonic, heads: &[(UnitId, Slot)]) {
+        for (unit, slot) in heads {
+            self.answered.insert(*unit, (now, 0));
+            self.heads
+                .entry(*unit)
+                .and_modify(|request| request.slot = request.slot.max(*slot));
+        }
     }
 
     pub fn fill_lanes(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) {
@@ -261,22 +299,6 @@ impl Answers {
         }
         self.recent_ids
             .retain(|_, sent_at| now - *sent_at < REPEAT_GUARD);
-        while let Some(record) = self.pop_new_record(now, fragmenter) {
-            let is_key_change = matches!(
-                record.kind,
-                RecordKind::Certificate | RecordKind::Revocation
-            );
-            self.send_record(
-                context,
-                fragmenter,
-                &record,
-                if is_key_change {
-                    Lane::Live
-                } else {
-                    Lane::Answer
-                },
-            );
-        }
         // An answer counts as given from when its last byte has left the lane.
         if fragmenter.count_bytes(Lane::Answer) > 0 {
             for unit in &self.queued_units {

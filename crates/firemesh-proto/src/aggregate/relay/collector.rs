@@ -114,11 +114,6 @@ impl Collector {
         let is_local = uplink.signs_every_slot
             && !uplink.is_joining
             && is_off_turn(self.turn, slot, follower.shared_slot);
-        follower.newest_slot = follower.newest_slot.max(slot);
-        follower.shared_slot = follower.shared_slot.max(if is_local { 0 } else { slot });
-        if uplink.is_joining {
-            (follower.acknowledgement_count, self.joined_at) = (JOIN_ACKNOWLEDGEMENT_COUNT, now);
-        }
         follower
             .signatures
             .retain(|(held_slot, _)| held_slot + 8 > context.time.slot);
@@ -126,6 +121,7 @@ impl Collector {
             .signatures
             .contains(&(slot, uplink.signature.clone()))
         {
+            self.acknowledge(origin, uplink.is_joining, now);
             return Err(DropReason::Duplicate);
         }
         if follower
@@ -142,7 +138,7 @@ impl Collector {
             signature: uplink.signature.clone(),
             members: vec![(origin, uplink.run)],
         };
-        // Without the predecessor the uplink is of no use. The origin sees no bundle and joins again.
+        // Without the predecessor the uplink is of no use. The origin is polled, and repeats it explicitly.
         let bundle = wire
             .resolve(&context.replica)
             .map_err(|_| DropReason::Stale)?;
@@ -153,6 +149,8 @@ impl Collector {
         {
             return Err(DropReason::UnknownSender);
         }
+        follower.newest_slot = follower.newest_slot.max(slot);
+        follower.shared_slot = follower.shared_slot.max(if is_local { 0 } else { slot });
         follower.signatures.push((slot, uplink.signature));
         self.pending.push((
             bundle,
@@ -162,7 +160,14 @@ impl Collector {
             },
         ));
         self.open(slot, now);
+        self.acknowledge(origin, uplink.is_joining, now);
         Ok(())
+    }
+
+    fn acknowledge(&mut self, origin: UnitId, is_joining: bool, now: Monotonic) {
+        if let Some(follower) = self.followers.get_mut(&origin).filter(|_| is_joining) {
+            (follower.acknowledgement_count, self.joined_at) = (JOIN_ACKNOWLEDGEMENT_COUNT, now);
+        }
     }
 
     pub fn add_own(&mut self, context: &Context, bundle: VerifiedBundle) {
@@ -203,7 +208,14 @@ impl Collector {
         let (extension, min_interval) = if self.turn.cadence >= SCARCE_AIRTIME_CADENCE {
             (CLOSE_EXTENSION, MIN_LATE_BATCH_INTERVAL)
         } else {
-            (Duration::ZERO, MIN_LATE_BATCH_INTERVAL / 2)
+            (
+                Duration::ZERO,
+                if context.schedule.cadence > 1 {
+                    MIN_LATE_BATCH_INTERVAL
+                } else {
+                    Duration::ZERO
+                },
+            )
         };
         let close_ms = context
             .replica

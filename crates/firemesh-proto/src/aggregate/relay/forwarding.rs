@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use firemesh_log::VerifiedBundle;
-use firemesh_types::{FeedEvent, Monotonic, UnitKind};
+use firemesh_types::{FeedEvent, Monotonic, Slot, UnitId, UnitKind};
 
 use crate::Output;
 use crate::aggregate::bundle_encoder::{WrittenHeads, encode_bundle};
@@ -117,7 +117,59 @@ impl Forwarding {
         }
     }
 
-    pub fn fill_lane(&mut self, context: &mut Context, fragmenter: &mut Fragmenter) {
+    /// Returns the unit and slot of each head that it has sent in the explicit form.
+    pub fn fill_lane(
+        &mut self,
+        context: &mut Context,
+        fragmenter: &mut Fragmenter,
+    ) -> Vec<(UnitId, Slot)> {
+        self.update_congestion(context, fragmenter);
+        let (now, mut explicit_heads) = (context.time.now, Vec::new());
+        while fragmenter.count_bytes(Lane::Live) < LANE_BYTES {
+            let allows_far = self.far_budget.has_balance(now);
+            let candidates = (0..self.queue.len())
+                .filter(|index| allows_far || self.is_near(self.queue[*index].hop_count));
+            // The relay's own first, then the oldest. Past capacity, the most overdue for its distance.
+            let chosen = match self.congested_at {
+                None => candidates.min_by_key(|index| self.queue[*index].hop_count > 0),
+                Some(_) => {
+                    candidates.max_by_key(|index| self.compute_priority(&self.queue[*index]))
+                }
+            };
+            let Some(Queued {
+                bundle, hop_count, ..
+            }) = chosen.map(|index| self.queue.remove(index))
+            else {
+                break;
+            };
+            // Most listeners skip a local bundle, so nothing may build on it.
+            let wire = match hop_count {
+                LOCAL_HOP_COUNT => {
+                    encode_bundle(&context.replica, context.time.slot, &bundle, |run| {
+                        self.written_heads.get(run.certificate.key)
+                    })
+                }
+                _ => self
+                    .written_heads
+                    .encode(&context.replica, context.time.slot, &bundle),
+            };
+            if let Some(wire) = wire {
+                explicit_heads.extend(
+                    (wire.members.iter())
+                        .filter(|(_, run)| run.start.is_some() && hop_count != LOCAL_HOP_COUNT)
+                        .map(|(unit, _)| (*unit, wire.slot)),
+                );
+                let length =
+                    push_bundle_item(context, fragmenter, Lane::Live, wire, hop_count, true);
+                if !self.is_near(hop_count) {
+                    self.far_budget.charge(length as f64);
+                }
+            }
+        }
+        explicit_heads
+    }
+
+    fn update_congestion(&mut self, context: &Context, fragmenter: &Fragmenter) {
         let now = context.time.now;
         self.congested_at
             .take_if(|at| now - *at > CONGESTION_MEMORY);
@@ -151,42 +203,6 @@ impl Forwarding {
                     .any(|run| get_head_slot(chains, run.certificate.key.unit) == bundle.slot())
             };
             self.queue.retain(|queued| has_head(&queued.bundle));
-        }
-        while fragmenter.count_bytes(Lane::Live) < LANE_BYTES {
-            let allows_far = self.far_budget.has_balance(now);
-            let candidates = (0..self.queue.len())
-                .filter(|index| allows_far || self.is_near(self.queue[*index].hop_count));
-            // The relay's own first, then the oldest. Past capacity, the most overdue for its distance.
-            let chosen = match self.congested_at {
-                None => candidates.min_by_key(|index| self.queue[*index].hop_count > 0),
-                Some(_) => {
-                    candidates.max_by_key(|index| self.compute_priority(&self.queue[*index]))
-                }
-            };
-            let Some(Queued {
-                bundle, hop_count, ..
-            }) = chosen.map(|index| self.queue.remove(index))
-            else {
-                return;
-            };
-            // Most listeners skip a local bundle, so nothing may build on it.
-            let wire = match hop_count {
-                LOCAL_HOP_COUNT => {
-                    encode_bundle(&context.replica, context.time.slot, &bundle, |run| {
-                        self.written_heads.get(run.certificate.key)
-                    })
-                }
-                _ => self
-                    .written_heads
-                    .encode(&context.replica, context.time.slot, &bundle),
-            };
-            if let Some(wire) = wire {
-                let length =
-                    push_bundle_item(context, fragmenter, Lane::Live, wire, hop_count, true);
-                if !self.is_near(hop_count) {
-                    self.far_budget.charge(length as f64);
-                }
-            }
         }
     }
 

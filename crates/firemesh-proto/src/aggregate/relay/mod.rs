@@ -61,6 +61,8 @@ pub struct Relay {
     /// When each neighbour last announced a need that this relay can meet.
     offers: BTreeMap<UnitId, Monotonic>,
     sponsor: Option<(UnitId, Monotonic)>,
+    /// This relay replaces its sponsor, which has not worked since.
+    pub is_successor: bool,
     dependent_heard_at: Option<Monotonic>,
     retiring_since: Option<Monotonic>,
     cadence_changed_at: Monotonic,
@@ -102,6 +104,7 @@ impl Relay {
                 .into_iter()
                 .collect(),
             sponsor: sponsor.map(|unit| (unit, context.time.now)),
+            is_successor: false,
             dependent_heard_at: None,
             retiring_since: None,
             cadence_changed_at: context.time.now,
@@ -171,8 +174,14 @@ impl Relay {
         self.offers
             .retain(|_, heard_at| now - *heard_at < OFFER_DURATION);
         let (token_index, token) = self.transmitter.take_token(context);
-        self.sponsor
-            .take_if(|(_, since)| now - *since > SPONSOR_DURATION);
+        self.is_successor &= self
+            .sponsor
+            .is_some_and(|(unit, _)| !peers.is_working(now, unit));
+        // A rogue relay keeps its successor for as long as it is heard.
+        self.sponsor.take_if(|(unit, since)| {
+            now - *since > SPONSOR_DURATION
+                && !(self.is_successor && peers.heard.contains_key(unit))
+        });
         RelayState {
             token_index,
             token,
@@ -184,6 +193,7 @@ impl Relay {
             is_answering: self.is_answering(context),
             is_established: context.get_listening_time() > COLD_START_SPAN,
             sponsor: self.sponsor.map(|(unit, _)| unit),
+            is_successor: self.is_successor,
             offers: self.offers.keys().copied().collect(),
             neighbours: peers
                 .iter_usable(now)
@@ -432,8 +442,12 @@ impl Relay {
             self.collector.note_queue_delay(queue_delay);
         }
         if self.transmitter.is_ready(context) {
+            self.answers.send_new_records(context, &mut self.fragmenter);
+            let explicit_heads = self.forwarding.fill_lane(context, &mut self.fragmenter);
+            self.answers
+                .note_explicit_heads(context.time.now, &explicit_heads);
             self.answers.fill_lanes(context, &mut self.fragmenter);
-            self.forwarding.fill_lane(context, &mut self.fragmenter);
+
             let poll = self.collector.make_poll(context);
             // A new relay's first frames wait for its announce, without which nobody reads them.
             if !self.has_state_changed {

@@ -58,6 +58,8 @@ pub struct RelayState {
     pub is_established: bool,
     /// The node whose request made this one a relay.
     pub sponsor: Option<UnitId>,
+    /// The sponsor is a relay that has failed, and whose followers should leave it.
+    pub is_successor: bool,
     /// The other relays that it hears, in increasing order.
     pub neighbours: Vec<UnitId>,
     /// The neighbours whose need it can meet, in increasing order. Nobody else has to volunteer.
@@ -105,7 +107,7 @@ impl Announce {
             self.needs_relay,
             self.is_repairing,
             self.is_catching_up,
-            false,
+            (self.relay.as_ref()).is_some_and(|relay| relay.is_successor),
         ];
         let mut frame = Header {
             kind: FrameKind::Announce,
@@ -125,7 +127,13 @@ impl Announce {
     }
 
     pub fn decode(header: &Header, envelope: &Envelope) -> Option<Self> {
-        let [is_relay, needs_relay, is_repairing, is_catching_up, _] = header.flags;
+        let [
+            is_relay,
+            needs_relay,
+            is_repairing,
+            is_catching_up,
+            is_successor,
+        ] = header.flags;
         let mut reader = BitReader::new(
             envelope
                 .signed
@@ -147,6 +155,7 @@ impl Announce {
                 is_answering: reader.read_flag()?,
                 is_established: reader.read_flag()?,
                 sponsor: reader.read_units()?.first().copied(),
+                is_successor,
                 neighbours: reader.read_units()?,
                 offers: reader.read_units()?,
             });
