@@ -167,7 +167,7 @@ impl Announcer {
                 .survey
                 .missing
                 .filter(|_| !is_repairing)
-                .map(|(unit, since)| (Some(unit), since)),
+                .map(|(unit, since)| (inputs.peers.find_failed(now).or(Some(unit)), since)),
         };
         if inputs.needs_relay {
             tracing::trace!(lost = ?inputs.lost_relay, heard_count = inputs.peers.heard.len(), "call");

@@ -118,6 +118,12 @@ impl Context {
             .filter(|certificate| directory.get_proof(certificate.key).is_none())
     }
 
+    /// Returns the time until the next signature of a unit whose last one covered `run_length` updates.
+    pub fn to_period(&self, run_length: u8) -> Duration {
+        let slot_count = run_length.clamp(self.schedule.cadence, self.schedule.max_cadence);
+        ms(u64::from(slot_count) * u64::from(self.replica.get_incident().slot_ms))
+    }
+
     pub fn get_listening_time(&self) -> Duration {
         self.first_frame_at
             .map_or(Duration::ZERO, |at| self.time.now - at)

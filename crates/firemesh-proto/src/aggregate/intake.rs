@@ -125,6 +125,10 @@ struct Blocked {
 impl Resolver for Replica {
     fn get_base(&self, unit: UnitId, slot: Slot) -> Option<(&Arc<Certificate>, &HashedUpdate)> {
         let mut held = self.chains.get(unit, slot)?;
+        if self.directory.get_proof(held.get_key()).is_some() {
+            // The relay lacks the proof, and may hold the other branch.
+            return None;
+        }
         if held.get_key().epoch > 0 {
             // A relay that holds updates of both keys sends the explicit form, so this one has the older.
             held = (self.chains.iter_recent(unit)).find(|held| held.slot == slot)?;

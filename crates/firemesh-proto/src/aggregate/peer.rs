@@ -62,8 +62,14 @@ pub struct Peer {
     pub lag: f64,
     /// Its stream has recently lacked much more than another relay's.
     pub lagging_until: Monotonic,
+    /// Since when it has claimed many units that it does not send.
+    pub withholding_since: Option<Duration>,
+    pub announced_at_activity: Duration,
+    /// Since when its stream has been corrupt, without a bundle that resolved.
+    pub corrupt_since: Option<Duration>,
     /// A working relay says that it has replaced this one.
     pub is_replaced: bool,
+    pub worked_at: Monotonic,
     /// When this node last gave up on a part of the stream.
     pub skipped_at: Option<Monotonic>,
     /// The last frame gave this node reason to ask for repair.
@@ -110,7 +116,11 @@ impl Peer {
             coverage: Coverage::default(),
             lag: 0.0,
             lagging_until: now,
+            withholding_since: None,
+            announced_at_activity: Duration::ZERO,
+            corrupt_since: None,
             is_replaced: false,
+            worked_at: now,
             skipped_at: None,
             is_nack_due: false,
             unrepaired_frame_count: 0,

@@ -12,7 +12,6 @@ use super::intake::Supply;
 use super::peer::Peer;
 use super::schedule::DESIGN_LOSS;
 use super::wire::announce::{Announce, RelayState};
-use crate::common::replica::Time;
 
 const MAX_PEER_COUNT: usize = 64;
 const PEER_TIMEOUT: Duration = ms(2500);
@@ -39,6 +38,13 @@ const GATEWAY_DELAY: Duration = ms(1400);
 const SETTLING_SPAN: Duration = ms(2000);
 /// A relay announces ten times in this span.
 const ANNOUNCE_TIMEOUT: Duration = ms(2500);
+/// A relay's slack for late arrivals, and the age of its survey.
+const CLAIM_SLACK: Duration = ms(480);
+const RETRACTION_DELAY: Duration = ms(250);
+/// A node that is catching up cannot tell what a relay has sent.
+const AUDIT_START: Duration = ms(3500);
+/// Time for a relay in whose name frames were forged to sign its own, and to send a bundle.
+const RECOVERY_DELAY: Duration = ms(500);
 const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const BUSY_SPAN: Duration = ms(450);
@@ -90,6 +96,7 @@ impl Peers {
     /// Takes the members of a bundle from the relay, and whether it resolved.
     pub fn note_supply(
         &mut self,
+        context: &Context,
         supply: Supply,
         slot: Slot,
         members: &[(UnitId, u8)],
@@ -97,9 +104,9 @@ impl Peers {
     ) {
         if let Some(peer) = self.heard.get_mut(&supply.relay) {
             peer.coverage
-                .note_supply(slot, members.iter().map(|(unit, _)| *unit));
+                .note_supply(context, self.activity, slot, members);
             if has_resolved {
-                peer.supplied_at = supply.received_at;
+                (peer.supplied_at, peer.corrupt_since) = (supply.received_at, None);
             }
         }
     }
@@ -132,47 +139,72 @@ impl Peers {
             .activity
             .saturating_sub(delay + context.schedule.jitter_allowance);
         if std::mem::take(&mut self.has_missed_frames) {
-            (self.heard.values_mut()).for_each(|peer| peer.coverage.restart(context.time.slot));
+            (self.heard.values_mut())
+                .for_each(|peer| peer.coverage.restart(context, self.activity));
         }
-        let lags: Vec<_> = (self.heard.values())
-            .map(|peer| {
-                let is_excused = |arrival: &Arrival| self.is_excused(peer, arrival, primary);
-                (peer.coverage).compute_lag(
-                    &self.arrivals,
-                    due_activity,
-                    live_count * 2 / 3,
-                    is_excused,
-                )
-            })
-            .collect();
-        std::iter::zip(self.heard.values_mut(), lags).for_each(|(peer, lag)| peer.lag = lag);
-        let best_lag = (self.heard.values())
-            .map(|peer| peer.lag)
-            .fold(1.0, f64::min);
         // New relays catch up, which delays every stream for a moment.
         let new_count = (self.heard.values())
             .filter(|peer| now - peer.first_heard_at < SETTLING_SPAN)
             .count();
-        let is_lagging = |peer: &Peer| {
+        let is_starting =
+            context.get_listening_time() < AUDIT_START + 2 * context.schedule.start_extension;
+        let measure = |(unit, peer): (&UnitId, &Peer)| {
             let is_unclear = self.is_congested
                 || new_count >= 2
                 || self.is_busy(peer)
                 || peer.is_stalled()
                 || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY);
-            peer.lag - best_lag
-                > if is_unclear {
-                    WIDE_LAG_TOLERANCE
-                } else {
-                    LAG_TOLERANCE
-                }
+            let is_excused = |arrival: &Arrival| {
+                arrival.supplier == *unit || self.is_excused(peer, arrival, primary)
+            };
+            let lag = (peer.coverage).compute_lag(
+                &self.arrivals,
+                due_activity,
+                live_count / 2,
+                is_excused,
+            );
+            // A relay that lacks units says so at once, so an older digest stands after a while.
+            let claimed_at = peer
+                .announced_at_activity
+                .max(self.activity.saturating_sub(RETRACTION_DELAY));
+            let withheld_share = peer.coverage.compute_withheld_share(
+                &peer.announce.digest.live,
+                claimed_at.saturating_sub(CLAIM_SLACK + 2 * context.schedule.jitter_allowance),
+            );
+            let tolerance = if is_unclear {
+                WIDE_LAG_TOLERANCE
+            } else {
+                LAG_TOLERANCE
+            };
+            (
+                lag,
+                tolerance,
+                withheld_share > tolerance && !self.is_congested && !is_starting,
+            )
         };
-        let lagging: Vec<_> = (self.heard.iter())
-            .filter(|(_, peer)| is_lagging(peer))
-            .map(|(unit, _)| *unit)
-            .collect();
-        lagging
-            .into_iter()
-            .for_each(|unit| self.note_lagging(now, unit));
+        let measures: Vec<_> = self.heard.iter().map(measure).collect();
+        // Where every stream lags, the channel is full. One stream alone has only its claims to meet.
+        let best_lag = (measures.iter()).map(|(lag, ..)| *lag).fold(1.0, f64::min);
+        for ((unit, peer), (lag, tolerance, is_withholding)) in self.heard.iter_mut().zip(measures)
+        {
+            peer.lag = lag;
+            peer.withholding_since =
+                is_withholding.then(|| peer.withholding_since.unwrap_or(self.activity));
+            // The claim may be for updates that the relay has only just received.
+            let has_withheld = peer.withholding_since.is_some_and(|since| {
+                peer.coverage.has_drained_since(since + ms(60))
+                    || self.activity > since + STREAM_DELAY / 2
+            });
+            let is_corrupt = peer
+                .corrupt_since
+                .is_some_and(|since| self.activity > since + RECOVERY_DELAY);
+            if lag - best_lag > tolerance || has_withheld || is_corrupt {
+                if now >= peer.lagging_until && now - peer.heard_at < SILENCE_LIMIT {
+                    tracing::debug!(%unit, has_withheld, is_corrupt, "lagging relay");
+                }
+                peer.lagging_until = now + LAG_MEMORY;
+            }
+        }
     }
 
     /// Returns whether `peer` may have had no way to receive the bundle yet.
@@ -194,31 +226,27 @@ impl Peers {
         self.heard
             .values_mut()
             .for_each(|peer| peer.is_replaced = false);
+        let working: Vec<_> = self.iter_working(now).map(|(unit, _)| unit).collect();
         let replaced: Vec<_> = (self.iter_working(now))
             .filter_map(|(_, peer)| peer.state.sponsor.filter(|_| peer.state.is_successor))
             .collect();
         for (unit, peer) in &mut self.heard {
             peer.is_replaced = replaced.contains(unit);
-        }
-    }
-
-    fn note_lagging(&mut self, now: Monotonic, unit: UnitId) {
-        if let Some(peer) = self.heard.get_mut(&unit) {
-            if now >= peer.lagging_until && now - peer.heard_at < SILENCE_LIMIT {
-                tracing::debug!(%unit, "lagging relay");
+            if working.contains(unit) {
+                peer.worked_at = now;
             }
-            peer.lagging_until = now + LAG_MEMORY;
         }
     }
 
     /// Returns whether the relay is new.
     pub fn add_announce(
         &mut self,
-        Time { now, slot, .. }: Time,
+        context: &Context,
         unit: UnitId,
         announce: Announce,
         state: RelayState,
     ) -> bool {
+        let now = context.time.now;
         let is_new = self
             .heard
             .get(&unit)
@@ -234,9 +262,12 @@ impl Peers {
             None => return false,
         }
         self.note_heard(now, unit);
-        if let Some(peer) = self.heard.get_mut(&unit).filter(|_| is_new) {
-            peer.idle_at_activity = self.activity;
-            peer.coverage.restart(slot);
+        if let Some(peer) = self.heard.get_mut(&unit) {
+            peer.announced_at_activity = self.activity;
+            if is_new {
+                peer.idle_at_activity = self.activity;
+                peer.coverage.restart(context, self.activity);
+            }
         }
         is_new
     }
@@ -302,6 +333,18 @@ impl Peers {
             && (peer.state.is_congested
                 || peer.state.is_answering
                 || self.activity - peer.idle_at_activity > BUSY_SPAN)
+    }
+
+    /// Returns a relay that has recently stopped working, and that nobody has replaced.
+    pub fn find_failed(&self, now: Monotonic) -> Option<UnitId> {
+        (self.heard.iter())
+            .filter(|(_, peer)| {
+                !peer.is_replaced
+                    && !peer.state.is_retiring
+                    && (PEER_TIMEOUT / 10..PEER_TIMEOUT).contains(&(now - peer.worked_at))
+            })
+            .max_by_key(|(_, peer)| peer.state.follower_count)
+            .map(|(unit, _)| *unit)
     }
 
     pub fn hears_busy_relay(&self, now: Monotonic) -> bool {
@@ -391,6 +434,7 @@ impl Peers {
             .filter(|peer| !(peer.is_signing(now) && peer.is_accountable(now)))
         {
             peer.note_forgery(now);
+            peer.corrupt_since.get_or_insert(self.activity);
             peer.reset_stream();
         }
     }

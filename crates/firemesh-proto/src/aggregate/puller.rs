@@ -258,7 +258,12 @@ fn draw_requests(
         return None;
     }
     let mut pull = make_requests(context, unit, peer, inputs, suppliers);
-    if peer.is_stalled() && is_subscribed(now, unit, peer, inputs) {
+    // The first request for a whole side of a partition is not worth any delay.
+    let is_first_bulk = inputs.is_relay
+        && pull.heads.len() >= BULK_UNIT_COUNT
+        && !inputs.survey.is_starved
+        && now - peer.pull.heads_pulled_at > CATCH_UP_SPAN;
+    if !is_first_bulk && peer.is_stalled() && is_subscribed(now, unit, peer, inputs) {
         // What the node lacks may be in the symbols that it has not decoded yet.
         pull.heads.clear();
         pull.members.clear();
@@ -275,11 +280,13 @@ fn draw_requests(
     }
     // A relay asks sooner, because others wait on it. A long list is asked for less often.
     let size_factor = 1.0 + pull.heads.len() as f64 / 100.0;
-    if !context.draw_contention(
-        state.round_index,
-        if inputs.is_relay { 20.0 } else { 1.5 } / size_factor,
-        listener_count,
-    ) {
+    if !is_first_bulk
+        && !context.draw_contention(
+            state.round_index,
+            if inputs.is_relay { 20.0 } else { 1.5 } / size_factor,
+            listener_count,
+        )
+    {
         state.round_index += u32::from(was_idle);
         return None;
     }
@@ -303,7 +310,7 @@ fn draw_requests(
         || !pull.members.is_empty()
         || pull.record_checksums.is_some()
     {
-        tracing::trace!(relay = %unit, head_count = pull.heads.len(), member_count = pull.members.len(),  "pull");
+        tracing::trace!(relay = %unit, head_count = pull.heads.len(), member_count = pull.members.len(), bundle_count = pull.bundles.len(), "pull");
         state.heads_pulled_at = now;
         peer.subscribe(now);
     }

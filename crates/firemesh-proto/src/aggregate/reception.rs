@@ -79,7 +79,8 @@ impl AggregateNode {
             return Some(());
         }
         if let Some((slot, members)) = self.intake.note_encoding(encoding, supply) {
-            self.peers.note_supply(supply, slot, &members, true);
+            self.peers
+                .note_supply(context, supply, slot, &members, true);
             return Some(());
         }
         let Item::Bundle { bundle, .. } = Item::decode(
@@ -121,7 +122,8 @@ impl AggregateNode {
         let has_resolved = self
             .intake
             .add_wire_bundle(context, bundle, encoding, supply, delay);
-        self.peers.note_supply(supply, slot, &members, has_resolved);
+        self.peers
+            .note_supply(context, supply, slot, &members, has_resolved);
         Some(())
     }
 
@@ -204,13 +206,13 @@ impl AggregateNode {
         let (now, context) = (self.context.time.now, &mut self.context);
         context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
         let sponsor = state.sponsor;
-        if self
-            .peers
-            .add_announce(context.time, sender, announce, state)
-        {
+        if self.peers.add_announce(context, sender, announce, state) {
             self.intake.unshared.note_new_relay(now);
             self.unshared_records.note_new_relay(now);
             self.election.note_new_relay(now, sponsor);
+            if self.relay.is_some() && !self.peers.is_congested() {
+                self.announcer.request_reply(now, false);
+            }
         }
         let is_congested = self.peers.is_congested();
         if let Some(peer) = self.peers.heard.get_mut(&sender) {

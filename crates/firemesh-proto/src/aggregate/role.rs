@@ -19,7 +19,7 @@ impl AggregateNode {
                 tracing::debug!("retire");
                 self.relay = None;
             }
-        } else if let Some(failed) = (self.succession.poll(context, &mut self.peers, &self.survey))
+        } else if let Some(failed) = (self.succession.poll(context, &mut self.peers))
             .filter(|failed| self.election.may_sponsor(now, &self.peers, *failed, false))
         {
             tracing::debug!(%failed, "volunteer as successor");
@@ -63,15 +63,13 @@ impl AggregateNode {
     }
 
     pub(super) fn publish_unshared(&mut self) {
-        if self.relay.is_none() && is_crowded(&self.peers) {
-            return;
-        }
-        let bundles = self.intake.unshared.take_due(
-            &mut self.context,
-            &self.survey,
-            self.origin.get_primary(),
-            self.relay.is_some(),
-        );
+        let has_room = self.relay.is_some() || !is_crowded(&self.peers);
+        let (primary, is_relay) = (self.origin.get_primary(), self.relay.is_some());
+        let bundles = if has_room {
+            (self.intake.unshared).take_due(&mut self.context, &self.survey, primary, is_relay)
+        } else {
+            Vec::new()
+        };
         let records = self
             .unshared_records
             .take_due(&mut self.context, &self.peers, &self.survey);

@@ -10,7 +10,7 @@ use firemesh_types::{Monotonic, UnitId, UnitKind};
 
 use super::context::{Context, ms};
 use super::peers::Peers;
-use super::survey::{Survey, get_fix};
+use super::survey::{get_fix, get_head_slot, get_silence_cutoff};
 
 const SUCCESSOR_COUNT: u32 = 4;
 /// Time for the previous successor to notice the failure, and for its announces to be heard.
@@ -35,16 +35,11 @@ struct Watch {
 
 impl Succession {
     /// Returns the relay that this node, which is not one, should replace now.
-    pub fn poll(
-        &mut self,
-        context: &mut Context,
-        peers: &mut Peers,
-        survey: &Survey,
-    ) -> Option<UnitId> {
+    pub fn poll(&mut self, context: &mut Context, peers: &mut Peers) -> Option<UnitId> {
         let now = context.time.now;
         if now >= self.next_ranking_at {
             self.next_ranking_at = context.draw_time(RANKING_INTERVAL);
-            self.update_ranks(context, peers, survey);
+            self.update_ranks(context, peers);
         }
         self.watches.retain(|relay, watch| {
             let peer = peers.heard.get(relay);
@@ -64,11 +59,11 @@ impl Succession {
         Some(relay)
     }
 
-    fn update_ranks(&mut self, context: &Context, peers: &mut Peers, survey: &Survey) {
+    fn update_ranks(&mut self, context: &Context, peers: &mut Peers) {
         let now = context.time.now;
         let relays: Vec<_> = peers.iter_usable(now).map(|(unit, _)| unit).collect();
         for relay in relays {
-            let Some(rank) = compute_rank(context, peers, survey, relay) else {
+            let Some(rank) = compute_rank(context, peers, relay) else {
                 self.watches.remove(&relay);
                 continue;
             };
@@ -87,7 +82,7 @@ impl Succession {
 }
 
 /// Returns `None` unless this node is among the successors of `relay`.
-fn compute_rank(context: &Context, peers: &Peers, survey: &Survey, relay: UnitId) -> Option<u32> {
+fn compute_rank(context: &Context, peers: &Peers, relay: UnitId) -> Option<u32> {
     let (now, directory) = (context.time.now, &context.replica.directory);
     let get_kind = |unit| -> Option<UnitKind> { Some(context.get_unmarked(unit)?.kind) };
     let kind = directory.get_current(relay)?.kind;
@@ -98,8 +93,11 @@ fn compute_rank(context: &Context, peers: &Peers, survey: &Survey, relay: UnitId
     let compute_distance_m = |unit| Some(relay_fix.compute_distance_m(&get_fix(context, unit)?));
     let own_distance_m = compute_distance_m(context.get_own_unit())?;
     let mut rank = 0;
-    for unit in survey.live.ones().map(|index| UnitId(index as u16)) {
+    // The failure itself may have made half of the fleet overdue.
+    let cutoff = get_silence_cutoff(context, context.time.slot);
+    for unit in directory.iter_current() {
         if unit == relay
+            || get_head_slot(&context.replica.chains, unit) < cutoff
             || get_kind(unit) != Some(kind)
             || compute_distance_m(unit).is_none_or(|distance_m| distance_m >= own_distance_m)
         {

@@ -142,6 +142,8 @@ impl Forwarding {
             else {
                 break;
             };
+            let is_behind_stream = (bundle.runs().iter())
+                .all(|run| self.written_heads.get(run.certificate.key) > Some(bundle.slot()));
             // Most listeners skip a local bundle, so nothing may build on it.
             let wire = match hop_count {
                 LOCAL_HOP_COUNT => {
@@ -153,7 +155,17 @@ impl Forwarding {
                     .written_heads
                     .encode(&context.replica, context.time.slot, &bundle),
             };
-            if let Some(wire) = wire {
+            // Listeners have its members' newer updates, and its own would take their long form.
+            let is_superseded = |wire: &WireBundle| {
+                2 * wire
+                    .members
+                    .iter()
+                    .filter(|(_, run)| run.start.is_some())
+                    .count()
+                    > wire.members.len().max(8)
+                    && is_behind_stream
+            };
+            if let Some(wire) = wire.filter(|wire| !is_superseded(wire)) {
                 explicit_heads.extend(
                     (wire.members.iter())
                         .filter(|(_, run)| run.start.is_some() && hop_count != LOCAL_HOP_COUNT)
