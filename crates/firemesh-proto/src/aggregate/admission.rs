@@ -28,6 +28,8 @@ const FLOOD_MEMORY: Duration = ms(2000);
 const MIN_RECORD_BYTES: usize = 100;
 /// A work stamp or a pairwise tag.
 const RECORD_SUFFIX_BYTES: usize = 4;
+/// A pull that asks only for repair is no longer.
+const MAX_NACK_BYTES: usize = 12;
 const MAX_STAMPED_ID_COUNT: usize = 256;
 
 /// Budgets for signature checks that nothing cheaper has justified, in checks per second.
@@ -144,6 +146,9 @@ impl AggregateNode {
 
     fn admit_pull(&mut self, header: &Header, frame: &[u8], body: &[u8]) -> Result<(), DropReason> {
         let (now_ms, context) = (self.context.time.unix_ms, &mut self.context);
+        if body.len() > MAX_NACK_BYTES && !self.survey.is_flooded {
+            self.survey.pull_heard_at = context.time.now;
+        }
         let relay = self.relay.as_mut().ok_or(DropReason::NotAddressed)?;
         let time_ms = Pull::peek_time_ms(body, now_ms).ok_or(DropReason::Malformed)?;
         if time_ms.abs_diff(now_ms) > FRESHNESS_MS {

@@ -148,7 +148,7 @@ impl Announcer {
                 BURST_COUNT
             };
         }
-        let is_repairing = is_repairing(now, inputs.peers);
+        let is_repairing = is_repairing(now, inputs.peers, inputs.survey);
         self.needy_budget.has_balance(now);
         let interval = self.get_interval(context, inputs, relay.as_deref(), is_repairing);
         let is_ready = self.pacer.is_ready(context) || relay.is_some() && self.pacer.is_idle();
@@ -230,7 +230,7 @@ impl Announcer {
         let (now, survey, peers) = (context.time.now, inputs.survey, inputs.peers);
         if is_served
             || inputs.needs_relay
-            || peers.is_congested()
+            || peers.is_congested() && (context.is_overloaded || !survey.is_starved)
             || !(survey.is_missing_units || survey.has_unheard_neighbour)
         {
             self.search.stop();

@@ -18,9 +18,12 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 const CONTENTION_GROWTH: f64 = 2.5;
 const ELECTION_SPAN: Duration = ms(2300);
+pub const COLD_START_SPAN: Duration = ms(5000);
 const USUAL_QUEUE_DELAY: Duration = ms(12);
 const PACING_FACTOR: u32 = 8;
 const MAX_PACING_DELAY: Duration = ms(1500);
+/// The same while congestion may still be a passing burst.
+const MAX_BRIEF_PACING_DELAY: Duration = ms(150);
 
 pub struct Context {
     pub time: Time,
@@ -38,6 +41,8 @@ pub struct Context {
     pub first_frame_at: Option<Monotonic>,
     /// No relay has been heard that was running before this node began to listen.
     pub is_mesh_new: bool,
+    /// The channel has been full for seconds, or the fleet is starting, so requests must be rare.
+    pub is_overloaded: bool,
     queued_count: u64,
     sent_count: u64,
     queue_moved_at: Monotonic,
@@ -70,8 +75,13 @@ impl Pacer {
         let now = context.time.now;
         if let Some((_, queued_at)) = self.queued.take_if(|(ticket, _)| context.is_sent(*ticket)) {
             self.ready_at = now
-                + ((now - queued_at).saturating_sub(USUAL_QUEUE_DELAY) * PACING_FACTOR)
-                    .min(MAX_PACING_DELAY);
+                + ((now - queued_at).saturating_sub(USUAL_QUEUE_DELAY) * PACING_FACTOR).min(
+                    if context.is_overloaded {
+                        MAX_PACING_DELAY
+                    } else {
+                        MAX_BRIEF_PACING_DELAY
+                    },
+                );
         }
         self.queued.is_none() && now >= self.ready_at
     }
@@ -100,6 +110,7 @@ impl Context {
             outputs: Vec::new(),
             first_frame_at: None,
             is_mesh_new: true,
+            is_overloaded: false,
             queued_count: 0,
             sent_count: 0,
             queue_moved_at: Monotonic::default(),
@@ -134,6 +145,13 @@ impl Context {
     /// Bundles wait until all relays are up, so that it happens once and not again for each of them.
     pub fn is_electing(&self) -> bool {
         self.is_mesh_new && self.schedule.cadence > 1 && self.get_listening_time() < ELECTION_SPAN
+    }
+
+    /// Returns whether the relays of a large fleet that has just been switched on may still be sending explicit forms.
+    pub fn is_starting(&self) -> bool {
+        self.is_mesh_new
+            && self.schedule.cadence > 1
+            && self.get_listening_time() < COLD_START_SPAN + self.schedule.start_extension
     }
 
     pub fn get_send_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {

@@ -88,6 +88,8 @@ pub struct Request {
     pub primary: Option<UnitId>,
     pub is_nominated: bool,
     pub is_from_relay: bool,
+    /// The sender lacks a large part of the fleet.
+    pub is_starved: bool,
 }
 
 /// What a neighbour lacks.
@@ -233,7 +235,9 @@ impl Election {
                 .primary
                 .is_some_and(|unit| peers.is_working(now, unit));
         if lack == Lack::Relay && has_nearer_new_relay(context, peers, sender)
-            || peers.is_congested() && !is_cut_off
+            || (context.is_overloaded || !request.is_starved && !is_victim)
+                && peers.is_congested()
+                && !is_cut_off
             || !self.may_sponsor(now, peers, sender, is_victim)
         {
             return false;
@@ -241,10 +245,10 @@ impl Election {
         let Some(need) = self.note_need(now, lack) else {
             return false;
         };
-        let delay = if is_represented {
-            REPRESENTATION_DELAY
-        } else {
-            Duration::ZERO
+        let delay = match (is_represented, request.is_starved) {
+            (true, true) => REPRESENTATION_DELAY / 2,
+            (true, false) => REPRESENTATION_DELAY,
+            (false, _) => Duration::ZERO,
         };
         let Some(age) = (now - need.since).checked_sub(delay) else {
             return false;

@@ -15,7 +15,7 @@ use super::hints::Hints;
 use super::survey::get_head_slot;
 use super::unshared::Unshared;
 use super::wire::bundle::{ResolveError, Resolver, WireBundle};
-use super::wire::item::MAX_HOP_COUNT;
+use super::wire::item::{LOCAL_HOP_COUNT, MAX_HOP_COUNT};
 use super::wire::pull::{MAX_LIST_LENGTH, MAX_MEMBER_COUNT, Pull};
 use crate::Output;
 use crate::common::chains::Held;
@@ -25,6 +25,8 @@ const SEEN_LIFETIME: Duration = ms(2000);
 const BLOCKED_LIFETIME: Duration = ms(3000);
 /// Time for a relay to explain a failed bundle with its self-contained form.
 const EXPLANATION_TIMEOUT: Duration = ms(1200);
+/// By then the members of a blocked bundle are overdue, and digests show them.
+const MAX_BEHIND_AGE: Duration = ms(900);
 const SWEEP_INTERVAL: Duration = ms(250);
 const MAX_PENDING_AGE_MS: i64 = 2000;
 const MAX_BLOCKED_COUNT: usize = 256;
@@ -119,6 +121,8 @@ struct Blocked {
     awaited: Option<(UnitId, Slot)>,
     /// The members whose explicit form it needs.
     stuck_units: Vec<UnitId>,
+    /// The other members whose predecessors it needs.
+    behind_units: Vec<UnitId>,
     missing_keys: Vec<KeyId>,
 }
 
@@ -219,6 +223,22 @@ impl Intake {
         entries
             .flat_map(|entry| &entry.units)
             .for_each(|unit| units.grow_and_insert(unit.to_index()));
+    }
+
+    /// Returns the units whose newer heads would let a bundle resolve that has waited for `delay`.
+    pub fn iter_behind(
+        &self,
+        now: Monotonic,
+        relay: Option<UnitId>,
+        delay: Duration,
+    ) -> impl Iterator<Item = UnitId> {
+        (self.blocked.iter())
+            .filter(move |blocked| {
+                relay.is_none_or(|relay| relay == blocked.supply.relay)
+                    && (delay..MAX_BEHIND_AGE).contains(&(now - blocked.since))
+                    && blocked.supply.hop_count != LOCAL_HOP_COUNT
+            })
+            .flat_map(|blocked| blocked.behind_units.iter().copied())
     }
 
     /// Adds what the bundles from `relay` wait for, apart from newer heads.
@@ -341,6 +361,7 @@ impl Intake {
                 has_failed: true,
                 awaited: None,
                 stuck_units: Vec::new(),
+                behind_units: Vec::new(),
                 missing_keys: Vec::new(),
             }),
             None => self.findings.push(Finding::Corrupt(supply)),
@@ -390,11 +411,13 @@ impl Intake {
                     let is_current = wire.slot + Slot::from(context.schedule.max_cadence)
                         > context.time.slot
                         || wire.slot + MAX_BASE_DISTANCE < context.time.slot;
-                    let stuck_units = bases
-                        .iter()
-                        .filter(|base| is_current && is_stuck(base))
-                        .map(|(unit, _)| *unit)
-                        .collect();
+                    let list_units = |expects_stuck| {
+                        (bases.iter())
+                            .filter(|base| is_current && is_stuck(base) == expects_stuck)
+                            .map(|(unit, _)| *unit)
+                            .collect()
+                    };
+                    let (stuck_units, behind_units) = (list_units(true), list_units(false));
                     self.block(Blocked {
                         wire,
                         supply,
@@ -402,6 +425,7 @@ impl Intake {
                         has_failed: false,
                         awaited: bases.last().copied(),
                         stuck_units,
+                        behind_units,
                         missing_keys: keys,
                     });
                 }

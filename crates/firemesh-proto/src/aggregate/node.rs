@@ -124,6 +124,7 @@ impl AggregateNode {
             self.survey.live.count_ones(..),
             self.origin.get_primary(),
         );
+        self.context.is_overloaded = self.peers.is_overloaded() || self.context.is_starting();
         self.spread_new_records();
         self.survey.is_flooded = self.admission.is_flooded(now);
         self.survey.refresh(&self.context, &self.intake);

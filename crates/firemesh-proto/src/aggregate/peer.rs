@@ -70,6 +70,8 @@ pub struct Peer {
     /// A working relay says that it has replaced this one.
     pub is_replaced: bool,
     pub worked_at: Monotonic,
+    /// When it last sent another relay's bundle.
+    pub forwarded_at_activity: Duration,
     /// When this node last gave up on a part of the stream.
     pub skipped_at: Option<Monotonic>,
     /// The last frame gave this node reason to ask for repair.
@@ -121,6 +123,7 @@ impl Peer {
             corrupt_since: None,
             is_replaced: false,
             worked_at: now,
+            forwarded_at_activity: Duration::ZERO,
             skipped_at: None,
             is_nack_due: false,
             unrepaired_frame_count: 0,
@@ -296,7 +299,9 @@ impl Peer {
             _ if !frame.is_idle => (self.unrepaired_frame_count + 1).min(2),
             _ => self.unrepaired_frame_count + 1,
         };
-        self.pull.was_relay_idle |= frame.is_idle;
+        if frame.is_idle {
+            self.pull.note_idle_relay(now);
+        }
         Ok(items)
     }
 

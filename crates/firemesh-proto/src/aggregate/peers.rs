@@ -12,6 +12,7 @@ use super::intake::Supply;
 use super::peer::Peer;
 use super::schedule::DESIGN_LOSS;
 use super::wire::announce::{Announce, RelayState};
+use super::wire::item::MAX_HOP_COUNT;
 
 const MAX_PEER_COUNT: usize = 64;
 const PEER_TIMEOUT: Duration = ms(2500);
@@ -45,6 +46,9 @@ const RETRACTION_DELAY: Duration = ms(250);
 const AUDIT_START: Duration = ms(3500);
 /// Time for a relay in whose name frames were forged to sign its own, and to send a bundle.
 const RECOVERY_DELAY: Duration = ms(500);
+const FORWARDING_SPAN: Duration = ms(600);
+/// A failover or a restart congests the channel for less than this.
+const OVERLOAD_DELAY: Duration = ms(2500);
 const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const BUSY_SPAN: Duration = ms(450);
@@ -61,6 +65,9 @@ pub struct Peers {
     activity: Duration,
     active_at: Monotonic,
     is_congested: bool,
+    /// Rises with time while the channel is congested, and falls otherwise.
+    congested_time: Duration,
+    refreshed_at: Monotonic,
     arrivals: Arrivals,
     next_lag_check_at: Monotonic,
     /// The node has not listened for a while, and must not judge streams by what it has missed.
@@ -105,6 +112,9 @@ impl Peers {
         if let Some(peer) = self.heard.get_mut(&supply.relay) {
             peer.coverage
                 .note_supply(context, self.activity, slot, members);
+            if (1..=MAX_HOP_COUNT).contains(&supply.hop_count) {
+                peer.forwarded_at_activity = self.activity;
+            }
             if has_resolved {
                 (peer.supplied_at, peer.corrupt_since) = (supply.received_at, None);
             }
@@ -149,9 +159,9 @@ impl Peers {
         let is_starting =
             context.get_listening_time() < AUDIT_START + 2 * context.schedule.start_extension;
         let measure = |(unit, peer): (&UnitId, &Peer)| {
-            let is_unclear = self.is_congested
-                || new_count >= 2
-                || self.is_busy(peer)
+            let is_forwarding = self.is_forwarding(peer);
+            let is_unclear = is_forwarding
+                && (self.is_congested || new_count >= 2 || self.is_busy(peer))
                 || peer.is_stalled()
                 || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY);
             let is_excused = |arrival: &Arrival| {
@@ -179,7 +189,8 @@ impl Peers {
             (
                 lag,
                 tolerance,
-                withheld_share > tolerance && !self.is_congested && !is_starting,
+                withheld_share > tolerance
+                    && !(self.is_congested && is_forwarding || self.is_overloaded() || is_starting),
             )
         };
         let measures: Vec<_> = self.heard.iter().map(measure).collect();
@@ -285,6 +296,12 @@ impl Peers {
         };
         self.is_congested =
             self.heard.values().filter(is_busy).count() * 2 >= self.heard.len().max(3);
+        let elapsed = (now - std::mem::replace(&mut self.refreshed_at, now)).min(MAX_ACTIVITY_STEP);
+        self.congested_time = if self.is_congested {
+            (self.congested_time + elapsed).min(OVERLOAD_DELAY * 3 / 2)
+        } else {
+            self.congested_time.saturating_sub(elapsed)
+        };
         if now >= self.next_lag_check_at && context.may_forward {
             self.next_lag_check_at = now + LAG_CHECK_INTERVAL;
             self.check_lags(context, live_count, primary);
@@ -347,6 +364,12 @@ impl Peers {
             .map(|(unit, _)| *unit)
     }
 
+    /// A full channel slows a stream, but does not stop it.
+    pub fn is_forwarding(&self, peer: &Peer) -> bool {
+        self.activity
+            < peer.forwarded_at_activity + FORWARDING_SPAN * (1 + u32::from(self.is_congested))
+    }
+
     pub fn hears_busy_relay(&self, now: Monotonic) -> bool {
         (self.heard.values()).any(|peer| self.is_audible(now, peer) && self.is_busy(peer))
     }
@@ -355,6 +378,11 @@ impl Peers {
     /// Delay then proves nothing against any of them, and every reaction to it would add load.
     pub fn is_congested(&self) -> bool {
         self.is_congested
+    }
+
+    /// Returns whether congestion has lasted too long to pass by itself.
+    pub fn is_overloaded(&self) -> bool {
+        self.congested_time > OVERLOAD_DELAY
     }
 
     pub fn note_idle(&mut self, unit: UnitId) {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use firemesh_types::{FrameType, Monotonic, Slot, UnitId, UnixMs};
 use fixedbitset::FixedBitSet;
+use rand::Rng;
 
+use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, Pacer, ms};
 use super::intake::Intake;
 use super::peer::Peer;
@@ -16,6 +18,11 @@ const ROUND_INTERVAL: Duration = ms(40);
 const BUSY_ROUND_DELAY: Duration = ms(250);
 /// Time for an answer to arrive.
 const RETRY_INTERVAL: Duration = ms(160);
+/// A relay that is idle this long after a request has probably not received it.
+const REPEAT_DELAY: Duration = ms(45);
+const MAX_REPEAT_COUNT: u8 = 4;
+/// A blocked bundle may only have overtaken its predecessor.
+const BLOCKED_GRACE: Duration = ms(80);
 const MAX_BATCH_PULL_COUNT: usize = 2;
 /// A relay that claims more listeners would only silence them.
 const MAX_LISTENER_COUNT: usize = 600;
@@ -59,8 +66,11 @@ pub struct PullState {
     witnesses: Vec<(UnitId, Slot, Monotonic)>,
     round_index: u32,
     next_round_at: Monotonic,
-    /// The relay has had nothing to send at some time since the last round.
-    pub was_relay_idle: bool,
+    /// When the relay last had nothing to send.
+    idle_at: Monotonic,
+    round_at: Monotonic,
+    /// When the last request left, and how often it may still be repeated.
+    unanswered: Option<(Monotonic, u8)>,
     next_nack_at: Monotonic,
     next_renewal_at: Monotonic,
     last_pull_ms: UnixMs,
@@ -121,6 +131,10 @@ impl PullState {
         state.records_since = is_ahead.then(|| state.records_since.unwrap_or(now));
     }
 
+    pub fn note_idle_relay(&mut self, now: Monotonic) {
+        self.idle_at = now;
+    }
+
     /// Records are arriving, so a difference is no reason to pull yet.
     pub fn note_new_record(&mut self) {
         self.records_since = None;
@@ -164,17 +178,19 @@ impl PullState {
                 self.bulk_progress_at = Some(now);
             }
             self.lacking.difference_with(&survey.live);
-            (self.progressed_at, self.round_index) = (now, 0);
+            (self.progressed_at, self.round_index) = (now, self.round_index / 2);
             self.lacking_since.take_if(|_| self.lacking.is_clear());
         }
     }
 }
 
 /// Returns whether a relay is supplying what the node lacks, so that no volunteer is needed.
-pub fn is_repairing(now: Monotonic, peers: &Peers) -> bool {
-    peers
-        .iter_working(now)
-        .any(|(_, peer)| peer.pull.is_progressing(now))
+pub fn is_repairing(now: Monotonic, peers: &Peers, survey: &Survey) -> bool {
+    // A promise is not worth a wait when a large part of the fleet is overdue.
+    let is_delivering = |peer: &Peer| {
+        !survey.is_starved || now - peer.supplied_at < PROGRESS_TIMEOUT && peers.is_forwarding(peer)
+    };
+    (peers.iter_working(now)).any(|(_, peer)| peer.pull.is_progressing(now) && is_delivering(peer))
 }
 
 /// Returns whether the node may ask the relay for repair symbols.
@@ -196,18 +212,29 @@ pub fn send_pulls(
         .heard
         .values_mut()
         .for_each(|peer| peer.pull.remove_arrived(now, inputs.survey));
-    let is_quiet = |peer: &Peer| now < peer.pull.next_round_at && !peer.is_stalled();
+    let is_quiet = |peer: &Peer| {
+        now < peer.pull.next_round_at && !peer.is_stalled() && peer.pull.unanswered.is_none()
+    };
     if !pacer.is_ready(context) || peers.heard.values().all(is_quiet) {
         return;
     }
     let suppliers = Suppliers::choose(now, peers, inputs);
+    let is_congested = peers.is_congested();
     let mut allowance = MAX_BATCH_PULL_COUNT;
     for (unit, peer) in &mut peers.heard {
         if allowance == 0 || context.time.unix_ms == peer.pull.last_pull_ms {
             continue;
         }
         let listener_count = count_listeners(peer, inputs.survey);
-        let requests = draw_requests(context, *unit, peer, inputs, &suppliers, listener_count);
+        let requests = draw_requests(
+            context,
+            *unit,
+            peer,
+            inputs,
+            &suppliers,
+            listener_count,
+            is_congested,
+        );
         let is_nack_due = draw_nack(context, *unit, peer, inputs, listener_count);
         if let Some(requests) = requests.or_else(|| is_nack_due.then(Pull::default))
             && let Some(send_key) = context.get_send_key(*unit)
@@ -236,8 +263,8 @@ fn count_listeners(peer: &Peer, survey: &Survey) -> usize {
         .max((survey.crew_neighbour_count + survey.drone_neighbour_count) / 5)
 }
 
-/// Jamming hits all listeners alike, so a few of them ask for the rest. The odds grow only while
-/// the relay is idle and nothing arrives, so requests can never crowd out their answers.
+/// Jamming hits all listeners alike, so a few of them ask for the rest. The odds grow with each
+/// round that brings nothing, but on an overloaded channel only while the relay is idle.
 fn draw_requests(
     context: &mut Context,
     unit: UnitId,
@@ -245,16 +272,23 @@ fn draw_requests(
     inputs: &PullInputs,
     suppliers: &Suppliers,
     listener_count: usize,
+    is_congested: bool,
 ) -> Option<Pull> {
-    let now = context.time.now;
-    if now
-        < peer.pull.next_round_at
-            + if peer.pull.was_relay_idle {
-                Duration::ZERO
-            } else {
-                BUSY_ROUND_DELAY
-            }
-    {
+    let (now, state) = (context.time.now, &mut peer.pull);
+    let was_idle = state.idle_at > state.round_at;
+    state
+        .unanswered
+        .take_if(|(sent_at, _)| now - *sent_at > RETRY_INTERVAL);
+    let repeat_count = (state.unanswered)
+        .take_if(|(sent_at, _)| state.idle_at > *sent_at + REPEAT_DELAY)
+        .map(|(_, count)| count);
+    let busy_delay = match (was_idle, context.is_overloaded, is_congested) {
+        (false, true, _) => BUSY_ROUND_DELAY,
+        (false, false, true) => 2 * ROUND_INTERVAL,
+        (false, false, false) => ROUND_INTERVAL / 2,
+        (true, ..) => Duration::ZERO,
+    };
+    if repeat_count.is_none() && now < state.next_round_at + busy_delay {
         return None;
     }
     let mut pull = make_requests(context, unit, peer, inputs, suppliers);
@@ -262,6 +296,7 @@ fn draw_requests(
     let is_first_bulk = inputs.is_relay
         && pull.heads.len() >= BULK_UNIT_COUNT
         && !inputs.survey.is_starved
+        && !context.is_overloaded
         && now - peer.pull.heads_pulled_at > CATCH_UP_SPAN;
     if !is_first_bulk && peer.is_stalled() && is_subscribed(now, unit, peer, inputs) {
         // What the node lacks may be in the symbols that it has not decoded yet.
@@ -272,33 +307,35 @@ fn draw_requests(
         }
     }
     let state = &mut peer.pull;
-    let was_idle = std::mem::take(&mut state.was_relay_idle);
-    state.next_round_at = now + ROUND_INTERVAL;
+    (state.round_at, state.next_round_at) = (now, now + ROUND_INTERVAL);
     if pull == Pull::default() {
         state.round_index = 0;
         return None;
     }
     // A relay asks sooner, because others wait on it. A long list is asked for less often.
-    let size_factor = 1.0 + pull.heads.len() as f64 / 100.0;
-    if !is_first_bulk
-        && !context.draw_contention(
-            state.round_index,
-            if inputs.is_relay { 20.0 } else { 1.5 } / size_factor,
-            listener_count,
-        )
+    let size_factor = 1.0 + pull.heads.len() as f64 / 200.0;
+    let initial_count = if inputs.is_relay { 20.0 } else { 1.5 } / size_factor;
+    if repeat_count.is_none()
+        && !is_first_bulk
+        && !context.draw_contention(state.round_index, initial_count, listener_count)
     {
-        state.round_index += u32::from(was_idle);
+        // A neighbour's request may be the same.
+        let is_shared = now - inputs.survey.pull_heard_at < ROUND_INTERVAL
+            && context.replica.rng.random_bool(0.75);
+        state.round_index += u32::from(!is_shared && (was_idle || !context.is_overloaded));
         return None;
     }
-    let is_urgent =
-        pull.record_checksums.is_none() && (state.lacking_since.is_some() || pull.heads.is_empty());
+    state.unanswered = (repeat_count.unwrap_or(MAX_REPEAT_COUNT).checked_sub(1))
+        .filter(|_| now - state.heads_pulled_at > CATCH_UP_SPAN / 8 || repeat_count.is_some())
+        .map(|count| (now, count));
+    let is_urgent = pull.record_checksums.is_none()
+        && (state.lacking_since.is_some() || state.silent_heads_since.is_none());
     state.next_round_at = now
         + if is_urgent {
             RETRY_INTERVAL.mul_f64(size_factor.min(3.0))
         } else {
             SYNC_DELAY
         };
-    state.round_index = state.round_index.saturating_sub(1);
     if pull.record_checksums.is_some() {
         state.records_pulled_at = Some(now);
     }
@@ -438,22 +475,40 @@ fn make_requests(
         MANY_UNITS_GRACE
     };
     let with_head = |unit: UnitId| (unit, get_head_slot(&replica.chains, unit));
-    if state
+    // Units that have been gone for long are left to the digests, which choose one supplier.
+    let is_recent =
+        |unit| get_head_slot(&replica.chains, unit) + MAX_BASE_DISTANCE > context.time.slot;
+    let is_offered = state
         .lacking_since
         .is_some_and(|since| now - since >= grace)
         && (suppliers.heads == Some(unit)
-            || suppliers.substitute == Some(unit) && !state.is_progressing(now))
-    {
+            || suppliers.substitute == Some(unit) && !state.is_progressing(now));
+    let is_blocked = (inputs.primary == Some(unit) || inputs.is_relay && !peer.is_replaced)
+        && !context.is_overloaded
+        && !context.replica.picture.is_holding_back()
+        && (inputs.intake.iter_behind(now, Some(unit), BLOCKED_GRACE))
+            .any(|member| is_recent(member));
+    if is_offered || is_blocked {
         // A bundle resolves only as a whole, so units that fell behind since then are listed too.
-        let offered = peer.announce.digest.live.difference(&inputs.survey.live);
+        let mut offered = peer.announce.digest.live.clone();
+        offered.difference_with(&inputs.survey.live);
+        if !is_offered {
+            offered.clear();
+        }
+        (inputs.intake.iter_behind(now, None, Duration::ZERO))
+            .filter(|member| is_offered || is_recent(*member))
+            .for_each(|member| offered.grow_and_insert(member.to_index()));
         let with_hint = |(member, slot): (UnitId, Slot)| {
             (
                 member,
                 slot.max(inputs.intake.hints.get_newest_slot(unit, member)),
             )
         };
-        pull.heads
-            .extend(offered.map(|index| with_hint(with_head(UnitId(index as u16)))));
+        pull.heads.extend(
+            offered
+                .ones()
+                .map(|index| with_hint(with_head(UnitId(index as u16)))),
+        );
     } else if is_due(state.silent_heads_since, SYNC_DELAY, suppliers.silent_heads)
         && suppliers.heads.is_none_or(|supplier| supplier != unit)
     {

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use super::wire::announce::RelayState;
+use crate::common::replica::Time;
 use firemesh_log::VerifiedBundle;
-use firemesh_types::UnitId;
+use firemesh_types::{Monotonic, UnitId};
 
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::ms;
@@ -178,6 +179,9 @@ impl AggregateNode {
             lack,
             primary: announce.primary,
             is_from_relay: announce.relay.is_some(),
+            is_starved: announce.needs_relay
+                || self.survey.live.difference_count(&announce.digest.live) * 4
+                    > self.survey.live.count_ones(..),
             is_nominated: announce.nominees.contains(&context.get_own_unit()),
         });
         if let Some(state) = announce.relay.take() {
@@ -261,7 +265,14 @@ impl AggregateNode {
                             supply.hop_count,
                         );
                     }
-                    has_accepted |= self.accept_bundle(bundle, hop_count);
+                    // The wait for a signature check must not postpone the time at which a unit is overdue.
+                    let wait = match source {
+                        Source::Relay(supply) => {
+                            (now - supply.received_at).min(self.context.schedule.batch_delay)
+                        }
+                        _ => Duration::ZERO,
+                    };
+                    has_accepted |= self.accept_bundle(bundle, hop_count, wait);
                 }
                 (
                     Finding::InvalidUplink {
@@ -293,8 +304,8 @@ impl AggregateNode {
             .map(|relay| relay.collector.take_bundles())
             .unwrap_or_default()
         {
-            has_accepted |=
-                !self.context.is_electing() && self.accept_bundle(bundle, Some(hop_count));
+            has_accepted |= !self.context.is_electing()
+                && self.accept_bundle(bundle, Some(hop_count), Duration::ZERO);
         }
         if has_accepted {
             self.survey.invalidate();
@@ -303,20 +314,36 @@ impl AggregateNode {
     }
 
     /// Shows, records and forwards a bundle. Returns whether it held anything new.
-    fn accept_bundle(&mut self, bundle: VerifiedBundle, hop_count: Option<u8>) -> bool {
+    fn accept_bundle(
+        &mut self,
+        bundle: VerifiedBundle,
+        hop_count: Option<u8>,
+        wait: Duration,
+    ) -> bool {
         let context = &mut self.context;
         if hop_count.is_some_and(|count| count != LOCAL_HOP_COUNT)
             && bundle.find_run(context.replica.get_own_key()).is_some()
         {
             self.origin.confirm(context, bundle.slot());
         }
+        let arrival = Time {
+            now: Monotonic::from_micros(
+                context
+                    .time
+                    .now
+                    .micros
+                    .saturating_sub(wait.as_micros() as u64),
+            ),
+            ..context.time
+        };
         if context
             .replica
-            .accept_bundle(context.time, &bundle, &mut context.outputs)
+            .accept_bundle(arrival, &bundle, &mut context.outputs)
             == 0
         {
             return false;
         }
+        tracing::trace!(target: "zpath", age = context.time.unix_ms - context.replica.get_incident().to_start_ms(bundle.slot()), units = ?bundle.runs().iter().map(|m| m.certificate.key.unit.0).collect::<Vec<_>>(), "accepted"); //ZPATH
         self.history.add_bundle(context, &bundle);
         let has_head = || {
             bundle.runs().iter().any(|run| {

@@ -2,7 +2,7 @@
 
 use firemesh_types::{Slot, UnitId};
 
-use super::election::{Lack, Request, is_crowded};
+use super::election::{Request, is_crowded};
 use super::relay::Relay;
 use super::schedule::Schedule;
 use super::takeover::TAKEOVER_HOLD;
@@ -24,7 +24,10 @@ impl AggregateNode {
         {
             tracing::debug!(%failed, "volunteer as successor");
             self.become_relay(Some(failed));
-            let coverage = self.peers.heard.get(&failed).map(|peer| &peer.coverage);
+            // A relay that is still heard may have sent its other listeners less than it sent this node.
+            let coverage = (self.peers.heard.get(&failed))
+                .filter(|peer| !self.peers.is_audible(now, peer))
+                .map(|peer| &peer.coverage);
             // The last bundles in the failed stream may not have reached all of its listeners.
             let cadence = Slot::from(self.context.schedule.cadence);
             let get_held_slot = |unit| {
@@ -40,13 +43,14 @@ impl AggregateNode {
             sender,
             lack,
             is_nominated,
+            is_starved,
             ..
         }) = request
         {
             tracing::debug!(%sender, ?lack, is_nominated, "volunteer");
             self.become_relay(Some(sender));
             if let Some(relay) =
-                (self.relay.as_mut()).filter(|_| lack == Lack::Relay && !self.peers.is_congested())
+                (self.relay.as_mut()).filter(|_| is_starved && !self.context.is_overloaded)
             {
                 relay.send_missed_heads(&self.context, &self.survey, |_| Some(0));
             }

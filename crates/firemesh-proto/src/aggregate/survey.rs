@@ -48,6 +48,8 @@ pub struct Survey {
     /// A large part of the fleet has recently become overdue.
     pub is_starved: bool,
     pub is_flooded: bool,
+    /// When a neighbour was last heard to ask for more than repair.
+    pub pull_heard_at: Monotonic,
     /// The uplink of an overdue unit was overheard.
     pub has_unheard_neighbour: bool,
     /// Counts of overheard senders. They are hints: a flooder can raise them.

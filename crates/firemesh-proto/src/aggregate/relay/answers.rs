@@ -32,6 +32,10 @@ pub const RANK_STEP_BYTES: usize = 8000;
 pub const GREEDY_RANK: usize = 1000;
 pub const BULK_HEAD_COUNT: usize = 150;
 const GREEDY_COST_FACTOR: usize = 24;
+/// Honest nodes seldom need a bundle again, so that counts more against the requester.
+const REPEAT_COST_FACTOR: usize = 3;
+const MAX_WHOLE_BUNDLE_COUNT: usize = 2;
+const REQUEST_LIFETIME: Duration = ms(500);
 const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
 /// An answer is not the first copy, so it says nothing about the distance.
 const ANSWER_HOP_COUNT: u8 = 1;
@@ -66,6 +70,7 @@ struct HeadRequest {
 struct BundleRequest {
     bundle: VerifiedBundle,
     rank: usize,
+    requested_at: Option<Monotonic>,
     /// The members to send in their explicit form.
     units: BTreeSet<UnitId>,
 }
@@ -148,6 +153,7 @@ impl Answers {
                 self.bundles.push(BundleRequest {
                     bundle: bundle.clone(),
                     rank,
+                    requested_at: None,
                     units: BTreeSet::new(),
                 });
                 self.bundles.len() - 1
@@ -211,15 +217,16 @@ impl Answers {
                 }
             }
         }
-        for (entries, is_whole) in [(&pull.bundles, true), (&pull.members, false)] {
+        let whole = &pull.bundles[..pull.bundles.len().min(MAX_WHOLE_BUNDLE_COUNT)];
+        for (entries, is_whole) in [(whole, true), (&pull.members[..], false)] {
             for (unit, slot) in entries {
                 if let Some(held) = replica
                     .chains
                     .get(*unit, *slot)
                     .or_else(|| replica.chains.get_tip(*unit, *slot))
                 {
-                    byte_count +=
-                        self.push_bundle(&held.bundle, (!is_whole).then_some(*unit), base_rank);
+                    byte_count += REPEAT_COST_FACTOR
+                        * self.push_bundle(&held.bundle, (!is_whole).then_some(*unit), base_rank);
                 }
             }
         }
@@ -297,6 +304,10 @@ impl Answers {
         {
             self.busy_until = now + 2 * REPEAT_GUARD;
         }
+        // A requester that still needs a bundle asks again.
+        self.bundles.retain_mut(|request| {
+            request.rank == 0 || now - *request.requested_at.get_or_insert(now) < REQUEST_LIFETIME
+        });
         self.recent_ids
             .retain(|_, sent_at| now - *sent_at < REPEAT_GUARD);
         // An answer counts as given from when its last byte has left the lane.
@@ -308,6 +319,9 @@ impl Answers {
                 .extend(self.queued_ids.iter().map(|id| (*id, now)));
             return;
         }
+        let chains = &context.replica.chains;
+        self.heads
+            .retain(|unit, request| get_head_slot(chains, *unit) > request.slot);
         self.queued_units.clear();
         self.queued_ids.clear();
         while fragmenter.count_bytes(Lane::Answer) < LANE_BYTES

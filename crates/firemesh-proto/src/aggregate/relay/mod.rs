@@ -16,7 +16,7 @@ use self::answers::{Answers, BULK_HEAD_COUNT, GREEDY_RANK, RANK_STEP_BYTES};
 pub use self::collector::Collector;
 use self::forwarding::Forwarding;
 use self::transmitter::Transmitter;
-use super::context::{Context, ms};
+use super::context::{COLD_START_SPAN, Context, ms};
 use super::peers::Peers;
 use super::schedule::Turn;
 use super::stream::fragments::{Fragmenter, Lane};
@@ -35,7 +35,7 @@ const CADENCE_RISE_INTERVAL: Duration = ms(2500);
 const CADENCE_HOLD: Duration = ms(1500);
 const OFFER_DURATION: Duration = ms(1000);
 const MAX_OFFER_COUNT: usize = 24;
-const COLD_START_SPAN: Duration = ms(5000);
+
 const MAX_BULK_BACKLOG_BYTES: usize = 4000;
 const MAX_BULK_SECONDS: f64 = 5.0;
 /// Fleets with a shorter cadence have the airtime for uneven phases.
@@ -126,10 +126,7 @@ impl Relay {
 
     /// Returns whether the relay is sending explicit heads in bulk, on request or after a cold start.
     fn is_answering(&self, context: &Context) -> bool {
-        self.answers.is_busy(context.time.now)
-            || context.is_mesh_new
-                && context.schedule.cadence > 1
-                && context.get_listening_time() < COLD_START_SPAN + context.schedule.start_extension
+        self.answers.is_busy(context.time.now) || context.is_starting()
     }
 
     pub fn has_dependents(&self, context: &Context) -> bool {
