@@ -126,6 +126,9 @@ impl AggregateNode {
             return Err(DropReason::Stale);
         }
         self.survey.note_overheard(time.now, header.sender, false);
+        if Uplink::is_join(header) {
+            self.survey.note_joiner(time.now, header.sender);
+        }
         let relay = self.relay.as_mut().ok_or(DropReason::NotAddressed)?;
         context
             .get_receive_key(header.sender)

@@ -258,7 +258,13 @@ impl Announcer {
                 && !inputs.peers.is_congested();
             return match self.burst_count {
                 0 => if is_needy {
+                    // Usually every relay misses the same units, so only the first few announces are quick.
                     NEEDY_INTERVAL
+                        .mul_f64(
+                            1.0 + self.needy_budget.get_spent().max(0.0) / 2.0
+                                * f64::from(u8::from(context.schedule.cadence > 1)),
+                        )
+                        .min(RELAY_INTERVAL * 2 / 3)
                 } else {
                     RELAY_INTERVAL
                 }

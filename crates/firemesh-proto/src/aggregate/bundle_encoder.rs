@@ -34,6 +34,13 @@ impl WrittenHeads {
         (epoch == key.epoch).then_some(slot)
     }
 
+    /// Takes it that readers hold no more of `key` than `slot`.
+    pub fn rewind(&mut self, key: KeyId, slot: Slot) {
+        if let Some(Some((_, written_slot))) = self.0.get_mut(key.unit.to_index()) {
+            *written_slot = slot.min(*written_slot);
+        }
+    }
+
     pub fn encode(
         &mut self,
         replica: &Replica,

@@ -65,6 +65,12 @@ struct UnitSupply {
     due_activity: Duration,
 }
 
+impl Arrival {
+    pub fn get_first_unit(&self) -> Option<UnitId> {
+        self.units.first().copied()
+    }
+}
+
 impl Arrivals {
     pub fn add_bundle(
         &mut self,
@@ -171,7 +177,7 @@ impl Coverage {
     }
 
     pub fn has_carried(&self, arrival: &Arrival) -> bool {
-        (arrival.units.first()).is_some_and(|unit| self.get_supplied_slot(*unit) >= arrival.slot)
+        (arrival.get_first_unit()).is_some_and(|unit| self.get_supplied_slot(unit) >= arrival.slot)
     }
 
     /// Returns whether the relay keeps counting source symbols that it does not send.

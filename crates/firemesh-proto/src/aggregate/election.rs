@@ -86,6 +86,8 @@ pub struct Request {
     pub lack: Lack,
     /// The relay that the sender hears and follows, or has given up on.
     pub primary: Option<UnitId>,
+    /// A working relay that the sender hears, and that should meet the need.
+    pub supplier: Option<UnitId>,
     pub is_nominated: bool,
     pub is_from_relay: bool,
     /// The sender lacks a large part of the fleet.
@@ -227,17 +229,15 @@ impl Election {
         let (now, Request { sender, lack, .. }) = (context.time.now, request);
         // On a full channel, only a node that is cut off is worth the airtime of another relay.
         let is_cut_off = lack == Lack::Relay && request.primary.is_none();
-        // A relay that lacks units asks for them itself, sooner than its followers.
         let is_victim = lack == Lack::Unit(context.get_own_unit());
-        let is_own_lack = lack == Lack::Relay || is_victim;
-        let is_represented = !is_own_lack
-            && request
-                .primary
-                .is_some_and(|unit| peers.is_working(now, unit));
+        let supplier =
+            (request.supplier.filter(|_| !is_victim)).and_then(|unit| peers.heard.get(&unit));
+        let is_represented = supplier.is_some();
+        let is_urgent =
+            !context.is_overloaded && !is_represented && (request.is_starved || is_victim);
         if lack == Lack::Relay && has_nearer_new_relay(context, peers, sender)
-            || (context.is_overloaded || !request.is_starved && !is_victim)
-                && peers.is_congested()
-                && !is_cut_off
+            || peers.is_congested() && !is_cut_off && !is_urgent
+            || supplier.is_some_and(|peer| peers.is_busy(peer) && peers.is_forwarding(peer))
             || !self.may_sponsor(now, peers, sender, is_victim)
         {
             return false;
@@ -261,6 +261,7 @@ impl Election {
             age > LAST_RESORT_DELAY && self.get_sponsor_budget(sender).get_spent() < 0.5;
         let pause = match lack {
             _ if is_cut_off => Duration::ZERO,
+            _ if peers.is_congested() => 2 * NEW_RELAY_PAUSE,
             Lack::Relay => NEW_RELAY_PAUSE / 3,
             _ => NEW_RELAY_PAUSE,
         };
@@ -463,6 +464,28 @@ impl Election {
             _ => {}
         }
         false
+    }
+}
+
+/// See [`Request::supplier`]. A follower's relay asks for what it lacks by itself, and sooner.
+pub fn find_supplier(
+    context: &Context,
+    peers: &Peers,
+    announce: &Announce,
+    lack: Lack,
+) -> Option<UnitId> {
+    let is_working = |unit: &UnitId| peers.is_working(context.time.now, *unit);
+    match (lack, &announce.relay) {
+        (Lack::Relay, _) => None,
+        (Lack::Unit(lacking), Some(state)) => (state.neighbours.iter().copied().filter(is_working))
+            .find(|unit| {
+                peers.heard[unit]
+                    .announce
+                    .digest
+                    .live
+                    .contains(lacking.to_index())
+            }),
+        _ => announce.primary.filter(is_working),
     }
 }
 

@@ -98,6 +98,7 @@ impl AggregateNode {
             survey: &self.survey,
             intake: &self.intake,
             primary: self.origin.get_primary(),
+            followed_at: self.origin.get_followed_at(),
             is_relay: self.relay.is_some(),
         }
     }
@@ -163,6 +164,7 @@ impl AggregateNode {
             survey: &self.survey,
             intake: &self.intake,
             primary: self.origin.get_primary(),
+            followed_at: self.origin.get_followed_at(),
             is_relay,
         };
         send_pulls(context, &mut self.peers, &inputs, &mut self.pull_pacer);

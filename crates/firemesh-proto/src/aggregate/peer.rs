@@ -22,7 +22,7 @@ const JOIN_SYMBOL_COUNT: u64 = 4;
 const NEW_STREAM_SYMBOL_COUNT: u64 = 24;
 /// How long a gap may hold up a stream, with and without the right to ask for repair.
 const SUBSCRIBED_STALL_LIMIT: Duration = ms(1200);
-const OVERHEARD_STALL_LIMIT: Duration = ms(250);
+const OVERHEARD_STALL_LIMIT: Duration = ms(600);
 /// A receiver asks for repair during a burst too, once it has waited this long.
 const NACK_STALL: Duration = ms(80);
 /// A relay that signed its frames this recently is still signing.

@@ -49,6 +49,7 @@ const RECOVERY_DELAY: Duration = ms(500);
 const FORWARDING_SPAN: Duration = ms(600);
 /// A failover or a restart congests the channel for less than this.
 const OVERLOAD_DELAY: Duration = ms(2500);
+const CATCH_UP_SPAN: Duration = ms(4500);
 const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const BUSY_SPAN: Duration = ms(450);
@@ -228,8 +229,14 @@ impl Peers {
                     *unit != arrival.supplier && other.coverage.has_carried(arrival)
                 })
         };
-        self.activity < arrival.activity + GATEWAY_DELAY
-            && (!peer.state.neighbours.contains(&arrival.supplier) || may_be_private())
+        // After a heal, the relays of the other side first have to fetch this side's units.
+        let is_catching_up = self.active_at - peer.first_heard_at < CATCH_UP_SPAN
+            && arrival
+                .get_first_unit()
+                .is_some_and(|unit| peer.coverage.get_supplied_slot(unit) == 0);
+        is_catching_up
+            || self.activity < arrival.activity + GATEWAY_DELAY
+                && (!peer.state.neighbours.contains(&arrival.supplier) || may_be_private())
     }
 
     /// A censor's victims see a complete stream, so they take the word of a successor that works.

@@ -32,7 +32,7 @@ const NACK_INTERVAL: Duration = ms(20);
 const FEW_UNITS_GRACE: Duration = ms(200);
 const MANY_UNITS_GRACE: Duration = ms(120);
 const BULK_UNIT_COUNT: usize = 100;
-const PRIMARY_CATCH_UP_SPAN: Duration = ms(1200);
+const PRIMARY_CATCH_UP_SPAN: Duration = ms(2200);
 const CATCH_UP_SPAN: Duration = ms(3500);
 /// A relay that has not supplied what it offered is not believed for this long.
 const DEFAULT_MEMORY: Duration = ms(8000);
@@ -81,6 +81,7 @@ pub struct PullInputs<'a> {
     pub survey: &'a Survey,
     pub intake: &'a Intake,
     pub primary: Option<UnitId>,
+    pub followed_at: Monotonic,
     pub is_relay: bool,
 }
 
@@ -110,7 +111,9 @@ impl PullState {
         if state.lacking.is_clear() || peer.state.is_congested {
             state.lacking_since = None;
         } else if state.lacking_since.is_some()
-            && now - state.progressed_at > PROGRESS_TIMEOUT
+            && now - state.progressed_at
+                > PROGRESS_TIMEOUT
+                    * (1 + u32::from(state.lacking.count_ones(..) >= BULK_UNIT_COUNT))
             && !state.is_catching_up(now)
             && !is_busy
         {
@@ -156,6 +159,9 @@ impl PullState {
         // A few units arrive at once or not at all. Many take their time.
         match self.lacking_since {
             Some(_) if self.is_catching_up(now) => now - self.progressed_at < 2 * PROGRESS_TIMEOUT,
+            Some(since) if self.lacking.count_ones(..) >= BULK_UNIT_COUNT => {
+                now - since < 2 * PROGRESS_TIMEOUT && !self.has_defaulted(now)
+            }
             Some(since) => now - since < PROGRESS_TIMEOUT && !self.has_defaulted(now),
             None => false,
         }
@@ -220,12 +226,31 @@ pub fn send_pulls(
     }
     let suppliers = Suppliers::choose(now, peers, inputs);
     let is_congested = peers.is_congested();
+    // Requests to a relay that has failed would only make it take more airtime.
+    let failed: Vec<_> = (peers.heard.iter())
+        .filter(|(unit, peer)| {
+            inputs.primary != Some(**unit)
+                && peers.is_suspended(now, **unit)
+                && !peer.has_seen_forgery(now)
+                && !peers.is_forwarding(peer)
+        })
+        .map(|(unit, _)| *unit)
+        .collect();
     let mut allowance = MAX_BATCH_PULL_COUNT;
     for (unit, peer) in &mut peers.heard {
-        if allowance == 0 || context.time.unix_ms == peer.pull.last_pull_ms {
+        if allowance == 0 || failed.contains(unit) || context.time.unix_ms == peer.pull.last_pull_ms
+        {
             continue;
         }
-        let listener_count = count_listeners(peer, inputs.survey);
+        let mut listener_count = count_listeners(peer, inputs.survey);
+        if inputs.primary == Some(*unit)
+            && now - inputs.followed_at < CATCH_UP_SPAN
+            && inputs.survey.is_missing_units
+            && !context.is_overloaded
+        {
+            // What a newcomer lacks, only other newcomers share.
+            listener_count = listener_count.min(2 + 3 * inputs.survey.count_joiners(now));
+        }
         let requests = draw_requests(
             context,
             *unit,
@@ -297,7 +322,7 @@ fn draw_requests(
         && pull.heads.len() >= BULK_UNIT_COUNT
         && !inputs.survey.is_starved
         && !context.is_overloaded
-        && now - peer.pull.heads_pulled_at > CATCH_UP_SPAN;
+        && suppliers.is_first_bulk;
     if !is_first_bulk && peer.is_stalled() && is_subscribed(now, unit, peer, inputs) {
         // What the node lacks may be in the symbols that it has not decoded yet.
         pull.heads.clear();
@@ -378,6 +403,10 @@ fn draw_nack(
 struct Suppliers {
     heads: Option<UnitId>,
     substitute: Option<UnitId>,
+    /// Of what blocked bundles wait for.
+    predecessors: Option<UnitId>,
+    /// No relay is supplying many units yet, or has been asked to.
+    is_first_bulk: bool,
     silent_heads: Option<UnitId>,
     records: Option<UnitId>,
 }
@@ -394,7 +423,16 @@ impl Suppliers {
         };
         let find_supplier = |offers| {
             iter_offering(offers)
-                .max_by_key(|(unit, peer)| (primary == Some(*unit), peer.subscribed_until))
+                .max_by_key(|(unit, peer)| {
+                    // After a heal all relays of one side choose alike, so that one answer serves them all.
+                    let is_bulk =
+                        inputs.is_relay && peer.pull.lacking.count_ones(..) >= BULK_UNIT_COUNT;
+                    (
+                        primary == Some(*unit),
+                        is_bulk.then_some(*unit),
+                        peer.subscribed_until,
+                    )
+                })
                 .map(|(unit, _)| unit)
         };
         let offers_heads = |state: &PullState| state.lacking_since.is_some();
@@ -423,6 +461,18 @@ impl Suppliers {
                 .filter(|_| !awaits_primary)
                 .min_by_key(|(_, peer)| peer.pull.heads_pulled_at)
                 .map(|(unit, _)| unit),
+            is_first_bulk: (peers.heard.values()).all(|peer| {
+                !peer.pull.is_catching_up(now) && now - peer.pull.heads_pulled_at > PROGRESS_TIMEOUT
+            }),
+            predecessors: primary.or_else(|| {
+                (peers.iter_working(now).map(|(unit, _)| unit)).find(|unit| {
+                    inputs
+                        .intake
+                        .iter_behind(now, Some(*unit), BLOCKED_GRACE)
+                        .next()
+                        .is_some()
+                })
+            }),
             silent_heads: find_supplier(|state| state.silent_heads_since.is_some()),
             records: find_supplier(|state| state.records_since.is_some()),
         }
@@ -483,7 +533,7 @@ fn make_requests(
         .is_some_and(|since| now - since >= grace)
         && (suppliers.heads == Some(unit)
             || suppliers.substitute == Some(unit) && !state.is_progressing(now));
-    let is_blocked = (inputs.primary == Some(unit) || inputs.is_relay && !peer.is_replaced)
+    let is_blocked = suppliers.predecessors == Some(unit)
         && !context.is_overloaded
         && !context.replica.picture.is_holding_back()
         && (inputs.intake.iter_behind(now, Some(unit), BLOCKED_GRACE))

@@ -9,7 +9,7 @@ use firemesh_types::{Monotonic, UnitId};
 
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::ms;
-use super::election::{Lack, Request};
+use super::election::{Lack, Request, find_supplier};
 use super::history::Contradiction;
 use super::intake::{Finding, Source, Supply};
 use super::puller::PullState;
@@ -178,6 +178,7 @@ impl AggregateNode {
             sender,
             lack,
             primary: announce.primary,
+            supplier: find_supplier(context, &self.peers, &announce, lack),
             is_from_relay: announce.relay.is_some(),
             is_starved: announce.needs_relay
                 || self.survey.live.difference_count(&announce.digest.live) * 4
@@ -210,7 +211,8 @@ impl AggregateNode {
         let (now, context) = (self.context.time.now, &mut self.context);
         context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
         let sponsor = state.sponsor;
-        if self.peers.add_announce(context, sender, announce, state) {
+        let is_new = self.peers.add_announce(context, sender, announce, state);
+        if is_new {
             self.intake.unshared.note_new_relay(now);
             self.unshared_records.note_new_relay(now);
             self.election.note_new_relay(now, sponsor);
@@ -221,7 +223,7 @@ impl AggregateNode {
         let is_congested = self.peers.is_congested();
         if let Some(peer) = self.peers.heard.get_mut(&sender) {
             PullState::compare_digest(context, &self.survey, peer, is_congested);
-            if !context.may_forward {
+            if !context.may_forward || is_new && self.survey.is_starved {
                 peer.subscribe(now);
             }
         }

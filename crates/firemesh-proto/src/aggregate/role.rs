@@ -31,9 +31,9 @@ impl AggregateNode {
             // The last bundles in the failed stream may not have reached all of its listeners.
             let cadence = Slot::from(self.context.schedule.cadence);
             let get_held_slot = |unit| {
-                Some(coverage.map_or(0, |coverage| {
+                coverage.map_or(0, |coverage| {
                     coverage.get_supplied_slot(unit).saturating_sub(cadence)
-                }))
+                })
             };
             if let Some(relay) = &mut self.relay {
                 relay.is_successor = true;
@@ -52,7 +52,7 @@ impl AggregateNode {
             if let Some(relay) =
                 (self.relay.as_mut()).filter(|_| is_starved && !self.context.is_overloaded)
             {
-                relay.send_missed_heads(&self.context, &self.survey, |_| Some(0));
+                relay.send_missed_heads(&self.context, &self.survey, |_| 0);
             }
         } else if (self.takeover).should_volunteer(context, &self.peers, &self.survey) {
             tracing::debug!("volunteer to replace crew relays");

@@ -1,5 +1,6 @@
 //! The node's view of how current its picture is, and of how crowded its surroundings are.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_log::Incident;
@@ -28,6 +29,8 @@ const SINGLE_LOSS_SPAN: Duration = ms(200);
 const SEARCH_SPAN: Duration = ms(3500);
 /// A head is silent when it is this old. Updates in transit are younger.
 const SILENCE_MS: u64 = 4000;
+const JOIN_SPAN: Duration = ms(2500);
+const MAX_JOINER_COUNT: usize = 32;
 const NEIGHBOUR_TIMEOUT: Duration = ms(3000);
 /// Drones this close get each other's updates with the least delay.
 const NEAR_DRONE_DISTANCE_M: f64 = 1200.0;
@@ -59,6 +62,8 @@ pub struct Survey {
     overheard_at: Vec<Option<Monotonic>>,
     overdue_at: Vec<Monotonic>,
     callers: FixedBitSet,
+    /// The senders of the last few joining uplinks.
+    joiners: VecDeque<(UnitId, Monotonic)>,
     next_survey_at: Monotonic,
     next_census_at: Monotonic,
 }
@@ -70,6 +75,19 @@ impl Survey {
             *overheard_at = Some(now);
             self.callers.set(unit.to_index(), is_caller);
         }
+    }
+
+    pub fn note_joiner(&mut self, now: Monotonic, unit: UnitId) {
+        self.joiners.retain(|(other, _)| *other != unit);
+        self.joiners.truncate(MAX_JOINER_COUNT - 1);
+        self.joiners.push_front((unit, now));
+    }
+
+    /// Counts the neighbours that have just changed relay, and so may lack what this node lacks.
+    pub fn count_joiners(&self, now: Monotonic) -> usize {
+        (self.joiners.iter())
+            .take_while(|(_, at)| now - *at < JOIN_SPAN)
+            .count()
     }
 
     /// Returns the units that were overheard in their last two turns.

@@ -35,7 +35,7 @@ const GREEDY_COST_FACTOR: usize = 24;
 /// Honest nodes seldom need a bundle again, so that counts more against the requester.
 const REPEAT_COST_FACTOR: usize = 3;
 const MAX_WHOLE_BUNDLE_COUNT: usize = 2;
-const REQUEST_LIFETIME: Duration = ms(500);
+const REQUEST_LIFETIME: Duration = ms(1000);
 const MAX_BUNDLE_REQUEST_COUNT: usize = 32;
 /// An answer is not the first copy, so it says nothing about the distance.
 const ANSWER_HOP_COUNT: u8 = 1;
@@ -70,7 +70,8 @@ struct HeadRequest {
 struct BundleRequest {
     bundle: VerifiedBundle,
     rank: usize,
-    requested_at: Option<Monotonic>,
+    /// A requester that still needs the bundle then asks again.
+    expires_at: Option<Monotonic>,
     /// The members to send in their explicit form.
     units: BTreeSet<UnitId>,
 }
@@ -107,12 +108,6 @@ impl Answers {
         now < self.busy_until
     }
 
-    /// Queues each unit's updates after its slot.
-    pub fn push_heads(&mut self, heads: impl Iterator<Item = (UnitId, Slot)>) {
-        self.heads
-            .extend(heads.map(|(unit, slot)| (unit, HeadRequest { slot, rank: 0 })));
-    }
-
     /// Takes a record that this relay has just learned.
     pub fn push_new_record(&mut self, record: &HeldRecord) {
         self.new_records
@@ -141,6 +136,7 @@ impl Answers {
         bundle: &VerifiedBundle,
         unit: Option<UnitId>,
         rank: usize,
+        expires_at: Option<Monotonic>,
     ) -> usize {
         if self.recent_ids.contains_key(&get_short_id(bundle)) {
             return 0;
@@ -153,7 +149,7 @@ impl Answers {
                 self.bundles.push(BundleRequest {
                     bundle: bundle.clone(),
                     rank,
-                    requested_at: None,
+                    expires_at,
                     units: BTreeSet::new(),
                 });
                 self.bundles.len() - 1
@@ -226,7 +222,12 @@ impl Answers {
                     .or_else(|| replica.chains.get_tip(*unit, *slot))
                 {
                     byte_count += REPEAT_COST_FACTOR
-                        * self.push_bundle(&held.bundle, (!is_whole).then_some(*unit), base_rank);
+                        * self.push_bundle(
+                            &held.bundle,
+                            (!is_whole).then_some(*unit),
+                            base_rank,
+                            Some(now + REQUEST_LIFETIME),
+                        );
                 }
             }
         }
@@ -304,10 +305,8 @@ impl Answers {
         {
             self.busy_until = now + 2 * REPEAT_GUARD;
         }
-        // A requester that still needs a bundle asks again.
-        self.bundles.retain_mut(|request| {
-            request.rank == 0 || now - *request.requested_at.get_or_insert(now) < REQUEST_LIFETIME
-        });
+        self.bundles
+            .retain(|request| request.expires_at.is_none_or(|at| now < at));
         self.recent_ids
             .retain(|_, sent_at| now - *sent_at < REPEAT_GUARD);
         // An answer counts as given from when its last byte has left the lane.

@@ -1,5 +1,6 @@
 //! Queues new bundles for the stream. Past capacity, far bundles wait and are superseded.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_log::VerifiedBundle;
@@ -96,6 +97,31 @@ impl Forwarding {
                 hop_count,
                 queued_at: context.time.now,
             });
+        }
+    }
+
+    /// Queues the newest bundle of each unit, with a run that reaches back to the slot that listeners hold.
+    pub fn replay_heads(
+        &mut self,
+        context: &Context,
+        held_slots: impl Iterator<Item = (UnitId, Slot)>,
+    ) {
+        let (chains, mut bundles) = (&context.replica.chains, BTreeMap::new());
+        for (unit, held_slot) in held_slots {
+            // A unit that started since then needs no more than its first update.
+            let base = chains.iter_recent(unit).find(|held| held.slot >= held_slot);
+            if let Some((base, head)) = base
+                .zip(chains.get_newest(unit))
+                .filter(|(base, head)| base.slot < head.slot)
+            {
+                self.written_heads.rewind(head.get_key(), base.slot);
+                bundles
+                    .entry((head.slot, head.bundle.id()))
+                    .or_insert(&head.bundle);
+            }
+        }
+        for bundle in bundles.into_values() {
+            self.push_bundle(context, bundle.clone(), 1);
         }
     }
 

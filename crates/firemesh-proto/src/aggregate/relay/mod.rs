@@ -206,23 +206,22 @@ impl Relay {
 
     /// Sends a bundle in its self-contained form.
     pub fn publish_bundle(&mut self, bundle: VerifiedBundle) {
-        self.answers.push_bundle(&bundle, None, 0);
+        self.answers.push_bundle(&bundle, None, 0, None);
     }
 
     /// Sends what listeners have missed, without waiting for their pulls. `get_held_slot` returns
-    /// the newest slot of a unit that they may hold, or `None` if they lack nothing of it.
+    /// the newest slot of a unit that they may hold.
     pub fn send_missed_heads(
         &mut self,
         context: &Context,
         survey: &Survey,
-        get_held_slot: impl Fn(UnitId) -> Option<Slot>,
+        get_held_slot: impl Fn(UnitId) -> Slot,
     ) {
         let slot_count = MISSED_SPAN_MS.div_ceil(context.replica.get_incident().slot_ms.into());
         let oldest_slot = context.time.slot.saturating_sub(slot_count);
         let heads = (survey.live.ones().map(|index| UnitId(index as u16)))
-            .filter_map(|unit| Some((unit, get_held_slot(unit)?.max(oldest_slot))))
-            .filter(|(unit, slot)| context.replica.chains.get(*unit, *slot).is_some());
-        self.answers.push_heads(heads);
+            .map(|unit| (unit, get_held_slot(unit).max(oldest_slot)));
+        self.forwarding.replay_heads(context, heads);
     }
 
     pub fn forward_record(&mut self, record: &HeldRecord) {

@@ -48,6 +48,11 @@ impl Uplink {
         )
     }
 
+    /// Returns `is_joining` from the header alone.
+    pub fn is_join(header: &Header) -> bool {
+        header.flags[0]
+    }
+
     pub fn peek_slot(body: &[u8], current_slot: Slot) -> Option<Slot> {
         Some(expand_truncated((*body.first()?).into(), 8, current_slot))
     }
