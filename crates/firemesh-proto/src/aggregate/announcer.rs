@@ -237,6 +237,7 @@ impl Announcer {
             return false;
         }
         let is_represented = peers.hears_busy_relay(now)
+            || peers.hears_new_relay(now)
             || (peers.iter_working(now))
                 .all(|(_, peer)| peer.announce.digest.live.difference_count(&survey.live) == 0);
         self.search.draw_turn(context, survey, is_represented)

@@ -145,7 +145,7 @@ impl Election {
         let is_lacking = |unit: &UnitId| {
             survey.fresh.contains(unit.to_index()) && !digest.live.contains(unit.to_index())
 // A rogue relay's own updates reach only those who still listen to it.
-&& !peers.is_suspended(context.time.now, *unit)
+&& !peers.is_suspended(context.time.now, *unit) && context.get_unmarked(*unit).is_some()
         };
         let mut known_units = self.needs.iter().filter_map(|need| {
             if let Lack::Unit(unit) = need.lack {

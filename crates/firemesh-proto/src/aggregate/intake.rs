@@ -24,7 +24,7 @@ use crate::common::replica::Replica;
 const SEEN_LIFETIME: Duration = ms(2000);
 const BLOCKED_LIFETIME: Duration = ms(3000);
 /// Time for a relay to explain a failed bundle with its self-contained form.
-const EXPLANATION_TIMEOUT: Duration = ms(1200);
+const EXPLANATION_TIMEOUT: Duration = ms(800);
 /// By then the members of a blocked bundle are overdue, and digests show them.
 const MAX_BEHIND_AGE: Duration = ms(900);
 const SWEEP_INTERVAL: Duration = ms(250);
@@ -313,6 +313,17 @@ impl Intake {
                 .remove_queued(verdict.as_deref().unwrap_or_else(|bundle| bundle));
             match (verdict, entry.source) {
                 (Ok(bundle), source) => {
+                    // Only a member that has forked could explain this, so it is time to ask for signatures.
+                    let is_refuted = |blocked: &mut Blocked| {
+                        blocked.has_failed && has_other_signature(&blocked.wire, &bundle)
+                    };
+                    let refuted = self.blocked.extract_if(.., is_refuted);
+                    self.findings.extend(refuted.map(|blocked| {
+                        Finding::Corrupt(Supply {
+                            was_signed: false,
+                            ..blocked.supply
+                        })
+                    }));
                     self.blocked
                         .retain(|blocked| *bundle.seal() != blocked.wire.signature);
                     self.unshared.note_verified(&bundle);
@@ -432,6 +443,13 @@ impl Intake {
                 return None;
             }
         };
+        let held = replica.chains.get(wire.members[0].0, wire.slot);
+        if held.is_some_and(|held| {
+            has_other_signature(&wire, &held.bundle) && have_same_heads(&bundle, &held.bundle)
+        }) {
+            self.findings.push(Finding::Corrupt(supply));
+            return None;
+        }
         let id = bundle.id();
         if self.note_duplicate(id, supply) {
             return Some(id);
@@ -541,6 +559,20 @@ impl Intake {
                 .map(|blocked| Finding::Failing(blocked.supply.relay)),
         );
     }
+}
+
+/// Returns whether `wire` has the slot and the members of `bundle`, but not its aggregate signature.
+fn has_other_signature(wire: &WireBundle, bundle: &Bundle) -> bool {
+    let units = bundle.runs().iter().map(|run| run.certificate.key.unit);
+    matches!(wire.signature, Seal::Aggregate(_))
+        && wire.signature != *bundle.seal()
+        && wire.slot == bundle.slot()
+        && units.eq(wire.members.iter().map(|(unit, _)| *unit))
+}
+
+fn have_same_heads(bundle: &Bundle, other: &Bundle) -> bool {
+    std::iter::zip(bundle.runs(), other.runs())
+        .all(|(run, other)| run.head().hash() == other.head().hash())
 }
 
 /// An update that equals a held one is not news. One that contradicts a held one is, even in an

@@ -25,6 +25,7 @@ const MIN_FLOODED_REQUEST_PROBABILITY: f64 = 0.5;
 const OVERHEARD_RESPONDER_COUNT: usize = 3;
 /// One answer serves every unit of its chunk that hears it.
 const REPEAT_GUARD: Duration = ms(30);
+const RELAY_HEAD_START: Duration = ms(2500);
 /// How long a neighbour counts as holding a newer key, or as asked for it.
 const NEIGHBOUR_MEMORY: Duration = ms(4000);
 
@@ -34,6 +35,7 @@ pub struct KeyRecovery {
     /// The neighbours that have announced a hop key that this node has no record of.
     holders: BTreeMap<UnitId, Monotonic>,
     asked_at: BTreeMap<UnitId, Monotonic>,
+    claimed_since: Option<Monotonic>,
     next_request_at: Monotonic,
     /// `None` outside a recovery.
     request_probability: Option<f64>,
@@ -82,11 +84,15 @@ impl KeyRecovery {
         }
         let schedule = &replica.hop_schedule;
         let is_cut_off = inputs.is_unanswered || schedule.is_stranded();
-        // A neighbour's claim moves only relays, so that a liar cannot make a crowd ask.
+        // A neighbour's claim moves relays first, so that a liar cannot make a crowd ask.
+        let claimed_since = (!self.holders.is_empty()).then(|| self.claimed_since.unwrap_or(now));
+        self.claimed_since = claimed_since;
         let may_have_missed_key = replica.has_missed_hop_key()
             || inputs.is_unanswered
             || schedule.is_stranded() && inputs.is_unconfirmed
-            || (inputs.is_relay || is_cut_off) && !self.holders.is_empty();
+            || claimed_since.is_some_and(|since| {
+                inputs.is_relay || is_cut_off || now - since > RELAY_HEAD_START
+            });
         if !may_have_missed_key || !replica.directory.is_current(replica.get_own_key()) {
             self.request_probability = None;
             return;

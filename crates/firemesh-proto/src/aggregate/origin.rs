@@ -433,13 +433,11 @@ impl Origin {
             now - peer.supplied_at < DELIVERY_SPAN || context.replica.picture.is_holding_back();
         let is_busy = peers.is_busy(peer);
         // The confirmation may wait for repair, and a relay at a raised cadence closes its slots later.
-        let is_delayed = peer.is_stalled() || peer.state.turn.cadence > context.schedule.cadence;
+        let is_delayed = peer.is_stalled()
+            || is_delivering && peer.state.turn.cadence > context.schedule.cadence;
         let start_extension = context.schedule.start_extension;
         let is_starting = context.get_listening_time() < START_SPAN + start_extension;
-        let allowance = match (
-            has_receipt && is_delivering,
-            is_busy || is_delivering && is_delayed,
-        ) {
+        let allowance = match (has_receipt && is_delivering, is_busy || is_delayed) {
             _ if is_starting => RECEIPT_ALLOWANCE * 2,
             (true, _) if context.replica.picture.is_holding_back() => RECEIPT_ALLOWANCE * 2,
             (true, _) => RECEIPT_ALLOWANCE,

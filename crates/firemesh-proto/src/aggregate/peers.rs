@@ -377,6 +377,10 @@ impl Peers {
             < peer.forwarded_at_activity + FORWARDING_SPAN * (1 + u32::from(self.is_congested))
     }
 
+    pub fn hears_new_relay(&self, now: Monotonic) -> bool {
+        (self.iter_working(now)).any(|(_, peer)| now - peer.first_heard_at < SETTLING_SPAN / 2)
+    }
+
     pub fn hears_busy_relay(&self, now: Monotonic) -> bool {
         (self.heard.values()).any(|peer| self.is_audible(now, peer) && self.is_busy(peer))
     }

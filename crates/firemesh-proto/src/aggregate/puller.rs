@@ -224,7 +224,7 @@ pub fn send_pulls(
     if !pacer.is_ready(context) || peers.heard.values().all(is_quiet) {
         return;
     }
-    let suppliers = Suppliers::choose(now, peers, inputs);
+    let suppliers = Suppliers::choose(context, peers, inputs);
     let is_congested = peers.is_congested();
     // Requests to a relay that has failed would only make it take more airtime.
     let failed: Vec<_> = (peers.heard.iter())
@@ -407,6 +407,8 @@ struct Suppliers {
     predecessors: Option<UnitId>,
     /// No relay is supplying many units yet, or has been asked to.
     is_first_bulk: bool,
+    /// One silent head costs its whole bundle, so live units come first.
+    is_catching_up: bool,
     silent_heads: Option<UnitId>,
     records: Option<UnitId>,
 }
@@ -414,8 +416,8 @@ struct Suppliers {
 impl Suppliers {
     /// One relay at a time is asked for each kind of data, the primary first. If that one makes no
     /// progress, the others take turns, so that liars cannot use up the deadline.
-    fn choose(now: Monotonic, peers: &Peers, inputs: &PullInputs) -> Self {
-        let (primary, survey) = (inputs.primary, inputs.survey);
+    fn choose(context: &Context, peers: &Peers, inputs: &PullInputs) -> Self {
+        let (now, primary, survey) = (context.time.now, inputs.primary, inputs.survey);
         let iter_offering = |offers: fn(&PullState) -> bool| {
             peers
                 .iter_working(now)
@@ -472,6 +474,13 @@ impl Suppliers {
                         .next()
                         .is_some()
                 })
+            }),
+            is_catching_up: (peers.iter_working(now)).any(|(_, peer)| {
+                peer.pull.is_catching_up(now)
+                    && now - peer.pull.progressed_at < 2 * PROGRESS_TIMEOUT
+                    || peer.pull.lacking.count_ones(..) >= BULK_UNIT_COUNT
+                        && peer.pull.is_progressing(now)
+                    || peer.state.is_answering && peers.is_busy(peer) && !context.is_overloaded
             }),
             silent_heads: find_supplier(|state| state.silent_heads_since.is_some()),
             records: find_supplier(|state| state.records_since.is_some()),
@@ -545,6 +554,20 @@ fn make_requests(
         if !is_offered {
             offered.clear();
         }
+        if now - peer.first_heard_at > CATCH_UP_SPAN
+            && now - state.idle_at > REPEAT_DELAY
+            && !context.replica.picture.is_holding_back()
+        {
+            // What a busy relay has not carried yet is in its queue.
+            let is_queued = |unit: UnitId| {
+                !is_recent(unit)
+                    && peer.coverage.get_supplied_slot(unit) + MAX_BASE_DISTANCE < context.time.slot
+            };
+            offered = offered
+                .ones()
+                .filter(|index| !is_queued(UnitId(*index as u16)))
+                .collect();
+        }
         (inputs.intake.iter_behind(now, None, Duration::ZERO))
             .filter(|member| is_offered || is_recent(*member))
             .for_each(|member| offered.grow_and_insert(member.to_index()));
@@ -561,6 +584,7 @@ fn make_requests(
         );
     } else if is_due(state.silent_heads_since, SYNC_DELAY, suppliers.silent_heads)
         && suppliers.heads.is_none_or(|supplier| supplier != unit)
+        && !suppliers.is_catching_up
     {
         let cutoff = get_silence_cutoff(context, context.time.slot);
         pull.heads.extend(

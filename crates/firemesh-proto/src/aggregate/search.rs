@@ -32,14 +32,16 @@ pub struct Search {
 impl Search {
     /// Takes an announce that need not be verified.
     pub fn note_announce(&mut self, survey: &Survey, sender: UnitId, announce: &Announce) {
-        let is_same_search = self.next_round_at.is_some()
-            && announce.relay.is_none()
-            && !announce.is_repairing
-            && announce.digest.live.difference_count(&survey.live) == 0;
+        let own_count = survey.live.count_ones(..);
+        // While units come and go, no two digests are equal.
+        let is_alike = announce.digest.live.difference_count(&survey.live) == 0
+            || survey.is_starved
+                && announce.digest.live.count_ones(..) < own_count + survey.live.len() / 4;
+        let is_same_search = self.next_round_at.is_some() && announce.relay.is_none() && is_alike;
         if is_same_search && !self.recent_senders.contains(&Some(sender)) {
             self.recent_senders.rotate_right(1);
             self.recent_senders[0] = Some(sender);
-            self.round_index = self.round_index.saturating_sub(1);
+            self.round_index = self.round_index.saturating_sub(2);
         }
     }
 
@@ -68,7 +70,9 @@ impl Search {
             return false;
         }
         self.next_round_at = Some(context.draw_time(interval));
-        let neighbour_count = survey.crew_neighbour_count + survey.drone_neighbour_count;
+        // Nodes out of range search too, and take the same airtime.
+        let neighbour_count =
+            (survey.crew_neighbour_count + survey.drone_neighbour_count).max(survey.live.len() / 4);
         let is_turn =
             context.draw_contention(self.round_index, INITIAL_SENDER_COUNT, neighbour_count);
         self.round_index = if is_turn {

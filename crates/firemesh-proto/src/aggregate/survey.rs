@@ -188,6 +188,10 @@ impl Survey {
                 self.live.insert(unit.to_index());
                 continue;
             }
+            if context.get_unmarked(unit).is_none() {
+                // Nothing is promised for a liar, which could keep every node searching.
+                continue;
+            }
             let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
             if overdue_ms < to_ms(SEARCH_SPAN) {
                 overdue_count += 1;

@@ -86,8 +86,9 @@ impl Collector {
         self.turn = turn;
     }
 
-    pub fn note_queue_delay(&mut self, queue_delay: Duration) {
-        let poll_delay = (queue_delay.saturating_sub(ms(8)) * 8).min(ms(600));
+    pub fn note_queue_delay(&mut self, context: &Context, queue_delay: Duration) {
+        let limit = ms(if context.is_overloaded { 600 } else { 150 });
+        let poll_delay = (queue_delay.saturating_sub(ms(8)) * 8).min(limit);
         self.poll_delay = (self.poll_delay * 7 + poll_delay) / 8;
     }
 

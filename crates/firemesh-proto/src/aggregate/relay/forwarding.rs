@@ -35,6 +35,12 @@ const CONGESTED_WAIT: Duration = ms(700);
 /// After this wait, bundles whose members all have newer ones are dropped.
 const SUPERSEDED_WAIT: Duration = ms(900);
 const CONGESTION_MEMORY: Duration = ms(800);
+/// Slow enough that a failover does not count.
+const RATE_GAIN: f64 = 0.12;
+/// Late uplinks make some relays close a second batch.
+const BUNDLES_PER_TURN: f64 = 1.3;
+/// A signature with its item header, frame overhead and repair.
+const CODED_SIGNATURE_BYTES: f64 = 145.0;
 /// Older updates on air are reported to the feed.
 const OLD_UPDATE_MS: i64 = 5000;
 
@@ -46,6 +52,9 @@ pub struct Forwarding {
     far_budget: Budget,
     min_queue_delay: Duration,
     interval_started_at: Monotonic,
+    /// A moving average of the bundles queued per second, and the count of this interval.
+    bundle_rate: f64,
+    bundle_count: u32,
     drained_at: Monotonic,
     is_backlogged: bool,
     congested_at: Option<Monotonic>,
@@ -71,6 +80,8 @@ impl Forwarding {
             far_budget: Budget::new(rate, FAR_BURST_BYTES),
             min_queue_delay: Duration::MAX,
             interval_started_at: context.time.now,
+            bundle_rate: 0.0,
+            bundle_count: 0,
             drained_at: context.time.now,
             is_backlogged: false,
             congested_at: None,
@@ -86,11 +97,20 @@ impl Forwarding {
         self.is_backlogged
     }
 
+    /// Estimates the share of the channel that all relays' copies of signatures take, if each relay makes a bundle every `cadence` slots.
+    pub fn estimate_signature_share(&self, context: &Context, cadence: u8) -> f64 {
+        let period_s =
+            f64::from(cadence) * f64::from(context.replica.get_incident().slot_ms) / 1000.0;
+        let relay_count = self.bundle_rate * period_s / BUNDLES_PER_TURN;
+        relay_count * self.bundle_rate * CODED_SIGNATURE_BYTES / get_byte_rate(context, 1.0)
+    }
+
     pub fn get_backlog(&self, now: Monotonic) -> Duration {
         now - self.drained_at
     }
 
     pub fn push_bundle(&mut self, context: &Context, bundle: VerifiedBundle, hop_count: u8) {
+        self.bundle_count += u32::from(hop_count != LOCAL_HOP_COUNT);
         if self.queue.len() < MAX_QUEUE_LENGTH {
             self.queue.push(Queued {
                 bundle,
@@ -136,6 +156,9 @@ impl Forwarding {
             } else {
                 1.6
             };
+            let rate = f64::from(std::mem::take(&mut self.bundle_count))
+                / (now - self.interval_started_at).as_secs_f64();
+            self.bundle_rate += (rate - self.bundle_rate) * RATE_GAIN;
             self.far_share = (self.far_share * factor).clamp(MIN_FAR_SHARE, MAX_FAR_SHARE);
             let rate = get_byte_rate(context, self.far_share);
             self.far_budget.set_rate(rate, FAR_BURST_BYTES);

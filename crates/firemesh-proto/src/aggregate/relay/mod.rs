@@ -33,6 +33,9 @@ const SIGNING_DURATION: Duration = ms(20_000);
 const SPONSOR_DURATION: Duration = ms(30_000);
 const CADENCE_RISE_INTERVAL: Duration = ms(2500);
 const CADENCE_HOLD: Duration = ms(1500);
+/// The cadence rises while signatures take more of the channel than the first, and falls if they would then take less than the second.
+const HIGH_SIGNATURE_SHARE: f64 = 0.36;
+const LOW_SIGNATURE_SHARE: f64 = 0.26;
 const OFFER_DURATION: Duration = ms(1000);
 const MAX_OFFER_COUNT: usize = 24;
 
@@ -353,7 +356,14 @@ impl Relay {
             || context.is_mesh_new
                 && self.is_answering(context)
                 && context.get_listening_time() < ms(3500);
-        if needs_airtime {
+        // Every relay repeats every signature, so their cost grows with the square of the relay count.
+        let signature_share = self.forwarding.estimate_signature_share(context, cadence);
+        let needs_airtime = needs_airtime
+            || cadence > schedule.cadence
+                && signature_share * f64::from(cadence) / f64::from(cadence - 1)
+                    > LOW_SIGNATURE_SHARE;
+        let is_backlogged = is_backlogged || signature_share > HIGH_SIGNATURE_SHARE;
+        if needs_airtime || is_backlogged {
             self.cadence_held_until = now + self.cadence_hold;
         }
         let step = match cadence - schedule.cadence.min(cadence) {
@@ -435,7 +445,7 @@ impl Relay {
         self.balance_phase(context, peers);
         if let Some(queue_delay) = self.transmitter.take_queue_delay(context) {
             self.forwarding.note_queue_delay(context, queue_delay);
-            self.collector.note_queue_delay(queue_delay);
+            self.collector.note_queue_delay(context, queue_delay);
         }
         if self.transmitter.is_ready(context) {
             self.answers.send_new_records(context, &mut self.fragmenter);

@@ -34,12 +34,18 @@ const MAX_UNREQUESTED_SPAN: u64 = 20;
 const USUAL_SYMBOL_BYTES: usize = 240;
 /// At one frame a dwell, the usual size cannot carry 32 bytes for each signer.
 const HALF_AGGREGATE_SYMBOL_BYTES: usize = 600;
+/// One usual symbol a dwell would take seconds for the explicit forms of a heal.
+const BULK_BACKLOG_BYTES: usize = 1100;
+const BULK_SYMBOL_FACTOR: usize = 2;
 /// On a faster radio, a symbol takes this long instead.
 const SYMBOL_AIRTIME_S: f64 = 0.00075;
 /// The share of the channel for one relay's bulk lane, before coding.
 const BULK_SHARE: f64 = 0.011;
 /// While frames wait longer than this for airtime, the bulk lane gets one symbol per interval.
 const MAX_BULK_QUEUE_DELAY: Duration = ms(25);
+/// While they wait less than this, it gets three times its share.
+const IDLE_QUEUE_DELAY: Duration = ms(3);
+const IDLE_BULK_COST: f64 = 1.0 / 3.0;
 const MAX_BULK_INTERVAL: Duration = ms(4000);
 const BUSY_REPAIR_SHARE: f64 = 0.9;
 /// A repair serves the requests that start up to this many symbols after its own start.
@@ -293,8 +299,13 @@ impl Transmitter {
         };
         let usual_length =
             symbol_bytes + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
-        // The length ignores the backlog, because repair is padded to the longest symbol in its span.
-        let length = usual_length
+        // Repair is padded to the longest symbol in its span, so only a long backlog is worth long ones.
+        let factor = if backlog > BULK_BACKLOG_BYTES && !context.is_overloaded {
+            BULK_SYMBOL_FACTOR
+        } else {
+            1
+        };
+        let length = (factor * usual_length)
             .max((get_byte_rate(context, 1.0) * SYMBOL_AIRTIME_S) as usize)
             .min(max_length);
         let mut symbol = Vec::new();
@@ -307,8 +318,14 @@ impl Transmitter {
             && symbol.len() + MIN_BULK_BYTES.min(length) <= length
         {
             self.bulk_sent_at = now;
-            self.bulk_budget
-                .charge(fragmenter.fill_symbol(Lane::Bulk, &mut symbol, length) as f64);
+            let cost_factor = if self.mean_queue_delay < IDLE_QUEUE_DELAY {
+                IDLE_BULK_COST
+            } else {
+                1.0
+            };
+            self.bulk_budget.charge(
+                cost_factor * fragmenter.fill_symbol(Lane::Bulk, &mut symbol, length) as f64,
+            );
         }
         if symbol.is_empty() {
             return None;
