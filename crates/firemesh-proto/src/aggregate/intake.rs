@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Bundle, Certificate, HashedUpdate, Verdict, VerifiedBundle, VerifyJob};
+use firemesh_log::{Bundle, Certificate, HashedUpdate, Seal, Verdict, VerifiedBundle, VerifyJob};
 use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
 use fixedbitset::FixedBitSet;
 use rand::Rng;
