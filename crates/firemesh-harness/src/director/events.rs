@@ -318,6 +318,7 @@ impl Director {
         for &node in nodes {
             self.radios[node].is_revoked = true;
         }
+        self.radios[via].has_taken_revocation = true;
         for record in revocation.records {
             self.send_command(via, NodeCommand::Record(record));
         }

@@ -67,6 +67,8 @@ struct RadioState {
     /// The number of `gnss_loss` events in force.
     gnss_loss_count: u32,
     is_revoked: bool,
+    /// It was chosen as the honest node that takes a revocation, so it must never turn rogue.
+    has_taken_revocation: bool,
     /// Set on a thief's radio once it has stolen a key.
     victim: Option<usize>,
 }

@@ -281,6 +281,7 @@ impl Director {
         let mut nodes = self.rank_nodes(Some(&entry.group), entry.select, rng);
         nodes.retain(|&node| {
             self.is_honest(node)
+                && !self.radios[node].has_taken_revocation
                 && matches!(
                     self.radios[node].process,
                     ProcessState::NotStarted | ProcessState::Running

@@ -156,6 +156,7 @@ fn create_radios(scenario: &Scenario) -> Vec<RadioState> {
             wall_clock_offset_ms: rng.random_range(-skew_ms..=skew_ms),
             gnss_loss_count: 0,
             is_revoked: false,
+            has_taken_revocation: false,
             victim: None,
         })
         .collect()

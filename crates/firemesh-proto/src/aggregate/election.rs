@@ -42,6 +42,7 @@ const LAST_RESORT_DELAY: Duration = ms(1200);
 const NEW_RELAY_PAUSE: Duration = ms(450);
 /// Beyond this many relays in range, each two more halve the odds of volunteering.
 const USUAL_PEER_COUNT: usize = 12;
+const FEW_PEERS_COUNT: usize = 7;
 const COLD_START: Duration = ms(1900);
 const COLD_START_ROUND: Duration = ms(80);
 const COLD_START_CALLER_COUNT: usize = 8;
@@ -237,6 +238,7 @@ impl Election {
             !context.is_overloaded && !is_represented && (request.is_starved || is_victim);
         if lack == Lack::Relay && has_nearer_new_relay(context, peers, sender)
             || peers.is_congested() && !is_cut_off && !is_urgent
+            || peers.is_jammed() && !is_cut_off
             || supplier.is_some_and(|peer| peers.is_busy(peer) && peers.is_forwarding(peer))
             || !self.may_sponsor(now, peers, sender, is_victim)
         {
@@ -250,7 +252,13 @@ impl Election {
             (true, false) => REPRESENTATION_DELAY,
             (false, _) => Duration::ZERO,
         };
-        let Some(age) = (now - need.since).checked_sub(delay) else {
+        // Where airtime is plentiful, a needless relay costs less than a wait.
+        let speed = if has_plentiful_airtime(context, peers) {
+            2
+        } else {
+            1
+        };
+        let Some(age) = ((now - need.since) * speed).checked_sub(delay) else {
             return false;
         };
         let has_offer = peers.iter_working(now).any(|(unit, peer)| {
@@ -260,10 +268,12 @@ impl Election {
         let is_last_resort =
             age > LAST_RESORT_DELAY && self.get_sponsor_budget(sender).get_spent() < 0.5;
         let pause = match lack {
+            // Many callers that hear no offer are jammed, and no relay helps them.
+            _ if has_offer && lack == Lack::Relay => 2 * NEW_RELAY_PAUSE,
             _ if is_cut_off => Duration::ZERO,
             _ if peers.is_congested() => 2 * NEW_RELAY_PAUSE,
             Lack::Relay => NEW_RELAY_PAUSE / 3,
-            _ => NEW_RELAY_PAUSE,
+            _ => NEW_RELAY_PAUSE / speed,
         };
         if has_offer && !is_last_resort && !is_victim || now - self.new_relay_at < pause {
             return false;
@@ -283,8 +293,13 @@ impl Election {
         }
         let need = self.needs.iter_mut().find(|need| need.lack == lack);
         let round_index = need.map_or(0, |need| {
-            need.round_index += 1;
-            need.round_index - 1
+            let step = if lack == Lack::Relay || need.round_index < 2 {
+                1
+            } else {
+                speed
+            };
+            need.round_index += step;
+            need.round_index - step
         });
         self.round_at = now;
         let (expected_count, contender_count) =
@@ -465,6 +480,10 @@ impl Election {
         }
         false
     }
+}
+
+fn has_plentiful_airtime(context: &Context, peers: &Peers) -> bool {
+    context.schedule.cadence == 1 && peers.heard.len() <= FEW_PEERS_COUNT && !peers.is_congested()
 }
 
 /// See [`Request::supplier`]. A follower's relay asks for what it lacks by itself, and sooner.

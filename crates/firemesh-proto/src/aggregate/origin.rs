@@ -11,6 +11,7 @@ use super::peer::Peer;
 use super::peers::{Peers, get_queueing_allowance};
 use super::schedule::Turn;
 use super::survey::{Survey, compute_distance_m};
+use super::wire::announce::Announce;
 use super::wire::run::WireRun;
 use super::wire::stream_frame::Poll;
 use super::wire::uplink::Uplink;
@@ -35,9 +36,11 @@ const MAX_FIRST_RUN_LENGTH: Slot = 12;
 /// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
 const CENSORSHIP_DELAY: Duration = ms(200);
 
+const WITNESS_MEMORY: Duration = ms(1500);
 const BUSY_MEMORY: Duration = ms(1200);
 /// A joining node assumes for this many uplinks that the relay holds its last confirmed update.
 const IMPLICIT_JOIN_COUNT: u8 = 3;
+const MAX_JOIN_COUNT: u8 = 7;
 /// A relay that keeps polling may lack the predecessor.
 const IMPLICIT_REPEAT_COUNT: u8 = 4;
 /// This late in a slot, a repeat waits for the next, and shares the bundle of that turn.
@@ -63,6 +66,7 @@ pub struct Origin {
     /// When an uplink last needed more than its own slot, which makes this unit overdue elsewhere.
     delayed_at: Monotonic,
     censored_since: Option<(UnitId, Monotonic)>,
+    follower_witness: Option<(UnitId, Monotonic)>,
     /// Until then the mesh needs the airtime that signatures between turns would take.
     busy_until: Monotonic,
     scheduled_slot: Slot,
@@ -165,8 +169,7 @@ impl Origin {
         let Some((primary, peer)) = self.primary.zip(peers.heard.get(&relay)) else {
             return;
         };
-        let is_punctual =
-            now - self.delayed_at > context.period + ms(500) && !self.is_unconfirmed(context);
+        let is_punctual = self.is_punctual(context);
         // A relay that lacks the primary too is cut off from it, and gets a gateway instead.
         let is_credible = relay != primary
             && peer.announce.digest.live.contains(primary.to_index())
@@ -194,6 +197,50 @@ impl Origin {
             self.follow(context, Some(relay));
             self.resend(context);
         }
+    }
+
+    /// The same for the digest of a non-relay, which may be all that is left where every relay censors.
+    /// One alone may lie.
+    pub fn check_follower_digest(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        sender: UnitId,
+        announce: &Announce,
+    ) {
+        let (now, live) = (context.time.now, &announce.digest.live);
+        let Some(primary) = self
+            .primary
+            .filter(|primary| live.contains(primary.to_index()))
+        else {
+            return;
+        };
+        if live.contains(context.get_own_unit().to_index())
+            || announce.is_catching_up
+            || announce.primary != Some(primary) && announce.is_repairing
+            || !self.is_punctual(context)
+            || peers.is_congested()
+            || now - self.followed_at < 2 * context.period + CENSORSHIP_DELAY
+        {
+            return;
+        }
+        match self
+            .follower_witness
+            .filter(|(_, since)| now - *since < WITNESS_MEMORY)
+        {
+            Some((witness, since)) if witness != sender && now - since >= CENSORSHIP_DELAY => {
+                tracing::debug!(%primary, %sender, "own updates do not reach a neighbour");
+                peers.suspend(now, primary, true);
+                self.follower_witness = None;
+            }
+            Some(_) => {}
+            None => self.follower_witness = Some((sender, now)),
+        }
+    }
+
+    fn is_punctual(&self, context: &Context) -> bool {
+        context.time.now - self.delayed_at > context.period + ms(500)
+            && !self.is_unconfirmed(context)
     }
 
     /// Returns the node's own signed update when it is due and the node is its own relay.
@@ -445,8 +492,14 @@ impl Origin {
             (false, false) => Duration::ZERO,
         };
         // On a congested channel the node only calls, and those who hear more relays decide.
-        self.is_overdue =
-            waited > CONFIRMATION_TIMEOUT + allowance && !(has_receipt && is_verifying);
+        // A jammed relay is heard, but hears nothing.
+        let is_unanswered = !self.is_follower
+            && self.join_count > MAX_JOIN_COUNT
+            && !is_busy
+            && !is_starting
+            && !has_receipt;
+        self.is_overdue = is_unanswered
+            || waited > CONFIRMATION_TIMEOUT + allowance && !(has_receipt && is_verifying);
         if self.is_overdue
             && !((is_busy || is_delivering) && peers.is_congested())
             && !peers.is_suspended(now, primary)

@@ -50,6 +50,8 @@ pub struct Peer {
     /// Moving averages over the relay's frames, heard or not.
     pub frame_interval_ms: f64,
     pub loss: f64,
+    /// The same over its last 20 frames or so.
+    pub recent_loss: f64,
     /// The share of its recent frames that carried a symbol.
     pub symbol_share: f64,
     /// The node asks this relay for repair until then, even if it does not follow it.
@@ -111,6 +113,7 @@ impl Peer {
             idle_at_activity: Duration::ZERO,
             frame_interval_ms: 0.0,
             loss: super::schedule::DESIGN_LOSS,
+            recent_loss: 0.0,
             symbol_share: 1.0,
             subscribed_until: now,
             exclusive_at: [None; 2],
@@ -171,9 +174,11 @@ impl Peer {
         {
             return Err(DropReason::BadToken);
         }
-        let kept = 0.99f64.powi(step_count.into());
+        for (loss, decay) in [(&mut self.loss, 0.99f64), (&mut self.recent_loss, 0.95)] {
+            let kept = decay.powi(step_count.into());
+            *loss = *loss * kept + (1.0 - kept) * (1.0 - 1.0 / f64::from(step_count));
+        }
         let step_count = f64::from(step_count);
-        self.loss = self.loss * kept + (1.0 - kept) * (step_count - 1.0) / step_count;
         self.frame_interval_ms +=
             (elapsed.as_secs_f64() * 1000.0 / step_count - self.frame_interval_ms) * 0.1;
         Ok(())

@@ -149,7 +149,7 @@ impl Peers {
         let due_activity = self
             .activity
             .saturating_sub(delay + context.schedule.jitter_allowance);
-        if std::mem::take(&mut self.has_missed_frames) {
+        if std::mem::take(&mut self.has_missed_frames) || self.is_jammed() {
             (self.heard.values_mut())
                 .for_each(|peer| peer.coverage.restart(context, self.activity));
         }
@@ -375,6 +375,20 @@ impl Peers {
     pub fn is_forwarding(&self, peer: &Peer) -> bool {
         self.activity
             < peer.forwarded_at_activity + FORWARDING_SPAN * (1 + u32::from(self.is_congested))
+    }
+
+    /// Returns whether this node loses so many frames that it can judge no relay, and be none.
+    pub fn is_jammed(&self) -> bool {
+        const MAX_LOSS: f64 = 0.7;
+        let latest = self.heard.values().max_by_key(|peer| peer.heard_at);
+        latest.is_some_and(|peer| peer.recent_loss > MAX_LOSS)
+            && self
+                .heard
+                .values()
+                .filter(|peer| peer.recent_loss > MAX_LOSS - 0.15)
+                .count()
+                * 2
+                >= self.heard.len()
     }
 
     pub fn hears_new_relay(&self, now: Monotonic) -> bool {

@@ -189,6 +189,12 @@ impl AggregateNode {
             self.handle_relay_announce(sender, announce, state);
         } else {
             self.peers.heard.remove(&sender);
+            (self.origin).check_follower_digest(
+                &mut self.context,
+                &mut self.peers,
+                sender,
+                &announce,
+            );
         }
         let context = &mut self.context;
         if let Some(relay) = &mut self.relay {

@@ -15,8 +15,6 @@ use super::survey::{get_fix, get_head_slot, get_silence_cutoff};
 const SUCCESSOR_COUNT: u32 = 4;
 /// Time for the previous successor to notice the failure, and for its announces to be heard.
 const RANK_DELAY: Duration = ms(130);
-/// Under heavier jamming a working relay often seems silent.
-const MAX_LOSS: f64 = 0.65;
 const RANKING_INTERVAL: Duration = ms(700);
 /// A relay that failed this long ago has been replaced, or is not needed.
 const WATCH_DURATION: Duration = ms(3000);
@@ -43,6 +41,9 @@ impl Succession {
             self.next_ranking_at = context.draw_time(RANKING_INTERVAL);
             self.update_ranks(context, peers);
         }
+        if peers.is_jammed() {
+            self.watches.clear();
+        }
         self.watches.retain(|relay, watch| {
             let peer = peers.heard.get(relay);
             if peers.is_working(now, *relay) {
@@ -52,7 +53,7 @@ impl Succession {
                 watch.served_at = now;
             }
             now - watch.worked_at < WATCH_DURATION
-                && peer.is_none_or(|peer| !peer.state.is_retiring && peer.loss < MAX_LOSS)
+                && peer.is_none_or(|peer| !peer.state.is_retiring)
         });
         let (&relay, _) = self.watches.iter().find(|(_, watch)| {
             watch.served_at < now && context.is_due(watch.served_at + RANK_DELAY * watch.rank)

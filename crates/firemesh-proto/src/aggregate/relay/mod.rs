@@ -256,7 +256,7 @@ impl Relay {
             .map(|record| record.bytes.len())
             .sum();
         let catch_up_bytes =
-            (3000 + 40 * context.replica.directory.get_unit_count() + record_bytes) as f64;
+            (8000 + 40 * context.replica.directory.get_unit_count() + record_bytes) as f64;
         let requester = self.requesters.entry(sender).or_insert_with(|| Requester {
             last_pull_ms: 0,
             answer_bytes: Budget::new(0.0, 2.0 * catch_up_bytes),
