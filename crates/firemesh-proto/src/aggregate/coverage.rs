@@ -72,13 +72,15 @@ impl Arrival {
 }
 
 impl Arrivals {
+    /// Returns how many of the members resume after a long gap.
     pub fn add_bundle(
         &mut self,
         activity: Duration,
         bundle: &VerifiedBundle,
         supplier: UnitId,
         is_first_hand: bool,
-    ) {
+    ) -> usize {
+        let mut resumed_count = 0;
         let (slot, mut units) = (bundle.slot(), Vec::with_capacity(bundle.runs().len()));
         for unit in bundle.runs().iter().map(|run| run.certificate.key.unit) {
             if self.slots.len() <= unit.to_index() {
@@ -87,6 +89,7 @@ impl Arrivals {
             let (newest_slot, first_due_slot) = &mut self.slots[unit.to_index()];
             if slot > *newest_slot + CATCH_UP_SLOT_COUNT {
                 *first_due_slot = slot + CATCH_UP_SLOT_COUNT;
+                resumed_count += 1;
             }
             if slot > *newest_slot && slot >= *first_due_slot {
                 units.push(unit);
@@ -106,6 +109,7 @@ impl Arrivals {
             slot,
             units,
         });
+        resumed_count
     }
 }
 

@@ -77,6 +77,10 @@ pub struct Origin {
     send_count: u8,
     /// Uplinks since the node chose its relay that asked to join it.
     join_count: u8,
+    /// The slot of the last of them.
+    joined_slot: Slot,
+    /// `send_at` is for a repeat after a change of relay.
+    is_resending: bool,
     ticket: Ticket,
     queued_ms: UnixMs,
     /// When the last uplink left the radio, or `None` while it is queued.
@@ -117,9 +121,13 @@ impl Origin {
         }
     }
 
-    /// Takes a verified bundle with this unit in it.
-    pub fn confirm(&mut self, context: &Context, slot: Slot) {
-        if slot <= self.sent_slot && slot > self.confirmed_slot {
+    /// Takes a verified bundle, which may have this unit in it.
+    pub fn confirm(&mut self, context: &Context, bundle: &VerifiedBundle) {
+        let slot = bundle.slot();
+        if slot <= self.sent_slot
+            && slot > self.confirmed_slot
+            && bundle.find_run(context.replica.get_own_key()).is_some()
+        {
             self.confirmed_slot = slot;
             self.note_receipt(slot);
             if self
@@ -178,6 +186,7 @@ impl Origin {
         if !is_punctual
             || !is_credible
             || peers.is_congested()
+            || peers.is_merging(now)
             || peer
                 .announce
                 .digest
@@ -220,6 +229,7 @@ impl Origin {
             || announce.primary != Some(primary) && announce.is_repairing
             || !self.is_punctual(context)
             || peers.is_congested()
+            || peers.is_merging(now)
             || now - self.followed_at < 2 * context.period + CENSORSHIP_DELAY
         {
             return;
@@ -258,7 +268,12 @@ impl Origin {
         let turn = own_turn
             .or(peer.map(|peer| peer.state.turn))
             .unwrap_or_default();
-        if survey.is_starved || peers.hears_busy_relay(context.time.now) {
+        let now = context.time.now;
+        if survey.is_starved
+            || peers.hears_busy_relay(now)
+            || peers.is_merging(now)
+            || survey.is_crowd_joining(now)
+        {
             self.busy_until = context.time.now + BUSY_MEMORY;
         }
         let has_spare_airtime = context.schedule.has_spare_airtime
@@ -274,6 +289,9 @@ impl Origin {
         if head_slot != self.scheduled_slot {
             if signs_every_slot
                 || turn.get_due_slot(head_slot) > self.shared_slot
+                    && !(super::context::knob(1) > 0.0
+                        && turn.is_excused(head_slot, self.joined_slot)
+                        && self.is_follower)
                 || head_slot < self.sent_slot
             {
                 let stagger_ms = if is_own_relay {
@@ -304,6 +322,16 @@ impl Origin {
             return None;
         }
         self.send_at = None;
+        let is_carried = peer.is_some_and(|peer| {
+            peer.coverage.get_supplied_slot(context.get_own_unit()) >= self.shared_slot.max(1)
+        });
+        if std::mem::take(&mut self.is_resending)
+            && is_carried
+            && turn.get_due_slot(head_slot) <= self.shared_slot
+        {
+            // The new relay has the last update from elsewhere, so joining can wait for its turn.
+            return None;
+        }
         let max_run_length = if self.receipt_slot == 0 && context.is_mesh_new {
             MAX_FIRST_RUN_LENGTH
         } else {
@@ -360,6 +388,9 @@ impl Origin {
             return None;
         }
         self.join_count = self.join_count.saturating_add((!self.is_follower).into());
+        if !self.is_follower {
+            self.joined_slot = slot;
+        }
         let (older, run) = segment.split_at(segment.len().saturating_sub(run_length));
         let base = older.last().filter(|base| match self.is_follower {
             true => base.slot() == self.receipt_slot && self.send_count <= IMPLICIT_REPEAT_COUNT,
@@ -536,11 +567,13 @@ impl Origin {
         let mut delay_ms = (context.replica.rng).random_range(0..=2 * context.schedule.stagger_ms);
         let rest_ms = slot_ms - context.time.slot_elapsed_ms;
         if context.schedule.cadence > 1
-            && ((slot_ms - rest_ms + delay_ms) as f64) > slot_ms as f64 * LATE_SLOT_SHARE
+            && ((slot_ms - rest_ms + delay_ms) as f64)
+                > slot_ms as f64 * (LATE_SLOT_SHARE - super::context::knob(0))
         {
             delay_ms = rest_ms + 1 + delay_ms / 2;
         }
         let now = context.time.now;
+        self.is_resending = true;
         (self.send_at, self.delayed_at) = (Some(now + ms(delay_ms as u64)), now);
     }
 

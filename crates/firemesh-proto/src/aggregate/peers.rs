@@ -11,6 +11,7 @@ use super::coverage::{Arrival, Arrivals};
 use super::intake::Supply;
 use super::peer::Peer;
 use super::schedule::DESIGN_LOSS;
+use super::survey::Survey;
 use super::wire::announce::{Announce, RelayState};
 use super::wire::item::MAX_HOP_COUNT;
 
@@ -50,6 +51,8 @@ const FORWARDING_SPAN: Duration = ms(600);
 /// A failover or a restart congests the channel for less than this.
 const OVERLOAD_DELAY: Duration = ms(2500);
 const CATCH_UP_SPAN: Duration = ms(4500);
+const MERGE_UNIT_COUNT: usize = 30;
+const MERGE_SPAN: Duration = ms(2000);
 const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const BUSY_SPAN: Duration = ms(450);
@@ -70,6 +73,7 @@ pub struct Peers {
     congested_time: Duration,
     refreshed_at: Monotonic,
     arrivals: Arrivals,
+    merging_until: Monotonic,
     next_lag_check_at: Monotonic,
     /// The node has not listened for a while, and must not judge streams by what it has missed.
     has_missed_frames: bool,
@@ -130,12 +134,32 @@ impl Peers {
         supplier: UnitId,
         hop_count: u8,
     ) {
-        self.arrivals.add_bundle(
-            self.activity.saturating_sub(age),
-            bundle,
-            supplier,
-            hop_count == 0,
-        );
+        let activity = self.activity.saturating_sub(age);
+        if self
+            .arrivals
+            .add_bundle(activity, bundle, supplier, hop_count == 0)
+            >= MERGE_UNIT_COUNT
+        {
+            self.merging_until = self.active_at + MERGE_SPAN;
+        }
+    }
+
+    /// Takes the relay's new digest, which shows a heal before any update does.
+    pub fn note_digest(&mut self, now: Monotonic, unit: UnitId, survey: &Survey) {
+        let is_foreign = |peer: &Peer| {
+            now - peer.first_heard_at < SETTLING_SPAN
+                && !survey.is_starved
+                && peer.announce.digest.live.difference_count(&survey.live) >= MERGE_UNIT_COUNT
+                && survey.live.difference_count(&peer.announce.digest.live) >= MERGE_UNIT_COUNT
+        };
+        if self.heard.get(&unit).is_some_and(is_foreign) {
+            self.merging_until = now + MERGE_SPAN;
+        }
+    }
+
+    /// Returns whether many units have just come back, so that every relay lacks some and is slow.
+    pub fn is_merging(&self, now: Monotonic) -> bool {
+        now < self.merging_until
     }
 
     /// Notes each relay whose stream lacks much more than the best of the others.
@@ -182,7 +206,9 @@ impl Peers {
                 &peer.announce.digest.live,
                 claimed_at.saturating_sub(CLAIM_SLACK + 2 * context.schedule.jitter_allowance),
             );
-            let tolerance = if is_unclear {
+            let tolerance = if self.is_merging(now) && is_forwarding {
+                1.0
+            } else if is_unclear {
                 WIDE_LAG_TOLERANCE
             } else {
                 LAG_TOLERANCE
@@ -374,7 +400,9 @@ impl Peers {
     /// A full channel slows a stream, but does not stop it.
     pub fn is_forwarding(&self, peer: &Peer) -> bool {
         self.activity
-            < peer.forwarded_at_activity + FORWARDING_SPAN * (1 + u32::from(self.is_congested))
+            < peer.forwarded_at_activity
+                + FORWARDING_SPAN
+                    * (1 + u32::from(self.is_congested || self.is_merging(self.active_at)))
     }
 
     /// Returns whether this node loses so many frames that it can judge no relay, and be none.

@@ -395,7 +395,12 @@ fn draw_nack(
         && is_subscribed(now, unit, peer, inputs)
         && context.draw_contention(
             round_index,
-            if inputs.is_relay { 8.0 } else { 1.5 },
+            if inputs.is_relay { 8.0 } else { 1.5 }
+                * if now > peer.pull.idle_at && context.schedule.cadence > 1 {
+                    1.0 - super::context::knob(2)
+                } else {
+                    1.0
+                },
             listener_count,
         )
 }

@@ -74,6 +74,12 @@ impl AggregateNode {
         Some(())
     }
 
+    /// A relay that this node has left may go on showing it bundles that nobody else gets.
+    fn is_witness(&self, supply: Supply) -> bool {
+        self.origin.get_primary() == Some(supply.relay)
+            || !self.peers.is_suspended(self.context.time.now, supply.relay)
+    }
+
     fn handle_bundle(&mut self, supply: Supply, bytes: &[u8], encoding: &[u8]) -> Option<()> {
         let (context, is_local) = (&self.context, supply.hop_count == LOCAL_HOP_COUNT);
         if is_local && self.survey.near_drones.is_empty() {
@@ -108,6 +114,7 @@ impl AggregateNode {
         } else if members
             .iter()
             .any(|(unit, _)| *unit == context.get_own_unit())
+            && self.is_witness(supply)
         {
             self.origin.note_receipt(slot);
         }
@@ -233,6 +240,7 @@ impl AggregateNode {
                 peer.subscribe(now);
             }
         }
+        self.peers.note_digest(now, sender, &self.survey);
         self.origin.check_digest(context, &mut self.peers, sender);
     }
 
@@ -266,6 +274,9 @@ impl AggregateNode {
                         _ => None,
                     };
                     if let (Source::Relay(supply), Some(_)) = (source, hop_count) {
+                        if self.is_witness(supply) {
+                            self.origin.confirm(&self.context, &bundle);
+                        }
                         self.peers.note_arrival(
                             &bundle,
                             now - supply.received_at,
@@ -312,8 +323,13 @@ impl AggregateNode {
             .map(|relay| relay.collector.take_bundles())
             .unwrap_or_default()
         {
-            has_accepted |= !self.context.is_electing()
-                && self.accept_bundle(bundle, Some(hop_count), Duration::ZERO);
+            if self.context.is_electing() {
+                continue;
+            }
+            if hop_count != LOCAL_HOP_COUNT {
+                self.origin.confirm(&self.context, &bundle);
+            }
+            has_accepted |= self.accept_bundle(bundle, Some(hop_count), Duration::ZERO);
         }
         if has_accepted {
             self.survey.invalidate();
@@ -329,11 +345,6 @@ impl AggregateNode {
         wait: Duration,
     ) -> bool {
         let context = &mut self.context;
-        if hop_count.is_some_and(|count| count != LOCAL_HOP_COUNT)
-            && bundle.find_run(context.replica.get_own_key()).is_some()
-        {
-            self.origin.confirm(context, bundle.slot());
-        }
         let arrival = Time {
             now: Monotonic::from_micros(
                 context

@@ -29,6 +29,8 @@ const SINGLE_LOSS_SPAN: Duration = ms(200);
 const SEARCH_SPAN: Duration = ms(3500);
 /// A head is silent when it is this old. Updates in transit are younger.
 const SILENCE_MS: u64 = 4000;
+const CROWD_SIZE: usize = 20;
+const CROWD_SPAN: Duration = ms(200);
 const JOIN_SPAN: Duration = ms(2500);
 const MAX_JOINER_COUNT: usize = 32;
 const NEIGHBOUR_TIMEOUT: Duration = ms(3000);
@@ -81,6 +83,11 @@ impl Survey {
         self.joiners.retain(|(other, _)| *other != unit);
         self.joiners.truncate(MAX_JOINER_COUNT - 1);
         self.joiners.push_front((unit, now));
+    }
+
+    /// Returns whether so many neighbours are changing relay that one must have failed.
+    pub fn is_crowd_joining(&self, now: Monotonic) -> bool {
+        (self.joiners.get(CROWD_SIZE)).is_some_and(|(_, at)| now - *at < CROWD_SPAN)
     }
 
     /// Counts the neighbours that have just changed relay, and so may lack what this node lacks.

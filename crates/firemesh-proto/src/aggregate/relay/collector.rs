@@ -56,6 +56,7 @@ struct Follower {
     newest_slot: Slot,
     /// The newest slot that is not local.
     shared_slot: Slot,
+    joined_slot: Slot,
     signs_every_slot: bool,
     heard_at: Monotonic,
     /// How many more polls acknowledge its joining.
@@ -168,6 +169,7 @@ impl Collector {
     fn acknowledge(&mut self, origin: UnitId, is_joining: bool, now: Monotonic) {
         if let Some(follower) = self.followers.get_mut(&origin).filter(|_| is_joining) {
             (follower.acknowledgement_count, self.joined_at) = (JOIN_ACKNOWLEDGEMENT_COUNT, now);
+            follower.joined_slot = follower.newest_slot;
         }
     }
 
@@ -323,9 +325,11 @@ impl Collector {
         self.followers.iter().filter_map(move |(unit, follower)| {
             let lacks_local =
                 follower.signs_every_slot && is_open && follower.newest_slot < time.slot;
-            (follower.shared_slot < due_slot)
-                .then_some((*unit, due_slot))
-                .or(lacks_local.then_some((*unit, time.slot)))
+            (follower.shared_slot < due_slot
+                && !(crate::aggregate::context::knob(1) > 0.0
+                    && self.turn.is_excused(time.slot, follower.joined_slot)))
+            .then_some((*unit, due_slot))
+            .or(lacks_local.then_some((*unit, time.slot)))
         })
     }
 }

@@ -215,7 +215,10 @@ prop_compose! {
         neighbours in generate_units(),
     ) -> RelayState {
         RelayState {
- is_answering: session % 2 == 0, is_established: session % 3 == 0, offers: neighbours.iter().copied().step_by(2).collect(),
+            is_answering: session % 2 == 0,
+            is_established: session % 3 == 0,
+            is_successor: session % 5 == 0,
+            offers: neighbours.iter().copied().step_by(2).collect(),
             token_index,
             token,
             session,
