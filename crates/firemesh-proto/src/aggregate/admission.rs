@@ -53,9 +53,9 @@ impl Admission {
         let frame_rate =
             f64::from(radio.bitrate_bps) / 8.0 / (60.0 + f64::from(radio.frame_overhead_bytes));
         Self {
-            untagged_announces: Budget::new(100.0, 100.0),
+            untagged_announces: Budget::new(60.0, 100.0),
             tagged_announces: Budget::new(200.0, 50.0),
-            records: Budget::new(60.0, 60.0),
+            records: Budget::new(25.0, 60.0),
             preferred_records: Budget::new(30.0, 30.0),
             stamped_ids: VecDeque::new(),
             frames: Budget::new(frame_rate * 0.75, frame_rate * 0.25),
@@ -161,6 +161,9 @@ impl AggregateNode {
             .get_receive_key(header.sender)
             .filter(|key| has_valid_tag(frame, key, time_ms as u64))
             .ok_or(DropReason::NotAddressed)?;
+        if relay.is_repeated_pull(header.sender, time_ms) {
+            return Err(DropReason::Duplicate);
+        }
         relay.handle_pull(
             context,
             header.sender,

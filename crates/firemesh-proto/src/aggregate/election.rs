@@ -237,7 +237,7 @@ impl Election {
         let is_urgent =
             !context.is_overloaded && !is_represented && (request.is_starved || is_victim);
         if lack == Lack::Relay && has_nearer_new_relay(context, peers, sender)
-            || peers.is_congested() && !is_cut_off && !is_urgent
+            || (peers.is_congested() || peers.is_overloaded()) && !is_cut_off && !is_urgent
             || peers.is_jammed() && !is_cut_off
             || supplier.is_some_and(|peer| peers.is_busy(peer) && peers.is_forwarding(peer))
             || !self.may_sponsor(now, peers, sender, is_victim)
@@ -270,6 +270,7 @@ impl Election {
         let pause = match lack {
             // Many callers that hear no offer are jammed, and no relay helps them.
             _ if has_offer && lack == Lack::Relay => 2 * NEW_RELAY_PAUSE,
+            _ if is_cut_off && peers.is_overloaded() => NEW_RELAY_PAUSE,
             _ if is_cut_off => Duration::ZERO,
             _ if peers.is_congested() => 2 * NEW_RELAY_PAUSE,
             Lack::Relay => NEW_RELAY_PAUSE / 3,
@@ -565,7 +566,7 @@ fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool
 
 /// Returns whether one more relay would do more harm than any errand is worth.
 pub fn is_crowded(peers: &Peers) -> bool {
-    peers.is_congested() || peers.heard.len() > USUAL_PEER_COUNT + 4
+    peers.is_congested() || peers.is_overloaded() || peers.heard.len() > USUAL_PEER_COUNT + 4
 }
 
 /// How many nodes would volunteer in a round if every neighbour could meet the need. It rises fast

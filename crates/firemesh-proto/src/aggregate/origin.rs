@@ -37,6 +37,7 @@ const MAX_FIRST_RUN_LENGTH: Slot = 12;
 const CENSORSHIP_DELAY: Duration = ms(200);
 
 const WITNESS_MEMORY: Duration = ms(1500);
+const CONTRADICTION_MEMORY: Duration = ms(5000);
 const BUSY_MEMORY: Duration = ms(1200);
 /// A joining node assumes for this many uplinks that the relay holds its last confirmed update.
 const IMPLICIT_JOIN_COUNT: u8 = 3;
@@ -81,6 +82,7 @@ pub struct Origin {
     joined_slot: Slot,
     /// `send_at` is for a repeat after a change of relay.
     is_resending: bool,
+    contradicted_at: Option<Monotonic>,
     ticket: Ticket,
     queued_ms: UnixMs,
     /// When the last uplink left the radio, or `None` while it is queued.
@@ -126,8 +128,17 @@ impl Origin {
         let slot = bundle.slot();
         if slot <= self.sent_slot
             && slot > self.confirmed_slot
-            && bundle.find_run(context.replica.get_own_key()).is_some()
+            && let Some(run) = bundle.find_run(context.replica.get_own_key())
         {
+            let segment = context.replica.own_log.get_segment();
+            if segment
+                .iter()
+                .any(|own| own.slot() == slot && own.hash() != run.head().hash())
+            {
+                // A clone of this key has signed. An explicit uplink gives the relay the proof.
+                self.contradicted_at = Some(context.time.now);
+                return;
+            }
             self.confirmed_slot = slot;
             self.note_receipt(slot);
             if self
@@ -396,6 +407,9 @@ impl Origin {
             true => base.slot() == self.receipt_slot && self.send_count <= IMPLICIT_REPEAT_COUNT,
             false => base.slot() <= self.confirmed_slot && self.join_count <= IMPLICIT_JOIN_COUNT,
         });
+        let base = base.filter(|_| {
+            (self.contradicted_at).is_none_or(|at| context.time.now - at > CONTRADICTION_MEMORY)
+        });
         let updates: Vec<_> = run.iter().map(|update| update.update()).collect();
         let run = WireRun::new(
             &context.replica.identity.certificate,
@@ -494,6 +508,8 @@ impl Origin {
         is_verifying: bool,
     ) -> Option<()> {
         self.is_overdue = false;
+        // Relays bundle only some updates of a marked key.
+        context.get_unmarked(context.get_own_unit())?;
         if context.is_electing() {
             self.unconfirmed.take_if(|_| self.is_follower);
         }
@@ -532,7 +548,8 @@ impl Origin {
         self.is_overdue = is_unanswered
             || waited > CONFIRMATION_TIMEOUT + allowance && !(has_receipt && is_verifying);
         if self.is_overdue
-            && !((is_busy || is_delivering) && peers.is_congested())
+            && !((is_busy || is_delivering) && peers.is_congested()
+                || peers.is_overloaded() && !is_unanswered)
             && !peers.is_suspended(now, primary)
         {
             tracing::debug!(%primary, has_receipt, "relay does not bundle own updates");

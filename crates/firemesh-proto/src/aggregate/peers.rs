@@ -49,7 +49,7 @@ const AUDIT_START: Duration = ms(3500);
 const RECOVERY_DELAY: Duration = ms(500);
 const FORWARDING_SPAN: Duration = ms(600);
 /// A failover or a restart congests the channel for less than this.
-const OVERLOAD_DELAY: Duration = ms(2500);
+const OVERLOAD_DELAY: Duration = ms(2000);
 const CATCH_UP_SPAN: Duration = ms(4500);
 const MERGE_UNIT_COUNT: usize = 30;
 const MERGE_SPAN: Duration = ms(2000);
@@ -220,6 +220,7 @@ impl Peers {
                     && !(self.is_congested && is_forwarding || self.is_overloaded() || is_starting),
             )
         };
+        let is_overloaded = self.is_overloaded();
         let measures: Vec<_> = self.heard.iter().map(measure).collect();
         // Where every stream lags, the channel is full. One stream alone has only its claims to meet.
         let best_lag = (measures.iter()).map(|(lag, ..)| *lag).fold(1.0, f64::min);
@@ -236,7 +237,7 @@ impl Peers {
             let is_corrupt = peer
                 .corrupt_since
                 .is_some_and(|since| self.activity > since + RECOVERY_DELAY);
-            if lag - best_lag > tolerance || has_withheld || is_corrupt {
+            if lag - best_lag > tolerance && !is_overloaded || has_withheld || is_corrupt {
                 if now >= peer.lagging_until && now - peer.heard_at < SILENCE_LIMIT {
                     tracing::debug!(%unit, has_withheld, is_corrupt, "lagging relay");
                 }
@@ -327,11 +328,17 @@ impl Peers {
                     || peer.heard_at_activity > peer.idle_at_activity + BUSY_SPAN / 2)
                 && now - peer.heard_at < BLACKOUT_LIMIT
         };
-        self.is_congested =
-            self.heard.values().filter(is_busy).count() * 2 >= self.heard.len().max(3);
+        // Relays that have failed would dilute the majority.
+        let is_counted = |peer: &&Peer| {
+            !peer.is_replaced
+                && !peer.coverage.is_stream_empty()
+                && now - peer.heard_at < BLACKOUT_LIMIT + get_queueing_allowance(peer)
+        };
+        let counted = || self.heard.values().filter(is_counted);
+        self.is_congested = counted().filter(is_busy).count() * 2 >= counted().count().max(3);
         let elapsed = (now - std::mem::replace(&mut self.refreshed_at, now)).min(MAX_ACTIVITY_STEP);
         self.congested_time = if self.is_congested {
-            (self.congested_time + elapsed).min(OVERLOAD_DELAY * 3 / 2)
+            (self.congested_time + elapsed).min(OVERLOAD_DELAY * 2)
         } else {
             self.congested_time.saturating_sub(elapsed)
         };

@@ -16,6 +16,8 @@ const ROUND_INTERVAL: Duration = ms(45);
 const REPRESENTED_ROUND_INTERVAL: Duration = ms(130);
 /// Tags make an announce several times as long.
 const TAGGED_INTERVAL_FACTOR: u32 = 3;
+const EAGER_SPAN: Duration = ms(2000);
+const STALE_ROUND_INTERVAL: Duration = ms(300);
 const INITIAL_SENDER_COUNT: f64 = 0.3;
 /// Rounds beyond this would not raise the odds, and would delay their fall.
 const MAX_ROUND_INDEX: u32 = 8;
@@ -23,6 +25,8 @@ const MAX_ROUND_INDEX: u32 = 8;
 #[derive(Default)]
 pub struct Search {
     round_index: u32,
+    since: Option<Monotonic>,
+    was_starved: bool,
     /// `None` while the node misses nothing.
     next_round_at: Option<Monotonic>,
     /// Each lowers the odds only once in a while, so that a few liars cannot silence the search.
@@ -56,7 +60,15 @@ impl Search {
         survey: &Survey,
         is_represented: bool,
     ) -> bool {
-        let interval = if is_represented {
+        if survey.is_starved && !std::mem::replace(&mut self.was_starved, true) {
+            (self.since, self.next_round_at) = (None, None);
+        }
+        let since = *self.since.get_or_insert(context.time.now);
+        // What many announces have not brought is probably gone.
+        let is_stale = context.time.now - since > EAGER_SPAN && context.schedule.cadence > 1;
+        let interval = if is_stale {
+            STALE_ROUND_INTERVAL
+        } else if is_represented {
             REPRESENTED_ROUND_INTERVAL
         } else {
             ROUND_INTERVAL

@@ -6,15 +6,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, UnitId, UnitKind};
+use firemesh_types::{Monotonic, Slot, UnitId, UnitKind};
 
 use super::context::{Context, ms};
 use super::peers::Peers;
-use super::survey::{get_fix, get_head_slot, get_silence_cutoff};
+use super::survey::{get_fix, get_head_slot};
 
 const SUCCESSOR_COUNT: u32 = 4;
 /// Time for the previous successor to notice the failure, and for its announces to be heard.
 const RANK_DELAY: Duration = ms(130);
+/// A unit counts as a candidate for this long after its last update.
+const CANDIDATE_SLOT_COUNT: Slot = 30;
 const RANKING_INTERVAL: Duration = ms(700);
 /// A relay that failed this long ago has been replaced, or is not needed.
 const WATCH_DURATION: Duration = ms(3000);
@@ -41,7 +43,8 @@ impl Succession {
             self.next_ranking_at = context.draw_time(RANKING_INTERVAL);
             self.update_ranks(context, peers);
         }
-        if peers.is_jammed() {
+        // On a channel that stays full, working relays look failed, and each successor adds load.
+        if peers.is_jammed() || peers.is_overloaded() {
             self.watches.clear();
         }
         self.watches.retain(|relay, watch| {
@@ -64,6 +67,7 @@ impl Succession {
 
     fn update_ranks(&mut self, context: &Context, peers: &mut Peers) {
         let now = context.time.now;
+
         let relays: Vec<_> = peers.iter_usable(now).map(|(unit, _)| unit).collect();
         for relay in relays {
             let Some(rank) = compute_rank(context, peers, relay) else {
@@ -97,7 +101,7 @@ fn compute_rank(context: &Context, peers: &Peers, relay: UnitId) -> Option<u32> 
     let own_distance_m = compute_distance_m(context.get_own_unit())?;
     let mut rank = 0;
     // The failure itself may have made half of the fleet overdue.
-    let cutoff = get_silence_cutoff(context, context.time.slot);
+    let cutoff = context.time.slot.saturating_sub(CANDIDATE_SLOT_COUNT);
     for unit in directory.iter_current() {
         if unit == relay
             || get_head_slot(&context.replica.chains, unit) < cutoff

@@ -11,6 +11,7 @@ use super::context::{Context, ms};
 use super::intake::Intake;
 use super::wire::announce::Digest;
 use super::wire::header::compute_mac;
+use crate::common::budget::Budget;
 use crate::common::chains::Chains;
 
 const SURVEY_INTERVAL: Duration = ms(40);
@@ -27,6 +28,8 @@ const RECOVERY_MARGIN: Duration = ms(350);
 const SINGLE_LOSS_SPAN: Duration = ms(200);
 /// A unit that stays overdue this long is probably gone, and is no longer searched for quickly.
 const SEARCH_SPAN: Duration = ms(3500);
+const MAX_SEARCH_S: f64 = 7.0;
+const SEARCH_DUTY: f64 = 0.05;
 /// A head is silent when it is this old. Updates in transit are younger.
 const SILENCE_MS: u64 = 4000;
 const CROWD_SIZE: usize = 20;
@@ -63,6 +66,9 @@ pub struct Survey {
     pub near_drones: Vec<UnitId>,
     overheard_at: Vec<Option<Monotonic>>,
     overdue_at: Vec<Monotonic>,
+    /// Seconds for which each unit may still count as missing. A rogue can come and go for ever.
+    search_budgets: Vec<Budget>,
+    surveyed_at: Monotonic,
     callers: FixedBitSet,
     /// The senders of the last few joining uplinks.
     joiners: VecDeque<(UnitId, Monotonic)>,
@@ -157,6 +163,9 @@ impl Survey {
         self.overheard_at.resize(unit_count, None);
         self.overdue_at.resize(unit_count, Monotonic::default());
         self.callers.grow(unit_count);
+        (self.search_budgets).resize(unit_count, Budget::new(SEARCH_DUTY, MAX_SEARCH_S));
+        let elapsed = (time.now - std::mem::replace(&mut self.surveyed_at, time.now))
+            .min(2 * SURVEY_INTERVAL);
         for set in [&mut self.live, &mut self.fresh] {
             set.clear();
             set.grow(unit_count);
@@ -199,15 +208,21 @@ impl Survey {
                 // Nothing is promised for a liar, which could keep every node searching.
                 continue;
             }
+            let is_overheard = self.overheard_at[unit.to_index()]
+                .is_some_and(|at| time.now - at < context.period * 2);
+            let is_sought = overdue_ms < to_ms(SEARCH_SPAN) || is_overheard;
+            if !is_sought
+                || !self.search_budgets[unit.to_index()].try_spend(time.now, elapsed.as_secs_f64())
+            {
+                continue;
+            }
             let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
             if overdue_ms < to_ms(SEARCH_SPAN) {
                 overdue_count += 1;
                 missing_unit = missing_unit.max(Some((overdue_ms, unit)));
                 has_long_overdue |= is_long_overdue;
             }
-            self.has_unheard_neighbour |= is_long_overdue
-                && self.overheard_at[unit.to_index()]
-                    .is_some_and(|at| time.now - at < context.period * 2);
+            self.has_unheard_neighbour |= is_long_overdue && is_overheard;
         }
         self.is_missing_units = has_long_overdue || overdue_count > 3 + unit_count / 50;
         self.is_starved = overdue_count > 2 + self.live.count_ones(..) / 4;

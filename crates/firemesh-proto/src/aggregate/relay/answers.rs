@@ -213,6 +213,10 @@ impl Answers {
                 }
             }
         }
+        if base_rank >= GREEDY_RANK {
+            // Heads keep its picture alive. The rest it can overhear or do without.
+            return byte_count;
+        }
         let whole = &pull.bundles[..pull.bundles.len().min(MAX_WHOLE_BUNDLE_COUNT)];
         for (entries, is_whole) in [(whole, true), (&pull.members[..], false)] {
             for (unit, slot) in entries {

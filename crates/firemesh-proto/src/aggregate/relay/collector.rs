@@ -29,6 +29,7 @@ const JOIN_ACKNOWLEDGEMENT_COUNT: u8 = 4;
 const MAX_SIGNATURES_PER_SLOT: usize = 2;
 /// Isolating an invalid signature costs several checks, so its origin is refused for a while.
 const PENALTY_DURATION: Duration = ms(5000);
+const MARKED_SLOT_COUNT: Slot = 3;
 const MAX_POLLED_COUNT: usize = 128;
 
 #[derive(Default)]
@@ -154,6 +155,15 @@ impl Collector {
         follower.newest_slot = follower.newest_slot.max(slot);
         follower.shared_slot = follower.shared_slot.max(if is_local { 0 } else { slot });
         follower.signatures.push((slot, uplink.signature));
+        self.acknowledge(origin, uplink.is_joining, now);
+        // A marked key can have a different update at every relay, each in the explicit form. Relays
+        // wait for different times, so that one of them refreshes its position.
+        let wait_slot_count = MARKED_SLOT_COUNT + Slot::from(context.get_own_unit().0 % 3);
+        if context.get_unmarked(origin).is_none()
+            && slot < get_head_slot(&context.replica.chains, origin) + wait_slot_count
+        {
+            return Err(DropReason::OverBudget);
+        }
         self.pending.push((
             bundle,
             Source::Uplink {
@@ -162,7 +172,6 @@ impl Collector {
             },
         ));
         self.open(slot, now);
-        self.acknowledge(origin, uplink.is_joining, now);
         Ok(())
     }
 

@@ -241,6 +241,12 @@ impl Relay {
         self.fragmenter.push_item(Lane::Bulk, bytes);
     }
 
+    /// Admission calls this before it decodes the pull, which can list every unit.
+    pub fn is_repeated_pull(&self, sender: UnitId, time_ms: i64) -> bool {
+        (self.requesters.get(&sender))
+            .is_some_and(|requester| (0..10_000).contains(&(requester.last_pull_ms - time_ms)))
+    }
+
     /// Takes a pull whose tag is valid.
     pub fn handle_pull(
         &mut self,
@@ -266,10 +272,6 @@ impl Relay {
             bulk_pulled_at: now,
             signatures_until: now,
         });
-        if pull.time_ms <= requester.last_pull_ms && requester.last_pull_ms - pull.time_ms < 10_000
-        {
-            return Err(DropReason::Duplicate);
-        }
         requester.last_pull_ms = pull.time_ms;
         // Enough to catch up twice after a restart, and once more each minute.
         requester
@@ -363,6 +365,7 @@ impl Relay {
                 && signature_share * f64::from(cadence) / f64::from(cadence - 1)
                     > LOW_SIGNATURE_SHARE;
         let is_backlogged = is_backlogged || signature_share > HIGH_SIGNATURE_SHARE;
+        let needs_airtime = needs_airtime || peers.is_overloaded();
         if needs_airtime || is_backlogged {
             self.cadence_held_until = now + self.cadence_hold;
         }

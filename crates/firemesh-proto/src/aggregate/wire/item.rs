@@ -138,14 +138,14 @@ pub(super) fn read_unit_slots(
         .read_unsigned(0)
         .filter(|count| *count <= max_count as u64)?;
     let (mut next_index, mut slot) = (0, 0u64);
-    (0..count)
-        .map(|_| {
-            let unit = UnitId(u16::try_from(next_index + reader.read_signed(0)?).ok()?);
-            next_index = i64::from(unit.0) + 1;
-            slot = slot
-                .checked_add_signed(reader.read_signed(0)?)
-                .filter(|slot| *slot < 1 << 48)?;
-            Some((unit, slot))
-        })
-        .collect()
+    let mut entries = Vec::with_capacity(count as usize);
+    for _ in 0..count {
+        let unit = UnitId(u16::try_from(next_index + reader.read_signed(0)?).ok()?);
+        next_index = i64::from(unit.0) + 1;
+        slot = slot
+            .checked_add_signed(reader.read_signed(0)?)
+            .filter(|slot| *slot < 1 << 48)?;
+        entries.push((unit, slot));
+    }
+    Some(entries)
 }
