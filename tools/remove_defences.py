@@ -95,7 +95,7 @@ DEFENCES = [
     Defence(
         "routing around a relay",
         [
-            Edit(f"{AGGREGATE}/peers.rs", "is_shunned", "return false;"),
+            Edit(f"{AGGREGATE}/peers.rs", "is_suspended", "return false;"),
             Edit(f"{AGGREGATE}/origin.rs", "check_digest", "return;"),
             # The first election still runs. The rogues turn at 12 s.
             Edit(

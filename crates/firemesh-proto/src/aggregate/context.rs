@@ -87,17 +87,6 @@ impl Pacer {
     }
 }
 
-pub fn knob(index: usize) -> f64 {
-    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-        std::env::var("KNOB")
-            .unwrap_or_default()
-            .split('_')
-            .filter_map(|x| x.parse().ok())
-            .collect()
-    });
-    K.get(index).copied().unwrap_or(0.0)
-}
-
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }

@@ -300,9 +300,7 @@ impl Origin {
         if head_slot != self.scheduled_slot {
             if signs_every_slot
                 || turn.get_due_slot(head_slot) > self.shared_slot
-                    && !(super::context::knob(1) > 0.0
-                        && turn.is_excused(head_slot, self.joined_slot)
-                        && self.is_follower)
+                    && !(turn.is_excused(head_slot, self.joined_slot) && self.is_follower)
                 || head_slot < self.sent_slot
             {
                 let stagger_ms = if is_own_relay {
@@ -584,8 +582,7 @@ impl Origin {
         let mut delay_ms = (context.replica.rng).random_range(0..=2 * context.schedule.stagger_ms);
         let rest_ms = slot_ms - context.time.slot_elapsed_ms;
         if context.schedule.cadence > 1
-            && ((slot_ms - rest_ms + delay_ms) as f64)
-                > slot_ms as f64 * (LATE_SLOT_SHARE - super::context::knob(0))
+            && ((slot_ms - rest_ms + delay_ms) as f64) > slot_ms as f64 * LATE_SLOT_SHARE
         {
             delay_ms = rest_ms + 1 + delay_ms / 2;
         }

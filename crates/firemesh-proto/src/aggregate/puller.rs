@@ -26,6 +26,8 @@ const BLOCKED_GRACE: Duration = ms(80);
 const MAX_BATCH_PULL_COUNT: usize = 2;
 /// A relay that claims more listeners would only silence them.
 const MAX_LISTENER_COUNT: usize = 600;
+/// A relay with a backlog goes on sending repair unasked.
+const BUSY_NACK_FACTOR: f64 = 0.45;
 const NACK_INTERVAL: Duration = ms(20);
 /// What a digest offers may still be on its way for this long. Few units wait longer than many,
 /// because a lost uplink makes a unit overdue at the far nodes first.
@@ -397,7 +399,7 @@ fn draw_nack(
             round_index,
             if inputs.is_relay { 8.0 } else { 1.5 }
                 * if now > peer.pull.idle_at && context.schedule.cadence > 1 {
-                    1.0 - super::context::knob(2)
+                    BUSY_NACK_FACTOR
                 } else {
                     1.0
                 },

@@ -362,7 +362,12 @@ impl AggregateNode {
         {
             return false;
         }
-        tracing::trace!(target: "zpath", age = context.time.unix_ms - context.replica.get_incident().to_start_ms(bundle.slot()), units = ?bundle.runs().iter().map(|m| m.certificate.key.unit.0).collect::<Vec<_>>(), "accepted"); //ZPATH
+        tracing::trace!(
+            target: "bundle_path",
+            age_ms = context.time.unix_ms - context.replica.get_incident().to_start_ms(bundle.slot()),
+            units = ?bundle.runs().iter().map(|run| run.certificate.key.unit.0).collect::<Vec<_>>(),
+            "accepted"
+        );
         self.history.add_bundle(context, &bundle);
         let has_head = || {
             bundle.runs().iter().any(|run| {

@@ -335,8 +335,7 @@ impl Collector {
             let lacks_local =
                 follower.signs_every_slot && is_open && follower.newest_slot < time.slot;
             (follower.shared_slot < due_slot
-                && !(crate::aggregate::context::knob(1) > 0.0
-                    && self.turn.is_excused(time.slot, follower.joined_slot)))
+                && !self.turn.is_excused(time.slot, follower.joined_slot))
             .then_some((*unit, due_slot))
             .or(lacks_local.then_some((*unit, time.slot)))
         })

@@ -332,7 +332,7 @@ pub fn push_bundle_item(
             .count(),
     );
     let age_ms = context.time.unix_ms - context.replica.get_incident().to_start_ms(bundle.slot);
-    tracing::trace!(target: "zpath", ?lane, hop_count, age_ms, explicit_count, units = ?bundle.members.iter().map(|m| m.0.0).collect::<Vec<_>>(), "sent"); //ZPATH
+    tracing::trace!(target: "bundle_path", ?lane, hop_count, age_ms, explicit_count, units = ?bundle.list_members().iter().map(|(unit, _)| unit.0).collect::<Vec<_>>(), "sent");
     let item = Item::Bundle { hop_count, bundle }.encode(context.time.slot);
     let length = item.len();
     tracing::trace!(
