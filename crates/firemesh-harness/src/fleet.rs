@@ -95,6 +95,10 @@ impl Fleet {
         Ok(member.key)
     }
 
+    pub fn sign_perimeter(&mut self, payload: Vec<u8>) -> Result<Record, AuthorityError> {
+        self.authority.sign_perimeter(payload)
+    }
+
     pub fn revoke_units(
         &mut self,
         units: &[UnitId],

@@ -3,6 +3,7 @@
 mod allocator;
 mod authority;
 mod check;
+mod demo;
 mod inspect;
 mod node;
 mod perimeter_input;
@@ -29,8 +30,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run 60 nodes under jamming, with a liar and a crash, and show one node's live map.
-    Demo(run::DemoArguments),
+    /// Run 60 nodes under jamming, with an equivocating unit and a crash, and show a live map.
+    Demo(demo::DemoArguments),
     /// Run one unit's node.
     Node(node::NodeArguments),
     /// Run a scenario with one process for each node, in real time, and check the promises.
@@ -65,7 +66,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         allocator::enable_mimalloc();
     }
     match command {
-        Command::Demo(arguments) => run::run_demo(arguments),
+        Command::Demo(arguments) => demo::run_demo(arguments),
         Command::Node(arguments) => node::run_node(arguments),
         Command::Run(arguments) => run::run_processes(arguments),
         Command::Join(arguments) => run::run_join(arguments),

@@ -1,7 +1,7 @@
-//! `firemesh run`, `firemesh join` and `firemesh demo`.
+//! `firemesh run` and `firemesh join`.
 
-use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode, Stdio};
+use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use clap::value_parser;
 use firemesh_harness::run::{
     ClusterOptions, JoinOptions, NodeEntry, RunOptions, join_run, run_scenario,
 };
-use firemesh_harness::scenario::{Overrides, Scenario};
+use firemesh_harness::scenario::Scenario;
 use firemesh_proto::ProtocolKind;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -51,25 +51,8 @@ pub struct JoinArguments {
     connect_timeout_s: u64,
 }
 
-#[derive(clap::Args)]
-pub struct DemoArguments {
-    /// The directory for the record and the report [default: a new temporary directory].
-    #[arg(long, value_name = "DIR")]
-    output: Option<PathBuf>,
-    /// Runs for this long instead of a minute.
-    #[arg(long, value_name = "N")]
-    duration_s: Option<f64>,
-    /// The protocol that every node runs.
-    #[arg(long, value_name = "NAME", default_value_t)]
-    protocol: ProtocolKind,
-    /// Prints the map's address without opening a browser.
-    #[arg(long)]
-    no_browser: bool,
-}
-
 /// See journal/batch-interval.md.
 const DEFAULT_BATCH_INTERVAL_MS: u64 = 5;
-const DEMO_SCENARIO: &str = include_str!("../../../scenarios/demo-60.toml");
 
 pub fn run_processes(arguments: RunArguments) -> anyhow::Result<ExitCode> {
     let scenario = arguments.common.load_scenario()?;
@@ -100,40 +83,11 @@ pub fn run_join(arguments: JoinArguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn run_demo(arguments: DemoArguments) -> anyhow::Result<ExitCode> {
-    let overrides = Overrides {
-        seed: None,
-        duration_s: arguments.duration_s,
-    };
-    let scenario = Scenario::parse(Path::new("demo-60.toml"), DEMO_SCENARIO.into(), overrides)?;
-    let output_directory = match arguments.output {
-        Some(path) => path,
-        None => tempfile::Builder::new()
-            .prefix("firemesh-demo-")
-            .tempdir()?
-            .keep(),
-    };
-    let options = create_options(arguments.protocol, output_directory)?;
-    let has_display = ["DISPLAY", "WAYLAND_DISPLAY"]
-        .iter()
-        .any(|name| std::env::var_os(name).is_some());
-    run_and_check(scenario, &options, |map_url| {
-        if has_display && !arguments.no_browser {
-            let mut command = Command::new("xdg-open");
-            if let Err(error) = command
-                .arg(map_url)
-                .stdout(Stdio::null())
-                .stderr(Stdio::null())
-                .spawn()
-            {
-                eprintln!("warning: cannot open a browser with xdg-open: {error}");
-            }
-        }
-    })
-}
-
 /// The first Ctrl-C ends the run early, and the second ends the program.
-fn create_options(protocol: ProtocolKind, output_directory: PathBuf) -> anyhow::Result<RunOptions> {
+pub fn create_options(
+    protocol: ProtocolKind,
+    output_directory: PathBuf,
+) -> anyhow::Result<RunOptions> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_interrupted))?;
@@ -150,10 +104,11 @@ fn create_options(protocol: ProtocolKind, output_directory: PathBuf) -> anyhow::
     })
 }
 
-fn run_and_check(
+/// `on_start` gets the URL of one honest node at time 0, and must not wait.
+pub fn run_and_check(
     scenario: Scenario,
     options: &RunOptions,
-    open_map: impl FnOnce(&str),
+    on_start: impl FnOnce(&str),
 ) -> anyhow::Result<ExitCode> {
     run_scenario(scenario, options, |nodes| {
         let is_suitable = |node: &&NodeEntry| node.machine == 0 && !node.rogue;
@@ -162,9 +117,8 @@ fn run_and_check(
             .filter(is_suitable)
             .find_map(|node| Some((node, node.api_url.as_ref()?)))
         {
-            let map_url = format!("{api_url}/");
-            eprintln!("live map of {}: {map_url}", node.callsign);
-            open_map(&map_url);
+            eprintln!("live map of {}: {api_url}/", node.callsign);
+            on_start(api_url);
         }
     })?;
     eprintln!(

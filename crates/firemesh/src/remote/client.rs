@@ -25,6 +25,14 @@ pub struct NodeClient {
 }
 
 impl NodeClient {
+    /// For a node that requires no token.
+    pub fn new(api: String) -> Self {
+        Self {
+            api,
+            token_file: None,
+        }
+    }
+
     pub fn get(&self, path: &str) -> anyhow::Result<Vec<u8>> {
         self.send_request(Request::builder(), path, ())
     }

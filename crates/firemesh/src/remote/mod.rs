@@ -14,7 +14,7 @@ use firemesh_node::api::{MAX_RECORD_FILE_BYTES, Picture, SubmitReceipt};
 use firemesh_types::UnitId;
 use serde::de::DeserializeOwned;
 
-use self::client::NodeClient;
+pub use self::client::NodeClient;
 
 #[derive(Args)]
 pub struct ShowArguments {
