@@ -87,24 +87,9 @@ impl NodeSummary {
                     summary
                         .facts
                         .extend(Fact::from_event(&event).map(|fact| (fact, time, boot.end)));
-                    match event {
-                        FeedEvent::Made {
-                            key,
-                            sequence,
-                            hash,
-                            report,
-                            previous,
-                        } => {
-                            summary.made.push(SignedUpdate {
-                                key,
-                                sequence,
-                                hash,
-                                report,
-                                previous,
-                            });
-                        }
-                        FeedEvent::RelayedOld(members) => summary.old_relays.push((time, members)),
-                        _ => {}
+                    summary.made.extend(SignedUpdate::from_event(&event));
+                    if let FeedEvent::RelayedOld(members) = event {
+                        summary.old_relays.push((time, members));
                     }
                     Ok(())
                 })?;

@@ -1,5 +1,6 @@
 //! The size of the mesh in the terms that a planner uses: relays and hops.
 
+use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 
 use crate::interval::Window;
@@ -32,13 +33,11 @@ fn compute_diameter(world: &World, network: &Network, window: Window) -> Option<
         .filter(|&index| network.is_running(index, window))
         .collect();
     // One bit set for each node, which includes the node itself.
-    let adjacency: Vec<Vec<u64>> = (node_indexes.par_iter())
+    let adjacency: Vec<FixedBitSet> = (node_indexes.par_iter())
         .map(|&first| {
-            let to_word = |chunk: &[usize]| {
-                let bits = chunk.iter().rev().map(|&second| links.is_up(first, second));
-                bits.fold(0, |word, is_up| word << 1 | u64::from(is_up))
-            };
-            node_indexes.chunks(64).map(to_word).collect()
+            (0..node_indexes.len())
+                .filter(|&index| links.is_up(first, node_indexes[index]))
+                .collect()
         })
         .collect();
     (0..adjacency.len())
@@ -48,21 +47,19 @@ fn compute_diameter(world: &World, network: &Network, window: Window) -> Option<
 }
 
 /// A breadth-first search that returns the distance to the farthest reachable node.
-fn compute_eccentricity(adjacency: &[Vec<u64>], source: usize) -> usize {
-    let mut reached = vec![0; adjacency[source].len()];
-    let mut unvisited: Vec<_> = (0..adjacency.len())
-        .filter(|&index| index != source)
-        .collect();
-    let (mut frontier, mut hop_count) = (vec![source], 0);
+fn compute_eccentricity(adjacency: &[FixedBitSet], source: usize) -> usize {
+    let mut visited = FixedBitSet::from_iter([source]);
+    let (mut frontier, mut hop_count) = (visited.clone(), 0);
     loop {
-        for index in frontier {
-            (reached.iter_mut().zip(&adjacency[index])).for_each(|(word, other)| *word |= other);
+        let mut reached = FixedBitSet::new();
+        for index in frontier.ones() {
+            reached.union_with(&adjacency[index]);
         }
-        let is_reached = |index: &mut usize| reached[*index / 64] >> (*index % 64) & 1 == 1;
-        frontier = unvisited.extract_if(.., is_reached).collect();
-        if frontier.is_empty() {
+        reached.difference_with(&visited);
+        if reached.is_clear() {
             return hop_count;
         }
-        hop_count += 1;
+        visited.union_with(&reached);
+        (frontier, hop_count) = (reached, hop_count + 1);
     }
 }

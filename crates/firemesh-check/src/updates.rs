@@ -15,6 +15,7 @@ use crate::world::{NodeTruth, World};
 
 const MAX_POSITION_ERROR_M: f64 = 1.0;
 const MAX_VELOCITY_ERROR_MPS: f64 = 1.0;
+/// Not imported, so that the accuracy check shares no geometry with the code that it checks.
 const EARTH_RADIUS_M: f64 = 6_371_008.8;
 
 /// The updates under all keys of one unit, sorted by sequence number.

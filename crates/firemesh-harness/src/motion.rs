@@ -3,14 +3,13 @@
 use std::f64::consts::TAU;
 
 use firemesh_channel::Position;
-use firemesh_types::GnssFix;
+use firemesh_types::{EARTH_RADIUS_M, GnssFix};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use crate::scenario::{Group, Layout};
 
-const EARTH_RADIUS_M: f64 = 6_371_008.8;
 /// A unit that may roam less than this stands still.
 const MIN_ROAM_M: f64 = 1.0;
 

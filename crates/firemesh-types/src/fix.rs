@@ -9,7 +9,8 @@ pub const COORDINATE_STEPS_PER_DEGREE: f64 = 1e5;
 /// Resolution of signed velocities: 0.5 m/s per axis.
 pub const VELOCITY_STEPS_PER_MPS: f64 = 2.0;
 
-const EARTH_RADIUS_M: f64 = 6_371_008.8;
+/// The mean radius.
+pub const EARTH_RADIUS_M: f64 = 6_371_008.8;
 
 /// One measurement epoch of a GNSS receiver that knows the time.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use firemesh_node::position::read_lines;
 use firemesh_types::{GnssFix, UnixMs};
 use serde_json::json;
 
+use crate::io::ignore_broken_pipe;
 use crate::perimeter_input::PerimeterInput;
 
 #[derive(Subcommand)]
@@ -67,10 +68,7 @@ fn inspect_nmea(path: &Path) -> anyhow::Result<()> {
         "{} holds no valid fix; expected ASCII sentences with checksums: RMC, or ZDA with GGA or GNS",
         path.display()
     );
-    match write_result {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
+    Ok(ignore_broken_pipe(write_result)?)
 }
 
 fn describe_fix(time_ms: UnixMs, fix: &GnssFix) -> serde_json::Value {

@@ -5,6 +5,7 @@ mod authority;
 mod check;
 mod demo;
 mod inspect;
+mod io;
 mod node;
 mod perimeter_input;
 mod proof;

@@ -1,13 +1,13 @@
 //! The perimeter file that `inspect perimeter` and `authority perimeter` both read.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use firemesh_interop::perimeter::{MAX_FILE_BYTES, PerimeterFile, SimplifiedPerimeter};
 use jiff::Timestamp;
+
+use crate::io::read_file_prefix;
 
 const MAX_NAME_LENGTH: usize = 80;
 
@@ -34,9 +34,7 @@ impl PerimeterInput {
     }
 
     fn read_and_simplify(&self) -> anyhow::Result<(PerimeterFile, SimplifiedPerimeter)> {
-        let mut bytes = Vec::new();
-        (File::open(&self.file)?.take(MAX_FILE_BYTES as u64 + 1)).read_to_end(&mut bytes)?;
-        let mut file = PerimeterFile::parse(&bytes)?;
+        let mut file = PerimeterFile::parse(&read_file_prefix(&self.file, MAX_FILE_BYTES)?)?;
         if let Some(name) = &self.fire {
             file.select_fire(name)?;
         }

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context;
-use firemesh_types::{FrameType, GnssEpoch, HopKey, KeyId, Report, Slot, UnitId, UpdateHash};
+use firemesh_types::{
+    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Report, Slot, UnitId, UpdateHash,
+};
 use serde::{Deserialize, Serialize};
 
 use super::chunk::{ChunkReader, ChunkWriter, decode_items};
@@ -168,6 +170,28 @@ pub struct SignedUpdate {
 /// Tells hop keys apart without storing them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HopKeyDigest(u32);
+
+impl SignedUpdate {
+    /// Returns `None` for any event but `Made`.
+    pub fn from_event(event: &FeedEvent) -> Option<Self> {
+        match *event {
+            FeedEvent::Made {
+                key,
+                sequence,
+                hash,
+                report,
+                previous,
+            } => Some(Self {
+                key,
+                sequence,
+                hash,
+                report,
+                previous,
+            }),
+            _ => None,
+        }
+    }
+}
 
 impl From<&HopKey> for HopKeyDigest {
     fn from(key: &HopKey) -> Self {

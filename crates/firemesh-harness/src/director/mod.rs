@@ -5,7 +5,7 @@
 //! 1. calls [`Director::new`] and carries out the first commands, which start the fleet;
 //! 2. calls [`Director::begin`] when every node is up, which is time 0;
 //! 3. passes on the nodes' outputs, calls [`Director::advance`] by
-//!    [`Director::get_next_event_time`], and drains the commands and the ground truth;
+//!    [`Director::get_next_step_time`], and drains the commands and the ground truth;
 //! 4. calls [`Director::finish`] at [`Director::get_end_time`], and drains the ground truth again.
 
 mod air;
@@ -83,7 +83,7 @@ enum ProcessState {
 
 enum Step {
     GnssEpoch,
-    /// Records airtime and briefs the rogues.
+    /// Records airtime, and sends each rogue its `Situation`.
     Routine,
     StartGroup(usize),
     StartRogues(usize),
@@ -139,14 +139,6 @@ impl Director {
             }
             NodeOutput::Harness(message) => self.handle_rogue_message(radio, &message),
         }
-    }
-
-    /// Returns when a frame ends or a step of the script is due.
-    pub fn get_next_event_time(&self) -> Duration {
-        let step_time = self.get_next_step_time();
-        self.channel
-            .get_next_delivery_time()
-            .map_or(step_time, |time| time.min(step_time))
     }
 
     /// Returns when the next GNSS epoch or scripted step is due, or else the end of the run.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use firemesh_check::record::SignedUpdate;
 use firemesh_proto::{Boot, Input, Output, Protocol};
-use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus, SigningState};
+use firemesh_types::{KeyId, Monotonic, ProtocolStatus, SigningState};
 
 use super::{FromRogue, ProtocolFactory};
 
@@ -53,21 +53,10 @@ impl Thief {
                 | Output::Verify { .. } => {
                     self.outstanding_answer_count += 1;
                 }
-                Output::Feed(FeedEvent::Made {
-                    key,
-                    sequence,
-                    hash,
-                    report,
-                    previous,
-                }) => {
-                    let update = SignedUpdate {
-                        key,
-                        sequence,
-                        hash,
-                        report,
-                        previous,
-                    };
-                    *output = Output::Harness(FromRogue::Signed(update).encode());
+                Output::Feed(ref event) => {
+                    if let Some(update) = SignedUpdate::from_event(event) {
+                        *output = Output::Harness(FromRogue::Signed(update).encode());
+                    }
                 }
                 _ => {}
             }

@@ -1,12 +1,12 @@
 //! The CSV file of units to enrol, as spreadsheets save it.
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use firemesh_types::{MAX_UNIT_COUNT, UnitKind};
+
+use crate::io::read_file_prefix;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct UnitRow {
@@ -18,12 +18,10 @@ pub struct UnitRow {
 /// An error names the file, the line and the cause.
 pub fn read_unit_list(path: &Path) -> anyhow::Result<Vec<UnitRow>> {
     let name = path.display().to_string();
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
-        .with_context(|| format!("cannot read {name}"))?;
+    let bytes =
+        read_file_prefix(path, MAX_FILE_BYTES).with_context(|| format!("cannot read {name}"))?;
     ensure!(
-        bytes.len() as u64 <= MAX_FILE_BYTES,
+        bytes.len() <= MAX_FILE_BYTES,
         "{name} is larger than {MAX_FILE_BYTES} bytes"
     );
     let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
@@ -31,7 +29,7 @@ pub fn read_unit_list(path: &Path) -> anyhow::Result<Vec<UnitRow>> {
     parse_unit_list(&name, &text)
 }
 
-const MAX_FILE_BYTES: u64 = 4 << 20;
+const MAX_FILE_BYTES: usize = 4 << 20;
 
 /// A row that has at least one field with text.
 struct Row {

@@ -1,7 +1,6 @@
 //! `firemesh proof verify`: the offline check of an exported proof.
 
-use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -12,6 +11,8 @@ use firemesh_log::{
 };
 use hex::FromHex;
 use jiff::Timestamp;
+
+use crate::io::read_file_prefix;
 
 #[derive(Args)]
 pub struct VerifyArguments {
@@ -24,12 +25,9 @@ pub struct VerifyArguments {
 
 /// Exits 0 for a valid proof, 1 for an invalid one, and 2 for a file that is not a proof.
 pub fn verify_proof(arguments: &VerifyArguments) -> anyhow::Result<ExitCode> {
-    let mut bytes = Vec::new();
-    let byte_limit = MAX_EXPORTED_PROOF_BYTES as u64 + 1;
     let describe_error = || format!("cannot read {}", arguments.file.display());
-    File::open(&arguments.file)
-        .and_then(|file| file.take(byte_limit).read_to_end(&mut bytes))
-        .with_context(describe_error)?;
+    let bytes =
+        read_file_prefix(&arguments.file, MAX_EXPORTED_PROOF_BYTES).with_context(describe_error)?;
     let mut stdout = io::stdout();
     let proof = match Proof::verify_exported(&bytes, &arguments.authority) {
         Ok(proof) => proof,

@@ -4,7 +4,7 @@ mod client;
 mod display;
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -15,6 +15,7 @@ use firemesh_types::UnitId;
 use serde::de::DeserializeOwned;
 
 pub use self::client::NodeClient;
+use crate::io::{ignore_broken_pipe, read_file_prefix};
 
 #[derive(Args)]
 pub struct ShowArguments {
@@ -79,12 +80,7 @@ pub fn export_proof(arguments: &ProofExportArguments) -> anyhow::Result<ExitCode
 
 pub fn submit_records(arguments: &SubmitArguments) -> anyhow::Result<ExitCode> {
     let name = arguments.file.display();
-    let mut records = Vec::new();
-    File::open(&arguments.file)
-        .and_then(|file| {
-            file.take(MAX_RECORD_FILE_BYTES as u64 + 1)
-                .read_to_end(&mut records)
-        })
+    let records = read_file_prefix(&arguments.file, MAX_RECORD_FILE_BYTES)
         .with_context(|| format!("cannot read {name}"))?;
     ensure!(
         records.len() <= MAX_RECORD_FILE_BYTES,
@@ -138,10 +134,7 @@ fn find_unit(picture: &Picture, name: &str) -> anyhow::Result<UnitId> {
     }
 }
 
-/// A reader that stops early, as `head` does, is not an error.
 fn print_text(text: &str) -> anyhow::Result<ExitCode> {
-    match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(ExitCode::SUCCESS),
-    }
+    ignore_broken_pipe(writeln!(io::stdout(), "{text}"))?;
+    Ok(ExitCode::SUCCESS)
 }
