@@ -19,13 +19,13 @@ fn repeated_signer_is_refused_in_one_claim_and_across_claims() {
         &[(&signer.public, &lower), (&signer.public, &higher)],
     )];
     assert!(satisfies_naive_equation(&claims));
-    assert_eq!(verify(&claims), [false]);
+    assert_eq!(compute_verdicts(&claims), [false]);
 
     let signature = encode_signature(overheard);
     let claims =
         [&lower, &higher].map(|message| create_claim(&signature, &[(&signer.public, message)]));
     assert!(satisfies_naive_equation(&claims));
-    assert_eq!(verify(&claims), [false, false]);
+    assert_eq!(compute_verdicts(&claims), [false, false]);
 }
 
 #[test]
@@ -44,7 +44,7 @@ fn keys_that_share_y_are_refused() {
         ],
     )];
     assert!(satisfies_naive_equation(&claims));
-    assert_eq!(verify(&claims), [false]);
+    assert_eq!(compute_verdicts(&claims), [false]);
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn keys_that_share_x_or_exchange_components_are_refused() {
             &[(&first.public, &message), (&second.public, &message)],
         )];
         assert!(satisfies_naive_equation(&claims));
-        assert_eq!(verify(&claims), [false]);
+        assert_eq!(compute_verdicts(&claims), [false]);
     }
 }
 
@@ -81,7 +81,7 @@ fn cancelling_errors_are_refused_at_every_pair_of_indexes() {
             .map(|index| create_claim(&signatures[index], &[(&keys[index].public, &message)]));
         assert!(satisfies_naive_equation(&claims));
         assert_eq!(
-            verify(&claims),
+            compute_verdicts(&claims),
             [0, 1, 2, 3].map(|index| index != first && index != second)
         );
     }
@@ -103,7 +103,7 @@ fn key_that_cancels_another_has_no_possession_proof() {
     )];
     assert!(satisfies_naive_equation(&claims));
     // Verification cannot detect such a key, so certification must.
-    assert_eq!(verify(&claims), [true]);
+    assert_eq!(compute_verdicts(&claims), [true]);
 
     // The owner of the crafted key can give the correct response for y, but not for x.
     let nonces = [Scalar::from(11), Scalar::from(12)];
@@ -187,12 +187,12 @@ fn identity_signature_and_empty_claim_are_refused() {
         create_claim(&identity, &[]),
     ];
     assert!(satisfies_naive_equation(&claims[..1]) && satisfies_naive_equation(&claims[1..]));
-    assert_eq!(verify(&claims), [false, false]);
+    assert_eq!(compute_verdicts(&claims), [false, false]);
 
     let point = G1Projective::generator();
     let signature = encode_signature(point);
     assert_eq!(
-        verify(&[
+        compute_verdicts(&[
             create_claim(&signature, &[(&key.public, &message)]),
             create_claim(&signature, &[])
         ]),
@@ -306,7 +306,7 @@ fn colluders_can_fit_one_signature_to_two_sets_of_their_own_messages() {
             &[(&first.public, message), (&second.public, message)],
         )
     });
-    assert_eq!(verify(&claims), [true, true]);
+    assert_eq!(compute_verdicts(&claims), [true, true]);
 }
 
 /// A limit of the scheme: the caller must sign once per slot.
@@ -318,7 +318,7 @@ fn two_signatures_in_one_slot_allow_forgery_in_that_slot_only() {
         encode_signature(key.sign(SLOT, &second).double() - key.sign(SLOT, &first));
     let claim = create_claim(&forged, &[(&key.public, &forged_message)]);
     assert_eq!(
-        verify(&[
+        compute_verdicts(&[
             claim.clone(),
             Claim {
                 slot: SLOT + 1,

@@ -51,7 +51,7 @@ fn reference_reproduces_and_verifies_the_vectors() {
             .map(|(key, message)| (&key.public, message)),
     )];
     assert!(satisfies_naive_equation(&claims));
-    assert_eq!(verify(&claims), [true]);
+    assert_eq!(compute_verdicts(&claims), [true]);
 }
 
 fn format_vectors(outputs: [([u8; 384], [u8; 96], Signature); 3], aggregate: Signature) -> String {

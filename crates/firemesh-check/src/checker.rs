@@ -69,8 +69,8 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
         latency_all_pairs_ms: all_pairs.compute_percentiles(),
         latency_near_ms: latencies.near.compute_percentiles(),
         latency_near_drones_ms: latencies.near_drones.compute_percentiles(),
-        connected_pair_fraction: divide(pair_count, obligations.running_pair_count),
-        exact_delivery_fraction: divide(latencies.exact_count, pair_count),
+        connected_pair_fraction: compute_fraction(pair_count, obligations.running_pair_count),
+        exact_delivery_fraction: compute_fraction(latencies.exact_count, pair_count),
         detection_ms_max,
         heal: Heal {
             convergence_ms_max: latencies.convergence_ms_max,
@@ -124,7 +124,7 @@ fn build_late_pairs(world: &World, latencies: &Latencies) -> LatePairs {
     let count = latencies.late_counts_by_origin.iter().sum();
     LatePairs {
         count,
-        fraction: divide(count, latencies.connected.count_samples()),
+        fraction: compute_fraction(count, latencies.connected.count_samples()),
         top_origins: list_top_nodes(&latencies.late_counts_by_origin),
         top_observers: list_top_nodes(&latencies.late_counts_by_observer),
     }
@@ -148,6 +148,6 @@ fn build_timeline(latencies: &Latencies) -> Vec<TimelineSecond> {
 }
 
 /// A share of nothing is 0, so that a run that checked nothing never looks perfect.
-fn divide(part: u64, total: u64) -> f64 {
+fn compute_fraction(part: u64, total: u64) -> f64 {
     part as f64 / total.max(1) as f64
 }

@@ -78,7 +78,7 @@ pub fn create_claim<'a>(
     }
 }
 
-pub fn verify(claims: &[Claim]) -> Vec<bool> {
+pub fn compute_verdicts(claims: &[Claim]) -> Vec<bool> {
     verify_claims(&INCIDENT_ID, claims, &[0x5a; 32])
 }
 

@@ -102,10 +102,10 @@ impl FeedWriter {
             FeedEvent::Shown(_) | FeedEvent::TimeSet(_) => self.push_control(Control::Event(event)),
             FeedEvent::KeyReplaced(_) | FeedEvent::KeyRevoked(_) | FeedEvent::KeyMarked(_) => {
                 self.push_control(Control::Event(event));
-                encode(&(time, event), &mut self.summary);
+                append_value(&(time, event), &mut self.summary);
             }
             FeedEvent::Made { .. } | FeedEvent::HopKeyAdopted { .. } | FeedEvent::RelayedOld(_) => {
-                encode(&(time, event), &mut self.summary);
+                append_value(&(time, event), &mut self.summary);
             }
             // No promise concerns the other events.
             _ => {}
@@ -152,10 +152,10 @@ impl FeedWriter {
         let unit_field = key.unit.0.wrapping_sub(self.cursor.unit).min(ESCAPE.into()) as u8;
         self.changes.push(tag | sequence_field << 3 | unit_field);
         if sequence_field == ESCAPE {
-            encode(&(sequence_step as i64), &mut self.changes);
+            append_value(&(sequence_step as i64), &mut self.changes);
         }
         if unit_field == ESCAPE {
-            encode(&key.unit.0, &mut self.changes);
+            append_value(&key.unit.0, &mut self.changes);
         }
         self.cursor.sequence = sequence;
         self.cursor.unit = key.unit.0;
@@ -163,7 +163,7 @@ impl FeedWriter {
 
     fn push_control(&mut self, control: Control<&FeedEvent>) {
         self.changes.push(CONTROL_TAG);
-        encode(&control, &mut self.changes);
+        append_value(&control, &mut self.changes);
     }
 }
 
@@ -179,6 +179,6 @@ pub(super) fn get_feed_path(output_directory: &Path, unit: UnitId, boot_index: u
     get_record_directory(output_directory).join(format!("feed-{unit}-{boot_index}.bin"))
 }
 
-fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
+fn append_value(value: &impl Serialize, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("writing to a Vec cannot fail");
 }

@@ -27,7 +27,7 @@ fn play_rogue(mut run: Run) -> Run {
     })
 }
 
-fn deliver(run: &mut Run, update: SignedUpdate, recipient: usize, time_s: f64) {
+fn deliver_update(run: &mut Run, update: SignedUpdate, recipient: usize, time_s: f64) {
     let SignedUpdate {
         key,
         sequence,
@@ -48,7 +48,7 @@ fn deliver(run: &mut Run, update: SignedUpdate, recipient: usize, time_s: f64) {
 
 /// Node 0 shows one update at 12.7 s, and node 1 is handed its rival at 14.2 s.
 fn create_conflict(run: Run) -> Run {
-    play_rogue(run).with(|run| deliver(run, create_rival(), 1, 14.2))
+    play_rogue(run).with(|run| deliver_update(run, create_rival(), 1, 14.2))
 }
 
 fn mark_all(run: &Run, time_s: f64) -> Run {
@@ -78,7 +78,7 @@ fn a_link_that_contradicts_an_update_is_a_conflict() {
     let run = play_rogue(Run::new(4, 40.0));
     let deliver_link = |previous| {
         run.with(|run| {
-            deliver(
+            deliver_update(
                 run,
                 SignedUpdate {
                     previous,
@@ -102,7 +102,7 @@ fn an_undelivered_rival_creates_no_obligation() {
     let run = play_rogue(Run::new(4, 30.0));
     run.with(|run| run.truth.push((14.0, TruthEvent::Signed(create_rival()))))
         .assert_passes();
-    run.with(|run| deliver(run, create_rival(), 3, 14.0))
+    run.with(|run| deliver_update(run, create_rival(), 3, 14.0))
         .assert_passes();
 }
 
@@ -112,9 +112,9 @@ fn a_conflict_counts_up_to_thirty_minutes_apart() {
     run.header.warmup_s = 1900.0;
     let mut run = play_rogue(run);
     run.header.duration_s = 1900.0;
-    run.with(|run| deliver(run, create_rival(), 1, 1812.0))
+    run.with(|run| deliver_update(run, create_rival(), 1, 1812.0))
         .assert_violations(&UNMARKED);
-    run.with(|run| deliver(run, create_rival(), 1, 1813.5))
+    run.with(|run| deliver_update(run, create_rival(), 1, 1813.5))
         .assert_passes();
 }
 

@@ -98,7 +98,7 @@ impl Director {
 
     pub(super) fn record_airtime(&mut self) {
         for (frame_type, usage) in std::mem::take(&mut self.airtime.unrecorded) {
-            self.record(TruthEvent::Airtime {
+            self.record_truth(TruthEvent::Airtime {
                 frame_type,
                 frame_count: usage.frame_count,
                 bit_count: usage.bit_count,
@@ -109,7 +109,7 @@ impl Director {
 
     pub(super) fn record_relay_count(&mut self) {
         let radio_count = std::mem::take(&mut self.airtime.relaying_radios).len() as u32;
-        self.record(TruthEvent::Relaying { radio_count });
+        self.record_truth(TruthEvent::Relaying { radio_count });
     }
 
     fn account_airtime(&mut self, delivery: &Delivery<Payload>) {

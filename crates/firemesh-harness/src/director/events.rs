@@ -48,7 +48,7 @@ impl Director {
         let event = self.scenario.events[event_index].clone();
         if self.partitions.remove(&event_index).is_some() {
             self.channel.remove_partition(event_index);
-            self.record(TruthEvent::PartitionEnded {
+            self.record_truth(TruthEvent::PartitionEnded {
                 partition_id: event_index as u32,
             });
         }
@@ -61,7 +61,7 @@ impl Director {
                 Action::GnssLoss => {
                     self.radios[node].gnss_loss_count -= 1;
                     if self.radios[node].gnss_loss_count == 0 {
-                        self.record(TruthEvent::GnssRestored { unit });
+                        self.record_truth(TruthEvent::GnssRestored { unit });
                     }
                 }
                 Action::Partition | Action::RotateKey | Action::Revoke => {}
@@ -161,18 +161,18 @@ impl Director {
                     self.channel.switch_off(node);
                     let disk = event.disk.unwrap_or_default();
                     self.send_command(node, NodeCommand::Kill { disk, event_index });
-                    self.record(TruthEvent::Killed { unit });
+                    self.record_truth(TruthEvent::Killed { unit });
                 }
                 Action::Pause => {
                     self.radios[node].process = ProcessState::Paused;
                     self.send_command(node, NodeCommand::Pause);
-                    self.record(TruthEvent::Paused { unit });
+                    self.record_truth(TruthEvent::Paused { unit });
                 }
                 Action::ClockStep => self.step_clock(node, event.offset_ms.unwrap_or(0)),
                 Action::GnssLoss => {
                     self.radios[node].gnss_loss_count += 1;
                     if self.radios[node].gnss_loss_count == 1 {
-                        self.record(TruthEvent::GnssLost { unit });
+                        self.record_truth(TruthEvent::GnssLost { unit });
                     }
                 }
                 Action::RotateKey => self.rotate_key(node)?,
@@ -226,7 +226,7 @@ impl Director {
             DiskMode::Old => record::DiskMode::Old,
             DiskMode::Empty => record::DiskMode::Empty,
         };
-        self.record(TruthEvent::Started {
+        self.record_truth(TruthEvent::Started {
             unit: to_unit(node),
             boot_index,
             disk,
@@ -259,7 +259,7 @@ impl Director {
             .map(|side| self.collect_radios((0..sides.len()).filter(|&radio| sides[radio] == side)))
             .collect();
         self.channel.add_partition(event_index, members);
-        self.record(TruthEvent::PartitionStarted {
+        self.record_truth(TruthEvent::PartitionStarted {
             partition_id: event_index as u32,
             sides: sides[..self.get_node_count()]
                 .iter()
@@ -276,7 +276,7 @@ impl Director {
         if self.is_switched_on(node) {
             self.send_command(node, NodeCommand::SetWallClockOffset { offset_ms });
         }
-        self.record(TruthEvent::ClockStepped {
+        self.record_truth(TruthEvent::ClockStepped {
             unit: to_unit(node),
             offset_ms: step_ms,
         });
@@ -296,7 +296,7 @@ impl Director {
             node,
             NodeCommand::Identity(self.fleet.members[node].identity.clone()),
         );
-        self.record(TruthEvent::KeyRotated { new_key });
+        self.record_truth(TruthEvent::KeyRotated { new_key });
         self.radios[thief].victim = Some(node);
         self.start_process(thief, old_identity);
         self.send_to_rogue(thief, &ToRogue::StartThief);
@@ -322,7 +322,7 @@ impl Director {
         for record in revocation.records {
             self.send_command(via, NodeCommand::Record(record));
         }
-        self.record(TruthEvent::Revoked {
+        self.record_truth(TruthEvent::Revoked {
             keys: revocation.keys,
             via: to_unit(via),
             hop_key_epoch: revocation.hop_key_epoch,
@@ -343,7 +343,7 @@ impl Director {
 
     fn report_unused_event(&mut self, event_index: usize, cause: &str) {
         let event = &self.scenario.events[event_index];
-        self.record(TruthEvent::HarnessFailure(format!(
+        self.record_truth(TruthEvent::HarnessFailure(format!(
             "event {} ({} at {} s) never took effect: {cause}",
             event_index + 1,
             event.action,

@@ -240,7 +240,7 @@ impl Director {
             .map(|position| position.map_or([f64::INFINITY; 2], |axes| axes.map(f64::from)))
             .collect();
         self.channel.set_positions(&positions);
-        self.record(TruthEvent::Positions(recorded));
+        self.record_truth(TruthEvent::Positions(recorded));
     }
 
     fn get_unix_ms(&self) -> UnixMs {
@@ -270,14 +270,14 @@ impl Director {
         self.commands.push(Command::Node { radio, command });
     }
 
-    fn record(&mut self, event: TruthEvent) {
+    fn record_truth(&mut self, event: TruthEvent) {
         self.truth.push((self.now, event));
     }
 
     /// Records nothing for a thief's radio.
     fn record_for_node(&mut self, radio: usize, create_event: impl FnOnce(UnitId) -> TruthEvent) {
         if radio < self.get_node_count() {
-            self.record(create_event(to_unit(radio)));
+            self.record_truth(create_event(to_unit(radio)));
         }
     }
 }

@@ -78,7 +78,7 @@ impl Director {
         } else if state.process == ProcessState::Paused {
             (state.process, state.running_since) = (ProcessState::Running, self.now);
             self.send_command(node, NodeCommand::Resume);
-            self.record(TruthEvent::Resumed {
+            self.record_truth(TruthEvent::Resumed {
                 unit: to_unit(node),
             });
         }

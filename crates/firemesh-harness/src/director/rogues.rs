@@ -56,7 +56,7 @@ impl Director {
             self.report_unused_rogue(entry_index, &cause);
         }
         for node in nodes {
-            self.record(TruthEvent::RogueStarted {
+            self.record_truth(TruthEvent::RogueStarted {
                 unit: to_unit(node),
                 behavior: entry.behavior.to_string(),
             });
@@ -66,7 +66,7 @@ impl Director {
 
     pub(super) fn end_rogues(&mut self, entry_index: usize) {
         for node in self.set_phase(entry_index, Phase::Ended) {
-            self.record(TruthEvent::RogueEnded {
+            self.record_truth(TruthEvent::RogueEnded {
                 unit: to_unit(node),
             });
             self.send_to_rogue(node, &ToRogue::Stop);
@@ -129,14 +129,14 @@ impl Director {
                     frames: frames.into(),
                 });
             }
-            Ok(FromRogue::Signed(update)) => self.record(TruthEvent::Signed(update)),
+            Ok(FromRogue::Signed(update)) => self.record_truth(TruthEvent::Signed(update)),
             Ok(FromRogue::Failure(cause)) => {
-                self.record(TruthEvent::HarnessFailure(format!(
+                self.record_truth(TruthEvent::HarnessFailure(format!(
                     "rogue on radio {radio}: {cause}"
                 )));
             }
             Err(error) => {
-                self.record(TruthEvent::HarnessFailure(format!(
+                self.record_truth(TruthEvent::HarnessFailure(format!(
                     "bad message from radio {radio}: {error}"
                 )));
             }
@@ -181,7 +181,7 @@ impl Director {
                     hash,
                     ..
                 } = *label;
-                self.record(TruthEvent::Delivered {
+                self.record_truth(TruthEvent::Delivered {
                     key,
                     sequence,
                     hash,
@@ -267,7 +267,7 @@ impl Director {
 
     pub(super) fn report_unused_rogue(&mut self, entry_index: usize, cause: &str) {
         let entry = &self.scenario.rogues[entry_index];
-        self.record(TruthEvent::HarnessFailure(format!(
+        self.record_truth(TruthEvent::HarnessFailure(format!(
             "rogue {} ({} at {} s) never took effect: {cause}",
             entry_index + 1,
             entry.behavior,

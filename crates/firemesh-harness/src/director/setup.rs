@@ -67,7 +67,7 @@ impl Director {
         for jammer_index in 0..director.scenario.jammers.len() {
             if director.scenario.jammers[jammer_index].pattern == Pattern::Keyed {
                 let key = (&director.fleet.initial_hop_key).into();
-                director.record(TruthEvent::JammerKeyed {
+                director.record_truth(TruthEvent::JammerKeyed {
                     jammer_index: jammer_index as u32,
                     key,
                 });

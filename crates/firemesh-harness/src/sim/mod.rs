@@ -24,7 +24,7 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::disk::SpillFile;
-use self::node::{Mail, Node};
+use self::node::{Node, TickInput};
 use crate::director::{Command, Director};
 use crate::rogue::ProtocolFactory;
 use crate::scenario::Scenario;
@@ -77,7 +77,7 @@ struct Simulation {
 }
 
 /// The director's commands for one tick.
-struct Mailbag {
+struct TickCommands {
     /// In the director's order.
     commands: Vec<Command>,
     addressees: RadioSet,
@@ -167,14 +167,14 @@ impl Simulation {
     }
 
     fn run_tick(&mut self, tick: Range<Duration>) -> anyhow::Result<()> {
-        let mailbag = Mailbag::collect(&mut self.director);
+        let tick_commands = TickCommands::collect(&mut self.director);
         let mut active: Vec<_> = (self.nodes.iter_mut().zip(&mut self.wake_times).enumerate())
             .filter(|(radio, (_, wake_time))| {
-                **wake_time < tick.end || mailbag.addressees.contains(*radio)
+                **wake_time < tick.end || tick_commands.addressees.contains(*radio)
             })
             .collect();
         let run_node = |(radio, (node, wake_time)): &mut (usize, (&mut Node, &mut Duration))| {
-            node.run_tick(&tick, mailbag.list_mail(*radio), &self.environment)?;
+            node.run_tick(&tick, tick_commands.iter_inputs(*radio), &self.environment)?;
             **wake_time = node.get_wake_time();
             anyhow::Ok(())
         };
@@ -199,7 +199,7 @@ impl Simulation {
     }
 }
 
-impl Mailbag {
+impl TickCommands {
     fn collect(director: &mut Director) -> Self {
         let mut addressees = RadioSet::with_capacity(director.get_radio_count());
         let commands: Vec<Command> = director.drain_commands().collect();
@@ -215,15 +215,15 @@ impl Mailbag {
         }
     }
 
-    fn list_mail(&self, addressee: usize) -> impl Iterator<Item = Mail<'_>> {
+    fn iter_inputs(&self, addressee: usize) -> impl Iterator<Item = TickInput<'_>> {
         self.commands
             .iter()
             .filter_map(move |command| match command {
                 Command::Deliver { receivers, frames } => receivers
                     .contains(addressee)
-                    .then_some(Mail::Frames(frames)),
+                    .then_some(TickInput::Frames(frames)),
                 Command::Node { radio, command } => {
-                    (*radio == addressee).then_some(Mail::Command(command))
+                    (*radio == addressee).then_some(TickInput::Command(command))
                 }
             })
     }

@@ -36,7 +36,7 @@ pub struct Node {
 }
 
 /// Something for a node to handle at the start of a tick.
-pub enum Mail<'a> {
+pub enum TickInput<'a> {
     Frames(&'a FrameBatch),
     Command(&'a NodeCommand),
 }
@@ -64,11 +64,11 @@ impl Node {
         }
     }
 
-    /// Handles `mail` at the start of `tick`, then runs the process until its end.
+    /// Handles `inputs` at the start of `tick`, then runs the process until its end.
     pub fn run_tick<'a>(
         &mut self,
         tick: &Range<Duration>,
-        mail: impl Iterator<Item = Mail<'a>>,
+        inputs: impl Iterator<Item = TickInput<'a>>,
         environment: &Environment,
     ) -> anyhow::Result<()> {
         let _span = tracing::error_span!(
@@ -77,10 +77,12 @@ impl Node {
             ms = tick.start.as_millis() as u64
         )
         .entered();
-        for item in mail {
-            match item {
-                Mail::Frames(frames) => self.receive_frames(tick.start, frames),
-                Mail::Command(command) => self.apply_command(tick.start, command, environment)?,
+        for input in inputs {
+            match input {
+                TickInput::Frames(frames) => self.receive_frames(tick.start, frames),
+                TickInput::Command(command) => {
+                    self.apply_command(tick.start, command, environment)?
+                }
             }
         }
         self.run_process(tick, environment)
