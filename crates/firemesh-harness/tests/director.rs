@@ -175,6 +175,23 @@ fn busiest_selects_by_airtime_in_the_last_five_seconds() {
 }
 
 #[test]
+fn the_node_that_took_a_revocation_never_turns_rogue() {
+    let mut director = start_director(
+        r#"
+        rogue = [{ group = "west", behavior = "blackhole", select = "busiest", start_s = 10 }]
+        event = [{ at_s = 5, action = "revoke", group = "east", count = 1 }]"#,
+    );
+    let commands = advance_to(&mut director, 5.0);
+    let is_record = |command: &NodeCommand| matches!(command, NodeCommand::Record(_));
+    assert_eq!(list_addressees(&commands, is_record), [0]);
+    send_frame(&mut director, 8.0, 0, 1200);
+    send_frame(&mut director, 9.0, 2, 100);
+    advance_to(&mut director, 10.0);
+    let rogues = Vec::from_iter((0..8).filter(|&node| director.is_rogue(node)));
+    assert_eq!(rogues, [2]);
+}
+
+#[test]
 fn events_skip_rogues_and_revoke_takes_them_first() {
     let mut director = start_director(
         r#"
