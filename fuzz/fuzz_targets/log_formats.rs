@@ -71,7 +71,11 @@ fn read_counter(bytes: &[u8]) {
 }
 
 fn read_exported_proof(bytes: &[u8]) {
-    if let Ok(proof) = Proof::verify_exported(bytes, &FLEET.roster.incident.authority_public_key) {
+    if let Ok(proof) = Proof::verify_exported(
+        bytes,
+        &FLEET.roster.incident.authority_public_key,
+        &Scheme::ALL,
+    ) {
         assert_eq!(proof.key(), get_rogue_key());
     }
 }
@@ -79,8 +83,12 @@ fn read_exported_proof(bytes: &[u8]) {
 fn read_proof(bytes: &[u8]) {
     Proof::peek_key(bytes);
     let resolve = |key: KeyId| FLEET.roster.certificates.get(key.unit.to_index()).cloned();
-    if let Ok(proof) = Proof::decode(bytes, resolve).and_then(|proof| proof.verify(&[1; 32])) {
-        assert_eq!(proof.key(), get_rogue_key());
+    for scheme in Scheme::ALL {
+        if let Ok(proof) =
+            Proof::decode(bytes, scheme, resolve).and_then(|proof| proof.verify(&[1; 32]))
+        {
+            assert_eq!(proof.key(), get_rogue_key());
+        }
     }
 }
 

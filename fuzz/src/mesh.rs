@@ -202,7 +202,8 @@ impl Mesh {
             for index in 0..self.nodes.len() {
                 let node = &mut self.nodes[index];
                 if time_ms % UnixMs::from(SLOT_MS) == 0 {
-                    node.handle_input(now, Input::Gnss(build_epoch(time_ms)));
+                    let (epoch, queue_delay) = (build_epoch(time_ms), std::time::Duration::ZERO);
+                    node.handle_input(now, Input::Gnss { epoch, queue_delay });
                 }
                 node.poll(now);
                 for frame in std::mem::take(&mut node.sent_frames) {

@@ -179,7 +179,7 @@ impl Protocol for Node {
                 .receive_frame(now, frame)
                 .expect("every node is honest"),
             Input::FramesSent(frame_count) => self.link.note_frames_sent(frame_count),
-            Input::Gnss(epoch) => {
+            Input::Gnss { epoch, .. } => {
                 if let Some(fix) = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix)) {
                     self.make_update(fix, outputs)
                         .expect("a fix can be encoded");

@@ -47,7 +47,7 @@ struct Probe {
 impl Protocol for Probe {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
         match input {
-            Input::Gnss(epoch) => {
+            Input::Gnss { epoch, .. } => {
                 let bytes = epoch.time_ms.to_le_bytes().to_vec();
                 outputs.push(Output::LoadHopKey(self.boot.identity.hop_key));
                 outputs.push(Output::Transmit {

@@ -18,7 +18,7 @@ use crate::incident::Signed;
 use crate::verify::{SealClaim, verify_seals};
 use crate::{
     BundleError, Certificate, DecodeError, HashedUpdate, Incident, Link, MAX_BUNDLE_MEMBERS, Run,
-    Seal, Update, VerifiedBundle, is_conflict,
+    Scheme, Seal, Update, VerifiedBundle, is_conflict,
 };
 
 /// Upper bound of [`Proof::encode`]'s length.
@@ -38,6 +38,8 @@ pub enum ProofError {
     NoConflict,
     #[error("a signature over the updates is invalid")]
     InvalidSeal,
+    #[error("the updates are not sealed under an accepted signature scheme")]
+    WrongScheme,
 }
 
 /// A proof whose signatures have been verified.
@@ -87,16 +89,17 @@ impl Proof {
         serialize(&(WIRE_VERSION, self.to_data()))
     }
 
-    /// Checks everything except the signatures.
+    /// Checks everything except the signatures, which must be of `scheme`.
     pub fn decode(
         bytes: &[u8],
+        scheme: Scheme,
         resolve: impl Fn(KeyId) -> Option<Arc<Certificate>>,
     ) -> Result<UnverifiedProof, ProofError> {
         if bytes.len() > MAX_PROOF_BYTES {
             return Err(DecodeError::Corrupt(FORMAT.name).into());
         }
         let body = strip_version(FORMAT.name, WIRE_VERSION, bytes)?;
-        UnverifiedProof::from_data(deserialize(FORMAT.name, body)?, &resolve)
+        UnverifiedProof::from_data(deserialize(FORMAT.name, body)?, &[scheme], &resolve)
     }
 
     /// Returns the key that an encoded proof claims to accuse, without any check.
@@ -119,9 +122,11 @@ impl Proof {
         })
     }
 
+    /// Each seal must be of one of `schemes`.
     pub fn verify_exported(
         bytes: &[u8],
         authority_public_key: &[u8; 32],
+        schemes: &[Scheme],
     ) -> Result<Self, ProofError> {
         let data: ExportData = FORMAT.decode(bytes)?;
         if data.slot_ms == 0 || bytes.len() > MAX_EXPORTED_PROOF_BYTES {
@@ -132,7 +137,8 @@ impl Proof {
         for signed in data.certificates {
             certificates.insert(signed.body.key, Certificate::verify(signed, &incident)?);
         }
-        let proof = UnverifiedProof::from_data(data.proof, &|key| certificates.get(&key).cloned())?;
+        let resolve = |key| certificates.get(&key).cloned();
+        let proof = UnverifiedProof::from_data(data.proof, schemes, &resolve)?;
         // With one seal in each check, no weight has to be secret.
         proof.verify_in_batches(1, &[0; 32])
     }
@@ -166,11 +172,23 @@ impl UnverifiedProof {
         })
     }
 
-    fn from_data(data: ProofData, resolve: &Resolver<'_>) -> Result<Self, ProofError> {
+    fn from_data(
+        data: ProofData,
+        schemes: &[Scheme],
+        resolve: &Resolver<'_>,
+    ) -> Result<Self, ProofError> {
         let [a, b] = data
             .excerpts
             .map(|excerpt| Excerpt::from_data(data.key, excerpt, resolve));
         let excerpts = [a?, b?];
+        let is_allowed = |excerpt: &Excerpt| {
+            schemes
+                .iter()
+                .any(|scheme| scheme.allows_seal(&excerpt.seal))
+        };
+        if !excerpts.iter().all(is_allowed) {
+            return Err(ProofError::WrongScheme);
+        }
         let [a_update, b_update] = get_oldest_updates(&excerpts);
         if !is_conflict(a_update, b_update) {
             return Err(ProofError::NoConflict);

@@ -19,6 +19,17 @@ pub enum Scheme {
 }
 
 impl Scheme {
+    pub const ALL: [Self; 3] = [Self::Aggregate, Self::Ed25519, Self::HalfAggregate];
+
+    /// Returns whether a log of this scheme can contain `seal`.
+    pub fn allows_seal(self, seal: &Seal) -> bool {
+        match seal {
+            Seal::Aggregate(_) => self == Self::Aggregate,
+            Seal::Ed25519(_) => self != Self::Aggregate,
+            Seal::HalfAggregate(_) => self == Self::HalfAggregate,
+        }
+    }
+
     /// Returns the length in bytes of a seal over `member_count` members.
     pub fn get_seal_length(self, member_count: usize) -> usize {
         match self {

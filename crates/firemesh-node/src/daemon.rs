@@ -26,7 +26,7 @@ use crate::{output, position};
 /// A node that has booted. It needs no shutdown, because it is safe to kill at any instant.
 pub struct Daemon {
     event_loop: EventLoop,
-    api_address: SocketAddr,
+    api_server: api::Server,
 }
 
 impl Daemon {
@@ -61,8 +61,8 @@ impl Daemon {
             },
             move |command| command_sender.send_command(command),
         );
-        let api_address = start_services(config, &handle)?;
-        radio.report_ready(api_address);
+        let api_server = start_services(config, &handle)?;
+        radio.report_ready(api_server.get_address());
 
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
@@ -97,20 +97,27 @@ impl Daemon {
             heard_airtime: AirtimeMeter::new(profile, now),
             outputs: Vec::new(),
             feed: Vec::new(),
+            next_status: now,
         };
         Ok(Self {
             event_loop,
-            api_address,
+            api_server,
         })
     }
 
     pub fn get_api_address(&self) -> SocketAddr {
-        self.api_address
+        self.api_server.get_address()
     }
 
     /// Runs the protocol on the calling thread. Returns only if the radio fails.
-    pub fn run(self) -> anyhow::Result<Infallible> {
-        self.event_loop.run()
+    pub fn run(mut self) -> anyhow::Result<Infallible> {
+        // The first poll publishes the roster and the stored marks, which no response may lack.
+        let mut deadline = self.event_loop.poll_protocol()?;
+        self.api_server.start()?;
+        loop {
+            self.event_loop.receive_inputs(deadline)?;
+            deadline = self.event_loop.poll_protocol()?;
+        }
     }
 }
 
@@ -121,9 +128,9 @@ fn open_radio(config: &RadioConfig) -> anyhow::Result<Box<dyn Radio>> {
     })
 }
 
-/// Starts the threads that reach the protocol through `handle`. Returns the API's address.
-fn start_services(config: &NodeConfig, handle: &NodeHandle) -> anyhow::Result<SocketAddr> {
+/// Starts the threads that reach the protocol through `handle`, and binds the API.
+fn start_services(config: &NodeConfig, handle: &NodeHandle) -> anyhow::Result<api::Server> {
     let source = position::start(config.position.as_ref(), handle)?;
     output::start(&config.output, handle, source)?;
-    api::start(&config.api, handle.clone())
+    api::bind(&config.api, handle.clone())
 }

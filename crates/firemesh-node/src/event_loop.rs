@@ -37,39 +37,38 @@ pub(crate) struct EventLoop {
     pub heard_airtime: AirtimeMeter,
     pub outputs: Vec<Output>,
     pub feed: Vec<FeedEvent>,
+    pub next_status: Monotonic,
 }
 
 /// How often the status is published and deferred appends are written.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 impl EventLoop {
-    /// Returns only if the radio fails. A turn with only frames costs two system calls.
-    pub fn run(mut self) -> anyhow::Result<std::convert::Infallible> {
-        let mut next_status = Monotonic::default();
-        loop {
-            let now = read_monotonic_clock();
-            let next_poll = self.protocol.poll(now, &mut self.outputs);
-            self.dispatch_outputs();
-            let outcome = self.radio.flush(now).context("cannot write to the radio")?;
+    /// Runs the protocol and dispatches its outputs. Returns when to do so again without input.
+    /// With `receive_inputs`, a turn with only frames costs two system calls.
+    pub fn poll_protocol(&mut self) -> anyhow::Result<Monotonic> {
+        let now = read_monotonic_clock();
+        let next_poll = self.protocol.poll(now, &mut self.outputs);
+        self.dispatch_outputs();
+        let outcome = self.radio.flush(now).context("cannot write to the radio")?;
 
-            let is_status_due = now >= next_status;
-            if is_status_due {
-                next_status = now + STATUS_INTERVAL;
-                self.publish_status(now);
-            }
-            self.counter_queue.submit_batch(is_status_due);
-            self.disk_queue.submit_batch(is_status_due);
-
-            let mut deadline = next_poll.min(outcome.next_flush.unwrap_or(next_poll));
-            if outcome.sent_frame_count > 0 {
-                self.handle_input(Input::FramesSent(outcome.sent_frame_count));
-                deadline = now;
-            }
-            self.receive_inputs(deadline.min(next_status))?;
+        let is_status_due = now >= self.next_status;
+        if is_status_due {
+            self.next_status = now + STATUS_INTERVAL;
+            self.publish_status(now);
         }
+        self.counter_queue.submit_batch(is_status_due);
+        self.disk_queue.submit_batch(is_status_due);
+
+        let mut deadline = next_poll.min(outcome.next_flush.unwrap_or(next_poll));
+        if outcome.sent_frame_count > 0 {
+            self.handle_input(Input::FramesSent(outcome.sent_frame_count));
+            deadline = now;
+        }
+        Ok(deadline.min(self.next_status))
     }
 
-    fn receive_inputs(&mut self, deadline: Monotonic) -> anyhow::Result<()> {
+    pub fn receive_inputs(&mut self, deadline: Monotonic) -> anyhow::Result<()> {
         let [has_radio_events, has_messages] = self.wait_until(deadline)?;
         if has_radio_events {
             self.receive_radio_events()
@@ -114,8 +113,7 @@ impl EventLoop {
 
     fn receive_radio_events(&mut self) -> io::Result<()> {
         self.radio.receive(&mut |event| {
-            // Read after the event has arrived. The protocol relies on an epoch never being early,
-            // and this thread can lose the CPU at any point.
+            // Read for each event, because this thread can lose the CPU at any point.
             let now = read_monotonic_clock();
             let input = match event {
                 RadioEvent::Frame(frame) => {
@@ -123,7 +121,10 @@ impl EventLoop {
                     Input::Frame(frame)
                 }
                 RadioEvent::FramesSent(frame_count) => Input::FramesSent(frame_count),
-                RadioEvent::Gnss(epoch) => Input::Gnss(epoch),
+                RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
+                    epoch,
+                    queue_delay: now - read_at,
+                },
                 RadioEvent::Record(record) => Input::Record(record),
                 RadioEvent::Harness(message) => Input::Harness(message),
             };
@@ -160,7 +161,14 @@ impl EventLoop {
     /// A reply fails only if its client has gone.
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Gnss(epoch) => self.handle_input(Input::Gnss(epoch)),
+            Command::Gnss { epoch, read_at } => {
+                let now = read_monotonic_clock();
+                let input = Input::Gnss {
+                    epoch,
+                    queue_delay: now - read_at,
+                };
+                self.protocol.handle_input(now, input, &mut self.outputs);
+            }
             Command::SubmitRecords { file, reply } => {
                 let _ = reply.try_send(self.submit_records(&file));
             }

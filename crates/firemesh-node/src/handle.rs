@@ -3,14 +3,17 @@
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use firemesh_types::{GnssEpoch, KeyId};
+use firemesh_types::{GnssEpoch, KeyId, Monotonic};
 
 use crate::shared::NodeState;
 
 /// A request to the protocol thread.
 #[derive(Debug)]
 pub enum Command {
-    Gnss(GnssEpoch),
+    Gnss {
+        epoch: GnssEpoch,
+        read_at: Monotonic,
+    },
     /// Verifies and spreads the records of a file that the authority wrote. The reply is the
     /// record count, or the reason for refusal.
     SubmitRecords {

@@ -1,6 +1,7 @@
 //! The daemon's side of the `Protocol` contract, with a scripted protocol on loopback UDP.
 
-use std::net::UdpSocket;
+use std::io::Write;
+use std::net::{TcpStream, UdpSocket};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -11,7 +12,7 @@ use firemesh_log::{Authority, VerifyJob};
 use firemesh_node::config::NodeConfig;
 use firemesh_node::daemon::Daemon;
 use firemesh_node::storage::{DiskObserver, DiskStep};
-use firemesh_proto::{Input, Output, Protocol, StateFile};
+use firemesh_proto::{Input, Output, Protocol, ProtocolKind, StateFile};
 use firemesh_types::{FrameType, KeyId, Monotonic, ProtocolStatus, UnitId, UnitKind};
 use tempfile::TempDir;
 
@@ -260,4 +261,26 @@ fn roster_of_another_authority_is_refused() {
             .ends_with("are from different authorities"),
         "{error}"
     );
+}
+
+#[test]
+fn first_picture_lists_every_enrolled_unit() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = provision_node(&mut create_authority(), directory.path(), find_free_ports());
+    let (address_sender, address) = mpsc::channel();
+    thread::spawn(move || {
+        let daemon =
+            Daemon::start(&config, None, |boot| ProtocolKind::Aggregate.start(boot)).unwrap();
+        address_sender.send(daemon.get_api_address()).unwrap();
+        // Time for a server that did not wait for the protocol to answer.
+        thread::sleep(Duration::from_millis(300));
+        daemon.run()
+    });
+    let mut stream = TcpStream::connect(address.recv().unwrap()).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream
+        .write_all(b"GET /v1/picture HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        .unwrap();
+    let response = io::read_to_string(stream).unwrap();
+    assert!(response.contains("crew-0"), "{response}");
 }

@@ -20,6 +20,15 @@ const LAST_SIGNED_SLOT: Slot = 3_598_785_533;
 
 /// Boots on a copy of the fixture, with GNSS time from 5 s before the run's end, and returns the feed.
 fn boot_from_fixture(change_state: impl FnOnce(&mut StoredState)) -> Vec<FeedEvent> {
+    boot_protocol(ProtocolKind::Aggregate, Duration::ZERO, change_state)
+}
+
+/// Each epoch was read `queue_delay` before the protocol gets it.
+fn boot_protocol(
+    kind: ProtocolKind,
+    queue_delay: Duration,
+    change_state: impl FnOnce(&mut StoredState),
+) -> Vec<FeedEvent> {
     let copy = tempfile::tempdir().unwrap();
     for entry in fs::read_dir(Path::new(FIXTURE).join("state")).unwrap() {
         let entry = entry.unwrap();
@@ -39,7 +48,7 @@ fn boot_from_fixture(change_state: impl FnOnce(&mut StoredState)) -> Vec<FeedEve
 
     let read_file = |name| fs::read(Path::new(FIXTURE).join(name)).unwrap();
     let mut now = Monotonic::from_micros(1_000_000_000);
-    let mut protocol = ProtocolKind::Aggregate.start(Boot {
+    let mut protocol = kind.start(Boot {
         identity: Arc::new(Identity::decode(&read_file("identity.key")).unwrap()),
         roster: Arc::new(Roster::decode(&read_file("roster.bin")).unwrap()),
         radio: RadioProfile::default(),
@@ -55,7 +64,7 @@ fn boot_from_fixture(change_state: impl FnOnce(&mut StoredState)) -> Vec<FeedEve
             time_ms: (slot * SLOT_MS) as i64,
             fix: None,
         };
-        protocol.handle_input(now, Input::Gnss(epoch), &mut outputs);
+        protocol.handle_input(now, Input::Gnss { epoch, queue_delay }, &mut outputs);
         for _ in 0..10 {
             protocol.poll(now, &mut outputs);
             for output in std::mem::take(&mut outputs) {
@@ -111,6 +120,33 @@ fn stored_proof_marks_its_key() {
         epoch: 0,
     };
     assert!(boot_from_fixture(|_| {}).contains(&FeedEvent::KeyMarked(key)));
+}
+
+#[test]
+fn stored_proof_of_another_scheme_marks_nothing() {
+    let feed = boot_protocol(ProtocolKind::HalfAggregate, Duration::ZERO, |_| {});
+    assert!(
+        !feed
+            .iter()
+            .any(|event| matches!(event, FeedEvent::KeyMarked(_)))
+    );
+}
+
+#[test]
+fn time_base_excludes_the_queue_delay_of_epochs() {
+    let [prompt_micros, delayed_micros] = [0, 246].map(|delay_ms| {
+        let feed = boot_protocol(
+            ProtocolKind::Aggregate,
+            Duration::from_millis(delay_ms),
+            |_| {},
+        );
+        let mut offsets = feed.iter().filter_map(|event| match event {
+            FeedEvent::TimeSet(time_base) => Some(time_base.offset_micros),
+            _ => None,
+        });
+        offsets.next_back().expect("the node sets its time")
+    });
+    assert_eq!(delayed_micros - prompt_micros, 246_000);
 }
 
 #[test]

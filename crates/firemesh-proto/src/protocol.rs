@@ -1,6 +1,7 @@
 //! The interface between a protocol and its driver: the daemon or the simulator.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use firemesh_log::{Identity, Roster, Scheme, Verdict, VerifyJob};
 use firemesh_types::{
@@ -72,7 +73,11 @@ pub enum Input<'a> {
     Frame(&'a [u8]),
     /// This many more of the node's own frames have left the radio's queue, sent or refused.
     FramesSent(usize),
-    Gnss(GnssEpoch),
+    Gnss {
+        epoch: GnssEpoch,
+        /// The time since the driver read the epoch from the receiver.
+        queue_delay: Duration,
+    },
     /// The answer to each [`Output::Store`], in order per file.
     Stored {
         file: StateFile,

@@ -139,7 +139,10 @@ impl Node {
     ) -> anyhow::Result<()> {
         let input = match command {
             NodeCommand::FramesSent(count) => Input::FramesSent(*count),
-            NodeCommand::Gnss(epoch) => Input::Gnss(*epoch),
+            NodeCommand::Gnss(epoch) => Input::Gnss {
+                epoch: *epoch,
+                queue_delay: Duration::ZERO,
+            },
             NodeCommand::Record(record) => Input::Record(record),
             NodeCommand::Identity(identity) => {
                 Input::Identity(Arc::new(Identity::decode(identity)?))

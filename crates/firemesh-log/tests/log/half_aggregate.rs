@@ -52,12 +52,31 @@ fn largest_proof_fits_the_limits_and_verifies_offline() {
     let encoding = proof.encode();
     // The longest `KeyId` takes 3 bytes more than this fleet's.
     assert!(encoding.len() + 2 * 3 * MAX_HALF_AGGREGATE_MEMBERS <= MAX_PROOF_BYTES);
-    let decoded = Proof::decode(&encoding, |key| fleet.resolve(key)).unwrap();
+    let decoded =
+        Proof::decode(&encoding, Scheme::HalfAggregate, |key| fleet.resolve(key)).unwrap();
     assert_eq!(decoded.verify(&[3; 32]).as_ref(), Ok(&proof));
     let authority_key = fleet.authority.incident().authority_public_key;
     assert_eq!(
-        Proof::verify_exported(&proof.export(), &authority_key),
+        Proof::verify_exported(&proof.export(), &authority_key, &[Scheme::HalfAggregate]),
         Ok(proof)
+    );
+}
+
+#[test]
+fn proof_is_refused_under_other_schemes() {
+    let fleet = Fleet::new(3);
+    let [first, second] =
+        [0, 1].map(|latitude| VerifiedBundle::merge(&sign_all(&fleet, &[7], latitude)).unwrap());
+    let proof = Proof::new(fleet.units[1].certificate.key, &first, &second).unwrap();
+    let schemes = [Scheme::Aggregate, Scheme::Ed25519];
+    for scheme in schemes {
+        let result = Proof::decode(&proof.encode(), scheme, |key| fleet.resolve(key));
+        assert_eq!(result.err(), Some(ProofError::WrongScheme));
+    }
+    let authority_key = fleet.authority.incident().authority_public_key;
+    assert_eq!(
+        Proof::verify_exported(&proof.export(), &authority_key, &schemes),
+        Err(ProofError::WrongScheme)
     );
 }
 

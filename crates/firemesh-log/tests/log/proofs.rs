@@ -36,8 +36,14 @@ fn proof_survives_the_radio_and_export() {
             Proof::peek_key(&bytes),
             Some(fleet.units[1].certificate.key)
         );
-        assert_eq!(verify_encoded(&fleet, &bytes).as_ref(), Ok(&proof));
-        let exported = Proof::verify_exported(&proof.export(), &authority_key);
+        assert_eq!(verify_encoded(&fleet, scheme, &bytes).as_ref(), Ok(&proof));
+        for other_scheme in SCHEMES.into_iter().filter(|other| *other != scheme) {
+            assert_eq!(
+                verify_encoded(&fleet, other_scheme, &bytes),
+                Err(ProofError::WrongScheme)
+            );
+        }
+        let exported = Proof::verify_exported(&proof.export(), &authority_key, &[scheme]);
         assert_eq!(exported.as_ref(), Ok(&proof));
 
         let other_key = Fleet::with_seed(201, 0)
@@ -45,7 +51,7 @@ fn proof_survives_the_radio_and_export() {
             .incident()
             .authority_public_key;
         assert_eq!(
-            Proof::verify_exported(&proof.export(), &other_key),
+            Proof::verify_exported(&proof.export(), &other_key, &[scheme]),
             Err(DecodeError::InvalidSignature("certificate").into())
         );
     }
@@ -56,7 +62,10 @@ fn any_corruption_invalidates_a_proof() {
     let fleet = Fleet::new(4);
     for scheme in SCHEMES {
         for corrupt in iter_corruptions(&build_proof(&fleet, scheme).encode()) {
-            assert!(verify_encoded(&fleet, &corrupt).is_err(), "{corrupt:?}");
+            assert!(
+                verify_encoded(&fleet, scheme, &corrupt).is_err(),
+                "{corrupt:?}"
+            );
         }
     }
 }
@@ -66,7 +75,9 @@ fn member_without_a_certificate_is_named() {
     let fleet = Fleet::new(4);
     let missing = fleet.units[3].certificate.key;
     let bytes = build_proof(&fleet, Scheme::Aggregate).encode();
-    let result = Proof::decode(&bytes, |key| fleet.resolve(key).filter(|_| key != missing));
+    let result = Proof::decode(&bytes, Scheme::Aggregate, |key| {
+        fleet.resolve(key).filter(|_| key != missing)
+    });
     assert_eq!(result.err(), Some(ProofError::UnknownKey(missing)));
 }
 
@@ -80,14 +91,22 @@ fn honest_updates_yield_no_proof() {
     assert_eq!(Proof::new(key, &older, &newer), None);
 
     let genuine = [(&chain[1], older.seal()), (&chain[2], newer.seal())];
-    let result = verify_encoded(&fleet, &encode_excerpts(key, genuine, &[]));
+    let result = verify_encoded(
+        &fleet,
+        Scheme::Aggregate,
+        &encode_excerpts(key, genuine, &[]),
+    );
     assert_eq!(result, Err(ProofError::NoConflict));
     let invented = build_update(unit, 6, 1, None);
     let forged = [(&chain[1], older.seal()), (&invented, older.seal())];
-    let result = verify_encoded(&fleet, &encode_excerpts(key, forged, &[]));
+    let result = verify_encoded(
+        &fleet,
+        Scheme::Aggregate,
+        &encode_excerpts(key, forged, &[]),
+    );
     assert_eq!(result, Err(ProofError::InvalidSeal));
     let repeated_member = encode_excerpts(key, forged, &[(key, [1; 16])]);
-    let result = verify_encoded(&fleet, &repeated_member);
+    let result = verify_encoded(&fleet, Scheme::Aggregate, &repeated_member);
     assert_eq!(result, Err(BundleError::MemberOrder.into()));
 }
 
@@ -105,10 +124,13 @@ fn largest_proof_fits_the_limits() {
     let slots = Vec::from_iter(u64::MAX - 31..=u64::MAX - 1);
     let (older, newer) = (sign_all(&slots[..16]), sign_all(&slots[15..]));
     let proof = Proof::new(fleet.units[9].certificate.key, &older, &newer).unwrap();
-    assert_eq!(verify_encoded(&fleet, &proof.encode()).as_ref(), Ok(&proof));
+    assert_eq!(
+        verify_encoded(&fleet, Scheme::Aggregate, &proof.encode()).as_ref(),
+        Ok(&proof)
+    );
     let authority_key = fleet.authority.incident().authority_public_key;
     assert_eq!(
-        Proof::verify_exported(&proof.export(), &authority_key),
+        Proof::verify_exported(&proof.export(), &authority_key, &[Scheme::Aggregate]),
         Ok(proof)
     );
 }
@@ -131,8 +153,8 @@ fn build_proof(fleet: &Fleet, scheme: Scheme) -> Proof {
     Proof::new(rogue.certificate.key, &first, &second).unwrap()
 }
 
-fn verify_encoded(fleet: &Fleet, bytes: &[u8]) -> Result<Proof, ProofError> {
-    Proof::decode(bytes, |key| fleet.resolve(key))?.verify(&[3; 32])
+fn verify_encoded(fleet: &Fleet, scheme: Scheme, bytes: &[u8]) -> Result<Proof, ProofError> {
+    Proof::decode(bytes, scheme, |key| fleet.resolve(key))?.verify(&[3; 32])
 }
 
 /// Writes the wire format directly, as a forger would.

@@ -30,13 +30,22 @@ pub use self::error::ErrorBody;
 pub use self::perimeter::PerimeterSummary;
 pub use self::picture::*;
 pub use self::records::{MAX_RECORD_FILE_BYTES, RECORD_FILE_CONTENT_TYPE, SubmitReceipt};
+pub(crate) use self::server::Server;
 pub use self::status::*;
 use crate::handle::NodeHandle;
 
 /// Serves the API on a thread of its own until the process ends. Returns the bound address.
 pub fn start(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<SocketAddr> {
+    let server = bind(config, node)?;
+    let address = server.get_address();
+    server.start()?;
+    Ok(address)
+}
+
+/// Listens. Clients wait in the backlog until [`Server::start`].
+pub(crate) fn bind(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<Server> {
     let context = Arc::new(context::Context::new(config, node)?);
-    server::spawn_server(config.listen, routes::build_router(context))
+    Server::bind(config.listen, routes::build_router(context))
 }
 
 /// Returns the name that the API's JSON gives a variant without fields, such as `no_fix`.

@@ -7,7 +7,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use firemesh_log::{HashedUpdate, Proof};
+use firemesh_log::{HashedUpdate, Proof, Scheme};
 use firemesh_types::{KeyId, Slot, UnitId};
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,8 @@ pub(super) async fn describe_proof(
     };
     let authority_public_key = (context.node.read_state(|state| state.authority_public_key))
         .ok_or_else(|| make_error("the authority's public key is unknown".to_owned()))?;
-    let proof = Proof::verify_exported(&file, &authority_public_key)
+    // The protocol holds only proofs of its own scheme.
+    let proof = Proof::verify_exported(&file, &authority_public_key, &Scheme::ALL)
         .map_err(|error| make_error(error.to_string()))?;
     let updates = proof.get_conflicting_updates().map(describe_update);
     Ok(Json(ProofDescription {

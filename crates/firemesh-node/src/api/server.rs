@@ -12,6 +12,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
 /// Further clients wait in the listen backlog.
@@ -24,18 +25,38 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub(super) fn spawn_server(address: SocketAddr, router: Router) -> anyhow::Result<SocketAddr> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    let listener = runtime
-        .block_on(TcpListener::bind(address))
-        .with_context(|| format!("cannot listen on api.listen = \"{address}\""))?;
-    let bound_address = listener.local_addr()?;
-    thread::Builder::new()
-        .name("api".to_owned())
-        .spawn(move || runtime.block_on(accept_connections(listener, router)))?;
-    Ok(bound_address)
+pub(crate) struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+    router: Router,
+    runtime: Runtime,
+}
+
+impl Server {
+    pub(super) fn bind(address: SocketAddr, router: Router) -> anyhow::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let listener = runtime
+            .block_on(TcpListener::bind(address))
+            .with_context(|| format!("cannot listen on api.listen = \"{address}\""))?;
+        Ok(Self {
+            address: listener.local_addr()?,
+            listener,
+            router,
+            runtime,
+        })
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn start(self) -> anyhow::Result<()> {
+        let serve = move || (self.runtime).block_on(accept_connections(self.listener, self.router));
+        thread::Builder::new().name("api".to_owned()).spawn(serve)?;
+        Ok(())
+    }
 }
 
 async fn accept_connections(listener: TcpListener, router: Router) {

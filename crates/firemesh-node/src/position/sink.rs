@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, format_time};
 
-use crate::clock::read_wall_clock_ms;
+use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::handle::{Command, NodeHandle};
 use crate::warning::ThrottledWarning;
 
@@ -50,6 +50,7 @@ impl EpochSink {
             geoid_separation_m,
         } in epochs
         {
+            let read_at = read_monotonic_clock();
             self.last_epoch_at = Instant::now();
             let reported_ms = epoch.time_ms;
             if reported_ms < EARLIEST_LIVE_TIME_MS {
@@ -71,7 +72,7 @@ impl EpochSink {
             if let Some(separation_m) = geoid_separation_m {
                 self.geoid_separation.set_metres(separation_m);
             }
-            self.handle.send_command(Command::Gnss(epoch));
+            self.handle.send_command(Command::Gnss { epoch, read_at });
         }
         if self.last_epoch_at.elapsed() > UNUSABLE_INPUT_TIMEOUT {
             self.warning.print(

@@ -80,7 +80,10 @@ pub enum RadioEvent<'a> {
     /// This many more of the node's own frames have left the queue.
     FramesSent(usize),
     /// An epoch of the radio's built-in GNSS receiver.
-    Gnss(GnssEpoch),
+    Gnss {
+        epoch: GnssEpoch,
+        read_at: Monotonic,
+    },
     /// An encoded record from the stand-in's authority.
     Record(&'a [u8]),
     /// A stand-in message for the harness's wrapper.

@@ -211,13 +211,16 @@ impl Replica {
         outputs.append(&mut self.boot_outputs);
         match input {
             Input::Frame(_) => self.hop_schedule.count_frame(),
-            Input::Gnss(epoch) => {
+            Input::Gnss { epoch, queue_delay } => {
                 let (time_base, previous_base) =
                     (self.clock.get_time_base(), self.get_time_base(now));
                 if let Some(voted_base) = self.mesh_clock.get_voted_time_base() {
                     self.clock.add_independent_time(now, voted_base);
                 }
-                if self.clock.observe_epoch(now, epoch.time_ms) {
+                // A clock that counted the wait for this thread would understate every age.
+                let delay_micros = queue_delay.as_micros() as u64;
+                let read_at = Monotonic::from_micros(now.micros.saturating_sub(delay_micros));
+                if self.clock.observe_epoch(read_at, epoch.time_ms) {
                     self.own_log.observe_epoch(epoch);
                 }
                 if let Some(new_base) = self
@@ -354,13 +357,13 @@ impl Replica {
                 .get_proof(Proof::peek_key(bytes).ok_or(RecordError::Invalid)?)
                 .is_none()
             {
-                let proof =
-                    Proof::decode(bytes, |key| self.directory.get_certificate(key).cloned())
-                        .and_then(|proof| proof.verify(&self.rng.random()))
-                        .map_err(|error| match error {
-                            ProofError::UnknownKey(_) => RecordError::UnknownKey,
-                            _ => RecordError::Invalid,
-                        })?;
+                let resolve = |key| self.directory.get_certificate(key).cloned();
+                let proof = Proof::decode(bytes, self.own_log.get_scheme(), resolve)
+                    .and_then(|proof| proof.verify(&self.rng.random()))
+                    .map_err(|error| match error {
+                        ProofError::UnknownKey(_) => RecordError::UnknownKey,
+                        _ => RecordError::Invalid,
+                    })?;
                 self.insert_proof(now, proof, outputs);
             }
         } else if self.records.get(compute_record_id(bytes)).is_none() {

@@ -4,10 +4,10 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use clap::Args;
 use firemesh_log::{
-    DecodeError, HashedUpdate, Incident, MAX_EXPORTED_PROOF_BYTES, Proof, ProofError,
+    DecodeError, HashedUpdate, Incident, MAX_EXPORTED_PROOF_BYTES, Proof, ProofError, Scheme,
 };
 use hex::FromHex;
 use jiff::Timestamp;
@@ -21,6 +21,9 @@ pub struct VerifyArguments {
     /// The 64 hexadecimal digits that `firemesh authority public-key` prints.
     #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
     authority: [u8; 32],
+    /// Also accept the seals of `--protocol half-aggregate`, which exists only for comparison.
+    #[arg(long)]
+    allow_half_aggregate: bool,
 }
 
 /// Exits 0 for a valid proof, 1 for an invalid one, and 2 for a file that is not a proof.
@@ -29,8 +32,16 @@ pub fn verify_proof(arguments: &VerifyArguments) -> anyhow::Result<ExitCode> {
     let bytes =
         read_file_prefix(&arguments.file, MAX_EXPORTED_PROOF_BYTES).with_context(describe_error)?;
     let mut stdout = io::stdout();
-    let proof = match Proof::verify_exported(&bytes, &arguments.authority) {
+    let schemes: &[Scheme] = match arguments.allow_half_aggregate {
+        true => &Scheme::ALL,
+        false => &[Scheme::Aggregate, Scheme::Ed25519],
+    };
+    let proof = match Proof::verify_exported(&bytes, &arguments.authority, schemes) {
         Ok(proof) => proof,
+        Err(ProofError::WrongScheme) => bail!(
+            "{} has a half-aggregate seal, which is checked only with --allow-half-aggregate",
+            arguments.file.display()
+        ),
         Err(ProofError::Decode(error)) if !matches!(error, DecodeError::InvalidSignature(_)) => {
             return Err(error).with_context(describe_error);
         }

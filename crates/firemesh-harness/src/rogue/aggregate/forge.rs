@@ -248,7 +248,11 @@ mod tests {
         });
         let errors: BTreeSet<String> = (0..20)
             .map(|_| forge_proof(&mut context, &bundles.clone().into()).unwrap())
-            .map(|bytes| Proof::decode(&bytes, |_| Some(victim.certificate.clone())))
+            .map(|bytes| {
+                Proof::decode(&bytes, Scheme::Aggregate, |_| {
+                    Some(victim.certificate.clone())
+                })
+            })
             .map(|proof| {
                 proof
                     .and_then(|proof| proof.verify(&[5; 32]))

@@ -9,6 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 
+use firemesh_node::clock::read_monotonic_clock;
 use firemesh_node::radio::stand_in::wire::{ToNode, append_message};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -95,7 +96,7 @@ fn split_command(
     command: NodeCommand,
 ) -> std::io::Result<(Option<SocketCommand>, Option<ProcessCommand>)> {
     let send = |message: ToNode<'_>| {
-        let is_perishable = matches!(message, ToNode::Gnss(_));
+        let is_perishable = matches!(message, ToNode::Gnss { .. });
         let mut bytes = Vec::new();
         append_message(&mut bytes, &message);
         (
@@ -137,7 +138,10 @@ fn split_command(
             send(ToNode::WallClockOffset { offset_ms })
         }
         NodeCommand::FramesSent(frame_count) => send(ToNode::FramesSent(frame_count)),
-        NodeCommand::Gnss(epoch) => send(ToNode::Gnss(epoch)),
+        NodeCommand::Gnss(epoch) => send(ToNode::Gnss {
+            epoch,
+            read_at: read_monotonic_clock(),
+        }),
         NodeCommand::Record(record) => send(ToNode::Record(&record)),
         NodeCommand::Harness(message) => send(ToNode::Harness(&message)),
     })

@@ -73,7 +73,7 @@ impl Radio for StandInRadio {
             deliver(match message {
                 ToNode::Frame(frame) => RadioEvent::Frame(frame),
                 ToNode::FramesSent(frame_count) => RadioEvent::FramesSent(frame_count),
-                ToNode::Gnss(epoch) => RadioEvent::Gnss(epoch),
+                ToNode::Gnss { epoch, read_at } => RadioEvent::Gnss { epoch, read_at },
                 ToNode::Record(record) => RadioEvent::Record(record),
                 ToNode::Harness(message) => RadioEvent::Harness(message),
                 ToNode::WallClockOffset { offset_ms } => {

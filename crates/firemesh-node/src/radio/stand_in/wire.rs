@@ -15,8 +15,14 @@ use serde::{Deserialize, Serialize};
 pub enum ToNode<'a> {
     Frame(#[serde(with = "serde_bytes")] &'a [u8]),
     FramesSent(usize),
-    Gnss(GnssEpoch),
-    WallClockOffset { offset_ms: i64 },
+    /// The hub stands for the thread that reads a real receiver, and shares the node's clock.
+    Gnss {
+        epoch: GnssEpoch,
+        read_at: Monotonic,
+    },
+    WallClockOffset {
+        offset_ms: i64,
+    },
     Record(#[serde(with = "serde_bytes")] &'a [u8]),
     Harness(#[serde(with = "serde_bytes")] &'a [u8]),
 }
