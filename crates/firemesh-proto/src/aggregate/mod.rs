@@ -25,6 +25,7 @@ mod origin;
 mod peer;
 mod peers;
 mod puller;
+mod reach;
 mod reception;
 mod relay;
 mod role;

@@ -9,6 +9,7 @@ use rand::Rng;
 use super::context::{Context, Ticket, ms};
 use super::peer::Peer;
 use super::peers::{Peers, get_queueing_allowance};
+use super::reach::Reach;
 use super::schedule::Turn;
 use super::survey::{Survey, compute_distance_m};
 use super::wire::announce::Announce;
@@ -38,6 +39,7 @@ const CENSORSHIP_DELAY: Duration = ms(200);
 
 const WITNESS_MEMORY: Duration = ms(1500);
 const CONTRADICTION_MEMORY: Duration = ms(5000);
+const REACH_CHECK_INTERVAL: Duration = ms(100);
 const BUSY_MEMORY: Duration = ms(1200);
 /// A joining node assumes for this many uplinks that the relay holds its last confirmed update.
 const IMPLICIT_JOIN_COUNT: u8 = 3;
@@ -51,6 +53,10 @@ const SUSPECT_LAG: f64 = 0.15;
 
 #[derive(Default)]
 pub struct Origin {
+    reach: Reach,
+    /// Whether the primary relay is about to move out of range, and when to check again.
+    is_primary_leaving: bool,
+    next_reach_check_at: Monotonic,
     primary: Option<UnitId>,
     last_relay: Option<UnitId>,
     followed_at: Monotonic,
@@ -363,7 +369,7 @@ impl Origin {
         }
         let is_dependent = peers
             .iter_usable(context.time.now)
-            .all(|(unit, _)| Some(unit) == self.primary);
+            .all(|(unit, _)| Some(unit) == self.primary || self.reach.is_leaving(context, unit));
         self.send_uplink(context, run_length, is_dependent, signs_every_slot)?;
         if !is_local {
             self.unconfirmed
@@ -455,9 +461,15 @@ impl Origin {
             // The relay was only slow, and there was no other to go to.
             peers.lift_suspension(now, primary);
         }
+        self.check_reach(context, peers, survey);
+        let is_retiring_unreplaced = |unit| {
+            peers.is_working(now, unit)
+                && (peers.iter_usable(now)).all(|(other, _)| self.reach.is_leaving(context, other))
+        };
         if !peers
             .iter_usable(now)
             .any(|(unit, _)| Some(unit) == self.primary)
+            && !self.primary.is_some_and(is_retiring_unreplaced)
         {
             // The nearest relay stays in range longest. Its position is only a hint.
             let get_cost = |unit| {
@@ -468,7 +480,12 @@ impl Origin {
                 .min_by_key(|(unit, peer)| {
                     // A node may have become a relay because its last relay censored it.
                     let was_left = self.primary.is_none() && self.last_relay == Some(*unit);
-                    (peer.lag > SUSPECT_LAG, was_left, get_cost(*unit))
+                    (
+                        peer.lag > SUSPECT_LAG,
+                        was_left,
+                        self.reach.is_leaving(context, *unit),
+                        get_cost(*unit),
+                    )
                 })
                 .map(|(unit, _)| unit);
             let any_audible = || {
@@ -494,8 +511,43 @@ impl Origin {
             }
         }
         self.primary.take_if(|unit| !peers.heard.contains_key(unit));
-        self.needs_relay =
-            peers.iter_working(now).next().is_none() || self.is_overdue && peers.heard.len() <= 2;
+        self.needs_relay = self.is_primary_leaving
+            || peers.iter_working(now).next().is_none()
+            || self.is_overdue && peers.heard.len() <= 2;
+    }
+
+    /// Moves to another relay, or calls for one, while the link to the primary still works.
+    fn check_reach(&mut self, context: &mut Context, peers: &Peers, survey: &Survey) {
+        let now = context.time.now;
+        self.reach.poll(context, survey);
+        if now < self.next_reach_check_at {
+            return;
+        }
+        self.next_reach_check_at = now + REACH_CHECK_INTERVAL;
+        self.is_primary_leaving = false;
+        if context.is_overloaded
+            || self
+                .primary
+                .is_none_or(|unit| !self.reach.is_leaving(context, unit))
+        {
+            return;
+        }
+        let staying = (peers.iter_working(now))
+            .filter(|(unit, peer)| {
+                peer.lag <= SUSPECT_LAG && !self.reach.is_leaving(context, *unit)
+            })
+            .min_by_key(|(unit, peer)| {
+                (
+                    peer.state.is_retiring,
+                    compute_distance_m(context, *unit).map(|distance_m| distance_m as u32),
+                )
+            });
+        match staying {
+            Some((_, peer)) if peer.state.is_retiring => self.is_primary_leaving = true,
+            Some((unit, _)) if self.unconfirmed.is_none() => self.follow(context, Some(unit)),
+            Some(_) => {}
+            None => self.is_primary_leaving = true,
+        }
     }
 
     /// Joins the primary relay again, and later suspends it, while it does not bundle this node's updates.
@@ -609,7 +661,7 @@ impl Origin {
             self.join_count,
         ) = (relay, false, 0, 0);
         (self.last_relay, self.followed_at) = (relay.or(self.last_relay), context.time.now);
-        self.receipt_slot = self.confirmed_slot;
+        (self.receipt_slot, self.is_primary_leaving) = (self.confirmed_slot, false);
     }
 }
 

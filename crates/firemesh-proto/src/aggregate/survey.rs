@@ -113,6 +113,10 @@ impl Survey {
             .map(|(unit, _)| unit)
     }
 
+    pub fn get_overheard_at(&self, unit: UnitId) -> Option<Monotonic> {
+        *self.overheard_at.get(unit.to_index())?
+    }
+
     /// Counts the neighbours whose last frame was a call for a relay.
     pub fn count_callers(&self, now: Monotonic) -> usize {
         self.callers

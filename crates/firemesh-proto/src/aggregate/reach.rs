@@ -1,0 +1,116 @@
+//! Learns how far this node hears, so that it can change relay before the link breaks.
+//!
+//! The estimate is only a hint. Terrain, replays and floods spoil it, and then the node finds out
+//! by silence as usual.
+
+use std::time::Duration;
+
+use firemesh_types::{Fix, Monotonic, UnitId, UnitKind, VELOCITY_STEPS_PER_MPS};
+
+use super::context::{Context, ms};
+use super::survey::{Survey, compute_distance_m, get_fix};
+
+const SAMPLE_INTERVAL: Duration = ms(1000);
+/// Old samples lose their weight at this rate, because the ground changes as the node moves.
+const DRIFT_M_PER_SAMPLE: f64 = 1.0;
+/// The range is known when the nearest unheard unit is at most this much farther than the farthest heard.
+const MAX_UNCERTAINTY: f64 = 0.06;
+/// A unit must have been unheard for three turns or so.
+const UNHEARD_SPAN: Duration = ms(3500);
+/// Time to get another relay, and the age of the positions.
+const LOOK_AHEAD_S: f64 = 4.0;
+/// The farthest sample is too far by what its unit moved since it was heard.
+const MARGIN_M: f64 = 60.0;
+
+#[derive(Default)]
+pub struct Reach {
+    /// For crews and for drones.
+    brackets: [Bracket; 2],
+    next_sample_at: Monotonic,
+}
+
+/// The range lies between the two distances.
+#[derive(Clone, Copy)]
+struct Bracket {
+    heard_m: f64,
+    unheard_m: f64,
+}
+
+impl Default for Bracket {
+    fn default() -> Self {
+        Self {
+            heard_m: 0.0,
+            unheard_m: f64::INFINITY,
+        }
+    }
+}
+
+impl Reach {
+    pub fn poll(&mut self, context: &mut Context, survey: &Survey) {
+        let now = context.time.now;
+        if now < self.next_sample_at
+            || survey.is_flooded
+            || context.get_listening_time() < UNHEARD_SPAN
+        {
+            return;
+        }
+        self.next_sample_at = context.draw_time(SAMPLE_INTERVAL);
+        for bracket in &mut self.brackets {
+            bracket.heard_m -= DRIFT_M_PER_SAMPLE;
+            bracket.unheard_m += DRIFT_M_PER_SAMPLE;
+        }
+        for unit in survey.live.ones().map(|index| UnitId(index as u16)) {
+            let Some((index, distance_m)) =
+                get_kind_index(context, unit).zip(compute_distance_m(context, unit))
+            else {
+                continue;
+            };
+            let bracket = &mut self.brackets[index];
+            match survey.get_overheard_at(unit).map(|at| now - at) {
+                Some(silence) if silence < SAMPLE_INTERVAL => {
+                    bracket.heard_m = bracket.heard_m.max(distance_m)
+                }
+                Some(silence) if silence < UNHEARD_SPAN => {}
+                _ if distance_m > bracket.heard_m - MARGIN_M => {
+                    bracket.unheard_m = bracket.unheard_m.min(distance_m)
+                }
+                _ => {}
+            }
+            if bracket.unheard_m < bracket.heard_m - 2.0 * MARGIN_M {
+                bracket.unheard_m = f64::INFINITY;
+            }
+        }
+    }
+
+    /// Returns whether `unit` is about to move out of range.
+    pub fn is_leaving(&self, context: &Context, unit: UnitId) -> bool {
+        let check = || {
+            let Bracket { heard_m, unheard_m } = self.brackets[get_kind_index(context, unit)?];
+            let (own_fix, fix) = (context.replica.own_log.get_fix()?, get_fix(context, unit)?);
+            let offset_m = own_fix.compute_offset_m(&fix);
+            let (own_velocity, velocity) = (get_velocity_mps(own_fix), get_velocity_mps(&fix));
+            let [north_m, east_m] = std::array::from_fn(|axis| {
+                offset_m[axis] + (velocity[axis] - own_velocity[axis]) * LOOK_AHEAD_S
+            });
+            let later_m = north_m.hypot(east_m);
+            Some(
+                unheard_m < heard_m * (1.0 + MAX_UNCERTAINTY)
+                    && later_m > heard_m.min(unheard_m) - MARGIN_M
+                    && later_m > offset_m[0].hypot(offset_m[1]) + 1.0,
+            )
+        };
+        check().unwrap_or(false)
+    }
+}
+
+fn get_kind_index(context: &Context, unit: UnitId) -> Option<usize> {
+    Some(usize::from(
+        context.replica.directory.get_current(unit)?.kind == UnitKind::Drone,
+    ))
+}
+
+fn get_velocity_mps(fix: &Fix) -> [f64; 2] {
+    fix.ground_velocity
+        .unwrap_or_default()
+        .map(|steps| f64::from(steps) / VELOCITY_STEPS_PER_MPS)
+}
