@@ -96,6 +96,14 @@ impl AggregateNode {
             return Err(DropReason::UnknownSender);
         }
         if header.sender == self.context.get_own_unit() {
+            // A flood's junk seldom gets past a listener, and signing would cost a tenth of the channel.
+            if let Some(relay) = self
+                .relay
+                .as_mut()
+                .filter(|_| header.kind == FrameKind::Stream && !self.admission.is_flooded(now))
+            {
+                relay.check_echo(now, frame, body);
+            }
             return Err(DropReason::Duplicate);
         }
         self.has_work |= self.relay.is_some();
@@ -211,7 +219,10 @@ impl AggregateNode {
             peer.note_forgery(time.now);
         }
         let is_signed = is_signed && peer.is_accountable(time.now);
-        self.peers.note_heard(time.now, sender);
+        // Copies of its frames must not keep a signing relay audible beyond its range.
+        if is_acceptable || !was_signing {
+            self.peers.note_heard(time.now, sender);
+        }
         if !is_acceptable {
             return Err(DropReason::BadSignature);
         }

@@ -15,6 +15,7 @@ use super::peer::Peer;
 use super::peers::Peers;
 use super::relay::Relay;
 use super::survey::{Survey, compute_distance_m, compute_silent_age, get_fix};
+use super::takeover::yields_to_drone;
 use super::wire::announce::Announce;
 use crate::common::budget::Budget;
 use crate::common::records::RecordDigest;
@@ -455,6 +456,10 @@ impl Election {
             return false;
         }
         self.next_check_at = context.draw_time(RETIREMENT_CHECK_INTERVAL);
+        if yields_to_drone(context, peers) {
+            self.retired_at = Some(now);
+            return true;
+        }
         let records = context.replica.records.get_digest();
         let has_all_records =
             |(_, peer): (_, &Peer)| !records.is_ahead_of(&peer.announce.digest.records);

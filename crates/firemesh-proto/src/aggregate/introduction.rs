@@ -7,7 +7,7 @@ use firemesh_types::{FrameType, KeyId, Monotonic};
 
 use super::context::{Context, Pacer, ms};
 use super::survey::Survey;
-use super::wire::announce::Digest;
+use super::wire::announce::Announce;
 use super::wire::header::{FrameKind, Header};
 use super::work_stamp::StampSearch;
 use crate::common::records::compute_record_id;
@@ -40,9 +40,9 @@ impl Introduction {
         self.doubted_until = now + ms(300);
     }
 
-    pub fn check_digest(&mut self, context: &Context, digest: &Digest) {
-        let now = context.time.now;
-        if digest.live.len() <= context.get_own_unit().to_index() {
+    pub fn check_digest(&mut self, context: &Context, announce: &Announce) {
+        let (now, digest) = (context.time.now, &announce.digest);
+        if announce.relay.is_some() && digest.live.len() <= context.get_own_unit().to_index() {
             // Anyone can claim that, so it counts only while the node's updates are not confirmed.
             self.unknown_until = now + MAX_INTERVAL;
         }
@@ -84,7 +84,9 @@ impl Introduction {
                 && is_unconfirmed
                 && (!self.has_seen_live_mesh || survey.live.count_ones(..) * 2 > survey.live.len());
         // When the whole mesh stalls, a missing certificate is not the cause.
-        let is_left_out = is_unconfirmed && survey.live.count_ones(..) * 4 > survey.live.len() * 3;
+        let is_left_out = is_unconfirmed
+            && !context.is_overloaded
+            && survey.live.count_ones(..) * 4 > survey.live.len() * 3;
         if is_left_out
             || is_new_key && (is_unconfirmed || is_unanswered || now < self.doubted_until)
         {

@@ -17,6 +17,7 @@ const TURN: Duration = ms(220);
 /// A nominee within this share of the range is unlikely to drift out of it soon.
 const RANGE_MARGIN: f64 = 0.9;
 const EDGE_SHARE: f64 = 0.95;
+const SILENCE_DELAY: Duration = ms(450);
 const MAX_RANK: usize = 12;
 
 /// Returns one nominee at first and two later. `target` is the unit whose place is to be taken, or
@@ -66,6 +67,11 @@ pub fn choose_nominees(
                 )
             });
         (
+            // Whatever took the relay may have taken its neighbours too.
+            now - since > SILENCE_DELAY
+                && survey
+                    .get_overheard_at(unit)
+                    .is_none_or(|at| now - at > SILENCE_DELAY + context.period / 2 && at < since),
             get_kind(unit) != Some(UnitKind::Drone),
             hint.is_none(),
             hint,
@@ -93,7 +99,7 @@ pub fn choose_nominees(
         turn_index..=turn_index
     };
     let mut nominees: Vec<_> = indexes
-        .filter_map(|index| Some(ranks.get(index % ranks.len().max(1))?.3))
+        .filter_map(|index| Some(ranks.get(index % ranks.len().max(1))?.4))
         .collect();
     nominees.sort_unstable();
     nominees.dedup();

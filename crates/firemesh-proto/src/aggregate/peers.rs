@@ -53,6 +53,7 @@ const OVERLOAD_DELAY: Duration = ms(2000);
 const CATCH_UP_SPAN: Duration = ms(4500);
 const MERGE_UNIT_COUNT: usize = 30;
 const MERGE_SPAN: Duration = ms(2000);
+const PRETENCE_SPAN: Duration = ms(1500);
 const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const BUSY_SPAN: Duration = ms(450);
@@ -424,6 +425,15 @@ impl Peers {
                 .count()
                 * 2
                 >= self.heard.len()
+    }
+
+    /// Returns whether the relay has long claimed most of the fleet without working.
+    pub fn is_pretending(&self, now: Monotonic, unit: UnitId, survey: &Survey) -> bool {
+        self.heard.get(&unit).is_some_and(|peer| {
+            now - peer.worked_at > PRETENCE_SPAN
+                && (peer.is_replaced || now < peer.lagging_until)
+                && peer.announce.digest.live.count_ones(..) * 2 > survey.live.count_ones(..)
+        })
     }
 
     pub fn hears_new_relay(&self, now: Monotonic) -> bool {

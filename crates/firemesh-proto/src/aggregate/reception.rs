@@ -99,6 +99,14 @@ impl AggregateNode {
             return None;
         };
         let (slot, members) = (bundle.slot, bundle.list_members());
+        if matches!(*members, [(unit, _)] if unit == supply.relay)
+            && self
+                .peers
+                .is_pretending(context.time.now, supply.relay, &self.survey)
+        {
+            // Only its listeners would get these updates, and they would keep the mesh searching for it.
+            return Some(());
+        }
         let has_near_drone =
             (members.iter()).any(|(unit, _)| self.survey.near_drones.contains(unit));
         if is_local {
@@ -176,7 +184,7 @@ impl AggregateNode {
         self.hold_back.compare_digest(context, sender, &announce);
         self.key_recovery
             .check_digest(context, sender, &announce.digest);
-        self.introduction.check_digest(context, &announce.digest);
+        self.introduction.check_digest(context, &announce);
         let is_known_to_sender = announce
             .relay
             .as_ref()

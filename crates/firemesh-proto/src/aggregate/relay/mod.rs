@@ -24,6 +24,7 @@ use super::survey::Survey;
 use super::wire::announce::RelayState;
 use super::wire::item::Item;
 use super::wire::pull::Pull;
+use super::wire::stream_frame::StreamFrame;
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 use crate::common::records::HeldRecord;
@@ -225,6 +226,12 @@ impl Relay {
         let heads = (survey.live.ones().map(|index| UnitId(index as u16)))
             .map(|unit| (unit, get_held_slot(unit).max(oldest_slot)));
         self.forwarding.replay_heads(context, heads);
+    }
+
+    pub fn check_echo(&mut self, now: Monotonic, frame: &[u8], body: &[u8]) {
+        if let Some((index, token)) = StreamFrame::peek_token(body) {
+            self.transmitter.check_echo(now, frame, index, token);
+        }
     }
 
     pub fn forward_record(&mut self, record: &HeldRecord) {

@@ -54,6 +54,8 @@ const MAX_NACK_DEFICIT: u64 = 8;
 const MAX_REPAIR_STREAK: u32 = 3;
 /// This many signed frames say that signing ends, so that every listener hears one.
 const FINAL_SIGNATURE_COUNT: u8 = 14;
+const FORGERY_SIGNING_DURATION: Duration = ms(3000);
+const RECENT_FRAME_COUNT: usize = 6;
 const MIN_BULK_BYTES: usize = 120;
 /// Room for a poll beside the largest symbol.
 const POLL_BYTES: usize = 64;
@@ -79,7 +81,9 @@ pub struct Transmitter {
     bulk_budget: Budget,
     signing_until: Monotonic,
     final_signature_count: u8,
-    last_frame: Vec<u8>,
+    /// Newest first.
+    recent_frames: VecDeque<Vec<u8>>,
+    forged_until: Monotonic,
     sent_at: Monotonic,
     symbol_sent_at: Monotonic,
     ticket: Ticket,
@@ -111,7 +115,8 @@ impl Transmitter {
             bulk_budget: Budget::new(bulk_rate, bulk_rate / 4.0),
             signing_until: Monotonic::default(),
             final_signature_count: 0,
-            last_frame: Vec::new(),
+            recent_frames: VecDeque::new(),
+            forged_until: Monotonic::default(),
             sent_at: context.time.now,
             symbol_sent_at: Monotonic::default(),
             ticket: Ticket::default(),
@@ -150,6 +155,19 @@ impl Transmitter {
 
     pub fn sign_until(&mut self, until: Monotonic) {
         self.signing_until = until;
+    }
+
+    /// Takes a stream frame in this relay's name. One with a fresh token and other bytes is a forgery
+    /// that listeners would accept, so signing starts before any of them has to ask.
+    pub fn check_echo(&mut self, now: Monotonic, frame: &[u8], index: u8, token: &Token) {
+        let is_forged = |sent: &Vec<u8>| {
+            sent != frame
+                && sent.get(HEADER_BYTES..).and_then(StreamFrame::peek_token)
+                    == Some((index, token))
+        };
+        if self.recent_frames.iter().any(is_forged) {
+            self.forged_until = now + FORGERY_SIGNING_DURATION;
+        }
     }
 
     /// Returns how many repair symbols the request adds.
@@ -238,19 +256,22 @@ impl Transmitter {
         } else {
             FrameType::Poll
         };
-        let ends_signing = now >= self.signing_until && self.final_signature_count > 0;
-        self.final_signature_count = if now < self.signing_until {
+        let is_signing = now < self.signing_until.max(self.forged_until);
+        let ends_signing = !is_signing && self.final_signature_count > 0;
+        self.final_signature_count = if is_signing {
             FINAL_SIGNATURE_COUNT
         } else {
             self.final_signature_count.saturating_sub(1)
         };
-        let signer =
-            (now < self.signing_until || ends_signing).then_some(&*context.replica.identity);
+        let signer = (is_signing || ends_signing).then_some(&*context.replica.identity);
         let mut encode = || {
             let frame = StreamFrame {
                 index: index as u8,
                 token,
-                previous_check: compute_check(&token, &self.last_frame),
+                previous_check: compute_check(
+                    &token,
+                    self.recent_frames.front().map_or(&[], |frame| frame),
+                ),
                 symbol_count: self.encoder.get_end() as u16,
                 is_idle: !self.has_repair() && !has_backlog,
                 ends_signing,
@@ -262,15 +283,17 @@ impl Transmitter {
             frame.encode(context.get_own_unit(), signer)
         };
         // A long poll that does not fit beside the symbol waits for the next frame.
-        self.last_frame = Some(encode())
+        let frame = Some(encode())
             .filter(|frame| frame.len() <= context.radio.max_frame_bytes.into())
             .unwrap_or_else(encode);
         tracing::trace!(
-            length = self.last_frame.len(),
+            length = frame.len(),
             span = symbol.map(|(span, _)| span),
             "frame"
         );
-        self.ticket = context.transmit(self.last_frame.clone(), frame_type);
+        self.recent_frames.truncate(RECENT_FRAME_COUNT - 1);
+        self.recent_frames.push_front(frame.clone());
+        self.ticket = context.transmit(frame, frame_type);
         (self.sent_at, self.is_delay_pending) = (now, true);
         self.idle_frame_count = if has_symbol {
             0
