@@ -43,6 +43,9 @@ const LAST_RESORT_DELAY: Duration = ms(1200);
 const NEW_RELAY_PAUSE: Duration = ms(450);
 /// Beyond this many relays in range, each two more halve the odds of volunteering.
 const USUAL_PEER_COUNT: usize = 12;
+const HOLDER_DOUBLING_TIME: Duration = ms(160);
+const MIN_HOLDER_PROBABILITY: f64 = 0.002;
+const MAX_HOLDER_PROBABILITY: f64 = 0.4;
 const FEW_PEERS_COUNT: usize = 7;
 const COLD_START: Duration = ms(1900);
 const COLD_START_ROUND: Duration = ms(80);
@@ -79,6 +82,8 @@ struct Need {
     since: Monotonic,
     seen_at: Monotonic,
     round_index: u32,
+    /// When its rounds began, or began again after a new relay.
+    rounds_began_at: Option<Monotonic>,
 }
 
 /// What a verified announce asks of this node.
@@ -293,16 +298,26 @@ impl Election {
         if age < lack.get_timing().0 || now - self.round_at < ROUND_INTERVAL {
             return false;
         }
-        let need = self.needs.iter_mut().find(|need| need.lack == lack);
-        let round_index = need.map_or(0, |need| {
-            let step = if lack == Lack::Relay || need.round_index < 2 {
-                1
-            } else {
-                speed
-            };
-            need.round_index += step;
-            need.round_index - step
-        });
+        let Some(need) = self.needs.iter_mut().find(|need| need.lack == lack) else {
+            return false;
+        };
+        let (round_index, began_at) = (need.round_index, *need.rounds_began_at.get_or_insert(now));
+        need.round_index += if lack == Lack::Relay || round_index < 2 {
+            1
+        } else {
+            speed
+        };
+        // Only a few neighbours may hold the unit, so each one's odds also grow with time alone.
+        let doubling_count = ((now - began_at) * speed).div_duration_f64(HOLDER_DOUBLING_TIME);
+        let holder_probability =
+            (MIN_HOLDER_PROBABILITY * doubling_count.exp2()).min(MAX_HOLDER_PROBABILITY);
+        if matches!(lack, Lack::Unit(_))
+            && !context.is_overloaded
+            && !peers.is_congested()
+            && context.replica.rng.random_bool(holder_probability)
+        {
+            return true;
+        }
         self.round_at = now;
         let (expected_count, contender_count) =
             self.compute_odds(context, survey, lack, round_index, age);
@@ -385,7 +400,8 @@ impl Election {
         // A caller that still hears no relay calls again.
         self.planned = None;
         self.needs.iter_mut().for_each(|need| {
-            need.round_index = need.round_index.min(CREW_DELAY_ROUND_COUNT + 2) / 2
+            need.round_index = need.round_index.min(CREW_DELAY_ROUND_COUNT + 2) / 2;
+            need.rounds_began_at = None;
         });
         if let Some(sponsor) = sponsor {
             self.get_sponsor_budget(sponsor).try_spend(now, 1.0);
@@ -437,6 +453,7 @@ impl Election {
                 since: now,
                 seen_at: now,
                 round_index: 0,
+                rounds_began_at: None,
             });
         }
         let need = self.needs.iter_mut().find(|need| need.lack == lack)?;

@@ -84,6 +84,11 @@ impl HoldBack {
         self.frame_heard_at = now;
     }
 
+    /// A relay that claims units and supplies none would object for ever.
+    pub fn remove_opinion(&mut self, sender: UnitId) {
+        self.opinions.remove(&sender);
+    }
+
     /// Takes a verified announce.
     pub fn compare_digest(&mut self, context: &Context, sender: UnitId, announce: &Announce) {
         let (now, digest) = (context.time.now, &announce.digest);

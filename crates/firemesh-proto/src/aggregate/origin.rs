@@ -265,6 +265,10 @@ impl Origin {
         }
     }
 
+    fn is_substitute(&self, context: &Context, peers: &Peers, unit: UnitId) -> bool {
+        !self.reach.is_leaving(context, unit) && !peers.is_distrusted(context.time.now, unit)
+    }
+
     fn is_punctual(&self, context: &Context) -> bool {
         context.time.now - self.delayed_at > context.period + ms(500)
             && !self.is_unconfirmed(context)
@@ -367,9 +371,9 @@ impl Origin {
             self.sent_slot = head_slot;
             return context.replica.own_log.sign_head(run_length).cloned();
         }
-        let is_dependent = peers
-            .iter_usable(context.time.now)
-            .all(|(unit, _)| Some(unit) == self.primary || self.reach.is_leaving(context, unit));
+        let is_dependent = peers.iter_usable(context.time.now).all(|(unit, _)| {
+            Some(unit) == self.primary || !self.is_substitute(context, peers, unit)
+        });
         self.send_uplink(context, run_length, is_dependent, signs_every_slot)?;
         if !is_local {
             self.unconfirmed
@@ -464,7 +468,8 @@ impl Origin {
         self.check_reach(context, peers, survey);
         let is_retiring_unreplaced = |unit| {
             peers.is_working(now, unit)
-                && (peers.iter_usable(now)).all(|(other, _)| self.reach.is_leaving(context, other))
+                && (peers.iter_usable(now))
+                    .all(|(other, _)| !self.is_substitute(context, peers, other))
         };
         if !peers
             .iter_usable(now)
@@ -481,7 +486,7 @@ impl Origin {
                     // A node may have become a relay because its last relay censored it.
                     let was_left = self.primary.is_none() && self.last_relay == Some(*unit);
                     (
-                        peer.lag > SUSPECT_LAG,
+                        peer.lag > SUSPECT_LAG || peers.is_distrusted(now, *unit),
                         was_left,
                         self.reach.is_leaving(context, *unit),
                         get_cost(*unit),
@@ -534,7 +539,7 @@ impl Origin {
         }
         let staying = (peers.iter_working(now))
             .filter(|(unit, peer)| {
-                peer.lag <= SUSPECT_LAG && !self.reach.is_leaving(context, *unit)
+                peer.lag <= SUSPECT_LAG && self.is_substitute(context, peers, *unit)
             })
             .min_by_key(|(unit, peer)| {
                 (

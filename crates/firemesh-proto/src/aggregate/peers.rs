@@ -280,6 +280,13 @@ impl Peers {
             peer.is_replaced = replaced.contains(unit);
             if working.contains(unit) {
                 peer.worked_at = now;
+            } else if peer.is_replaced
+                && now - peer.worked_at > PRETENCE_SPAN
+                && now - peer.heard_at < SILENCE_LIMIT
+            {
+                // Its victims must not return to it when the successor is gone.
+                let suspension = self.suspensions.entry(*unit).or_default();
+                (suspension.until, suspension.is_firm) = (suspension.until.max(now), true);
             }
         }
     }
@@ -431,8 +438,19 @@ impl Peers {
     pub fn is_pretending(&self, now: Monotonic, unit: UnitId, survey: &Survey) -> bool {
         self.heard.get(&unit).is_some_and(|peer| {
             now - peer.worked_at > PRETENCE_SPAN
-                && (peer.is_replaced || now < peer.lagging_until)
+                && (peer.is_replaced || now < peer.lagging_until || peer.coverage.is_stream_empty())
                 && peer.announce.digest.live.count_ones(..) * 2 > survey.live.count_ones(..)
+        })
+    }
+
+    pub fn is_hearing(&self, now: Monotonic) -> bool {
+        now - self.active_at < SILENCE_LIMIT * 2 / 3
+    }
+
+    /// Returns whether the relay has recently been caught withholding, however well it seems to work now.
+    pub fn is_distrusted(&self, now: Monotonic, unit: UnitId) -> bool {
+        (self.suspensions.get(&unit)).is_some_and(|suspension| {
+            suspension.is_firm && now - suspension.until < MAX_SUSPENSION_DURATION
         })
     }
 

@@ -181,7 +181,11 @@ impl AggregateNode {
             .election
             .find_lack(context, &self.peers, &self.survey, sender, &announce)
             .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
-        self.hold_back.compare_digest(context, sender, &announce);
+        if self.peers.is_pretending(now, sender, &self.survey) && !self.peers.is_congested() {
+            self.hold_back.remove_opinion(sender);
+        } else {
+            self.hold_back.compare_digest(context, sender, &announce);
+        }
         self.key_recovery
             .check_digest(context, sender, &announce.digest);
         self.introduction.check_digest(context, &announce);

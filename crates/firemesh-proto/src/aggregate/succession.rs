@@ -58,8 +58,12 @@ impl Succession {
             now - watch.worked_at < WATCH_DURATION
                 && peer.is_none_or(|peer| !peer.state.is_retiring)
         });
+        // Whatever has made the relay deaf may have made its neighbours deaf too.
+        let is_hearing = peers.is_hearing(now);
         let (&relay, _) = self.watches.iter().find(|(_, watch)| {
-            watch.served_at < now && context.is_due(watch.served_at + RANK_DELAY * watch.rank)
+            is_hearing
+                && watch.served_at < now
+                && context.is_due(watch.served_at + RANK_DELAY * watch.rank)
         })?;
         self.watches.clear();
         Some(relay)

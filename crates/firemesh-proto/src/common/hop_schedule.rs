@@ -16,6 +16,9 @@ const PERIOD_MS: i64 = 1000;
 const WINDOW_MS: i64 = 120;
 /// Frames in the fallback windows below which silence elsewhere proves nothing, of any kind and authenticated.
 const MIN_FRAME_COUNTS: [f32; 2] = [8.0, 5.0];
+/// A wrong key shares a dwell now and then, but not this many in one window.
+const MIN_PROBE_COUNT: u8 = 3;
+const PROBE_SPACING_MS: i64 = 15;
 const MAX_PENDING_KEY_COUNT: usize = 16;
 /// How long a relay whose whole side missed a change stays to pass the new key on.
 const HANDOVER_MS: i64 = 3000;
@@ -41,6 +44,9 @@ pub struct HopSchedule {
     phase: Phase,
     phase_end_ms: UnixMs,
     period_index: i64,
+    /// When frames on the own key last arrived in this period's probe window, and in how many dwells.
+    probe_heard_ms: UnixMs,
+    probe_count: u8,
     /// Of all frames, and of authenticated ones. Junk can mask the first, and the second are few.
     frame_counts: [FrameCounts; 2],
 }
@@ -84,6 +90,15 @@ impl HopSchedule {
 
     pub fn count_authenticated_frame(&mut self) {
         self.add_to_count(1);
+        if self.is_stranded
+            && self.phase == Phase::ProbeWindow
+            && self.now_ms >= self.probe_heard_ms + PROBE_SPACING_MS
+        {
+            (self.probe_heard_ms, self.probe_count) = (self.now_ms, self.probe_count + 1);
+            if self.probe_count >= MIN_PROBE_COUNT {
+                (self.is_stranded, self.frame_counts) = (false, Default::default());
+            }
+        }
     }
 
     pub(super) fn new(identity: &Identity) -> Self {
@@ -103,6 +118,8 @@ impl HopSchedule {
             phase: Phase::Other,
             phase_end_ms: 0,
             period_index: 0,
+            probe_heard_ms: 0,
+            probe_count: 0,
             frame_counts: Default::default(),
         };
         schedule.add_identity(identity);
@@ -158,7 +175,7 @@ impl HopSchedule {
         }
         let period_index = now_ms.div_euclid(PERIOD_MS);
         if period_index != self.period_index {
-            self.period_index = period_index;
+            (self.period_index, self.probe_count) = (period_index, 0);
             self.phase_end_ms = now_ms;
             self.update_stranding();
         }
