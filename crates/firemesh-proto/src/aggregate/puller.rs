@@ -552,8 +552,7 @@ fn make_requests(
     let is_blocked = suppliers.predecessors == Some(unit)
         && !context.is_overloaded
         && !context.replica.picture.is_holding_back()
-        && (inputs.intake.iter_behind(now, Some(unit), BLOCKED_GRACE))
-            .any(|member| is_recent(member));
+        && (inputs.intake.iter_behind(now, Some(unit), BLOCKED_GRACE)).any(is_recent);
     if is_offered || is_blocked {
         // A bundle resolves only as a whole, so units that fell behind since then are listed too.
         let mut offered = peer.announce.digest.live.clone();

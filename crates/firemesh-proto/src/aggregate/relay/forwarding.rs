@@ -16,7 +16,7 @@ use crate::aggregate::wire::item::{Item, LOCAL_HOP_COUNT};
 use crate::common::budget::Budget;
 
 /// Bundles from this many hops or fewer are never held back.
-const NEAR_HOP_COUNT: u8 = 4;
+const NEAR_HOP_COUNT: u8 = 8;
 /// The same for a crew. Crews relay in large numbers when there are no drones.
 const CREW_NEAR_HOP_COUNT: u8 = 2;
 /// Encoded this far ahead, so that the order can follow what arrives meanwhile.
@@ -149,9 +149,11 @@ impl Forwarding {
         let now = context.time.now;
         self.min_queue_delay = self.min_queue_delay.min(queue_delay);
         if now - self.interval_started_at >= CONTROL_INTERVAL {
-            let factor = if self.min_queue_delay > TARGET_QUEUE_DELAY {
+            // Rogues alone can fill the channel, but leave each relay the share that it needs.
+            let is_short_of_airtime = self.is_backlogged || self.near_hop_count < NEAR_HOP_COUNT;
+            let factor = if self.min_queue_delay > TARGET_QUEUE_DELAY && is_short_of_airtime {
                 0.5
-            } else if self.min_queue_delay > TARGET_QUEUE_DELAY / 4 {
+            } else if self.min_queue_delay > TARGET_QUEUE_DELAY / 4 && is_short_of_airtime {
                 1.1
             } else {
                 1.6
