@@ -268,7 +268,9 @@ impl Election {
             return false;
         };
         let has_offer = peers.iter_working(now).any(|(unit, peer)| {
-            Some(unit) != request.primary && peer.state.offers.contains(&sender)
+            Some(unit) != request.primary
+                && !peers.is_distrusted(now, unit)
+                && peer.state.offers.contains(&sender)
         });
         // The offers may all be lies, so a unit that has not caused a relay lately gets one in the end.
         let is_last_resort =
@@ -551,7 +553,9 @@ fn has_nearer_new_relay(context: &Context, peers: &Peers, caller: UnitId) -> boo
 /// Returns whether the relays in range, one at least, are connected by links that avoid `own_unit`.
 /// The neighbour lists are self-reported. A lie opens a gap, and the gap makes a volunteer.
 fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool {
-    let mut unreached: Vec<_> = peers.iter_usable(now).collect();
+    let mut unreached: Vec<_> = (peers.iter_usable(now))
+        .filter(|(unit, _)| !peers.is_distrusted(now, *unit))
+        .collect();
     let Some((first_unit, first_peer)) = unreached.pop() else {
         return false;
     };

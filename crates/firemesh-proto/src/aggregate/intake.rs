@@ -302,6 +302,7 @@ impl Intake {
     }
 
     pub fn handle_verdicts(&mut self, context: &Context, job_id: u64, verdicts: Vec<Verdict>) {
+        let mut verified = Vec::new();
         for (entry, verdict) in self
             .in_flight
             .remove(&job_id)
@@ -313,19 +314,7 @@ impl Intake {
                 .remove_queued(verdict.as_deref().unwrap_or_else(|bundle| bundle));
             match (verdict, entry.source) {
                 (Ok(bundle), source) => {
-                    // Only a member that has forked could explain this, so it is time to ask for signatures.
-                    let is_refuted = |blocked: &mut Blocked| {
-                        blocked.has_failed && has_other_signature(&blocked.wire, &bundle)
-                    };
-                    let refuted = self.blocked.extract_if(.., is_refuted);
-                    self.findings.extend(refuted.map(|blocked| {
-                        Finding::Corrupt(Supply {
-                            was_signed: false,
-                            ..blocked.supply
-                        })
-                    }));
-                    self.blocked
-                        .retain(|blocked| *bundle.seal() != blocked.wire.signature);
+                    verified.push((bundle.clone(), source));
                     self.unshared.note_verified(&bundle);
                     self.findings.push(Finding::Verified(bundle, source));
                 }
@@ -349,6 +338,28 @@ impl Intake {
                 (Err(_), _) => {}
             }
         }
+        verified
+            .iter()
+            .for_each(|(bundle, source)| self.settle_blocked(bundle, *source));
+    }
+
+    /// Drops the blocked copies of a bundle that has verified.
+    fn settle_blocked(&mut self, bundle: &Bundle, source: Source) {
+        let is_copy = |blocked: &mut Blocked| {
+            blocked.wire.signature == *bundle.seal()
+                || blocked.has_failed && has_same_members(&blocked.wire, bundle)
+        };
+        for blocked in self.blocked.extract_if(.., is_copy) {
+            let is_explained = blocked.wire.signature == *bundle.seal()
+                && matches!(source, Source::Relay(supply) if supply.relay == blocked.supply.relay);
+            if blocked.has_failed && !is_explained {
+                // Only a member that has forked could excuse that, so the relay is not blamed yet.
+                self.findings.push(Finding::Corrupt(Supply {
+                    was_signed: false,
+                    ..blocked.supply
+                }));
+            }
+        }
     }
 
     /// An implicit bundle also fails when a member has forked, so the relay may first explain it.
@@ -361,7 +372,21 @@ impl Intake {
             // Asking for signatures blames nobody, and takes time that should start now.
             self.findings.push(Finding::Corrupt(supply));
         }
-        if open_count >= 2 {
+        // A member that has forked spoils only its own relay's bundles.
+        let has_other_members = |blocked: &Blocked| {
+            wire.as_ref().is_some_and(|wire| {
+                wire.members
+                    .iter()
+                    .all(|(unit, _)| blocked.wire.members.iter().all(|(other, _)| other != unit))
+            })
+        };
+        if open_count >= 2
+            || self
+                .blocked
+                .iter()
+                .filter(is_open_failure)
+                .any(has_other_members)
+        {
             self.findings.push(Finding::Failing(supply.relay));
         }
         match wire.filter(|_| open_count < MAX_OPEN_FAILURE_COUNT) {
@@ -444,9 +469,7 @@ impl Intake {
             }
         };
         let held = replica.chains.get(wire.members[0].0, wire.slot);
-        if held.is_some_and(|held| {
-            has_other_signature(&wire, &held.bundle) && have_same_heads(&bundle, &held.bundle)
-        }) {
+        if held.is_some_and(|held| is_altered_copy(&wire, &bundle, &held.bundle)) {
             self.findings.push(Finding::Corrupt(supply));
             return None;
         }
@@ -561,18 +584,21 @@ impl Intake {
     }
 }
 
-/// Returns whether `wire` has the slot and the members of `bundle`, but not its aggregate signature.
-fn has_other_signature(wire: &WireBundle, bundle: &Bundle) -> bool {
+fn has_same_members(wire: &WireBundle, bundle: &Bundle) -> bool {
     let units = bundle.runs().iter().map(|run| run.certificate.key.unit);
-    matches!(wire.signature, Seal::Aggregate(_))
-        && wire.signature != *bundle.seal()
-        && wire.slot == bundle.slot()
-        && units.eq(wire.members.iter().map(|(unit, _)| *unit))
+    wire.slot == bundle.slot() && units.eq(wire.members.iter().map(|(unit, _)| *unit))
 }
 
-fn have_same_heads(bundle: &Bundle, other: &Bundle) -> bool {
-    std::iter::zip(bundle.runs(), other.runs())
-        .all(|(run, other)| run.head().hash() == other.head().hash())
+/// The heads determine the aggregate signature, so a bundle that shares just one of the two with
+/// a verified `original` is corrupt. That takes no signature check to tell.
+fn is_altered_copy(wire: &WireBundle, resolved: &Bundle, original: &Bundle) -> bool {
+    let has_same_heads = || {
+        std::iter::zip(resolved.runs(), original.runs())
+            .all(|(run, other)| run.head().hash() == other.head().hash())
+    };
+    matches!(wire.signature, Seal::Aggregate(_))
+        && has_same_members(wire, original)
+        && (wire.signature == *original.seal()) != has_same_heads()
 }
 
 /// An update that equals a held one is not news. One that contradicts a held one is, even in an

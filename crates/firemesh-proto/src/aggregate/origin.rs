@@ -471,9 +471,15 @@ impl Origin {
                 && (peers.iter_usable(now))
                     .all(|(other, _)| !self.is_substitute(context, peers, other))
         };
-        if !peers
-            .iter_usable(now)
-            .any(|(unit, _)| Some(unit) == self.primary)
+        let is_better = |(unit, _): (UnitId, &Peer)| !peers.is_distrusted(now, unit);
+        let is_outdone = self
+            .primary
+            .is_some_and(|unit| peers.is_distrusted(now, unit))
+            && peers.iter_usable(now).any(is_better);
+        if (is_outdone
+            || !peers
+                .iter_usable(now)
+                .any(|(unit, _)| Some(unit) == self.primary))
             && !self.primary.is_some_and(is_retiring_unreplaced)
         {
             // The nearest relay stays in range longest. Its position is only a hint.
@@ -486,7 +492,8 @@ impl Origin {
                     // A node may have become a relay because its last relay censored it.
                     let was_left = self.primary.is_none() && self.last_relay == Some(*unit);
                     (
-                        peer.lag > SUSPECT_LAG || peers.is_distrusted(now, *unit),
+                        peers.is_distrusted(now, *unit),
+                        peer.lag > SUSPECT_LAG,
                         was_left,
                         self.reach.is_leaving(context, *unit),
                         get_cost(*unit),
@@ -517,7 +524,8 @@ impl Origin {
         }
         self.primary.take_if(|unit| !peers.heard.contains_key(unit));
         self.needs_relay = self.is_primary_leaving
-            || peers.iter_working(now).next().is_none()
+            || (peers.iter_working(now))
+                .all(|(unit, _)| peers.is_distrusted(now, unit) && !context.is_overloaded)
             || self.is_overdue && peers.heard.len() <= 2;
     }
 

@@ -252,6 +252,8 @@ impl Peer {
             let is_new = u64::from(frame.symbol_count) <= NEW_STREAM_SYMBOL_COUNT;
             Decoder::new(if is_new {
                 FIRST_SYMBOL_NUMBER
+            } else if self.forged_at.is_some() {
+                end - 2 * JOIN_SYMBOL_COUNT
             } else {
                 end - JOIN_SYMBOL_COUNT
             })

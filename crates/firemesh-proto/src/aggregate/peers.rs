@@ -121,6 +121,10 @@ impl Peers {
             if (1..=MAX_HOP_COUNT).contains(&supply.hop_count) {
                 peer.forwarded_at_activity = self.activity;
             }
+            // Signed frames make the relay answerable for whatever else is wrong.
+            if supply.was_signed {
+                peer.corrupt_since = None;
+            }
             if has_resolved {
                 (peer.supplied_at, peer.corrupt_since) = (supply.received_at, None);
             }

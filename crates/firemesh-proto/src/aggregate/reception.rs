@@ -236,11 +236,15 @@ impl AggregateNode {
         let (now, context) = (self.context.time.now, &mut self.context);
         context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
         let sponsor = state.sponsor;
+        let is_own_successor = state.is_successor && sponsor == Some(context.get_own_unit());
         let is_new = self.peers.add_announce(context, sender, announce, state);
         if is_new {
             self.intake.unshared.note_new_relay(now);
             self.unshared_records.note_new_relay(now);
             self.election.note_new_relay(now, sponsor);
+            if let Some(relay) = self.relay.as_mut().filter(|_| is_own_successor) {
+                relay.give_way(now);
+            }
             if self.relay.is_some() && !self.peers.is_congested() {
                 self.announcer.request_reply(now, false);
             }

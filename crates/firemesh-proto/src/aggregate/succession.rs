@@ -117,7 +117,13 @@ fn compute_rank(context: &Context, peers: &Peers, relay: UnitId) -> Option<u32> 
         rank += match peers.heard.get(&unit) {
             None => 1,
             // A relay that is nearer already covers that ground.
-            Some(peer) if peers.is_working(now, unit) && !peer.state.is_retiring => return None,
+            Some(peer)
+                if peers.is_working(now, unit)
+                    && !peer.state.is_retiring
+                    && !peers.is_distrusted(now, unit) =>
+            {
+                return None;
+            }
             Some(_) => 0,
         };
         if rank >= SUCCESSOR_COUNT {

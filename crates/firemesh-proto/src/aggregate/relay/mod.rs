@@ -155,6 +155,12 @@ impl Relay {
         has_room && self.retiring_since.is_none() && self.offers.insert(unit, now).is_none()
     }
 
+    /// Gives notice of retirement for a successor. Whoever does not hear that one objects.
+    pub fn give_way(&mut self, now: Monotonic) {
+        self.dependent_heard_at = None;
+        self.set_retiring(now, true);
+    }
+
     pub fn get_retiring_since(&self) -> Option<Monotonic> {
         self.retiring_since
     }
