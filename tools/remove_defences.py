@@ -124,7 +124,7 @@ DEFENCES = [
             Edit(
                 f"{COMMON}/directory.rs",
                 "get_current",
-                "return self.units.get(unit.to_index())?.certificates.first();",
+                "return self.certificates.get(unit.to_index())?.first();",
             ),
         ],
         {"stolen-key": "authenticity", "revoke": "authenticity"},
