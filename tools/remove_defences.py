@@ -96,7 +96,7 @@ DEFENCES = [
         "routing around a relay",
         [
             Edit(f"{AGGREGATE}/peers.rs", "is_suspended", "return false;"),
-            Edit(f"{AGGREGATE}/origin.rs", "check_digest", "return;"),
+            Edit(f"{AGGREGATE}/origin/censorship.rs", "check_digest", "return;"),
             # The first election still runs. The rogues turn at 12 s.
             Edit(
                 f"{AGGREGATE}/election.rs",

@@ -1,5 +1,8 @@
 //! Gets the node's own updates to a relay, and changes relay when that fails.
 
+mod censorship;
+mod selection;
+
 use std::time::Duration;
 
 use firemesh_log::VerifiedBundle;
@@ -7,49 +10,29 @@ use firemesh_types::{FrameType, Monotonic, Slot, UnitId, UnixMs};
 use rand::Rng;
 
 use super::context::{Context, Ticket, ms};
-use super::peer::Peer;
-use super::peers::{Peers, get_queueing_allowance};
+use super::peers::Peers;
 use super::reach::Reach;
 use super::schedule::Turn;
-use super::survey::{Survey, compute_distance_m};
-use super::wire::announce::Announce;
+use super::survey::Survey;
 use super::wire::run::WireRun;
 use super::wire::stream_frame::Poll;
 use super::wire::uplink::Uplink;
 
-/// Both are measured on the activity clock, from the close of the oldest slot that no bundle
-/// has confirmed.
-/// After the first, the origin joins its relay again. After the second, it leaves.
-const REJOIN_DELAY: Duration = ms(370);
-const CONFIRMATION_TIMEOUT: Duration = ms(650);
-/// Time to fetch what a bundle waits for, and to verify it.
-const RECEIPT_ALLOWANCE: Duration = ms(1500);
-/// After a cold start, every relay is busy with every unit's explicit form.
-const START_SPAN: Duration = ms(3800);
-const BUSY_ALLOWANCE: Duration = ms(500);
-const DELIVERY_SPAN: Duration = ms(900);
 /// A poll that seems older than the last uplink counts after this long, because clocks differ.
 const CLOCK_ALLOWANCE_MS: i64 = 150;
 const MAX_SENDS_PER_SLOT: u8 = 10;
 const MAX_UPLINK_RUN_LENGTH: Slot = 6;
 /// A run from the first update needs no link hash, which every relay would have to repeat.
 const MAX_FIRST_RUN_LENGTH: Slot = 12;
-/// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
-const CENSORSHIP_DELAY: Duration = ms(200);
 
-const WITNESS_MEMORY: Duration = ms(1500);
 const CONTRADICTION_MEMORY: Duration = ms(5000);
-const REACH_CHECK_INTERVAL: Duration = ms(100);
 const BUSY_MEMORY: Duration = ms(1200);
 /// A joining node assumes for this many uplinks that the relay holds its last confirmed update.
 const IMPLICIT_JOIN_COUNT: u8 = 3;
-const MAX_JOIN_COUNT: u8 = 7;
 /// A relay that keeps polling may lack the predecessor.
 const IMPLICIT_REPEAT_COUNT: u8 = 4;
 /// This late in a slot, a repeat waits for the next, and shares the bundle of that turn.
 const LATE_SLOT_SHARE: f64 = 0.7;
-/// A relay whose stream lacks this share of the recent updates may be about to count as failed.
-const SUSPECT_LAG: f64 = 0.15;
 
 #[derive(Default)]
 pub struct Origin {
@@ -185,93 +168,6 @@ impl Origin {
         if is_asked {
             self.send_at.get_or_insert(context.time.now);
         }
-    }
-
-    /// A censor can show its victim a bundle that it hides from all others, so another relay's
-    /// digest outranks a confirmation.
-    pub fn check_digest(&mut self, context: &mut Context, peers: &mut Peers, relay: UnitId) {
-        let now = context.time.now;
-        let Some((primary, peer)) = self.primary.zip(peers.heard.get(&relay)) else {
-            return;
-        };
-        let is_punctual = self.is_punctual(context);
-        // A relay that lacks the primary too is cut off from it, and gets a gateway instead.
-        let is_credible = relay != primary
-            && peer.announce.digest.live.contains(primary.to_index())
-            && !peers.is_suspended(now, relay)
-            && is_settled(peer);
-        if !is_punctual
-            || !is_credible
-            || peers.is_congested()
-            || peers.is_merging(now)
-            || peer
-                .announce
-                .digest
-                .live
-                .contains(context.get_own_unit().to_index())
-        {
-            self.censored_since
-                .take_if(|(witness, _)| *witness == relay || !is_punctual);
-            return;
-        }
-        self.censored_since
-            .take_if(|(witness, _)| !peers.heard.contains_key(witness));
-        let (witness, since) = *self.censored_since.get_or_insert((relay, now));
-        if witness == relay && now - since >= CENSORSHIP_DELAY {
-            tracing::debug!(%primary, %relay, "own updates do not reach another relay");
-            peers.suspend(now, primary, true);
-            self.follow(context, Some(relay));
-            self.resend(context);
-        }
-    }
-
-    /// The same for the digest of a non-relay, which may be all that is left where every relay censors.
-    /// One alone may lie.
-    pub fn check_follower_digest(
-        &mut self,
-        context: &mut Context,
-        peers: &mut Peers,
-        sender: UnitId,
-        announce: &Announce,
-    ) {
-        let (now, live) = (context.time.now, &announce.digest.live);
-        let Some(primary) = self
-            .primary
-            .filter(|primary| live.contains(primary.to_index()))
-        else {
-            return;
-        };
-        if live.contains(context.get_own_unit().to_index())
-            || announce.is_catching_up
-            || announce.primary != Some(primary) && announce.is_repairing
-            || !self.is_punctual(context)
-            || peers.is_congested()
-            || peers.is_merging(now)
-            || now - self.followed_at < 2 * context.period + CENSORSHIP_DELAY
-        {
-            return;
-        }
-        match self
-            .follower_witness
-            .filter(|(_, since)| now - *since < WITNESS_MEMORY)
-        {
-            Some((witness, since)) if witness != sender && now - since >= CENSORSHIP_DELAY => {
-                tracing::debug!(%primary, %sender, "own updates do not reach a neighbour");
-                peers.suspend(now, primary, true);
-                self.follower_witness = None;
-            }
-            Some(_) => {}
-            None => self.follower_witness = Some((sender, now)),
-        }
-    }
-
-    fn is_substitute(&self, context: &Context, peers: &Peers, unit: UnitId) -> bool {
-        !self.reach.is_leaving(context, unit) && !peers.is_distrusted(context.time.now, unit)
-    }
-
-    fn is_punctual(&self, context: &Context) -> bool {
-        context.time.now - self.delayed_at > context.period + ms(500)
-            && !self.is_unconfirmed(context)
     }
 
     /// Returns the node's own signed update when it is due and the node is its own relay.
@@ -440,200 +336,6 @@ impl Origin {
         Some(())
     }
 
-    fn select_primary(
-        &mut self,
-        context: &mut Context,
-        peers: &mut Peers,
-        survey: &Survey,
-        is_own_relay: bool,
-    ) {
-        let now = context.time.now;
-        if is_own_relay {
-            self.follow(context, None);
-            self.needs_relay = false;
-            return;
-        }
-        self.judge_primary(
-            context,
-            peers,
-            survey.pending.contains(context.get_own_unit().to_index()),
-        );
-        if let Some(primary) = self
-            .primary
-            .filter(|_| self.unconfirmed.is_none() && self.is_follower)
-        {
-            // The relay was only slow, and there was no other to go to.
-            peers.lift_suspension(now, primary);
-        }
-        self.check_reach(context, peers, survey);
-        let is_retiring_unreplaced = |unit| {
-            peers.is_working(now, unit)
-                && (peers.iter_usable(now))
-                    .all(|(other, _)| !self.is_substitute(context, peers, other))
-        };
-        let is_better = |(unit, _): (UnitId, &Peer)| !peers.is_distrusted(now, unit);
-        let is_outdone = self
-            .primary
-            .is_some_and(|unit| peers.is_distrusted(now, unit))
-            && peers.iter_usable(now).any(is_better);
-        if (is_outdone
-            || !peers
-                .iter_usable(now)
-                .any(|(unit, _)| Some(unit) == self.primary))
-            && !self.primary.is_some_and(is_retiring_unreplaced)
-        {
-            // The nearest relay stays in range longest. Its position is only a hint.
-            let get_cost = |unit| {
-                compute_distance_m(context, unit).map_or(u32::MAX, |distance_m| distance_m as u32)
-            };
-            let nearest = peers
-                .iter_usable(now)
-                .min_by_key(|(unit, peer)| {
-                    // A node may have become a relay because its last relay censored it.
-                    let was_left = self.primary.is_none() && self.last_relay == Some(*unit);
-                    (
-                        peers.is_distrusted(now, *unit),
-                        peer.lag > SUSPECT_LAG,
-                        was_left,
-                        self.reach.is_leaving(context, *unit),
-                        get_cost(*unit),
-                    )
-                })
-                .map(|(unit, _)| unit);
-            let any_audible = || {
-                peers
-                    .heard
-                    .iter()
-                    .find(|(_, peer)| peers.is_audible(now, peer))
-                    .map(|(unit, _)| *unit)
-            };
-            let is_primary_audible = self
-                .primary
-                .and_then(|unit| peers.heard.get(&unit))
-                .is_some_and(|peer| peers.is_audible(now, peer));
-            // A suspended relay is still better than none.
-            if let Some(relay) = nearest.or_else(|| any_audible().filter(|_| !is_primary_audible)) {
-                let has_failed = self
-                    .primary
-                    .is_some_and(|primary| !is_primary_audible || peers.is_suspended(now, primary));
-                self.follow(context, Some(relay));
-                if has_failed {
-                    self.resend(context);
-                }
-            }
-        }
-        self.primary.take_if(|unit| !peers.heard.contains_key(unit));
-        self.needs_relay = self.is_primary_leaving
-            || (peers.iter_working(now))
-                .all(|(unit, _)| peers.is_distrusted(now, unit) && !context.is_overloaded)
-            || self.is_overdue && peers.heard.len() <= 2;
-    }
-
-    /// Moves to another relay, or calls for one, while the link to the primary still works.
-    fn check_reach(&mut self, context: &mut Context, peers: &Peers, survey: &Survey) {
-        let now = context.time.now;
-        self.reach.poll(context, survey);
-        if now < self.next_reach_check_at {
-            return;
-        }
-        self.next_reach_check_at = now + REACH_CHECK_INTERVAL;
-        self.is_primary_leaving = false;
-        if context.is_overloaded
-            || self
-                .primary
-                .is_none_or(|unit| !self.reach.is_leaving(context, unit))
-        {
-            return;
-        }
-        let staying = (peers.iter_working(now))
-            .filter(|(unit, peer)| {
-                peer.lag <= SUSPECT_LAG && self.is_substitute(context, peers, *unit)
-            })
-            .min_by_key(|(unit, peer)| {
-                (
-                    peer.state.is_retiring,
-                    compute_distance_m(context, *unit).map(|distance_m| distance_m as u32),
-                )
-            });
-        match staying {
-            Some((_, peer)) if peer.state.is_retiring => self.is_primary_leaving = true,
-            Some((unit, _)) if self.unconfirmed.is_none() => self.follow(context, Some(unit)),
-            Some(_) => {}
-            None => self.is_primary_leaving = true,
-        }
-    }
-
-    /// Joins the primary relay again, and later suspends it, while it does not bundle this node's updates.
-    fn judge_primary(
-        &mut self,
-        context: &Context,
-        peers: &mut Peers,
-        is_verifying: bool,
-    ) -> Option<()> {
-        self.is_overdue = false;
-        // Relays bundle only some updates of a marked key.
-        context.get_unmarked(context.get_own_unit())?;
-        if context.is_electing() {
-            self.unconfirmed.take_if(|_| self.is_follower);
-        }
-        let (now, primary, (slot, sent_at_activity)) =
-            (context.time.now, self.primary?, self.unconfirmed?);
-        let peer = peers.heard.get(&primary)?;
-
-        let schedule_allowance =
-            ms(context.schedule.close_ms as u64) + context.schedule.jitter_allowance;
-        let waited = (peers.get_activity() - sent_at_activity)
-            .saturating_sub(schedule_allowance + get_queueing_allowance(peer) * 2);
-        // Anyone can list a unit, so a receipt counts only from a relay that also delivers.
-        let has_receipt = self.receipt_slot >= slot;
-        let is_delivering =
-            now - peer.supplied_at < DELIVERY_SPAN || context.replica.picture.is_holding_back();
-        let is_busy = peers.is_busy(peer);
-        // The confirmation may wait for repair, and a relay at a raised cadence closes its slots later.
-        let is_delayed = peer.is_stalled()
-            || is_delivering && peer.state.turn.cadence > context.schedule.cadence;
-        let start_extension = context.schedule.start_extension;
-        let is_starting = context.get_listening_time() < START_SPAN + start_extension;
-        let allowance = match (has_receipt && is_delivering, is_busy || is_delayed) {
-            _ if is_starting => RECEIPT_ALLOWANCE * 2,
-            (true, _) if context.replica.picture.is_holding_back() => RECEIPT_ALLOWANCE * 2,
-            (true, _) => RECEIPT_ALLOWANCE,
-            (false, true) => BUSY_ALLOWANCE,
-            (false, false) => Duration::ZERO,
-        };
-        // On a congested channel the node only calls, and those who hear more relays decide.
-        // A jammed relay is heard, but hears nothing.
-        let is_unanswered = !self.is_follower
-            && self.join_count > MAX_JOIN_COUNT
-            && !is_busy
-            && !is_starting
-            && !has_receipt;
-        self.is_overdue = is_unanswered
-            || waited > CONFIRMATION_TIMEOUT + allowance && !(has_receipt && is_verifying);
-        if self.is_overdue
-            && !((is_busy || is_delivering) && peers.is_congested()
-                || peers.is_overloaded() && !is_unanswered)
-            && !peers.is_suspended(now, primary)
-        {
-            tracing::debug!(%primary, has_receipt, "relay does not bundle own updates");
-            peers.suspend(now, primary, false);
-        } else if waited
-            > REJOIN_DELAY
-                + if is_busy && is_starting {
-                    BUSY_ALLOWANCE + start_extension / 4
-                } else if is_busy {
-                    BUSY_ALLOWANCE
-                } else {
-                    Duration::ZERO
-                }
-            && !has_receipt
-            && context.time.unix_ms - self.sent_ms? > 300
-        {
-            (self.is_follower, self.join_count) = (false, IMPLICIT_JOIN_COUNT);
-        }
-        Some(())
-    }
-
     /// A relay that has failed may have kept the last updates to itself, whatever it confirmed.
     fn resend(&mut self, context: &mut Context) {
         self.receipt_slot = self.receipt_slot.saturating_sub(MAX_UPLINK_RUN_LENGTH);
@@ -676,9 +378,4 @@ impl Origin {
         (self.last_relay, self.followed_at) = (relay.or(self.last_relay), context.time.now);
         (self.receipt_slot, self.is_primary_leaving) = (self.confirmed_slot, false);
     }
-}
-
-/// A relay that is catching up or shedding load lacks units for reasons of its own.
-fn is_settled(peer: &Peer) -> bool {
-    !(peer.announce.is_catching_up || peer.state.is_congested || peer.state.is_retiring)
 }
