@@ -18,6 +18,9 @@ impl Origin {
     /// A censor can show its victim a bundle that it hides from all others, so another relay's
     /// digest outranks a confirmation.
     pub fn check_digest(&mut self, context: &mut Context, peers: &mut Peers, relay: UnitId) {
+        if self.primary != Some(relay) {
+            self.backup.check_digest(context, peers, relay);
+        }
         let now = context.time.now;
         let Some((primary, peer)) = self.primary.zip(peers.heard.get(&relay)) else {
             return;

@@ -1,5 +1,6 @@
 //! Gets the node's own updates to a relay, and changes relay when that fails.
 
+mod backup;
 mod censorship;
 mod selection;
 
@@ -9,6 +10,7 @@ use firemesh_log::VerifiedBundle;
 use firemesh_types::{FrameType, Monotonic, Slot, UnitId, UnixMs};
 use rand::Rng;
 
+use self::backup::Backup;
 use super::context::{Context, Ticket, ms};
 use super::peers::Peers;
 use super::reach::Reach;
@@ -36,6 +38,7 @@ const LATE_SLOT_SHARE: f64 = 0.7;
 
 #[derive(Default)]
 pub struct Origin {
+    backup: Backup,
     reach: Reach,
     /// Whether the primary relay is about to move out of range, and when to check again.
     is_primary_leaving: bool,
@@ -178,6 +181,18 @@ impl Origin {
         survey: &Survey,
         own_turn: Option<Turn>,
     ) -> Option<VerifiedBundle> {
+        let own_update = self.poll_primary(context, peers, survey, own_turn);
+        self.backup.poll(context, peers, self.primary);
+        own_update
+    }
+
+    fn poll_primary(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        survey: &Survey,
+        own_turn: Option<Turn>,
+    ) -> Option<VerifiedBundle> {
         let is_own_relay = own_turn.is_some();
         self.note_frames_sent(context);
         self.select_primary(context, peers, survey, is_own_relay);
@@ -292,8 +307,7 @@ impl Origin {
             .sign_head(run_length)?
             .seal()
             .clone();
-        let segment = context.replica.own_log.get_segment();
-        let slot = segment.last()?.slot();
+        let slot = context.replica.own_log.get_segment().last()?.slot();
         self.send_count = if slot == self.sent_slot {
             self.send_count.saturating_add(1)
         } else {
@@ -306,20 +320,19 @@ impl Origin {
         if !self.is_follower {
             self.joined_slot = slot;
         }
-        let (older, run) = segment.split_at(segment.len().saturating_sub(run_length));
-        let base = older.last().filter(|base| match self.is_follower {
-            true => base.slot() == self.receipt_slot && self.send_count <= IMPLICIT_REPEAT_COUNT,
-            false => base.slot() <= self.confirmed_slot && self.join_count <= IMPLICIT_JOIN_COUNT,
+        let is_contradicted =
+            (self.contradicted_at).is_some_and(|at| context.time.now - at <= CONTRADICTION_MEMORY);
+        let run = encode_own_run(context, run_length, |base_slot| {
+            !is_contradicted
+                && match self.is_follower {
+                    true => {
+                        base_slot == self.receipt_slot && self.send_count <= IMPLICIT_REPEAT_COUNT
+                    }
+                    false => {
+                        base_slot <= self.confirmed_slot && self.join_count <= IMPLICIT_JOIN_COUNT
+                    }
+                }
         });
-        let base = base.filter(|_| {
-            (self.contradicted_at).is_none_or(|at| context.time.now - at > CONTRADICTION_MEMORY)
-        });
-        let updates: Vec<_> = run.iter().map(|update| update.update()).collect();
-        let run = WireRun::new(
-            &context.replica.identity.certificate,
-            base.map(|base| base.update()),
-            &updates,
-        );
         let uplink = Uplink {
             slot,
             signature,
@@ -378,4 +391,17 @@ impl Origin {
         (self.last_relay, self.followed_at) = (relay.or(self.last_relay), context.time.now);
         (self.receipt_slot, self.is_primary_leaving) = (self.confirmed_slot, false);
     }
+}
+
+/// Encodes the node's newest `run_length` updates, implicitly if `is_held` for the slot before them.
+fn encode_own_run(context: &Context, run_length: usize, is_held: impl Fn(Slot) -> bool) -> WireRun {
+    let segment = context.replica.own_log.get_segment();
+    let (older, run) = segment.split_at(segment.len().saturating_sub(run_length));
+    let base = older.last().filter(|base| is_held(base.slot()));
+    let updates: Vec<_> = run.iter().map(|update| update.update()).collect();
+    WireRun::new(
+        &context.replica.identity.certificate,
+        base.map(|base| base.update()),
+        &updates,
+    )
 }
