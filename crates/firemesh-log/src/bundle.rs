@@ -122,6 +122,13 @@ impl Bundle {
         truncate_hash(self.digest)
     }
 
+    /// Returns the memory of the runs, without the certificates that they share.
+    pub fn count_memory_bytes(&self) -> usize {
+        let spilled_runs = self.runs.iter().filter(|run| run.updates.spilled());
+        let spilled_count: usize = spilled_runs.map(|run| run.updates.capacity()).sum();
+        self.runs.capacity() * size_of::<Run>() + spilled_count * size_of::<HashedUpdate>()
+    }
+
     pub fn find_run(&self, key: KeyId) -> Option<&Run> {
         let index = self
             .runs

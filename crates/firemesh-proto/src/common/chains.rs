@@ -1,6 +1,6 @@
 //! The recent verified updates of every unit, and the detection of conflicts among them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
 
 use firemesh_log::{HashedUpdate, Run, VerifiedBundle, is_conflict};
@@ -10,6 +10,8 @@ use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
 pub const CHAIN_DEPTH: usize = 16;
 /// Segment ends kept for each unit.
 const MAX_TIP_COUNT: usize = 16;
+/// A tip keeps its whole bundle in memory, and lasting congestion leaves one in most bundles.
+pub(super) const MAX_TIP_BYTES: usize = 8 << 20;
 
 /// An update, with the bundle that verifies it.
 #[derive(Clone)]
@@ -180,6 +182,23 @@ impl Chains {
         }
     }
 
+    /// Removes the tips in the oldest bundles, until the remaining bundles fit in `max_bytes`.
+    pub(super) fn trim_tips(&mut self, max_bytes: usize) {
+        let get_order = |held: &Held| (held.bundle.slot(), held.bundle.id());
+        let tips = self.chains.iter().flat_map(Chain::iter_tips);
+        let bundles: BTreeMap<_, _> = tips.map(|held| (get_order(held), &held.bundle)).collect();
+        let mut byte_count = 0;
+        let newest_excess = bundles.into_iter().rfind(|(_, bundle)| {
+            byte_count += bundle.count_memory_bytes();
+            byte_count > max_bytes
+        });
+        if let Some((order, _)) = newest_excess {
+            for chain in &mut self.chains {
+                chain.tips.retain(|(tip, _)| get_order(tip) > order);
+            }
+        }
+    }
+
     /// Loads what inserting the updates of `unit` reads. A loop of only these loads overlaps their
     /// cache misses, which the reference counting in `insert` would serialize.
     pub(super) fn prefetch_unit(&self, unit: UnitId) {
@@ -340,5 +359,57 @@ impl Chain {
             self.tips.remove(0);
         }
         self.tips.push((held, next_slot));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::{Authority, Bundle, Scheme, Update, VerifyJob};
+    use firemesh_types::{Report, UnitKind};
+
+    use super::*;
+
+    #[test]
+    fn trimming_keeps_the_newest_tips_that_fit() {
+        let identity =
+            (Authority::new(&[1; 32], 500).enroll("Crew", UnitKind::Crew, &[2; 32])).unwrap();
+        let certificate = &identity.certificate;
+        let bundles = [10, 20, 30, 40].map(|slot| {
+            let update = Update {
+                slot,
+                report: Report::default(),
+                previous: None,
+            };
+            let update = HashedUpdate::new(certificate, update);
+            let run = Run {
+                certificate: certificate.clone(),
+                updates: [update][..].into(),
+            };
+            Bundle::new(
+                slot,
+                vec![run],
+                identity.sign_update(Scheme::Aggregate, &update),
+            )
+            .unwrap()
+        });
+        let bundle_bytes = bundles[0].count_memory_bytes();
+        let mut chains = Chains::default();
+        for verdict in (VerifyJob {
+            bundles: bundles.into(),
+            weight_seed: [3; 32],
+        })
+        .run()
+        {
+            chains.insert(Monotonic::default(), &verdict.unwrap(), (0, 0), true);
+        }
+        for (max_bytes, expected) in [
+            (3 * bundle_bytes, &[10, 20, 30][..]),
+            (3 * bundle_bytes - 1, &[20, 30]),
+            (0, &[]),
+        ] {
+            chains.trim_tips(max_bytes);
+            let slots = Vec::from_iter(chains.iter_tips_since(0).map(|held| held.slot));
+            assert_eq!(slots, expected);
+        }
     }
 }

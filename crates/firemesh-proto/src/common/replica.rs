@@ -10,7 +10,7 @@ use firemesh_types::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
-use super::chains::Chains;
+use super::chains::{Chains, MAX_TIP_BYTES};
 use super::clock::{GnssClock, JUMP_LIMIT_MICROS, PeerTimeCheck};
 use super::directory::Directory;
 use super::drops::DropCounters;
@@ -28,6 +28,7 @@ const MAX_HISTORY_MS: UnixMs = 1 << 48;
 /// How far the GNSS times of two boots may differ, through the delay of the position source.
 const BOOT_TIME_MARGIN: Duration = Duration::from_millis(400);
 const RECORD_STORE_INTERVAL: Duration = Duration::from_secs(1);
+const TIP_TRIM_INTERVAL: Duration = Duration::from_secs(5);
 const RECORD_FILE_VERSION: u8 = 1;
 
 /// One instant on all of a node's time scales.
@@ -77,6 +78,7 @@ pub struct Replica {
     /// New keys whose first slot has not begun. The old ones sign until then.
     next_identity: Option<Arc<Identity>>,
     records_store_due: Option<Monotonic>,
+    next_tip_trim_at: Monotonic,
     /// What happened during construction, for the first call that has an output list.
     boot_outputs: Vec<Output>,
 }
@@ -106,6 +108,7 @@ impl Replica {
             is_own_certificate_new: false,
             next_identity: None,
             records_store_due: None,
+            next_tip_trim_at: boot.now,
             boot_outputs: Vec::new(),
         };
         let mut outputs = vec![Output::LoadHopKey(boot.identity.hop_key)];
@@ -260,6 +263,10 @@ impl Replica {
     pub fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
         outputs.append(&mut self.boot_outputs);
         self.adopt_next_identity(now, outputs);
+        if now >= self.next_tip_trim_at {
+            self.next_tip_trim_at = now + TIP_TRIM_INTERVAL;
+            self.chains.trim_tips(MAX_TIP_BYTES);
+        }
         if self.records_store_due.take_if(|due| *due <= now).is_some() {
             let records: Vec<_> = self.records.iter().collect();
             let bytes = postcard::to_stdvec(&(RECORD_FILE_VERSION, records))
