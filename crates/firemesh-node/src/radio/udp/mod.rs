@@ -1,6 +1,7 @@
 //! An IP radio, reached by UDP multicast, broadcast or unicast.
 
 mod cipher;
+mod delay;
 
 use std::collections::VecDeque;
 use std::io;
@@ -19,7 +20,8 @@ use super::{FlushOutcome, Radio, RadioEvent};
 use crate::clock::read_monotonic_clock;
 use crate::udp_socket::create_udp_socket;
 use crate::warning::ThrottledWarning;
-use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher};
+use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher, Plaintext, REPORT_BYTES};
+use delay::WaitEstimator;
 
 const DEFAULT_DESTINATION: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(239, 255, 70, 77), 7601);
 const MAX_DESTINATION_COUNT: usize = 64;
@@ -35,6 +37,8 @@ const RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
 /// This many datagrams in one read double the interval. A 2.5 Mbit/s channel carries about 10.
 const FLOOD_DATAGRAM_COUNT: usize = 32;
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+/// The estimate of a wait changes while it lasts.
+const WAIT_CHECK_INTERVAL: Duration = Duration::from_millis(8);
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `[radio.udp]` table.
@@ -54,6 +58,8 @@ pub struct UdpConfig {
     pub link_overhead_bytes: u8,
     /// False for radios that flood datagrams through the whole mesh by themselves.
     pub may_relay: bool,
+    /// Whether to slow down while neighbours' datagrams arrive late.
+    pub congestion_control: bool,
 }
 
 impl Default for UdpConfig {
@@ -66,6 +72,7 @@ impl Default for UdpConfig {
             bitrate_bps: RadioProfile::default().bitrate_bps,
             link_overhead_bytes: 14,
             may_relay: true,
+            congestion_control: true,
         }
     }
 }
@@ -77,10 +84,16 @@ pub struct UdpRadio {
     config: UdpConfig,
     profile: RadioProfile,
     cipher: DatagramCipher,
-    queue: VecDeque<Vec<u8>>,
+    wait_estimator: WaitEstimator,
+    /// Each frame with the key that was in use when it was queued.
+    queue: VecDeque<(HopKey, Vec<u8>)>,
     refused_frame_count: usize,
     /// When the frames sent so far have left the air, at the configured bit rate.
     idle_at: Monotonic,
+    /// When the last frame was sent, while it is presumed to wait in the radio's own queue.
+    waiting_since: Option<Monotonic>,
+    /// Every unread datagram has arrived since.
+    socket_emptied_at: Monotonic,
     next_receive_time: Monotonic,
     undecryptable_count: u64,
     warning: ThrottledWarning,
@@ -109,10 +122,13 @@ impl UdpRadio {
                     + u16::from(config.link_overhead_bytes),
                 ..RadioProfile::default()
             },
-            cipher: DatagramCipher::new()?,
+            cipher: DatagramCipher::new(read_monotonic_clock())?,
+            wait_estimator: WaitEstimator::new(),
             queue: VecDeque::new(),
             refused_frame_count: 0,
             idle_at: Monotonic::default(),
+            waiting_since: None,
+            socket_emptied_at: Monotonic::default(),
             next_receive_time: Monotonic::default(),
             undecryptable_count: 0,
             warning: ThrottledWarning::default(),
@@ -132,10 +148,21 @@ impl UdpRadio {
         }
     }
 
-    fn compute_airtime(&self, datagram: &[u8]) -> Duration {
-        let frame_bytes = datagram.len() - CIPHER_OVERHEAD_BYTES;
+    fn compute_airtime(&self, frame_bytes: usize) -> Duration {
         let bit_count = 8 * (frame_bytes as u64 + u64::from(self.profile.frame_overhead_bytes));
         Duration::from_micros((bit_count * 1_000_000).div_ceil(self.profile.bitrate_bps.into()))
+    }
+
+    fn send_datagram(&mut self, now: Monotonic, datagram: &[u8]) {
+        for destination in &self.config.destinations {
+            // A frame that the interface refuses is lost like a jammed one.
+            if let Err(error) = self.socket.send_to(datagram, destination) {
+                (self.warning).print(format_args!("cannot send to {destination}: {error}"));
+                if error.kind() != io::ErrorKind::WouldBlock {
+                    self.reopen_at.get_or_insert(now + REOPEN_INTERVAL);
+                }
+            }
+        }
     }
 }
 
@@ -155,9 +182,14 @@ impl Radio for UdpRadio {
     fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()> {
         let now = read_monotonic_clock();
         // A longer datagram is cut short, and then fails authentication.
-        let mut buffer = vec![0; usize::from(self.profile.max_frame_bytes) + CIPHER_OVERHEAD_BYTES];
+        let mut buffer =
+            vec![
+                0;
+                usize::from(self.profile.max_frame_bytes) + REPORT_BYTES + CIPHER_OVERHEAD_BYTES
+            ];
         for datagram_count in 0..RECEIVE_BATCH_SIZE {
             let Ok((length, _)) = recv(&self.socket, &mut buffer[..], RecvFlags::empty()) else {
+                self.socket_emptied_at = now;
                 self.next_receive_time = match datagram_count {
                     0 => now,
                     1..FLOOD_DATAGRAM_COUNT => now + RECEIVE_INTERVAL,
@@ -167,7 +199,18 @@ impl Radio for UdpRadio {
             };
             let datagram = &buffer[..length];
             match self.cipher.decrypt(datagram, now) {
-                Some(frame) => deliver(RadioEvent::Frame(frame)),
+                Some(Plaintext {
+                    stamp,
+                    frame,
+                    own_delay,
+                }) => {
+                    if self.config.congestion_control {
+                        // A datagram can arrive during this loop, so `now` is no upper bound.
+                        let arrival = self.socket_emptied_at..read_monotonic_clock();
+                        self.wait_estimator.add_datagram(stamp, own_delay, arrival);
+                    }
+                    deliver(RadioEvent::Frame(frame));
+                }
                 None => self.undecryptable_count += u64::from(!self.cipher.is_echo(datagram)),
             }
         }
@@ -186,9 +229,9 @@ impl Radio for UdpRadio {
     fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) {
         if self.queue.len() < RADIO_QUEUE_CAPACITY
             && frame.len() <= usize::from(self.profile.max_frame_bytes)
-            && let Some(datagram) = self.cipher.encrypt(&frame, frame_type)
+            && let Some(key) = self.cipher.select_key(frame_type)
         {
-            self.queue.push_back(datagram);
+            self.queue.push_back((key, frame));
         } else {
             self.refused_frame_count += 1;
         }
@@ -210,24 +253,40 @@ impl Radio for UdpRadio {
         let mut sent_frame_count = std::mem::take(&mut self.refused_frame_count);
         let earliest_start = now.micros.saturating_sub(MAX_BURST.as_micros() as u64);
         self.idle_at = self.idle_at.max(Monotonic::from_micros(earliest_start));
-        while self.idle_at <= now
-            && let Some(datagram) = self.queue.pop_front()
-        {
-            for destination in &self.config.destinations {
-                // A frame that the interface refuses is lost like a jammed one.
-                if let Err(error) = self.socket.send_to(&datagram, destination) {
-                    (self.warning).print(format_args!("cannot send to {destination}: {error}"));
-                    if error.kind() != io::ErrorKind::WouldBlock {
-                        self.reopen_at.get_or_insert(now + REOPEN_INTERVAL);
-                    }
+        let wait = self.wait_estimator.estimate_wait(now);
+        while self.idle_at <= now {
+            if let Some(sent_at) = self.waiting_since {
+                if now < sent_at + wait {
+                    self.idle_at =
+                        (sent_at + wait).clamp(now + MAX_BURST, now + WAIT_CHECK_INTERVAL);
+                    break;
                 }
+                self.waiting_since = None;
+                sent_frame_count += 1;
             }
-            self.idle_at = self.idle_at + self.compute_airtime(&datagram);
-            sent_frame_count += 1;
+            let Some((key, frame)) = self.queue.pop_front() else {
+                break;
+            };
+            let report = self.wait_estimator.take_report(now);
+            // `now` is from before the protocol's turn, whose duration is no queueing delay.
+            if let Some(datagram) = self
+                .cipher
+                .encrypt(key, &frame, report, read_monotonic_clock())
+            {
+                self.send_datagram(now, &datagram);
+            }
+            let airtime = self.compute_airtime(frame.len());
+            self.idle_at = self.idle_at + airtime;
+            if wait > airtime.max(MAX_BURST) {
+                self.waiting_since = Some(now);
+            } else {
+                sent_frame_count += 1;
+            }
         }
+        let is_busy = self.waiting_since.is_some() || !self.queue.is_empty();
         Ok(FlushOutcome {
             sent_frame_count,
-            next_flush: (!self.queue.is_empty()).then_some(self.idle_at),
+            next_flush: is_busy.then_some(self.idle_at),
         })
     }
 }
@@ -267,7 +326,11 @@ mod tests {
         })
         .unwrap();
         radio.load_hop_key(HopKey([1; 32]));
-        let echo = radio.cipher.encrypt(b"own", FrameType::Uplink).unwrap();
+        let key = radio.cipher.select_key(FrameType::Uplink).unwrap();
+        let echo = (radio
+            .cipher
+            .encrypt(key, b"own", None, read_monotonic_clock()))
+        .unwrap();
         let (peer, address) = (
             UdpSocket::bind("127.0.0.1:0").unwrap(),
             radio.socket.local_addr().unwrap(),
@@ -281,6 +344,49 @@ mod tests {
         assert!(radio.get_next_receive_time() >= start + RECEIVE_INTERVAL);
         radio.receive(&mut |event| panic!("{event:?}")).unwrap();
         assert!(radio.get_next_receive_time() <= read_monotonic_clock());
+    }
+
+    #[test]
+    fn frames_are_reported_late_only_while_neighbours_datagrams_are_delayed() {
+        for congestion_control in [true, false] {
+            let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+            let port = peer.local_addr().unwrap().port();
+            let mut radio = UdpRadio::open(&UdpConfig {
+                destinations: vec![SocketAddrV4::new(Ipv4Addr::LOCALHOST, port)],
+                listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
+                congestion_control,
+                ..UdpConfig::default()
+            })
+            .unwrap();
+            radio.load_hop_key(HopKey([1; 32]));
+            peer.connect(radio.socket.local_addr().unwrap()).unwrap();
+            let key = radio.cipher.select_key(FrameType::Relay).unwrap();
+            let mut now = Monotonic::default();
+            let mut neighbours = [(); 2].map(|()| DatagramCipher::new(now).unwrap());
+            // Each neighbour stamps both of its datagrams at once, and the second is 100 ms late.
+            for delay_ms in [0, 100] {
+                std::thread::sleep(Duration::from_millis(delay_ms));
+                radio.receive(&mut |event| panic!("{event:?}")).unwrap();
+                for neighbour in &mut neighbours {
+                    let datagram = neighbour.encrypt(key, b"frame", None, Monotonic::default());
+                    peer.send(&datagram.unwrap()).unwrap();
+                }
+                now = read_monotonic_clock();
+                radio.receive(&mut |_| {}).unwrap();
+            }
+            radio.transmit(vec![0; 100], FrameType::Relay);
+            let (sent_at, mut outcome) = (now, radio.flush(now).unwrap());
+            assert_eq!(peer.recv(&mut [0; 2048]).unwrap(), 100 + 29);
+            while let Some(next_flush) = outcome.next_flush {
+                assert_eq!(outcome.sent_frame_count, 0);
+                (now, outcome) = (next_flush, radio.flush(next_flush).unwrap());
+            }
+            assert_eq!(outcome.sent_frame_count, 1);
+            assert_eq!(
+                now - sent_at > Duration::from_millis(50),
+                congestion_control
+            );
+        }
     }
 
     #[test]
