@@ -19,7 +19,10 @@ group = [
 const JAMMER: &str = r#"jammer = [{ pattern = "random", loss = 0.3 }]"#;
 
 fn simulate_script(parts: &[&str]) -> Report {
-    let text = format!("{FLEET}{}", parts.join("\n"));
+    simulate_text(format!("{FLEET}{}", parts.join("\n")))
+}
+
+fn simulate_text(text: String) -> Report {
     let scenario = Scenario::parse(Path::new("test.toml"), text, Overrides::default()).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let options = SimOptions::new(ProtocolKind::default(), Some(1));
@@ -51,6 +54,27 @@ fn a_second_revocation_does_not_cancel_the_first_hop_key() {
 }
 
 #[test]
+fn the_mesh_stays_whole_when_the_node_that_takes_a_revocation_is_lost() {
+    for fault in [
+        r#"{ at_s = 5.1, action = "kill", group = "post" }"#,
+        r#"{ at_s = 5.001, action = "pause", group = "post", duration_s = 13 }"#,
+    ] {
+        let report = simulate_text(format!(
+            r#"
+            name = "test"
+            duration_s = 38
+            warmup_s = 4
+            group = [
+                {{ name = "post", kind = "crew", count = 1, layout = {{ shape = "disc", center_m = [0, 0], radius_m = 10 }} }},
+                {{ name = "crews", kind = "crew", count = 69, layout = {{ shape = "disc", center_m = [0, 0], radius_m = 700 }} }},
+            ]
+            event = [{{ at_s = 5, action = "revoke", group = "crews", count = 1 }}, {fault}]"#
+        ));
+        assert!(report.passed, "{}", report.format_verdict());
+    }
+}
+
+#[test]
 fn a_unit_rotated_and_restarted_before_a_hop_key_change_keeps_both_keys() {
     assert_promises_hold(&[
         JAMMER,
@@ -58,6 +82,18 @@ fn a_unit_rotated_and_restarted_before_a_hop_key_change_keeps_both_keys() {
         { at_s = 5, action = "revoke", group = "west", count = 1 },
         { at_s = 5.1, action = "rotate_key", group = "east", count = 2 },
         { at_s = 8, action = "kill", group = "east", duration_s = 1 },
+    ]"#,
+    ]);
+}
+
+#[test]
+fn a_rotated_unit_brings_the_hop_key_to_its_side_of_a_partition() {
+    assert_promises_hold(&[
+        JAMMER,
+        r#"event = [
+        { at_s = 1, action = "partition", sides = [["east"]], duration_s = 40 },
+        { at_s = 2, action = "revoke", group = "west", count = 1 },
+        { at_s = 8, action = "rotate_key", group = "east", count = 1 },
     ]"#,
     ]);
 }

@@ -9,14 +9,14 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::{CertificateData, PublicKeys};
-use crate::format::{Domain, FileFormat, serialize};
-use crate::hop_key::HopKeyChunkData;
+use crate::format::{Domain, FileFormat, serialize, truncate_hash};
+use crate::hop_key::{HopKeySeed, Recipient, Subtree, SubtreeChunkData, compute_cover};
 use crate::identity::Secrets;
 use crate::incident::Signed;
 use crate::record::RecordData;
 use crate::{
-    Certificate, DecodeError, HopKeyChunk, Identity, Incident, MAX_CALLSIGN_BYTES,
-    MAX_PERIMETER_BYTES, MAX_PREVIOUS_HOP_KEY_COUNT, Record, Roster, ScheduledHopKey, aggsig,
+    Certificate, DecodeError, Identity, Incident, MAX_CALLSIGN_BYTES, MAX_PERIMETER_BYTES,
+    MAX_PREVIOUS_HOP_KEY_COUNT, Record, Roster, ScheduledHopKey, aggsig,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,6 +56,8 @@ pub struct Authority {
     records: Vec<Record>,
     hop_key: ScheduledHopKey,
     previous_hop_keys: Vec<ScheduledHopKey>,
+    /// The units before this index were enrolled by a version that issued no subtree keys.
+    first_tree_index: usize,
     units_by_callsign: HashMap<String, UnitId>,
     /// Every X and Y ever certified. Two keys that share either one allow forgery.
     units_by_key_component: HashMap<Vec<u8>, UnitId>,
@@ -78,6 +80,7 @@ impl Authority {
                 activation_ms: 0,
             },
             previous_hop_keys: Vec::new(),
+            first_tree_index: 0,
             units_by_callsign: HashMap::new(),
             units_by_key_component: HashMap::new(),
         }
@@ -209,12 +212,14 @@ impl Authority {
             hop_key_epoch: self.hop_key.epoch,
             roster: self.build_roster().encode(),
         };
-        FORMAT.encode(&(data, (self.hop_key.activation_ms, &self.previous_hop_keys)))
+        let schedule = (self.hop_key.activation_ms, &self.previous_hop_keys);
+        FORMAT.encode(&(data, schedule, self.first_tree_index))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (data, (activation_ms, previous_hop_keys)): (AuthorityData, _) =
+        let (data, schedule, first_tree_index): (AuthorityData, _, _) =
             FORMAT.decode_extended(bytes)?;
+        let (activation_ms, previous_hop_keys) = schedule.unwrap_or_default();
         let roster = Roster::decode(&data.roster)?;
         let mut authority = Self {
             records: roster.records,
@@ -232,6 +237,7 @@ impl Authority {
         for certificate in roster.certificates {
             authority.insert_certificate(certificate);
         }
+        authority.first_tree_index = first_tree_index.unwrap_or(authority.certificates.len());
         Ok(authority)
     }
 
@@ -308,10 +314,17 @@ impl Authority {
             hop_key_epoch: self.hop_key.epoch,
             hop_key_activation_ms: self.hop_key.activation_ms,
             previous_hop_keys: self.previous_hop_keys.clone(),
+            hop_key_records: (self.records.iter())
+                .filter(|record| matches!(record, Record::HopKey(_)))
+                .cloned()
+                .collect(),
             fallback_hop_key: HopKey(blake3::derive_key(
                 "firemesh v1 fallback hop key",
                 &self.seed,
             )),
+            subtree_keys: Subtree::iter_above(keys.key.unit)
+                .map(|subtree| subtree.derive_key(&self.seed))
+                .collect(),
             secrets: keys.secrets,
         })
     }
@@ -333,30 +346,29 @@ impl Authority {
     fn replace_hop_key(&mut self, activation_ms: UnixMs, seed: &[u8; 32]) -> Vec<Record> {
         let epoch = self.hop_key.epoch + 1;
         let material = serialize(&(self.seed, seed, epoch));
-        let hop_key = HopKey(blake3::derive_key("firemesh v1 hop key", &material));
+        let hop_key_seed = HopKeySeed(truncate_hash(
+            blake3::derive_key("firemesh v2 hop key seed", &material).into(),
+        ));
         let ephemeral_secret = blake3::derive_key("firemesh v1 hop key wrap", &material).into();
-        let recipients: Vec<&Certificate> = self
-            .iter_certificates()
-            .filter(|certificate| !self.is_revoked(certificate.key))
-            .map(Arc::as_ref)
-            .collect();
-        let compute_index =
-            |recipient: &Certificate| HopKeyChunk::compute_index(recipient.key.unit);
-        let chunks: Vec<Record> = recipients
-            .chunk_by(|left, right| compute_index(left) == compute_index(right))
-            .map(|group| {
-                HopKeyChunkData::wrap_key(&hop_key, epoch, activation_ms, &ephemeral_secret, group)
-            })
-            .map(|data| RecordData::HopKey(Box::new(self.sign(Domain::HopKeyChunk, data))))
-            .map(|data| self.to_record(data))
-            .collect();
+        let recipients = self.list_recipients();
+        let chunks: Vec<Record> = SubtreeChunkData::wrap_seed(
+            hop_key_seed,
+            epoch,
+            activation_ms,
+            &ephemeral_secret,
+            &recipients,
+        )
+        .into_iter()
+        .map(|data| RecordData::SubtreeChunk(Box::new(self.sign(Domain::SubtreeChunk, data))))
+        .map(|data| self.to_record(data))
+        .collect();
         self.previous_hop_keys.push(self.hop_key);
         if self.previous_hop_keys.len() > MAX_PREVIOUS_HOP_KEY_COUNT {
             self.previous_hop_keys.remove(0);
         }
         self.hop_key = ScheduledHopKey {
             epoch,
-            key: hop_key,
+            key: hop_key_seed.derive_hop_key(),
             activation_ms,
         };
         // The previous key stays in the roster, because it is in use until `activation_ms`.
@@ -364,6 +376,24 @@ impl Authority {
             .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch + 1 < epoch));
         self.records.extend(chunks.iter().cloned());
         chunks
+    }
+
+    /// Covers exactly the newest keys that are not revoked. A revoked or replaced identity holds
+    /// the keys of the subtrees above its unit, so those are never used again.
+    fn list_recipients(&self) -> Vec<Recipient<'_>> {
+        let current: Vec<_> = (self.iter_certificates())
+            .map(|certificate| (!self.is_revoked(certificate.key)).then_some(certificate.as_ref()))
+            .collect();
+        let shares_keys = |index: usize| {
+            index >= self.first_tree_index
+                && current[index].is_some_and(|certificate| certificate.key.epoch == 0)
+        };
+        (compute_cover(current.len(), shares_keys).into_iter())
+            .filter_map(|subtree| match subtree.to_unit() {
+                Some(unit) => current[unit.to_index()].map(Recipient::Unit),
+                None => Some(Recipient::Subtree(subtree, subtree.derive_key(&self.seed))),
+            })
+            .collect()
     }
 
     fn sign<Body: Serialize>(&self, domain: Domain, body: Body) -> Signed<Body> {
@@ -405,7 +435,7 @@ impl ProvenKeys {
 const FORMAT: FileFormat = FileFormat {
     name: "authority file",
     magic: *b"FMAU",
-    version: 2,
+    version: 3,
 };
 
 #[derive(Serialize, Deserialize)]

@@ -49,20 +49,27 @@ impl FileFormat {
         deserialize(self.name, body)
     }
 
-    /// For a format whose newest version appends `Extension` to the body of the version before.
-    pub fn decode_extended<Body: DeserializeOwned, Extension: DeserializeOwned + Default>(
+    /// For a format of three versions, each of which appends one part to the body.
+    pub fn decode_extended<First, Second, Third>(
         &self,
         bytes: &[u8],
-    ) -> Result<(Body, Extension), DecodeError> {
-        match self.decode(bytes) {
-            Err(DecodeError::UnsupportedVersion { version, .. }) if version == self.version - 1 => {
-                Ok((
-                    Self { version, ..*self }.decode(bytes)?,
-                    Extension::default(),
-                ))
+    ) -> Result<(First, Option<Second>, Option<Third>), DecodeError>
+    where
+        First: DeserializeOwned,
+        Second: DeserializeOwned,
+        Third: DeserializeOwned,
+    {
+        Ok(match bytes.get(self.magic.len()) {
+            Some(&version @ 1) => (Self { version, ..*self }.decode(bytes)?, None, None),
+            Some(&version @ 2) => {
+                let (first, second) = Self { version, ..*self }.decode(bytes)?;
+                (first, Some(second), None)
             }
-            result => result,
-        }
+            _ => {
+                let (first, second, third) = self.decode(bytes)?;
+                (first, Some(second), Some(third))
+            }
+        })
     }
 }
 
@@ -105,9 +112,10 @@ pub(crate) enum Domain {
     Frame = 2,
     Certificate = 3,
     Revocation = 4,
-    HopKeyChunk = 5,
+    UnitChunk = 5,
     Perimeter = 6,
     Roster = 7,
+    SubtreeChunk = 8,
 }
 
 impl Domain {

@@ -10,10 +10,12 @@ use x25519_dalek::StaticSecret;
 
 use crate::certificate::{CertificateData, PublicKeys};
 use crate::format::{Domain, FileFormat, truncate_hash};
+use crate::hop_key::SubtreeKey;
 use crate::incident::Signed;
+use crate::record::RecordData;
 use crate::{
-    Certificate, DecodeError, HashedUpdate, HopKeyChunk, Incident, ScheduledHopKey, Scheme, Seal,
-    aggsig,
+    Certificate, DecodeError, HashedUpdate, HopKeyChunk, Incident, Record, ScheduledHopKey, Scheme,
+    Seal, aggsig,
 };
 
 pub struct Identity {
@@ -25,8 +27,13 @@ pub struct Identity {
     pub hop_key_activation_ms: UnixMs,
     /// Oldest first. One of them is in use until `hop_key_activation_ms`.
     pub previous_hop_keys: Vec<ScheduledHopKey>,
+    /// The chunks of the two newest hop keys. With them the unit can pass a key on to a part of
+    /// the mesh that has missed it, and does not change to it alone.
+    pub hop_key_records: Vec<Record>,
     /// Never changes, so a unit that missed a new hop key can still ask for it.
     pub fallback_hop_key: HopKey,
+    /// Of the subtrees above this unit, root first. Empty in files before version 3.
+    pub(crate) subtree_keys: Vec<SubtreeKey>,
     pub(crate) secrets: Secrets,
 }
 
@@ -48,24 +55,31 @@ impl Identity {
             fallback_hop_key: self.fallback_hop_key,
             seed: self.secrets.seed,
         };
-        FORMAT.encode(&(data, (self.hop_key_activation_ms, &self.previous_hop_keys)))
+        let schedule = (self.hop_key_activation_ms, &self.previous_hop_keys);
+        let records: Vec<_> = self.hop_key_records.iter().map(Record::to_data).collect();
+        FORMAT.encode(&(data, schedule, (&self.subtree_keys, records)))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (data, (hop_key_activation_ms, previous_hop_keys)): (IdentityData, _) =
-            FORMAT.decode_extended(bytes)?;
+        let (data, schedule, tree): (IdentityData, _, _) = FORMAT.decode_extended(bytes)?;
+        let (hop_key_activation_ms, previous_hop_keys) = schedule.unwrap_or_default();
+        let (subtree_keys, records): (_, Vec<RecordData>) = tree.unwrap_or_default();
         let secrets = Secrets::from_seed(&data.seed);
         if secrets.derive_public_keys() != data.certificate.body.public_keys {
             return Err(DecodeError::Corrupt(FORMAT.name));
         }
         Ok(Self {
             certificate: Certificate::verify(data.certificate, &data.incident)?,
+            hop_key_records: (records.into_iter())
+                .map(|record| Record::verify(record, &data.incident))
+                .collect::<Result<_, _>>()?,
             incident: data.incident,
             hop_key: data.hop_key,
             hop_key_epoch: data.hop_key_epoch,
             hop_key_activation_ms,
             previous_hop_keys,
             fallback_hop_key: data.fallback_hop_key,
+            subtree_keys,
             secrets,
         })
     }
@@ -103,7 +117,7 @@ impl Identity {
 
     /// Returns `None` unless `chunk` wraps the hop key for this very key set.
     pub fn unwrap_hop_key(&self, chunk: &HopKeyChunk) -> Option<HopKey> {
-        chunk.unwrap_key(&self.certificate, &self.secrets.x25519)
+        chunk.unwrap_key(&self.certificate, &self.secrets.x25519, &self.subtree_keys)
     }
 
     /// Signs without any guard. Two aggregate signatures in one slot let anyone forge that slot,
@@ -129,6 +143,8 @@ impl Clone for Identity {
             certificate: self.certificate.clone(),
             secrets: Secrets::from_seed(&self.secrets.seed),
             previous_hop_keys: self.previous_hop_keys.clone(),
+            subtree_keys: self.subtree_keys.clone(),
+            hop_key_records: self.hop_key_records.clone(),
             ..*self
         }
     }
@@ -182,7 +198,7 @@ impl Secrets {
 const FORMAT: FileFormat = FileFormat {
     name: "identity file",
     magic: *b"FMID",
-    version: 2,
+    version: 3,
 };
 
 #[derive(Serialize, Deserialize)]

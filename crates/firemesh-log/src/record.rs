@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::certificate::CertificateData;
 use crate::format::{Domain, FileFormat, deserialize, serialize, strip_version};
-use crate::hop_key::HopKeyChunkData;
+use crate::hop_key::{SignedChunk, SubtreeChunkData, UnitChunkData};
 use crate::incident::Signed;
 use crate::{Certificate, DecodeError, HopKeyChunk, Incident};
 
@@ -66,7 +66,12 @@ impl Record {
                 key: signed.body,
                 signature: signed.signature,
             }),
-            RecordData::HopKey(signed) => Self::HopKey(HopKeyChunk::from_authentic(signed)),
+            RecordData::UnitChunk(signed) => {
+                Self::HopKey(HopKeyChunk::from_authentic(SignedChunk::Units(signed)))
+            }
+            RecordData::SubtreeChunk(signed) => {
+                Self::HopKey(HopKeyChunk::from_authentic(SignedChunk::Subtrees(signed)))
+            }
             RecordData::Perimeter(signed) => Self::Perimeter(Perimeter {
                 version: signed.body.0,
                 payload: signed.body.1,
@@ -84,7 +89,10 @@ impl Record {
                 body: revocation.key,
                 signature: revocation.signature,
             }),
-            Self::HopKey(chunk) => RecordData::HopKey(chunk.signed.clone()),
+            Self::HopKey(chunk) => match chunk.signed.clone() {
+                SignedChunk::Units(signed) => RecordData::UnitChunk(signed),
+                SignedChunk::Subtrees(signed) => RecordData::SubtreeChunk(signed),
+            },
             Self::Perimeter(perimeter) => RecordData::Perimeter(Signed {
                 body: (perimeter.version, perimeter.payload.clone()),
                 signature: perimeter.signature,
@@ -92,11 +100,12 @@ impl Record {
         }
     }
 
-    fn verify(data: RecordData, incident: &Incident) -> Result<Self, DecodeError> {
+    pub(crate) fn verify(data: RecordData, incident: &Incident) -> Result<Self, DecodeError> {
         let is_authentic = match &data {
             RecordData::Certificate(signed) => signed.is_authentic(Domain::Certificate, incident),
             RecordData::Revocation(signed) => signed.is_authentic(Domain::Revocation, incident),
-            RecordData::HopKey(signed) => signed.is_authentic(Domain::HopKeyChunk, incident),
+            RecordData::UnitChunk(signed) => signed.is_authentic(Domain::UnitChunk, incident),
+            RecordData::SubtreeChunk(signed) => signed.is_authentic(Domain::SubtreeChunk, incident),
             RecordData::Perimeter(signed) => signed.is_authentic(Domain::Perimeter, incident),
         };
         if !is_authentic {
@@ -131,6 +140,7 @@ const FILE_FORMAT: FileFormat = FileFormat {
 pub(crate) enum RecordData {
     Certificate(Box<Signed<CertificateData>>),
     Revocation(Signed<KeyId>),
-    HopKey(Box<Signed<HopKeyChunkData>>),
+    UnitChunk(Box<Signed<UnitChunkData>>),
     Perimeter(Signed<(u32, Vec<u8>)>),
+    SubtreeChunk(Box<Signed<SubtreeChunkData>>),
 }

@@ -188,4 +188,18 @@ fn version_2_identity_and_authority_still_open() {
     let late = Identity::decode(&workspace.read_file("late/0003-late/identity.key")).unwrap();
     assert_eq!(late.incident, identity.incident);
     assert_eq!(late.hop_key, identity.hop_key);
+
+    // The older identity has no subtree keys, and the new one has.
+    workspace.write_file("lost.csv", "Lost,crew");
+    workspace.run_command(0, "authority enroll ca lost.csv --output lost");
+    workspace.run_command(0, "authority revoke ca Lost --output revocation");
+    let lost = Identity::decode(&workspace.read_file("lost/0004-lost/identity.key")).unwrap();
+    let records = workspace.read_file("revocation/records.bin");
+    let records = decode_record_file(&records, &identity.incident).unwrap();
+    let [Record::Revocation(_), Record::HopKey(chunk)] = &records[..] else {
+        panic!("unexpected records {records:?}");
+    };
+    let hop_key = identity.unwrap_hop_key(chunk).unwrap();
+    assert_eq!(late.unwrap_hop_key(chunk), Some(hop_key));
+    assert_eq!(lost.unwrap_hop_key(chunk), None);
 }

@@ -69,6 +69,33 @@ fn new_hop_key_reaches_only_current_keys() {
 }
 
 #[test]
+fn each_current_key_and_no_other_unwraps_a_hop_key_of_several_chunks() {
+    let Fleet {
+        mut authority,
+        units,
+    } = Fleet::new(130);
+    let single = authority.revoke(&[UnitId(0)], 1000, &[200; 32]).unwrap();
+    assert!(matches!(
+        &single[..],
+        [Record::Revocation(_), Record::HopKey(_)]
+    ));
+    let rotated = authority.rotate(UnitId(0), 0, &[201; 32]).unwrap();
+    let revoked: Vec<_> = (1..130).step_by(7).map(UnitId).collect();
+    let records = authority.revoke(&revoked, 2000, &[202; 32]).unwrap();
+    let chunks = &records[revoked.len()..];
+    assert_eq!(chunks.len(), 2);
+    for record in chunks {
+        assert!(matches!(record, Record::HopKey(chunk) if chunk.chunk_count == Some(2)));
+        assert!(record.encode().len() < 700);
+    }
+    let hop_key = find_hop_key(&rotated, chunks).unwrap();
+    for (index, unit) in units.iter().enumerate() {
+        let expected = (index > 0 && index % 7 != 1).then_some(hop_key);
+        assert_eq!(find_hop_key(unit, chunks), expected, "unit {index}");
+    }
+}
+
+#[test]
 fn records_verify_only_intact_and_under_their_incident() {
     let mut authority = Fleet::new(2).authority;
     let callsign = "A".repeat(MAX_CALLSIGN_BYTES);

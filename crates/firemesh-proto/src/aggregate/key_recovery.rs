@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_log::HopKeyChunk;
 use firemesh_types::{FrameType, Monotonic, UnitId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -23,7 +22,7 @@ const WINDOW_REQUEST_COUNT: f64 = 16.0;
 const MIN_REQUEST_PROBABILITY: f64 = 0.03;
 const MIN_FLOODED_REQUEST_PROBABILITY: f64 = 0.5;
 const OVERHEARD_RESPONDER_COUNT: usize = 3;
-/// One answer serves every unit of its chunk that hears it.
+/// One answer serves every unit of its chunks that hears it.
 const REPEAT_GUARD: Duration = ms(30);
 const RELAY_HEAD_START: Duration = ms(2500);
 /// How long a neighbour counts as holding a newer key, or as asked for it.
@@ -32,8 +31,10 @@ const NEIGHBOUR_MEMORY: Duration = ms(4000);
 /// Only authenticated and chosen units get an entry, so the roster bounds every map.
 #[derive(Default)]
 pub struct KeyRecovery {
-    /// The neighbours that have announced a hop key that this node has no record of.
+    /// The neighbours that have announced all chunks of a hop key of which this node lacks some.
     holders: BTreeMap<UnitId, Monotonic>,
+    /// The epoch in the last such announce.
+    claimed_epoch: u32,
     asked_at: BTreeMap<UnitId, Monotonic>,
     claimed_since: Option<Monotonic>,
     next_request_at: Monotonic,
@@ -59,8 +60,12 @@ pub struct RecoveryInputs<'a> {
 impl KeyRecovery {
     /// Takes the digest of a verified announce.
     pub fn check_digest(&mut self, context: &Context, sender: UnitId, digest: &Digest) {
-        if digest.records.hop_key_epoch > context.replica.hop_schedule.get_newest_epoch() {
+        let replica = &context.replica;
+        let own_epoch =
+            (replica.hop_schedule.get_epoch()).max(replica.records.get_digest().hop_key_epoch);
+        if digest.records.hop_key_epoch > own_epoch {
             self.holders.insert(sender, context.time.now);
+            self.claimed_epoch = digest.records.hop_key_epoch;
         }
     }
 
@@ -74,6 +79,7 @@ impl KeyRecovery {
     }
 
     pub fn poll(&mut self, context: &mut Context, inputs: &RecoveryInputs) {
+        self.take_claimed_key(context);
         let (now, replica) = (context.time.now, &context.replica);
         let is_in_window = replica.hop_schedule.is_in_fallback_window();
         if std::mem::replace(&mut self.was_in_window, is_in_window) && !is_in_window {
@@ -127,16 +133,16 @@ impl KeyRecovery {
             .filter(|key| compute_tag(key, request.epoch, time.unix_ms) == tag)
             .ok_or(DropReason::NotAddressed)?;
         let records = &context.replica.records;
-        let Some(record) = records
-            .get_active_hop_chunk(HopKeyChunk::compute_index(requester))
-            .filter(|_| request.epoch < records.get_active_hop_epoch())
-            .filter(|record| {
-                (self.answered_at.get(&record.id)).is_none_or(|at| time.now - *at > REPEAT_GUARD)
-            })
-            .cloned()
-        else {
+        if request.epoch >= records.get_active_hop_epoch() {
             return Ok(());
-        };
+        }
+        let mut answers = records.list_active_hop_records(requester);
+        answers.retain(|record| {
+            (self.answered_at.get(&record.id)).is_none_or(|at| time.now - *at > REPEAT_GUARD)
+        });
+        if answers.is_empty() {
+            return Ok(());
+        }
         let budget = (self.answer_budgets.entry(requester)).or_insert(Budget::new(0.2, 8.0));
         if !context.replica.hop_schedule.is_in_fallback_window() || !budget.try_spend(time.now, 1.0)
         {
@@ -150,12 +156,25 @@ impl KeyRecovery {
             flags: [false, true, false, false, false],
             sender: context.get_own_unit(),
         };
-        self.note_answer(time.now, record.id);
-        context.transmit(
-            append_tag(header.encode(&record.bytes), &send_key, 0),
-            FrameType::Record,
-        );
+        for record in answers {
+            self.note_answer(time.now, record.id);
+            context.transmit(
+                append_tag(header.encode(&record.bytes), &send_key, 0),
+                FrameType::Record,
+            );
+        }
         Ok(())
+    }
+
+    /// Once a neighbour has changed to a key, the node's own chunk suffices: the windows are too
+    /// short for all chunks of a large one, and that neighbour can supply the rest afterwards.
+    fn take_claimed_key(&self, context: &mut Context) {
+        let (now_ms, replica) = (context.time.unix_ms, &mut context.replica);
+        let chunks = (replica.records.iter_hop_chunks())
+            .filter(|chunk| chunk.epoch == self.claimed_epoch && chunk.activation_ms <= now_ms);
+        if !self.holders.is_empty() {
+            replica.hop_schedule.add_chunks(&replica.identity, chunks);
+        }
     }
 
     fn finish_window(&mut self, now: Monotonic, is_flooded: bool) {

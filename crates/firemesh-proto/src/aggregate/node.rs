@@ -190,14 +190,6 @@ impl AggregateNode {
             inputs.is_flooded,
         );
         self.key_recovery.poll(context, &inputs);
-        let has_followers = self
-            .relay
-            .as_ref()
-            .is_some_and(|relay| relay.count_followers() > 0);
-        context
-            .replica
-            .hop_schedule
-            .set_has_followers(has_followers);
         self.hold_back.poll(context, self.peers.is_congested());
     }
 }

@@ -20,8 +20,8 @@ const MIN_FRAME_COUNTS: [f32; 2] = [8.0, 5.0];
 const MIN_PROBE_COUNT: u8 = 3;
 const PROBE_SPACING_MS: i64 = 15;
 const MAX_PENDING_KEY_COUNT: usize = 16;
-/// How long a relay whose whole side missed a change stays to pass the new key on.
-const HANDOVER_MS: i64 = 3000;
+/// Time for a key that arrives late to reach the other nodes on the old one, so that all change together.
+const HANDOVER_MS: i64 = 1500;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -38,7 +38,6 @@ pub struct HopSchedule {
     pending: BTreeMap<u32, ScheduledHopKey>,
     /// The last poll's time.
     now_ms: UnixMs,
-    has_followers: bool,
     loaded_key: Option<HopKey>,
     is_stranded: bool,
     phase: Phase,
@@ -63,14 +62,6 @@ impl HopSchedule {
         self.epoch
     }
 
-    /// The newest epoch whose key this node holds, in use or not.
-    pub fn get_newest_epoch(&self) -> u32 {
-        self.pending
-            .keys()
-            .next_back()
-            .map_or(self.epoch, |epoch| *epoch)
-    }
-
     pub fn is_in_fallback_window(&self) -> bool {
         self.phase == Phase::FallbackWindow
     }
@@ -84,8 +75,23 @@ impl HopSchedule {
         epoch <= self.epoch || self.pending.contains_key(&epoch)
     }
 
-    pub fn set_has_followers(&mut self, has_followers: bool) {
-        self.has_followers = has_followers;
+    /// Schedules the keys that `chunks` wrap for `identity`.
+    pub fn add_chunks<'a>(
+        &mut self,
+        identity: &Identity,
+        chunks: impl Iterator<Item = &'a HopKeyChunk>,
+    ) {
+        for chunk in chunks {
+            if !self.has_key(chunk.epoch)
+                && let Some(key) = identity.unwrap_hop_key(chunk)
+            {
+                self.add_key(ScheduledHopKey {
+                    epoch: chunk.epoch,
+                    key,
+                    activation_ms: chunk.activation_ms,
+                });
+            }
+        }
     }
 
     pub fn count_authenticated_frame(&mut self) {
@@ -112,7 +118,6 @@ impl HopSchedule {
             epoch,
             pending: BTreeMap::new(),
             now_ms: 0,
-            has_followers: false,
             loaded_key: None,
             is_stranded: false,
             phase: Phase::Other,
@@ -130,23 +135,13 @@ impl HopSchedule {
         identity.iter_hop_keys().for_each(|key| self.add_key(key));
     }
 
-    pub(super) fn add_chunk(&mut self, identity: &Identity, chunk: &HopKeyChunk) {
-        if let Some(key) = identity.unwrap_hop_key(chunk) {
-            self.add_key(ScheduledHopKey {
-                epoch: chunk.epoch,
-                key,
-                activation_ms: chunk.activation_ms,
-            });
-        }
-    }
-
     fn add_key(&mut self, mut key: ScheduledHopKey) {
         if self.has_key(key.epoch) {
             return;
         }
-        if self.has_followers && !self.is_stranded && key.activation_ms < self.now_ms - HANDOVER_MS
-        {
-            key.activation_ms = self.now_ms + HANDOVER_MS;
+        // Before the first poll the key comes from the disk, and no neighbour waits for it.
+        if !self.is_stranded && self.loaded_key.is_some() {
+            key.activation_ms = key.activation_ms.max(self.now_ms + HANDOVER_MS);
         }
         self.pending.insert(key.epoch, key);
         if self.pending.len() > MAX_PENDING_KEY_COUNT {

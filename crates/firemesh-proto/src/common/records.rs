@@ -4,21 +4,34 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_log::HopKeyChunk;
-use firemesh_types::{KeyId, UnixMs};
+use firemesh_types::{KeyId, UnitId, UnixMs};
 use serde::{Deserialize, Serialize};
 
 pub const BUCKET_COUNT: usize = 64;
+/// A hop key in more chunks than this would delay the bundles that share the live lane.
+const MAX_URGENT_CHUNK_COUNT: u16 = 4;
 
 /// In the order in which they are sent. A proof needs its members' certificates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RecordKind {
     Certificate,
+    /// A revocation, or a chunk of a hop key that is small enough to travel with it.
     Revocation,
     Proof,
+    /// A chunk of any other hop key.
     HopKey,
     Perimeter,
     /// A certificate that is not news to this node.
     RosterCertificate,
+}
+
+impl RecordKind {
+    pub fn from_chunk(chunk: &HopKeyChunk) -> Self {
+        match chunk.chunk_count {
+            Some(..=MAX_URGENT_CHUNK_COUNT) => Self::Revocation,
+            _ => Self::HopKey,
+        }
+    }
 }
 
 /// A verified record in its encoded form.
@@ -62,6 +75,7 @@ pub fn compute_record_id(bytes: &[u8]) -> u64 {
 /// A summary of a [`RecordSet`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RecordDigest {
+    /// The newest epoch of which the set holds every chunk.
     pub hop_key_epoch: u32,
     pub perimeter_version: u32,
     pub count: u32,
@@ -91,8 +105,8 @@ pub(super) enum Version<'a> {
 pub struct RecordSet {
     records: BTreeMap<u64, HeldRecord>,
     digest: RecordDigest,
-    /// The id and activation time of each chunk, by epoch and chunk index.
-    hop_chunks: BTreeMap<(u32, u16), (u64, UnixMs)>,
+    /// Each chunk and its record id, by epoch and chunk index.
+    hop_chunks: BTreeMap<(u32, u16), (HopKeyChunk, u64)>,
     active_hop_epoch: u32,
 }
 
@@ -109,17 +123,30 @@ impl RecordSet {
         self.records.values()
     }
 
-    /// The newest epoch in the set whose activation time has passed, or 0.
+    /// The newest complete epoch whose activation time has passed, or 0.
     pub fn get_active_hop_epoch(&self) -> u32 {
         self.active_hop_epoch
     }
 
-    pub fn get_active_hop_chunk(&self, chunk_index: u16) -> Option<&HeldRecord> {
-        self.get(
-            self.hop_chunks
-                .get(&(self.active_hop_epoch, chunk_index))?
-                .0,
-        )
+    /// Returns the records that bring the hop key in use to `unit`: all chunks if they are few.
+    pub fn list_active_hop_records(&self, unit: UnitId) -> Vec<HeldRecord> {
+        (self.iter_epoch(self.active_hop_epoch))
+            .filter_map(|(chunk, id)| {
+                let record = self.get(*id)?;
+                (record.kind != RecordKind::HopKey || chunk.has_entry(unit)).then(|| record.clone())
+            })
+            .collect()
+    }
+
+    pub fn iter_hop_chunks(&self) -> impl DoubleEndedIterator<Item = &HopKeyChunk> {
+        self.hop_chunks.values().map(|(chunk, _)| chunk)
+    }
+
+    /// Leaves out each epoch of which a chunk is missing. A node that changed to such a key could
+    /// not pass it on to every neighbour, and the chunk may be lost for good.
+    pub fn iter_complete_hop_chunks(&self) -> impl DoubleEndedIterator<Item = &HopKeyChunk> {
+        self.iter_hop_chunks()
+            .filter(|chunk| self.is_complete(chunk))
     }
 
     /// `salt` varies the checksums, so that a collision hides a difference only once.
@@ -145,13 +172,13 @@ impl RecordSet {
 
     /// Drops the hop keys before the one in use at `now_ms`. Every node does so at the same time.
     pub(super) fn remove_expired_hop_keys(&mut self, now_ms: UnixMs) {
-        self.active_hop_epoch = (self.hop_chunks.iter())
-            .rfind(|(_, (_, activation_ms))| *activation_ms <= now_ms)
-            .map_or(0, |((epoch, _), _)| *epoch);
+        let active_chunk =
+            (self.iter_complete_hop_chunks()).rfind(|chunk| chunk.activation_ms <= now_ms);
+        self.active_hop_epoch = active_chunk.map_or(0, |chunk| chunk.epoch);
         while let Some(entry) = self.hop_chunks.first_entry()
             && entry.key().0 < self.active_hop_epoch
         {
-            self.records.remove(&entry.remove().0);
+            self.records.remove(&entry.remove().1);
             self.refresh_digest();
         }
     }
@@ -164,11 +191,11 @@ impl RecordSet {
         match version {
             Version::HopKey(chunk) if chunk.epoch < self.active_hop_epoch => return false,
             Version::HopKey(chunk) => {
-                self.digest.hop_key_epoch = self.digest.hop_key_epoch.max(chunk.epoch);
-                self.hop_chunks.insert(
-                    (chunk.epoch, chunk.chunk_index),
-                    (record.id, chunk.activation_ms),
-                );
+                self.hop_chunks
+                    .insert((chunk.epoch, chunk.chunk_index), (chunk.clone(), record.id));
+                if self.is_complete(chunk) {
+                    self.digest.hop_key_epoch = self.digest.hop_key_epoch.max(chunk.epoch);
+                }
             }
             Version::Perimeter(number) if number < self.digest.perimeter_version => return false,
             Version::Perimeter(number) => {
@@ -183,6 +210,15 @@ impl RecordSet {
         true
     }
 
+    fn iter_epoch(&self, epoch: u32) -> impl Iterator<Item = &(HopKeyChunk, u64)> {
+        (self.hop_chunks.range((epoch, 0)..=(epoch, u16::MAX))).map(|(_, entry)| entry)
+    }
+
+    /// Returns whether the set holds every chunk of the epoch of `chunk`.
+    fn is_complete(&self, chunk: &HopKeyChunk) -> bool {
+        (chunk.chunk_count).is_none_or(|count| self.iter_epoch(chunk.epoch).count() >= count.into())
+    }
+
     fn refresh_digest(&mut self) {
         self.digest.count = self.records.len() as u32;
         self.digest.checksum = self
@@ -194,4 +230,38 @@ impl RecordSet {
 
 fn get_bucket(id: u64) -> usize {
     id as usize % BUCKET_COUNT
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::{Authority, Record};
+    use firemesh_types::UnitKind;
+
+    use super::*;
+
+    #[test]
+    fn a_hop_key_counts_only_once_all_of_its_chunks_are_held() {
+        let mut authority = Authority::new(&[0; 32], 500);
+        let units: Vec<_> = (1..=64)
+            .map(|index| (format!("Crew {index}"), UnitKind::Crew, [index; 32]))
+            .collect();
+        authority.enroll_all(&units).unwrap();
+        let revoked: Vec<_> = (0..64).step_by(2).map(UnitId).collect();
+        let records = authority.revoke(&revoked, 1000, &[99; 32]).unwrap();
+        let mut set = RecordSet::default();
+        let mut states = Vec::new();
+        for record in &records {
+            if let Record::HopKey(chunk) = record {
+                let held = HeldRecord::new(RecordKind::from_chunk(chunk), &record.encode());
+                assert!(set.insert(&held, Version::HopKey(chunk)));
+                set.remove_expired_hop_keys(2000);
+                states.push((
+                    set.iter_complete_hop_chunks().count(),
+                    set.get_digest().hop_key_epoch,
+                    set.list_active_hop_records(UnitId(1)).len(),
+                ));
+            }
+        }
+        assert_eq!(states, [(0, 0, 0), (2, 1, 2)]);
+    }
 }

@@ -137,7 +137,7 @@ impl Replica {
         for record in &boot.roster.records {
             replica.insert_record(boot.now, record, &mut outputs);
         }
-        replica.adopt_own_certificate(boot.now, &mut outputs);
+        replica.insert_identity_records(boot.now, &mut outputs);
         replica.new_records.clear();
         replica.boot_outputs = outputs;
         replica
@@ -508,11 +508,16 @@ impl Replica {
             self.identity = identity.clone();
             self.own_log.set_identity(identity.clone());
             self.hop_schedule.add_identity(&identity);
-            self.adopt_own_certificate(now, outputs);
+            // A key for the new identity may have arrived before its first slot.
+            self.schedule_hop_keys();
+            self.insert_identity_records(now, outputs);
         }
     }
 
-    fn adopt_own_certificate(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
+    fn insert_identity_records(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
+        for record in &self.identity.clone().hop_key_records {
+            self.insert_record(now, record, outputs);
+        }
         let key = self.get_own_key();
         self.is_own_certificate_new |= key.epoch > 0;
         if self.is_own_certificate_new {
@@ -532,7 +537,7 @@ impl Replica {
         let (kind, version) = match record {
             Record::Certificate(_) => (RecordKind::Certificate, Version::Permanent),
             Record::Revocation(_) => (RecordKind::Revocation, Version::Permanent),
-            Record::HopKey(chunk) => (RecordKind::HopKey, Version::HopKey(chunk)),
+            Record::HopKey(chunk) => (RecordKind::from_chunk(chunk), Version::HopKey(chunk)),
             Record::Perimeter(perimeter) => {
                 (RecordKind::Perimeter, Version::Perimeter(perimeter.version))
             }
@@ -566,12 +571,17 @@ impl Replica {
                     payload,
                 }));
             }
-            Record::HopKey(chunk) => self.hop_schedule.add_chunk(&self.identity, chunk),
+            Record::HopKey(_) => self.schedule_hop_keys(),
         }
+    }
+
+    fn schedule_hop_keys(&mut self) {
+        (self.hop_schedule).add_chunks(&self.identity, self.records.iter_complete_hop_chunks());
     }
 
     fn insert_proof(&mut self, now: Monotonic, proof: Proof, outputs: &mut Vec<Output>) {
         let key = proof.key();
+        tracing::debug!(unit = %key.unit, key.epoch, "key marked");
         self.insert_into_set(
             now,
             HeldRecord::from_proof(key, &proof.encode()),
