@@ -3,7 +3,7 @@
 //! Once a second every node visits the fallback key for a short window. The mesh carries on as
 //! usual during it, and a node that missed a key change can reach the others. A node that hears
 //! traffic only then is stranded, by a missed change or by a jammer that holds its key. It stays
-//! on the fallback key, and tries its own key in a second window.
+//! on the fallback key, and tries its own key in several probe windows.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +14,8 @@ use crate::Output;
 
 const PERIOD_MS: i64 = 1000;
 const WINDOW_MS: i64 = 120;
+/// From the start of one window to the next. A jamming burst may cover two of the three probes.
+const WINDOW_SPACING_MS: i64 = PERIOD_MS / 4;
 /// Frames in the fallback windows below which silence elsewhere proves nothing, of any kind and authenticated.
 const MIN_FRAME_COUNTS: [f32; 2] = [8.0, 5.0];
 /// A wrong key shares a dwell now and then, but not this many in one window.
@@ -43,7 +45,7 @@ pub struct HopSchedule {
     phase: Phase,
     phase_end_ms: UnixMs,
     period_index: i64,
-    /// When frames on the own key last arrived in this period's probe window, and in how many dwells.
+    /// When frames on the own key last arrived in this probe window, and in how many dwells.
     probe_heard_ms: UnixMs,
     probe_count: u8,
     /// Of all frames, and of authenticated ones. Junk can mask the first, and the second are few.
@@ -54,6 +56,8 @@ pub struct HopSchedule {
 #[derive(Clone, Copy, Default)]
 struct FrameCounts {
     fallback: f32,
+    /// The part of `fallback` from earlier periods.
+    old_fallback: f32,
     own_key: f32,
 }
 
@@ -170,12 +174,13 @@ impl HopSchedule {
         }
         let period_index = now_ms.div_euclid(PERIOD_MS);
         if period_index != self.period_index {
-            (self.period_index, self.probe_count) = (period_index, 0);
+            self.period_index = period_index;
             self.phase_end_ms = now_ms;
             self.update_stranding();
         }
         if now_ms >= self.phase_end_ms {
             (self.phase, self.phase_end_ms) = self.find_phase(now_ms);
+            self.probe_count = 0;
         }
         let uses_fallback =
             self.phase == Phase::FallbackWindow || self.is_stranded && self.phase == Phase::Other;
@@ -205,14 +210,17 @@ impl HopSchedule {
 
     fn update_stranding(&mut self) {
         // On a working key a node hears seven times as much outside the fallback window as in it,
-        // and about as much in the probe window. On a wrong one, it hears the few shared dwells.
+        // and about as much in each probe window. On a wrong one, it hears the few shared dwells.
         let was_stranded = self.is_stranded;
         self.is_stranded =
             std::iter::zip(self.frame_counts, MIN_FRAME_COUNTS).any(|(counts, min_count)| {
                 if was_stranded {
-                    counts.own_key * 4.0 < counts.fallback
+                    counts.fallback >= 1.0 && counts.own_key * 4.0 < counts.fallback
                 } else {
-                    counts.fallback >= min_count && counts.own_key * 2.0 < counts.fallback
+                    // Silence on both keys proves nothing, but the counts decay at different rates.
+                    counts.fallback > counts.old_fallback
+                        && counts.fallback >= min_count
+                        && counts.own_key * 2.0 < counts.fallback
                 }
             });
         // A holder of the fallback key can fill its window with junk, but cannot silence the own key.
@@ -221,6 +229,7 @@ impl HopSchedule {
             authentic.own_key < MIN_FRAME_COUNTS[1] || authentic.own_key * 2.0 < authentic.fallback;
         for counts in &mut self.frame_counts {
             counts.fallback *= 0.5;
+            counts.old_fallback = counts.fallback;
             counts.own_key *= if self.is_stranded { 0.5 } else { 0.25 };
         }
     }
@@ -232,13 +241,13 @@ impl HopSchedule {
             *blake3::keyed_hash(&self.fallback_key.0, &self.period_index.to_be_bytes()).as_bytes();
         let start_ms = period_start_ms
             + i64::from(u16::from_be_bytes([high, low])) % (PERIOD_MS - 2 * WINDOW_MS);
-        [
-            (Phase::Other, start_ms),
-            (Phase::FallbackWindow, start_ms + WINDOW_MS),
-            (Phase::ProbeWindow, start_ms + 2 * WINDOW_MS),
-        ]
-        .into_iter()
-        .find(|(_, end_ms)| now_ms < *end_ms)
-        .unwrap_or((Phase::Other, period_start_ms + PERIOD_MS))
+        let window_index = (now_ms - start_ms).div_euclid(WINDOW_SPACING_MS);
+        let window_start_ms = start_ms + window_index * WINDOW_SPACING_MS;
+        let (phase, end_ms) = match (now_ms < window_start_ms + WINDOW_MS, window_index) {
+            (true, 0) => (Phase::FallbackWindow, window_start_ms + WINDOW_MS),
+            (true, _) => (Phase::ProbeWindow, window_start_ms + WINDOW_MS),
+            (false, _) => (Phase::Other, window_start_ms + WINDOW_SPACING_MS),
+        };
+        (phase, end_ms.min(period_start_ms + PERIOD_MS))
     }
 }
