@@ -25,6 +25,8 @@ const REACH_CHECK_INTERVAL: Duration = ms(100);
 const MAX_JOIN_COUNT: u8 = 7;
 /// A relay whose stream lacks this share of the recent updates may be about to count as failed.
 const SUSPECT_LAG: f64 = 0.15;
+/// A relay that is heard with more loss than this is out of range and replayed, or of little use.
+const MAX_USEFUL_LOSS: f64 = 0.7;
 
 impl Origin {
     pub(super) fn select_primary(
@@ -58,10 +60,10 @@ impl Origin {
                 && (peers.iter_usable(now))
                     .all(|(other, _)| !self.is_substitute(context, peers, other))
         };
-        let is_better = |(unit, _): (UnitId, &Peer)| !peers.is_distrusted(now, unit);
+        let is_better = |(unit, _): (UnitId, &Peer)| !is_last_resort(context, peers, unit);
         let is_outdone = self
             .primary
-            .is_some_and(|unit| peers.is_distrusted(now, unit))
+            .is_some_and(|unit| is_last_resort(context, peers, unit))
             && peers.iter_usable(now).any(is_better);
         if (is_outdone
             || !peers
@@ -79,6 +81,7 @@ impl Origin {
                     // A node may have become a relay because its last relay censored it.
                     let was_left = self.primary.is_none() && self.last_relay == Some(*unit);
                     (
+                        is_faint(peer),
                         peers.is_distrusted(now, *unit),
                         peer.lag > SUSPECT_LAG,
                         was_left,
@@ -111,8 +114,11 @@ impl Origin {
         }
         self.primary.take_if(|unit| !peers.heard.contains_key(unit));
         self.needs_relay = self.is_primary_leaving
-            || (peers.iter_working(now))
-                .all(|(unit, _)| peers.is_distrusted(now, unit) && !context.is_overloaded)
+            || (peers.iter_working(now)).all(|(unit, peer)| {
+                !context.is_overloaded
+                    && (peers.is_distrusted(now, unit)
+                        || is_faint(peer) && self.is_unconfirmed(context))
+            })
             || self.is_overdue && peers.heard.len() <= 2;
     }
 
@@ -222,6 +228,14 @@ impl Origin {
     }
 
     pub(super) fn is_substitute(&self, context: &Context, peers: &Peers, unit: UnitId) -> bool {
-        !self.reach.is_leaving(context, unit) && !peers.is_distrusted(context.time.now, unit)
+        !self.reach.is_leaving(context, unit) && !is_last_resort(context, peers, unit)
     }
+}
+
+fn is_last_resort(context: &Context, peers: &Peers, unit: UnitId) -> bool {
+    peers.is_distrusted(context.time.now, unit) || peers.heard.get(&unit).is_some_and(is_faint)
+}
+
+fn is_faint(peer: &Peer) -> bool {
+    peer.loss > MAX_USEFUL_LOSS
 }
