@@ -33,6 +33,8 @@ mod search;
 mod succession;
 mod survey;
 mod takeover;
+#[cfg(test)]
+mod test_node;
 mod tip_sweep;
 mod unshared;
 mod work_stamp;

@@ -114,3 +114,57 @@ fn get_velocity_mps(fix: &Fix) -> [f64; 2] {
         .unwrap_or_default()
         .map(|steps| f64::from(steps) / VELOCITY_STEPS_PER_MPS)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::aggregate::test_node::{TestNode, TestUnit};
+
+    /// Returns whether a crew at `east_m` is leaving, where another is heard at 1480 m and a third unheard at `unheard_m`.
+    fn check_leaving(east_m: f64, east_mps: f64, unheard_m: f64, is_flooded: bool) -> bool {
+        let mut node = TestNode::new(vec![
+            TestUnit::new_crew(0.0),
+            TestUnit {
+                east_mps,
+                ..TestUnit::new_crew(east_m)
+            },
+            TestUnit::new_crew(-1480.0),
+            TestUnit {
+                is_in_range: false,
+                ..TestUnit::new_crew(unheard_m)
+            },
+        ]);
+        node.survey.is_flooded = is_flooded;
+        let mut reach = Reach::default();
+        node.run_for(UNHEARD_SPAN + SAMPLE_INTERVAL, |node| {
+            reach.poll(&mut node.context, &node.survey)
+        });
+        reach.is_leaving(&node.context, UnitId(1))
+    }
+
+    #[test]
+    fn only_a_unit_that_moves_outward_near_the_range_is_leaving() {
+        assert!(check_leaving(1400.0, 12.0, 1520.0, false));
+        for (east_m, east_mps) in [(1450.0, 0.0), (1475.0, -12.0), (1200.0, 12.0)] {
+            assert!(
+                !check_leaving(east_m, east_mps, 1520.0, false),
+                "{east_m} m at {east_mps} m/s"
+            );
+        }
+    }
+
+    #[test]
+    fn no_unit_is_leaving_while_the_range_is_uncertain() {
+        assert!(!check_leaving(1400.0, 12.0, 2000.0, false));
+    }
+
+    #[test]
+    fn an_obstructed_near_unit_does_not_shorten_the_range() {
+        assert!(!check_leaving(600.0, 12.0, 500.0, false));
+    }
+
+    #[test]
+    fn names_overheard_during_a_flood_are_not_sampled() {
+        assert!(!check_leaving(1400.0, 12.0, 1520.0, true));
+    }
+}

@@ -132,3 +132,92 @@ fn compute_rank(context: &Context, peers: &Peers, relay: UnitId) -> Option<u32> 
     }
     Some(rank)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::aggregate::test_node::{STEP, TestNode, TestUnit};
+    use crate::aggregate::wire::announce::RelayState;
+
+    const RELAY: UnitId = UnitId(1);
+    const RELAY_EAST_M: f64 = 500.0;
+
+    /// Silences the relay, applies `change`, and returns how soon this node replaces the relay.
+    fn measure_delay(others: &[TestUnit], change: impl Fn(&mut [TestUnit])) -> Option<Duration> {
+        let relay = TestUnit {
+            relay: Some(RelayState::default),
+            ..TestUnit::new_crew(RELAY_EAST_M)
+        };
+        let units = [TestUnit::new_crew(0.0), relay, TestUnit::new_crew(-900.0)];
+        let mut node = TestNode::new([&units, others].concat());
+        let mut succession = Succession::default();
+        node.run_for(ms(2500), |node| {
+            assert_eq!(succession.poll(&mut node.context, &mut node.peers), None)
+        });
+        node.units[RELAY.to_index()].is_in_range = false;
+        change(&mut node.units);
+        let (failed_at, mut delay) = (node.context.time.now, None);
+        node.run_for(ms(1500), |node| {
+            if succession.poll(&mut node.context, &mut node.peers) == Some(RELAY) {
+                delay.get_or_insert(node.context.time.now - failed_at);
+            }
+        });
+        delay
+    }
+
+    fn make_nearer_crew() -> TestUnit {
+        TestUnit::new_crew(RELAY_EAST_M + 100.0)
+    }
+
+    #[test]
+    fn each_nearer_crew_delays_the_succession_by_one_rank() {
+        let first_delay = measure_delay(&[], |_| {}).unwrap();
+        assert!(first_delay < ms(400), "{first_delay:?}");
+        let third_delay = measure_delay(&[make_nearer_crew(); 2], |_| {}).unwrap();
+        assert!(
+            third_delay.abs_diff(first_delay + 2 * RANK_DELAY) <= STEP,
+            "{third_delay:?}"
+        );
+        assert_eq!(
+            measure_delay(&[make_nearer_crew(); SUCCESSOR_COUNT as usize], |_| {}),
+            None
+        );
+    }
+
+    #[test]
+    fn a_unit_of_another_kind_has_no_rank() {
+        let drone = TestUnit {
+            kind: UnitKind::Drone,
+            ..make_nearer_crew()
+        };
+        assert_eq!(measure_delay(&[drone], |_| {}), measure_delay(&[], |_| {}));
+    }
+
+    #[test]
+    fn a_nearer_relay_needs_no_successor_beside_it() {
+        let relay = TestUnit {
+            relay: Some(RelayState::default),
+            ..make_nearer_crew()
+        };
+        assert_eq!(measure_delay(&[relay], |_| {}), None);
+    }
+
+    #[test]
+    fn a_working_successor_keeps_the_next_one_waiting() {
+        let start_successor = |units: &mut [TestUnit]| {
+            units[2].relay = Some(|| RelayState {
+                sponsor: Some(RELAY),
+                ..RelayState::default()
+            });
+        };
+        assert_eq!(measure_delay(&[], start_successor), None);
+    }
+
+    #[test]
+    fn a_node_that_hears_nothing_replaces_no_relay() {
+        assert_eq!(
+            measure_delay(&[], |units| units[2].is_in_range = false),
+            None
+        );
+    }
+}
