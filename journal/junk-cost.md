@@ -29,12 +29,19 @@ varied. The values are the extra share of a core, in percent, for a relay / a fo
 - `recvmmsg` was expected to save half a percent. It saved nothing measurable, and was not kept: the
   kernel's time goes to the queue's lock and to copying, not to entering the system call.
 
+Admission's budgets were then cut from 160 failed Ed25519 checks a second to 85. These rows are ranges of four and of three
+samples, taken one row after the other on a busy machine, so their difference is barely above the noise.
+
+| Change | Spoofed | Signed | Mixed |
+| --- | --- | --- | --- |
+| Smaller budgets, repeated pulls refused, and delay measurement | 3.9 to 4.7 / 4.0 to 4.4 | 3.9 to 4.9 / 3.4 to 3.7 | 4.8 to 5.2 / 4.1 to 4.8 |
+| 12 ms in a flood (kept) | 3.9 to 4.3 / 3.7 to 4.2 | 4.4 to 4.6 / 2.8 to 3.3 | 4.6 to 5.2 / 3.7 to 4.0 |
+
 ## What remains
 
-**The limit is missed for a relay under signed and mixed junk**, and a follower under mixed junk is at it.
-The benchmark exits with an error for those cases. Any datagram costs 1.5 µs, which is 3% of a core:
-most of it in the kernel, and about a quarter in the cipher. Admission's budgets allow 160 failed Ed25519
-checks a second, about 1.3% of a core, and halving them is the next lever. The rest of the profile is flat.
+**A relay under mixed junk is at the limit**, and missed it in one sample of three.
+The benchmark then exits with an error. Any datagram costs 1.5 µs, which is 3% of a core:
+most of it in the kernel, and about a quarter in the cipher. The rest of the profile is flat.
 
 On loopback the sender pays for the network stack's receive path. With a real interface that cost falls on
 the node's machine, outside its process, and is not in these figures.

@@ -31,10 +31,10 @@ protocol changed slightly between batches. Figures are the share of late pairs, 
 | Exact | 0.6% |
 | The delay that a quarter of the recent bytes exceed, fixed as the wait when a frame is sent | 90% |
 | Other gains, limits and quantiles of that, 10 settings | 39 to 99% |
-| The largest recent delay in its place, 5 settings | 6 to 33% |
+| The largest recent delay in its place, 4 settings | 6 to 33% |
 
 The first guess was a quantile over senders, so that a few liars could slow nobody. It failed, because a fair queue
-serves occasional short frames at once: the median wait was under 15 ms while relays waited 100 to 400 ms. A
+serves occasional short frames at once: the median wait was under 15 ms while the longest were 100 to 400 ms. A
 wait that is fixed at sending failed too. It outlasts a burst of uplinks, and left a fifth of the airtime unused
 while updates were late. From here on the wait is estimated again while it lasts, and decays in 40 ms.
 

@@ -34,7 +34,7 @@ const RECEIVE_BATCH_SIZE: usize = 256;
 /// The least time between wake-ups for datagrams. A wake-up costs ten times what a datagram does
 /// (journal/junk-cost.md). The first datagram after a silence is not delayed.
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
-/// This many datagrams in one read double the interval. A 2.5 Mbit/s channel carries about 10.
+/// This many datagrams in one read triple the interval. A 2.5 Mbit/s channel carries about 10.
 const FLOOD_DATAGRAM_COUNT: usize = 32;
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 /// The estimate of a wait changes while it lasts.
@@ -193,7 +193,7 @@ impl Radio for UdpRadio {
                 self.next_receive_time = match datagram_count {
                     0 => now,
                     1..FLOOD_DATAGRAM_COUNT => now + RECEIVE_INTERVAL,
-                    _ => now + 2 * RECEIVE_INTERVAL,
+                    _ => now + 3 * RECEIVE_INTERVAL,
                 };
                 return Ok(());
             };
