@@ -137,9 +137,11 @@ impl WireBundle {
                 .map(|(unit, _)| *unit)
                 .collect::<Vec<_>>(),
         );
-        self.members
-            .iter()
-            .for_each(|(_, run)| run.write(writer, usual_length));
+        let mut reference = None;
+        for (_, run) in &self.members {
+            run.write_member(writer, usual_length, reference);
+            reference = run.get_reference().or(reference);
+        }
     }
 
     /// Only the seals of `scheme` parse.
@@ -163,9 +165,11 @@ impl WireBundle {
         let units = reader
             .read_units()
             .filter(|units| (1..=MAX_BUNDLE_MEMBERS).contains(&units.len()))?;
-        let mut members = Vec::with_capacity(units.len());
+        let (mut members, mut reference) = (Vec::with_capacity(units.len()), None);
         for unit in units {
-            members.push((unit, WireRun::read(reader, usual_length)?));
+            let run = WireRun::read_member(reader, usual_length, reference)?;
+            reference = run.get_reference().or(reference);
+            members.push((unit, run));
         }
         Some(Self {
             slot,

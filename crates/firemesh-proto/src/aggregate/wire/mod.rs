@@ -10,5 +10,7 @@ pub mod run;
 pub mod stream_frame;
 pub mod uplink;
 
+mod relative_start;
+
 #[cfg(test)]
 mod tests;

@@ -6,10 +6,12 @@ use firemesh_log::{Certificate, HashedUpdate, Link, MAX_RUN_LENGTH, Run, Update}
 use firemesh_types::{Fix, Report, Slot, UnixMs};
 use smallvec::SmallVec;
 
+use super::relative_start::{has_relative_form, read_relative_start, write_relative_start};
 use crate::common::bits::{BitReader, BitWriter};
 
-const MAX_LATITUDE: i64 = 9_000_000;
-const MAX_LONGITUDE: i64 = 18_000_000;
+pub(super) const MAX_LATITUDE: i64 = 9_000_000;
+pub(super) const MAX_LONGITUDE: i64 = 18_000_000;
+pub(super) const MAX_TIME_MS: UnixMs = 1 << 50;
 /// Residuals below this magnitude are unary. Receiver noise of 0.5 m rarely exceeds it.
 const UNARY_RESIDUAL_LIMIT: u32 = 4;
 
@@ -46,7 +48,7 @@ pub enum Step {
 /// A report whose fix time is in milliseconds before the last one of its slot, so that a fix from
 /// the future has no encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FullReport(Report);
+pub struct FullReport(pub(super) Report);
 
 impl WireRun {
     /// `updates` is not empty, and each follows the one before (or `base`) by one slot.
@@ -137,47 +139,68 @@ impl WireRun {
 
     /// An implicit run of `usual_length` steps, or of one, has the shortest prefix.
     pub fn write(&self, writer: &mut BitWriter, usual_length: usize) {
+        self.write_member(writer, usual_length, None);
+    }
+
+    pub fn read(reader: &mut BitReader, usual_length: usize) -> Option<Self> {
+        Self::read_member(reader, usual_length, None)
+    }
+
+    /// Returns the fix that the next explicit member of a bundle may be relative to.
+    pub(super) fn get_reference(&self) -> Option<Fix> {
+        self.start.as_ref()?.report.0.fix
+    }
+
+    pub(super) fn write_member(
+        &self,
+        writer: &mut BitWriter,
+        usual_length: usize,
+        reference: Option<Fix>,
+    ) {
+        let reference = reference.filter(|reference| {
+            (self.start.as_ref()).is_some_and(|start| has_relative_form(start, reference))
+        });
         let form = match (&self.start, self.steps.len()) {
+            (Some(_), _) if reference.is_some() => 2,
             (Some(_), _) => 3,
             (None, length) if length == usual_length => 0,
             (None, 1) => 1,
             (None, _) => 2,
         };
         writer.write_unary(form, 3);
+        if reference.is_some() {
+            // No implicit run is empty.
+            writer.write_unsigned(1, 0);
+        }
         if form >= 2 {
             writer.write_unsigned(1, self.steps.len() as u64);
         }
-        if let Some(start) = &self.start {
-            writer.write_unsigned(0, start.key_epoch.into());
-            writer.write_unsigned(1, start.previous.map_or(0, |(distance, _)| distance));
-            if let Some((_, hash)) = &start.previous {
-                writer.write_bytes(hash);
-            }
-            start.report.write(writer);
+        match (&self.start, reference) {
+            (Some(start), Some(reference)) => write_relative_start(writer, start, &reference),
+            (Some(start), None) => start.write(writer),
+            (None, _) => {}
         }
         self.steps.iter().for_each(|step| step.write(writer));
     }
 
-    pub fn read(reader: &mut BitReader, usual_length: usize) -> Option<Self> {
-        let form = reader.read_unary(3)?;
-        let step_count = match form {
-            0 => usual_length,
-            1 => 1,
-            _ => usize::try_from(reader.read_unsigned(1)?).ok()?,
+    pub(super) fn read_member(
+        reader: &mut BitReader,
+        usual_length: usize,
+        reference: Option<Fix>,
+    ) -> Option<Self> {
+        let read_count = |reader: &mut BitReader| usize::try_from(reader.read_unsigned(1)?).ok();
+        let (step_count, start) = match reader.read_unary(3)? {
+            0 => (usual_length, None),
+            1 => (1, None),
+            2 => match read_count(reader)? {
+                0 => (
+                    read_count(reader)?,
+                    Some(read_relative_start(reader, &reference?)?),
+                ),
+                step_count => (step_count, None),
+            },
+            _ => (read_count(reader)?, Some(ExplicitStart::read(reader)?)),
         };
-        let mut start = None;
-        if form == 3 {
-            let key_epoch = reader.read_unsigned(0)?.try_into().ok()?;
-            let previous = match reader.read_unsigned(1)? {
-                0 => None,
-                distance => Some((distance, reader.read_array()?)),
-            };
-            start = Some(ExplicitStart {
-                key_epoch,
-                previous,
-                report: FullReport::read(reader)?,
-            });
-        }
         if !(1..=MAX_RUN_LENGTH).contains(&(step_count + usize::from(start.is_some()))) {
             return None;
         }
@@ -186,6 +209,30 @@ impl WireRun {
             steps.push(Step::read(reader)?);
         }
         Some(Self { start, steps })
+    }
+}
+
+impl ExplicitStart {
+    fn write(&self, writer: &mut BitWriter) {
+        writer.write_unsigned(0, self.key_epoch.into());
+        writer.write_unsigned(1, self.previous.map_or(0, |(distance, _)| distance));
+        if let Some((_, hash)) = &self.previous {
+            writer.write_bytes(hash);
+        }
+        self.report.write(writer);
+    }
+
+    fn read(reader: &mut BitReader) -> Option<Self> {
+        let key_epoch = reader.read_unsigned(0)?.try_into().ok()?;
+        let previous = match reader.read_unsigned(1)? {
+            0 => None,
+            distance => Some((distance, reader.read_array()?)),
+        };
+        Some(Self {
+            key_epoch,
+            previous,
+            report: FullReport::read(reader)?,
+        })
     }
 }
 
@@ -370,11 +417,11 @@ fn get_last_ms(slot: Slot, slot_ms: u32) -> Option<UnixMs> {
     let end_ms = slot.checked_add(1)?.checked_mul(slot_ms.into())?;
     UnixMs::try_from(end_ms)
         .ok()
-        .filter(|end_ms| *end_ms < 1 << 50)
+        .filter(|end_ms| *end_ms < MAX_TIME_MS)
         .map(|end_ms| end_ms - 1)
 }
 
-fn check_coordinate(value: i64, limit: i64) -> Option<i32> {
+pub(super) fn check_coordinate(value: i64, limit: i64) -> Option<i32> {
     (value.abs() <= limit).then_some(value as i32)
 }
 

@@ -3,13 +3,14 @@
 mod golden;
 mod strategies;
 
-use firemesh_log::{HashedUpdate, MAX_HALF_AGGREGATE_MEMBERS, Scheme, Seal, Update};
-use firemesh_types::{Fix, Report};
+use firemesh_log::{HashedUpdate, Link, MAX_HALF_AGGREGATE_MEMBERS, Scheme, Seal, Update};
+use firemesh_types::{Fix, Report, UnitId};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
 use super::announce::{Announce, Envelope, append_tags};
+use super::bundle::WireBundle;
 use super::header::{FrameKind, Header, WIRE_VERSION, has_valid_tag};
 use super::item::Item;
 use super::key_request::KeyRequest;
@@ -188,6 +189,49 @@ fn steady_fix_takes_four_bits() {
     let run = build_run(Some(&chain[0]), &chain[1..]);
     // One bit for the run's form, and 8 steps.
     assert_eq!(encode_run(&run, 8).len(), (1 + 8 * 4usize).div_ceil(8));
+}
+
+#[test]
+fn explicit_member_near_the_previous_takes_under_24_bytes() {
+    for climb in [None, Some(0)] {
+        let build_member = |index: u16| {
+            let fix = Fix {
+                time_ms: to_start_ms(SLOT),
+                latitude: 3_990_000 + 1900 * i32::from(index % 3),
+                longitude: -12_120_000 - 2000 * i32::from(index % 2),
+                altitude_hae_m: Some(900),
+                ground_velocity: Some([3, -1]),
+                climb,
+            };
+            let link = Link {
+                slot: SLOT - 1,
+                hash: [index as u8; 16],
+            };
+            let chain = link_reports(
+                Some(link),
+                &[Report {
+                    fix: Some(fix),
+                    has_fix: true,
+                }],
+            );
+            (UnitId(index), build_run(None, &chain))
+        };
+        let [first_length, length] = [1, 101].map(|member_count| {
+            let bundle = WireBundle {
+                slot: SLOT,
+                signature: Seal::from_bytes(&[1; 48]).unwrap(),
+                members: (0..member_count).map(build_member).collect(),
+            };
+            let item = Item::Bundle {
+                hop_count: 0,
+                bundle,
+            };
+            let bytes = item.encode(SLOT);
+            assert_eq!(Item::decode(&bytes, SLOT, Scheme::Aggregate), Some(item));
+            bytes.len()
+        });
+        assert!(length - first_length < 100 * 24, "length is {length}");
+    }
 }
 
 #[test]

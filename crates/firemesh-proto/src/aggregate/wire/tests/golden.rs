@@ -35,6 +35,13 @@ fn encodings_match_the_released_bytes() {
             (SENDER, build_run(Some(&chain[0]), &chain[1..3])),
         ],
     };
+    let explicit_bundle = WireBundle {
+        members: vec![
+            (UnitId(3), build_run(None, &chain)),
+            (SENDER, build_run(None, &chain[1..])),
+        ],
+        ..bundle.clone()
+    };
     let encodings = [
         ("update_hash", chain[4].hash().to_vec()),
         ("uplink", encode_uplink(&chain)),
@@ -50,6 +57,14 @@ fn encodings_match_the_released_bytes() {
             Item::Bundle {
                 hop_count: 2,
                 bundle,
+            }
+            .encode(SLOT + 1),
+        ),
+        (
+            "explicit_bundle",
+            Item::Bundle {
+                hop_count: 2,
+                bundle: explicit_bundle,
             }
             .encode(SLOT + 1),
         ),
