@@ -161,6 +161,13 @@ impl AggregateNode {
             self.survey.pull_heard_at = context.time.now;
         }
         let relay = self.relay.as_mut().ok_or(DropReason::NotAddressed)?;
+        if body.len() > MAX_NACK_BYTES
+            && !self.survey.is_flooded
+            && let Some(peer) = self.peers.heard.get_mut(&header.sender)
+            && let Some(pull) = Pull::decode(header, body, now_ms)
+        {
+            peer.bridge.note_overheard_pull(context.time.now, &pull);
+        }
         let time_ms = Pull::peek_time_ms(body, now_ms).ok_or(DropReason::Malformed)?;
         if time_ms.abs_diff(now_ms) > FRESHNESS_MS {
             return Err(DropReason::Stale);

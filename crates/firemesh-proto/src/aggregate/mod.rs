@@ -9,6 +9,7 @@ pub mod wire;
 
 mod admission;
 mod announcer;
+mod bridge;
 mod bundle_encoder;
 mod context;
 mod coverage;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use firemesh_types::{Monotonic, UnitId};
 
+use super::bridge::BridgeState;
 use super::context::ms;
 use super::coverage::Coverage;
 use super::puller::PullState;
@@ -59,6 +60,7 @@ pub struct Peer {
     /// When this relay last supplied bundles that no other did, newest last.
     pub exclusive_at: [Option<Monotonic>; 2],
     pub pull: PullState,
+    pub bridge: BridgeState,
     pub coverage: Coverage,
     /// The share of recent updates that its stream lacks.
     pub lag: f64,
@@ -118,6 +120,7 @@ impl Peer {
             subscribed_until: now,
             exclusive_at: [None; 2],
             pull: PullState::default(),
+            bridge: BridgeState::default(),
             coverage: Coverage::default(),
             lag: 0.0,
             lagging_until: now,

@@ -157,7 +157,8 @@ impl Peers {
                 && peer.announce.digest.live.difference_count(&survey.live) >= MERGE_UNIT_COUNT
                 && survey.live.difference_count(&peer.announce.digest.live) >= MERGE_UNIT_COUNT
         };
-        if self.heard.get(&unit).is_some_and(is_foreign) {
+        if let Some(peer) = self.heard.get_mut(&unit).filter(|peer| is_foreign(peer)) {
+            peer.bridge.note_foreign_digest(now);
             self.merging_until = now + MERGE_SPAN;
         }
     }

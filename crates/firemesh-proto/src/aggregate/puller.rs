@@ -6,6 +6,7 @@ use firemesh_types::{FrameType, Monotonic, Slot, UnitId, UnixMs};
 use fixedbitset::FixedBitSet;
 use rand::Rng;
 
+use super::bridge::choose_bridges;
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::{Context, Pacer, ms};
 use super::intake::Intake;
@@ -26,6 +27,8 @@ const BLOCKED_GRACE: Duration = ms(80);
 const MAX_BATCH_PULL_COUNT: usize = 2;
 /// A relay that claims more listeners would only silence them.
 const MAX_LISTENER_COUNT: usize = 600;
+/// A bridge's own listeners do not lack what the other side has missed before it joined.
+const BRIDGE_LISTENER_COUNT: usize = 6;
 /// A relay with a backlog goes on sending repair unasked.
 const BUSY_NACK_FACTOR: f64 = 0.45;
 const NACK_INTERVAL: Duration = ms(20);
@@ -130,10 +133,23 @@ impl PullState {
         let is_ahead =
             digest.silent_age < compute_silent_age(context, slot) && !peer.state.is_congested;
         state.silent_heads_since = is_ahead.then(|| state.silent_heads_since.unwrap_or(now));
+        if state.is_supplying_bulk(now) {
+            // Live units come first, and their time must not count as the supplier's failure.
+            state.silent_heads_since = (state.silent_heads_since)
+                .map(|since| since + (now - since).saturating_sub(SYNC_DELAY));
+        }
         let is_ahead = digest
             .records
             .is_ahead_of(&context.replica.records.get_digest());
         state.records_since = is_ahead.then(|| state.records_since.unwrap_or(now));
+    }
+
+    pub fn get_lacking(&self) -> &FixedBitSet {
+        &self.lacking
+    }
+
+    pub fn get_progress_time(&self) -> Monotonic {
+        self.progressed_at
     }
 
     pub fn note_idle_relay(&mut self, now: Monotonic) {
@@ -175,6 +191,11 @@ impl PullState {
             .is_some_and(|at| now - at < CATCH_UP_SPAN)
     }
 
+    fn is_supplying_bulk(&self, now: Monotonic) -> bool {
+        self.lacking.count_ones(..) >= BULK_UNIT_COUNT && self.is_progressing(now)
+            || self.is_catching_up(now) && now - self.progressed_at < 2 * PROGRESS_TIMEOUT
+    }
+
     fn has_defaulted(&self, now: Monotonic) -> bool {
         self.defaulted_at
             .is_some_and(|at| now - at < DEFAULT_MEMORY)
@@ -203,7 +224,7 @@ pub fn is_repairing(now: Monotonic, peers: &Peers, survey: &Survey) -> bool {
 
 /// Returns whether the node may ask the relay for repair symbols.
 pub fn is_subscribed(now: Monotonic, unit: UnitId, peer: &Peer, inputs: &PullInputs) -> bool {
-    inputs.is_relay
+    inputs.is_relay && !peer.bridge.is_foreign(now)
         || inputs.primary == Some(unit)
         || now < peer.subscribed_until
         || is_essential(now, peer)
@@ -252,6 +273,9 @@ pub fn send_pulls(
         {
             // What a newcomer lacks, only other newcomers share.
             listener_count = listener_count.min(2 + 3 * inputs.survey.count_joiners(now));
+        }
+        if suppliers.bridges.contains(unit) {
+            listener_count = BRIDGE_LISTENER_COUNT;
         }
         let requests = draw_requests(
             context,
@@ -315,17 +339,13 @@ fn draw_requests(
         (false, false, false) => ROUND_INTERVAL / 2,
         (true, ..) => Duration::ZERO,
     };
+    // The first request for a whole side of a partition is not worth any delay.
+    let is_opening = suppliers.bridges.contains(&unit) && peer.bridge.is_opening(now);
     if repeat_count.is_none() && now < state.next_round_at + busy_delay {
         return None;
     }
     let mut pull = make_requests(context, unit, peer, inputs, suppliers);
-    // The first request for a whole side of a partition is not worth any delay.
-    let is_first_bulk = inputs.is_relay
-        && pull.heads.len() >= BULK_UNIT_COUNT
-        && !inputs.survey.is_starved
-        && !context.is_overloaded
-        && suppliers.is_first_bulk;
-    if !is_first_bulk && peer.is_stalled() && is_subscribed(now, unit, peer, inputs) {
+    if !is_opening && peer.is_stalled() && is_subscribed(now, unit, peer, inputs) {
         // What the node lacks may be in the symbols that it has not decoded yet.
         pull.heads.clear();
         pull.members.clear();
@@ -343,7 +363,7 @@ fn draw_requests(
     let size_factor = 1.0 + pull.heads.len() as f64 / 200.0;
     let initial_count = if inputs.is_relay { 20.0 } else { 1.5 } / size_factor;
     if repeat_count.is_none()
-        && !is_first_bulk
+        && !is_opening
         && !context.draw_contention(state.round_index, initial_count, listener_count)
     {
         // A neighbour's request may be the same.
@@ -358,7 +378,9 @@ fn draw_requests(
     let is_urgent = pull.record_checksums.is_none()
         && (state.lacking_since.is_some() || state.silent_heads_since.is_none());
     state.next_round_at = now
-        + if is_urgent {
+        + if is_opening {
+            ROUND_INTERVAL
+        } else if is_urgent {
             RETRY_INTERVAL.mul_f64(size_factor.min(3.0))
         } else {
             SYNC_DELAY
@@ -377,6 +399,9 @@ fn draw_requests(
         tracing::trace!(relay = %unit, head_count = pull.heads.len(), member_count = pull.members.len(), bundle_count = pull.bundles.len(), "pull");
         state.heads_pulled_at = now;
         peer.subscribe(now);
+        if is_opening {
+            peer.bridge.note_request(now);
+        }
     }
     Some(pull)
 }
@@ -412,8 +437,8 @@ struct Suppliers {
     substitute: Option<UnitId>,
     /// Of what blocked bundles wait for.
     predecessors: Option<UnitId>,
-    /// No relay is supplying many units yet, or has been asked to.
-    is_first_bulk: bool,
+    /// One for each other side of a partition that has just healed. Followers leave that to relays.
+    bridges: Vec<UnitId>,
     /// One silent head costs its whole bundle, so live units come first.
     is_catching_up: bool,
     silent_heads: Option<UnitId>,
@@ -429,19 +454,11 @@ impl Suppliers {
             peers
                 .iter_working(now)
                 .filter(move |(_, peer)| offers(&peer.pull))
+                .filter(move |(unit, peer)| !peer.bridge.is_foreign(now) || primary == Some(*unit))
         };
         let find_supplier = |offers| {
             iter_offering(offers)
-                .max_by_key(|(unit, peer)| {
-                    // After a heal all relays of one side choose alike, so that one answer serves them all.
-                    let is_bulk =
-                        inputs.is_relay && peer.pull.lacking.count_ones(..) >= BULK_UNIT_COUNT;
-                    (
-                        primary == Some(*unit),
-                        is_bulk.then_some(*unit),
-                        peer.subscribed_until,
-                    )
-                })
+                .max_by_key(|(unit, peer)| (primary == Some(*unit), peer.subscribed_until))
                 .map(|(unit, _)| unit)
         };
         let offers_heads = |state: &PullState| state.lacking_since.is_some();
@@ -464,15 +481,18 @@ impl Suppliers {
                     })
                     && !survey.is_starved
             });
+        let bridges = if inputs.is_relay {
+            choose_bridges(context, peers)
+        } else {
+            Vec::new()
+        };
         Self {
+            bridges,
             heads: find_supplier(offers_heads).filter(|_| !awaits_primary),
             substitute: iter_offering(offers_heads)
                 .filter(|_| !awaits_primary)
                 .min_by_key(|(_, peer)| peer.pull.heads_pulled_at)
                 .map(|(unit, _)| unit),
-            is_first_bulk: (peers.heard.values()).all(|peer| {
-                !peer.pull.is_catching_up(now) && now - peer.pull.heads_pulled_at > PROGRESS_TIMEOUT
-            }),
             predecessors: primary.or_else(|| {
                 (peers.iter_working(now).map(|(unit, _)| unit)).find(|unit| {
                     inputs
@@ -483,13 +503,12 @@ impl Suppliers {
                 })
             }),
             is_catching_up: (peers.iter_working(now)).any(|(_, peer)| {
-                peer.pull.is_catching_up(now)
-                    && now - peer.pull.progressed_at < 2 * PROGRESS_TIMEOUT
-                    || peer.pull.lacking.count_ones(..) >= BULK_UNIT_COUNT
-                        && peer.pull.is_progressing(now)
+                peer.pull.is_supplying_bulk(now)
                     || peer.state.is_answering && peers.is_busy(peer) && !context.is_overloaded
             }),
-            silent_heads: find_supplier(|state| state.silent_heads_since.is_some()),
+            // A primary that lacks them too fetches them for all its listeners.
+            silent_heads: find_supplier(|state| state.silent_heads_since.is_some())
+                .filter(|unit| primary.is_none_or(|primary| primary == *unit)),
             records: find_supplier(|state| state.records_since.is_some()),
         }
     }
@@ -521,7 +540,9 @@ fn make_requests(
             .collect(),
         ..Pull::default()
     };
-    if is_subscribed(now, unit, peer, inputs) || peer.pull.lacking_since.is_some() {
+    if is_subscribed(now, unit, peer, inputs)
+        || state.lacking_since.is_some() && !peer.bridge.is_foreign(now)
+    {
         inputs.intake.fill_pull(unit, &mut pull);
     }
     // After a longer wait, every relay that offers is asked.
@@ -544,11 +565,13 @@ fn make_requests(
     // Units that have been gone for long are left to the digests, which choose one supplier.
     let is_recent =
         |unit| get_head_slot(&replica.chains, unit) + MAX_BASE_DISTANCE > context.time.slot;
+    let is_bridge = suppliers.bridges.contains(&unit);
     let is_offered = state
         .lacking_since
         .is_some_and(|since| now - since >= grace)
         && (suppliers.heads == Some(unit)
-            || suppliers.substitute == Some(unit) && !state.is_progressing(now));
+            || suppliers.substitute == Some(unit) && !state.is_progressing(now))
+        || is_bridge;
     let is_blocked = suppliers.predecessors == Some(unit)
         && !context.is_overloaded
         && !context.replica.picture.is_holding_back()
@@ -602,7 +625,11 @@ fn make_requests(
         );
     }
     limit_heads(context, &mut pull.heads);
-    if is_due(state.records_since, SYNC_DELAY, suppliers.records) {
+    // The other side's bundles may need certificates that only it holds.
+    let needs_records = is_bridge
+        && peer.bridge.is_opening(now)
+        && peer.announce.digest.records != replica.records.get_digest();
+    if needs_records || is_due(state.records_since, SYNC_DELAY, suppliers.records) {
         pull.record_checksums = Some(
             replica
                 .records

@@ -14,7 +14,7 @@ use crate::aggregate::survey::get_head_slot;
 use crate::aggregate::wire::item::Item;
 use crate::aggregate::wire::pull::Pull;
 use crate::common::budget::Budget;
-use crate::common::records::{HeldRecord, RecordKind};
+use crate::common::records::{HeldRecord, RecordKind, compute_record_id};
 
 /// Shares of the channel for one relay, before coding. A dozen relays may answer at once.
 const ANSWER_SHARE: f64 = 0.035;
@@ -283,6 +283,26 @@ impl Answers {
                     Lane::Answer
                 },
             );
+        }
+    }
+
+    /// Queues the new certificates that the explicit `heads` in the live lane cannot resolve without.
+    pub fn send_certificates(
+        &mut self,
+        context: &Context,
+        fragmenter: &mut Fragmenter,
+        heads: &[(UnitId, Slot)],
+    ) {
+        for certificate in
+            (heads.iter()).filter_map(|(unit, _)| context.replica.directory.get_current(*unit))
+        {
+            if self.new_records.is_empty() {
+                return;
+            }
+            let id = compute_record_id(&Record::Certificate(certificate.clone()).encode());
+            if let Some(record) = self.new_records.remove(&(RecordKind::Certificate, id)) {
+                self.send_record(context, fragmenter, &record, Lane::Live);
+            }
         }
     }
 

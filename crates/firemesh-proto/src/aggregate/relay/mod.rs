@@ -468,6 +468,8 @@ impl Relay {
             let explicit_heads = self.forwarding.fill_lane(context, &mut self.fragmenter);
             self.answers
                 .note_explicit_heads(context.time.now, &explicit_heads);
+            self.answers
+                .send_certificates(context, &mut self.fragmenter, &explicit_heads);
             self.answers.fill_lanes(context, &mut self.fragmenter);
 
             let poll = self.collector.make_poll(context);
