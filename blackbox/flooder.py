@@ -21,8 +21,8 @@ def send_junk(ports: list[int], rate_hz: int, duration_s: float, listen_port: in
     radio = socket.socket(type=socket.SOCK_DGRAM)
     radio.bind((LOOPBACK, listen_port))
     generator = random.Random(0)
-    datagrams = [b"", b"\1", generator.randbytes(9000)]
-    datagrams += [b"\1" + generator.randbytes(generator.randrange(300)) for _ in range(997)]
+    datagrams = [b"", b"\2", generator.randbytes(9000)]
+    datagrams += [b"\2" + generator.randbytes(generator.randrange(300)) for _ in range(997)]
     overheard: deque[bytes] = deque(maxlen=OVERHEARD_COUNT)
     start_s, sent_count, copy_count = time.monotonic(), 0, 0
     while (elapsed_s := time.monotonic() - start_s) < duration_s:

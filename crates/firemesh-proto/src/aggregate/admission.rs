@@ -157,8 +157,9 @@ impl AggregateNode {
 
     fn admit_pull(&mut self, header: &Header, frame: &[u8], body: &[u8]) -> Result<(), DropReason> {
         let (now_ms, context) = (self.context.time.unix_ms, &mut self.context);
-        if body.len() > MAX_NACK_BYTES && !self.survey.is_flooded {
-            self.survey.pull_heard_at = context.time.now;
+        let [requests_signatures, ..] = header.flags;
+        if (body.len() > MAX_NACK_BYTES || requests_signatures) && !self.survey.is_flooded {
+            self.survey.note_requester(context.time.now, header.sender);
         }
         let relay = self.relay.as_mut().ok_or(DropReason::NotAddressed)?;
         if body.len() > MAX_NACK_BYTES
@@ -246,6 +247,7 @@ impl AggregateNode {
         if frame.is_idle {
             self.peers.note_idle(sender);
         }
+        self.peers.note_drained(sender);
         self.has_work |= is_subscribed || !items.is_empty();
         if self.origin.get_primary() == Some(sender) {
             self.origin

@@ -163,11 +163,13 @@ impl Announcer {
                 || self.is_unanswered(now)
                     && context.get_listening_time() > FIRST_NOMINATION_DELAY)
                 .then_some((inputs.lost_relay, since)),
-            None => inputs
-                .survey
-                .missing
-                .filter(|_| !is_repairing)
-                .map(|(unit, since)| (inputs.peers.find_failed(now).or(Some(unit)), since)),
+            None if is_repairing => None,
+            None => (inputs.survey.missing)
+                .map(|(unit, since)| (inputs.peers.find_failed(now).or(Some(unit)), since))
+                .or(inputs
+                    .survey
+                    .has_unheard_neighbour
+                    .then_some((None, Monotonic::default()))),
         };
         if inputs.needs_relay {
             tracing::trace!(lost = ?inputs.lost_relay, heard_count = inputs.peers.heard.len(), "call");
@@ -238,8 +240,9 @@ impl Announcer {
         }
         let is_represented = peers.hears_busy_relay(now)
             || peers.hears_new_relay(now)
-            || (peers.iter_working(now))
-                .all(|(_, peer)| peer.announce.digest.live.difference_count(&survey.live) == 0);
+            || !(survey.has_unheard_neighbour && survey.missing.is_none())
+                && (peers.iter_working(now))
+                    .all(|(_, peer)| peer.announce.digest.live.difference_count(&survey.live) == 0);
         self.search.draw_turn(context, survey, is_represented)
     }
 
@@ -253,7 +256,7 @@ impl Announcer {
         let (now, survey) = (context.time.now, inputs.survey);
         if let Some(relay) = relay {
             let is_needy = self.needy_budget.is_positive()
-                && survey.is_missing_units
+                && (survey.is_missing_units || survey.has_unheard_neighbour)
                 && !is_repairing
                 && !relay.is_congested()
                 && !inputs.peers.is_congested();

@@ -7,14 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, UnitId, UnitKind};
+use firemesh_types::{Monotonic, Slot, UnitId, UnitKind};
 use rand::Rng;
 
 use super::context::{Context, ms};
 use super::peer::Peer;
 use super::peers::Peers;
 use super::relay::Relay;
-use super::survey::{Survey, compute_distance_m, compute_silent_age, get_fix};
+use super::survey::{
+    Survey, compute_distance_m, compute_silent_age, get_fix, get_head_slot, weigh_silent_age,
+};
 use super::takeover::yields_to_drone;
 use super::wire::announce::Announce;
 use crate::common::budget::Budget;
@@ -29,6 +31,12 @@ const CREW_DELAY_ROUND_COUNT: u32 = 4;
 const MAX_SPONSORED_COUNT: usize = 2;
 const SPONSOR_RATE_HZ: f64 = 0.04;
 const SPONSOR_BURST: f64 = 3.5;
+/// How long one unit may keep announcing needs, at once and as a share of the time.
+const MAX_NEEDY_S: f64 = 2.5;
+const NEEDY_DUTY: f64 = 0.15;
+const DOUBTFUL_NEED_COST: f64 = 5.0;
+/// The most that one announce adds to that time.
+const MAX_NEEDY_STEP: Duration = ms(100);
 /// A nominee waits this long for anything but a call for a relay, in case it is on its way.
 const NOMINATION_DELAY: Duration = ms(40);
 /// Followers name many different nominees for one unit, so those of relays come first.
@@ -51,6 +59,8 @@ const COLD_START: Duration = ms(1900);
 const COLD_START_ROUND: Duration = ms(80);
 const COLD_START_CALLER_COUNT: usize = 8;
 const COLD_START_MAX_COUNT: f64 = 2.0;
+/// A drone is heard by about this many times as many crews as a crew is.
+const DRONE_AUDIENCE_FACTOR: usize = 8;
 const VICTIM_CONTENDER_COUNT: usize = 8;
 const MANY_DRONES_COUNT: usize = 4;
 const MAX_NEED_COUNT: usize = 64;
@@ -68,6 +78,8 @@ pub struct Election {
     needs: Vec<Need>,
     /// The roster bounds the map.
     sponsor_budgets: BTreeMap<UnitId, Budget>,
+    /// Each unit's budget of needy time, and its last request. The roster bounds the map.
+    needy_budgets: BTreeMap<UnitId, (Budget, Monotonic)>,
     round_at: Monotonic,
     new_relay_at: Monotonic,
     planned: Option<(Monotonic, Request)>,
@@ -151,8 +163,9 @@ impl Election {
         }
         let is_lacking = |unit: &UnitId| {
             survey.fresh.contains(unit.to_index()) && !digest.live.contains(unit.to_index())
-// A rogue relay's own updates reach only those who still listen to it.
+// A relay that lacks a gateway asks for one itself. A rogue one's updates reach only its listeners.
 && !peers.is_suspended(context.time.now, *unit) && context.get_unmarked(*unit).is_some()
+&& !peers.heard.contains_key(unit) && !peers.is_ignored(context.time.now, *unit)
         };
         let mut known_units = self.needs.iter().filter_map(|need| {
             if let Lack::Unit(unit) = need.lack {
@@ -188,7 +201,9 @@ impl Election {
             return Some(Lack::Records(digest.records));
         }
         let slot = context.replica.get_incident().to_slot(announce.time_ms);
-        (digest.silent_age > 0 && compute_silent_age(context, slot) < digest.silent_age)
+        (digest.silent_age > 0
+            && compute_silent_age(context, slot) + compute_private_age(context, peers, slot)
+                < digest.silent_age)
             .then_some(Lack::SilentHead(sender))
     }
 
@@ -201,6 +216,16 @@ impl Election {
         survey: &Survey,
         request: Request,
     ) {
+        // Whoever carries the sender's updates should supply it too, or it calls for another relay.
+        let is_doubtful = request.is_starved
+            && request.lack != Lack::Relay
+            && !request.is_from_relay
+            && context.schedule.cadence > 1
+            && survey.fresh.contains(request.sender.to_index());
+        let cost = if is_doubtful { DOUBTFUL_NEED_COST } else { 1.0 };
+        if self.is_insatiable(context.time.now, request.sender, cost) && !request.is_nominated {
+            return;
+        }
         if self.planned.is_none() && self.should_volunteer(context, peers, survey, request) {
             // During a flood, callers distrust overheard names and so disagree on the nominee.
             let is_successor =
@@ -217,6 +242,19 @@ impl Election {
                 request,
             ));
         }
+    }
+
+    /// Sponsor budgets count only the relays in range, and a drone reaches dozens of neighbourhoods.
+    /// Every listener can tell by itself that a unit has asked for too long, and leave it to its nominees.
+    fn is_insatiable(&mut self, now: Monotonic, sender: UnitId, cost: f64) -> bool {
+        let (budget, requested_at) = (self.needy_budgets.entry(sender))
+            .or_insert((Budget::new(NEEDY_DUTY, MAX_NEEDY_S), now));
+        let elapsed = (now - std::mem::replace(requested_at, now)).min(MAX_NEEDY_STEP);
+        let is_spent = !budget.has_balance(now);
+        if budget.get_spent() < 1.1 * MAX_NEEDY_S {
+            budget.charge(elapsed.as_secs_f64() * cost);
+        }
+        is_spent
     }
 
     /// Returns the request for which the node should become a relay now.
@@ -236,7 +274,7 @@ impl Election {
         let (now, Request { sender, lack, .. }) = (context.time.now, request);
         // On a full channel, only a node that is cut off is worth the airtime of another relay.
         let is_cut_off = lack == Lack::Relay && request.primary.is_none();
-        let is_victim = lack == Lack::Unit(context.get_own_unit());
+        let is_victim = lack == Lack::Unit(context.get_own_unit()) && !request.is_starved;
         let supplier =
             (request.supplier.filter(|_| !is_victim)).and_then(|unit| peers.heard.get(&unit));
         let is_represented = supplier.is_some();
@@ -273,8 +311,13 @@ impl Election {
                 && peer.state.offers.contains(&sender)
         });
         // The offers may all be lies, so a unit that has not caused a relay lately gets one in the end.
-        let is_last_resort =
-            age > LAST_RESORT_DELAY && self.get_sponsor_budget(sender).get_spent() < 0.5;
+        // One that claims to hear no relay while its updates arrive is lying itself.
+        let is_lying = request.primary.is_none()
+            && !request.is_from_relay
+            && survey.fresh.contains(sender.to_index());
+        let is_last_resort = !is_lying
+            && age > LAST_RESORT_DELAY
+            && self.get_sponsor_budget(sender).get_spent() < 0.5;
         let pause = match lack {
             // Many callers that hear no offer are jammed, and no relay helps them.
             _ if has_offer && lack == Lack::Relay => 2 * NEW_RELAY_PAUSE,
@@ -304,7 +347,7 @@ impl Election {
             return false;
         };
         let (round_index, began_at) = (need.round_index, *need.rounds_began_at.get_or_insert(now));
-        need.round_index += if lack == Lack::Relay || round_index < 2 {
+        need.round_index += if !matches!(lack, Lack::Unit(_)) || round_index < 2 {
             1
         } else {
             speed
@@ -323,6 +366,13 @@ impl Election {
         self.round_at = now;
         let (expected_count, contender_count) =
             self.compute_odds(context, survey, lack, round_index, age);
+        let get_kind = |unit| Some(context.get_unmarked(unit)?.kind);
+        let contender_count = match [sender, context.get_own_unit()].map(get_kind) {
+            [Some(UnitKind::Drone), Some(UnitKind::Crew)] if !is_victim => {
+                (contender_count * DRONE_AUDIENCE_FACTOR).min(survey.live.len())
+            }
+            _ => contender_count,
+        };
         let crowding = peers.heard.len().saturating_sub(USUAL_PEER_COUNT).min(30) / 2;
         context.draw_contention(0, expected_count, contender_count << crowding)
     }
@@ -505,6 +555,24 @@ impl Election {
         }
         false
     }
+}
+
+/// Returns what this node's silent age would gain without the updates that only failed relays have
+/// shown it of themselves. Such a relay is not silent, and could keep one node after another ahead.
+fn compute_private_age(context: &Context, peers: &Peers, slot: Slot) -> u64 {
+    let now = context.time.now;
+    peers
+        .iter_failed(now)
+        .map(|unit| {
+            let shared_slot = (peers.iter_working(now))
+                .map(|(_, peer)| peer.coverage.get_supplied_slot(unit))
+                .max()
+                .unwrap_or(0);
+            let get_age = |head_slot| weigh_silent_age(context, slot, unit, head_slot);
+            get_age(shared_slot)
+                .saturating_sub(get_age(get_head_slot(&context.replica.chains, unit)))
+        })
+        .sum()
 }
 
 fn has_plentiful_airtime(context: &Context, peers: &Peers) -> bool {

@@ -31,6 +31,8 @@ const SWEEP_INTERVAL: Duration = ms(250);
 const MAX_PENDING_AGE_MS: i64 = 2000;
 const MAX_BLOCKED_COUNT: usize = 256;
 const MAX_QUEUED_COUNT: usize = 512;
+/// A starved verifier lets large bundles pile up, and as much again can be in its job.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
 const MAX_SEEN_COUNT: usize = 8192;
 /// More unexplained failures than this from one relay are not the work of forked members.
 const MAX_OPEN_FAILURE_COUNT: usize = 6;
@@ -82,6 +84,7 @@ pub struct Intake {
     pub hints: Hints,
     has_new_hints: bool,
     queued: Vec<(Bundle, Entry)>,
+    queued_bytes: usize,
     flush_at: Option<Monotonic>,
     in_flight: BTreeMap<u64, Vec<Entry>>,
     next_job_id: u64,
@@ -285,7 +288,7 @@ impl Intake {
                 .flush_at
                 .is_some_and(|flush_at| context.is_due(flush_at))
         {
-            self.flush_at = None;
+            (self.flush_at, self.queued_bytes) = (None, 0);
             let (bundles, entries) = std::mem::take(&mut self.queued).into_iter().unzip();
             let job = VerifyJob {
                 bundles,
@@ -534,7 +537,8 @@ impl Intake {
     }
 
     fn enqueue(&mut self, bundle: Bundle, entry: Entry, flush_at: Monotonic) {
-        if self.queued.len() < MAX_QUEUED_COUNT {
+        if self.queued.len() < MAX_QUEUED_COUNT && self.queued_bytes < MAX_QUEUED_BYTES {
+            self.queued_bytes += bundle.count_memory_bytes();
             if matches!(entry.source, Source::Relay(_)) {
                 self.hints.add_queued(&bundle);
                 self.has_new_hints |= !self.blocked.is_empty();

@@ -206,6 +206,9 @@ impl Protocol for AggregateNode {
         match input {
             Input::Frame(frame) => {
                 self.hold_back.note_frame(now);
+                if let Some(relay) = &mut self.relay {
+                    relay.note_frame_heard(now, self.admission.is_flooded(now));
+                }
                 if let Err(reason) = self.admit_frame(frame) {
                     self.context.replica.drops.count(reason);
                     if reason == DropReason::Stale {
@@ -216,6 +219,9 @@ impl Protocol for AggregateNode {
             Input::FramesSent(frame_count) => {
                 self.context.count_sent_frames(frame_count);
                 self.origin.note_frames_sent(&self.context);
+                if let Some(relay) = &mut self.relay {
+                    relay.note_frames_sent(&self.context);
+                }
             }
             Input::Verified { job_id, verdicts } => {
                 self.intake.handle_verdicts(&self.context, job_id, verdicts)

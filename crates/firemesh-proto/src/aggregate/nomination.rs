@@ -85,11 +85,16 @@ pub fn choose_nominees(
             && !peers.is_ignored(now, *unit)
             && context.get_unmarked(*unit).is_some()
     };
-    let mut ranks: Vec<_> = survey
+    let mut candidates: Vec<_> = survey
         .iter_neighbours(context)
         .filter(is_eligible)
-        .map(rank)
         .collect();
+    // A neighbour whose updates do not arrive belongs to the part of the mesh that this node lacks.
+    let is_overdue = |unit: &UnitId| !survey.live.contains(unit.to_index());
+    if target.is_none() && candidates.iter().any(is_overdue) {
+        candidates.retain(is_overdue);
+    }
+    let mut ranks: Vec<_> = candidates.into_iter().map(rank).collect();
     ranks.sort_unstable();
     ranks.truncate(MAX_RANK);
     let turn_index = (now - since).div_duration_f64(TURN) as usize;

@@ -30,7 +30,12 @@ const NACK_STALL: Duration = ms(80);
 const SIGNING_TIMEOUT: Duration = ms(2000);
 const SUBSCRIPTION_DURATION: Duration = ms(3000);
 const SIGNATURE_DEADLINE: Duration = ms(600);
-const FORGERY_MEMORY: Duration = ms(20_000);
+/// Signatures take a third of a relay's airtime. They are required for longer after each relapse.
+const MAX_FORGERY_MEMORY: Duration = ms(20_000);
+const MIN_FORGERY_MEMORY: Duration = ms(2500);
+const FULL_SYMBOL_BYTES: f64 = 200.0;
+const SHORT_SYMBOL_BYTES: usize = 150;
+const PROBATION_SPAN: Duration = ms(4000);
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
 
 /// The stream's frames contradict each other, so one of them is forged or the relay lies.
@@ -55,6 +60,10 @@ pub struct Peer {
     pub recent_loss: f64,
     /// The share of its recent frames that carried a symbol.
     pub symbol_share: f64,
+    /// How full its recent source symbols were, from 0 to 1.
+    pub symbol_fill: f64,
+    /// The last frame completed the stream with a short symbol, so the relay had no more to send.
+    pub has_drained: bool,
     /// The node asks this relay for repair until then, even if it does not follow it.
     pub subscribed_until: Monotonic,
     /// When this relay last supplied bundles that no other did, newest last.
@@ -73,6 +82,8 @@ pub struct Peer {
     pub corrupt_since: Option<Duration>,
     /// A working relay says that it has replaced this one.
     pub is_replaced: bool,
+    /// Its lag may be due to this node's own losses.
+    pub is_lag_own: bool,
     pub worked_at: Monotonic,
     /// When it last sent another relay's bundle.
     pub forwarded_at_activity: Duration,
@@ -90,6 +101,7 @@ pub struct Peer {
     /// When the decoder last took a frame without a signature.
     unsigned_at: Option<Monotonic>,
     forged_at: Option<Monotonic>,
+    forgery_memory: Duration,
     signatures_due_at: Monotonic,
     decoder: Option<Decoder>,
     reassembler: Reassembler,
@@ -117,6 +129,8 @@ impl Peer {
             loss: super::schedule::DESIGN_LOSS,
             recent_loss: 0.0,
             symbol_share: 1.0,
+            symbol_fill: 1.0,
+            has_drained: false,
             subscribed_until: now,
             exclusive_at: [None; 2],
             pull: PullState::default(),
@@ -128,6 +142,7 @@ impl Peer {
             announced_at_activity: Duration::ZERO,
             corrupt_since: None,
             is_replaced: false,
+            is_lag_own: false,
             worked_at: now,
             forwarded_at_activity: Duration::ZERO,
             skipped_at: None,
@@ -138,6 +153,7 @@ impl Peer {
             is_signing_ending: false,
             unsigned_at: None,
             forged_at: None,
+            forgery_memory: MIN_FORGERY_MEMORY,
             signatures_due_at: now,
             decoder: None,
             reassembler: Reassembler::default(),
@@ -149,6 +165,7 @@ impl Peer {
     pub fn restart(&mut self, now: Monotonic, announce: Announce, state: RelayState) {
         *self = Self {
             forged_at: self.forged_at,
+            forgery_memory: self.forgery_memory,
             ..Self::new(self.anchor.relay, now, announce, state)
         };
     }
@@ -196,7 +213,8 @@ impl Peer {
     }
 
     pub fn has_seen_forgery(&self, now: Monotonic) -> bool {
-        self.forged_at.is_some_and(|at| now - at < FORGERY_MEMORY)
+        self.forged_at
+            .is_some_and(|at| now - at < self.forgery_memory)
     }
 
     /// Returns whether the relay has had time to start signing, and has not.
@@ -218,6 +236,14 @@ impl Peer {
     pub fn note_forgery(&mut self, now: Monotonic) {
         if !self.has_seen_forgery(now) {
             self.signatures_due_at = now + SIGNATURE_DEADLINE;
+            let has_relapsed = self
+                .forged_at
+                .is_some_and(|at| now - at < self.forgery_memory + MIN_FORGERY_MEMORY);
+            self.forgery_memory = if has_relapsed {
+                (self.forgery_memory * 3).min(MAX_FORGERY_MEMORY)
+            } else {
+                MIN_FORGERY_MEMORY
+            };
         }
         self.forged_at = Some(now);
     }
@@ -282,6 +308,9 @@ impl Peer {
                 (self.reassembler, self.skipped_at) = (Reassembler::default(), Some(now));
             }
             while let Some(symbol) = decoder.pop_symbol() {
+                self.symbol_fill +=
+                    ((symbol.len() as f64 / FULL_SYMBOL_BYTES).min(1.0) - self.symbol_fill) * 0.2;
+                self.has_drained = symbol.len() < SHORT_SYMBOL_BYTES;
                 self.stalled_since = None;
                 self.reassembler
                     .add_symbol(symbol, &mut items)
@@ -295,6 +324,7 @@ impl Peer {
             decoder.skip_gap();
             (has_gap, self.stalled_since) = (true, None);
         }
+        self.has_drained &= self.stalled_since.is_none();
         self.is_nack_due = self
             .stalled_since
             .is_some_and(|since| frame.is_idle || now - since > NACK_STALL);
@@ -305,8 +335,12 @@ impl Peer {
             {
                 0
             }
+            // Repair has moved on, so the other listeners are not asking for this gap.
+            Some(symbol) if symbol.span > 0 => self.unrepaired_frame_count + 1,
             // A busy relay gets few requests, because they would take its airtime.
-            _ if !frame.is_idle => (self.unrepaired_frame_count + 1).min(2),
+            _ if !frame.is_idle => {
+                (self.unrepaired_frame_count + 1).min(self.unrepaired_frame_count.max(2))
+            }
             _ => self.unrepaired_frame_count + 1,
         };
         if frame.is_idle {
@@ -318,6 +352,11 @@ impl Peer {
     /// Returns the contention round if the last frame gave reason to ask for repair, once.
     pub fn take_nack_round(&mut self) -> Option<u32> {
         std::mem::take(&mut self.is_nack_due).then(|| self.unrepaired_frame_count.saturating_sub(1))
+    }
+
+    /// A new relay that nobody follows may have been needless, and on a full channel so is each successor.
+    pub fn is_worth_replacing(&self, now: Monotonic) -> bool {
+        self.state.follower_count > 1 || now - self.first_heard_at > PROBATION_SPAN
     }
 
     pub fn is_stalled(&self) -> bool {

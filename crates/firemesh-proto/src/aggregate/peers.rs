@@ -56,9 +56,13 @@ const MERGE_SPAN: Duration = ms(2000);
 const PRETENCE_SPAN: Duration = ms(1500);
 const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
+const MIN_BUSY_SYMBOL_FILL: f64 = 0.55;
 const BUSY_SPAN: Duration = ms(450);
 const MIN_SUSPENSION_DURATION: Duration = ms(4000);
 const MAX_SUSPENSION_DURATION: Duration = ms(60_000);
+
+/// For a relay that has signed corrupt data. Each new reading of its stream disturbs every listener.
+const IGNORE_DURATION: Duration = ms(600_000);
 
 #[derive(Default)]
 pub struct Peers {
@@ -247,6 +251,11 @@ impl Peers {
                 if now >= peer.lagging_until && now - peer.heard_at < SILENCE_LIMIT {
                     tracing::debug!(%unit, has_withheld, is_corrupt, "lagging relay");
                 }
+                peer.is_lag_own = peer.is_stalled()
+                    || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY)
+                    || peer.is_lag_own
+                        && now < peer.lagging_until
+                        && peer.forwarded_at_activity + FORWARDING_SPAN > self.activity;
                 peer.lagging_until = now + LAG_MEMORY;
             }
         }
@@ -400,6 +409,7 @@ impl Peers {
     pub fn is_busy(&self, peer: &Peer) -> bool {
         // A relay that only says so, and sends little, is not.
         peer.symbol_share > MIN_BUSY_SYMBOL_SHARE
+            && peer.symbol_fill > MIN_BUSY_SYMBOL_FILL
             && (peer.state.is_congested
                 || peer.state.is_answering
                 || self.activity - peer.idle_at_activity > BUSY_SPAN)
@@ -459,6 +469,35 @@ impl Peers {
         })
     }
 
+    /// Returns whether a relay in range is known to take airtime and do no work.
+    pub fn hears_rogue_relay(&self, now: Monotonic) -> bool {
+        self.heard.keys().any(|unit| self.is_distrusted(now, *unit))
+            || self.ignored_until.values().any(|until| now < *until)
+    }
+
+    /// Returns the relays that are heard and suspended, and those that are ignored.
+    pub fn iter_failed(&self, now: Monotonic) -> impl Iterator<Item = UnitId> {
+        let suspended = (self.heard.iter()).filter(move |(unit, peer)| {
+            self.is_suspended(now, **unit) && now - peer.heard_at < BLACKOUT_LIMIT
+        });
+        let ignored = (self.ignored_until.iter()).filter(move |(_, until)| now < **until);
+        suspended
+            .map(|(unit, _)| *unit)
+            .chain(ignored.map(|(unit, _)| *unit))
+    }
+
+    /// Returns whether the relay may seem to lag only because this node has lost part of its stream.
+    pub fn is_only_undecoded(&self, now: Monotonic, unit: UnitId) -> bool {
+        self.heard.get(&unit).is_some_and(|peer| {
+            self.is_audible(now, peer)
+                && peer.corrupt_since.is_none()
+                && !peer.coverage.is_stream_empty()
+                && !peer.is_replaced
+                && now < peer.lagging_until
+                && peer.is_lag_own
+        })
+    }
+
     pub fn hears_new_relay(&self, now: Monotonic) -> bool {
         (self.iter_working(now)).any(|(_, peer)| now - peer.first_heard_at < SETTLING_SPAN / 2)
     }
@@ -484,6 +523,14 @@ impl Peers {
             if !peer.is_stalled() {
                 peer.coverage.note_drained(self.activity);
             }
+        }
+    }
+
+    pub fn note_drained(&mut self, unit: UnitId) {
+        if let Some(peer) = self.heard.get_mut(&unit)
+            && std::mem::take(&mut peer.has_drained)
+        {
+            peer.coverage.note_drained(self.activity);
         }
     }
 
@@ -547,8 +594,7 @@ impl Peers {
         tracing::debug!(%unit, was_signed, "corrupt stream");
         if was_signed {
             self.heard.remove(&unit);
-            self.ignored_until
-                .insert(unit, now + MAX_SUSPENSION_DURATION);
+            self.ignored_until.insert(unit, now + IGNORE_DURATION);
         } else if let Some(peer) = self
             .heard
             .get_mut(&unit)

@@ -49,8 +49,6 @@ const SYNC_DELAY: Duration = ms(600);
 
 /// A relay that was the only supplier twice within this time has no substitute.
 const EXCLUSIVE_SPAN: Duration = ms(4000);
-/// A relay signs its frames for 20 s after each request.
-const SIGNATURE_RENEWAL_INTERVAL: Duration = ms(12_000);
 const WITNESS_REQUEST_DURATION: Duration = ms(2000);
 
 /// What one relay offers that this node lacks.
@@ -77,7 +75,7 @@ pub struct PullState {
     /// When the last request left, and how often it may still be repeated.
     unanswered: Option<(Monotonic, u8)>,
     next_nack_at: Monotonic,
-    next_renewal_at: Monotonic,
+
     last_pull_ms: UnixMs,
 }
 
@@ -255,7 +253,7 @@ pub fn send_pulls(
             inputs.primary != Some(**unit)
                 && peers.is_suspended(now, **unit)
                 && !peer.has_seen_forgery(now)
-                && !peers.is_forwarding(peer)
+                && (!peers.is_forwarding(peer) || peers.is_distrusted(now, **unit))
         })
         .map(|(unit, _)| *unit)
         .collect();
@@ -327,9 +325,10 @@ fn draw_requests(
 ) -> Option<Pull> {
     let (now, state) = (context.time.now, &mut peer.pull);
     let was_idle = state.idle_at > state.round_at;
+    let is_crowded = !inputs.is_relay && inputs.survey.is_crowd_requesting(now);
     state
         .unanswered
-        .take_if(|(sent_at, _)| now - *sent_at > RETRY_INTERVAL);
+        .take_if(|(sent_at, _)| is_crowded || now - *sent_at > RETRY_INTERVAL);
     let repeat_count = (state.unanswered)
         .take_if(|(sent_at, _)| state.idle_at > *sent_at + REPEAT_DELAY)
         .map(|(_, count)| count);
@@ -358,6 +357,10 @@ fn draw_requests(
     if pull == Pull::default() {
         state.round_index = 0;
         return None;
+    }
+    if is_crowded {
+        // Requests that bring nothing must not spread to every listener.
+        state.round_index = state.round_index.min(5).saturating_sub(2);
     }
     // A relay asks sooner, because others wait on it. A long list is asked for less often.
     let size_factor = 1.0 + pull.heads.len() as f64 / 200.0;
@@ -388,9 +391,7 @@ fn draw_requests(
     if pull.record_checksums.is_some() {
         state.records_pulled_at = Some(now);
     }
-    if pull.requests_signatures {
-        state.next_renewal_at = now + SIGNATURE_RENEWAL_INTERVAL;
-    }
+
     if !pull.heads.is_empty()
         || !pull.bundles.is_empty()
         || !pull.members.is_empty()
@@ -530,7 +531,7 @@ fn make_requests(
     let state = &peer.pull;
     let mut pull = Pull {
         requests_signatures: peer.has_seen_forgery(now)
-            && (!peer.is_signing(now) || peer.is_signing_ending || now >= state.next_renewal_at),
+            && (!peer.is_signing(now) || peer.is_signing_ending),
         is_dependent: peer.state.is_retiring
             && (inputs.primary == Some(unit) || is_essential(now, peer)),
         bundles: state

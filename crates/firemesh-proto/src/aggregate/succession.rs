@@ -49,7 +49,7 @@ impl Succession {
         }
         self.watches.retain(|relay, watch| {
             let peer = peers.heard.get(relay);
-            if peers.is_working(now, *relay) {
+            if peers.is_working(now, *relay) || peers.is_only_undecoded(now, *relay) {
                 (watch.worked_at, watch.served_at) = (now, now);
             } else if (peers.iter_working(now)).any(|(_, peer)| peer.state.sponsor == Some(*relay))
             {
@@ -72,7 +72,11 @@ impl Succession {
     fn update_ranks(&mut self, context: &Context, peers: &mut Peers) {
         let now = context.time.now;
 
-        let relays: Vec<_> = peers.iter_usable(now).map(|(unit, _)| unit).collect();
+        let relays: Vec<_> = peers
+            .iter_usable(now)
+            .filter(|(_, peer)| peer.is_worth_replacing(now))
+            .map(|(unit, _)| unit)
+            .collect();
         for relay in relays {
             let Some(rank) = compute_rank(context, peers, relay) else {
                 self.watches.remove(&relay);

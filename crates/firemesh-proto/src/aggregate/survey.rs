@@ -29,7 +29,14 @@ const SINGLE_LOSS_SPAN: Duration = ms(200);
 /// A unit that stays overdue this long is probably gone, and is no longer searched for quickly.
 const SEARCH_SPAN: Duration = ms(3500);
 const MAX_SEARCH_S: f64 = 7.0;
+/// In a large fleet, a search for so few units ends sooner, because each rogue relay causes one for itself.
+const FEW_UNIT_COUNT: usize = 3;
+const FEW_UNITS_COST: f64 = 4.0;
 const SEARCH_DUTY: f64 = 0.05;
+/// The same where every slot is signed. There, each jamming burst makes every unit overdue.
+const EVERY_SLOT_SEARCH_DUTY: f64 = 0.35;
+/// A search that has spent its budget resumes with this much, because its first rounds find nothing.
+const MIN_SEARCH_S: f64 = 1.5;
 /// A head is silent when it is this old. Updates in transit are younger.
 const SILENCE_MS: u64 = 4000;
 const CROWD_SIZE: usize = 20;
@@ -68,10 +75,14 @@ pub struct Survey {
     overdue_at: Vec<Monotonic>,
     /// Seconds for which each unit may still count as missing. A rogue can come and go for ever.
     search_budgets: Vec<Budget>,
+    paused_searches: FixedBitSet,
     surveyed_at: Monotonic,
+    overdue_count: usize,
     callers: FixedBitSet,
     /// The senders of the last few joining uplinks.
     joiners: VecDeque<(UnitId, Monotonic)>,
+    /// The same for pulls that ask for more than repair.
+    requesters: VecDeque<(UnitId, Monotonic)>,
     next_survey_at: Monotonic,
     next_census_at: Monotonic,
 }
@@ -83,6 +94,19 @@ impl Survey {
             *overheard_at = Some(now);
             self.callers.set(unit.to_index(), is_caller);
         }
+    }
+
+    pub fn note_requester(&mut self, now: Monotonic, unit: UnitId) {
+        self.pull_heard_at = now;
+        self.requesters.retain(|(other, _)| *other != unit);
+        self.requesters.truncate(MAX_JOINER_COUNT - 1);
+        self.requesters.push_front((unit, now));
+    }
+
+    /// Returns whether so many neighbours are asking that more requests would only take airtime from the answers.
+    pub fn is_crowd_requesting(&self, now: Monotonic) -> bool {
+        let crowd_size = 1 + (self.crew_neighbour_count + self.drone_neighbour_count) / 40;
+        (self.requesters.get(crowd_size)).is_some_and(|(_, at)| now - *at < CROWD_SPAN)
     }
 
     pub fn note_joiner(&mut self, now: Monotonic, unit: UnitId) {
@@ -167,7 +191,13 @@ impl Survey {
         self.overheard_at.resize(unit_count, None);
         self.overdue_at.resize(unit_count, Monotonic::default());
         self.callers.grow(unit_count);
-        (self.search_budgets).resize(unit_count, Budget::new(SEARCH_DUTY, MAX_SEARCH_S));
+        self.paused_searches.grow(unit_count);
+        let duty = if context.schedule.cadence == 1 {
+            EVERY_SLOT_SEARCH_DUTY
+        } else {
+            SEARCH_DUTY
+        };
+        (self.search_budgets).resize(unit_count, Budget::new(duty, MAX_SEARCH_S));
         let elapsed = (time.now - std::mem::replace(&mut self.surveyed_at, time.now))
             .min(2 * SURVEY_INTERVAL);
         for set in [&mut self.live, &mut self.fresh] {
@@ -178,6 +208,11 @@ impl Survey {
         let (schedule, slot_ms) = (context.schedule, i64::from(replica.get_incident().slot_ms));
         let (mut overdue_count, mut has_long_overdue) = (0, false);
         let mut missing_unit = None;
+        let search_cost = if self.overdue_count <= FEW_UNIT_COUNT && context.schedule.cadence > 1 {
+            FEW_UNITS_COST
+        } else {
+            1.0
+        };
         self.has_unheard_neighbour = false;
         let settled_before = (time.now.micros).saturating_sub(RECOVERY_MARGIN.as_micros() as u64);
         let allowance_ms = to_ms(schedule.jitter_allowance);
@@ -196,6 +231,7 @@ impl Survey {
             });
             if overdue_ms <= 0 {
                 self.live.insert(unit.to_index());
+                self.paused_searches.remove(unit.to_index());
                 let has_settled = self.overdue_at[unit.to_index()].micros < settled_before;
                 self.fresh.set(
                     unit.to_index(),
@@ -215,9 +251,7 @@ impl Survey {
             let is_overheard = self.overheard_at[unit.to_index()]
                 .is_some_and(|at| time.now - at < context.period * 2);
             let is_sought = overdue_ms < to_ms(SEARCH_SPAN) || is_overheard;
-            if !is_sought
-                || !self.search_budgets[unit.to_index()].try_spend(time.now, elapsed.as_secs_f64())
-            {
+            if !is_sought || !self.charge_search(time.now, unit, elapsed.mul_f64(search_cost)) {
                 continue;
             }
             let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
@@ -228,12 +262,26 @@ impl Survey {
             }
             self.has_unheard_neighbour |= is_long_overdue && is_overheard;
         }
+        self.overdue_count = overdue_count;
         self.is_missing_units = has_long_overdue || overdue_count > 3 + unit_count / 50;
         self.is_starved = overdue_count > 2 + self.live.count_ones(..) / 4;
         let since = self.missing.map_or(time.now, |(_, since)| since);
         self.missing = missing_unit
             .filter(|_| self.is_missing_units)
             .map(|(_, unit)| (unit, since));
+    }
+
+    /// Returns whether the unit's budget allows the search to go on.
+    fn charge_search(&mut self, now: Monotonic, unit: UnitId, elapsed: Duration) -> bool {
+        let budget = &mut self.search_budgets[unit.to_index()];
+        let is_allowed = budget.has_balance(now)
+            && (!self.paused_searches.contains(unit.to_index())
+                || budget.get_spent() < MAX_SEARCH_S - MIN_SEARCH_S);
+        self.paused_searches.set(unit.to_index(), !is_allowed);
+        if is_allowed {
+            budget.charge(elapsed.as_secs_f64());
+        }
+        is_allowed
     }
 
     fn count_neighbours(&mut self, context: &Context) {
@@ -323,22 +371,19 @@ impl SilentWeights {
     }
 }
 
-/// See [`Digest::silent_age`]. The weights keep differences in two units from cancelling.
+/// See [`Digest::silent_age`].
 pub fn compute_silent_age(context: &Context, slot: Slot) -> u64 {
-    const MAX_AGE_SLOTS: Slot = 1 << 24;
     let (replica, cutoff) = (&context.replica, get_silence_cutoff(context, slot));
-    replica
-        .directory
-        .iter_current()
-        .map(|unit| {
-            (
-                unit,
-                cutoff.saturating_sub(get_head_slot(&replica.chains, unit)),
-            )
-        })
-        .filter(|(_, age)| *age > 0)
-        .map(|(unit, age)| {
-            age.min(MAX_AGE_SLOTS) * (1 + u64::from(context.silent_weights.0[unit.to_index()]))
-        })
+    (replica.directory.iter_current())
+        .map(|unit| (unit, get_head_slot(&replica.chains, unit)))
+        .filter(|(_, head_slot)| *head_slot < cutoff)
+        .map(|(unit, head_slot)| weigh_silent_age(context, slot, unit, head_slot))
         .sum()
+}
+
+/// Returns one unit's part of the silent age. The weights keep differences in two units from cancelling.
+pub fn weigh_silent_age(context: &Context, slot: Slot, unit: UnitId, head_slot: Slot) -> u64 {
+    const MAX_AGE_SLOTS: Slot = 1 << 24;
+    let age = get_silence_cutoff(context, slot).saturating_sub(head_slot);
+    age.min(MAX_AGE_SLOTS) * (1 + u64::from(context.silent_weights.0[unit.to_index()]))
 }

@@ -203,6 +203,7 @@ impl Origin {
         let now = context.time.now;
         if survey.is_starved
             || peers.hears_busy_relay(now)
+            || peers.hears_rogue_relay(now)
             || peers.is_merging(now)
             || survey.is_crowd_joining(now)
         {

@@ -82,9 +82,6 @@ impl Answers {
             get_byte_rate(context, ANSWER_SHARE),
             get_byte_rate(context, PROOF_SHARE),
         );
-        // A restarted node, or one side of a partition, has about two seconds to get every head.
-        let catch_up_rate =
-            2000.0 + (context.replica.directory.get_unit_count() * HEAD_BYTES) as f64 / 2.0;
         Self {
             heads: BTreeMap::new(),
             answered: BTreeMap::new(),
@@ -96,10 +93,7 @@ impl Answers {
             queued_ids: Vec::new(),
             busy_until: context.time.now,
             greedy_paused_until: context.time.now,
-            answer_budget: Budget::new(
-                answer_rate.min(catch_up_rate),
-                answer_rate.min(catch_up_rate) / 2.0,
-            ),
+            answer_budget: Budget::new(answer_rate, answer_rate / 2.0),
             proof_budget: Budget::new(proof_rate, 4.0 * proof_rate),
         }
     }

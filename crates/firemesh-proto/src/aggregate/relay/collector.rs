@@ -72,6 +72,14 @@ struct Penalty {
     allows_explicit: bool,
 }
 
+impl Follower {
+    fn count_signatures(&self, slot: Slot) -> usize {
+        (self.signatures.iter())
+            .filter(|(held_slot, _)| *held_slot == slot)
+            .count()
+    }
+}
+
 impl Collector {
     pub fn new(turn: Turn) -> Self {
         Self {
@@ -127,13 +135,7 @@ impl Collector {
             self.acknowledge(origin, uplink.is_joining, now);
             return Err(DropReason::Duplicate);
         }
-        if follower
-            .signatures
-            .iter()
-            .filter(|(held_slot, _)| *held_slot == slot)
-            .count()
-            >= MAX_SIGNATURES_PER_SLOT
-        {
+        if follower.count_signatures(slot) >= MAX_SIGNATURES_PER_SLOT {
             return Err(DropReason::OverBudget);
         }
         let wire = WireBundle {
@@ -265,10 +267,18 @@ impl Collector {
         self.verified.append(&mut self.own_pending);
         let mut groups: Vec<(Vec<VerifiedBundle>, bool)> = Vec::new();
         let get_unit = |bundle: &VerifiedBundle| bundle.runs()[0].certificate.key.unit;
+        // A proof holds the hash of every member of its two bundles, so an equivocator stays alone.
+        let has_equivocated = |update: &VerifiedBundle| {
+            self.followers
+                .get(&get_unit(update))
+                .is_some_and(|follower| follower.count_signatures(update.slot()) > 1)
+        };
         for (update, is_local) in self.verified.drain(..) {
             let fits = |(group, is_group_local): &&mut (Vec<VerifiedBundle>, bool)| {
                 (group[0].slot(), *is_group_local) == (update.slot(), is_local)
                     && group.len() < update.seal().get_merge_limit()
+                    && !has_equivocated(&update)
+                    && !has_equivocated(&group[0])
                     && group
                         .iter()
                         .all(|member| get_unit(member) != get_unit(&update))

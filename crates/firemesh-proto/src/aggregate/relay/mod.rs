@@ -3,6 +3,8 @@
 mod answers;
 mod collector;
 mod forwarding;
+mod jam_sensor;
+mod repair;
 mod transmitter;
 
 use std::collections::BTreeMap;
@@ -29,7 +31,8 @@ use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 use crate::common::records::HeldRecord;
 
-const SIGNING_DURATION: Duration = ms(20_000);
+/// A listener that needs signatures for longer asks again when the frames say that signing ends.
+const SIGNING_DURATION: Duration = ms(2800);
 /// A relay stops counting against its sponsor after it has been independent of it for this long.
 const SPONSOR_DURATION: Duration = ms(30_000);
 const CADENCE_RISE_INTERVAL: Duration = ms(2500);
@@ -234,6 +237,14 @@ impl Relay {
         self.forwarding.replay_heads(context, heads);
     }
 
+    pub fn note_frame_heard(&mut self, now: Monotonic, is_flooded: bool) {
+        self.transmitter.repair.sensor.note_heard(now, is_flooded);
+    }
+
+    pub fn note_frames_sent(&mut self, context: &Context) {
+        self.transmitter.note_frames_sent(context);
+    }
+
     pub fn check_echo(&mut self, now: Monotonic, frame: &[u8], body: &[u8]) {
         if let Some((index, token)) = StreamFrame::peek_token(body) {
             self.transmitter.check_echo(now, frame, index, token);
@@ -390,9 +401,17 @@ impl Relay {
             }
             _ => 0,
         };
+        // A longer period uses up the deadline, so a passing backlog is not worth one.
+        let max_cadence = if signature_share >= LOW_SIGNATURE_SHARE {
+            schedule.max_cadence
+        } else {
+            schedule
+                .max_cadence
+                .min(schedule.cadence + u8::from(peers.is_overloaded() || context.is_starting()))
+        };
         let new_cadence = cadence
             .saturating_add_signed(step)
-            .clamp(schedule.cadence, schedule.max_cadence);
+            .clamp(schedule.cadence, max_cadence);
         if new_cadence != cadence {
             tracing::debug!(new_cadence, "cadence");
             if new_cadence > cadence {

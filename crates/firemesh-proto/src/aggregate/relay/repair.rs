@@ -1,0 +1,168 @@
+//! Decides how many repair symbols a relay sends, and which source symbols each covers.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use firemesh_types::Monotonic;
+
+use super::jam_sensor::{JamSensor, Sending};
+use crate::aggregate::schedule::DESIGN_LOSS;
+use crate::aggregate::stream::erasure::MAX_SPAN;
+use crate::aggregate::wire::pull::Nack;
+use crate::common::bits::expand_truncated;
+
+/// Unrequested repair covers the burst so far, up to this many symbols.
+const MAX_UNREQUESTED_SPAN: u64 = 20;
+/// A repair serves the requests that start up to this many symbols after its own start.
+const SHARED_REPAIR_DISTANCE: u64 = MAX_UNREQUESTED_SPAN;
+const MAX_NACK_DEFICIT: u64 = 8;
+const MAX_REPAIR_STREAK: u32 = 3;
+/// With more to send, repair that turns out to be needless would only delay it.
+const BUSY_REPAIR_SHARE: f64 = 0.9;
+
+pub struct Repair {
+    pub sensor: JamSensor,
+    loss: f64,
+    /// Repair follows the sensor's suspects. Otherwise every source symbol earns the same share.
+    is_sensing: bool,
+    /// The first symbol that unrequested repair covers. Receivers have had time to ask for earlier ones.
+    start: u64,
+    /// Repair symbols to send unasked.
+    credit: f64,
+    /// How many repair symbols are requested from each symbol number on. Requests stay apart,
+    /// because a repair that reaches back further is useless to a receiver that joined later.
+    requests: BTreeMap<u64, u32>,
+    /// Token index and first symbol of the newest repair frames, which a request may not have seen yet.
+    recent: VecDeque<(u8, u64)>,
+    /// Repair symbols since the last source symbol.
+    streak: u32,
+}
+
+impl Repair {
+    pub fn new(dwell_ms: u16) -> Self {
+        Self {
+            sensor: JamSensor::new(dwell_ms),
+            loss: DESIGN_LOSS,
+            is_sensing: false,
+            start: 0,
+            credit: 0.0,
+            requests: BTreeMap::new(),
+            recent: VecDeque::new(),
+            streak: 0,
+        }
+    }
+
+    /// Precedes each frame. With `is_scarce`, a suspect frame earns only its expected loss.
+    pub fn update(&mut self, now: Monotonic, loss: f64, is_scarce: bool) {
+        let suspects = self.sensor.take_suspects(now);
+        let suspect_loss = self.sensor.estimate_suspect_loss(loss);
+        (self.loss, self.is_sensing) = (loss, suspect_loss.is_some());
+        let Some(suspect_loss) = suspect_loss else {
+            return;
+        };
+        for Sending { first_number, .. } in suspects {
+            // Repair is padded to the longest symbol in its span, so the span stays short.
+            self.start = if self.credit < 0.5 && !is_scarce {
+                first_number
+            } else {
+                self.start.min(first_number)
+            };
+            self.credit += if is_scarce { suspect_loss } else { 1.0 };
+        }
+    }
+
+    pub fn note_source(&mut self, number: u64, begins_burst: bool, is_busy: bool) {
+        self.sensor.note_queued(Sending {
+            first_number: number,
+            is_source: true,
+        });
+        self.streak = 0;
+        if begins_burst {
+            self.start = number;
+        }
+        if !self.is_sensing {
+            self.credit +=
+                if is_busy { BUSY_REPAIR_SHARE } else { 1.0 } * self.loss / (1.0 - self.loss);
+        }
+    }
+
+    /// Returns how many repair symbols the request adds. The encoder has `end` source symbols.
+    pub fn handle_nack(&mut self, nack: Nack, end: u64) -> f64 {
+        let start = expand_truncated(nack.first_missing.into(), 16, end);
+        if !(end - MAX_SPAN..end).contains(&start) {
+            return 0.0;
+        }
+        self.sensor.note_missed(start);
+        let is_unseen = |index: u8| (1..32).contains(&index.wrapping_sub(nack.frame_index));
+        let unseen_count = (self.recent.iter())
+            .filter(|(index, repair_start)| {
+                is_unseen(*index) && serves_request(*repair_start, start)
+            })
+            .count();
+        let pending_count: u32 = (self.requests.iter())
+            .filter(|(repair_start, _)| serves_request(**repair_start, start))
+            .map(|(_, count)| count)
+            .sum();
+        let deficit = u64::from(nack.deficit)
+            .min(end - start)
+            .min(MAX_NACK_DEFICIT) as f64;
+        // The sensor makes up for a jammed repair by itself.
+        let loss = if self.is_sensing { 0.0 } else { self.loss };
+        let added_count = ((deficit / (1.0 - loss)).round() as u32)
+            .saturating_sub(unseen_count as u32 + pending_count);
+        if added_count > 0 {
+            *self.requests.entry(start).or_default() += added_count;
+        }
+        added_count.into()
+    }
+
+    pub fn is_due(&self) -> bool {
+        !self.requests.is_empty() || self.credit >= 0.5
+    }
+
+    /// Receivers deliver in order, so repair must not fall far behind. Nor may it shut out new data.
+    pub fn precedes_source(&self) -> bool {
+        (!self.requests.is_empty() || self.credit >= if self.is_sensing { 0.95 } else { 2.0 })
+            && self.streak < MAX_REPAIR_STREAK
+    }
+
+    /// Returns whether more repair may follow without a request.
+    pub fn is_pending(&self) -> bool {
+        self.is_due() || self.is_sensing && self.sensor.is_pending()
+    }
+
+    /// Returns the first symbol for the repair frame with token `index`. Serves the newest and the oldest request in turn.
+    pub fn take_start(&mut self, index: u8, end: u64) -> u64 {
+        let usual_start = self.start.max(end - MAX_UNREQUESTED_SPAN);
+        let mut starts = self.requests.keys().copied();
+        let requested_start = if self.streak.is_multiple_of(2) {
+            starts.next_back()
+        } else {
+            starts.next()
+        };
+        let start = requested_start
+            .filter(|_| self.credit < 2.0)
+            .unwrap_or(usual_start);
+        self.requests.retain(|other_start, count| {
+            *count -= u32::from(serves_request(start, *other_start));
+            *count > 0
+        });
+        if start + SHARED_REPAIR_DISTANCE >= usual_start
+            && (start <= usual_start || !self.is_sensing)
+        {
+            self.credit = (self.credit - 1.0).max(0.0);
+        }
+        self.recent
+            .retain(|(earlier, _)| index.wrapping_sub(*earlier) < 32);
+        self.recent.push_back((index, start));
+        self.streak += 1;
+        self.sensor.note_queued(Sending {
+            first_number: start,
+            is_source: false,
+        });
+        start
+    }
+}
+
+fn serves_request(repair_start: u64, requested_start: u64) -> bool {
+    (repair_start..=repair_start + SHARED_REPAIR_DISTANCE).contains(&requested_start)
+}
