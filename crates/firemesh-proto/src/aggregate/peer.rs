@@ -281,6 +281,12 @@ impl Peer {
             let is_new = u64::from(frame.symbol_count) <= NEW_STREAM_SYMBOL_COUNT;
             Decoder::new(if is_new {
                 FIRST_SYMBOL_NUMBER
+            } else if self.bridge.is_foreign(now)
+                && !self.bridge.is_open()
+                && !self.state.is_answering
+            {
+                // Its earlier bundles build on updates that this node lacks.
+                end - u64::from(frame.symbol.is_some_and(|symbol| symbol.span == 0))
             } else if self.forged_at.is_some() {
                 end - 2 * JOIN_SYMBOL_COUNT
             } else {
