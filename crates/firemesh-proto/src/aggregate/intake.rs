@@ -18,7 +18,7 @@ use super::wire::bundle::{ResolveError, Resolver, WireBundle};
 use super::wire::item::{LOCAL_HOP_COUNT, MAX_HOP_COUNT};
 use super::wire::pull::{MAX_LIST_LENGTH, MAX_MEMBER_COUNT, Pull};
 use crate::Output;
-use crate::common::chains::Held;
+use crate::common::chains::{CHAIN_DEPTH, Held};
 use crate::common::replica::Replica;
 
 const SEEN_LIFETIME: Duration = ms(2000);
@@ -135,6 +135,13 @@ impl Resolver for Replica {
         if self.directory.get_proof(held.get_key()).is_some() {
             // The relay lacks the proof, and may hold the other branch.
             return None;
+        }
+        let current = (self.directory.get_current(unit)).filter(|current| {
+            current.key.epoch > 0 && current.first_slot + (CHAIN_DEPTH as Slot) < slot
+        });
+        if let Some(current) = current {
+            // An update under the replaced key is a thief's, which the relay may never have held.
+            return (held.get_key() == current.key).then(|| (current, held.get_update()));
         }
         if held.get_key().epoch > 0 {
             // A relay that holds updates of both keys sends the explicit form, so this one has the older.
