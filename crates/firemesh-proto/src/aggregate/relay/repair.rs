@@ -130,9 +130,14 @@ impl Repair {
         self.is_due() || self.is_sensing && self.sensor.is_pending()
     }
 
+    /// Returns the first symbol that unrequested repair covers.
+    pub fn get_usual_start(&self, end: u64) -> u64 {
+        self.start.max(end - MAX_UNREQUESTED_SPAN)
+    }
+
     /// Returns the first symbol for the repair frame with token `index`. Serves the newest and the oldest request in turn.
     pub fn take_start(&mut self, index: u8, end: u64) -> u64 {
-        let usual_start = self.start.max(end - MAX_UNREQUESTED_SPAN);
+        let usual_start = self.get_usual_start(end);
         let mut starts = self.requests.keys().copied();
         let requested_start = if self.streak.is_multiple_of(2) {
             starts.next_back()

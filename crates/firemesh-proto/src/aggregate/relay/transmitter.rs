@@ -304,7 +304,13 @@ impl Transmitter {
             symbol_bytes + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
         // Repair is padded to the longest symbol in its span, so only a long backlog is worth long ones.
         // They help where the dwell is the limit, but slow every hop where the share of airtime is.
-        let is_bulk = backlog > BULK_BACKLOG_BYTES
+        // After a long one, short ones would only need more of that repair.
+        let is_repair_long = self.idle_frame_count < PAUSE_FRAME_COUNT
+            && self
+                .encoder
+                .get_repair_length(self.repair.get_usual_start(self.encoder.get_end()))
+                > usual_length;
+        let is_bulk = (backlog > BULK_BACKLOG_BYTES || is_repair_long)
             && !context.is_overloaded
             && (context.schedule.cadence == 1 || peers.is_merging(now));
         let factor = if is_bulk { BULK_SYMBOL_FACTOR } else { 1 };
@@ -319,6 +325,10 @@ impl Transmitter {
         }
         self.partial_since = None;
         let mut symbol = Vec::new();
+        if peers.is_merging(now) {
+            // Every relay of the other side waits for the answer, and only this one's followers for the rest.
+            fragmenter.fill_symbol(Lane::Answer, &mut symbol, length);
+        }
         fragmenter.fill_symbol(Lane::Live, &mut symbol, length);
         fragmenter.fill_symbol(Lane::Answer, &mut symbol, length);
         if self.bulk_budget.has_balance(now)

@@ -43,6 +43,13 @@ impl Encoder {
         self.end += 1;
     }
 
+    /// Returns the length of a repair symbol from number `start`.
+    pub fn get_repair_length(&self, start: u64) -> usize {
+        let span = self.end.saturating_sub(start) as usize;
+        let symbols = self.symbols.iter().rev().take(span);
+        symbols.map(Vec::len).max().unwrap_or(0)
+    }
+
     /// Combines the symbols from number `start`, as far as they are kept. Returns the span and the data.
     pub fn make_repair(&self, start: u64, seed: u8) -> (u8, Vec<u8>) {
         let span = self
