@@ -155,12 +155,7 @@ impl Transmitter {
                     == Some((index, token))
         };
         if self.recent_frames.iter().any(is_forged) {
-            self.forged_until = now
-                + if crate::aggregate::context::knob('t') {
-                    ms(1200)
-                } else {
-                    FORGERY_SIGNING_DURATION
-                };
+            self.forged_until = now + FORGERY_SIGNING_DURATION;
         }
     }
 
