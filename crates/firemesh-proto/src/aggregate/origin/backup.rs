@@ -58,11 +58,7 @@ impl Backup {
         self.lack.take_if(|lack| {
             lack.relay == relay && is_held || activity > lack.seen_at + LACK_MEMORY
         });
-        if is_held
-            || peer.state.is_retiring
-            || context.schedule.cadence > 1
-            || peers.is_congested()
-            || peers.is_merging(now)
+        if is_held || context.schedule.cadence > 1 || peers.is_congested() || peers.is_merging(now)
         {
             return None;
         }
