@@ -17,6 +17,8 @@ const SUCCESSOR_COUNT: u32 = 4;
 const RANK_DELAY: Duration = ms(130);
 /// A unit counts as a candidate for this long after its last update.
 const CANDIDATE_SLOT_COUNT: Slot = 30;
+/// With this many working relays in range, a failed one's followers probably have another.
+const SPARE_RELAY_COUNT: usize = 2;
 const RANKING_INTERVAL: Duration = ms(700);
 /// A relay that failed this long ago has been replaced, or is not needed.
 const WATCH_DURATION: Duration = ms(3000);
@@ -60,8 +62,17 @@ impl Succession {
         });
         // Whatever has made the relay deaf may have made its neighbours deaf too.
         let is_hearing = peers.is_hearing(now);
-        let (&relay, _) = self.watches.iter().find(|(_, watch)| {
+        // A relay that still forwards is often only late, and each successor makes the others later.
+        let is_spared = |relay: &UnitId| {
+            context.schedule.cadence == 1
+                && peers.iter_usable(now).count() >= SPARE_RELAY_COUNT
+                && (peers.heard.get(relay))
+                    .is_some_and(|peer| peers.is_audible(now, peer) && peers.is_forwarding(peer))
+        };
+        let spared: Vec<_> = self.watches.keys().copied().filter(is_spared).collect();
+        let (&relay, _) = self.watches.iter().find(|(relay, watch)| {
             is_hearing
+                && !spared.contains(relay)
                 && watch.served_at < now
                 && context.is_due(watch.served_at + RANK_DELAY * watch.rank)
         })?;
