@@ -151,6 +151,27 @@ fn a_restart_on_an_overloaded_channel_never_shows_an_older_update() {
 }
 
 #[test]
+fn a_restarted_node_lists_a_silent_unit_after_its_relay_fails_and_one_neighbour_is_left() {
+    let report = simulate_text(
+        r#"
+        name = "test"
+        duration_s = 36
+        warmup_s = 4
+        group = [
+            { name = "restarted", kind = "crew", count = 1, layout = { shape = "disc", center_m = [0, 0], radius_m = 10 } },
+            { name = "others", kind = "crew", count = 3, layout = { shape = "disc", center_m = [0, 0], radius_m = 500 } },
+        ]
+        event = [
+            { at_s = 8, action = "kill", group = "others", count = 1 },
+            { at_s = 17, action = "kill", group = "restarted", duration_s = 1, disk = "empty" },
+            { at_s = 19, action = "kill", group = "others", count = 1, select = "busiest" },
+        ]"#
+        .to_owned(),
+    );
+    assert!(report.passed, "{}", report.format_verdict());
+}
+
+#[test]
 fn restarted_nodes_list_a_silent_unit_despite_a_lying_relay_and_replays() {
     assert_promises_hold(&[
         JAMMER,

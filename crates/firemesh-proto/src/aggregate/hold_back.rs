@@ -14,6 +14,7 @@ use super::context::{Context, ms};
 use super::survey::{compute_silent_age, get_silence_cutoff};
 use super::wire::announce::Announce;
 use crate::common::chains::Head;
+use crate::common::replica::{Replica, Time};
 
 /// By this uptime every update from before the boot is silent, and so counts in a digest.
 const MIN_UPTIME: Duration = ms(5000);
@@ -32,6 +33,8 @@ const ISOLATION_SPAN: Duration = ms(3000);
 const JUNK_ISOLATION_SPAN: Duration = ms(30_000);
 /// The node announces that it is catching up for no longer than this.
 const MAX_CATCH_UP: Duration = ms(9000);
+/// The channel counts as slow while the node's own updates take longer than this to come back.
+const MAX_ROUND_TRIP_MS: i64 = 3000;
 const USUAL_OPINION_COUNT: usize = 12;
 const MAX_OPINION_COUNT: usize = 64;
 const CHECK_INTERVAL: Duration = ms(100);
@@ -45,6 +48,7 @@ pub struct HoldBack {
     objection_expired_at: Option<Monotonic>,
     /// When the node last could not expect answers to its pulls.
     impeded_at: Monotonic,
+    slow_at: Monotonic,
     next_check_at: Monotonic,
 }
 
@@ -123,6 +127,9 @@ impl HoldBack {
             return;
         }
         self.next_check_at = now + CHECK_INTERVAL;
+        if !is_channel_prompt(replica, context.time) {
+            self.slow_at = now;
+        }
         self.opinions.retain(|_, opinion| {
             let is_current = now - opinion.heard_at < OPINION_LIFETIME;
             if !is_current && opinion.comparison == Comparison::Ahead {
@@ -174,7 +181,7 @@ impl HoldBack {
             }
         }
         if uptime < OVERRULE_UPTIME || waited < SUPPLY_SPAN {
-            // One neighbour alone may be the liar that replayed the head.
+            // One neighbour alone may be the rogue that replayed the head.
             return waited >= MIN_WAIT
                 && objection_count == 0
                 && support_count >= 2
@@ -188,8 +195,25 @@ impl HoldBack {
             objection_count = objection_count.max(1);
         }
         // Supporters may be the replayer and other restarted nodes, so it takes more than two thirds.
+        // A tie suffices once an honest objector would long have supplied its head.
         let was_supply_possible = now - self.impeded_at > SUPPLY_SPAN;
+        let is_supply_overdue = was_supply_possible && now - self.slow_at > 2 * SUPPLY_SPAN;
         support_count > (2 * objection_count).max(1)
             || was_supply_possible && objection_count == 0 && has_informed_neighbour
+            || is_supply_overdue && support_count >= objection_count.max(1)
+    }
+}
+
+/// A node without GNSS time makes no updates, so any unit's count there.
+fn is_channel_prompt(replica: &Replica, time: Time) -> bool {
+    let is_recent = |unit| {
+        replica.chains.get_head(unit).is_some_and(|head| {
+            time.unix_ms - replica.get_incident().to_start_ms(head.slot) < MAX_ROUND_TRIP_MS
+        })
+    };
+    if replica.has_gnss_time() {
+        is_recent(replica.get_own_key().unit)
+    } else {
+        replica.directory.iter_current().any(is_recent)
     }
 }
