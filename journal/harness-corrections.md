@@ -27,7 +27,7 @@ The last two rows have 125 nodes in the two clusters of seed 160, under 40% jamm
 format. A hop key travels in chunks of 16 units, and a node switched as soon as its own chunk was due. If the first
 node was lost after it had sent only some chunks, one part of the fleet switched and no survivor could serve the rest.
 The mesh stayed split until the run ended. The corrected harness no longer reaches this through a rogue, so it needs a
-scenario of its own.
+scenario of its own. [The key tree](hop-key-tree.md) fixed it, and a test covers it.
 
 Lost chunks do not explain everything in seed 160: units 62 and 63 never switched, although honest units 48 to 61 held
 the same chunk. That cause was not isolated.

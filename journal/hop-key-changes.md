@@ -15,10 +15,10 @@ units, and a healed partition has hundreds of requesters.
 
 The fixes were measured together, not one by one. Before them 7 of 30 key scenarios failed, and after them none.
 
-## Still failing
+## What still failed then
 
 Half of a 600-node fleet misses a revocation behind a 19 s partition. With 160 nodes this passes. With 600 it failed in
 all three runs, on three successive builds. In the last, 259 of the 300 had the key 7 s after the heal and all after
 14 s, but updates were still late at the end of the run, 17 s after the heal. In the other two, 11 and 244 nodes missed
 the 20 s deadline for the key. The cause is not isolated. The heal, the loss of the old side's relays and 25 kB of
-chunks through every new relay all coincide.
+chunks through every new relay all coincide. [The key tree](hop-key-tree.md) has since fixed it.

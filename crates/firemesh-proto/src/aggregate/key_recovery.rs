@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use firemesh_types::{FrameType, Monotonic, UnitId};
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::context::{Context, Pacer, ms};
-use super::survey::Survey;
+use super::survey::{Survey, compute_distance_m};
 use super::wire::announce::Digest;
 use super::wire::header::{FrameKind, Header, append_tag};
 use super::wire::key_request::{KeyRequest, MAX_RESPONDER_COUNT, compute_tag};
@@ -22,6 +22,8 @@ const WINDOW_REQUEST_COUNT: f64 = 16.0;
 const MIN_REQUEST_PROBABILITY: f64 = 0.03;
 const MIN_FLOODED_REQUEST_PROBABILITY: f64 = 0.5;
 const OVERHEARD_RESPONDER_COUNT: usize = 3;
+/// How many nodes of a neighbourhood probe in each window while much of the fleet is missing.
+const PROBER_COUNT: f64 = 4.0;
 /// One answer serves every unit of its chunks that hears it.
 const REPEAT_GUARD: Duration = ms(30);
 const RELAY_HEAD_START: Duration = ms(2500);
@@ -31,7 +33,7 @@ const NEIGHBOUR_MEMORY: Duration = ms(4000);
 /// Only authenticated and chosen units get an entry, so the roster bounds every map.
 #[derive(Default)]
 pub struct KeyRecovery {
-    /// The neighbours that have announced all chunks of a hop key of which this node lacks some.
+    /// The neighbours that use a newer hop key, or have announced all chunks of one that this node has not.
     holders: BTreeMap<UnitId, Monotonic>,
     /// The epoch in the last such announce.
     claimed_epoch: u32,
@@ -42,6 +44,8 @@ pub struct KeyRecovery {
     request_probability: Option<f64>,
     heard_request_count: u32,
     was_in_window: bool,
+    /// Whether this window has had its chance of a probe.
+    has_probed: bool,
     answer_budgets: BTreeMap<UnitId, Budget>,
     /// When each chunk was last sent or overheard, by its record id.
     answered_at: BTreeMap<u64, Monotonic>,
@@ -90,7 +94,7 @@ impl KeyRecovery {
         }
         let schedule = &replica.hop_schedule;
         let is_cut_off = inputs.is_unanswered || schedule.is_stranded();
-        // A neighbour's claim moves relays first, so that a liar cannot make a crowd ask.
+        // A neighbour's claim moves relays first, so that a rogue cannot make a crowd ask.
         let claimed_since = (!self.holders.is_empty()).then(|| self.claimed_since.unwrap_or(now));
         self.claimed_since = claimed_since;
         let may_have_missed_key = replica.has_missed_hop_key()
@@ -101,6 +105,7 @@ impl KeyRecovery {
             });
         if !may_have_missed_key || !replica.directory.is_current(replica.get_own_key()) {
             self.request_probability = None;
+            self.probe_missing_units(context, inputs.survey);
             return;
         }
         // A node whose own side of a partition still works is one of many.
@@ -113,7 +118,8 @@ impl KeyRecovery {
         if self.pacer.is_ready(context) && context.is_due(self.next_request_at) {
             self.next_request_at = context.draw_time(REQUEST_INTERVAL);
             if context.replica.rng.random_bool(probability) {
-                self.send_request(context, inputs);
+                let responders = self.choose_responders(context, inputs);
+                self.send_request(context, responders);
             }
         }
     }
@@ -132,6 +138,9 @@ impl KeyRecovery {
             .get_receive_key(requester)
             .filter(|key| compute_tag(key, request.epoch, time.unix_ms) == tag)
             .ok_or(DropReason::NotAddressed)?;
+        if request.epoch > context.replica.hop_schedule.get_epoch() {
+            self.holders.insert(requester, time.now);
+        }
         let records = &context.replica.records;
         if request.epoch >= records.get_active_hop_epoch() {
             return Ok(());
@@ -177,11 +186,37 @@ impl KeyRecovery {
         }
     }
 
+    /// Two parts of the mesh on different keys may have no relay in range of each other, and
+    /// followers seldom send within a window. A request tells either part that it is behind.
+    fn probe_missing_units(&mut self, context: &mut Context, survey: &Survey) {
+        let neighbour_count = survey.crew_neighbour_count + survey.drone_neighbour_count;
+        if std::mem::replace(&mut self.has_probed, true)
+            || survey.live.count_ones(..) * 4 >= survey.live.len() * 3
+            || context.is_overloaded
+            || !self.pacer.is_ready(context)
+            || !context.draw_contention(0, PROBER_COUNT, neighbour_count)
+        {
+            return;
+        }
+        let mut missing: Vec<_> = (context.replica.directory.iter_current())
+            .filter(|unit| !survey.live.contains(unit.to_index()))
+            .collect();
+        missing.shuffle(&mut context.replica.rng);
+        // Units move, so half of the choice ignores their last positions.
+        let random_count = missing.len().min(MAX_RESPONDER_COUNT / 2);
+        missing[random_count..].sort_by_cached_key(|unit| {
+            compute_distance_m(context, *unit).map_or(u32::MAX, |distance_m| distance_m as u32)
+        });
+        missing.truncate(MAX_RESPONDER_COUNT);
+        self.send_request(context, missing);
+    }
+
     fn finish_window(&mut self, now: Monotonic, is_flooded: bool) {
         for times in [&mut self.holders, &mut self.asked_at] {
             times.retain(|_, at| now - *at < NEIGHBOUR_MEMORY);
         }
         self.answered_at.clear();
+        self.has_probed = false;
         let heard_count = f64::from(std::mem::take(&mut self.heard_request_count));
         let factor = (WINDOW_REQUEST_COUNT / (heard_count + 1.0)).min(2.5);
         let floor = if is_flooded {
@@ -196,7 +231,7 @@ impl KeyRecovery {
 
     /// Asks a known holder, or else a few overheard neighbours, or else many units at random.
     /// A holder may lie or lack the chunk, so it gets only two requests in three.
-    fn send_request(&mut self, context: &mut Context, inputs: &RecoveryInputs) {
+    fn choose_responders(&self, context: &mut Context, inputs: &RecoveryInputs) -> Vec<UnitId> {
         let (time, own_unit) = (context.time, context.get_own_unit());
         let (rng, directory) = (&mut context.replica.rng, &context.replica.directory);
         let mut responders = Vec::new();
@@ -211,6 +246,11 @@ impl KeyRecovery {
             responders = (directory.iter_current().filter(|unit| *unit != own_unit))
                 .choose_multiple(rng, MAX_RESPONDER_COUNT);
         }
+        responders
+    }
+
+    fn send_request(&mut self, context: &mut Context, responders: Vec<UnitId>) {
+        let (time, own_unit) = (context.time, context.get_own_unit());
         self.asked_at
             .extend(responders.iter().map(|unit| (*unit, time.now)));
         let keys: Vec<_> = (responders.into_iter())
