@@ -58,7 +58,7 @@ impl Rounds {
         is_due
     }
 
-    /// The new relay may be the winner. Only one in each span counts, so that a liar cannot
+    /// The new relay may be the winner. Only one in each span counts, so that a rogue cannot
     /// pause the rounds for good.
     fn note_new_relay(&mut self, now: Monotonic) {
         if self.index > 0 && now > self.paused_until + PUBLICATION_SPAN {
@@ -207,17 +207,18 @@ impl UnsharedRecords {
             .iter()
             .filter(|record| record.kind < RecordKind::HopKey)
         {
+            // Records from relays come here too, and must not set back the rounds for an earlier one.
+            if self.records.is_empty() {
+                self.rounds.index = 0;
+            }
             self.records.truncate(MAX_CANDIDATE_COUNT);
             self.records.push(record.clone());
-            (self.added_at, self.rounds.index) = (now, 0);
+            self.added_at = now;
         }
     }
 
-    pub fn note_new_relay(&mut self, now: Monotonic) {
-        self.rounds.note_new_relay(now);
-    }
-
     /// Returns the records to publish, when no relay in range reports them and it is this node's turn.
+    /// A new relay's digest shows whether it is the winner, so it does not pause the rounds.
     pub fn take_due(
         &mut self,
         context: &mut Context,
@@ -231,12 +232,12 @@ impl UnsharedRecords {
         let digest = context.replica.records.get_digest();
         let is_behind = |peer: &Peer| digest.is_ahead_of(&peer.announce.digest.records);
         let is_informed = |peer: &Peer| peer.announced_at > self.added_at + RECORD_GRACE;
-        if now - self.added_at > LIFETIME
-            || peers.iter_working(now).next().is_none()
-            || !peers.iter_working(now).all(|(_, peer)| is_behind(peer))
-        {
+        let is_equal = |(_, peer): (_, &Peer)| peer.announce.digest.records == digest;
+        // A relay that is ahead may still lack these, which shows once this node has its records.
+        if now - self.added_at > LIFETIME || peers.iter_working(now).any(is_equal) {
             self.records.clear();
-        } else if peers.iter_working(now).all(|(_, peer)| is_informed(peer))
+        } else if peers.iter_working(now).next().is_some()
+            && (peers.iter_working(now)).all(|(_, peer)| is_behind(peer) && is_informed(peer))
             && self.rounds.draw_turn(context, survey)
         {
             return std::mem::take(&mut self.records);
