@@ -106,7 +106,8 @@ impl BranchSender {
             Vec::new(),
         );
         for branch in &self.branches {
-            let frame = self.writer.encode_frame(context, &branch.symbol);
+            // A listener that has seen a forgery in this unit's name drops unsigned frames.
+            let frame = self.writer.encode_frame(context, &branch.symbol, true);
             context.aim_frame(
                 frame,
                 FrameType::Junk,

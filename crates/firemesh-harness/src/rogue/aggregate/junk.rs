@@ -162,7 +162,7 @@ impl AggregateJunk {
                 self.writer.begin_symbol();
                 Some(
                     self.writer
-                        .encode_frame(context, &encode_symbol(bundle.clone())),
+                        .encode_frame(context, &encode_symbol(bundle.clone()), false),
                 )
             }
             _ => {

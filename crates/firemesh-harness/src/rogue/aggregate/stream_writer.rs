@@ -58,7 +58,7 @@ impl StreamWriter {
     }
 
     /// Returns a frame that carries `data` as the current symbol.
-    pub fn encode_frame(&mut self, context: &mut Context, data: &[u8]) -> Vec<u8> {
+    pub fn encode_frame(&mut self, context: &mut Context, data: &[u8], is_signed: bool) -> Vec<u8> {
         // A receiver compares only consecutive frames, so a skipped token lets each audience get
         // frames of its own.
         self.take_token(context);
@@ -69,11 +69,12 @@ impl StreamWriter {
             previous_check: 0,
             symbol_count: self.symbol_count,
             is_idle: false,
-            ends_signing: false,
+            ends_signing: is_signed,
             poll: None,
             symbol: Some(Symbol { span: 0, data }),
         };
-        frame.encode(context.get_unit(), None)
+        let signer = is_signed.then_some(&*context.boot.identity);
+        frame.encode(context.get_unit(), signer)
     }
 
     fn take_token(&mut self, context: &mut Context) -> (u16, Token) {
