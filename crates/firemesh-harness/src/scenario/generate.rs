@@ -19,6 +19,8 @@ use crate::seed::derive_rng;
 const DURATION_S: f64 = 70.0;
 /// Faults start within this interval, which leaves time for the longest deadline after them.
 const FAULT_START_S: std::ops::Range<f64> = 12.0..45.0;
+/// Time for a rogue to send both of its conflicting updates.
+const CONFLICT_DURATION_S: f64 = 2.0;
 const SIDE_NAMES: [&str; 2] = ["west", "east"];
 
 impl Scenario {
@@ -40,6 +42,7 @@ impl Scenario {
         for _ in 0..generator.rng.random_range(0..=3) {
             generator.add_rogue();
         }
+        generator.remove_impossible_events();
         generator.scenario
     }
 }
@@ -231,7 +234,46 @@ impl Generator {
             BehaviorKind::Censor => rogue.fraction = Some(self.choose(&[0.1, 0.5])),
             _ => {}
         }
+        if matches!(
+            rogue.behavior,
+            BehaviorKind::Equivocate | BehaviorKind::Fork
+        ) && rogue.select == Selection::Random
+        {
+            // A revocation takes this rogue first, and a revoked unit makes no more updates.
+            rogue.start_s = (self.scenario.events.iter())
+                .filter(|event| {
+                    event.action == Action::Revoke && event.group.as_ref() == Some(&rogue.group)
+                })
+                .map(|event| event.at_s - CONFLICT_DURATION_S)
+                .fold(start_s, f64::min);
+        }
         self.scenario.rogues.push(rogue);
+    }
+
+    /// Removes each event whose whole group is revoked, killed or paused at its time.
+    fn remove_impossible_events(&mut self) {
+        let events = self.scenario.events.clone();
+        let is_possible = |event: &Event| {
+            let is_in_effect = |earlier: &&Event| {
+                let is_down = matches!(earlier.action, Action::Kill | Action::Pause)
+                    && (earlier.duration_s)
+                        .is_none_or(|duration_s| event.at_s < earlier.at_s + duration_s);
+                earlier.group == event.group
+                    && earlier.at_s < event.at_s
+                    && (earlier.action == Action::Revoke
+                        || is_down && event.action != Action::Revoke)
+            };
+            let taken_count: usize = (events.iter().filter(is_in_effect))
+                .filter_map(|earlier| earlier.count)
+                .sum();
+            (self.scenario.groups.iter())
+                .all(|group| Some(&group.name) != event.group.as_ref() || taken_count < group.count)
+        };
+        self.scenario.events = events
+            .iter()
+            .filter(|event| is_possible(event))
+            .cloned()
+            .collect();
     }
 
     /// Returns a group that is there from the start.
