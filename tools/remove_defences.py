@@ -3,7 +3,8 @@
 
 The script copies the workspace to target/defences, inserts a statement at the top of some
 functions, and builds once. An environment variable selects the statement that runs, so the same
-binary also gives the baseline, which must pass. The exit status is 1 if any row is not as expected.
+binary also gives the baseline, which must pass with every seed. Violations are summed over the
+seeds. The exit status is 1 if any row is not as expected.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +23,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parent.parent
 SCRATCH_DIRECTORY = REPOSITORY / "target" / "defences"
 SELECTOR_VARIABLE = "FIREMESH_REMOVED_DEFENCE"
+SEEDS = (1, 2, 3)
 LOG = "firemesh-log/src"
 COMMON = "firemesh-proto/src/common"
 AGGREGATE = "firemesh-proto/src/aggregate"
@@ -48,7 +51,8 @@ DEFENCES = [
     Defence(
         "signature check",
         [Edit(f"{LOG}/verify.rs", "verify_seals", "return vec![true; claims.len()];")],
-        {"forge": "authenticity", "pollute": "authenticity"},
+        # An altered update that is not checked contradicts the real one, which frames its origin.
+        {"forge": "authenticity", "pollute": "accountability"},
     ),
     Defence(
         "proof check",
@@ -130,6 +134,11 @@ DEFENCES = [
         {"stolen-key": "authenticity", "revoke": "authenticity"},
     ),
     Defence(
+        "fallback hop key",
+        [Edit(f"{COMMON}/hop_schedule.rs", "find_phase", "return (Phase::Other, now_ms + 1000);")],
+        {"missed-hop-key": "authenticity"},
+    ),
+    Defence(
         "hold-back after a restart",
         [Edit(f"{COMMON}/picture.rs", "show", "self.first_safe_slot = 0;")],
         {"restart": "monotonicity"},
@@ -167,12 +176,12 @@ def build_binary() -> Path:
     return target_directory / "release" / "firemesh"
 
 
-def count_violations(binary: Path, scenario: str, removed_defence: str) -> dict[str, int]:
+def count_violations(binary: Path, scenario: str, removed_defence: str, seed: int) -> Counter[str]:
     """Simulate the scenario, and return the violation count of each promise."""
     path = REPOSITORY / "scenarios" / "defences" / f"{scenario}.toml"
     with tempfile.TemporaryDirectory() as output_directory:
         result = subprocess.run(
-            [binary, "sim", path, "--output", output_directory],
+            [binary, "sim", path, "--seed", str(seed), "--threads", "1", "--output", output_directory],
             env={**os.environ, SELECTOR_VARIABLE: removed_defence},
             capture_output=True,
             text=True,
@@ -183,7 +192,7 @@ def count_violations(binary: Path, scenario: str, removed_defence: str) -> dict[
                 f"{scenario} without {removed_defence!r} did not run:\n{result.stdout}{result.stderr}"
             )
         report = json.loads(Path(output_directory, "report.json").read_text())
-    return {name: promise["violations"] for name, promise in report["promises"].items()}
+    return Counter({name: result["violations"] for name, result in report["promises"].items()})
 
 
 def main() -> int:
@@ -199,13 +208,14 @@ def main() -> int:
     ]
     runs = sorted({(scenario, removed) for name, scenario, _ in rows for removed in ("", name)})
     with ThreadPoolExecutor(job_count) as executor:
-        results = dict(
-            zip(
-                runs,
-                executor.map(lambda run: count_violations(binary, *run), runs),
-                strict=True,
-            )
-        )
+        futures = {
+            run: [executor.submit(count_violations, binary, *run, seed) for seed in SEEDS]
+            for run in runs
+        }
+    results = {
+        run: sum((future.result() for future in seed_futures), Counter[str]())
+        for run, seed_futures in futures.items()
+    }
 
     print("| defence | scenario | promise | violations with it | without it | result |")
     print("| --- | --- | --- | --- | --- | --- |")
