@@ -12,7 +12,7 @@ shows an older update than it showed before.
 | The same, and an expired objection counts for 30 s | 0 of 60 |
 
 The cost of the last rule was that a silent unit appeared later, or not at all, at a node with few neighbours. That broke
-the 10 s promise in sweep seed 1347, and in 6 of 472 random scenarios of 8 to 37 nodes that were rich in restarts. It needs
+the 10 s promise in sweep seed 1347, and in 6 of 472 random scenarios of 8 to 37 nodes that were rich in restarts (attributed by their symptoms). It needs
 no rogue: a relay objects, rightly, and then fails or leaves, and the one remaining neighbour cannot outvote it for 30 s.
 
 An expired objection counts because its sender may be starved of airtime. A node can rule that out: radios share airtime

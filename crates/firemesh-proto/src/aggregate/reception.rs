@@ -240,6 +240,7 @@ impl AggregateNode {
         let is_new = self.peers.add_announce(context, sender, announce, state);
         if is_new {
             self.intake.unshared.note_new_relay(now);
+            self.unshared_records.note_new_relay(now);
             self.election.note_new_relay(now, sponsor);
             if let Some(relay) = self.relay.as_mut().filter(|_| is_own_successor) {
                 relay.give_way(now);

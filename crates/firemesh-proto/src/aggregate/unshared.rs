@@ -9,9 +9,8 @@ use firemesh_log::VerifiedBundle;
 use firemesh_types::{Monotonic, Slot, UnitId};
 
 use super::context::{Context, ms};
-
+use super::election::is_crowded;
 use super::intake::Supply;
-use super::peer::Peer;
 use super::peers::Peers;
 use super::survey::{Survey, get_silence_cutoff};
 use super::wire::item::{LOCAL_HOP_COUNT, Tip};
@@ -193,7 +192,7 @@ impl Unshared {
     }
 }
 
-/// The same for a proof that this node has made, or a certificate that only it has heard.
+/// The same for a proof that this node has made, or a record that only it has heard.
 #[derive(Default)]
 pub struct UnsharedRecords {
     records: Vec<HeldRecord>,
@@ -207,39 +206,51 @@ impl UnsharedRecords {
             .iter()
             .filter(|record| record.kind < RecordKind::HopKey)
         {
-            // Records from relays come here too, and must not set back the rounds for an earlier one.
-            if self.records.is_empty() {
-                self.rounds.index = 0;
+            // A proof usually comes from a relay, and must not set back the rounds for another.
+            if self.records.is_empty() || record.kind != RecordKind::Proof {
+                (self.added_at, self.rounds.index) = (now, 0);
             }
             self.records.truncate(MAX_CANDIDATE_COUNT);
             self.records.push(record.clone());
-            self.added_at = now;
         }
     }
 
+    pub fn note_new_relay(&mut self, now: Monotonic) {
+        self.rounds.note_new_relay(now);
+    }
+
     /// Returns the records to publish, when no relay in range reports them and it is this node's turn.
-    /// A new relay's digest shows whether it is the winner, so it does not pause the rounds.
     pub fn take_due(
         &mut self,
         context: &mut Context,
         peers: &Peers,
         survey: &Survey,
     ) -> Vec<HeldRecord> {
-        let now = context.time.now;
+        let (now, replica) = (context.time.now, &context.replica);
+        self.records.retain(|record| {
+            record.kind != RecordKind::Proof || replica.unshared_proof_ids.contains(&record.id)
+        });
         if self.records.is_empty() || !self.rounds.begin(now) {
             return Vec::new();
         }
-        let digest = context.replica.records.get_digest();
-        let is_behind = |peer: &Peer| digest.is_ahead_of(&peer.announce.digest.records);
-        let is_informed = |peer: &Peer| peer.announced_at > self.added_at + RECORD_GRACE;
-        let is_equal = |(_, peer): (_, &Peer)| peer.announce.digest.records == digest;
-        // A relay that is ahead may still lack these, which shows once this node has its records.
-        if now - self.added_at > LIFETIME || peers.iter_working(now).any(is_equal) {
-            self.records.clear();
-        } else if peers.iter_working(now).next().is_some()
-            && (peers.iter_working(now)).all(|(_, peer)| is_behind(peer) && is_informed(peer))
-            && self.rounds.draw_turn(context, survey)
+        let digest = replica.records.get_digest();
+        let iter_relays = || peers.iter_working(now).map(|(_, peer)| peer);
+        if now - self.added_at > LIFETIME
+            || iter_relays().any(|peer| peer.announce.digest.records == digest)
         {
+            self.records.clear();
+            return Vec::new();
+        }
+        // The first rounds have low odds, so they need not wait for every digest unless those are slow.
+        let informed_count = iter_relays()
+            .filter(|peer| peer.announced_at > self.added_at + RECORD_GRACE)
+            .count();
+        let is_informed =
+            informed_count > 0 && (informed_count == iter_relays().count() || !is_crowded(peers));
+        // A relay that is ahead may still lack these, which shows once this node has its records.
+        let are_all_behind =
+            iter_relays().all(|peer| digest.is_ahead_of(&peer.announce.digest.records));
+        if is_informed && are_all_behind && self.rounds.draw_turn(context, survey) {
             return std::mem::take(&mut self.records);
         }
         Vec::new()

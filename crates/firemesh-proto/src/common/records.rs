@@ -51,16 +51,18 @@ impl HeldRecord {
         }
     }
 
-    /// All proofs against one key share an id, because any one of them suffices.
     pub fn from_proof(key: KeyId, bytes: &[u8]) -> Self {
-        let id =
-            compute_record_id([key.unit.0.to_be_bytes(), key.epoch.to_be_bytes()].as_flattened());
         Self {
             kind: RecordKind::Proof,
-            id,
+            id: compute_proof_id(key),
             bytes: bytes.into(),
         }
     }
+}
+
+/// All proofs against one key share an id, because any one of them suffices.
+pub fn compute_proof_id(key: KeyId) -> u64 {
+    compute_record_id([key.unit.0.to_be_bytes(), key.epoch.to_be_bytes()].as_flattened())
 }
 
 pub fn compute_record_id(bytes: &[u8]) -> u64 {

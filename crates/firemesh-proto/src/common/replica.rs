@@ -1,5 +1,6 @@
 //! A node's verified state. A protocol moves bundles and records; the replica judges and shows them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,9 @@ use super::hop_schedule::HopSchedule;
 use super::mesh_clock::{MeshClock, TimeSource};
 use super::own_log::OwnLog;
 use super::picture::Picture;
-use super::records::{HeldRecord, RecordKind, RecordSet, Version, compute_record_id};
+use super::records::{
+    HeldRecord, RecordKind, RecordSet, Version, compute_proof_id, compute_record_id,
+};
 use crate::{Boot, Input, Output, StateFile};
 
 /// Without GNSS time for this long after boot, the node receives by its neighbours' time.
@@ -68,6 +71,8 @@ pub struct Replica {
     pub rng: ChaCha12Rng,
     /// Records and proofs that were added since the protocol last took them, to spread.
     pub new_records: Vec<HeldRecord>,
+    /// The record ids of the proofs that this node has made, and that no neighbour has sent since.
+    pub unshared_proof_ids: BTreeSet<u64>,
     pub peer_time_check: PeerTimeCheck,
     /// Set when time is corrected backwards. The protocol clears it and restarts its schedules.
     pub has_time_stepped_back: bool,
@@ -100,6 +105,7 @@ impl Replica {
             drops: DropCounters::default(),
             rng: ChaCha12Rng::from_seed(boot.seed),
             new_records: Vec::new(),
+            unshared_proof_ids: BTreeSet::new(),
             peer_time_check: PeerTimeCheck::default(),
             has_time_stepped_back: false,
             clock: GnssClock::default(),
@@ -324,6 +330,7 @@ impl Replica {
                     && let Some(proof) = Proof::new(key, &rival, bundle)
                 {
                     self.insert_proof(time.now, proof, outputs);
+                    self.unshared_proof_ids.insert(compute_proof_id(key));
                 }
                 new_count += usize::from(insertion.is_new);
                 if insertion.is_new && key != self.get_own_key() {
@@ -359,11 +366,9 @@ impl Replica {
         outputs: &mut Vec<Output>,
     ) -> Result<(), RecordError> {
         if is_proof {
-            if self
-                .directory
-                .get_proof(Proof::peek_key(bytes).ok_or(RecordError::Invalid)?)
-                .is_none()
-            {
+            let key = Proof::peek_key(bytes).ok_or(RecordError::Invalid)?;
+            self.unshared_proof_ids.remove(&compute_proof_id(key));
+            if self.directory.get_proof(key).is_none() {
                 let resolve = |key| self.directory.get_certificate(key).cloned();
                 let proof = Proof::decode(bytes, self.own_log.get_scheme(), resolve)
                     .and_then(|proof| proof.verify(&self.rng.random()))
