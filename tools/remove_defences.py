@@ -180,8 +180,9 @@ def count_violations(binary: Path, scenario: str, removed_defence: str, seed: in
     """Simulate the scenario, and return the violation count of each promise."""
     path = REPOSITORY / "scenarios" / "defences" / f"{scenario}.toml"
     with tempfile.TemporaryDirectory() as output_directory:
+        options = ["--seed", str(seed), "--threads", "1", "--output", output_directory]
         result = subprocess.run(
-            [binary, "sim", path, "--seed", str(seed), "--threads", "1", "--output", output_directory],
+            [binary, "sim", path, *options],
             env={**os.environ, SELECTOR_VARIABLE: removed_defence},
             capture_output=True,
             text=True,
