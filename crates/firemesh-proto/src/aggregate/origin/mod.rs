@@ -45,6 +45,8 @@ pub struct Origin {
     next_reach_check_at: Monotonic,
     primary: Option<UnitId>,
     last_relay: Option<UnitId>,
+    /// The last primary that stopped being a relay with no other in range, and when.
+    lost_relay: Option<(UnitId, Monotonic)>,
     followed_at: Monotonic,
     /// The primary relay has acknowledged this node, and polls it when an uplink is lost.
     is_follower: bool,

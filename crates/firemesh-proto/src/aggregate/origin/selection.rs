@@ -27,6 +27,8 @@ const MAX_JOIN_COUNT: u8 = 7;
 const SUSPECT_LAG: f64 = 0.15;
 /// A relay that is heard with more loss than this is out of range and replayed, or of little use.
 const MAX_USEFUL_LOSS: f64 = 0.7;
+/// An honest relay holds its role for longer than this.
+const FLAPPING_SPAN: Duration = ms(1500);
 
 impl Origin {
     pub(super) fn select_primary(
@@ -112,7 +114,13 @@ impl Origin {
                 }
             }
         }
-        self.primary.take_if(|unit| !peers.heard.contains_key(unit));
+        if let Some(lost) = self.primary.take_if(|unit| !peers.heard.contains_key(unit))
+            && (self.lost_relay.replace((lost, now)))
+                .is_some_and(|(unit, at)| unit == lost && now - at < FLAPPING_SPAN)
+        {
+            // Each return would restart the timeouts, so the node would never call for another.
+            peers.suspend(now, lost, true);
+        }
         self.needs_relay = self.is_primary_leaving
             || (peers.iter_working(now)).all(|(unit, peer)| {
                 !context.is_overloaded
