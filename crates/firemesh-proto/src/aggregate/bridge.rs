@@ -71,9 +71,10 @@ impl BridgeState {
         self.opened_at.is_none_or(|at| now - at < OPENING_SPAN)
     }
 
-    fn get_delegated(&self, now: Monotonic) -> Option<&FixedBitSet> {
+    /// `progressed_at` is when some of the other side's units last arrived.
+    fn get_delegated(&self, now: Monotonic, progressed_at: Monotonic) -> Option<&FixedBitSet> {
         let (units, at) = self.delegated.as_ref()?;
-        (now - *at < DELEGATION_SPAN && !self.is_foreign(now)).then_some(units)
+        (now - progressed_at.max(*at) < DELEGATION_SPAN && !self.is_foreign(now)).then_some(units)
     }
 }
 
@@ -99,11 +100,16 @@ pub fn choose_bridges(context: &Context, peers: &Peers) -> Vec<UnitId> {
         let preference = (peer.bridge.is_open(), peer.state.is_answering, *unit);
         (has_failed(peer), Reverse(preference))
     });
-    let (mut fetched, mut delegated) = (FixedBitSet::new(), FixedBitSet::new());
-    (peers.iter_working(now))
-        .filter_map(|(_, peer)| peer.bridge.get_delegated(now))
-        .for_each(|units| delegated.union_with(units));
+    let mut fetched = FixedBitSet::new();
     candidates.retain(|(_, peer)| {
+        let mut delegated = FixedBitSet::new();
+        (peers.iter_working(now))
+            .filter_map(|(_, other)| {
+                other
+                    .bridge
+                    .get_delegated(now, peer.pull.get_progress_time())
+            })
+            .for_each(|units| delegated.union_with(units));
         let lacking = peer.pull.get_lacking();
         let exceeds = |covered| lacking.difference_count(covered) * 2 > lacking.count_ones(..);
         let is_needed = exceeds(&fetched) && (peer.bridge.is_open() || exceeds(&delegated));
@@ -135,11 +141,11 @@ mod tests {
         };
         let (mut state, start) = (BridgeState::default(), Monotonic::default());
         state.note_overheard_pull(start, &build_pull(MIN_DELEGATED_COUNT - 1));
-        assert!(state.get_delegated(start).is_none());
+        assert!(state.get_delegated(start, start).is_none());
         for elapsed in (0..=FOREIGN_SPAN.as_millis() as u64).step_by(100).map(ms) {
             state.note_overheard_pull(start + elapsed, &build_pull(300));
             let unit_count = state
-                .get_delegated(start + elapsed)
+                .get_delegated(start + elapsed, start)
                 .map(|units| units.count_ones(..));
             assert_eq!(unit_count, (elapsed < DELEGATION_SPAN).then_some(300));
         }

@@ -100,7 +100,9 @@ impl Hints {
             let Ok((certificate, base)) = wire.find_source(&resolver, *unit, run) else {
                 continue;
             };
-            let Some(run) = run.resolve(wire.slot, certificate, base) else {
+            let Some(run) = (run.resolve(wire.slot, certificate, base))
+                .filter(|_| replica.directory.is_current(certificate.key))
+            else {
                 continue;
             };
             let updates = self.updates.entry((relay, *unit)).or_default();
@@ -140,7 +142,9 @@ impl Resolver for HintResolver<'_> {
                     .iter()
                     .find(has_slot)
             })?;
-            Some((self.get_certificate(update.key())?, update))
+            // A hint from before a rotation became known may be a thief's update.
+            let current = self.replica.directory.get_current(unit)?;
+            (current.key == update.key()).then_some((current, update))
         })
     }
 

@@ -462,6 +462,8 @@ impl Suppliers {
                 .max_by_key(|(unit, peer)| (primary == Some(*unit), peer.subscribed_until))
                 .map(|(unit, _)| unit)
         };
+        // In a merge, what has not arrived is in some relay's queue, and an answer would only delay it.
+        let is_queueing = peers.is_merging(now) && !survey.is_starved && peers.is_congested();
         let offers_heads = |state: &PullState| state.lacking_since.is_some();
         // After a heal the primary fetches the same units, and sends them to all its listeners.
         let awaits_primary = primary
@@ -489,9 +491,10 @@ impl Suppliers {
         };
         Self {
             bridges,
-            heads: find_supplier(offers_heads).filter(|_| !awaits_primary),
+            heads: find_supplier(offers_heads)
+                .filter(|unit| !awaits_primary && (!is_queueing || primary == Some(*unit))),
             substitute: iter_offering(offers_heads)
-                .filter(|_| !awaits_primary)
+                .filter(|_| !awaits_primary && !is_queueing)
                 .min_by_key(|(_, peer)| peer.pull.heads_pulled_at)
                 .map(|(unit, _)| unit),
             predecessors: primary.or_else(|| {
@@ -505,7 +508,9 @@ impl Suppliers {
             }),
             is_catching_up: (peers.iter_working(now)).any(|(_, peer)| {
                 peer.pull.is_supplying_bulk(now)
-                    || peer.state.is_answering && peers.is_busy(peer) && !context.is_overloaded
+                    || peers.is_busy(peer)
+                        && (peer.state.is_answering && !context.is_overloaded
+                            || peers.is_merging(now))
             }),
             // A primary that lacks them too fetches them for all its listeners.
             silent_heads: find_supplier(|state| state.silent_heads_since.is_some())
@@ -584,6 +589,9 @@ fn make_requests(
         if !is_offered {
             offered.clear();
         }
+        (inputs.intake.iter_behind(now, None, Duration::ZERO))
+            .filter(|member| is_offered || is_recent(*member))
+            .for_each(|member| offered.grow_and_insert(member.to_index()));
         if now - peer.first_heard_at > CATCH_UP_SPAN
             && now - state.idle_at > REPEAT_DELAY
             && !context.replica.picture.is_holding_back()
@@ -598,9 +606,6 @@ fn make_requests(
                 .filter(|index| !is_queued(UnitId(*index as u16)))
                 .collect();
         }
-        (inputs.intake.iter_behind(now, None, Duration::ZERO))
-            .filter(|member| is_offered || is_recent(*member))
-            .for_each(|member| offered.grow_and_insert(member.to_index()));
         let with_hint = |(member, slot): (UnitId, Slot)| {
             (
                 member,
