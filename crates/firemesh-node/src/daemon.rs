@@ -98,6 +98,8 @@ impl Daemon {
             outputs: Vec::new(),
             feed: Vec::new(),
             next_status: now,
+            queued_frame_count: 0,
+            next_receive_time: now,
         };
         Ok(Self {
             event_loop,

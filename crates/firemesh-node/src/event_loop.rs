@@ -38,6 +38,10 @@ pub(crate) struct EventLoop {
     pub outputs: Vec<Output>,
     pub feed: Vec<FeedEvent>,
     pub next_status: Monotonic,
+    /// Frames that the radio has not reported as sent. The protocol measures how long that takes.
+    pub queued_frame_count: usize,
+    /// Until then the protocol does not need to be woken for frames.
+    pub next_receive_time: Monotonic,
 }
 
 /// How often the status is published and deferred appends are written.
@@ -62,9 +66,15 @@ impl EventLoop {
 
         let mut deadline = next_poll.min(outcome.next_flush.unwrap_or(next_poll));
         if outcome.sent_frame_count > 0 {
+            self.queued_frame_count =
+                (self.queued_frame_count).saturating_sub(outcome.sent_frame_count);
             self.handle_input(Input::FramesSent(outcome.sent_frame_count));
             deadline = now;
         }
+        self.next_receive_time = match self.queued_frame_count {
+            0 => now + self.protocol.get_receive_delay(),
+            _ => now,
+        };
         Ok(deadline.min(self.next_status))
     }
 
@@ -91,7 +101,8 @@ impl EventLoop {
 
     /// Returns whether the radio and the inbox may have input.
     fn wait_until(&self, deadline: Monotonic) -> io::Result<[bool; 2]> {
-        let (now, receive_time) = (read_monotonic_clock(), self.radio.get_next_receive_time());
+        let now = read_monotonic_clock();
+        let receive_time = (self.radio.get_next_receive_time()).max(self.next_receive_time);
         let is_radio_deferred = now < receive_time;
         let (deadline, radio_flags) = match is_radio_deferred {
             true => (deadline.min(receive_time), PollFlags::empty()),
@@ -120,7 +131,10 @@ impl EventLoop {
                     self.heard_airtime.count_frame(frame);
                     Input::Frame(frame)
                 }
-                RadioEvent::FramesSent(frame_count) => Input::FramesSent(frame_count),
+                RadioEvent::FramesSent(frame_count) => {
+                    self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
+                    Input::FramesSent(frame_count)
+                }
                 RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
                     epoch,
                     queue_delay: now - read_at,
@@ -205,6 +219,7 @@ impl EventLoop {
             match output {
                 Output::Transmit { frame, frame_type } => {
                     self.sent_airtime.count_frame(&frame);
+                    self.queued_frame_count += 1;
                     self.radio.transmit(frame, frame_type);
                 }
                 Output::LoadHopKey(hop_key) => self.radio.load_hop_key(hop_key),

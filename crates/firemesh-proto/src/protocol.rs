@@ -15,6 +15,12 @@ pub trait Protocol: Send {
     /// Does the work that is due, and returns when to poll again if no input arrives earlier.
     fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic;
 
+    /// Returns for how long after the last poll the driver need not wake for frames, provided that
+    /// none of the node's own is queued. It must hand over the waiting frames before it polls again.
+    fn get_receive_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn get_status(&self, now: Monotonic) -> ProtocolStatus;
 
     /// Returns the portable proof against `key`, if this node holds one.

@@ -1,6 +1,7 @@
 //! The protocol that every node runs under the stand-in. It is transparent until told otherwise.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use firemesh_log::Scheme;
 use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
@@ -79,6 +80,13 @@ impl Protocol for Wrapper {
             self.forward_messages(outputs);
         }
         next_poll
+    }
+
+    fn get_receive_delay(&self) -> Duration {
+        match self.behavior {
+            Some(_) => Duration::ZERO,
+            None => self.inner.get_receive_delay(),
+        }
     }
 
     fn get_status(&self, now: Monotonic) -> ProtocolStatus {

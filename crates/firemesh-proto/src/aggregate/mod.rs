@@ -27,6 +27,7 @@ mod peer;
 mod peers;
 mod puller;
 mod reach;
+mod receive_delay;
 mod reception;
 mod relay;
 mod role;

@@ -264,6 +264,10 @@ impl Protocol for AggregateNode {
         self.context.get_deadline()
     }
 
+    fn get_receive_delay(&self) -> Duration {
+        self.compute_receive_delay()
+    }
+
     fn get_status(&self, now: Monotonic) -> ProtocolStatus {
         let primary = self.origin.get_primary();
         let is_primary_congested = primary
