@@ -1,18 +1,24 @@
-//! Finds out from neighbours' digests that the primary relay withholds this node's updates.
+//! Finds out from digests that the primary relay withholds updates.
 
 use std::time::Duration;
 
 use firemesh_types::UnitId;
 
 use super::Origin;
+use crate::aggregate::bundle_encoder::MAX_BASE_DISTANCE;
 use crate::aggregate::context::{Context, ms};
 use crate::aggregate::peer::Peer;
 use crate::aggregate::peers::Peers;
+use crate::aggregate::survey::get_head_slot;
 use crate::aggregate::wire::announce::Announce;
 
 /// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
 const CENSORSHIP_DELAY: Duration = ms(200);
 const WITNESS_MEMORY: Duration = ms(1500);
+/// Time for a grace period, several pulls and their answers.
+const SUPPLY_TIMEOUT: Duration = ms(500);
+/// A stream that lacks more than one unit in this many fails the audit of its claims instead.
+const FEW_UNITS_DIVISOR: usize = 3;
 
 impl Origin {
     /// A censor can show its victim a bundle that it hides from all others, so another relay's
@@ -20,6 +26,9 @@ impl Origin {
     pub fn check_digest(&mut self, context: &mut Context, peers: &mut Peers, relay: UnitId) {
         if self.primary != Some(relay) {
             self.backup.check_digest(context, peers, relay);
+        } else if is_withholding_few(context, peers, relay) {
+            tracing::debug!(%relay, "primary does not supply what it claims");
+            peers.suspend(context.time.now, relay, true);
         }
         let now = context.time.now;
         let Some((primary, peer)) = self.primary.zip(peers.heard.get(&relay)) else {
@@ -105,4 +114,28 @@ impl Origin {
 /// A relay that is catching up or shedding load lacks units for reasons of its own.
 fn is_settled(peer: &Peer) -> bool {
     !(peer.announce.is_catching_up || peer.state.is_congested || peer.state.is_retiring)
+}
+
+/// Returns whether the relay keeps claiming a few units that its pulls do not bring, without an excuse.
+/// Only a fleet that signs in every slot can afford the new relay that a wrong verdict causes.
+fn is_withholding_few(context: &Context, peers: &Peers, relay: UnitId) -> bool {
+    let now = context.time.now;
+    let is_expected = |unit: UnitId| {
+        get_head_slot(&context.replica.chains, unit) + MAX_BASE_DISTANCE > context.time.slot
+            && context.get_unmarked(unit).is_some()
+            && !peers.is_suspended(now, unit)
+            && !peers.is_ignored(now, unit)
+    };
+    peers.heard.get(&relay).is_some_and(|peer| {
+        let lacking = peer.pull.get_lacking();
+        context.schedule.cadence == 1
+            && now - peer.pull.get_progress_time() > SUPPLY_TIMEOUT
+            && lacking.count_ones(..) * FEW_UNITS_DIVISOR < peer.announce.digest.live.count_ones(..)
+            && (lacking.ones()).any(|index| is_expected(UnitId(index as u16)))
+            && is_settled(peer)
+            && !(peer.is_stalled()
+                || peers.is_busy(peer)
+                || peers.is_congested()
+                || peers.is_jammed())
+    })
 }
