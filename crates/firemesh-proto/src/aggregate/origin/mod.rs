@@ -47,6 +47,8 @@ pub struct Origin {
     last_relay: Option<UnitId>,
     /// The last primary that stopped being a relay with no other in range, and when.
     lost_relay: Option<(UnitId, Monotonic)>,
+    /// Since when the node has stayed with a retiring primary, for lack of another.
+    vetoing_since: Option<Monotonic>,
     followed_at: Monotonic,
     /// The primary relay has acknowledged this node, and polls it when an uplink is lost.
     is_follower: bool,

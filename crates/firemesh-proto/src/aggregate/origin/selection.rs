@@ -29,6 +29,8 @@ const SUSPECT_LAG: f64 = 0.15;
 const MAX_USEFUL_LOSS: f64 = 0.7;
 /// An honest relay holds its role for longer than this.
 const FLAPPING_SPAN: Duration = ms(1500);
+/// An honest relay withdraws its notice of retirement on a dependent's next uplink.
+const VETO_TIMEOUT: Duration = ms(600);
 
 impl Origin {
     pub(super) fn select_primary(
@@ -121,7 +123,15 @@ impl Origin {
             // Each return would restart the timeouts, so the node would never call for another.
             peers.suspend(now, lost, true);
         }
+        let is_vetoing = (self.primary.and_then(|unit| peers.heard.get(&unit)))
+            .is_some_and(|peer| peer.state.is_retiring);
+        self.vetoing_since = is_vetoing.then(|| self.vetoing_since.unwrap_or(now));
+        let is_veto_ignored = context.schedule.cadence == 1
+            && self
+                .vetoing_since
+                .is_some_and(|since| now - since > VETO_TIMEOUT);
         self.needs_relay = self.is_primary_leaving
+            || is_veto_ignored
             || (peers.iter_working(now)).all(|(unit, peer)| {
                 !context.is_overloaded
                     && (peers.is_distrusted(now, unit)
