@@ -169,7 +169,7 @@ impl fmt::Debug for PairKeys {
 pub(crate) struct Secrets {
     seed: [u8; 32],
     ed25519: SigningKey,
-    x25519: StaticSecret,
+    pub x25519: StaticSecret,
     pub aggregate: aggsig::SecretKey,
 }
 

@@ -228,3 +228,6 @@ fn apply_pad<const LENGTH: usize>(secret: [u8; LENGTH], pad: blake3::Hash) -> [u
 fn compute_commitment(hop_key: &HopKey) -> [u8; 16] {
     truncate_hash(blake3::derive_key("firemesh v1 hop key commitment", &hop_key.0).into())
 }
+
+#[cfg(test)]
+mod tests;
