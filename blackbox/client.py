@@ -94,7 +94,7 @@ def poll_picture_forever(
             )
 
 
-def parse_picture(body: bytes) -> tuple[bool, list[Entry], list[Mark], bool]:
+def parse_picture(body: bytes) -> tuple[bool, list[Entry], list[Mark]]:
     picture = json.loads(body)
     marks = [
         Mark(unit["id"], unit["trust"], unit["key_epoch"])
@@ -102,8 +102,7 @@ def parse_picture(body: bytes) -> tuple[bool, list[Entry], list[Mark], bool]:
         if unit["trust"] != "trusted"
     ]
     entries = [parse_entry(unit) for unit in picture["units"]]
-    is_roster_listed = bool(entries or picture["units_without_position"])
-    return picture["time"] is not None, entries, marks, is_roster_listed
+    return picture["time"] is not None, entries, marks
 
 
 def parse_entry(unit: dict[str, Any]) -> Entry:

@@ -62,8 +62,6 @@ class Sample(NamedTuple):
     is_time_known: bool
     entries: list[Entry]
     marks: Sequence[Mark] = ()
-    # False if both lists are empty, as they are while a node boots.
-    is_roster_listed: bool = True
 
 
 class Recorder:
@@ -137,7 +135,8 @@ def read_sample_file(path: Path, unit_ids: Container[int]) -> Iterator[Sample]:
     # The parts of a machine that lost power have no gzip trailer.
     with gzip.open(path) as file, suppress(EOFError):
         for line in file:
-            sample = Sample(*json.loads(line))
+            # Some records of version 2 have one more field, which no check uses.
+            sample = Sample(*json.loads(line)[: len(Sample._fields)])
             marks = map(parse_mark, sample.marks)
             yield sample._replace(
                 entries=[Entry(*fields) for fields in sample.entries if fields[0] in unit_ids],

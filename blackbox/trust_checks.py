@@ -28,9 +28,7 @@ class TrustChecker(SampleChecker):
             return
         units: dict[int, Entry | Mark] = {entry.id: entry for entry in sample.entries}
         units.update((mark.id, mark) for mark in sample.marks)
-        running = self.world.devices[sample.observer].running
-        if sample.is_roster_listed or running.covers(sample.sent_ms, sample.sent_ms):
-            self.check_marks_stay(sample, units)
+        self.check_marks_stay(sample, units)
         for mark in sample.marks:
             self.check_mark_without_position(sample, mark)
         for entry in sample.entries:

@@ -74,6 +74,18 @@ fn the_mesh_stays_whole_when_the_node_that_takes_a_revocation_is_lost() {
     }
 }
 
+/// Random scenarios leave 2 s between the two.
+#[test]
+fn a_revocation_right_after_a_conflict_does_not_prevent_the_mark() {
+    let report = simulate_script(&[
+        JAMMER,
+        r#"rogue = [{ group = "west", behavior = "equivocate", audience = 1, start_s = 7.9 }]"#,
+        r#"event = [{ at_s = 8.3, action = "revoke", group = "west", count = 1 }]"#,
+    ]);
+    assert!(report.passed, "{}", report.format_verdict());
+    assert!(report.detection_ms_max.is_some());
+}
+
 #[test]
 fn a_unit_rotated_and_restarted_before_a_hop_key_change_keeps_both_keys() {
     assert_promises_hold(&[
