@@ -48,8 +48,8 @@ These are runs of 32 to 42 s. Equal settings differed by 300 ms in p99, so only 
 
 | Option | Effect | Decision |
 | --- | --- | --- |
-| A failed Ed25519 check costs its budget 8 | Junk checks fell from about 75 to 10 per node and second. With the longer time slice below, late pairs in 14 s of flood fell from 5.8 to 1.0 million. | Proposed, and in "after" |
-| Balance the phases at cadence 2 | Seed 1 had 160 and 460 signers in its two slots, and a p99 of 1,969 ms. Balanced, three runs gave 1,438 to 1,761 ms. | Proposed, and in "after" |
+| A failed Ed25519 check costs its budget 8 | Junk checks fell from about 75 to 10 per node and second. With the longer time slice below, late pairs in 14 s of flood fell from 5.8 to 1.0 million. | Kept |
+| Balance the phases at cadence 2 | Seed 1 had 160 and 460 signers in its two slots, and a p99 of 1,969 ms. Balanced, three runs gave 1,438 to 1,761 ms. | Kept |
 | A thread of medium priority for bundles near their deadline | Late pairs rose from 38,000 to 673,000 in the rotation scenario. Under load nearly every bundle qualified, and more nodes volunteered. | Rejected |
 | A batch delay of 450 ms | Saved 2.5 ms/s, and late pairs rose from 38,000 to 181,000. | Rejected |
 | `SCHED_BATCH` with a 30 ms slice for the verifier | The protocol thread waited 62 to 81 ms/s instead of about 100, with no clear gain in p99. | Rejected: it needs unsafe code |

@@ -99,11 +99,11 @@ DEFENCES = [
     Defence(
         "routing around a relay",
         [
-            Edit(f"{AGGREGATE}/peers.rs", "is_suspended", "return false;"),
+            Edit(f"{AGGREGATE}/peers/suspension.rs", "is_suspended", "return false;"),
             Edit(f"{AGGREGATE}/origin/censorship.rs", "check_digest", "return;"),
             # The first election still runs. The rogues turn at 12 s.
             Edit(
-                f"{AGGREGATE}/election.rs",
+                f"{AGGREGATE}/election/mod.rs",
                 "find_lack",
                 "let uptime = context.replica.get_uptime(context.time.now);"
                 "if !announce.needs_relay && uptime.as_secs() >= 12 { return None; }",

@@ -31,6 +31,9 @@ const RECORD_SUFFIX_BYTES: usize = 4;
 /// A pull that asks only for repair is no longer.
 const MAX_NACK_BYTES: usize = 12;
 const MAX_STAMPED_ID_COUNT: usize = 256;
+/// What a failed check costs a budget, where a successful one costs 1. A flood keeps the budgets
+/// empty, and almost none of the checks that it leaves are of honest frames.
+const FAILED_CHECK_COST: f64 = 8.0;
 
 /// Budgets for signature checks that nothing cheaper has justified, in checks per second.
 pub struct Admission {
@@ -158,8 +161,9 @@ impl AggregateNode {
     fn admit_pull(&mut self, header: &Header, frame: &[u8], body: &[u8]) -> Result<(), DropReason> {
         let (now_ms, context) = (self.context.time.unix_ms, &mut self.context);
         let [requests_signatures, ..] = header.flags;
-        if (body.len() > MAX_NACK_BYTES || requests_signatures) && !self.survey.is_flooded {
-            self.survey.note_requester(context.time.now, header.sender);
+        if !self.survey.is_flooded {
+            let has_requests = body.len() > MAX_NACK_BYTES || requests_signatures;
+            (self.survey).note_pull(context.time.now, header.sender, has_requests);
         }
         let relay = self.relay.as_mut().ok_or(DropReason::NotAddressed)?;
         if body.len() > MAX_NACK_BYTES
@@ -316,6 +320,7 @@ impl AggregateNode {
             .get_current(sender)
             .ok_or(DropReason::UnknownSender)?;
         if !certificate.verify_frame(envelope.signed, envelope.signature) {
+            budget.charge(FAILED_CHECK_COST - 1.0);
             if !budget.has_balance(time.now) {
                 self.admission.flooded_at = Some(time.now);
             }
@@ -396,7 +401,11 @@ impl AggregateNode {
         if context.replica.records.get(id).is_some() {
             self.has_work = true;
         } else {
-            budget.charge(1.0);
+            budget.charge(if result.is_ok() {
+                1.0
+            } else {
+                FAILED_CHECK_COST
+            });
         }
         result.map_err(|_| DropReason::BadSignature)
     }

@@ -99,6 +99,11 @@ impl Announcer {
         }
     }
 
+    /// Tells those who follow this node that it has stopped relaying without notice.
+    pub fn announce_retirement(&mut self) {
+        self.burst_count = BURST_COUNT - 1;
+    }
+
     /// Returns whether this node has long called for a relay, and hears few others call.
     pub fn is_unanswered(&self, now: Monotonic) -> bool {
         self.needy_since
@@ -142,7 +147,9 @@ impl Announcer {
             .as_mut()
             .is_some_and(|relay| relay.take_state_change())
         {
-            self.burst_count = if inputs.peers.is_congested() {
+            self.burst_count = if relay.as_ref().is_some_and(|relay| relay.is_successor) {
+                BURST_COUNT + 1
+            } else if inputs.peers.is_congested() {
                 BURST_COUNT / 2
             } else {
                 BURST_COUNT
@@ -254,6 +261,9 @@ impl Announcer {
         is_repairing: bool,
     ) -> Duration {
         let (now, survey) = (context.time.now, inputs.survey);
+        if self.burst_count > 0 {
+            return ms(u64::from(context.radio.dwell_ms) + 2);
+        }
         if let Some(relay) = relay {
             let is_needy = self.needy_budget.is_positive()
                 && (survey.is_missing_units || survey.has_unheard_neighbour)

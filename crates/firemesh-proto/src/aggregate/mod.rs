@@ -13,6 +13,7 @@ mod bridge;
 mod bundle_encoder;
 mod context;
 mod coverage;
+mod crowd;
 mod election;
 mod hints;
 mod history;

@@ -120,11 +120,8 @@ impl AggregateNode {
 
     fn poll_parts(&mut self) {
         let now = self.context.time.now;
-        self.peers.refresh(
-            &self.context,
-            self.survey.live.count_ones(..),
-            self.origin.get_primary(),
-        );
+        self.peers
+            .refresh(&self.context, &self.survey, self.origin.get_primary());
         self.context.is_overloaded = self.peers.is_overloaded() || self.context.is_starting();
         self.spread_new_records();
         self.survey.is_flooded = self.admission.is_flooded(now);

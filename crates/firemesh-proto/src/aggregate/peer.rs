@@ -36,6 +36,10 @@ const MIN_FORGERY_MEMORY: Duration = ms(2500);
 const FULL_SYMBOL_BYTES: f64 = 200.0;
 const SHORT_SYMBOL_BYTES: usize = 150;
 const PROBATION_SPAN: Duration = ms(4000);
+/// Other nodes' verdicts count for this long, and each shortens the pause in forwarding that this node accepts.
+pub const DESERTION_SPAN: Duration = ms(800);
+const PAUSE_LIMITS: [Duration; 3] = [ms(700), ms(500), ms(300)];
+const MIN_JOINER_COUNT: usize = 3;
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
 
 /// The stream's frames contradict each other, so one of them is forged or the relay lies.
@@ -82,6 +86,11 @@ pub struct Peer {
     pub corrupt_since: Option<Duration>,
     /// A working relay says that it has replaced this one.
     pub is_replaced: bool,
+    pub replaced_at: Option<Monotonic>,
+    /// The last two relays that have stopped listing it as a neighbour, newest first.
+    pub dropped_by: Vec<(UnitId, Monotonic)>,
+    /// Its stream had been running for a while when this node first heard it.
+    pub was_joined_late: bool,
     /// Its lag may be due to this node's own losses.
     pub is_lag_own: bool,
     pub worked_at: Monotonic,
@@ -142,6 +151,9 @@ impl Peer {
             announced_at_activity: Duration::ZERO,
             corrupt_since: None,
             is_replaced: false,
+            replaced_at: None,
+            dropped_by: Vec::new(),
+            was_joined_late: false,
             is_lag_own: false,
             worked_at: now,
             forwarded_at_activity: Duration::ZERO,
@@ -279,6 +291,7 @@ impl Peer {
         let decoder = self.decoder.get_or_insert_with(|| {
             let end = FIRST_SYMBOL_NUMBER + u64::from(frame.symbol_count);
             let is_new = u64::from(frame.symbol_count) <= NEW_STREAM_SYMBOL_COUNT;
+            self.was_joined_late = !is_new;
             Decoder::new(if is_new {
                 FIRST_SYMBOL_NUMBER
             } else if self.bridge.is_foreign(now)
@@ -363,6 +376,22 @@ impl Peer {
     /// A new relay that nobody follows may have been needless, and on a full channel so is each successor.
     pub fn is_worth_replacing(&self, now: Monotonic) -> bool {
         self.state.follower_count > 1 || now - self.first_heard_at > PROBATION_SPAN
+    }
+
+    /// Returns whether the relay has stopped forwarding, and others have left it. Neither is enough alone.
+    pub fn is_deserted(&self, now: Monotonic, activity: Duration, joiner_count: usize) -> bool {
+        let witness_count = (self.dropped_by.iter())
+            .filter(|(_, at)| now - *at < DESERTION_SPAN)
+            .count();
+        let pause = activity - self.forwarded_at_activity;
+        (witness_count > 0 || joiner_count >= MIN_JOINER_COUNT)
+            && (PAUSE_LIMITS[witness_count]..2 * DESERTION_SPAN).contains(&pause)
+            && self
+                .coverage
+                .has_drained_since(self.forwarded_at_activity + PAUSE_LIMITS[witness_count])
+            && self
+                .skipped_at
+                .is_none_or(|at| now - at > 2 * DESERTION_SPAN)
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -38,6 +38,7 @@ const FEW_UNITS_GRACE: Duration = ms(200);
 const MANY_UNITS_GRACE: Duration = ms(120);
 const BULK_UNIT_COUNT: usize = 100;
 const PRIMARY_CATCH_UP_SPAN: Duration = ms(2200);
+const PRIMARY_JOIN_SPAN: Duration = ms(2500);
 const CATCH_UP_SPAN: Duration = ms(3500);
 /// A relay that has not supplied what it offered is not believed for this long.
 const DEFAULT_MEMORY: Duration = ms(8000);
@@ -270,7 +271,8 @@ pub fn send_pulls(
             && !context.is_overloaded
         {
             // What a newcomer lacks, only other newcomers share.
-            listener_count = listener_count.min(2 + 3 * inputs.survey.count_joiners(now));
+            listener_count =
+                listener_count.min(2 + 3 * inputs.survey.count_joiners(now, PRIMARY_JOIN_SPAN));
         }
         if suppliers.bridges.contains(unit) {
             listener_count = BRIDGE_LISTENER_COUNT;
@@ -418,6 +420,12 @@ fn draw_nack(
     let now = context.time.now;
     let Some(round_index) = peer.take_nack_round() else {
         return false;
+    };
+    // A relay can leave the same gap open for all of its listeners.
+    let round_index = if inputs.survey.is_crowd_nacking(now) {
+        0
+    } else {
+        round_index
     };
     now >= peer.pull.next_nack_at
         && is_subscribed(now, unit, peer, inputs)

@@ -211,6 +211,7 @@ impl AggregateNode {
             (self.origin).check_follower_digest(
                 &mut self.context,
                 &mut self.peers,
+                &self.survey,
                 sender,
                 &announce,
             );
@@ -237,6 +238,14 @@ impl AggregateNode {
         context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
         let sponsor = state.sponsor;
         let is_own_successor = state.is_successor && sponsor == Some(context.get_own_unit());
+        if self
+            .relay
+            .take_if(|relay| relay.is_duplicate_of(context, sender, &state))
+            .is_some()
+        {
+            tracing::debug!("retire as duplicate");
+            self.announcer.announce_retirement();
+        }
         let is_new = self.peers.add_announce(context, sender, announce, state);
         if is_new {
             self.intake.unshared.note_new_relay(now);
@@ -257,7 +266,8 @@ impl AggregateNode {
             }
         }
         self.peers.note_digest(now, sender, &self.survey);
-        self.origin.check_digest(context, &mut self.peers, sender);
+        self.origin
+            .check_digest(context, &mut self.peers, &self.survey, sender);
     }
 
     pub(super) fn request_witnesses(&mut self, contradictions: Vec<Contradiction>) {

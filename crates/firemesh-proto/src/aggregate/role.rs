@@ -24,10 +24,7 @@ impl AggregateNode {
         {
             tracing::debug!(%failed, "volunteer as successor");
             self.become_relay(Some(failed));
-            // A relay that is still heard may have sent its other listeners less than it sent this node.
-            let coverage = (self.peers.heard.get(&failed))
-                .filter(|peer| !self.peers.is_audible(now, peer))
-                .map(|peer| &peer.coverage);
+            let coverage = (self.peers.heard.get(&failed)).map(|peer| &peer.coverage);
             // The last bundles in the failed stream may not have reached all of its listeners.
             let cadence = Slot::from(self.context.schedule.cadence);
             let get_held_slot = |unit| {

@@ -34,7 +34,7 @@ const RETRY_MS: f64 = 120.0;
 pub struct Schedule {
     /// Fixes per signature.
     pub cadence: u8,
-    /// The same under congestion.
+    /// The same under congestion. Beyond twice the usual, the wait for a turn costs more than it saves.
     pub max_cadence: u8,
     /// Whether drones that fly near each other may sign in every slot.
     pub has_spare_airtime: bool,
@@ -99,8 +99,10 @@ impl Schedule {
         );
         Self {
             cadence,
-            max_cadence: fixed_cadence
-                .unwrap_or(cadence.max((MAX_PERIOD_MS / slot_ms).min(MAX_CADENCE.into()) as u8)),
+            max_cadence: fixed_cadence.unwrap_or(
+                cadence
+                    .max((MAX_PERIOD_MS / slot_ms).min(MAX_CADENCE.min(2 * cadence).into()) as u8),
+            ),
             has_spare_airtime,
             batch_delay: Duration::from_millis((first_round_ms * 2.0).min(250.0) as u64),
             start_extension,

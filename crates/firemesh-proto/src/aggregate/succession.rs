@@ -160,7 +160,10 @@ mod tests {
     /// Silences the relay, applies `change`, and returns how soon this node replaces the relay.
     fn measure_delay(others: &[TestUnit], change: impl Fn(&mut [TestUnit])) -> Option<Duration> {
         let relay = TestUnit {
-            relay: Some(RelayState::default),
+            relay: Some(|| RelayState {
+                follower_count: 2,
+                ..RelayState::default()
+            }),
             ..TestUnit::new_crew(RELAY_EAST_M)
         };
         let units = [TestUnit::new_crew(0.0), relay, TestUnit::new_crew(-900.0)];
@@ -205,7 +208,10 @@ mod tests {
             kind: UnitKind::Drone,
             ..make_nearer_crew()
         };
-        assert_eq!(measure_delay(&[drone], |_| {}), measure_delay(&[], |_| {}));
+        assert_eq!(
+            measure_delay(&[drone], |_| {}).unwrap(),
+            measure_delay(&[], |_| {}).unwrap()
+        );
     }
 
     #[test]

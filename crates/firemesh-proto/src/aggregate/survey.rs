@@ -1,6 +1,5 @@
 //! The node's view of how current its picture is, and of how crowded its surroundings are.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_log::Incident;
@@ -8,6 +7,7 @@ use firemesh_types::{Fix, MAX_UNIT_COUNT, Monotonic, Slot, UnitId, UnitKind};
 use fixedbitset::FixedBitSet;
 
 use super::context::{Context, ms};
+use super::crowd::Crowd;
 use super::intake::Intake;
 use super::wire::announce::Digest;
 use super::wire::header::compute_mac;
@@ -29,9 +29,6 @@ const SINGLE_LOSS_SPAN: Duration = ms(200);
 /// A unit that stays overdue this long is probably gone, and is no longer searched for quickly.
 const SEARCH_SPAN: Duration = ms(3500);
 const MAX_SEARCH_S: f64 = 7.0;
-/// In a large fleet, a search for so few units ends sooner, because each rogue relay causes one for itself.
-const FEW_UNIT_COUNT: usize = 3;
-const FEW_UNITS_COST: f64 = 4.0;
 const SEARCH_DUTY: f64 = 0.05;
 /// The same where every slot is signed. There, each jamming burst makes every unit overdue.
 const EVERY_SLOT_SEARCH_DUTY: f64 = 0.35;
@@ -41,8 +38,9 @@ const MIN_SEARCH_S: f64 = 1.5;
 const SILENCE_MS: u64 = 4000;
 const CROWD_SIZE: usize = 20;
 const CROWD_SPAN: Duration = ms(200);
-const JOIN_SPAN: Duration = ms(2500);
-const MAX_JOINER_COUNT: usize = 32;
+
+const NEIGHBOURS_PER_REQUESTER: usize = 40;
+const MAX_REQUESTER_COUNT: usize = 12;
 const NEIGHBOUR_TIMEOUT: Duration = ms(3000);
 /// Drones this close get each other's updates with the least delay.
 const NEAR_DRONE_DISTANCE_M: f64 = 1200.0;
@@ -77,12 +75,11 @@ pub struct Survey {
     search_budgets: Vec<Budget>,
     paused_searches: FixedBitSet,
     surveyed_at: Monotonic,
-    overdue_count: usize,
+
     callers: FixedBitSet,
-    /// The senders of the last few joining uplinks.
-    joiners: VecDeque<(UnitId, Monotonic)>,
-    /// The same for pulls that ask for more than repair.
-    requesters: VecDeque<(UnitId, Monotonic)>,
+    joiners: Crowd,
+    requesters: Crowd,
+    nack_senders: Crowd,
     next_survey_at: Monotonic,
     next_census_at: Monotonic,
 }
@@ -96,35 +93,43 @@ impl Survey {
         }
     }
 
-    pub fn note_requester(&mut self, now: Monotonic, unit: UnitId) {
-        self.pull_heard_at = now;
-        self.requesters.retain(|(other, _)| *other != unit);
-        self.requesters.truncate(MAX_JOINER_COUNT - 1);
-        self.requesters.push_front((unit, now));
+    /// `has_requests` is true for a pull that asks for more than repair.
+    pub fn note_pull(&mut self, now: Monotonic, unit: UnitId, has_requests: bool) {
+        if has_requests {
+            self.pull_heard_at = now;
+            self.requesters.add_sender(now, unit);
+        } else {
+            self.nack_senders.add_sender(now, unit);
+        }
     }
 
     /// Returns whether so many neighbours are asking that more requests would only take airtime from the answers.
     pub fn is_crowd_requesting(&self, now: Monotonic) -> bool {
-        let crowd_size = 1 + (self.crew_neighbour_count + self.drone_neighbour_count) / 40;
-        (self.requesters.get(crowd_size)).is_some_and(|(_, at)| now - *at < CROWD_SPAN)
+        self.requesters.count_senders(now, CROWD_SPAN) > 2 * self.compute_crowd_size()
+    }
+
+    /// The same for repair, which is asked for much more often.
+    pub fn is_crowd_nacking(&self, now: Monotonic) -> bool {
+        self.nack_senders.count_senders(now, CROWD_SPAN / 2) > 1 + self.compute_crowd_size()
+    }
+
+    fn compute_crowd_size(&self) -> usize {
+        1 + ((self.crew_neighbour_count + self.drone_neighbour_count) / NEIGHBOURS_PER_REQUESTER)
+            .min(MAX_REQUESTER_COUNT)
     }
 
     pub fn note_joiner(&mut self, now: Monotonic, unit: UnitId) {
-        self.joiners.retain(|(other, _)| *other != unit);
-        self.joiners.truncate(MAX_JOINER_COUNT - 1);
-        self.joiners.push_front((unit, now));
+        self.joiners.add_sender(now, unit);
     }
 
     /// Returns whether so many neighbours are changing relay that one must have failed.
     pub fn is_crowd_joining(&self, now: Monotonic) -> bool {
-        (self.joiners.get(CROWD_SIZE)).is_some_and(|(_, at)| now - *at < CROWD_SPAN)
+        self.count_joiners(now, CROWD_SPAN) > CROWD_SIZE
     }
 
-    /// Counts the neighbours that have just changed relay, and so may lack what this node lacks.
-    pub fn count_joiners(&self, now: Monotonic) -> usize {
-        (self.joiners.iter())
-            .take_while(|(_, at)| now - *at < JOIN_SPAN)
-            .count()
+    /// Counts the neighbours that have changed relay within `span`.
+    pub fn count_joiners(&self, now: Monotonic, span: Duration) -> usize {
+        self.joiners.count_senders(now, span)
     }
 
     /// Returns the units that were overheard in their last two turns.
@@ -208,11 +213,6 @@ impl Survey {
         let (schedule, slot_ms) = (context.schedule, i64::from(replica.get_incident().slot_ms));
         let (mut overdue_count, mut has_long_overdue) = (0, false);
         let mut missing_unit = None;
-        let search_cost = if self.overdue_count <= FEW_UNIT_COUNT && context.schedule.cadence > 1 {
-            FEW_UNITS_COST
-        } else {
-            1.0
-        };
         self.has_unheard_neighbour = false;
         let settled_before = (time.now.micros).saturating_sub(RECOVERY_MARGIN.as_micros() as u64);
         let allowance_ms = to_ms(schedule.jitter_allowance);
@@ -251,7 +251,7 @@ impl Survey {
             let is_overheard = self.overheard_at[unit.to_index()]
                 .is_some_and(|at| time.now - at < context.period * 2);
             let is_sought = overdue_ms < to_ms(SEARCH_SPAN) || is_overheard;
-            if !is_sought || !self.charge_search(time.now, unit, elapsed.mul_f64(search_cost)) {
+            if !is_sought || !self.charge_search(time.now, unit, elapsed) {
                 continue;
             }
             let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
@@ -262,7 +262,7 @@ impl Survey {
             }
             self.has_unheard_neighbour |= is_long_overdue && is_overheard;
         }
-        self.overdue_count = overdue_count;
+
         self.is_missing_units = has_long_overdue || overdue_count > 3 + unit_count / 50;
         self.is_starved = overdue_count > 2 + self.live.count_ones(..) / 4;
         let since = self.missing.map_or(time.now, |(_, since)| since);

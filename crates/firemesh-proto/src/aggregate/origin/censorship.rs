@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use firemesh_types::UnitId;
+use fixedbitset::FixedBitSet;
 
 use super::Origin;
 use crate::aggregate::bundle_encoder::MAX_BASE_DISTANCE;
 use crate::aggregate::context::{Context, ms};
 use crate::aggregate::peer::Peer;
 use crate::aggregate::peers::Peers;
-use crate::aggregate::survey::get_head_slot;
+use crate::aggregate::survey::{Survey, get_head_slot};
 use crate::aggregate::wire::announce::Announce;
 
 /// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
 const CENSORSHIP_DELAY: Duration = ms(200);
+const MAX_LACK_DIVISOR: usize = 25;
 const WITNESS_MEMORY: Duration = ms(1500);
 /// Time for a grace period, several pulls and their answers.
 const SUPPLY_TIMEOUT: Duration = ms(500);
@@ -23,7 +25,13 @@ const FEW_UNITS_DIVISOR: usize = 3;
 impl Origin {
     /// A censor can show its victim a bundle that it hides from all others, so another relay's
     /// digest outranks a confirmation.
-    pub fn check_digest(&mut self, context: &mut Context, peers: &mut Peers, relay: UnitId) {
+    pub fn check_digest(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        survey: &Survey,
+        relay: UnitId,
+    ) {
         if self.primary != Some(relay) {
             self.backup.check_digest(context, peers, relay);
         } else if is_withholding_few(context, peers, relay) {
@@ -35,9 +43,9 @@ impl Origin {
             return;
         };
         let is_punctual = self.is_punctual(context);
-        // A relay that lacks the primary too is cut off from it, and gets a gateway instead.
+
         let is_credible = relay != primary
-            && peer.announce.digest.live.contains(primary.to_index())
+            && is_connected(survey, &peer.announce.digest.live, primary)
             && !peers.is_suspended(now, relay)
             && is_settled(peer);
         if !is_punctual
@@ -71,13 +79,14 @@ impl Origin {
         &mut self,
         context: &mut Context,
         peers: &mut Peers,
+        survey: &Survey,
         sender: UnitId,
         announce: &Announce,
     ) {
         let (now, live) = (context.time.now, &announce.digest.live);
         let Some(primary) = self
             .primary
-            .filter(|primary| live.contains(primary.to_index()))
+            .filter(|primary| is_connected(survey, live, *primary))
         else {
             return;
         };
@@ -138,4 +147,11 @@ fn is_withholding_few(context: &Context, peers: &Peers, relay: UnitId) -> bool {
                 || peers.is_congested()
                 || peers.is_jammed())
     })
+}
+
+/// Returns whether a node with these `live` units is not just cut off from `primary`, for which it would get a gateway.
+/// A censor's own updates stop spreading once it is found out.
+fn is_connected(survey: &Survey, live: &FixedBitSet, primary: UnitId) -> bool {
+    live.contains(primary.to_index())
+        || survey.live.difference_count(live) <= survey.live.count_ones(..) / MAX_LACK_DIVISOR
 }

@@ -19,6 +19,8 @@ use crate::common::budget::Budget;
 const NEAR_HOP_COUNT: u8 = 8;
 /// The same for a crew. Crews relay in large numbers when there are no drones.
 const CREW_NEAR_HOP_COUNT: u8 = 2;
+/// The same for any relay of a fleet that signs in every slot, whose congestion passes.
+const SMALL_FLEET_NEAR_HOP_COUNT: u8 = 12;
 /// Encoded this far ahead, so that the order can follow what arrives meanwhile.
 const LANE_BYTES: usize = 800;
 const MAX_QUEUE_LENGTH: usize = 1024;
@@ -73,6 +75,7 @@ impl Forwarding {
             queue: Vec::new(),
             written_heads: WrittenHeads::from_chains(&context.replica),
             near_hop_count: match context.replica.identity.certificate.kind {
+                _ if context.schedule.cadence == 1 => SMALL_FLEET_NEAR_HOP_COUNT,
                 UnitKind::Drone => NEAR_HOP_COUNT,
                 UnitKind::Crew => CREW_NEAR_HOP_COUNT,
             },

@@ -45,8 +45,6 @@ const MAX_OFFER_COUNT: usize = 24;
 
 const MAX_BULK_BACKLOG_BYTES: usize = 4000;
 const MAX_BULK_SECONDS: f64 = 5.0;
-/// Fleets with a shorter cadence have the airtime for uneven phases.
-const MIN_BALANCED_CADENCE: u8 = 3;
 const BALANCE_INTERVAL: Duration = ms(4000);
 const ELECTION_BALANCE_INTERVAL: Duration = ms(300);
 /// A relay moves to a phase with this many fewer signers. Each move costs one extra uplink per follower.
@@ -55,6 +53,9 @@ const MAX_CADENCE_HOLD: Duration = ms(20_000);
 const RELAPSE_SPAN: Duration = ms(3000);
 /// A node that has just lost its relay holds every update that is this old.
 const MISSED_SPAN_MS: u64 = 3000;
+/// A second successor stops without notice while few followers would have to move again.
+const DUPLICATE_SPAN: Duration = ms(500);
+const MAX_DUPLICATE_FOLLOWER_COUNT: usize = 12;
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -70,6 +71,8 @@ pub struct Relay {
     sponsor: Option<(UnitId, Monotonic)>,
     /// This relay replaces its sponsor, which has not worked since.
     pub is_successor: bool,
+    started_at: Monotonic,
+
     dependent_heard_at: Option<Monotonic>,
     retiring_since: Option<Monotonic>,
     cadence_changed_at: Monotonic,
@@ -112,6 +115,8 @@ impl Relay {
                 .collect(),
             sponsor: sponsor.map(|unit| (unit, context.time.now)),
             is_successor: false,
+            started_at: context.time.now,
+
             dependent_heard_at: None,
             retiring_since: None,
             cadence_changed_at: context.time.now,
@@ -162,6 +167,17 @@ impl Relay {
     pub fn give_way(&mut self, now: Monotonic) {
         self.dependent_heard_at = None;
         self.set_retiring(now, true);
+    }
+
+    /// Returns whether `unit` has just replaced the same relay as this one, and should be the one to stay.
+    pub fn is_duplicate_of(&self, context: &Context, unit: UnitId, state: &RelayState) -> bool {
+        self.is_successor
+            && state.is_successor
+            && state.sponsor == self.sponsor.map(|(sponsor, _)| sponsor)
+            && context.time.now - self.started_at < DUPLICATE_SPAN
+            && self.count_followers() <= MAX_DUPLICATE_FOLLOWER_COUNT
+            && (self.count_followers(), unit)
+                < (state.follower_count.into(), context.get_own_unit())
     }
 
     pub fn get_retiring_since(&self) -> Option<Monotonic> {
@@ -287,10 +303,17 @@ impl Relay {
             .sum();
         let catch_up_bytes =
             (8000 + 40 * context.replica.directory.get_unit_count() + record_bytes) as f64;
+        // A sole listener needs about half a symbol of repair beyond what is sent unasked, and more
+        // to join a busy stream. Only a fleet that signs in every slot can afford a margin.
+        let (repair_burst, repair_share) = if context.schedule.cadence == 1 {
+            (64.0, 1.0)
+        } else {
+            (16.0, 0.5)
+        };
         let requester = self.requesters.entry(sender).or_insert_with(|| Requester {
             last_pull_ms: 0,
             answer_bytes: Budget::new(0.0, 2.0 * catch_up_bytes),
-            repair_symbols: Budget::new(1.0, 16.0),
+            repair_symbols: Budget::new(1.0, repair_burst),
             credited_symbol_count: 0,
             bulk_seconds: Budget::new(0.1, 7.0),
             bulk_pulled_at: now,
@@ -320,10 +343,9 @@ impl Relay {
             || requester.bulk_seconds.get_spent() > MAX_BULK_SECONDS
             || !requester.answer_bytes.has_balance(now)
             || requester.answer_bytes.get_spent() > 1.2 * catch_up_bytes;
-        // A sole listener needs about this much repair beyond what is sent unasked.
         requester
             .repair_symbols
-            .charge(if is_greedy { -0.05 } else { -0.5 } * new_symbol_count as f64);
+            .charge(if is_greedy { -0.05 } else { -repair_share } * new_symbol_count as f64);
         let has_repair_budget = requester.repair_symbols.has_balance(now)
             && !(is_greedy && requester.repair_symbols.get_spent() > 4.0);
         if let Some(nack) = pull.nack.filter(|_| has_repair_budget) {
@@ -434,7 +456,7 @@ impl Relay {
     /// Relays that start together choose their phases before they know each other's followers.
     fn balance_phase(&mut self, context: &mut Context, peers: &Peers) {
         let (now, turn) = (context.time.now, self.collector.get_turn());
-        if context.schedule.cadence < MIN_BALANCED_CADENCE || now < self.next_balance_at {
+        if context.schedule.cadence == 1 || now < self.next_balance_at {
             return;
         }
         self.next_balance_at = context.draw_time(if context.is_electing() {

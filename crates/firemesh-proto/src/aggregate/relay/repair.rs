@@ -12,6 +12,9 @@ use crate::common::bits::expand_truncated;
 
 /// Unrequested repair covers the burst so far, up to this many symbols.
 const MAX_UNREQUESTED_SPAN: u64 = 20;
+/// The same in a fleet that signs in every slot. A listener that joins a busy stream must solve for
+/// every earlier symbol in the span, so a short one lets it start sooner and costs some airtime.
+const SHORT_UNREQUESTED_SPAN: u64 = 8;
 /// A repair serves the requests that start up to this many symbols after its own start.
 const SHARED_REPAIR_DISTANCE: u64 = MAX_UNREQUESTED_SPAN;
 const MAX_NACK_DEFICIT: u64 = 8;
@@ -21,6 +24,7 @@ const BUSY_REPAIR_SHARE: f64 = 0.9;
 
 pub struct Repair {
     pub sensor: JamSensor,
+    unrequested_span: u64,
     loss: f64,
     /// Repair follows the sensor's suspects. Otherwise every source symbol earns the same share.
     is_sensing: bool,
@@ -38,9 +42,14 @@ pub struct Repair {
 }
 
 impl Repair {
-    pub fn new(dwell_ms: u16) -> Self {
+    pub fn new(dwell_ms: u16, cadence: u8) -> Self {
         Self {
             sensor: JamSensor::new(dwell_ms),
+            unrequested_span: if cadence == 1 {
+                SHORT_UNREQUESTED_SPAN
+            } else {
+                MAX_UNREQUESTED_SPAN
+            },
             loss: DESIGN_LOSS,
             is_sensing: false,
             start: 0,
@@ -132,7 +141,7 @@ impl Repair {
 
     /// Returns the first symbol that unrequested repair covers.
     pub fn get_usual_start(&self, end: u64) -> u64 {
-        self.start.max(end - MAX_UNREQUESTED_SPAN)
+        self.start.max(end - self.unrequested_span)
     }
 
     /// Returns the first symbol for the repair frame with token `index`. Serves the newest and the oldest request in turn.

@@ -49,7 +49,8 @@ const MAX_BULK_INTERVAL: Duration = ms(4000);
 /// Above these waits for airtime, a short symbol waits for more data, and repair is rationed.
 const FILL_QUEUE_DELAY: Duration = ms(4);
 const SCARCE_QUEUE_DELAY: Duration = ms(12);
-const MAX_FILL_DELAY: Duration = ms(35);
+const MIN_FILL_DELAY: Duration = ms(35);
+const MAX_FILL_DELAY: Duration = ms(90);
 /// Signed frames say for this long that signing ends, so that every listener hears one even
 /// if a jamming burst takes 500 ms of it. One that does not rejects the stream for seconds.
 const SIGNING_END_SPAN: Duration = ms(900);
@@ -88,7 +89,7 @@ impl Transmitter {
         let session = context.replica.rng.random();
         let bulk_rate = get_byte_rate(context, BULK_SHARE);
         Self {
-            repair: Repair::new(context.radio.dwell_ms),
+            repair: Repair::new(context.radio.dwell_ms, context.schedule.cadence),
             session,
             tokens: TokenChain::new(
                 context.get_own_unit(),
@@ -314,7 +315,8 @@ impl Transmitter {
             .min(max_length);
         if (1..usual_length * 7 / 8).contains(&backlog)
             && self.mean_queue_delay > FILL_QUEUE_DELAY
-            && now - *self.partial_since.get_or_insert(now) < MAX_FILL_DELAY
+            && now - *self.partial_since.get_or_insert(now)
+                < (self.mean_queue_delay * 3).clamp(MIN_FILL_DELAY, MAX_FILL_DELAY)
         {
             return None;
         }

@@ -1,4 +1,7 @@
-//! The relays that this node hears, and which of them it avoids.
+//! The relays that this node hears, and how busy the channel is.
+
+mod audit;
+mod suspension;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,14 +9,14 @@ use std::time::Duration;
 use firemesh_log::VerifiedBundle;
 use firemesh_types::{Monotonic, Slot, UnitId};
 
-use super::context::{Context, ms};
-use super::coverage::{Arrival, Arrivals};
-use super::intake::Supply;
-use super::peer::Peer;
-use super::schedule::DESIGN_LOSS;
-use super::survey::Survey;
-use super::wire::announce::{Announce, RelayState};
-use super::wire::item::MAX_HOP_COUNT;
+use crate::aggregate::context::{Context, ms};
+use crate::aggregate::coverage::Arrivals;
+use crate::aggregate::intake::Supply;
+use crate::aggregate::peer::Peer;
+use crate::aggregate::schedule::DESIGN_LOSS;
+use crate::aggregate::survey::Survey;
+use crate::aggregate::wire::announce::{Announce, RelayState};
+use crate::aggregate::wire::item::MAX_HOP_COUNT;
 
 const MAX_PEER_COUNT: usize = 64;
 const PEER_TIMEOUT: Duration = ms(2500);
@@ -27,42 +30,17 @@ const CONGESTION_ALLOWANCE: Duration = ms(400);
 /// A longer gap between any frames is a pause or a long jamming burst.
 const BLACKOUT_SPAN: Duration = ms(550);
 const LAG_CHECK_INTERVAL: Duration = ms(50);
-/// How long after its arrival an update is due in a stream that has not drained since.
-const STREAM_DELAY: Duration = ms(700);
-const CONGESTED_STREAM_DELAY: Duration = ms(1500);
-/// How much more of the recent updates than the best stream another may lack. The second is for a
-/// stream that is busy or that this node has not decoded whole.
-const LAG_TOLERANCE: f64 = 0.3;
-const WIDE_LAG_TOLERANCE: f64 = 0.65;
-const SKIP_MEMORY: Duration = ms(1500);
-/// Time for a relay to get a gateway to the relays that it does not hear.
-const GATEWAY_DELAY: Duration = ms(1400);
 const SETTLING_SPAN: Duration = ms(2000);
 /// A relay announces ten times in this span.
 const ANNOUNCE_TIMEOUT: Duration = ms(2500);
-/// A relay's slack for late arrivals, and the age of its survey.
-const CLAIM_SLACK: Duration = ms(480);
-const RETRACTION_DELAY: Duration = ms(250);
-/// A node that is catching up cannot tell what a relay has sent.
-const AUDIT_START: Duration = ms(3500);
-/// Time for a relay in whose name frames were forged to sign its own, and to send a bundle.
-const RECOVERY_DELAY: Duration = ms(500);
 const FORWARDING_SPAN: Duration = ms(600);
 /// A failover or a restart congests the channel for less than this.
 const OVERLOAD_DELAY: Duration = ms(2000);
-const CATCH_UP_SPAN: Duration = ms(4500);
 const MERGE_UNIT_COUNT: usize = 30;
 const MERGE_SPAN: Duration = ms(2000);
-const PRETENCE_SPAN: Duration = ms(1500);
-const LAG_MEMORY: Duration = ms(2000);
 const MIN_BUSY_SYMBOL_SHARE: f64 = 0.35;
 const MIN_BUSY_SYMBOL_FILL: f64 = 0.55;
 const BUSY_SPAN: Duration = ms(450);
-const MIN_SUSPENSION_DURATION: Duration = ms(4000);
-const MAX_SUSPENSION_DURATION: Duration = ms(60_000);
-
-/// For a relay that has signed corrupt data. Each new reading of its stream disturbs every listener.
-const IGNORE_DURATION: Duration = ms(600_000);
 
 #[derive(Default)]
 pub struct Peers {
@@ -79,6 +57,8 @@ pub struct Peers {
     refreshed_at: Monotonic,
     arrivals: Arrivals,
     merging_until: Monotonic,
+    /// When any stream was last corrupt.
+    forged_at: Option<Monotonic>,
     next_lag_check_at: Monotonic,
     /// The node has not listened for a while, and must not judge streams by what it has missed.
     has_missed_frames: bool,
@@ -172,139 +152,6 @@ impl Peers {
         now < self.merging_until
     }
 
-    /// Notes each relay whose stream lacks much more than the best of the others.
-    fn check_lags(&mut self, context: &Context, live_count: usize, primary: Option<UnitId>) {
-        let now = context.time.now;
-        let delay = if self.is_congested {
-            CONGESTED_STREAM_DELAY
-        } else {
-            STREAM_DELAY
-        };
-        let due_activity = self
-            .activity
-            .saturating_sub(delay + context.schedule.jitter_allowance);
-        if std::mem::take(&mut self.has_missed_frames) || self.is_jammed() {
-            (self.heard.values_mut())
-                .for_each(|peer| peer.coverage.restart(context, self.activity));
-        }
-        // New relays catch up, which delays every stream for a moment.
-        let new_count = (self.heard.values())
-            .filter(|peer| now - peer.first_heard_at < SETTLING_SPAN)
-            .count();
-        let is_starting =
-            context.get_listening_time() < AUDIT_START + 2 * context.schedule.start_extension;
-        let measure = |(unit, peer): (&UnitId, &Peer)| {
-            let is_forwarding = self.is_forwarding(peer);
-            let is_unclear = is_forwarding
-                && (self.is_congested || new_count >= 2 || self.is_busy(peer))
-                || peer.is_stalled()
-                || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY);
-            let is_excused = |arrival: &Arrival| {
-                arrival.supplier == *unit || self.is_excused(peer, arrival, primary)
-            };
-            let lag = (peer.coverage).compute_lag(
-                &self.arrivals,
-                due_activity,
-                live_count / 2,
-                is_excused,
-            );
-            // A relay that lacks units says so at once, so an older digest stands after a while.
-            let claimed_at = peer
-                .announced_at_activity
-                .max(self.activity.saturating_sub(RETRACTION_DELAY));
-            let withheld_share = peer.coverage.compute_withheld_share(
-                &peer.announce.digest.live,
-                claimed_at.saturating_sub(CLAIM_SLACK + 2 * context.schedule.jitter_allowance),
-            );
-            let tolerance = if self.is_merging(now) && is_forwarding {
-                1.0
-            } else if is_unclear {
-                WIDE_LAG_TOLERANCE
-            } else {
-                LAG_TOLERANCE
-            };
-            (
-                lag,
-                tolerance,
-                withheld_share > tolerance
-                    && !(self.is_congested && is_forwarding || self.is_overloaded() || is_starting),
-            )
-        };
-        let is_overloaded = self.is_overloaded();
-        let measures: Vec<_> = self.heard.iter().map(measure).collect();
-        // Where every stream lags, the channel is full. One stream alone has only its claims to meet.
-        let best_lag = (measures.iter()).map(|(lag, ..)| *lag).fold(1.0, f64::min);
-        for ((unit, peer), (lag, tolerance, is_withholding)) in self.heard.iter_mut().zip(measures)
-        {
-            peer.lag = lag;
-            peer.withholding_since =
-                is_withholding.then(|| peer.withholding_since.unwrap_or(self.activity));
-            // The claim may be for updates that the relay has only just received.
-            let has_withheld = peer.withholding_since.is_some_and(|since| {
-                peer.coverage.has_drained_since(since + ms(60))
-                    || self.activity > since + STREAM_DELAY / 2
-            });
-            let is_corrupt = peer
-                .corrupt_since
-                .is_some_and(|since| self.activity > since + RECOVERY_DELAY);
-            if lag - best_lag > tolerance && !is_overloaded || has_withheld || is_corrupt {
-                if now >= peer.lagging_until && now - peer.heard_at < SILENCE_LIMIT {
-                    tracing::debug!(%unit, has_withheld, is_corrupt, "lagging relay");
-                }
-                peer.is_lag_own = peer.is_stalled()
-                    || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY)
-                    || peer.is_lag_own
-                        && now < peer.lagging_until
-                        && peer.forwarded_at_activity + FORWARDING_SPAN > self.activity;
-                peer.lagging_until = now + LAG_MEMORY;
-            }
-        }
-    }
-
-    /// Returns whether `peer` may have had no way to receive the bundle yet.
-    fn is_excused(&self, peer: &Peer, arrival: &Arrival, primary: Option<UnitId>) -> bool {
-        // A relay can show its own bundles to its followers alone.
-        let may_be_private = || {
-            arrival.is_first_hand
-                && primary == Some(arrival.supplier)
-                && !(self.heard.iter()).any(|(unit, other)| {
-                    *unit != arrival.supplier && other.coverage.has_carried(arrival)
-                })
-        };
-        // After a heal, the relays of the other side first have to fetch this side's units.
-        let is_catching_up = self.active_at - peer.first_heard_at < CATCH_UP_SPAN
-            && arrival
-                .get_first_unit()
-                .is_some_and(|unit| peer.coverage.get_supplied_slot(unit) == 0);
-        is_catching_up
-            || self.activity < arrival.activity + GATEWAY_DELAY
-                && (!peer.state.neighbours.contains(&arrival.supplier) || may_be_private())
-    }
-
-    /// A censor's victims see a complete stream, so they take the word of a successor that works.
-    fn mark_replaced(&mut self, now: Monotonic) {
-        self.heard
-            .values_mut()
-            .for_each(|peer| peer.is_replaced = false);
-        let working: Vec<_> = self.iter_working(now).map(|(unit, _)| unit).collect();
-        let replaced: Vec<_> = (self.iter_working(now))
-            .filter_map(|(_, peer)| peer.state.sponsor.filter(|_| peer.state.is_successor))
-            .collect();
-        for (unit, peer) in &mut self.heard {
-            peer.is_replaced = replaced.contains(unit);
-            if working.contains(unit) {
-                peer.worked_at = now;
-            } else if peer.is_replaced
-                && now - peer.worked_at > PRETENCE_SPAN
-                && now - peer.heard_at < SILENCE_LIMIT
-            {
-                // Its victims must not return to it when the successor is gone.
-                let suspension = self.suspensions.entry(*unit).or_default();
-                (suspension.until, suspension.is_firm) = (suspension.until.max(now), true);
-            }
-        }
-    }
-
     /// Returns whether the relay is new.
     pub fn add_announce(
         &mut self,
@@ -319,6 +166,7 @@ impl Peers {
             .get(&unit)
             .is_none_or(|peer| peer.state.session != state.session);
         let has_room = self.heard.len() < MAX_PEER_COUNT;
+        self.note_dropped_neighbours(now, unit, &state.neighbours);
         match self.heard.get_mut(&unit) {
             Some(peer) if is_new => peer.restart(now, announce, state),
             Some(peer) => peer.update_announce(now, announce, state),
@@ -340,7 +188,7 @@ impl Peers {
     }
 
     /// Forgets silent relays and judges congestion anew.
-    pub fn refresh(&mut self, context: &Context, live_count: usize, primary: Option<UnitId>) {
+    pub fn refresh(&mut self, context: &Context, survey: &Survey, primary: Option<UnitId>) {
         let now = context.time.now;
         // A dead relay is not idle either, but it is not heard.
         let is_busy = |peer: &&Peer| {
@@ -366,7 +214,7 @@ impl Peers {
         };
         if now >= self.next_lag_check_at && context.may_forward {
             self.next_lag_check_at = now + LAG_CHECK_INTERVAL;
-            self.check_lags(context, live_count, primary);
+            self.check_lags(context, survey, primary);
             self.mark_replaced(now);
         }
         self.heard
@@ -449,53 +297,8 @@ impl Peers {
                 >= self.heard.len()
     }
 
-    /// Returns whether the relay has long claimed most of the fleet without working.
-    pub fn is_pretending(&self, now: Monotonic, unit: UnitId, survey: &Survey) -> bool {
-        self.heard.get(&unit).is_some_and(|peer| {
-            now - peer.worked_at > PRETENCE_SPAN
-                && (peer.is_replaced || now < peer.lagging_until || peer.coverage.is_stream_empty())
-                && peer.announce.digest.live.count_ones(..) * 2 > survey.live.count_ones(..)
-        })
-    }
-
     pub fn is_hearing(&self, now: Monotonic) -> bool {
         now - self.active_at < SILENCE_LIMIT * 2 / 3
-    }
-
-    /// Returns whether the relay has recently been caught withholding, however well it seems to work now.
-    pub fn is_distrusted(&self, now: Monotonic, unit: UnitId) -> bool {
-        (self.suspensions.get(&unit)).is_some_and(|suspension| {
-            suspension.is_firm && now - suspension.until < MAX_SUSPENSION_DURATION
-        })
-    }
-
-    /// Returns whether a relay in range is known to take airtime and do no work.
-    pub fn hears_rogue_relay(&self, now: Monotonic) -> bool {
-        self.heard.keys().any(|unit| self.is_distrusted(now, *unit))
-            || self.ignored_until.values().any(|until| now < *until)
-    }
-
-    /// Returns the relays that are heard and suspended, and those that are ignored.
-    pub fn iter_failed(&self, now: Monotonic) -> impl Iterator<Item = UnitId> {
-        let suspended = (self.heard.iter()).filter(move |(unit, peer)| {
-            self.is_suspended(now, **unit) && now - peer.heard_at < BLACKOUT_LIMIT
-        });
-        let ignored = (self.ignored_until.iter()).filter(move |(_, until)| now < **until);
-        suspended
-            .map(|(unit, _)| *unit)
-            .chain(ignored.map(|(unit, _)| *unit))
-    }
-
-    /// Returns whether the relay may seem to lag only because this node has lost part of its stream.
-    pub fn is_only_undecoded(&self, now: Monotonic, unit: UnitId) -> bool {
-        self.heard.get(&unit).is_some_and(|peer| {
-            self.is_audible(now, peer)
-                && peer.corrupt_since.is_none()
-                && !peer.coverage.is_stream_empty()
-                && !peer.is_replaced
-                && now < peer.lagging_until
-                && peer.is_lag_own
-        })
     }
 
     pub fn hears_new_relay(&self, now: Monotonic) -> bool {
@@ -534,16 +337,6 @@ impl Peers {
         }
     }
 
-    pub fn lift_suspension(&mut self, now: Monotonic, unit: UnitId) {
-        if let Some(suspension) = self
-            .suspensions
-            .get_mut(&unit)
-            .filter(|suspension| !suspension.is_firm)
-        {
-            suspension.until = suspension.until.min(now);
-        }
-    }
-
     /// Returns whether no frame has arrived for longer than the relays in range explain.
     pub fn is_blacked_out(&self, now: Monotonic) -> bool {
         const SIX_HEARTBEATS: Duration = ms(150);
@@ -557,53 +350,6 @@ impl Peers {
     pub fn get_mean_loss(&self) -> Option<f64> {
         let losses = self.heard.values().map(|peer| peer.loss);
         (!self.heard.is_empty()).then(|| losses.sum::<f64>() / self.heard.len() as f64)
-    }
-
-    /// The first suspension is short, because a busy honest relay can earn one. Each repeat is longer.
-    pub fn suspend(&mut self, now: Monotonic, unit: UnitId, is_firm: bool) {
-        let suspension = self.suspensions.entry(unit).or_default();
-        if now >= suspension.until {
-            let is_repeat = now - suspension.until < MAX_SUSPENSION_DURATION;
-            suspension.duration = if is_repeat {
-                (suspension.duration * 4).clamp(MIN_SUSPENSION_DURATION, MAX_SUSPENSION_DURATION)
-            } else {
-                MIN_SUSPENSION_DURATION
-            };
-        }
-        (suspension.until, suspension.is_firm) = (now + suspension.duration, is_firm);
-    }
-
-    /// An empty stream counts only until its next symbol, because unsigned frames prove nothing.
-    pub fn is_suspended(&self, now: Monotonic, unit: UnitId) -> bool {
-        self.suspensions
-            .get(&unit)
-            .is_some_and(|suspension| now < suspension.until)
-            || self.heard.get(&unit).is_some_and(|peer| {
-                now < peer.lagging_until || peer.is_replaced || peer.coverage.is_stream_empty()
-            })
-    }
-
-    pub fn is_ignored(&self, now: Monotonic, unit: UnitId) -> bool {
-        self.ignored_until
-            .get(&unit)
-            .is_some_and(|until| now < *until)
-    }
-
-    /// Reacts to invalid data in a relay's name. Only signed frames put the blame on the relay.
-    pub fn report_corruption(&mut self, now: Monotonic, unit: UnitId, was_signed: bool) {
-        tracing::debug!(%unit, was_signed, "corrupt stream");
-        if was_signed {
-            self.heard.remove(&unit);
-            self.ignored_until.insert(unit, now + IGNORE_DURATION);
-        } else if let Some(peer) = self
-            .heard
-            .get_mut(&unit)
-            .filter(|peer| !(peer.is_signing(now) && peer.is_accountable(now)))
-        {
-            peer.note_forgery(now);
-            peer.corrupt_since.get_or_insert(self.activity);
-            peer.reset_stream();
-        }
     }
 }
 

@@ -1,24 +1,24 @@
-//! Decides when a node becomes a relay, and when a relay retires.
+//! Decides when a node becomes a relay.
 //!
 //! A node volunteers when a neighbour's signed announces keep showing a need that it can meet:
 //! no relay in range, or a lack of something that this node holds. The second rule is what
 //! connects the relays, and what routes around a censor.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod retirement;
+mod sponsorship;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_types::{Monotonic, Slot, UnitId, UnitKind};
 use rand::Rng;
 
-use super::context::{Context, ms};
-use super::peer::Peer;
-use super::peers::Peers;
-use super::relay::Relay;
-use super::survey::{
+use crate::aggregate::context::{Context, ms};
+use crate::aggregate::peers::Peers;
+use crate::aggregate::survey::{
     Survey, compute_distance_m, compute_silent_age, get_fix, get_head_slot, weigh_silent_age,
 };
-use super::takeover::yields_to_drone;
-use super::wire::announce::Announce;
+use crate::aggregate::wire::announce::Announce;
 use crate::common::budget::Budget;
 use crate::common::records::RecordDigest;
 
@@ -27,16 +27,7 @@ use crate::common::records::RecordDigest;
 const ROUND_INTERVAL: Duration = ms(50);
 /// Crews wait this many rounds for a drone, which reaches further.
 const CREW_DELAY_ROUND_COUNT: u32 = 4;
-/// The relays that one unit can keep working for it, and how often it can cause a new one.
-const MAX_SPONSORED_COUNT: usize = 2;
-const SPONSOR_RATE_HZ: f64 = 0.04;
-const SPONSOR_BURST: f64 = 3.5;
-/// How long one unit may keep announcing needs, at once and as a share of the time.
-const MAX_NEEDY_S: f64 = 2.5;
-const NEEDY_DUTY: f64 = 0.15;
 const DOUBTFUL_NEED_COST: f64 = 5.0;
-/// The most that one announce adds to that time.
-const MAX_NEEDY_STEP: Duration = ms(100);
 /// A nominee waits this long for anything but a call for a relay, in case it is on its way.
 const NOMINATION_DELAY: Duration = ms(40);
 /// Followers name many different nominees for one unit, so those of relays come first.
@@ -64,13 +55,6 @@ const DRONE_AUDIENCE_FACTOR: usize = 8;
 const VICTIM_CONTENDER_COUNT: usize = 8;
 const MANY_DRONES_COUNT: usize = 4;
 const MAX_NEED_COUNT: usize = 64;
-const MIN_HOLD: Duration = ms(1500);
-const MAX_HOLD: Duration = ms(120_000);
-/// A node that is needed again this soon after it retired holds its role four times as long.
-const RELAPSE_SPAN: Duration = ms(4000);
-const RETIREMENT_CHECK_INTERVAL: Duration = ms(300);
-/// Time for dependents to object.
-const RETIREMENT_NOTICE: Duration = ms(900);
 
 #[derive(Default)]
 pub struct Election {
@@ -153,7 +137,7 @@ impl Election {
         if announce.is_repairing
             || announce.is_catching_up
                 && announce.relay.is_none()
-                && digest.live.count_ones(..) * 2 > survey.live.count_ones(..)
+                && digest.live.intersection_count(&survey.live) * 2 > survey.live.count_ones(..)
             || announce
                 .relay
                 .as_ref()
@@ -242,19 +226,6 @@ impl Election {
                 request,
             ));
         }
-    }
-
-    /// Sponsor budgets count only the relays in range, and a drone reaches dozens of neighbourhoods.
-    /// Every listener can tell by itself that a unit has asked for too long, and leave it to its nominees.
-    fn is_insatiable(&mut self, now: Monotonic, sender: UnitId, cost: f64) -> bool {
-        let (budget, requested_at) = (self.needy_budgets.entry(sender))
-            .or_insert((Budget::new(NEEDY_DUTY, MAX_NEEDY_S), now));
-        let elapsed = (now - std::mem::replace(requested_at, now)).min(MAX_NEEDY_STEP);
-        let is_spent = !budget.has_balance(now);
-        if budget.get_spent() < 1.1 * MAX_NEEDY_S {
-            budget.charge(elapsed.as_secs_f64() * cost);
-        }
-        is_spent
     }
 
     /// Returns the request for which the node should become a relay now.
@@ -460,42 +431,6 @@ impl Election {
         }
     }
 
-    pub fn hold_until(&mut self, until: Monotonic) {
-        self.next_check_at = self.next_check_at.max(until);
-    }
-
-    pub fn note_activation(&mut self, now: Monotonic) {
-        let has_relapsed = self.retired_at.is_some_and(|at| now - at < RELAPSE_SPAN);
-        self.hold = if has_relapsed {
-            (self.hold * 4).min(MAX_HOLD)
-        } else {
-            MIN_HOLD
-        };
-        self.next_check_at = now + self.hold;
-        self.needs.clear();
-    }
-
-    /// Bounds the relays that one unit can cause, at once and over time.
-    pub fn may_sponsor(
-        &mut self,
-        now: Monotonic,
-        peers: &Peers,
-        sender: UnitId,
-        is_victim: bool,
-    ) -> bool {
-        let sponsored = peers
-            .iter_working(now)
-            .filter(|(_, peer)| peer.state.sponsor == Some(sender));
-        sponsored.count() < MAX_SPONSORED_COUNT + usize::from(is_victim)
-            && self.get_sponsor_budget(sender).has_balance(now)
-    }
-
-    fn get_sponsor_budget(&mut self, sponsor: UnitId) -> &mut Budget {
-        self.sponsor_budgets
-            .entry(sponsor)
-            .or_insert(Budget::new(SPONSOR_RATE_HZ, SPONSOR_BURST))
-    }
-
     fn note_need(&mut self, now: Monotonic, lack: Lack) -> Option<Need> {
         self.needs
             .retain(|need| now - need.seen_at <= need.lack.get_timing().1);
@@ -511,49 +446,6 @@ impl Election {
         let need = self.needs.iter_mut().find(|need| need.lack == lack)?;
         need.seen_at = now;
         Some(*need)
-    }
-
-    /// Starts, cancels or completes a retirement. Returns whether the relay should stop now.
-    pub fn should_retire(
-        &mut self,
-        context: &mut Context,
-        peers: &Peers,
-        relay: &mut Relay,
-    ) -> bool {
-        let now = context.time.now;
-        if now < self.next_check_at {
-            return false;
-        }
-        self.next_check_at = context.draw_time(RETIREMENT_CHECK_INTERVAL);
-        if yields_to_drone(context, peers) {
-            self.retired_at = Some(now);
-            return true;
-        }
-        let records = context.replica.records.get_digest();
-        let has_all_records =
-            |(_, peer): (_, &Peer)| !records.is_ahead_of(&peer.announce.digest.records);
-        let is_redundant = !relay.has_dependents(context)
-            && is_connected_without(now, peers, context.get_own_unit())
-            && peers.iter_usable(now).any(has_all_records);
-        match relay.get_retiring_since() {
-            Some(_) if !is_redundant => relay.set_retiring(now, false),
-            Some(since) if now - since > RETIREMENT_NOTICE && relay.count_followers() == 0 => {
-                self.retired_at = Some(now);
-                return true;
-            }
-            // Small relays go first, which leaves few and large ones.
-            None if is_redundant
-                && context
-                    .replica
-                    .rng
-                    .random_bool(1.0 / (1.5 + relay.count_followers() as f64 / 8.0)) =>
-            {
-                tracing::trace!("notice of retirement");
-                relay.set_retiring(now, true);
-            }
-            _ => {}
-        }
-        false
     }
 }
 
@@ -616,46 +508,6 @@ fn has_nearer_new_relay(context: &Context, peers: &Peers, caller: UnitId) -> boo
             && get_fix(context, unit)
                 .is_some_and(|fix| fix.compute_distance_m(&caller_fix) < own_distance_m)
     })
-}
-
-/// Returns whether the relays in range, one at least, are connected by links that avoid `own_unit`.
-/// The neighbour lists are self-reported. A lie opens a gap, and the gap makes a volunteer.
-fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool {
-    let mut unreached: Vec<_> = (peers.iter_usable(now))
-        .filter(|(unit, _)| !peers.is_distrusted(now, *unit))
-        .collect();
-    let Some((first_unit, first_peer)) = unreached.pop() else {
-        return false;
-    };
-    let is_retiring = |unit: &UnitId| {
-        peers
-            .heard
-            .get(unit)
-            .is_some_and(|peer| peer.state.is_retiring)
-    };
-    let is_link = |unit: &&UnitId| {
-        **unit != own_unit && !is_retiring(unit) && !peers.is_suspended(now, **unit)
-    };
-    let mut reached: BTreeSet<UnitId> = first_peer
-        .state
-        .neighbours
-        .iter()
-        .filter(is_link)
-        .copied()
-        .chain([first_unit])
-        .collect();
-    while let Some(index) = unreached.iter().position(|(unit, peer)| {
-        reached.contains(unit)
-            || peer
-                .state
-                .neighbours
-                .iter()
-                .any(|other| reached.contains(other))
-    }) {
-        let (unit, peer) = unreached.swap_remove(index);
-        reached.extend(peer.state.neighbours.iter().filter(is_link).chain([&unit]));
-    }
-    unreached.is_empty()
 }
 
 /// Returns whether one more relay would do more harm than any errand is worth.

@@ -1,0 +1,62 @@
+//! Bounds the relays that one unit can cause.
+
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, UnitId};
+
+use super::Election;
+use crate::aggregate::context::ms;
+use crate::aggregate::peers::Peers;
+use crate::common::budget::Budget;
+
+/// The relays that one unit can keep working for it, and how often it can cause a new one.
+const MAX_SPONSORED_COUNT: usize = 2;
+const SPONSOR_RATE_HZ: f64 = 0.04;
+const SPONSOR_BURST: f64 = 3.5;
+/// How long one unit may keep announcing needs, at once and as a share of the time.
+const MAX_NEEDY_S: f64 = 2.5;
+const NEEDY_DUTY: f64 = 0.15;
+/// Announces this close count as one need, and the first of them adds the step to that time.
+const MAX_NEEDY_GAP: Duration = ms(700);
+const FIRST_NEEDY_STEP: Duration = ms(100);
+
+impl Election {
+    /// Bounds the relays that one unit can cause, at once and over time.
+    pub fn may_sponsor(
+        &mut self,
+        now: Monotonic,
+        peers: &Peers,
+        sender: UnitId,
+        is_victim: bool,
+    ) -> bool {
+        let sponsored = peers
+            .iter_working(now)
+            .filter(|(_, peer)| peer.state.sponsor == Some(sender));
+        sponsored.count() < MAX_SPONSORED_COUNT + usize::from(is_victim)
+            && self.get_sponsor_budget(sender).has_balance(now)
+    }
+
+    pub(super) fn get_sponsor_budget(&mut self, sponsor: UnitId) -> &mut Budget {
+        self.sponsor_budgets
+            .entry(sponsor)
+            .or_insert(Budget::new(SPONSOR_RATE_HZ, SPONSOR_BURST))
+    }
+
+    /// Sponsor budgets count only the relays in range, and a drone reaches dozens of neighbourhoods.
+    /// Every listener can tell by itself that a unit has asked for too long, and leave it to its nominees.
+    pub(super) fn is_insatiable(&mut self, now: Monotonic, sender: UnitId, cost: f64) -> bool {
+        let (budget, requested_at) = (self.needy_budgets.entry(sender))
+            .or_insert((Budget::new(NEEDY_DUTY, MAX_NEEDY_S), now));
+        let elapsed = now - std::mem::replace(requested_at, now);
+        let elapsed = if elapsed < MAX_NEEDY_GAP {
+            elapsed
+        } else {
+            FIRST_NEEDY_STEP
+        };
+        let is_spent = !budget.has_balance(now);
+        if budget.get_spent() < 1.1 * MAX_NEEDY_S {
+            budget.charge(elapsed.as_secs_f64() * cost);
+        }
+        is_spent
+    }
+}
