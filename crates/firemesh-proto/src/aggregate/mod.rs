@@ -1,5 +1,5 @@
 //! The default protocol: elected relays collect signatures, sum them and stream the sums.
-//! `docs/protocol.md` explains how the parts fit together.
+//! `docs/protocol.md` and `docs/relays.md` explain how the parts fit together.
 
 pub mod pair_keys;
 pub mod schedule;

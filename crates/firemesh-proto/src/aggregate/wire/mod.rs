@@ -1,4 +1,4 @@
-//! The wire format of the aggregate protocol. `docs/protocol.md` describes it bit by bit.
+//! The wire format of the aggregate protocol. `docs/formats.md` describes it bit by bit.
 
 pub mod announce;
 pub mod bundle;
