@@ -122,7 +122,7 @@ impl Context {
         self.replica.get_own_key().unit
     }
 
-    /// Returns the unit's current certificate, unless a proof shows that its key lies.
+    /// Returns the unit's current certificate, unless a proof has marked its key.
     pub fn get_unmarked(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
         let directory = &self.replica.directory;
         (directory.get_current(unit))

@@ -175,7 +175,7 @@ impl Coverage {
                 .get(*index)
                 .is_none_or(|supply| supply.due_activity < activity)
         };
-        // A few may be stragglers that this node has lost.
+        // A few may be late updates that this node has lost.
         claimed.ones().filter(is_withheld).count().saturating_sub(2) as f64
             / claimed.count_ones(..).max(1) as f64
     }

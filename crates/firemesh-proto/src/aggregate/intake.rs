@@ -382,7 +382,7 @@ impl Intake {
             // Asking for signatures blames nobody, and takes time that should start now.
             self.findings.push(Finding::Corrupt(supply));
         }
-        // A member that has forked spoils only its own relay's bundles.
+        // A member that has forked invalidates only its own relay's bundles.
         let has_other_members = |blocked: &Blocked| {
             wire.as_ref().is_some_and(|wire| {
                 wire.members
@@ -622,11 +622,11 @@ fn is_news(replica: &Replica, updates: &[HashedUpdate], is_recent: bool) -> bool
             .get(key.unit, slot)
             .map(Held::get_update)
             .filter(|held| held.key() == key);
-        let is_wanted =
+        let is_new_head =
             replica.directory.is_current(key) && get_head_slot(&replica.chains, key.unit) < slot;
         match held {
             Some(held) if held.hash() == update.hash() => false,
-            None if is_recent || is_wanted => true,
+            None if is_recent || is_new_head => true,
             _ => {
                 replica.directory.get_proof(key).is_none()
                     && replica.chains.find_rival(update).is_some()

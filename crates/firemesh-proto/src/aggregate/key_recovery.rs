@@ -230,7 +230,7 @@ impl KeyRecovery {
     }
 
     /// Asks a known holder, or else a few overheard neighbours, or else many units at random.
-    /// A holder may lie or lack the chunk, so it gets only two requests in three.
+    /// A holder may be a rogue or lack the chunk, so it gets only two requests in three.
     fn choose_responders(&self, context: &mut Context, inputs: &RecoveryInputs) -> Vec<UnitId> {
         let (time, own_unit) = (context.time, context.get_own_unit());
         let (rng, directory) = (&mut context.replica.rng, &context.replica.directory);

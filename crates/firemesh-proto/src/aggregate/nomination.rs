@@ -1,7 +1,7 @@
 //! Chooses which neighbours a node in need asks to become relays.
 //!
 //! All followers of a lost relay name the neighbour nearest to it, so one relay replaces it and
-//! covers about the same ground. Positions are only a hint: the choice moves on while nobody
+//! covers about the same area. Positions are only a hint: the choice moves on while nobody
 //! answers, and any other neighbour may volunteer.
 
 use std::time::Duration;
@@ -20,8 +20,8 @@ const EDGE_SHARE: f64 = 0.95;
 const SILENCE_DELAY: Duration = ms(450);
 const MAX_RANK: usize = 12;
 
-/// Returns one nominee at first and two later. `target` is the unit whose place is to be taken, or
-/// whose updates are missing.
+/// Returns one nominee at first and two later. `target` is the relay to replace, or
+/// the unit whose updates are missing.
 pub fn choose_nominees(
     context: &Context,
     peers: &Peers,

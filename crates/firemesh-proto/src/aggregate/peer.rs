@@ -42,7 +42,7 @@ const PAUSE_LIMITS: [Duration; 3] = [ms(700), ms(500), ms(300)];
 const MIN_JOINER_COUNT: usize = 3;
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
 
-/// The stream's frames contradict each other, so one of them is forged or the relay lies.
+/// The stream's frames contradict each other, so one of them is forged or the relay is a rogue.
 pub struct Corruption;
 
 pub struct Peer {

@@ -270,7 +270,7 @@ pub fn send_pulls(
             && inputs.survey.is_missing_units
             && !context.is_overloaded
         {
-            // What a newcomer lacks, only other newcomers share.
+            // Only other new followers lack what a new follower lacks.
             listener_count =
                 listener_count.min(2 + 3 * inputs.survey.count_joiners(now, PRIMARY_JOIN_SPAN));
         }
@@ -306,7 +306,7 @@ pub fn send_pulls(
     }
 }
 
-/// Estimates how many nodes may want the same of the relay. A new relay reports too few.
+/// Estimates how many nodes may need the same data from the relay. A new relay reports too few.
 fn count_listeners(peer: &Peer, survey: &Survey) -> usize {
     let reported_count = usize::from(peer.state.follower_count) + peer.state.neighbours.len();
     reported_count
@@ -456,7 +456,7 @@ struct Suppliers {
 
 impl Suppliers {
     /// One relay at a time is asked for each kind of data, the primary first. If that one makes no
-    /// progress, the others take turns, so that liars cannot use up the deadline.
+    /// progress, the others take turns, so that rogues cannot use up the deadline.
     fn choose(context: &Context, peers: &Peers, inputs: &PullInputs) -> Self {
         let (now, primary, survey) = (context.time.now, inputs.primary, inputs.survey);
         let iter_offering = |offers: fn(&PullState) -> bool| {

@@ -1,6 +1,6 @@
 //! Learns how far this node hears, so that it can change relay before the link breaks.
 //!
-//! The estimate is only a hint. Terrain, replays and floods spoil it, and then the node finds out
+//! The estimate is only a hint. Terrain, replays and floods distort it, and then the node finds out
 //! by silence as usual.
 
 use std::time::Duration;
@@ -11,7 +11,7 @@ use super::context::{Context, ms};
 use super::survey::{Survey, compute_distance_m, get_fix};
 
 const SAMPLE_INTERVAL: Duration = ms(1000);
-/// Old samples lose their weight at this rate, because the ground changes as the node moves.
+/// Old samples lose their weight at this rate, because the terrain changes as the node moves.
 const DRIFT_M_PER_SAMPLE: f64 = 1.0;
 /// The range is known when the nearest unheard unit is at most this much farther than the farthest heard.
 const MAX_UNCERTAINTY: f64 = 0.06;

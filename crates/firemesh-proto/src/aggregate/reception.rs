@@ -158,7 +158,7 @@ impl AggregateNode {
                 .search
                 .note_announce(&self.survey, sender, announce);
         }
-        // A key that is proved to lie neither serves as a relay nor makes one.
+        // A marked key neither serves as a relay nor makes one.
         self.context.get_unmarked(sender).is_some()
             && (announce.relay.is_some()
                 || self.peers.heard.contains_key(&sender)
@@ -252,7 +252,7 @@ impl AggregateNode {
             self.unshared_records.note_new_relay(now);
             self.election.note_new_relay(now, sponsor);
             if let Some(relay) = self.relay.as_mut().filter(|_| is_own_successor) {
-                relay.give_way(now);
+                relay.retire_for_successor(now);
             }
             if self.relay.is_some() && !self.peers.is_congested() {
                 self.announcer.request_reply(now, false);

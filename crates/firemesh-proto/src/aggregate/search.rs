@@ -29,7 +29,7 @@ pub struct Search {
     was_starved: bool,
     /// `None` while the node misses nothing.
     next_round_at: Option<Monotonic>,
-    /// Each lowers the odds only once in a while, so that a few liars cannot silence the search.
+    /// Each lowers the odds only once in a while, so that a few rogues cannot silence the search.
     recent_senders: [Option<UnitId>; 4],
 }
 

@@ -1,7 +1,7 @@
 //! Replaces a failed relay by the unit nearest to it, without a call.
 //!
 //! Every node holds the same positions, so all agree on a relay's successors, and one new relay
-//! covers about the same ground. Positions are only a hint: whoever is left out calls as usual.
+//! covers about the same area. Positions are only a hint: whoever is left out calls as usual.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,7 +60,7 @@ impl Succession {
             now - watch.worked_at < WATCH_DURATION
                 && peer.is_none_or(|peer| !peer.state.is_retiring)
         });
-        // Whatever has made the relay deaf may have made its neighbours deaf too.
+        // Whatever blocks the relay's reception may block its neighbours' too.
         let is_hearing = peers.is_hearing(now);
         // A relay that still forwards is often only late, and each successor makes the others later.
         let is_spared = |relay: &UnitId| {
@@ -131,7 +131,7 @@ fn compute_rank(context: &Context, peers: &Peers, relay: UnitId) -> Option<u32> 
         }
         rank += match peers.heard.get(&unit) {
             None => 1,
-            // A relay that is nearer already covers that ground.
+            // A relay that is nearer already covers that area.
             Some(peer)
                 if peers.is_working(now, unit)
                     && !peer.state.is_retiring

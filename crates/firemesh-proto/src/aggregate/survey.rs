@@ -245,7 +245,7 @@ impl Survey {
                 continue;
             }
             if context.get_unmarked(unit).is_none() {
-                // Nothing is promised for a liar, which could keep every node searching.
+                // Nothing is promised for a marked key, which could keep every node searching.
                 continue;
             }
             let is_overheard = self.overheard_at[unit.to_index()]

@@ -207,7 +207,9 @@ impl Election {
             && context.schedule.cadence > 1
             && survey.fresh.contains(request.sender.to_index());
         let cost = if is_doubtful { DOUBTFUL_NEED_COST } else { 1.0 };
-        if self.is_insatiable(context.time.now, request.sender, cost) && !request.is_nominated {
+        if self.has_spent_needy_time(context.time.now, request.sender, cost)
+            && !request.is_nominated
+        {
             return;
         }
         if self.planned.is_none() && self.should_volunteer(context, peers, survey, request) {
@@ -281,12 +283,12 @@ impl Election {
                 && !peers.is_distrusted(now, unit)
                 && peer.state.offers.contains(&sender)
         });
-        // The offers may all be lies, so a unit that has not caused a relay lately gets one in the end.
-        // One that claims to hear no relay while its updates arrive is lying itself.
-        let is_lying = request.primary.is_none()
+        // The offers may all be false, so a unit that has not caused a relay lately gets one in the end.
+        // One that claims to hear no relay while its updates arrive contradicts itself.
+        let is_inconsistent = request.primary.is_none()
             && !request.is_from_relay
             && survey.fresh.contains(sender.to_index());
-        let is_last_resort = !is_lying
+        let is_last_resort = !is_inconsistent
             && age > LAST_RESORT_DELAY
             && self.get_sponsor_budget(sender).get_spent() < 0.5;
         let pause = match lack {
@@ -510,7 +512,7 @@ fn has_nearer_new_relay(context: &Context, peers: &Peers, caller: UnitId) -> boo
     })
 }
 
-/// Returns whether one more relay would do more harm than any errand is worth.
+/// Returns whether one more relay would cost more airtime than publishing a bundle or record justifies.
 pub fn is_crowded(peers: &Peers) -> bool {
     peers.is_congested() || peers.is_overloaded() || peers.heard.len() > USUAL_PEER_COUNT + 4
 }

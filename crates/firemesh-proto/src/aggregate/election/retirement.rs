@@ -82,7 +82,7 @@ impl Election {
 }
 
 /// Returns whether the relays in range, one at least, are connected by links that avoid `own_unit`.
-/// The neighbour lists are self-reported. A lie opens a gap, and the gap makes a volunteer.
+/// The neighbour lists are self-reported. A false list opens a gap, and the gap makes a volunteer.
 fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool {
     let mut unreached: Vec<_> = (peers.iter_usable(now))
         .filter(|(unit, _)| !peers.is_distrusted(now, *unit))

@@ -44,7 +44,12 @@ impl Election {
 
     /// Sponsor budgets count only the relays in range, and a drone reaches dozens of neighbourhoods.
     /// Every listener can tell by itself that a unit has asked for too long, and leave it to its nominees.
-    pub(super) fn is_insatiable(&mut self, now: Monotonic, sender: UnitId, cost: f64) -> bool {
+    pub(super) fn has_spent_needy_time(
+        &mut self,
+        now: Monotonic,
+        sender: UnitId,
+        cost: f64,
+    ) -> bool {
         let (budget, requested_at) = (self.needy_budgets.entry(sender))
             .or_insert((Budget::new(NEEDY_DUTY, MAX_NEEDY_S), now));
         let elapsed = now - std::mem::replace(requested_at, now);

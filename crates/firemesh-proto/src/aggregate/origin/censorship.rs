@@ -74,7 +74,7 @@ impl Origin {
     }
 
     /// The same for the digest of a non-relay, which may be all that is left where every relay censors.
-    /// One alone may lie.
+    /// One alone may be a rogue.
     pub fn check_follower_digest(
         &mut self,
         context: &mut Context,

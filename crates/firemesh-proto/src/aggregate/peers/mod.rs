@@ -309,7 +309,7 @@ impl Peers {
         (self.heard.values()).any(|peer| self.is_audible(now, peer) && self.is_busy(peer))
     }
 
-    /// Returns whether most relays in range are busy, and two at least, since one alone may lie.
+    /// Returns whether most relays in range are busy, and two at least, since one may be a rogue.
     /// Delay then proves nothing against any of them, and every reaction to it would add load.
     pub fn is_congested(&self) -> bool {
         self.is_congested

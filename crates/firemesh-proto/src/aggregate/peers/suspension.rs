@@ -124,7 +124,7 @@ impl Peers {
             .chain(ignored.map(|(unit, _)| *unit))
     }
 
-    /// A censor's victims see a complete stream, so they take the word of a successor that works.
+    /// A censor's victims see a complete stream, so they accept the claim of a successor that works.
     pub(super) fn mark_replaced(&mut self, now: Monotonic) {
         self.heard
             .values_mut()

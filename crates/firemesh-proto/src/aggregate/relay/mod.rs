@@ -164,7 +164,7 @@ impl Relay {
     }
 
     /// Gives notice of retirement for a successor. Whoever does not hear that one objects.
-    pub fn give_way(&mut self, now: Monotonic) {
+    pub fn retire_for_successor(&mut self, now: Monotonic) {
         self.dependent_heard_at = None;
         self.set_retiring(now, true);
     }
