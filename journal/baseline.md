@@ -21,7 +21,7 @@ group's `count` scaled, on the same ground. Times are in milliseconds.
 
 | protocol | scenario | p50 | p99 | max | late pairs | airtime | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| digest-pull | `demo-60` | 159 | 537 | 1,856 | 0 | 26% | passes; liar marked in 162 ms |
+| digest-pull | `demo-60` | 159 | 537 | 1,856 | 0 | 26% | passes; equivocator marked in 162 ms |
 | digest-pull | 90 units | 517 | 1,138 | 2,343 | 0 | 38% | passes |
 | digest-pull | 120 units | 557 | 1,293 | 3,216 | 2 | 63% | fails |
 | digest-pull | 150 units | 770 | 1,701 | 3,823 | 53 | 50% | fails |
@@ -75,7 +75,7 @@ These are short simulations (22 to 40 s). Each row of the first table is one cha
 
 The cost is the number of nodes that repeat each head, so what helps is whatever makes neighbours pull
 from the same peer. A fixed rank was the wrong guess: it cost more than no rank. Popularity works, but
-it is self-reported, so a liar would win it.
+it is self-reported, so a rogue would win it.
 
 Slow digests from idle crews save airtime but stall paths that run through crews. An early digest, sent
 when a neighbour has lacked a head for too long, cut the late pairs of a sparse 60-unit fleet from 579

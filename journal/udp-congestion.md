@@ -33,7 +33,7 @@ protocol changed slightly between batches. Figures are the share of late pairs, 
 | Other gains, limits and quantiles of that, 10 settings | 39 to 99% |
 | The largest recent delay in its place, 4 settings | 6 to 33% |
 
-The first guess was a quantile over senders, so that a few liars could slow nobody. It failed, because a fair queue
+The first guess was a quantile over senders, so that a few rogues could slow nobody. It failed, because a fair queue
 serves occasional short frames at once: the median wait was under 15 ms while the longest were 100 to 400 ms. A
 wait that is fixed at sending failed too. It outlasts a burst of uplinks, and left a fifth of the airtime unused
 while updates were late. From here on the wait is estimated again while it lasts, and decays in 40 ms.

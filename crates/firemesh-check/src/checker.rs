@@ -26,7 +26,7 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
         logs,
     };
     let hop_key_findings = keys::check_hop_keys(&evidence);
-    keys::exclude_stragglers(&mut evidence);
+    keys::exclude_nodes_without_key(&mut evidence);
 
     let obligations = Obligations::build(&evidence);
     let replay = picture::replay_pictures(&evidence, &obligations)?;

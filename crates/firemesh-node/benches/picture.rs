@@ -14,7 +14,7 @@ fn benchmark_picture(criterion: &mut Criterion) {
             listen: "127.0.0.1:0".parse().unwrap(),
             ..ApiConfig::default()
         };
-        let address = api::start(&config, incident::create_node(unit_count)).unwrap();
+        let address = api::start_server(&config, incident::create_node(unit_count)).unwrap();
         let agent = ureq::Agent::config_builder()
             .proxy(None)
             .build()

@@ -20,7 +20,7 @@ fn main() -> anyhow::Result<()> {
         .parse()?;
     let config = toml::from_str(&env::args().nth(2).unwrap_or_default())?;
     let node = incident::create_node(unit_count);
-    println!("http://{}/", api::start(&config, node.clone())?);
+    println!("http://{}/", api::start_server(&config, node.clone())?);
     loop {
         node.update_state(|state| {
             if let Some(now_ms) = state.get_gnss_time_ms(read_monotonic_clock()) {

@@ -132,7 +132,7 @@ fn open_radio(config: &RadioConfig) -> anyhow::Result<Box<dyn Radio>> {
 
 /// Starts the threads that reach the protocol through `handle`, and binds the API.
 fn start_services(config: &NodeConfig, handle: &NodeHandle) -> anyhow::Result<api::Server> {
-    let source = position::start(config.position.as_ref(), handle)?;
-    output::start(&config.output, handle, source)?;
+    let source = position::start_source(config.position.as_ref(), handle)?;
+    output::start_outputs(&config.output, handle, source)?;
     api::bind(&config.api, handle.clone())
 }

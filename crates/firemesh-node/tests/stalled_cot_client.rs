@@ -96,7 +96,7 @@ fn stalled_client_is_disconnected_and_delays_no_other() {
         .local_addr()
         .unwrap();
     let config: OutputConfig = toml::from_str(&format!("cot.tcp_listen = '{address}'")).unwrap();
-    output::start(&config, &start_moving_fleet(), PositionSource::default()).unwrap();
+    output::start_outputs(&config, &start_moving_fleet(), PositionSource::default()).unwrap();
     let [mut stalled, normal] = [(); 2].map(|()| {
         let stream = TcpStream::connect(address).unwrap();
         stream

@@ -117,7 +117,7 @@ function requestDraw() {
   });
 }
 
-/** Leaves out the units that may be lying, so that none can push the view far out. */
+/** Leaves out the units whose positions may be false, so that none can push the view far out. */
 function listIncidentPoints() {
   const units = [...scene.units.values()].filter(
     ({ condition, fix }) => CONDITIONS[condition].tone !== "danger" && !fix?.suspicion,

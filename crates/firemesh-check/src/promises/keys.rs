@@ -22,7 +22,7 @@ struct Announcement {
     node_index: usize,
 }
 
-/// Call it before [`exclude_stragglers`]: the node that lacks a hop key is the one to be found.
+/// Call it before [`exclude_nodes_without_key`]: the node that lacks a hop key is the one to be found.
 pub fn check_hop_keys(evidence: &Evidence) -> Findings {
     check_announcements(evidence, |fact| matches!(fact, Fact::HopKey { .. }))
 }
@@ -32,7 +32,7 @@ pub fn check_key_changes(evidence: &Evidence) -> Findings {
 }
 
 /// A node that missed a hop-key change is running only from 10 s after it regains a path.
-pub fn exclude_stragglers(evidence: &mut Evidence) {
+pub fn exclude_nodes_without_key(evidence: &mut Evidence) {
     for announcement in list_announcements(evidence) {
         if matches!(announcement.fact, Fact::HopKey { .. }) {
             for (node_index, absence) in list_absences(evidence, announcement) {
@@ -191,12 +191,12 @@ fn list_absences(
         end: switch_time,
     };
     let notified = network.compute_components(notice, LinkRule::Promised);
-    let mut stragglers = Vec::new();
+    let mut nodes_without_key = Vec::new();
     for &index in &honest_nodes {
         if !notified.are_connected(index, announcement.node_index)
             && !known[index].overlaps(Window::new(switch_time, HOP_SWITCH_MICROS))
         {
-            stragglers.push((index, switch_time));
+            nodes_without_key.push((index, switch_time));
         }
         let boots = &world.nodes[index].boots;
         for (boot_index, boot) in boots
@@ -216,12 +216,12 @@ fn list_absences(
                         DiskMode::Empty => false,
                     });
             if !is_key_on_disk {
-                stragglers.push((index, boot.start));
+                nodes_without_key.push((index, boot.start));
             }
         }
     }
     let mut absences = Vec::new();
-    let start_times = stragglers.iter().map(|&(_, since)| since);
+    let start_times = nodes_without_key.iter().map(|&(_, since)| since);
     let resume_times = world
         .nodes
         .iter()
@@ -229,7 +229,7 @@ fn list_absences(
         .map(|(start, _)| start);
     for start in network.list_window_starts(start_times.chain(resume_times)) {
         let mut is_waiting = vec![false; world.nodes.len()];
-        stragglers
+        nodes_without_key
             .iter()
             .filter(|&&(_, since)| since <= start)
             .for_each(|&(index, _)| is_waiting[index] = true);
@@ -247,7 +247,7 @@ fn list_absences(
                 .copied()
                 .filter(|&index| known[index].contains(start)),
         );
-        let regained = stragglers.extract_if(.., |&mut (index, since)| {
+        let regained = nodes_without_key.extract_if(.., |&mut (index, since)| {
             since <= start
                 && (known[index].contains(start)
                     || components
@@ -257,7 +257,7 @@ fn list_absences(
         absences.extend(regained.map(|(index, since)| (index, (since, start + SPREAD_MICROS))));
     }
     absences.extend(
-        stragglers
+        nodes_without_key
             .into_iter()
             .map(|(index, since)| (index, (since, FOREVER))),
     );

@@ -44,7 +44,7 @@ impl Director {
         bytes: Vec<u8>,
         frame_type: FrameType,
     ) {
-        // Only a bridging rogue's lies cross a partition. Its relaying must not heal it.
+        // Only a bridging rogue's own frames cross a partition. Its relaying must not heal it.
         let audience = self.is_bridge(radio).then(|| self.find_own_side(radio));
         self.enqueue_frame(
             radio,

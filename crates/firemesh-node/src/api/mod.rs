@@ -35,7 +35,7 @@ pub use self::status::*;
 use crate::handle::NodeHandle;
 
 /// Serves the API on a thread of its own until the process ends. Returns the bound address.
-pub fn start(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<SocketAddr> {
+pub fn start_server(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<SocketAddr> {
     let server = bind(config, node)?;
     let address = server.get_address();
     server.start()?;

@@ -51,7 +51,7 @@ impl Default for CotConfig {
     }
 }
 
-pub(super) fn start(config: &CotConfig, handle: &NodeHandle) -> anyhow::Result<()> {
+pub(super) fn start_output(config: &CotConfig, handle: &NodeHandle) -> anyhow::Result<()> {
     ensure!(
         config.tcp_listen.is_some() || config.udp_destination.is_some(),
         "expected tcp_listen or udp_destination"

@@ -28,16 +28,16 @@ pub struct OutputConfig {
 }
 
 /// Starts the threads of the configured outputs.
-pub fn start(
+pub fn start_outputs(
     config: &OutputConfig,
     handle: &NodeHandle,
     source: PositionSource,
 ) -> anyhow::Result<()> {
     if let Some(config) = &config.cot {
-        cot::start(config, handle).context("[output.cot]")?;
+        cot::start_output(config, handle).context("[output.cot]")?;
     }
     if let Some(config) = &config.mavlink {
-        traffic::start(config, handle, source).context("[output.mavlink]")?;
+        traffic::start_output(config, handle, source).context("[output.mavlink]")?;
     }
     Ok(())
 }

@@ -41,7 +41,7 @@ fn get_default_vehicle_count() -> u8 {
     10
 }
 
-pub(super) fn start(
+pub(super) fn start_output(
     config: &TrafficConfig,
     handle: &NodeHandle,
     source: PositionSource,

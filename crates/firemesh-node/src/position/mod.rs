@@ -65,7 +65,7 @@ pub struct PositionSource {
     pub(crate) autopilot: Option<Autopilot>,
 }
 
-pub(crate) fn start(
+pub(crate) fn start_source(
     config: Option<&PositionConfig>,
     handle: &NodeHandle,
 ) -> anyhow::Result<PositionSource> {
@@ -80,7 +80,7 @@ pub(crate) fn start(
             })?;
         }
         Some(PositionConfig::NmeaFile { path, shift_to_now }) => {
-            replay::start(path, *shift_to_now, sink)?;
+            replay::start_playback(path, *shift_to_now, sink)?;
         }
         Some(PositionConfig::Gpsd { link, device }) => {
             let (device, mut warning) = (device.clone(), ThrottledWarning::default());

@@ -18,7 +18,11 @@ use crate::warning::print_warning;
 /// An older epoch would set the node's clock back, and make an old position look current.
 const MAX_LATENESS_MS: i64 = 500;
 
-pub(super) fn start(path: &Path, shift_to_now: bool, mut sink: EpochSink) -> anyhow::Result<()> {
+pub(super) fn start_playback(
+    path: &Path,
+    shift_to_now: bool,
+    mut sink: EpochSink,
+) -> anyhow::Result<()> {
     let name = path.display().to_string();
     let describe_error = || format!("cannot read {name}");
     ensure!(

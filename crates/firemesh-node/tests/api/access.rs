@@ -23,7 +23,7 @@ fn address_other_than_loopback_requires_a_token() {
         listen: "0.0.0.0:0".parse().unwrap(),
         ..ApiConfig::default()
     };
-    let error = api::start(&config, create_node(20)).unwrap_err();
+    let error = api::start_server(&config, create_node(20)).unwrap_err();
     assert!(error.to_string().contains("api.token_file is required"));
 }
 

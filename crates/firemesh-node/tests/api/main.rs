@@ -22,7 +22,7 @@ impl Server {
         let config: ApiConfig = toml::from_str(&format!("listen = '127.0.0.1:0'\n{api_table}"))?;
         let node = incident::create_node(unit_count);
         Ok(Self {
-            address: api::start(&config, node.clone())?,
+            address: api::start_server(&config, node.clone())?,
             node,
         })
     }

@@ -3,8 +3,8 @@
 //! An origin broadcasts its head, and repeats it until a neighbour's digest shows it. A node pulls
 //! from a neighbour whose digest is ahead. Answers are broadcast, and an overheard pull or answer
 //! suppresses the same pull. A node that is pulled from sends digests more often, which draws the
-//! next pulls to it, so that few nodes repeat each head. It has no defence against floods or lies
-//! in digests. journal/baseline.md has its tuning and its limits.
+//! next pulls to it, so that few nodes repeat each head. It has no defence against floods or false
+//! digests. journal/baseline.md has its tuning and its limits.
 
 mod tuning;
 mod wire;

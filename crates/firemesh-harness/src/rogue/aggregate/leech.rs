@@ -1,4 +1,4 @@
-//! `leech`: lies in digests and requests, so that honest nodes spend airtime on it.
+//! `leech`: sends false digests and requests, so that honest nodes spend airtime on it.
 //!
 //! Its own frames are short and few. Each asks for the largest answer that the protocol has.
 

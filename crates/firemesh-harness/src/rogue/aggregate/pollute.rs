@@ -44,7 +44,7 @@ impl Pollute {
         }
     }
 
-    /// Sends relays an invalid signature under a valid tag, which spoils any sum that includes it.
+    /// Sends relays an invalid signature under a valid tag, which invalidates any sum that includes it.
     fn poison_aggregates(&mut self, context: &mut Context, output: &Output) -> Option<()> {
         let update = context.read_made_update(output)?;
         let uplink = Uplink {
