@@ -1,16 +1,19 @@
 //! A node's verified state. A protocol moves bundles and records; the replica judges and shows them.
 
+mod record_handling;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Identity, Incident, Proof, ProofError, Record, Scheme, VerifiedBundle};
+use firemesh_log::{Identity, Incident, Proof, Record, Scheme, VerifiedBundle};
 use firemesh_types::{
     FeedEvent, KeyId, Monotonic, ProtocolStatus, SigningState, Slot, TimeBase, UnitId, UnixMs,
 };
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
+pub use self::record_handling::RecordError;
 use super::chains::{Chains, MAX_TIP_BYTES};
 use super::clock::{GnssClock, JUMP_LIMIT_MICROS, PeerTimeCheck};
 use super::directory::Directory;
@@ -19,9 +22,7 @@ use super::hop_schedule::HopSchedule;
 use super::mesh_clock::{MeshClock, TimeSource};
 use super::own_log::OwnLog;
 use super::picture::Picture;
-use super::records::{
-    HeldRecord, RecordKind, RecordSet, Version, compute_proof_id, compute_record_id,
-};
+use super::records::{HeldRecord, RecordKind, RecordSet, compute_proof_id};
 use crate::{Boot, Input, Output, StateFile};
 
 /// Without GNSS time for this long after boot, the node receives by its neighbours' time.
@@ -48,15 +49,6 @@ impl Time {
     pub fn to_monotonic(&self, unix_ms: UnixMs) -> Monotonic {
         self.now + Duration::from_millis((unix_ms - self.unix_ms).max(0) as u64)
     }
-}
-
-/// Why a record or proof was not added.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RecordError {
-    /// No honest node sends these bytes.
-    Invalid,
-    /// The proof names a key whose certificate has not arrived yet.
-    UnknownKey,
 }
 
 pub struct Replica {
@@ -357,53 +349,6 @@ impl Replica {
         new_count
     }
 
-    /// Verifies and adds an encoded proof or authority record. A known one costs only a hash.
-    pub fn add_held_record(
-        &mut self,
-        now: Monotonic,
-        is_proof: bool,
-        bytes: &[u8],
-        outputs: &mut Vec<Output>,
-    ) -> Result<(), RecordError> {
-        if is_proof {
-            let key = Proof::peek_key(bytes).ok_or(RecordError::Invalid)?;
-            self.unshared_proof_ids.remove(&compute_proof_id(key));
-            if self.directory.get_proof(key).is_none() {
-                let resolve = |key| self.directory.get_certificate(key).cloned();
-                let proof = Proof::decode(bytes, self.own_log.get_scheme(), resolve)
-                    .and_then(|proof| proof.verify(&self.rng.random()))
-                    .map_err(|error| match error {
-                        ProofError::UnknownKey(_) => RecordError::UnknownKey,
-                        _ => RecordError::Invalid,
-                    })?;
-                self.insert_proof(now, proof, outputs);
-            }
-        } else if self.records.get(compute_record_id(bytes)).is_none() {
-            let record =
-                Record::decode(bytes, self.get_incident()).map_err(|_| RecordError::Invalid)?;
-            // Anyone can replay the roster, and spreading it again would only cost airtime.
-            if !self.is_certified(&record) {
-                self.insert_record(now, &record, outputs);
-            }
-        }
-        Ok(())
-    }
-
-    /// Adds a certificate from this node's roster to the record set. Call it only if a neighbour's
-    /// set holds it, because its roster did not; the two digests would differ for good otherwise.
-    pub fn adopt_certificate(&mut self, now: Monotonic, bytes: &[u8]) {
-        if self.records.get(compute_record_id(bytes)).is_none()
-            && Record::decode(bytes, self.get_incident())
-                .is_ok_and(|record| self.is_certified(&record))
-        {
-            self.insert_into_set(
-                now,
-                HeldRecord::new(RecordKind::RosterCertificate, bytes),
-                Version::Permanent,
-            );
-        }
-    }
-
     /// Shows the unit's head although it is from before the boot. Call it once no connected node
     /// can hold a newer one.
     pub fn release_head(&mut self, time: Time, unit: UnitId, outputs: &mut Vec<Output>) {
@@ -517,106 +462,5 @@ impl Replica {
             self.schedule_hop_keys();
             self.insert_identity_records(now, outputs);
         }
-    }
-
-    fn insert_identity_records(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
-        for record in &self.identity.clone().hop_key_records {
-            self.insert_record(now, record, outputs);
-        }
-        let key = self.get_own_key();
-        self.is_own_certificate_new |= key.epoch > 0;
-        if self.is_own_certificate_new {
-            self.insert_record(
-                now,
-                &Record::Certificate(self.identity.certificate.clone()),
-                outputs,
-            );
-        }
-    }
-
-    fn is_certified(&self, record: &Record) -> bool {
-        matches!(record, Record::Certificate(certificate) if self.directory.get_certificate(certificate.key).is_some())
-    }
-
-    fn insert_record(&mut self, now: Monotonic, record: &Record, outputs: &mut Vec<Output>) {
-        let (kind, version) = match record {
-            Record::Certificate(_) => (RecordKind::Certificate, Version::Permanent),
-            Record::Revocation(_) => (RecordKind::Revocation, Version::Permanent),
-            Record::HopKey(chunk) => (RecordKind::from_chunk(chunk), Version::HopKey(chunk)),
-            Record::Perimeter(perimeter) => {
-                (RecordKind::Perimeter, Version::Perimeter(perimeter.version))
-            }
-        };
-        let held = HeldRecord::new(kind, &record.encode());
-        if self.insert_into_set(now, held, version) {
-            self.apply_record(record, outputs);
-        }
-    }
-
-    fn apply_record(&mut self, record: &Record, outputs: &mut Vec<Output>) {
-        match record {
-            Record::Certificate(certificate) => {
-                if self.directory.add_certificate(certificate.clone()) {
-                    outputs.push(Output::Feed(FeedEvent::Enrolled(certificate.get_profile())));
-                    if certificate.key.epoch > 0 {
-                        outputs.push(Output::Feed(FeedEvent::KeyReplaced(certificate.key)));
-                        self.chains.clear_head(certificate.key.unit);
-                    }
-                }
-            }
-            Record::Revocation(revocation) => {
-                self.directory.revoke(revocation.key);
-                outputs.push(Output::Feed(FeedEvent::KeyRevoked(revocation.key)));
-                self.refresh_trust(revocation.key.unit, outputs);
-            }
-            Record::Perimeter(perimeter) => {
-                let payload = perimeter.payload.clone();
-                outputs.push(Output::Feed(FeedEvent::PerimeterSet {
-                    version: perimeter.version,
-                    payload,
-                }));
-            }
-            Record::HopKey(_) => self.schedule_hop_keys(),
-        }
-    }
-
-    fn schedule_hop_keys(&mut self) {
-        (self.hop_schedule).add_chunks(&self.identity, self.records.iter_complete_hop_chunks());
-    }
-
-    fn insert_proof(&mut self, now: Monotonic, proof: Proof, outputs: &mut Vec<Output>) {
-        let key = proof.key();
-        tracing::debug!(unit = %key.unit, key.epoch, "key marked");
-        self.insert_into_set(
-            now,
-            HeldRecord::from_proof(key, &proof.encode()),
-            Version::Permanent,
-        );
-        self.directory.add_proof(proof);
-        outputs.push(Output::Feed(FeedEvent::KeyMarked(key)));
-        self.refresh_trust(key.unit, outputs);
-    }
-
-    fn insert_into_set(&mut self, now: Monotonic, record: HeldRecord, version: Version) -> bool {
-        if !self.records.insert(&record, version) {
-            return false;
-        }
-        // Hop key chunks arrive by the dozen, so they share one write.
-        let due = if record.kind == RecordKind::HopKey {
-            now + RECORD_STORE_INTERVAL
-        } else {
-            now
-        };
-        self.records_store_due = Some(
-            self.records_store_due
-                .map_or(due, |earlier| earlier.min(due)),
-        );
-        self.new_records.push(record);
-        true
-    }
-
-    fn refresh_trust(&mut self, unit: UnitId, outputs: &mut Vec<Output>) {
-        self.picture
-            .refresh_trust(unit, |key| self.directory.get_trust(key), outputs);
     }
 }
