@@ -32,3 +32,28 @@ Any change to the protocol reshuffles a run, so the script sums three seeds.
 - **The generator drops an event whose whole group is revoked or down**, as in seed 1288.
 
 The last two draw no random numbers, so other seeds keep their scenarios.
+
+## Review
+
+This review is model-made, by a model that wrote none of the changes. Each was read against the scenario format and the promises.
+The question was whether the new test is at least as strict as the one that it replaced.
+
+| Change | As strict? | Why |
+| --- | --- | --- |
+| Forked branches in signed frames | Yes | An update is delivered only in a frame that the node would act on, so the old record was wrong. More listeners now read both branches, and no checker rule changed. |
+| A random equivocator starts 2 s before a revocation | Yes, with a new test | It turns runs without a verdict into judged ones, but removes conflicts in the last 2 s before a revocation. `a_revocation_right_after_a_conflict_does_not_prevent_the_mark` covers 0.4 s, with one seed. |
+| Impossible events are dropped | Yes | Such an event selected no node, and made the run invalid. |
+| `spoofed-flood` with two flooders | Yes | It adds to the old scenario. |
+| `leech` at 400 kbit/s for 45 s | Yes | The same rogues and deadline, with a sixth of the airtime. The earlier 850 kbit/s was chosen because 750 failed, which the rules for fault tests do not allow. 400 is harsher than both. |
+| `pollute` for 60 s, expecting accountability | With the defence, yes | It is longer, and all five promises must hold. Without the signature check, the row no longer shows a false entry, which `forge` still does. No row shows that the reaction to corrupt streams is needed. |
+| Three seeds for each row | With the defence, yes | All three must pass. Without the defence it is weaker: a violation in any seed counts, where seed 1 had to have one. |
+| The black-box checker tests marks while a node boots | Stricter | It removes an exemption and adds none. A response with no units now fails after a mark, unless the unit was rotated or the disk was lost within 10 s. This change was read and not run. |
+
+`tools/remove_defences.py` at 39f2214 had 14 of 16 rows as expected. No scenario was changed for the other two:
+
+| Row | Violations with the defence | Without | Finding |
+| --- | --- | --- | --- |
+| `leech` | 35 | 111,238 | A protocol failure. In seed 1, one origin took up to 3,539 ms, 3 s after the leeches started. Seeds 2 and 3 pass. |
+| `signed-flood` | 0 | 0 | The scenario no longer depends on ignoring marked keys, so that defence has no test that fails without it. |
+
+Four leeches at 2.5 Mbit/s, two on each side, passed seeds 1 to 3.

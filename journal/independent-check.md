@@ -71,9 +71,10 @@ The list of promises lacked the `no_fix` condition, the burned-ground alert and 
 now checked, and the manual's page lists what is still not. `mutate` reports all 27 faults, on the record of `faults` and on one of
 three machines.
 
-One of the new rules was itself corrected after it had failed a run, and **no second reviewer has checked that**. It read a unit
-that was in neither list as trusted. For some milliseconds after a start, the API lists no unit at all. Such a
-response is now skipped by that rule, and only while the node does not yet count as running.
+One of the new rules was itself corrected after it had failed a run. It read a unit
+that was in neither list as trusted. For some milliseconds after a start, the API listed no unit at all, and the
+correction skipped such a response until the node counted as running. That hid a fault of the node. The API now answers only
+after the boot, and the exemption is gone. [A model-made review](defence-scenarios.md#review) checked that.
 
 ## 600 units
 
