@@ -6,8 +6,8 @@ A node has 20 ms of CPU per second, and the target for verification was 12 ms. T
 a second, each with 375 signers in 12 claims of 5 to 80 members, in about 3 calls per slot. Tables
 could take about 12 MiB for 600 keys, and about 100 ms to build.
 
-**The target was missed.** With 600 processes on 32 cores the result is 30.8 ms/s. The roofline below
-shows that 12 ms/s is out of reach for this load on blst.
+**The target was missed.** With 600 processes on 32 cores, blst takes 30.8 ms/s. The roofline below
+shows that 12 ms/s is out of reach for this load on blst. [Vector code](#key-sums-in-vector-registers) comes closer.
 
 ## Method
 
@@ -186,13 +186,37 @@ thread. A third of the latter is the kernel, for 100 wake-ups a second, and fewe
 `estimate_verify_micros` was compared with the thread CPU time of every job over 10 s of another overloaded
 run. It gave 14.9 ms/s for a measured 13.7, and 20.3 for 18.6 at relays, so it was left as it is.
 
+## Key sums in vector registers
+
+Everything above kept to a rule: no field or curve arithmetic outside blst. That left 600 nodes at 0.039 to
+0.041 cores each, against a limit of 0.04, so the rule was given up for one operation, the addition of two
+public points with different x. A wrong sum refuses a valid bundle. To get a forgery accepted, an attacker would
+have to steer the error, and the known way is an exceptional case of the formula. Those go to blst.
+
+All buckets of a call are cut into about 192 chains, one per lane. Each step adds a point to every chain, with
+one inversion of the product of the denominators' norms. The tables and the recoding are unchanged.
+
+| Key sums | Processor | One claim of 600, ms | 12 claims of 375, ms | Loaded, ms/s |
+| --- | --- | --- | --- | --- |
+| blst | Zen 3 | 13.4 | 13.1 | 34.6 |
+| AVX2, 4 lanes of 14 limbs | Zen 3 | 9.8 | 9.4 | 27.9 |
+| The same with an aligned stack (kept) | Zen 3 | 9.1 | 8.7 | 26.6 |
+| The same with 64 chains | Zen 3 | 9.7 | 9.1 | 26.9 |
+| Operands read in place, not from a copy on the stack | Zen 3 | 9.6 | 9.1 | 27.9 |
+| Product scanning, fully unrolled | Zen 3 | 16.4 | 13.8 | 41.4 |
+| AVX-512 IFMA, 8 lanes of 8 limbs (kept) | Zen 5 | 3.8 | 4.7 | |
+
+"Loaded" is the median of 70 processes for each row, all at once on 32 cores for 5 s, with two calls per slot.
+The first row's single calls are from another machine of the same type. On Zen 5, blst took 13.8 and 12.5 ms.
+
+Two guesses were wrong. The first version had only IFMA, because every machine was taken to be like the one
+it was written on, and on Zen 3 it changed nothing. AVX2 was then expected to take 900 cycles per addition
+and halve the time. It takes 0.65 µs: an addition is 1,400 vector multiplications with an add and a load each.
+
 ## Not built
 
-Apart from the second, none of these was measured.
+Apart from the first, none of these was measured.
 
-- Batch-affine additions across all buckets of a call would remove most of the gap to the floor, and
-  the processor's AVX-512 IFMA could lower the floor itself. Both need curve or field arithmetic
-  outside blst, which this crate rules out.
 - A relay could send the G2 sum, which receivers would check against a cheaper sum in G1. That adds 96
   bytes and a G2 subgroup check per claim. At 24 claims a second, 8 relays and 2.3 transmissions, it
   is 14% of the channel, and airtime is the scarcer resource.

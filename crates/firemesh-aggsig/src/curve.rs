@@ -1,4 +1,4 @@
-//! Safe wrappers for blst. This module holds all `unsafe` code and implements no arithmetic.
+//! Safe wrappers for blst. This module implements no arithmetic.
 //!
 //! Every blst type used here is a plain array of integers, so each bit pattern is a valid value
 //! and `Default` encodes the identity. blst retains no pointer after a call, and
@@ -295,6 +295,15 @@ impl Gt {
         unsafe { blst_fp12_conjugate(&mut divisor.0) };
         Self(self.0 * divisor.0)
     }
+}
+
+/// Inverts an element of the base field in blst's representation. Returns `None` for 0.
+#[cfg(target_arch = "x86_64")]
+pub fn invert_field_element(words: [limb_t; 6]) -> Option<[limb_t; 6]> {
+    let mut inverse = blst_fp::default();
+    // SAFETY: both pointers refer to live field elements.
+    unsafe { blst_fp_inverse(&mut inverse, &blst_fp { l: words }) };
+    (words != [0; 6]).then_some(inverse.l)
 }
 
 /// Builds blst's pointer list for a contiguous array: its first element, then null.

@@ -17,6 +17,8 @@ pub mod half_aggregate;
 mod keys;
 mod possession;
 mod signature;
+#[cfg(target_arch = "x86_64")]
+mod simd;
 mod table;
 mod verify;
 

@@ -1,7 +1,7 @@
 //! Per-key tables of `2^i Y`, which compute `sum X + sum c*Y` with no doubling per member.
 //!
 //! Each `c` is recoded into sparse, odd, signed digits (a width-w non-adjacent form). The point
-//! for a digit's position goes into the bucket for the digit's magnitude, and blst sums each bucket
+//! for a digit's position goes into the bucket for the digit's magnitude, and each bucket is summed
 //! in affine coordinates. All inputs are public, so the time may depend on them.
 
 use crate::Message;
@@ -18,6 +18,12 @@ pub struct PowerTable<const GROUP: u32> {
     powers: Box<[G2Affine]>,
 }
 
+/// Bucket `k` holds the terms of weight `2k + 1`.
+pub struct Buckets<'a>(pub Vec<Vec<Term<'a>>>);
+
+/// A point, and whether to negate it.
+pub type Term<'a> = (&'a G2Affine, bool);
+
 impl<const GROUP: u32> PowerTable<GROUP> {
     pub fn new([x, y]: &[G2Affine; 2]) -> Self {
         const { assert!(GROUP >= 2 && Self::is_stored(MAX_EXPONENT)) };
@@ -32,20 +38,23 @@ impl<const GROUP: u32> PowerTable<GROUP> {
         }
     }
 
-    /// Returns the sum of `X + c*Y` over `members`.
-    pub fn sum_members(members: &[(&Self, &Message)]) -> G2 {
+    /// Returns the terms whose weighted sum is the sum of `X + c*Y` over `members`.
+    pub fn fill_buckets<'a>(members: &[(&'a Self, &Message)]) -> Buckets<'a> {
         // A wider window needs fewer additions per member but more buckets, at 20 additions each.
         let window_bits = match members.len() {
             0..24 => 4,
             24..72 => 5,
             _ => 6,
         };
-        Self::sum_with_window(members, window_bits)
+        Self::fill_with_window(members, window_bits)
     }
 
-    pub fn sum_with_window(members: &[(&Self, &Message)], window_bits: u32) -> G2 {
-        // Bucket k holds the points of magnitude 2k + 1, each with whether to negate it.
-        let mut buckets = vec![Vec::new(); 1 << (window_bits - 2)];
+    pub fn fill_with_window<'a>(members: &[(&'a Self, &Message)], window_bits: u32) -> Buckets<'a> {
+        let bucket_count = 1 << (window_bits - 2);
+        let capacity = members.len() * MAX_EXPONENT as usize / window_bits as usize / bucket_count;
+        let mut buckets: Vec<_> = (0..bucket_count)
+            .map(|_| Vec::with_capacity(capacity * 3 / 2))
+            .collect();
         for (table, message) in members {
             let scalar = u128::from_le_bytes(**message);
             buckets[0].push((&table.offsets[(scalar & 1) as usize], false));
@@ -54,20 +63,7 @@ impl<const GROUP: u32> PowerTable<GROUP> {
                 buckets[digit.unsigned_abs() as usize / 2].push((point, digit < 0));
             }
         }
-        // The sum of (2k + 1) B[k] is twice the sum of k B[k], plus the sum of B[k].
-        let (mut bucket_sum, mut indexed_sum) = (G2::default(), G2::default());
-        let mut points = Vec::new();
-        for bucket in buckets.iter().rev() {
-            // Copying in a loop of its own lets the processor overlap the cache misses.
-            points.clear();
-            points.extend(bucket.iter().map(|&(point, _)| *point));
-            for (point, &(_, is_negative)) in points.iter_mut().zip(bucket) {
-                point.negate_if(is_negative);
-            }
-            indexed_sum += bucket_sum;
-            bucket_sum += G2::sum_affine(&points);
-        }
-        indexed_sum.double() + bucket_sum
+        Buckets(buckets)
     }
 
     /// Yields pairs `(exponent, digit)` whose terms `digit * 2^exponent` sum to `odd_scalar`. Each
@@ -101,6 +97,33 @@ impl<const GROUP: u32> PowerTable<GROUP> {
 
     const fn get_index(exponent: u32) -> usize {
         (exponent - exponent / GROUP) as usize
+    }
+}
+
+impl Buckets<'_> {
+    /// Returns the weighted sum of all terms, computed by blst.
+    pub fn sum_terms(&self) -> G2 {
+        let mut points = Vec::new();
+        Self::combine_sums(self.0.iter().map(|bucket| {
+            // Copying in a loop of its own lets the processor overlap the cache misses.
+            points.clear();
+            points.extend(bucket.iter().map(|&(point, _)| *point));
+            for (point, &(_, is_negative)) in points.iter_mut().zip(bucket) {
+                point.negate_if(is_negative);
+            }
+            G2::sum_affine(&points)
+        }))
+    }
+
+    /// Returns the weighted sum, given the sum of each bucket.
+    pub fn combine_sums(sums: impl DoubleEndedIterator<Item = G2>) -> G2 {
+        // The sum of (2k + 1) B[k] is twice the sum of k B[k], plus the sum of B[k].
+        let (mut bucket_sum, mut indexed_sum) = (G2::default(), G2::default());
+        for sum in sums.rev() {
+            indexed_sum += bucket_sum;
+            bucket_sum += sum;
+        }
+        indexed_sum.double() + bucket_sum
     }
 }
 
@@ -161,7 +184,7 @@ mod tests {
             let messages: Vec<Message> = scalars.iter().map(|scalar| scalar.to_le_bytes()).collect();
             let members: Vec<_> = messages.iter().map(|message| (&table, message)).collect();
             let expected = messages.iter().fold(G2::default(), |sum, message| sum + x + y * &Scalar::from_le_bytes(message));
-            prop_assert!(KeyTable::sum_members(&members).to_affine() == expected.to_affine());
+            prop_assert!(KeyTable::fill_buckets(&members).sum_terms().to_affine() == expected.to_affine());
         }
     }
 }

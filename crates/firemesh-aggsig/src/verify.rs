@@ -1,7 +1,7 @@
 //! Batch verification: one weighted pairing check, and bisection when it fails.
 
 use crate::curve::{G1, G1Affine, G2, G2Affine, Gt};
-use crate::table::KeyTable;
+use crate::table::{Buckets, KeyTable};
 use crate::{Message, Period, PublicKey, Signature};
 
 /// The statement that each member signed its message in `slot`, and that `signature` is the sum.
@@ -35,8 +35,9 @@ pub fn verify_claims(
 
 /// Estimates the CPU time of one [`verify_claims`] call in which all claims are valid.
 ///
-/// The model is fitted to 600 verifying processes on 32 EPYC cores. It excludes the table that a
-/// key's first use builds, which costs about 250 microseconds.
+/// The model is fitted to 600 verifying processes on 32 EPYC cores, with blst's key sums. Vector
+/// instructions make members cheaper. It excludes the table that a key's first use builds, which
+/// costs about 250 microseconds.
 pub fn estimate_verify_micros(claim_count: usize, member_count: usize, slot_count: usize) -> u64 {
     (700 + 370 * slot_count + 200 * claim_count + 28 * member_count) as u64
 }
@@ -68,14 +69,18 @@ fn build_equations(
         .collect();
     decoded.sort_by_key(|&(index, _)| claims[index].slot);
 
+    let buckets: Vec<_> = (decoded.iter())
+        .map(|&(index, _)| fill_buckets(&claims[index]))
+        .collect();
+    let mut key_sums = compute_key_sums(&buckets).into_iter().map(G2::to_affine);
     let mut weights = generate_weights(incident_id, claims, weight_seed);
     let mut equations = Vec::with_capacity(decoded.len());
     for group in decoded.chunk_by(|a, b| claims[a.0].slot == claims[b.0].slot) {
         let period = Period::new(incident_id, claims[group[0].0].slot)
             .0
             .to_affine();
-        for (&(claim_index, signature), weight) in group.iter().zip(&mut weights) {
-            let key_sum = compute_key_sum(&claims[claim_index]);
+        let values = key_sums.by_ref().zip(&mut weights);
+        for (&(claim_index, signature), (key_sum, weight)) in group.iter().zip(values) {
             // The signature is not the identity, so it cannot match a key sum that is.
             if !key_sum.is_identity() {
                 equations.push(Equation {
@@ -99,13 +104,31 @@ fn has_distinct_members(claim: &Claim) -> bool {
     !components.is_empty() && components.windows(2).all(|pair| pair[0] != pair[1])
 }
 
-fn compute_key_sum(claim: &Claim) -> G2Affine {
+fn fill_buckets<'a>(claim: &Claim<'a>) -> Buckets<'a> {
     let members: Vec<_> = claim
         .members
         .iter()
         .map(|&(key, message)| (key.get_table(), message))
         .collect();
-    KeyTable::sum_members(&members).to_affine()
+    KeyTable::fill_buckets(&members)
+}
+
+/// Returns the key sum of each claim. Vector lanes are shared between all claims' buckets.
+fn compute_key_sums(claims: &[Buckets]) -> Vec<G2> {
+    #[cfg(target_arch = "x86_64")]
+    {
+        let groups = claims.iter().flat_map(|buckets| &buckets.0);
+        if let Some(sums) = crate::simd::sum_groups(&groups.map(Vec::as_slice).collect::<Vec<_>>())
+        {
+            let mut sums = sums.into_iter().map(G2Affine::to_jacobian);
+            let combine_sums = |buckets: &Buckets| {
+                let claim_sums: Vec<_> = sums.by_ref().take(buckets.0.len()).collect();
+                Buckets::combine_sums(claim_sums.into_iter())
+            };
+            return claims.iter().map(combine_sums).collect();
+        }
+    }
+    claims.iter().map(Buckets::sum_terms).collect()
 }
 
 /// Yields 1 and then pseudorandom weights. They depend on all inputs, so that a repeated
@@ -191,4 +214,45 @@ fn sum_weighted<Affine, Point: Default + std::ops::AddAssign>(
     }
     sum += sum_products(&points, &weights);
     sum
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SecretKey;
+    use crate::curve::Scalar;
+
+    /// A repeated member stands for colluders whose related keys put equal points in a bucket.
+    #[test]
+    fn key_sums_equal_scalar_multiplication_with_and_without_equal_points() {
+        let members: Vec<(PublicKey, Message)> = (0..120)
+            .map(|index| {
+                let message = blake3::hash(&[index]).as_bytes()[..16].try_into().unwrap();
+                let key = SecretKey::from_seed(&[index; 32]).derive_public_key();
+                (key, message)
+            })
+            .collect();
+        let sparse = (members[0].0.clone(), 1u128.to_le_bytes());
+        let related = [sparse.clone(), sparse];
+        for extra_claim in [&related[..1], &related] {
+            let claims = [&members[..1], &members[1..31], extra_claim, &members[31..]];
+            let buckets = claims.map(|claim| {
+                let tables = claim
+                    .iter()
+                    .map(|(key, message)| (key.get_table(), message));
+                KeyTable::fill_buckets(&tables.collect::<Vec<_>>())
+            });
+            let expected = claims.map(|claim| {
+                let terms = claim.iter().map(|(key, message)| {
+                    let [x, y] = key.points.map(G2Affine::to_jacobian);
+                    x + y * &Scalar::from_le_bytes(message)
+                });
+                terms
+                    .fold(G2::default(), |sum, term| sum + term)
+                    .to_affine()
+            });
+            let sums = compute_key_sums(&buckets);
+            assert!(sums.into_iter().map(G2::to_affine).eq(expected));
+        }
+    }
 }

@@ -84,7 +84,7 @@ fn add_unweighted_sums(workload: &'static Workload) {
         let label = format!("one unweighted sum per call, call_count {call_count}");
         workload.add_candidate(label, move || {
             let calls = members.chunks(members.len() / call_count);
-            let sums = calls.map(|call| KeyTable::sum_with_window(call, window_bits));
+            let sums = calls.map(|call| KeyTable::fill_with_window(call, window_bits).sum_terms());
             assert!(sums.fold(G2::default(), |sum, term| sum + term).to_affine() == expected);
             workload.expected.to_jacobian()
         });

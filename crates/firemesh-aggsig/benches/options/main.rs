@@ -467,7 +467,7 @@ fn add_powers<const GROUP: u32>(workload: &'static Workload, window_bits: Option
     let (label, tables) = workload.build_tables(&label, point_count, PowerTable::<GROUP>::new);
     let members: Vec<_> = tables.iter().zip(&workload.messages).collect();
     workload.add_per_claim(&label, move |range| match window_bits {
-        Some(window_bits) => PowerTable::sum_with_window(&members[range], window_bits),
-        None => PowerTable::sum_members(&members[range]),
+        Some(window_bits) => PowerTable::fill_with_window(&members[range], window_bits).sum_terms(),
+        None => PowerTable::fill_buckets(&members[range]).sum_terms(),
     });
 }

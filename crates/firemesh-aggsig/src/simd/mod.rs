@@ -1,0 +1,299 @@
+//! Sums of G2 points in vector registers: several affine additions at once, with shared inversions.
+//!
+//! All inputs are public. The affine formula excludes the identity and operands with equal x, so
+//! this module reports such a sum as not computed, and the caller leaves it to blst.
+
+mod field;
+#[allow(unsafe_code)]
+mod vector;
+
+use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+use std::cmp::Reverse;
+
+use self::field::{Fp, Fp2};
+use self::vector::{Avx2, Ifma, MAX_LANE_COUNT, Vector};
+use crate::curve::{G2Affine, invert_field_element};
+use crate::table::Term;
+
+/// Returns the sum of each of `groups`. Returns `None` if the processor lacks the instructions, or
+/// if an addition is outside the affine formula.
+pub fn sum_groups(groups: &[&[Term]]) -> Option<Vec<G2Affine>> {
+    if Ifma::is_supported() {
+        sum_recursively::<Ifma, 8>(groups)
+    } else if Avx2::is_supported() {
+        sum_recursively::<Avx2, 14>(groups)
+    } else {
+        None
+    }
+}
+
+/// This many additions share an inversion, and their state fits in the second-level cache.
+const CHAIN_COUNT: usize = 192;
+/// A shorter chain spends more on converting its sum than on additions.
+const MIN_CHAIN_LENGTH: usize = 4;
+
+/// One point per lane, with `x < 3p` and `y <= 8p`.
+#[derive(Clone, Copy)]
+struct Points<V, const N: usize> {
+    x: Fp2<V, N>,
+    y: Fp2<V, N>,
+}
+
+/// The state of a vector of additions while they wait for the shared inversion.
+struct PendingAddition<V, const N: usize> {
+    addend: Points<V, N>,
+    norm: Fp<V, N>,
+    /// The product of the norms of all earlier additions.
+    prefix_product: Fp<V, N>,
+    active_mask: u8,
+}
+
+/// Splits the groups into chains, sums those, and repeats that with the sums.
+fn sum_recursively<V: Vector, const N: usize>(groups: &[&[Term]]) -> Option<Vec<G2Affine>> {
+    let term_count: usize = groups.iter().map(|group| group.len()).sum();
+    let chain_length = (term_count / CHAIN_COUNT).max(MIN_CHAIN_LENGTH);
+    let chains: Vec<_> = (groups.iter())
+        .flat_map(|group| group.chunks(chain_length))
+        .collect();
+    let chain_sums = sum_chains::<V, N>(&chains)?;
+    let terms: Vec<Term> = chain_sums.iter().map(|sum| (sum, false)).collect();
+    let mut remaining_terms = terms.as_slice();
+    let next_groups: Vec<_> = (groups.iter())
+        .map(|group| remaining_terms.split_off(..group.len().div_ceil(chain_length)))
+        .collect::<Option<_>>()?;
+    if next_groups.iter().any(|group| group.len() > 1) {
+        return sum_recursively::<V, N>(&next_groups);
+    }
+    let get_sum = |group: &&[Term]| group.first().map(|&(sum, _)| *sum).unwrap_or_default();
+    Some(next_groups.iter().map(get_sum).collect())
+}
+
+/// Each of the nonempty `chains` has one lane, and each step adds one term to every chain.
+fn sum_chains<V: Vector, const N: usize>(chains: &[&[Term]]) -> Option<Vec<G2Affine>> {
+    // With the longest first, the chains that have a term left are always a prefix.
+    let mut order: Vec<usize> = (0..chains.len()).collect();
+    order.sort_by_key(|&index| Reverse(chains[index].len()));
+    let chains: Vec<_> = order.iter().map(|&index| chains[index]).collect();
+    let mut sums: Vec<Points<V, N>> = (chains.chunks(V::LANE_COUNT))
+        .map(|lanes| {
+            V::call_with_features(
+                #[inline(always)]
+                || Points::load_terms(lanes, 0),
+            )
+        })
+        .collect::<Option<_>>()?;
+    let mut pending = Vec::with_capacity(sums.len());
+    for step in 1..chains.first().map_or(0, |chain| chain.len()) {
+        let active_count = chains.partition_point(|chain| chain.len() > step);
+        V::call_with_features(
+            #[inline(always)]
+            || add_terms(&mut sums, &chains[..active_count], step, &mut pending),
+        )?;
+    }
+    let mut points = vec![G2Affine::default(); chains.len()];
+    for (sum, indexes) in sums.iter().zip(order.chunks(V::LANE_COUNT)) {
+        for (point, &index) in sum.to_affine().into_iter().zip(indexes) {
+            points[index] = point;
+        }
+    }
+    Some(points)
+}
+
+/// Adds term `step` of each chain to its sum, with Montgomery's batch inversion of the norms of
+/// the differences in x. `pending` is a reused buffer.
+#[inline(always)]
+fn add_terms<V: Vector, const N: usize>(
+    sums: &mut [Points<V, N>],
+    chains: &[&[Term]],
+    step: usize,
+    pending: &mut Vec<PendingAddition<V, N>>,
+) -> Option<()> {
+    // Any nonzero factor cancels, so it serves as the empty product and fills the unused lanes.
+    let filler = Fp::get_word_factor();
+    let mut product = filler;
+    pending.clear();
+    for (sum, lanes) in sums.iter().zip(chains.chunks(V::LANE_COUNT)) {
+        let addend = Points::load_terms(lanes, step)?;
+        let active_mask = u8::MAX >> (MAX_LANE_COUNT - lanes.len());
+        let mut norm = addend.x.subtract(&sum.x).compute_norm();
+        norm.replace_lanes(!active_mask, &filler);
+        pending.push(PendingAddition {
+            addend,
+            norm,
+            prefix_product: product,
+            active_mask,
+        });
+        product = product.multiply(&norm);
+    }
+    let mut inverse = invert_lanes(&product)?;
+    let additions = sums.iter_mut().zip(&*pending);
+    for ((sum, addition), lanes) in additions.zip(chains.chunks(V::LANE_COUNT)).rev() {
+        prefetch_terms(lanes, step + 1);
+        let inverse_norm = inverse.multiply(&addition.prefix_product);
+        inverse = inverse.multiply(&addition.norm);
+        sum.add_points(&addition.addend, &inverse_norm, addition.active_mask);
+    }
+    Some(())
+}
+
+/// Inverts all lanes with one inversion of their product. Returns `None` if a lane is 0.
+fn invert_lanes<V: Vector, const N: usize>(value: &Fp<V, N>) -> Option<Fp<V, N>> {
+    let mut other_lanes = value.swap_lanes(1);
+    let mut product = value.multiply(&other_lanes);
+    for distance in (1..V::LANE_COUNT.ilog2()).map(|exponent| 1 << exponent) {
+        let swapped = product.swap_lanes(distance);
+        other_lanes = other_lanes.multiply(&swapped);
+        product = product.multiply(&swapped);
+    }
+    let inverse = invert_field_element(product.to_words()[0])?;
+    Some(Fp::from_words([&inverse; MAX_LANE_COUNT]).multiply(&other_lanes))
+}
+
+/// The tables of 600 keys are larger than the cache.
+#[allow(unsafe_code)]
+fn prefetch_terms(chains: &[&[Term]], step: usize) {
+    for &(point, _) in chains.iter().filter_map(|chain| chain.get(step)) {
+        for offset in [0, 64, 128, size_of::<G2Affine>() - 1] {
+            let address = std::ptr::from_ref(point).cast::<i8>().wrapping_add(offset);
+            // SAFETY: every x86-64 processor has the instruction, and it accepts any address.
+            unsafe { _mm_prefetch::<_MM_HINT_T1>(address) };
+        }
+    }
+}
+
+impl<V: Vector, const N: usize> Points<V, N> {
+    /// Loads term `step` of `chains`, one per lane. Returns `None` if one is the identity.
+    #[inline(always)]
+    fn load_terms(chains: &[&[Term]], step: usize) -> Option<Self> {
+        let mut points = [&chains[0][step].0.0; MAX_LANE_COUNT];
+        let mut negation_mask = 0;
+        for (lane, chain) in chains.iter().enumerate() {
+            let (point, is_negative) = chain[step];
+            // The curve's order is odd, so only the encoding of the identity has y = 0.
+            if point.0.y == Default::default() {
+                return None;
+            }
+            points[lane] = &point.0;
+            negation_mask |= u8::from(is_negative) << lane;
+        }
+        let load_coordinate = |lanes: [&blst::blst_fp2; MAX_LANE_COUNT]| Fp2 {
+            real: Fp::from_words(lanes.map(|lane| &lane.fp[0].l)),
+            imaginary: Fp::from_words(lanes.map(|lane| &lane.fp[1].l)),
+        };
+        let x = load_coordinate(points.map(|point| &point.x));
+        let mut y = load_coordinate(points.map(|point| &point.y));
+        y.replace_lanes(negation_mask, &y.negate());
+        Some(Self { x, y })
+    }
+
+    fn to_affine(self) -> [G2Affine; MAX_LANE_COUNT] {
+        let mut points = [G2Affine::default(); MAX_LANE_COUNT];
+        let components = [
+            (self.x.real, self.y.real),
+            (self.x.imaginary, self.y.imaginary),
+        ];
+        for (index, (x, y)) in components.into_iter().enumerate() {
+            for ((point, x), y) in points.iter_mut().zip(x.to_words()).zip(y.to_words()) {
+                (point.0.x.fp[index].l, point.0.y.fp[index].l) = (x, y);
+            }
+        }
+        points
+    }
+
+    /// Adds in the lanes of `active_mask`. `inverse_norm` belongs to `addend.x - self.x`.
+    #[inline(always)]
+    fn add_points(&mut self, addend: &Self, inverse_norm: &Fp<V, N>, active_mask: u8) {
+        let inverse = addend.x.subtract(&self.x).invert(inverse_norm);
+        let slope = inverse.multiply(&addend.y.subtract(&self.y));
+        let x = slope.square().subtract(&self.x.add(&addend.x)).reduce();
+        let y = slope.multiply(&self.x.subtract(&x)).subtract(&self.y);
+        let y = y.reduce();
+        if active_mask.count_ones() as usize == V::LANE_COUNT {
+            *self = Self { x, y };
+        } else {
+            self.x.replace_lanes(active_mask, &x);
+            self.y.replace_lanes(active_mask, &y);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::curve::{G2, Scalar};
+
+    type SumGroups = fn(&[&[Term]]) -> Option<Vec<G2Affine>>;
+
+    /// Returns those that this processor supports.
+    fn list_implementations() -> Vec<SumGroups> {
+        let implementations = [
+            Ifma::is_supported().then_some(sum_recursively::<Ifma, 8> as SumGroups),
+            Avx2::is_supported().then_some(sum_recursively::<Avx2, 14>),
+        ];
+        implementations.into_iter().flatten().collect()
+    }
+
+    fn generate_points(rng: &mut ChaCha8Rng, point_count: usize) -> Vec<G2Affine> {
+        let generator = G2Affine::get_generator().to_jacobian();
+        let start = generator * &Scalar::from_le_bytes(&rng.random::<[u8; 32]>());
+        // Distinct powers of 4 have no two subsets with equal or opposite signed sums.
+        let powers = std::iter::successors(Some(start), |power| Some(power.double().double()));
+        G2::to_affine_batch(&powers.take(point_count).collect::<Vec<_>>())
+    }
+
+    fn sum_with_blst(terms: &[Term]) -> G2Affine {
+        let add_term = |sum, &(point, is_negative): &Term| match is_negative {
+            true => sum + -point.to_jacobian(),
+            false => sum + point.to_jacobian(),
+        };
+        terms.iter().fold(G2::default(), add_term).to_affine()
+    }
+
+    #[test]
+    fn sums_equal_those_of_blst() {
+        let implementations = list_implementations();
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for case_index in 0..120 {
+            let max_length = [1, 3, 9, 40, 400, 3000][case_index % 6];
+            let points = generate_points(&mut rng, max_length);
+            let groups: Vec<Vec<Term>> = (0..case_index / 6)
+                .map(|_| {
+                    let points = &points[rng.random_range(0..=max_length)..];
+                    points.iter().map(|point| (point, rng.random())).collect()
+                })
+                .collect();
+            let groups: Vec<_> = groups.iter().map(Vec::as_slice).collect();
+            let expected: Vec<_> = groups.iter().map(|group| sum_with_blst(group)).collect();
+            for sum_groups in &implementations {
+                assert!(
+                    sum_groups(&groups).as_ref() == Some(&expected),
+                    "case {case_index}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn an_addition_outside_the_affine_formula_gives_no_result() {
+        let points = generate_points(&mut ChaCha8Rng::seed_from_u64(2), 5);
+        let ordinary: Vec<Term> = points.iter().map(|point| (point, false)).collect();
+        let (identity, implementations) = (G2Affine::default(), list_implementations());
+        // The sum of 4 terms meets the extra term in the second round, and the others in the first.
+        for (term_count, lane) in (1..=4).flat_map(|count| (0..17).map(move |lane| (count, lane))) {
+            let sum = sum_with_blst(&ordinary[..term_count]);
+            for extra_term in [(&sum, false), (&sum, true), (&identity, false)] {
+                let exceptional = [&ordinary[..term_count], &[extra_term]].concat();
+                let mut groups = vec![&ordinary[..=term_count]; 17];
+                groups[lane] = &exceptional;
+                assert!(
+                    implementations
+                        .iter()
+                        .all(|sum_groups| sum_groups(&groups).is_none())
+                );
+            }
+        }
+    }
+}
