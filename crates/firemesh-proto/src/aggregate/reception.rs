@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::wire::announce::RelayState;
 use crate::common::replica::Time;
 use firemesh_log::VerifiedBundle;
-use firemesh_types::{Monotonic, UnitId};
+use firemesh_types::{Monotonic, Slot, UnitId};
 
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::ms;
@@ -88,6 +88,7 @@ impl AggregateNode {
         if let Some((slot, members)) = self.intake.note_encoding(encoding, supply) {
             self.peers
                 .note_supply(context, supply, slot, &members, true);
+            self.note_receipt(supply, slot, &members);
             return Some(());
         }
         let Item::Bundle { bundle, .. } = Item::decode(
@@ -119,12 +120,6 @@ impl AggregateNode {
                 return Some(());
             };
             peer.subscribe(context.time.now);
-        } else if members
-            .iter()
-            .any(|(unit, _)| *unit == context.get_own_unit())
-            && self.is_witness(supply)
-        {
-            self.origin.note_receipt(slot);
         }
         // A check has a fixed cost that dwarfs one member's, so a node that nobody waits on batches.
         let delay = if self.relay.is_some() || has_near_drone {
@@ -140,7 +135,18 @@ impl AggregateNode {
             .add_wire_bundle(context, bundle, encoding, supply, delay);
         self.peers
             .note_supply(context, supply, slot, &members, has_resolved);
+        self.note_receipt(supply, slot, &members);
         Some(())
+    }
+
+    fn note_receipt(&mut self, supply: Supply, slot: Slot, members: &[(UnitId, u8)]) {
+        let own_unit = self.context.get_own_unit();
+        if supply.hop_count != LOCAL_HOP_COUNT
+            && members.iter().any(|(unit, _)| *unit == own_unit)
+            && self.is_witness(supply)
+        {
+            self.origin.note_receipt(&self.context, slot);
+        }
     }
 
     /// Returns whether an announce, if it is authentic, could change anything here.
@@ -302,6 +308,8 @@ impl AggregateNode {
                     if let (Source::Relay(supply), Some(_)) = (source, hop_count) {
                         if self.is_witness(supply) {
                             self.origin.confirm(&self.context, &bundle);
+                        } else {
+                            self.origin.note_unwitnessed(&self.context, &bundle);
                         }
                         self.peers.note_arrival(
                             &bundle,

@@ -58,6 +58,8 @@ pub struct Origin {
     /// The newest own update in a verified bundle, and in any bundle.
     confirmed_slot: Slot,
     receipt_slot: Slot,
+    /// A verified bundle with this unit in it that only a suspended relay has supplied so far.
+    unwitnessed: Option<VerifiedBundle>,
     /// The slot and the activity clock of the oldest uplink that is not confirmed.
     unconfirmed: Option<(Slot, Duration)>,
     /// When an uplink last needed more than its own slot, which makes this unit overdue elsewhere.
@@ -113,9 +115,22 @@ impl Origin {
     }
 
     /// Takes a bundle that lists this unit and is not verified yet.
-    pub fn note_receipt(&mut self, slot: Slot) {
+    pub fn note_receipt(&mut self, context: &Context, slot: Slot) {
         if slot <= self.sent_slot {
             self.receipt_slot = self.receipt_slot.max(slot);
+        }
+        if let Some(bundle) = self.unwitnessed.take_if(|bundle| bundle.slot() == slot) {
+            self.confirm(context, &bundle);
+        }
+    }
+
+    /// Takes a verified bundle from a suspended relay, which may show it to this node alone. It
+    /// counts once another relay lists this unit too, because that copy is not verified again.
+    pub fn note_unwitnessed(&mut self, context: &Context, bundle: &VerifiedBundle) {
+        if self.receipt_slot >= bundle.slot() {
+            self.confirm(context, bundle);
+        } else if bundle.find_run(context.replica.get_own_key()).is_some() {
+            self.unwitnessed = Some(bundle.clone());
         }
     }
 
@@ -136,7 +151,7 @@ impl Origin {
                 return;
             }
             self.confirmed_slot = slot;
-            self.note_receipt(slot);
+            self.receipt_slot = self.receipt_slot.max(slot);
             if self
                 .unconfirmed
                 .take()
