@@ -28,8 +28,7 @@ const MAX_CLEAR_COUNT: usize = 12;
 pub struct JamSensor {
     max_gap: Duration,
     heard_at: Monotonic,
-    /// The frame in the radio's queue.
-    queued: Option<Sending>,
+
     /// Frames that have left since `heard_at`.
     sent: Vec<Sending>,
     /// The share of recent frames that were not known to be clear.
@@ -54,7 +53,7 @@ impl JamSensor {
         Self {
             max_gap: ms(dwell_ms.into()).mul_f64(if is_usable { GAP_SHARE } else { 0.0 }),
             heard_at: Monotonic::default(),
-            queued: None,
+
             sent: Vec::new(),
             suspect_share: DESIGN_LOSS + MAX_EXCESS / 2.0,
             trust: 1.0,
@@ -63,13 +62,9 @@ impl JamSensor {
         }
     }
 
-    pub fn note_queued(&mut self, sending: Sending) {
-        self.queued = Some(sending);
-    }
-
     /// The calls of this method and of [`Self::note_heard`] must be in the radio's order.
-    pub fn note_sent(&mut self) {
-        self.sent.extend(self.queued.take());
+    pub fn note_sent(&mut self, sending: Option<Sending>) {
+        self.sent.extend(sending);
     }
 
     /// A flood's junk may not have crossed the jammed air.
@@ -131,11 +126,10 @@ mod tests {
     /// Sends source symbol `number` in a gap of `gap_ms`, and returns whether it is suspect.
     fn send_in_gap(sensor: &mut JamSensor, number: u64, gap_ms: u64) -> bool {
         sensor.note_heard(to_time(100 * number), false);
-        sensor.note_queued(Sending {
+        sensor.note_sent(Some(Sending {
             first_number: number,
             is_source: true,
-        });
-        sensor.note_sent();
+        }));
         let end = to_time(100 * number + gap_ms);
         sensor.note_heard(end, false);
         !sensor.take_suspects(end).is_empty()

@@ -500,11 +500,12 @@ impl Relay {
     pub fn poll(&mut self, context: &mut Context, peers: &Peers) {
         self.adjust_cadence(context, peers);
         self.balance_phase(context, peers);
-        if let Some(queue_delay) = self.transmitter.take_queue_delay(context) {
+        self.transmitter.note_frames_sent(context);
+        if let Some(queue_delay) = self.transmitter.take_queue_delay() {
             self.forwarding.note_queue_delay(context, queue_delay);
             self.collector.note_queue_delay(context, queue_delay);
         }
-        if self.transmitter.is_ready(context) {
+        if self.transmitter.is_ready(context, &self.fragmenter) {
             self.answers.send_new_records(context, &mut self.fragmenter);
             let explicit_heads = self.forwarding.fill_lane(context, &mut self.fragmenter);
             self.answers

@@ -80,10 +80,6 @@ impl Repair {
     }
 
     pub fn note_source(&mut self, number: u64, begins_burst: bool, is_busy: bool) {
-        self.sensor.note_queued(Sending {
-            first_number: number,
-            is_source: true,
-        });
         self.streak = 0;
         if begins_burst {
             self.start = number;
@@ -169,10 +165,7 @@ impl Repair {
             .retain(|(earlier, _)| index.wrapping_sub(*earlier) < 32);
         self.recent.push_back((index, start));
         self.streak += 1;
-        self.sensor.note_queued(Sending {
-            first_number: start,
-            is_source: false,
-        });
+
         start
     }
 }

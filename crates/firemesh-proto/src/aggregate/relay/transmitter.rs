@@ -10,6 +10,7 @@ use firemesh_types::{FrameType, Monotonic};
 use rand::Rng;
 
 use super::forwarding::get_byte_rate;
+use super::jam_sensor::Sending;
 use super::repair::Repair;
 use crate::aggregate::context::{Context, Ticket, ms};
 use crate::aggregate::peers::Peers;
@@ -76,8 +77,11 @@ pub struct Transmitter {
     forged_until: Monotonic,
     sent_at: Monotonic,
     symbol_sent_at: Monotonic,
-    ticket: Ticket,
-    is_delay_pending: bool,
+    /// The frames in the radio's queue, oldest first.
+    queued: VecDeque<(Ticket, Option<Sending>)>,
+    /// Since when the oldest of them has been first in the queue.
+    waiting_since: Monotonic,
+    queue_delay: Option<Duration>,
     mean_queue_delay: Duration,
     bulk_sent_at: Monotonic,
     /// Since when less than a symbol has been waiting.
@@ -107,8 +111,9 @@ impl Transmitter {
             forged_until: Monotonic::default(),
             sent_at: context.time.now,
             symbol_sent_at: Monotonic::default(),
-            ticket: Ticket::default(),
-            is_delay_pending: false,
+            queued: VecDeque::new(),
+            waiting_since: context.time.now,
+            queue_delay: None,
             mean_queue_delay: Duration::ZERO,
             bulk_sent_at: context.time.now,
 
@@ -166,22 +171,35 @@ impl Transmitter {
     }
 
     /// Returns how long the last frame waited for airtime, once.
-    pub fn take_queue_delay(&mut self, context: &Context) -> Option<Duration> {
-        let delay = (context.is_sent(self.ticket) && std::mem::take(&mut self.is_delay_pending))
-            .then(|| context.time.now - self.sent_at)?;
-        self.mean_queue_delay = (self.mean_queue_delay * 3 + delay) / 4;
-        Some(delay)
+    pub fn take_queue_delay(&mut self) -> Option<Duration> {
+        self.queue_delay.take()
     }
 
     pub fn note_frames_sent(&mut self, context: &Context) {
-        if context.is_sent(self.ticket) {
-            self.repair.sensor.note_sent();
+        let now = context.time.now;
+        while let Some((_, sending)) = self
+            .queued
+            .pop_front_if(|(ticket, _)| context.is_sent(*ticket))
+        {
+            self.repair.sensor.note_sent(sending);
+            let delay = now - std::mem::replace(&mut self.waiting_since, now);
+            self.mean_queue_delay = (self.mean_queue_delay * 3 + delay) / 4;
+            self.queue_delay = Some(delay);
         }
     }
 
-    pub fn is_ready(&self, context: &mut Context) -> bool {
-        context.is_sent(self.ticket)
-            && context.is_due(self.sent_at + ms(context.radio.dwell_ms.min(10).into()))
+    /// A radio whose queue runs empty loses its turn, so on a full channel a second frame waits too.
+    pub fn is_ready(&self, context: &mut Context, fragmenter: &Fragmenter) -> bool {
+        let has_room = match self.queued.len() {
+            0 => true,
+            1 => {
+                self.mean_queue_delay > SCARCE_QUEUE_DELAY
+                    && (self.repair.is_due()
+                        || fragmenter.count_bytes(Lane::Live) >= USUAL_SYMBOL_BYTES)
+            }
+            _ => false,
+        };
+        has_room && context.is_due(self.sent_at + ms(context.radio.dwell_ms.min(10).into()))
     }
 
     /// Sends the next frame, if there is a reason for one.
@@ -216,11 +234,16 @@ impl Transmitter {
             return;
         }
         let (index, token) = self.take_token(context);
+        let end = self.encoder.get_end();
+        let sending = has_symbol.then(|| Sending {
+            first_number: match source {
+                Some(_) => end - 1,
+                None => self.repair.take_start(index as u8, end),
+            },
+            is_source: source.is_some(),
+        });
         let symbol = source.map(|data| (0, data)).or_else(|| {
-            has_symbol.then(|| {
-                let start = self.repair.take_start(index as u8, self.encoder.get_end());
-                self.encoder.make_repair(start, index as u8)
-            })
+            sending.map(|repair| self.encoder.make_repair(repair.first_number, index as u8))
         });
         let has_backlog =
             fragmenter.count_bytes(Lane::Live) + fragmenter.count_bytes(Lane::Answer) > 0;
@@ -267,8 +290,12 @@ impl Transmitter {
         );
         self.recent_frames.truncate(RECENT_FRAME_COUNT - 1);
         self.recent_frames.push_front(frame.clone());
-        self.ticket = context.transmit(frame, frame_type);
-        (self.sent_at, self.is_delay_pending) = (now, true);
+        if self.queued.is_empty() {
+            self.waiting_since = now;
+        }
+        self.queued
+            .push_back((context.transmit(frame, frame_type), sending));
+        self.sent_at = now;
         self.idle_frame_count = if has_symbol {
             0
         } else {
