@@ -110,7 +110,17 @@ impl AggregateNode {
             return Err(DropReason::Duplicate);
         }
         self.has_work |= self.relay.is_some();
+        (self.grounding).note_frame(
+            &self.context,
+            header.sender,
+            header.kind == FrameKind::Direct,
+        );
         match header.kind {
+            FrameKind::Direct => {
+                self.has_work |= self.context.is_grounded;
+                self.survey.note_overheard_directly(now, header.sender);
+                (self.direct).admit_frame(&self.context, &mut self.intake, &header, body)
+            }
             FrameKind::Uplink => self.admit_uplink(&header, frame, body),
             FrameKind::Stream => self.admit_stream_frame(&header, frame, body),
             FrameKind::Announce => self.admit_announce(&header, frame),

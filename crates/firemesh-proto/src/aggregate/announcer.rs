@@ -15,6 +15,7 @@ use super::wire::announce::{Announce, append_tags};
 use crate::common::budget::Budget;
 
 const RELAY_INTERVAL: Duration = ms(230);
+const YIELDING_RELAY_INTERVAL: Duration = ms(700);
 /// For a relay that lacks something, and for a node without a relay.
 const NEEDY_INTERVAL: Duration = ms(50);
 /// A change of role is announced this many times, in different dwells.
@@ -265,6 +266,9 @@ impl Announcer {
             return ms(u64::from(context.radio.dwell_ms) + 2);
         }
         if let Some(relay) = relay {
+            if context.send_queue.is_yielding && relay.is_congested() {
+                return YIELDING_RELAY_INTERVAL.mul_f64(self.jitter);
+            }
             let is_needy = self.needy_budget.is_positive()
                 && (survey.is_missing_units || survey.has_unheard_neighbour)
                 && !is_repairing

@@ -57,6 +57,11 @@ impl WrittenHeads {
         wire
     }
 
+    /// Encodes each member's head alone, in the explicit form, as for an old bundle.
+    pub fn encode_heads(&mut self, replica: &Replica, bundle: &Bundle) -> Option<WireBundle> {
+        self.encode(replica, Slot::MAX, bundle)
+    }
+
     fn advance(&mut self, key: KeyId, slot: Slot) {
         let index = key.unit.to_index();
         if self.0.len() <= index {

@@ -4,17 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_log::Certificate;
-use firemesh_types::{FrameType, Monotonic, RadioProfile, UnitId};
+use firemesh_types::{FrameType, Monotonic, RadioProfile, UnitId, UnitKind};
 use rand::Rng;
 
 use super::pair_keys::PairKeyCache;
 use super::schedule::Schedule;
+use super::send_queue::SendQueue;
+pub use super::send_queue::Ticket;
 use super::survey::SilentWeights;
 use crate::Output;
 use crate::common::replica::{Replica, Time};
-
-/// A frame that the radio has not reported after this long is presumed sent.
-const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 const CONTENTION_GROWTH: f64 = 2.5;
 const ELECTION_SPAN: Duration = ms(2300);
@@ -43,15 +42,11 @@ pub struct Context {
     pub is_mesh_new: bool,
     /// The channel has been full for seconds, or the fleet is starting, so requests must be rare.
     pub is_overloaded: bool,
-    queued_count: u64,
-    sent_count: u64,
-    queue_moved_at: Monotonic,
+    /// See `grounding.rs`.
+    pub is_grounded: bool,
+    pub send_queue: SendQueue,
     deadline: Monotonic,
 }
-
-/// A frame's position in the order of sending.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Ticket(u64);
 
 /// Spaces one kind of frame by a multiple of its last wait for airtime. Radios share airtime
 /// equally, so without this a crowd of requesters would starve the few relays.
@@ -111,9 +106,8 @@ impl Context {
             first_frame_at: None,
             is_mesh_new: true,
             is_overloaded: false,
-            queued_count: 0,
-            sent_count: 0,
-            queue_moved_at: Monotonic::default(),
+            is_grounded: false,
+            send_queue: SendQueue::default(),
             deadline: Monotonic::default(),
         }
     }
@@ -127,6 +121,10 @@ impl Context {
         let directory = &self.replica.directory;
         (directory.get_current(unit))
             .filter(|certificate| directory.get_proof(certificate.key).is_none())
+    }
+
+    pub fn is_drone(&self, unit: UnitId) -> bool {
+        (self.get_unmarked(unit)).is_some_and(|certificate| certificate.kind == UnitKind::Drone)
     }
 
     /// Returns the time until the next signature of a unit whose last one covered `run_length` updates.
@@ -145,6 +143,11 @@ impl Context {
     /// Bundles wait until all relays are up, so that it happens once and not again for each of them.
     pub fn is_electing(&self) -> bool {
         self.is_mesh_new && self.schedule.cadence > 1 && self.get_listening_time() < ELECTION_SPAN
+    }
+
+    /// Returns whether drones have just returned to a grounded fleet, and are electing its relays.
+    pub fn is_reelecting(&self) -> bool {
+        self.is_grounded && self.is_electing()
     }
 
     /// Returns whether the relays of a large fleet that has just been switched on may still be sending explicit forms.
@@ -167,30 +170,30 @@ impl Context {
     }
 
     pub fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) -> Ticket {
-        if self.sent_count == self.queued_count {
-            self.queue_moved_at = self.time.now;
-        }
         tracing::trace!(?frame_type, length = frame.len(), "transmit");
-        self.outputs.push(Output::Transmit { frame, frame_type });
-        self.queued_count += 1;
-        Ticket(self.queued_count)
+        (self.send_queue).push_frame(self.time.now, frame, frame_type, &mut self.outputs)
+    }
+
+    /// Sends a frame ahead of those that yield.
+    pub fn transmit_urgently(&mut self, frame: Vec<u8>, frame_type: FrameType) {
+        tracing::trace!(?frame_type, length = frame.len(), "transmit");
+        (self.send_queue).push_urgent_frame(self.time.now, frame, frame_type, &mut self.outputs);
     }
 
     /// Each sender waits for its last frame before it queues another, which bounds offered load.
     pub fn is_sent(&self, ticket: Ticket) -> bool {
-        ticket.0 <= self.sent_count
-    }
-
-    pub fn count_sent_frames(&mut self, frame_count: usize) {
-        self.sent_count = self.queued_count.min(self.sent_count + frame_count as u64);
-        self.queue_moved_at = self.time.now;
+        self.send_queue.is_sent(ticket)
     }
 
     /// Starts a poll, during which each part names the time at which it has work.
     pub fn begin_poll(&mut self, latest_deadline: Monotonic) {
         self.deadline = latest_deadline;
-        if self.time.now - self.queue_moved_at > SEND_TIMEOUT {
-            self.sent_count = self.queued_count;
+        self.send_queue.expire_frames(self.time.now);
+    }
+
+    pub fn end_poll(&mut self) {
+        if let Some(due) = self.send_queue.poll(self.time.now, &mut self.outputs) {
+            self.is_due(due);
         }
     }
 

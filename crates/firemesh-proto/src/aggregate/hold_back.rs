@@ -11,6 +11,7 @@ use firemesh_types::{Monotonic, Slot, UnitId};
 use fixedbitset::FixedBitSet;
 
 use super::context::{Context, ms};
+use super::peers::Peers;
 use super::survey::{compute_silent_age, get_silence_cutoff};
 use super::wire::announce::Announce;
 use crate::common::chains::Head;
@@ -35,6 +36,8 @@ const JUNK_ISOLATION_SPAN: Duration = ms(30_000);
 const MAX_CATCH_UP: Duration = ms(9000);
 /// The channel counts as slow while the node's own updates take longer than this to come back.
 const MAX_ROUND_TRIP_MS: i64 = 3000;
+/// The last update of a silent unit reaches every node within this time.
+const MAX_CONVERGENCE_TIME: Duration = ms(10_000);
 const USUAL_OPINION_COUNT: usize = 12;
 const MAX_OPINION_COUNT: usize = 64;
 const CHECK_INTERVAL: Duration = ms(100);
@@ -49,6 +52,8 @@ pub struct HoldBack {
     /// When the node last could not expect answers to its pulls.
     impeded_at: Monotonic,
     slow_at: Monotonic,
+    /// How much longer the mesh may need to spread the updates that an overload has held up.
+    convergence_time: Duration,
     next_check_at: Monotonic,
 }
 
@@ -59,6 +64,8 @@ struct Opinion {
     cutoff: Slot,
     comparison: Comparison,
     is_catching_up: bool,
+    /// It is a relay whose bundles wait, so newer heads may be waiting for it too.
+    is_congested: bool,
     live: FixedBitSet,
 }
 
@@ -113,20 +120,28 @@ impl HoldBack {
                 std::cmp::Ordering::Greater => Comparison::Behind,
             },
             is_catching_up: announce.is_catching_up,
+            is_congested: (announce.relay.as_ref()).is_some_and(|state| state.is_congested),
             live: digest.live.clone(),
         };
         self.opinions.insert(sender, opinion);
     }
 
-    pub fn poll(&mut self, context: &mut Context, is_congested: bool) {
+    pub fn poll(&mut self, context: &mut Context, peers: &Peers) {
         let (now, replica) = (context.time.now, &mut context.replica);
-        if is_congested || replica.hop_schedule.is_stranded() {
+        if peers.is_congested() || replica.hop_schedule.is_stranded() {
             self.impeded_at = now;
         }
         if now < self.next_check_at {
             return;
         }
         self.next_check_at = now + CHECK_INTERVAL;
+        let is_shedding = peers.is_overloaded()
+            || context.is_grounded && peers.heard.values().any(|peer| peer.state.is_congested);
+        self.convergence_time = if is_shedding {
+            (self.convergence_time + 2 * CHECK_INTERVAL).min(MAX_CONVERGENCE_TIME)
+        } else {
+            self.convergence_time.saturating_sub(CHECK_INTERVAL)
+        };
         if !is_channel_prompt(replica, context.time) {
             self.slow_at = now;
         }
@@ -167,10 +182,17 @@ impl HoldBack {
             return now - self.frame_heard_at > ISOLATION_SPAN
                 || waited.min(now - self.digest_heard_at) > JUNK_ISOLATION_SPAN;
         }
+        // Under overload, a whole neighbourhood agrees on old heads of units that are not silent.
+        if !self.convergence_time.is_zero() {
+            return false;
+        }
         let (mut objection_count, mut support_count) = (0, 0);
         let (mut has_settled_support, mut has_informed_neighbour) = (false, false);
         for opinion in self.opinions.values() {
-            if opinion.comparison == Comparison::Ahead || opinion.live.contains(unit.to_index()) {
+            if opinion.comparison == Comparison::Ahead
+                || opinion.is_congested
+                || opinion.live.contains(unit.to_index())
+            {
                 objection_count += 1;
             } else if opinion.heard_at > head.received_at && head.slot < opinion.cutoff {
                 has_informed_neighbour = true;

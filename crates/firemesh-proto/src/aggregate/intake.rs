@@ -48,6 +48,8 @@ pub enum Source {
         is_self_contained: bool,
         is_local: bool,
     },
+    /// A neighbour's own updates, which it sent without a relay.
+    Direct,
     /// The last updates of silent units, from before a restart.
     StoredHead,
     /// An update of this unit and slot from the history, which a neighbour's tip contradicts.
@@ -69,6 +71,7 @@ pub enum Finding {
         origin: UnitId,
         is_self_contained: bool,
     },
+    InvalidDirectUpdate,
     /// No honest relay sends what this one did.
     Corrupt(Supply),
     /// Several of this relay's bundles have failed. Whoever is to blame, another relay is better.
@@ -345,6 +348,7 @@ impl Intake {
                     self.seen.remove(&bundle.id());
                     self.handle_failure(context.time.now, entry.wire, supply);
                 }
+                (Err(_), Source::Direct) => self.findings.push(Finding::InvalidDirectUpdate),
                 (Err(_), _) => {}
             }
         }

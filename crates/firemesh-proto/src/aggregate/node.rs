@@ -7,8 +7,11 @@ use firemesh_types::{KeyId, Monotonic, ProtocolStatus};
 
 use super::admission::Admission;
 use super::announcer::{AnnounceInputs, Announcer};
+use super::backbone::Backbone;
 use super::context::{Context, Pacer, ms};
+use super::direct::DirectExchange;
 use super::election::Election;
+use super::grounding::Grounding;
 use super::history::History;
 use super::hold_back::HoldBack;
 use super::intake::Intake;
@@ -46,6 +49,9 @@ pub struct AggregateNode {
     pub(super) election: Election,
     pub(super) succession: Succession,
     pub(super) takeover: Takeover,
+    pub(super) grounding: Grounding,
+    pub(super) backbone: Backbone,
+    pub(super) direct: DirectExchange,
     pub(super) announcer: Announcer,
     pub(super) history: History,
     pub(super) hold_back: HoldBack,
@@ -79,6 +85,9 @@ impl AggregateNode {
             election: Election::default(),
             succession: Succession::default(),
             takeover: Takeover::default(),
+            grounding: Grounding::default(),
+            backbone: Backbone::default(),
+            direct: DirectExchange::default(),
             announcer: Announcer::default(),
             history: History::new(&boot.stored),
             hold_back: HoldBack::default(),
@@ -126,6 +135,9 @@ impl AggregateNode {
         self.spread_new_records();
         self.survey.is_flooded = self.admission.is_flooded(now);
         self.survey.refresh(&self.context, &self.intake);
+        if (self.grounding).poll(&mut self.context, &self.peers, &self.survey) {
+            self.restart_election();
+        }
         self.update_role();
         let own_turn = self
             .relay
@@ -142,6 +154,7 @@ impl AggregateNode {
             relay.collector.poll(&mut self.context, &mut self.intake);
         }
         self.handle_findings();
+        (self.direct).poll(&mut self.context, &self.survey, self.grounding.get_start());
         self.survey.refresh(&self.context, &self.intake);
         self.publish_unshared();
         let context = &mut self.context;
@@ -187,7 +200,8 @@ impl AggregateNode {
             inputs.is_flooded,
         );
         self.key_recovery.poll(context, &inputs);
-        self.hold_back.poll(context, self.peers.is_congested());
+        self.hold_back.poll(context, &self.peers);
+        context.end_poll();
     }
 }
 
@@ -214,7 +228,7 @@ impl Protocol for AggregateNode {
                 }
             }
             Input::FramesSent(frame_count) => {
-                self.context.count_sent_frames(frame_count);
+                self.context.send_queue.count_sent_frames(now, frame_count);
                 self.origin.note_frames_sent(&self.context);
                 if let Some(relay) = &mut self.relay {
                     relay.note_frames_sent(&self.context);

@@ -24,6 +24,9 @@ const NEW_STREAM_SYMBOL_COUNT: u64 = 24;
 /// How long a gap may hold up a stream, with and without the right to ask for repair.
 const SUBSCRIBED_STALL_LIMIT: Duration = ms(1200);
 const OVERHEARD_STALL_LIMIT: Duration = ms(600);
+/// A congested relay whose frames are further apart than this gets a multiple of those limits.
+const SLOW_FRAME_INTERVAL_MS: f64 = 70.0;
+const SLOW_STALL_FACTOR: u32 = 4;
 /// A receiver asks for repair during a burst too, once it has waited this long.
 const NACK_STALL: Duration = ms(80);
 /// A relay that signed its frames this recently is still signing.
@@ -321,6 +324,9 @@ impl Peer {
         } else {
             OVERHEARD_STALL_LIMIT
         };
+        // A relay that yields takes seconds for the repair of one span.
+        let is_slow = self.state.is_congested && self.frame_interval_ms > SLOW_FRAME_INTERVAL_MS;
+        let stall_limit = stall_limit * if is_slow { SLOW_STALL_FACTOR } else { 1 };
         let mut items = Vec::new();
         loop {
             if std::mem::take(&mut has_gap) {

@@ -29,6 +29,7 @@ impl AggregateNode {
         if primary.coverage.get_supplied_slot(context.get_own_unit()) < due_slot
             || !context.replica.has_gnss_time()
             || self.survey.is_flooded
+            || context.is_grounded
         {
             return Duration::ZERO;
         }

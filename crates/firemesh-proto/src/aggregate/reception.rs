@@ -169,6 +169,7 @@ impl AggregateNode {
             && (announce.relay.is_some()
                 || self.peers.heard.contains_key(&sender)
                 || !self.context.replica.has_gnss_time()
+                || self.context.send_queue.is_yielding && self.context.is_drone(sender)
                 || self.hold_back.needs_digest(&self.context, sender)
                 || self
                     .election
@@ -187,6 +188,7 @@ impl AggregateNode {
             .election
             .find_lack(context, &self.peers, &self.survey, sender, &announce)
             .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
+        self.grounding.note_verified_announce(context, sender);
         if self.peers.is_pretending(now, sender, &self.survey) && !self.peers.is_congested() {
             self.hold_back.remove_opinion(sender);
         } else {
@@ -208,7 +210,8 @@ impl AggregateNode {
             is_starved: announce.needs_relay
                 || self.survey.live.difference_count(&announce.digest.live) * 4
                     > self.survey.live.count_ones(..),
-            is_nominated: announce.nominees.contains(&context.get_own_unit()),
+            is_nominated: announce.nominees.contains(&context.get_own_unit())
+                && !context.is_reelecting(),
         });
         if let Some(state) = announce.relay.take() {
             self.handle_relay_announce(sender, announce, state);
@@ -241,6 +244,10 @@ impl AggregateNode {
 
     fn handle_relay_announce(&mut self, sender: UnitId, announce: Announce, state: RelayState) {
         let (now, context) = (self.context.time.now, &mut self.context);
+        if context.is_reelecting() && state.is_established && !context.is_drone(sender) {
+            // It has not heard of the new election yet.
+            return;
+        }
         context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
         let sponsor = state.sponsor;
         let is_own_successor = state.is_successor && sponsor == Some(context.get_own_unit());
@@ -298,6 +305,10 @@ impl AggregateNode {
                         .into_iter()
                         .for_each(|held| self.context.replica.chains.add_tip(held));
                 }
+                (Finding::Verified(bundle, Source::Direct), _) => {
+                    self.direct.show_bundle(&mut self.context, bundle)
+                }
+                (Finding::InvalidDirectUpdate, _) => self.direct.note_invalid_update(),
                 (Finding::Verified(bundle, source), _) => {
                     let hop_count = match source {
                         Source::Relay(supply) if supply.hop_count != LOCAL_HOP_COUNT => {
@@ -364,6 +375,9 @@ impl AggregateNode {
                 self.origin.confirm(&self.context, &bundle);
             }
             has_accepted |= self.accept_bundle(bundle, Some(hop_count), Duration::ZERO);
+        }
+        while let Some(bundle) = self.direct.take_due_bundle(now) {
+            has_accepted |= self.accept_bundle(bundle, None, Duration::ZERO);
         }
         if has_accepted {
             self.survey.invalidate();

@@ -1,7 +1,11 @@
 //! Starts and ends the relay role, and publishes what no relay has.
 
+use std::time::Duration;
+
 use firemesh_types::{Slot, UnitId};
 
+use super::backbone::BACKBONE_HOLD;
+use super::context::ms;
 use super::election::{Request, is_crowded};
 use super::relay::Relay;
 use super::schedule::Schedule;
@@ -9,6 +13,9 @@ use super::takeover::TAKEOVER_HOLD;
 use crate::common::records::RecordKind;
 
 use super::node::AggregateNode;
+
+/// Direct updates take a fifth of the channel until the relays have sent every explicit form.
+const REELECTION_START_EXTENSION: Duration = ms(2000);
 
 impl AggregateNode {
     pub(super) fn update_role(&mut self) {
@@ -19,6 +26,8 @@ impl AggregateNode {
                 tracing::debug!("retire");
                 self.relay = None;
             }
+        } else if context.is_reelecting() && !context.is_drone(context.get_own_unit()) {
+            // Some callers have not heard the drones yet.
         } else if let Some(failed) = (self.succession.poll(context, &mut self.peers))
             .filter(|failed| self.election.may_sponsor(now, &self.peers, *failed, false))
         {
@@ -55,7 +64,25 @@ impl AggregateNode {
             tracing::debug!("volunteer to replace crew relays");
             self.become_relay(None);
             self.election.hold_until(now + TAKEOVER_HOLD);
+        } else if (self.backbone).should_volunteer(context, &self.peers, &self.survey) {
+            tracing::debug!("volunteer to connect crew relays");
+            self.become_relay(None);
+            self.election.hold_until(now + BACKBONE_HOLD);
         }
+    }
+
+    /// Drops the crew relays, and elects as after a cold start.
+    pub(super) fn restart_election(&mut self) {
+        tracing::debug!("reelect");
+        if self.relay.take().is_some() {
+            self.announcer.announce_retirement();
+        }
+        self.context.first_frame_at = Some(self.context.time.now);
+        self.context.is_mesh_new = true;
+        let extension = &mut self.context.schedule.start_extension;
+        *extension = REELECTION_START_EXTENSION.max(*extension);
+        self.peers.forget_relays();
+        (self.origin, self.election, self.succession) = Default::default();
     }
 
     pub(super) fn become_relay(&mut self, sponsor: Option<UnitId>) {
@@ -64,7 +91,8 @@ impl AggregateNode {
     }
 
     pub(super) fn publish_unshared(&mut self) {
-        let has_room = self.relay.is_some() || !is_crowded(&self.peers);
+        let has_room =
+            self.relay.is_some() || !(is_crowded(&self.peers) || self.context.is_grounded);
         let (primary, is_relay) = (self.origin.get_primary(), self.relay.is_some());
         let bundles = if has_room {
             (self.intake.unshared).take_due(&mut self.context, &self.survey, primary, is_relay)

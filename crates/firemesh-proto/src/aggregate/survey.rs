@@ -93,6 +93,10 @@ impl Survey {
         }
     }
 
+    pub fn note_overheard_directly(&mut self, now: Monotonic, unit: UnitId) {
+        self.note_overheard(now, unit, self.callers.contains(unit.to_index()));
+    }
+
     /// `has_requests` is true for a pull that asks for more than repair.
     pub fn note_pull(&mut self, now: Monotonic, unit: UnitId, has_requests: bool) {
         if has_requests {

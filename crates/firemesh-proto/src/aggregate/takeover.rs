@@ -34,7 +34,9 @@ impl Takeover {
         survey: &Survey,
     ) -> bool {
         let now = context.time.now;
-        if context.replica.identity.certificate.kind != UnitKind::Drone || now < self.next_check_at
+        if context.replica.identity.certificate.kind != UnitKind::Drone
+            || context.is_reelecting()
+            || now < self.next_check_at
         {
             return false;
         }

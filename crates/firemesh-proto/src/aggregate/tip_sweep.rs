@@ -55,9 +55,13 @@ impl TipSweep {
                 self.gaps.pop_last();
             }
         }
+        if context.is_grounded && (is_congested || context.is_starting()) {
+            // Every far unit has gaps, and the tips of one relay would take minutes.
+            self.next_sweep_at = now + CATCH_UP_DELAY;
+        }
         self.gaps.retain(|(_, is_long), until| {
-            if is_congested && !is_long {
-                *until = now + SWEEP_SPAN / 2;
+            if is_congested && (!is_long || context.is_grounded) {
+                *until = now + SWEEP_SPAN / if context.is_grounded { 1 } else { 2 };
             }
             now < *until
         });

@@ -61,6 +61,10 @@ impl Picture {
         self.held_back.iter().copied()
     }
 
+    pub fn get_entry(&self, unit: UnitId) -> Option<&PictureEntry> {
+        Some(&self.units.get(unit.to_index())?.as_ref()?.entry)
+    }
+
     pub(super) fn set_first_safe_slot(&mut self, slot: Slot) {
         self.first_safe_slot = slot;
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, Slot, UnitId, UnitKind};
 use rand::Rng;
 
+pub use self::retirement::is_connected_without;
 use crate::aggregate::context::{Context, ms};
 use crate::aggregate::peers::Peers;
 use crate::aggregate::survey::{

@@ -58,6 +58,9 @@ impl Election {
             |(_, peer): (_, &Peer)| !records.is_ahead_of(&peer.announce.digest.records);
         let is_redundant = !relay.has_dependents(context)
             && is_connected_without(now, peers, context.get_own_unit())
+            // A relay that yields is often unheard for a while, and may be this one's only link.
+            && !(context.send_queue.is_yielding
+                && peers.heard.keys().any(|unit| !peers.is_working(now, *unit)))
             && peers.iter_usable(now).any(has_all_records);
         match relay.get_retiring_since() {
             Some(_) if !is_redundant => relay.set_retiring(now, false),
@@ -83,7 +86,7 @@ impl Election {
 
 /// Returns whether the relays in range, one at least, are connected by links that avoid `own_unit`.
 /// The neighbour lists are self-reported. A false list opens a gap, and the gap makes a volunteer.
-fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool {
+pub fn is_connected_without(now: Monotonic, peers: &Peers, own_unit: UnitId) -> bool {
     let mut unreached: Vec<_> = (peers.iter_usable(now))
         .filter(|(unit, _)| !peers.is_distrusted(now, *unit))
         .collect();

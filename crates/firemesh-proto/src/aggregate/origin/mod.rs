@@ -282,7 +282,10 @@ impl Origin {
             // The new relay has the last update from elsewhere, so joining can wait for its turn.
             return None;
         }
-        let max_run_length = if self.receipt_slot == 0 && context.is_mesh_new {
+        let max_run_length = if self.receipt_slot == 0
+            && context.is_mesh_new
+            && (!context.is_grounded || context.is_drone(context.get_own_unit()))
+        {
             MAX_FIRST_RUN_LENGTH
         } else {
             MAX_UPLINK_RUN_LENGTH

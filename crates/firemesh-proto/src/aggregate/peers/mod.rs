@@ -205,7 +205,10 @@ impl Peers {
                 && now - peer.heard_at < BLACKOUT_LIMIT + get_queueing_allowance(peer)
         };
         let counted = || self.heard.values().filter(is_counted);
-        self.is_congested = counted().filter(is_busy).count() * 2 >= counted().count().max(3);
+        self.is_congested = counted().filter(is_busy).count() * 2 >= counted().count().max(3)
+            || context.send_queue.is_yielding
+                && self.heard.values().any(|peer| peer.state.is_congested)
+            || context.is_grounded && context.is_starting() && !context.is_electing();
         let elapsed = (now - std::mem::replace(&mut self.refreshed_at, now)).min(MAX_ACTIVITY_STEP);
         self.congested_time = if self.is_congested {
             (self.congested_time + elapsed).min(OVERLOAD_DELAY * 2)
@@ -214,11 +217,19 @@ impl Peers {
         };
         if now >= self.next_lag_check_at && context.may_forward {
             self.next_lag_check_at = now + LAG_CHECK_INTERVAL;
-            self.check_lags(context, survey, primary);
+            // Each grounded relay carries a different part of the updates.
+            if !(context.is_grounded && self.is_congested) {
+                self.check_lags(context, survey, primary);
+            }
             self.mark_replaced(now);
         }
         self.heard
             .retain(|_, peer| now - peer.heard_at < PEER_TIMEOUT + get_queueing_allowance(peer));
+    }
+
+    pub fn forget_relays(&mut self) {
+        self.heard.clear();
+        (self.is_congested, self.congested_time) = (false, Duration::ZERO);
     }
 
     pub fn is_audible(&self, now: Monotonic, peer: &Peer) -> bool {

@@ -23,6 +23,10 @@ const CREW_NEAR_HOP_COUNT: u8 = 2;
 const SMALL_FLEET_NEAR_HOP_COUNT: u8 = 12;
 /// Encoded this far ahead, so that the order can follow what arrives meanwhile.
 const LANE_BYTES: usize = 800;
+/// The same for a relay that sends a few symbols a second.
+const YIELDING_LANE_BYTES: usize = 300;
+/// Direct updates serve the first hops of a yielding relay, so its priorities fall more slowly with distance.
+const YIELDING_HOP_OFFSET: u64 = 10;
 const MAX_QUEUE_LENGTH: usize = 1024;
 /// A queue delay that stays above the target for a whole interval means overload, as in CoDel.
 /// Bursts do not count, and a flooder adds only its own share of the round robin.
@@ -179,16 +183,22 @@ impl Forwarding {
     ) -> Vec<(UnitId, Slot)> {
         self.update_congestion(context, fragmenter);
         let (now, mut explicit_heads) = (context.time.now, Vec::new());
-        while fragmenter.count_bytes(Lane::Live) < LANE_BYTES {
-            let allows_far = self.far_budget.has_balance(now);
+        let is_yielding = context.send_queue.is_yielding;
+        let lane_bytes = if is_yielding {
+            YIELDING_LANE_BYTES
+        } else {
+            LANE_BYTES
+        };
+        while fragmenter.count_bytes(Lane::Live) < lane_bytes {
+            // The send queue limits a yielding relay as a whole.
+            let allows_far = self.far_budget.has_balance(now) || is_yielding;
             let candidates = (0..self.queue.len())
                 .filter(|index| allows_far || self.is_near(self.queue[*index].hop_count));
             // The relay's own first, then the oldest. Past capacity, the most overdue for its distance.
             let chosen = match self.congested_at {
                 None => candidates.min_by_key(|index| self.queue[*index].hop_count > 0),
-                Some(_) => {
-                    candidates.max_by_key(|index| self.compute_priority(&self.queue[*index]))
-                }
+                Some(_) => candidates
+                    .max_by_key(|index| self.compute_priority(&self.queue[*index], is_yielding)),
             };
             let Some(Queued {
                 bundle, hop_count, ..
@@ -198,6 +208,9 @@ impl Forwarding {
             };
             let is_behind_stream = (bundle.runs().iter())
                 .all(|run| self.written_heads.get(run.certificate.key) > Some(bundle.slot()));
+            if is_yielding && hop_count > 0 && self.count_new_slots(&bundle) == 0 {
+                continue;
+            }
             // Most listeners skip a local bundle, so nothing may build on it.
             let wire = match hop_count {
                 LOCAL_HOP_COUNT => {
@@ -205,6 +218,8 @@ impl Forwarding {
                         self.written_heads.get(run.certificate.key)
                     })
                 }
+                // Listeners come and go, and their pulls for predecessors would not be served.
+                _ if is_yielding => (self.written_heads).encode_heads(&context.replica, &bundle),
                 _ => self
                     .written_heads
                     .encode(&context.replica, context.time.slot, &bundle),
@@ -227,7 +242,7 @@ impl Forwarding {
                 );
                 let length =
                     push_bundle_item(context, fragmenter, Lane::Live, wire, hop_count, true);
-                if !self.is_near(hop_count) {
+                if !self.is_near(hop_count) && !is_yielding {
                     self.far_budget.charge(length as f64);
                 }
             }
@@ -276,25 +291,28 @@ impl Forwarding {
         hop_count <= self.near_hop_count || hop_count == LOCAL_HOP_COUNT
     }
 
-    fn compute_priority(&self, queued: &Queued) -> (bool, u64) {
-        let get_wait = |key| {
-            queued
-                .bundle
-                .slot()
-                .saturating_sub(self.written_heads.get(key).unwrap_or(0))
-                .min(1000)
-        };
-        let waited_slots = queued
-            .bundle
-            .runs()
-            .iter()
-            .map(|run| get_wait(run.certificate.key))
-            .max()
-            .unwrap_or(0);
+    fn compute_priority(&self, queued: &Queued, is_yielding: bool) -> (bool, u64) {
+        let hop_offset = if is_yielding { YIELDING_HOP_OFFSET } else { 1 };
         (
             queued.hop_count == 0,
-            waited_slots * 1000 / (1 + u64::from(queued.hop_count)),
+            self.count_new_slots(&queued.bundle) * 1000
+                / (hop_offset + u64::from(queued.hop_count)),
         )
+    }
+
+    /// Returns how far the bundle is ahead of the stream, for the member that has waited longest.
+    fn count_new_slots(&self, bundle: &VerifiedBundle) -> u64 {
+        const MAX_SLOT_COUNT: u64 = 1000;
+        (bundle.runs().iter())
+            .map(|run| self.written_heads.get(run.certificate.key).unwrap_or(0))
+            .map(|written_slot| {
+                bundle
+                    .slot()
+                    .saturating_sub(written_slot)
+                    .min(MAX_SLOT_COUNT)
+            })
+            .max()
+            .unwrap_or(0)
     }
 }
 

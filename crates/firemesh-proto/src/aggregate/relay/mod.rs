@@ -424,7 +424,9 @@ impl Relay {
             _ => 0,
         };
         // A longer period uses up the deadline, so a passing backlog is not worth one.
-        let max_cadence = if signature_share >= LOW_SIGNATURE_SHARE {
+        let max_cadence = if signature_share >= LOW_SIGNATURE_SHARE
+            || context.send_queue.is_yielding && peers.is_overloaded()
+        {
             schedule.max_cadence
         } else {
             schedule

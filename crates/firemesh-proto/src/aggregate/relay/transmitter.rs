@@ -219,7 +219,7 @@ impl Transmitter {
             && fragmenter.count_bytes(Lane::Live) > USUAL_SYMBOL_BYTES;
         self.repair.update(now, loss, is_scarce);
         // Symbols sent into a long jamming burst are lost beyond the reach of unrequested repair.
-        let is_blacked_out = peers.is_blacked_out(now);
+        let is_blacked_out = peers.is_blacked_out(now) && !context.send_queue.is_yielding;
         let source = if self.repair.precedes_source() || is_blacked_out {
             None
         } else {

@@ -21,6 +21,7 @@ pub enum FrameKind {
     /// 4-byte work stamp, and the second a pairwise tag.
     Record,
     KeyRequest,
+    Direct,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

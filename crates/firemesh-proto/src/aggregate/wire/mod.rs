@@ -2,6 +2,7 @@
 
 pub mod announce;
 pub mod bundle;
+pub mod direct;
 pub mod header;
 pub mod item;
 pub mod key_request;

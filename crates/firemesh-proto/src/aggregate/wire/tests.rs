@@ -11,6 +11,7 @@ use proptest::sample::Index;
 
 use super::announce::{Announce, Envelope, append_tags};
 use super::bundle::WireBundle;
+use super::direct::Direct;
 use super::header::{FrameKind, Header, WIRE_VERSION, has_valid_tag};
 use super::item::Item;
 use super::key_request::KeyRequest;
@@ -27,7 +28,7 @@ proptest! {
     #![proptest_config(crate::testing::get_property_config())]
 
     #[test]
-    fn header_round_trips(kind in 0u8..6, flags: [bool; 5], sender in generate_unit(), body: Vec<u8>) {
+    fn header_round_trips(kind in 0u8..7, flags: [bool; 5], sender in generate_unit(), body: Vec<u8>) {
         let header = Header { kind: FrameKind::from_repr(kind).unwrap(), flags, sender };
         let mut frame = header.encode(&body);
         prop_assert_eq!(Header::decode(&frame), Some((header, &body[..])));
@@ -80,6 +81,18 @@ proptest! {
         prop_assert!(!has_valid_tag(&frame, &KEY, SLOT + 256));
         prop_assert!(!has_valid_tag(&frame, &[8; 16], SLOT));
         decode_prefixes(&frame);
+    }
+
+    #[test]
+    fn direct_frames_round_trip(uplink in generate_uplink(), sender in generate_unit(), other in generate_unit()) {
+        let Uplink { slot, signature, run, .. } = uplink;
+        for direct in [Direct::Update { slot, signature, run: run.into() }, Direct::Request(vec![other])] {
+            let frame = direct.encode(sender);
+            let (header, body) = Header::decode(&frame).unwrap();
+            prop_assert_eq!((header.kind, header.sender), (FrameKind::Direct, sender));
+            prop_assert_eq!(Direct::decode(&header, body, SLOT, Scheme::Aggregate), Some(direct));
+            decode_prefixes(&frame);
+        }
     }
 
     #[test]
@@ -276,6 +289,7 @@ fn decode_prefixes(frame: &[u8]) {
         Envelope::decode(&header, prefix, NOW_MS)
             .and_then(|envelope| Announce::decode(&header, &envelope));
         KeyRequest::decode(body);
+        Direct::decode(&header, body, SLOT, Scheme::Aggregate);
         Item::decode(body, SLOT, Scheme::Aggregate);
         Item::decode(body, SLOT, Scheme::HalfAggregate);
     }

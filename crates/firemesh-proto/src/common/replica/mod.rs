@@ -349,6 +349,17 @@ impl Replica {
         new_count
     }
 
+    /// Shows the heads of a bundle that the caller passes to `accept_bundle` later.
+    pub fn show_heads(&mut self, time: Time, bundle: &VerifiedBundle, outputs: &mut Vec<Output>) {
+        for run in bundle.runs() {
+            let key = run.certificate.key;
+            if bundle.slot() <= time.slot + 1 && self.directory.is_current(key) {
+                let trust = self.directory.get_trust(key);
+                (self.picture).show(key, run.head(), trust, time.unix_ms, outputs);
+            }
+        }
+    }
+
     /// Shows the unit's head although it is from before the boot. Call it once no connected node
     /// can hold a newer one.
     pub fn release_head(&mut self, time: Time, unit: UnitId, outputs: &mut Vec<Output>) {

@@ -9,6 +9,7 @@ use super::strategies::{IDENTITY, NOW_MS, SLOT, build_run, link_reports};
 use crate::aggregate::schedule::Turn;
 use crate::aggregate::wire::announce::{Announce, Digest, RelayState, append_tags};
 use crate::aggregate::wire::bundle::WireBundle;
+use crate::aggregate::wire::direct::Direct;
 use crate::aggregate::wire::item::{Item, Tip, compute_tip_checksum};
 use crate::aggregate::wire::key_request::KeyRequest;
 use crate::aggregate::wire::pull::{Nack, Pull};
@@ -77,6 +78,19 @@ fn encodings_match_the_released_bytes() {
                 tips: vec![tip],
             }
             .encode(SLOT),
+        ),
+        (
+            "direct_request",
+            Direct::Request(vec![UnitId(3), UnitId(40)]).encode(SENDER),
+        ),
+        (
+            "direct_update",
+            Direct::Update {
+                slot: SLOT,
+                signature: SIGNATURE,
+                run: build_run(None, &chain).into(),
+            }
+            .encode(SENDER),
         ),
     ];
     let lines = encodings.map(|(name, bytes)| format!("{name} = {}\n", hex::encode(bytes)));
