@@ -21,6 +21,9 @@ const MAX_NACK_DEFICIT: u64 = 8;
 const MAX_REPAIR_STREAK: u32 = 3;
 /// With more to send, repair that turns out to be needless would only delay it.
 const BUSY_REPAIR_SHARE: f64 = 0.9;
+/// A relay that yields takes seconds to serve a request, so it sends repair for this much more loss.
+const YIELDING_LOSS_FACTOR: f64 = 1.5;
+const MAX_YIELDING_LOSS: f64 = 0.65;
 
 pub struct Repair {
     pub sensor: JamSensor,
@@ -61,9 +64,17 @@ impl Repair {
     }
 
     /// Precedes each frame. With `is_scarce`, a suspect frame earns only its expected loss.
-    pub fn update(&mut self, now: Monotonic, loss: f64, is_scarce: bool) {
+    pub fn update(&mut self, now: Monotonic, loss: f64, is_scarce: bool, is_yielding: bool) {
         let suspects = self.sensor.take_suspects(now);
-        let suspect_loss = self.sensor.estimate_suspect_loss(loss);
+        let suspect_loss = self
+            .sensor
+            .estimate_suspect_loss(loss)
+            .filter(|_| !is_yielding);
+        let loss = if is_yielding {
+            (loss * YIELDING_LOSS_FACTOR).min(MAX_YIELDING_LOSS)
+        } else {
+            loss
+        };
         (self.loss, self.is_sensing) = (loss, suspect_loss.is_some());
         let Some(suspect_loss) = suspect_loss else {
             return;

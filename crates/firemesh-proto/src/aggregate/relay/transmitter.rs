@@ -217,9 +217,10 @@ impl Transmitter {
             .clamp(0.1, 0.55);
         let is_scarce = self.mean_queue_delay > SCARCE_QUEUE_DELAY
             && fragmenter.count_bytes(Lane::Live) > USUAL_SYMBOL_BYTES;
-        self.repair.update(now, loss, is_scarce);
+        let is_yielding = context.send_queue.is_yielding;
+        self.repair.update(now, loss, is_scarce, is_yielding);
         // Symbols sent into a long jamming burst are lost beyond the reach of unrequested repair.
-        let is_blacked_out = peers.is_blacked_out(now) && !context.send_queue.is_yielding;
+        let is_blacked_out = peers.is_blacked_out(now) && !is_yielding;
         let source = if self.repair.precedes_source() || is_blacked_out {
             None
         } else {
@@ -323,8 +324,10 @@ impl Transmitter {
             Scheme::Aggregate => USUAL_SYMBOL_BYTES,
             Scheme::Ed25519 | Scheme::HalfAggregate => HALF_AGGREGATE_SYMBOL_BYTES,
         };
-        let usual_length =
-            symbol_bytes + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
+        // A relay that yields sends few frames, and twice as many repair a loss twice as soon.
+        let divisor = if context.send_queue.is_yielding { 2 } else { 1 };
+        let usual_length = symbol_bytes / divisor
+            + 4 * usize::from(context.radio.frame_overhead_bytes.saturating_sub(16));
         // Repair is padded to the longest symbol in its span, so only a long backlog is worth long ones.
         // They help where the dwell is the limit, but slow every hop where the share of airtime is.
         // After a long one, short ones would only need more of that repair.
@@ -338,7 +341,7 @@ impl Transmitter {
             && (context.schedule.cadence == 1 || peers.is_merging(now));
         let factor = if is_bulk { BULK_SYMBOL_FACTOR } else { 1 };
         let length = (factor * usual_length)
-            .max((get_byte_rate(context, 1.0) * SYMBOL_AIRTIME_S) as usize)
+            .max((get_byte_rate(context, 1.0) * SYMBOL_AIRTIME_S) as usize / divisor)
             .min(max_length);
         if (1..usual_length * 7 / 8).contains(&backlog)
             && self.mean_queue_delay > FILL_QUEUE_DELAY
