@@ -3,9 +3,9 @@
 ## Problem
 
 `sim` gives each node a core. Under `run`, 600 nodes share 32 virtual EPYC cores, or 53 ms a second each.
-`incident-600` takes 76 to 82% of that. A node's verifier uses 25 to 29 ms a second and waits 310 to 400 ms
-for a CPU, and its protocol thread uses 9 and waits 100. **`incident-600` passes on one such machine.
-`crash-600`, `flood-600` and `rogues-600` did not**, in one run each.
+`incident-600` took 76 to 82% of that. A node's verifier used 25 to 29 ms a second and waited 310 to 400 ms
+for a CPU, and its protocol thread used 9 and waited 100. [Vectorized key sums](#with-vectorized-key-sums) brought
+the load to 54 to 64%. **`incident-600` passes on one such machine. `crash-600`, `flood-600` and `rogues-600` do not.**
 
 ## Results
 
@@ -59,7 +59,48 @@ These are runs of 32 to 42 s. Equal settings differed by 300 ms in p99, so only 
 
 Checking by deadline was expected to help most. It cannot, because all nodes are late at the same time.
 
+## With vectorized key sums
+
+Commit c8b50ac ran alternately with and without its [one change](aggregate-verification-cost.md#key-sums-in-vector-registers),
+for 60 s on an idle Zen 3 machine, which has AVX2. Both versions let an idle follower's frames share a wake-up.
+
+| Key sums | Seed | p99, ms | Max, ms | Near drones' p99, ms | Verifier, ms/s | Its wait, ms/s | Cores per node |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| blst | 1 | 1,500 | 2,325 | 874 | 27.3 | 310 | 0.0393 |
+| | 2 | 1,441 | 2,226 | 958 | 27.3 | 289 | 0.0389 |
+| | 3 | 1,379 | 2,092 | 908 | 27.1 | 238 | 0.0387 |
+| AVX2 | 1 | 1,314 | 1,854 | 811 | 20.6 | 169 | 0.0325 |
+| | 2 | 1,273 | 1,686 | 873 | 20.2 | 144 | 0.0320 |
+| | 3 | 1,240 | 1,774 | 806 | 21.3 | 223 | 0.0337 |
+
+On a shared Zen 5 machine, with AVX-512 IFMA, one 40 s run of each gave 0.0391 and 0.0272 cores, with 24.3 and
+12.1 ms/s in the verifier. The goals of 0.02 cores and of 750 ms for near drones are still missed.
+
+These are single runs of 120 s with seed 1. The `run` columns are from two Zen 3 machines.
+
+| Scenario | Max under `sim`, ms | `run` with blst: max, ms | Late pairs | `run` with AVX2: max, ms | Late pairs |
+| --- | --- | --- | --- | --- | --- |
+| `crash-600` | 3,019 | 5,637 | 374,914 | 3,118 | 834 |
+| `rogues-600` | 2,948 | never | 1.8% | never | 5.6% |
+| `flood-600` | 2,037 | never | 5.5% | never, in its first 42 s | 28% |
+
+- **`crash-600`** is late at the key rotation, as it is under `sim`, and by 100 ms once at 40 s.
+- **`rogues-600`** stops recovering when the leeches start at 100 s, in both runs. With AVX2 the machine is then
+  76% busy, so CPU time probably does not explain it. The cause was not found.
+- **`flood-600`** takes the machine from 64% to over 93% at once. The verifiers starve first: they check half of the
+  usual 620 signatures a second, in about 28 bundles instead of 11, and the relays double. The protocol thread's largest
+  cost is Ed25519, about 11% of the machine. Junk causes only about 7 checks per node and second. Another 25 to 80 are for
+  stream frames that relays really signed, while about 400 pulls a second ask them to. The flooders' own pulls do
+  that. Under `sim` the signing ends within 10 s, and why it lasts under `run` was not found.
+
+Two guesses about that signing were wrong. No relay signed because it heard a forgery before it noticed the flood.
+A backlog can make a listener refuse a real token as too far ahead, but allowing 24 steps instead of 8 ended those refusals
+and not the signing. Neither change was kept.
+
 ## Not built
+
+A node verifies 3 to 4 calls, 10 to 15 bundles and about 620 signatures a second, not the 750 that the benchmark
+assumes. Skipping the extra signatures of near drones would therefore save next to nothing.
 
 A node whose checks are slow could skip every second signature, since the next one covers the same hash
 chain. That would halve the verifier's load for about one second of latency. The skipped updates would have to
