@@ -76,7 +76,7 @@ for 60 s on an idle Zen 3 machine, which has AVX2. Both versions let an idle fol
 On a shared Zen 5 machine, with AVX-512 IFMA, one 40 s run of each gave 0.0391 and 0.0272 cores, with 24.3 and
 12.1 ms/s in the verifier. The goals of 0.02 cores and of 750 ms for near drones are still missed.
 
-These are single runs of 120 s with seed 1. The `run` columns are from two Zen 3 machines.
+These are single runs of 120 s with seed 1, on different Zen 3 machines. The flood with AVX2 had counters compiled in.
 
 | Scenario | Max under `sim`, ms | `run` with blst: max, ms | Late pairs | `run` with AVX2: max, ms | Late pairs |
 | --- | --- | --- | --- | --- | --- |
