@@ -239,3 +239,59 @@ fn is_channel_prompt(replica: &Replica, time: Time) -> bool {
         replica.directory.iter_current().any(is_recent)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::aggregate::test_node::{TestNode, TestUnit};
+    use crate::aggregate::wire::announce::RelayState;
+
+    const SILENT_UNIT: UnitId = UnitId(3);
+
+    /// Returns whether an old head may be shown if units 1 and 2 agree on it now.
+    fn is_confirmed_by_agreement(
+        hold_back: &mut HoldBack,
+        node: &TestNode,
+        is_congested: bool,
+    ) -> bool {
+        let now = node.context.time.now;
+        let make_opinion = || Opinion {
+            heard_at: now,
+            cutoff: node.context.time.slot,
+            comparison: Comparison::Equal,
+            is_catching_up: false,
+            is_congested,
+            live: FixedBitSet::new(),
+        };
+        hold_back.opinions = [1, 2].map(|index| (UnitId(index), make_opinion())).into();
+        let head = Head {
+            slot: 1,
+            received_at: Monotonic::default(),
+            run_length: 1,
+        };
+        hold_back.is_confirmed(now, now - Monotonic::default(), SILENT_UNIT, head)
+    }
+
+    #[test]
+    fn agreement_counts_only_once_an_overload_has_long_been_over() {
+        let mut node = TestNode::new(vec![TestUnit::new_crew(0.0); 4]);
+        let mut hold_back = HoldBack::default();
+        let mut run_for = |node: &mut TestNode, duration| {
+            node.run_for(duration, |node| {
+                hold_back.poll(&mut node.context, &node.peers)
+            });
+            [false, true]
+                .map(|is_congested| is_confirmed_by_agreement(&mut hold_back, node, is_congested))
+        };
+        assert_eq!(run_for(&mut node, ms(6000)), [true, false]);
+        node.context.is_grounded = true;
+        node.units[1].relay = Some(|| RelayState {
+            is_congested: true,
+            ..RelayState::default()
+        });
+        assert_eq!(run_for(&mut node, ms(6000)), [false, false]);
+        node.units[1].relay = Some(RelayState::default);
+        assert_eq!(run_for(&mut node, ms(9000)), [false, false]);
+        assert_eq!(run_for(&mut node, ms(2000)), [true, false]);
+    }
+}
