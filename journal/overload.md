@@ -99,6 +99,9 @@ starved the new relays, their followers suspended them, and more drones voluntee
 Asking at 1.5 s lowered the median from 0.95 to 0.63 s in one run. Asking at 2.3 s raised the maximum to 2.6 and 2.7 s in two, and
 did not speed up recovery.
 
+`grounded-600` itself, seeds 1 to 5: the maximum within 1 km was 2282, 2262, 2374, 2234 and 2267 ms. The last late update was made in second
+93, 92, 94, 93 and 92, after a return at 90 s.
+
 ### Far units
 
 Share of the pairs 6 to 12 km apart that got an update of second 13, or a later one, within 43 s. Drones do not return. The runs
@@ -126,8 +129,20 @@ A restarted node shows a head from before its boot when its neighbours' digests 
 head of a unit that is not silent at all, while the node had shown a newer one. The disk cannot help, because the last 2 s are not written and it may be an old copy.
 
 It did not recur in seeds 1 to 7 of the 40 s version. With 60 crews on a 20 km line at 250 kbit/s and 40 restarts, it occurred in 5 of 22 seeds.
-A congested relay now counts as an objection, and no digest counts until the overload has been over for up to 10 s. Then it occurred in none of
-16 of those seeds, four of which had failed.
+
+The first fix made a congested relay count as an objection, and no digest count until the node's overload had been over for up to 10 s. Those seeds
+passed, but so did the new test with the fix taken out, because yielding had changed that fleet. Harder fleets showed that the fix was incomplete. The likely
+reason: on a full channel no relay starts to close a gap, and a fragment of the mesh has idle relays. The second fix adds the radio's own wait for airtime, which shows the whole channel.
+
+| runs with a violation, of 28 seeds each with 60 crews and 40 restarts | no fix | first | both |
+| --- | --- | --- | --- |
+| 20 km, 250 kbit/s | 2 | 0 | 0 |
+| 20 km, 400 kbit/s | 1 | 1 | 0 |
+| 30 km, 650 kbit/s | 16 | 7 | 0 |
+| 45 km, 650 kbit/s, 35% loss | 27 | 21 | 0 |
+| 7 km, 200 kbit/s, 35% loss | 5 | 1 | 0 |
+
+This is evidence and no proof: a mesh that is split on an idle channel, for over 5 s, looks like a partition.
 
 ## What remains
 

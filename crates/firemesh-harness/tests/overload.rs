@@ -60,8 +60,9 @@ fn a_node_that_restarts_under_overload_shows_no_older_update() {
             seed = {seed}
             duration_s = 45
             warmup_s = 4
-            channel = {{ bitrate_bps = 250_000 }}
-            group = [{{ name = "crews", kind = "crew", count = 60, layout = {{ shape = "line", from_m = [0, 0], to_m = [20000, 0] }} }}]
+            channel = {{ bitrate_bps = 650_000 }}
+            jammer = [{{ pattern = "random", loss = 0.35 }}]
+            group = [{{ name = "crews", kind = "crew", count = 60, layout = {{ shape = "line", from_m = [0, 0], to_m = [45000, 0] }} }}]
             event = [
                 {{ at_s = 12, action = "kill", group = "crews", count = 10, duration_s = 2 }},
                 {{ at_s = 17, action = "kill", group = "crews", count = 10, duration_s = 2 }},

@@ -12,7 +12,7 @@ use fixedbitset::FixedBitSet;
 
 use super::context::{Context, ms};
 use super::peers::Peers;
-use super::survey::{compute_silent_age, get_silence_cutoff};
+use super::survey::{Survey, compute_silent_age, get_silence_cutoff};
 use super::wire::announce::Announce;
 use crate::common::chains::Head;
 use crate::common::replica::{Replica, Time};
@@ -38,6 +38,8 @@ const MAX_CATCH_UP: Duration = ms(9000);
 const MAX_ROUND_TRIP_MS: i64 = 3000;
 /// The last update of a silent unit reaches every node within this time.
 const MAX_CONVERGENCE_TIME: Duration = ms(10_000);
+/// A full channel counts as overload while more than one unit in this many is overdue.
+const MIN_OVERDUE_DIVISOR: usize = 10;
 const USUAL_OPINION_COUNT: usize = 12;
 const MAX_OPINION_COUNT: usize = 64;
 const CHECK_INTERVAL: Duration = ms(100);
@@ -126,7 +128,7 @@ impl HoldBack {
         self.opinions.insert(sender, opinion);
     }
 
-    pub fn poll(&mut self, context: &mut Context, peers: &Peers) {
+    pub fn poll(&mut self, context: &mut Context, peers: &Peers, survey: &Survey) {
         let (now, replica) = (context.time.now, &mut context.replica);
         if peers.is_congested() || replica.hop_schedule.is_stranded() {
             self.impeded_at = now;
@@ -135,7 +137,11 @@ impl HoldBack {
             return;
         }
         self.next_check_at = now + CHECK_INTERVAL;
+        // On a full channel no relay starts to close a gap, and a fragment's own relays may be idle.
+        let may_be_fragment = context.send_queue.is_channel_full()
+            && survey.live.count_zeroes(..) * MIN_OVERDUE_DIVISOR > survey.live.len();
         let is_shedding = peers.is_overloaded()
+            || may_be_fragment
             || context.is_grounded && peers.heard.values().any(|peer| peer.state.is_congested);
         self.convergence_time = if is_shedding {
             (self.convergence_time + 2 * CHECK_INTERVAL).min(MAX_CONVERGENCE_TIME)
@@ -278,7 +284,7 @@ mod tests {
         let mut hold_back = HoldBack::default();
         let mut run_for = |node: &mut TestNode, duration| {
             node.run_for(duration, |node| {
-                hold_back.poll(&mut node.context, &node.peers)
+                hold_back.poll(&mut node.context, &node.peers, &node.survey)
             });
             [false, true]
                 .map(|is_congested| is_confirmed_by_agreement(&mut hold_back, node, is_congested))

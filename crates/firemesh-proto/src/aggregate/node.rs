@@ -200,7 +200,7 @@ impl AggregateNode {
             inputs.is_flooded,
         );
         self.key_recovery.poll(context, &inputs);
-        self.hold_back.poll(context, &self.peers);
+        self.hold_back.poll(context, &self.peers, &self.survey);
         context.end_poll();
     }
 }

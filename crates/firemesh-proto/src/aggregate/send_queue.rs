@@ -19,6 +19,9 @@ const FREE_DELAY: Duration = ms(3);
 /// A frame of this length is followed by a pause as long as the rest of the mean wait.
 const BYTES_PER_DELAY: f64 = 24.0;
 const FRAME_OVERHEAD_BYTES: usize = 16;
+/// Four radios that flood with the longest frames cause about this wait at 2.5 Mbit/s.
+const PROMPT_DELAY: Duration = ms(16);
+const MIN_DELAYED_COUNT: u8 = 3;
 const MAX_PAUSE: Duration = ms(600);
 
 /// A frame's position in the order of sending.
@@ -37,6 +40,8 @@ pub struct SendQueue {
     moved_at: Monotonic,
     mean_delay: Duration,
     paused_until: Monotonic,
+    /// How many of the last frames in a row waited longer than `PROMPT_DELAY`.
+    delayed_count: u8,
 }
 
 impl SendQueue {
@@ -71,6 +76,11 @@ impl SendQueue {
         ticket.0 <= self.sent_count
     }
 
+    /// Returns whether many radios are backlogged, in range or not.
+    pub fn is_channel_full(&self) -> bool {
+        self.delayed_count >= MIN_DELAYED_COUNT
+    }
+
     pub fn has_urgent_frame(&self) -> bool {
         self.in_radio.iter().any(|(_, length)| length.is_none())
     }
@@ -79,6 +89,12 @@ impl SendQueue {
         self.moved_at = now;
         for (queued_at, length) in self.in_radio.drain(..frame_count.min(self.in_radio.len())) {
             self.mean_delay = (self.mean_delay * 3 + (now - queued_at)) / 4;
+            let is_delayed = now - queued_at > PROMPT_DELAY;
+            self.delayed_count = if is_delayed {
+                self.delayed_count.saturating_add(1)
+            } else {
+                0
+            };
             if let Some(length) = length {
                 self.sent_count += 1;
                 let factor = (length + FRAME_OVERHEAD_BYTES) as f64 / BYTES_PER_DELAY;
