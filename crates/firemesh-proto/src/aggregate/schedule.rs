@@ -16,6 +16,8 @@ const UPLINK_BYTES: f64 = 12.0;
 /// The share of the airtime up to which every fix is signed, and the most that uplinks may take.
 const EVERY_SLOT_SHARE: f64 = 0.2;
 const MAX_UPLINK_SHARE: f64 = 0.34;
+/// If signing every fix takes more than this, a few needless relays fill the channel.
+const NARROW_CHANNEL_SHARE: f64 = 0.15;
 /// Streams grow with the fleet too, which leaves less for uplinks.
 const LARGE_FLEET_UPLINK_SHARE: f64 = 0.27;
 /// Every relay repeats half of each Ed25519 signature. See `journal/half-aggregate.md`.
@@ -38,6 +40,8 @@ pub struct Schedule {
     pub max_cadence: u8,
     /// Whether drones that fly near each other may sign in every slot.
     pub has_spare_airtime: bool,
+    /// Whether the channel has little room for this fleet's relays.
+    pub is_channel_narrow: bool,
     /// How long a bundle waits at a non-relay for others to share its signature check.
     pub batch_delay: Duration,
     /// How much longer than usual the relays need to stream every unit's explicit form.
@@ -104,6 +108,7 @@ impl Schedule {
                     .max((MAX_PERIOD_MS / slot_ms).min(MAX_CADENCE.min(2 * cadence).into()) as u8),
             ),
             has_spare_airtime,
+            is_channel_narrow: get_share(unit_count) > NARROW_CHANNEL_SHARE,
             batch_delay: Duration::from_millis((first_round_ms * 2.0).min(250.0) as u64),
             start_extension,
             jitter_allowance: start_extension / 8,

@@ -205,7 +205,7 @@ impl Election {
         let is_doubtful = request.is_starved
             && request.lack != Lack::Relay
             && !request.is_from_relay
-            && context.schedule.cadence > 1
+            && context.schedule.is_channel_narrow
             && survey.fresh.contains(request.sender.to_index());
         let cost = if is_doubtful { DOUBTFUL_NEED_COST } else { 1.0 };
         if self.has_spent_needy_time(context.time.now, request.sender, cost)
