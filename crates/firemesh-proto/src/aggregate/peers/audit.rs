@@ -22,6 +22,9 @@ const SKIP_MEMORY: Duration = ms(1500);
 const GATEWAY_DELAY: Duration = ms(1400);
 /// A relay's slack for late arrivals, and the age of its survey.
 const CLAIM_SLACK: Duration = ms(480);
+/// A deserted relay's stream lacks this share of the units, each for this long.
+const MIN_DESERTED_SHARE: f64 = 0.1;
+const DESERTION_SLACK: Duration = ms(200);
 const RETRACTION_DELAY: Duration = ms(250);
 /// A node that is catching up cannot tell what a relay has sent.
 const AUDIT_START: Duration = ms(3500);
@@ -111,13 +114,18 @@ impl Peers {
             let is_corrupt = peer
                 .corrupt_since
                 .is_some_and(|since| self.activity > since + RECOVERY_DELAY);
+            // Where one relay collects nearly every unit, it has nothing to forward for a whole period.
             let is_deserted = context.schedule.cadence > 1
                 && !is_starting
                 && peer.is_deserted(
                     now,
                     self.activity,
                     survey.count_joiners(now, DESERTION_SPAN),
-                );
+                )
+                && peer.coverage.compute_withheld_share(
+                    &peer.announce.digest.live,
+                    self.activity.saturating_sub(DESERTION_SLACK),
+                ) > MIN_DESERTED_SHARE;
             if lag - best_lag > tolerance && !is_overloaded
                 || has_withheld
                 || is_corrupt
