@@ -117,8 +117,11 @@ DEFENCES = [
         {"leech": "delivery"},
     ),
     Defence(
-        "ignoring marked keys",
-        [Edit(f"{COMMON}/directory.rs", "get_proof", "return None;")],
+        "throttling by origin",
+        [
+            Edit(f"{COMMON}/directory.rs", "get_proof", "return None;"),
+            Edit(f"{AGGREGATE}/relay/collector.rs", "count_signatures", "return 0;"),
+        ],
         {"signed-flood": "overload"},
     ),
     Defence(
