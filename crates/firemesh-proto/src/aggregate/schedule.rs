@@ -27,6 +27,8 @@ const USUAL_FLEET_UPLINK_MS: f64 = 150.0;
 /// The extra start-up time per millisecond beyond that: 4 s for 1200 units at 2.5 Mbit/s.
 const START_EXTENSION_FACTOR: f64 = 28.0;
 const MAX_START_EXTENSION_MS: f64 = 8000.0;
+/// One relay's followers sign in one slot. More of the fleet than this leaves no time for repeats.
+const MAX_FOLLOWER_SHARE: f64 = 0.55;
 const MAX_PERIOD_MS: u32 = 2000;
 const MAX_CADENCE: u8 = 4;
 /// Time for about six rounds of polls.
@@ -42,6 +44,8 @@ pub struct Schedule {
     pub has_spare_airtime: bool,
     /// Whether the channel has little room for this fleet's relays.
     pub is_channel_narrow: bool,
+    /// Beyond this, some followers of a relay move to another.
+    pub max_follower_count: usize,
     /// How long a bundle waits at a non-relay for others to share its signature check.
     pub batch_delay: Duration,
     /// How much longer than usual the relays need to stream every unit's explicit form.
@@ -109,6 +113,11 @@ impl Schedule {
             ),
             has_spare_airtime,
             is_channel_narrow: get_share(unit_count) > NARROW_CHANNEL_SHARE,
+            max_follower_count: if cadence > 1 {
+                (unit_count * MAX_FOLLOWER_SHARE) as usize
+            } else {
+                usize::MAX
+            },
             batch_delay: Duration::from_millis((first_round_ms * 2.0).min(250.0) as u64),
             start_extension,
             jitter_allowance: start_extension / 8,

@@ -56,7 +56,16 @@ impl Election {
         let records = context.replica.records.get_digest();
         let has_all_records =
             |(_, peer): (_, &Peer)| !records.is_ahead_of(&peer.announce.digest.records);
-        let is_redundant = !relay.has_dependents(context)
+        let follower_counts = || {
+            peers
+                .iter_usable(now)
+                .map(|(_, peer)| usize::from(peer.state.follower_count))
+        };
+        let has_room_elsewhere = follower_counts().sum::<usize>() + relay.count_followers()
+            <= follower_counts()
+                .count()
+                .saturating_mul(context.schedule.max_follower_count);
+        let is_redundant = !relay.has_dependents(context) && has_room_elsewhere
             && is_connected_without(now, peers, context.get_own_unit())
             // A relay that yields is often unheard for a while, and may be this one's only link.
             && !(context.send_queue.is_yielding

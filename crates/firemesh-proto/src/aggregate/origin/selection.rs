@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use firemesh_types::UnitId;
+use rand::Rng;
 
 use super::{IMPLICIT_JOIN_COUNT, Origin};
 use crate::aggregate::context::{Context, ms};
@@ -22,6 +23,9 @@ const START_SPAN: Duration = ms(3800);
 const BUSY_ALLOWANCE: Duration = ms(500);
 const DELIVERY_SPAN: Duration = ms(900);
 const REACH_CHECK_INTERVAL: Duration = ms(100);
+/// For each check, while the primary has too many followers.
+const MOVE_PROBABILITY: f64 = 0.02;
+const FOLLOWERS_PER_CALLER: u16 = 100;
 const MAX_JOIN_COUNT: u8 = 7;
 /// A relay whose stream lacks this share of the recent updates may be about to count as failed.
 const SUSPECT_LAG: f64 = 0.15;
@@ -149,11 +153,14 @@ impl Origin {
         }
         self.next_reach_check_at = now + REACH_CHECK_INTERVAL;
         self.is_primary_leaving = false;
-        if context.is_overloaded
-            || self
-                .primary
-                .is_none_or(|unit| !self.reach.is_leaving(context, unit))
+        if context.is_overloaded {
+            return;
+        }
+        if self
+            .primary
+            .is_none_or(|unit| !self.reach.is_leaving(context, unit))
         {
+            self.leave_crowded_primary(context, peers);
             return;
         }
         let staying = (peers.iter_working(now))
@@ -171,6 +178,36 @@ impl Origin {
             Some((unit, _)) if self.unconfirmed.is_none() => self.follow(context, Some(unit)),
             Some(_) => {}
             None => self.is_primary_leaving = true,
+        }
+    }
+
+    /// A few followers at a time move on from a relay that has too many, or call for a second one.
+    fn leave_crowded_primary(&mut self, context: &mut Context, peers: &Peers) {
+        let (now, limit) = (context.time.now, context.schedule.max_follower_count);
+        let count_followers = |peer: &Peer| usize::from(peer.state.follower_count);
+        let primary = self.primary.and_then(|unit| peers.heard.get(&unit));
+        if primary.is_none_or(|peer| count_followers(peer) <= limit) {
+            return;
+        }
+        let other = (peers.iter_usable(now))
+            .filter(|(unit, peer)| {
+                count_followers(peer) < limit
+                    && peer.lag <= SUSPECT_LAG
+                    && self.is_substitute(context, peers, *unit)
+            })
+            .min_by_key(|(_, peer)| count_followers(peer));
+        match other {
+            Some((unit, _)) => {
+                if self.unconfirmed.is_none() && context.replica.rng.random_bool(MOVE_PROBABILITY) {
+                    self.follow(context, Some(unit));
+                }
+            }
+            None => {
+                self.is_primary_leaving = context
+                    .get_own_unit()
+                    .0
+                    .is_multiple_of(FOLLOWERS_PER_CALLER)
+            }
         }
     }
 
