@@ -42,6 +42,8 @@ const PROBATION_SPAN: Duration = ms(4000);
 /// Other nodes' verdicts count for this long, and each shortens the pause in forwarding that this node accepts.
 pub const DESERTION_SPAN: Duration = ms(800);
 const PAUSE_LIMITS: [Duration; 3] = [ms(700), ms(500), ms(300)];
+/// A mesh of few relays has longer pauses than this, and there they mean nothing.
+const MAX_USUAL_PAUSE: Duration = ms(500);
 const MIN_JOINER_COUNT: usize = 3;
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
 
@@ -99,6 +101,8 @@ pub struct Peer {
     pub worked_at: Monotonic,
     /// When it last sent another relay's bundle.
     pub forwarded_at_activity: Duration,
+    /// The longest recent time between such bundles.
+    longest_pause: Duration,
     /// When this node last gave up on a part of the stream.
     pub skipped_at: Option<Monotonic>,
     /// The last frame gave this node reason to ask for repair.
@@ -160,6 +164,7 @@ impl Peer {
             is_lag_own: false,
             worked_at: now,
             forwarded_at_activity: Duration::ZERO,
+            longest_pause: Duration::ZERO,
             skipped_at: None,
             is_nack_due: false,
             unrepaired_frame_count: 0,
@@ -384,6 +389,11 @@ impl Peer {
         self.state.follower_count > 1 || now - self.first_heard_at > PROBATION_SPAN
     }
 
+    pub fn note_forwarding(&mut self, activity: Duration) {
+        let interval = activity - std::mem::replace(&mut self.forwarded_at_activity, activity);
+        self.longest_pause = (self.longest_pause * 19 / 20).max(interval.min(2 * DESERTION_SPAN));
+    }
+
     /// Returns whether the relay has stopped forwarding, and others have left it. Neither is enough alone.
     pub fn is_deserted(&self, now: Monotonic, activity: Duration, joiner_count: usize) -> bool {
         let witness_count = (self.dropped_by.iter())
@@ -392,6 +402,7 @@ impl Peer {
         let pause = activity - self.forwarded_at_activity;
         (witness_count > 0 || joiner_count >= MIN_JOINER_COUNT)
             && (PAUSE_LIMITS[witness_count]..2 * DESERTION_SPAN).contains(&pause)
+            && self.longest_pause < MAX_USUAL_PAUSE
             && self
                 .coverage
                 .has_drained_since(self.forwarded_at_activity + PAUSE_LIMITS[witness_count])

@@ -103,7 +103,7 @@ impl Peers {
             peer.coverage
                 .note_supply(context, self.activity, slot, members);
             if (1..=MAX_HOP_COUNT).contains(&supply.hop_count) {
-                peer.forwarded_at_activity = self.activity;
+                peer.note_forwarding(self.activity);
             }
             // Signed frames make the relay answerable for whatever else is wrong.
             if supply.was_signed {
