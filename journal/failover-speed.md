@@ -1,7 +1,8 @@
 # Failover speed
 
 **Problem.** `incident-600` misses the 3 s deadline when several of its busiest relays fail at once.
-This is still true: the changes below reduce the late updates in most runs, and make no more runs pass.
+The first changes below reduced the late updates in most runs, and made no more runs pass.
+[Succession](#succession-and-audits) did.
 
 **Method.** `firemesh sim` on `incident-600`, for 23 s, with one fault at 15 s among the busiest line
 drones: 3 blackholes, 2 censors, 2 polluters, or 5 kills. Any change alters the first election, so one seed
@@ -47,8 +48,30 @@ together, not one by one.
 - A shorter verdict delay for a backlogged relay that forwards nothing is kept, but changed nothing with
   blackhole seed 1.
 
-## Open
+## What that left open
 
 - A blackhole's own followers still need 1.0 to 1.9 s for a verdict, which must wait for a digest.
 - Several relays still name different nominees for one unit, and up to four volunteer.
 - From about 15 relays, the explicit forms after a failover can congest the channel and raise the cadence.
+
+## Succession and audits
+
+Every one of these faults still failed. Calls and nominations were the slow part, and the load of several
+volunteers did the rest. Three mechanisms replaced them, and were measured together:
+
+- The unit nearest to a failed relay takes over without a call, and replays only the heads that the failed stream lacked.
+- Listeners compare each stream with the other streams, and not only with its digest.
+- A follower estimates its radio range, and moves before its relay leaves it.
+
+| Fault | Runs that pass |
+| --- | ---: |
+| 3 blackholes | 47 of 48 |
+| 2 censors | 42 of 48 |
+| 2 polluters | 23 of 24 |
+| 5 kills | 24 of 24 |
+
+Wrong guesses:
+
+- The comparison of streams seemed to make the audit of digests needless. A node that hears one stream has nothing else.
+- Ranks were first taken from the live units. The failure itself makes half of them overdue, so successors disagreed.
+- More eager pulls and searches made runs worse. At 600 units each reaction adds load, and load causes more reactions.
