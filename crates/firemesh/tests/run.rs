@@ -239,6 +239,11 @@ fn run_survives_a_machine_that_restarts_and_one_that_pauses() {
         "{output}"
     );
     assert!(output.contains("machine 2 does not answer"), "{output}");
+    // The signal stops the hub alone, so its nodes keep sending, as on a machine that is cut off.
+    assert!(
+        output.contains("frames that nodes sent while their machine was out of reach"),
+        "{output}"
+    );
     let harness = &read_report(&directory)["harness"];
     assert_eq!(
         harness["unscripted_outages"].as_array().unwrap().len(),

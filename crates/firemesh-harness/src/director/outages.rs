@@ -65,6 +65,11 @@ impl Director {
         }
     }
 
+    /// Reports a frame that `node` sent during its outage as sent, without putting it on the channel.
+    pub fn discard_frame(&mut self, node: usize) {
+        self.send_command(node, NodeCommand::FramesSent(1));
+    }
+
     /// Returns the boot index of the process on `radio`, unless the radio is switched off.
     pub fn get_boot_index(&self, radio: usize) -> Option<u32> {
         let state = self.radios.get(radio)?;

@@ -45,6 +45,8 @@ pub struct Progress {
     /// Since the last truth event, and since the last progress line.
     max_lags: [Duration; 2],
     dropped_frame_count: u64,
+    /// Frames that nodes sent while their machine was out of reach.
+    discarded_frame_count: u64,
 }
 
 const STARTUP_TIMEOUT_MICROS: i64 = 120_000_000;
@@ -124,6 +126,12 @@ impl Arbiter<'_> {
     pub fn finish(mut self, flush_feeds: impl FnOnce()) -> anyhow::Result<()> {
         let now = self.clock.read_time();
         self.director.finish();
+        if self.progress.discarded_frame_count > 0 {
+            self.print_line(format!(
+                "discarded {} frames that nodes sent while their machine was out of reach",
+                self.progress.discarded_frame_count
+            ));
+        }
         self.write_record()?;
         if self
             .machines
@@ -198,6 +206,13 @@ impl Arbiter<'_> {
             } => {
                 let time = clock.to_harness_time(time);
                 self.record_lag(machine_index, time, convert_micros(now - time), 0);
+                // A cut-off machine's nodes keep running, and its link delivers their backlog at once.
+                if matches!(output, NodeOutput::Transmit { .. })
+                    && !self.is_present_since(machine_index, time)
+                {
+                    self.discard_frame(process);
+                    return Ok(None);
+                }
                 return Ok(Some((time, process, output)));
             }
             Report::Lag {
@@ -294,14 +309,16 @@ impl Arbiter<'_> {
             .progress
             .start_time
             .is_some_and(|start_time| time >= start_time);
-        if has_started
-            && self
-                .machines
-                .as_ref()
-                .is_some_and(|machines| machines.is_present_since(machine_index, time))
-        {
+        if has_started && self.is_present_since(machine_index, time) {
             self.progress.max_lags = self.progress.max_lags.map(|max_lag| max_lag.max(lag));
             self.progress.dropped_frame_count += dropped_frame_count;
+        }
+    }
+
+    fn discard_frame(&mut self, process: ProcessId) {
+        if self.machines.is_some() && self.is_current(process) {
+            self.progress.discarded_frame_count += 1;
+            self.director.discard_frame(process.radio);
         }
     }
 
@@ -389,6 +406,12 @@ impl Arbiter<'_> {
 
     fn print_line(&self, line: String) {
         self.output.send_message(ArbiterOutput::Progress(line));
+    }
+
+    fn is_present_since(&self, machine_index: usize, time: HarnessMicros) -> bool {
+        self.machines
+            .as_ref()
+            .is_some_and(|machines| machines.is_present_since(machine_index, time))
     }
 
     fn is_current(&self, process: ProcessId) -> bool {
