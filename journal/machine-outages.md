@@ -39,3 +39,44 @@ together, that version of the protocol filled the channel and did not recover.
 
 In that run every machine had 100 nodes. The first was 91% busy against a median of 70%, and most of the
 sampled updates that were never made were its nodes'. It now gets a smaller share.
+
+## One machine of six at full load
+
+At commit 342a7cb, eight runs of `incident-600` lost a machine with 105 nodes for 20 s. The table is in
+[performance](../docs/performance.md). No run had a late pair before the return, and none marked an honest key. Six had
+late pairs at the return.
+
+- **Power loss** (2 of 2 runs, for 3 to 4 s). The ten worst origins and observers of seed 1 were all restarted nodes. Some made no
+  update in the first seconds that count. 105 processes start at once on 8 cores, so CPU time is the likely cause. It was not isolated.
+- **Pause** (1 of 2). 967 pairs were late, the sampled ones by under 70 ms. Three nodes of one other machine also skipped an update, 9 s after the
+  return. The cause is unknown.
+- **Cut** (3 of 4). The first run never recovered.
+
+### A backlog that no radio would send
+
+The nodes of a cut-off machine count as paused, but they keep running, without frames or GNSS. TCP kept what they sent, and
+the launcher put it on air at the return: about 2,700 frames, up to 26 s old. It now discards them. In three runs since, the mesh had no late pair or
+recovered within 8 s.
+
+The stale GNSS epochs that such a link delivers were a second suspect. Reading the code showed that a node ignores a jump that lasts under 5 s, so they were left.
+
+### The collapse is in the protocol too
+
+One run does not show that the backlog caused the collapse, so the cut was rebuilt under `sim`, which has no backlog. 105 nodes, taken evenly from the groups of
+`incident-600`, each got their own side of a `partition` and a `gnss_loss`, from 12 to 37 s of 55.
+
+| seed | drones that restart the election at the return | volunteers in that second | last late second |
+| --- | --- | --- | --- |
+| 1, 4, 5, 6 | 0 | 2 to 6 | 38 |
+| 2 | 0 | 10 | 42 |
+| 3 | 16 | 14 | 42 |
+| 7 | 19 | 49 | never recovered |
+
+A crew that hears nothing considers itself grounded, and sends direct frames. A returning drone lacks most units and has not heard an established relay yet. If it
+hears four direct senders first, it concludes that the fleet was grounded and restarts the election, which in seed 7 took under 70 ms. The returning nodes
+call for relays and name different nominees, and a nominee volunteers at once, although the old relays work. In seed 7, 37 did, and 12 more drones started as successors. The
+[congestion](overload.md) outlasted them.
+
+Unlike the real runs, six of these seeds also had late pairs when the 105 nodes left. With `gnss_loss` alone, seed 1 had none. With the partition alone, it was like the first row.
+
+Not tried: after a long silence, a node could listen for one announce interval before it calls, nominates or restarts the election.
