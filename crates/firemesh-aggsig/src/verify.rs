@@ -44,6 +44,9 @@ pub fn estimate_verify_micros(claim_count: usize, member_count: usize, slot_coun
 
 const WEIGHT_DOMAIN: &str = "firemesh aggsig v1 batch weights";
 const UNIT_WEIGHT: Weight = 1u64.to_le_bytes();
+/// A batch of key sums ends with the claim that reaches this count. An overloaded node's call can
+/// have over ten times as many members, and their buckets would count against its memory limit.
+const BATCH_MEMBER_COUNT: usize = 1024;
 
 /// A nonzero little-endian integer.
 type Weight = [u8; 8];
@@ -69,10 +72,8 @@ fn build_equations(
         .collect();
     decoded.sort_by_key(|&(index, _)| claims[index].slot);
 
-    let buckets: Vec<_> = (decoded.iter())
-        .map(|&(index, _)| fill_buckets(&claims[index]))
-        .collect();
-    let mut key_sums = compute_key_sums(&buckets).into_iter().map(G2::to_affine);
+    let key_sums = sum_keys_in_batches(decoded.iter().map(|&(index, _)| &claims[index]));
+    let mut key_sums = key_sums.into_iter().map(G2::to_affine);
     let mut weights = generate_weights(incident_id, claims, weight_seed);
     let mut equations = Vec::with_capacity(decoded.len());
     for group in decoded.chunk_by(|a, b| claims[a.0].slot == claims[b.0].slot) {
@@ -102,6 +103,21 @@ fn has_distinct_members(claim: &Claim) -> bool {
     let mut components: Vec<_> = keys.flat_map(|key| key.get_components()).collect();
     components.sort_unstable();
     !components.is_empty() && components.windows(2).all(|pair| pair[0] != pair[1])
+}
+
+/// Returns the key sum of each claim, and holds only one batch's buckets at a time.
+fn sum_keys_in_batches<'a>(claims: impl Iterator<Item = &'a Claim<'a>>) -> Vec<G2> {
+    let (mut key_sums, mut batch, mut member_count) = (Vec::new(), Vec::new(), 0);
+    for claim in claims {
+        batch.push(fill_buckets(claim));
+        member_count += claim.members.len();
+        if member_count >= BATCH_MEMBER_COUNT {
+            key_sums.extend(compute_key_sums(&std::mem::take(&mut batch)));
+            member_count = 0;
+        }
+    }
+    key_sums.extend(compute_key_sums(&batch));
+    key_sums
 }
 
 fn fill_buckets<'a>(claim: &Claim<'a>) -> Buckets<'a> {
@@ -218,41 +234,158 @@ fn sum_weighted<Affine, Point: Default + std::ops::AddAssign>(
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::SecretKey;
-    use crate::curve::Scalar;
+    use num_bigint::{BigInt, BigUint};
 
-    /// A repeated member stands for colluders whose related keys put equal points in a bucket.
-    #[test]
-    fn key_sums_equal_scalar_multiplication_with_and_without_equal_points() {
-        let members: Vec<(PublicKey, Message)> = (0..120)
+    use super::*;
+    use crate::curve::Scalar;
+    use crate::{SecretKey, add_signatures};
+
+    type Member = (SecretKey, PublicKey, Message);
+
+    const INCIDENT_ID: [u8; 16] = [1; 16];
+    const SLOT: u64 = 7;
+
+    fn generate_members() -> Vec<Member> {
+        (0..120)
             .map(|index| {
                 let message = blake3::hash(&[index]).as_bytes()[..16].try_into().unwrap();
-                let key = SecretKey::from_seed(&[index; 32]).derive_public_key();
-                (key, message)
+                let secret = SecretKey::from_seed(&[index; 32]);
+                (secret.clone(), secret.derive_public_key(), message)
             })
+            .collect()
+    }
+
+    /// Returns the member with the secret scalars `x` and `y`, which signs `message`.
+    fn create_member(x: i8, y: i8, message: u128) -> Member {
+        // The group order is u^4 - u^2 + 1.
+        let u = BigUint::from(0xd201_0000_0001_0000_u64);
+        let order = BigInt::from(u.pow(4) - u.pow(2) + 1u8);
+        let to_scalar = |value: i8| Scalar::from_le_bytes(&(&order + value).to_bytes_le().1);
+        let secret = SecretKey([x, y].map(to_scalar));
+        (
+            secret.clone(),
+            secret.derive_public_key(),
+            message.to_le_bytes(),
+        )
+    }
+
+    /// Returns claims with an addition outside the affine formula, and with a nonzero key sum.
+    fn list_exceptional_claims() -> [Vec<Member>; 5] {
+        [
+            // X - Y equals Y. The digit at exponent 0 is 1 for the message 0, and -1 for 14.
+            vec![create_member(2, 1, 0)],
+            vec![create_member(2, 1, 14)],
+            // The second X is the first X + Y, or its negation.
+            vec![create_member(2, 1, 1), create_member(3, 5, 1)],
+            vec![create_member(2, 1, 1), create_member(-3, 5, 1)],
+            // The second key is the negation of the first, so the bucket of weight 3 sums to 0.
+            vec![
+                create_member(2, 1, 3),
+                create_member(-2, -1, 3),
+                create_member(7, 5, 1),
+            ],
+        ]
+    }
+
+    fn fill_member_buckets(members: &[Member]) -> Buckets<'_> {
+        let tables = (members.iter()).map(|(_, key, message)| (key.get_table(), message));
+        KeyTable::fill_buckets(&tables.collect::<Vec<_>>())
+    }
+
+    fn check_key_sums(claims: &[&[Member]]) {
+        let buckets: Vec<_> = claims
+            .iter()
+            .map(|claim| fill_member_buckets(claim))
             .collect();
-        let sparse = (members[0].0.clone(), 1u128.to_le_bytes());
-        let related = [sparse.clone(), sparse];
-        for extra_claim in [&related[..1], &related] {
-            let claims = [&members[..1], &members[1..31], extra_claim, &members[31..]];
-            let buckets = claims.map(|claim| {
-                let tables = claim
-                    .iter()
-                    .map(|(key, message)| (key.get_table(), message));
-                KeyTable::fill_buckets(&tables.collect::<Vec<_>>())
+        let expected = claims.iter().map(|claim| {
+            let terms = claim.iter().map(|(_, key, message)| {
+                let [x, y] = key.points.map(G2Affine::to_jacobian);
+                x + y * &Scalar::from_le_bytes(message)
             });
-            let expected = claims.map(|claim| {
-                let terms = claim.iter().map(|(key, message)| {
-                    let [x, y] = key.points.map(G2Affine::to_jacobian);
-                    x + y * &Scalar::from_le_bytes(message)
-                });
-                terms
-                    .fold(G2::default(), |sum, term| sum + term)
-                    .to_affine()
-            });
-            let sums = compute_key_sums(&buckets);
-            assert!(sums.into_iter().map(G2::to_affine).eq(expected));
+            terms
+                .fold(G2::default(), |sum, term| sum + term)
+                .to_affine()
+        });
+        assert!(
+            compute_key_sums(&buckets)
+                .into_iter()
+                .map(G2::to_affine)
+                .eq(expected)
+        );
+    }
+
+    fn create_claim<'a>(members: &'a [Member], signature: &'a Signature) -> Claim<'a> {
+        Claim {
+            slot: SLOT,
+            signature,
+            members: members
+                .iter()
+                .map(|(_, key, message)| (key, message))
+                .collect(),
+        }
+    }
+
+    fn sign_members(members: &[Member]) -> Signature {
+        let period = Period::new(&INCIDENT_ID, SLOT);
+        let signatures = (members.iter()).map(|(secret, _, message)| secret.sign(&period, message));
+        add_signatures(&signatures.collect::<Vec<_>>()).unwrap()
+    }
+
+    #[test]
+    fn key_sums_equal_scalar_multiplication_with_and_without_related_keys() {
+        let members = generate_members();
+        check_key_sums(&[&members[..1], &members[1..31], &members[31..]]);
+        for related in list_exceptional_claims() {
+            #[cfg(target_arch = "x86_64")]
+            {
+                let buckets = fill_member_buckets(&related);
+                let groups: Vec<_> = buckets.0.iter().map(Vec::as_slice).collect();
+                assert!(crate::simd::sum_groups(&groups).is_none());
+            }
+            check_key_sums(&[&members[..1], &members[1..31], &related, &members[31..]]);
+        }
+    }
+
+    #[test]
+    fn related_keys_change_no_verdict_of_the_same_call() {
+        let members = generate_members();
+        let (honest, other_signature) = (&members[..30], sign_members(&members[1..30]));
+        // X + 3Y is the identity, which no signature matches.
+        let cancelling = [create_member(-3, 1, 3)];
+        for related in list_exceptional_claims() {
+            let inputs = [
+                (&cancelling[..], other_signature),
+                (honest, other_signature),
+                (&related, sign_members(&related)),
+                (&related, other_signature),
+                (honest, sign_members(honest)),
+            ];
+            let claims = inputs
+                .each_ref()
+                .map(|(members, signature)| create_claim(members, signature));
+            let verdicts = verify_claims(&INCIDENT_ID, &claims, &[2; 32]);
+            assert_eq!(verdicts, [false, false, true, false, true]);
+        }
+    }
+
+    #[test]
+    fn verdicts_keep_their_order_across_batches() {
+        let members = generate_members();
+        // Claims of 64 members end a batch exactly, and the longer call ends in a partial one.
+        let parts = [&members[..64], &members[56..]];
+        let signatures = parts.map(sign_members);
+        for claim_count in [BATCH_MEMBER_COUNT / 64, 2 * BATCH_MEMBER_COUNT / 64 + 3] {
+            let claims: Vec<_> = (0..claim_count)
+                .map(|index| {
+                    create_claim(parts[usize::from(index % 3 == 0)], &signatures[index % 2])
+                })
+                .collect();
+            let expected = (0..claim_count).map(|index| (index % 3 == 0) == (index % 2 == 1));
+            assert!(
+                verify_claims(&INCIDENT_ID, &claims, &[2; 32])
+                    .into_iter()
+                    .eq(expected)
+            );
         }
     }
 }

@@ -37,7 +37,7 @@ impl<V: Vector, const N: usize> Fp<V, N> {
         )
     }
 
-    /// Requires values below `2^8 p`.
+    /// Requires values below `2^8 p`, so that their product with 2^384 is below `R p`.
     pub fn to_words(self) -> [Words; MAX_LANE_COUNT] {
         let value = self.multiply(&Self::get_word_factor());
         let words: [Lanes; WORD_COUNT] = V::call_with_features(
@@ -102,7 +102,7 @@ impl<V: Vector, const N: usize> Fp<V, N> {
     }
 
     /// Montgomery multiplication with one reduction for all `pairs`. Returns values below `2p`.
-    /// Requires that the integer products sum to at most `2^11 p^2`.
+    /// Requires that the integer products sum to less than `R p`, which exceeds `2^11 p^2`.
     #[inline(always)]
     pub fn sum_products<const PAIR_COUNT: usize>(pairs: [(&Self, &Self); PAIR_COUNT]) -> Self {
         // A limb collects this many parts below 2^56, and a carry.
@@ -368,4 +368,4 @@ fn split_digits<V: Vector, const INPUT_COUNT: usize, const OUTPUT_COUNT: usize>(
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

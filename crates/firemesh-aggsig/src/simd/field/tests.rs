@@ -119,7 +119,7 @@ fn join_digits(digits: &[u64], digit_bits: usize) -> BigUint {
     (digits.iter().rev()).fold(BigUint::ZERO, |sum, &digit| (sum << digit_bits) + digit)
 }
 
-fn get_modulus() -> BigUint {
+pub fn get_modulus() -> BigUint {
     join_digits(&MODULUS, 64)
 }
 
