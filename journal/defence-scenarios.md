@@ -57,3 +57,46 @@ The question was whether the new test is at least as strict as the one that it r
 | `signed-flood` | 0 | 0 | The scenario no longer depends on ignoring marked keys, so that defence has no test that fails without it. |
 
 Four leeches at 2.5 Mbit/s, two on each side, passed seeds 1 to 3.
+
+## Making `signed-flood` depend on its defence
+
+The row passed with `get_proof` and the limit of two signatures per slot both taken out. The flood looks large, at 20,000
+frames a second, but a flooder signs only 50 updates a second. A relay drops every repeat as a duplicate, and that is no
+quota. Three flooders thus add at most 150 updates a second, which 36 nodes on 2.5 Mbit/s carry on time.
+
+These are late pairs in seed 1, with the largest latency in milliseconds.
+
+| Taken out | 3 flooders, 2.5 Mbit/s | 2 on each side, 1 Mbit/s |
+| --- | --- | --- |
+| nothing | 0 (866) | 0 (1,245) |
+| marks | 0 (1,310) | 155 (4,603) |
+| marks, signatures per slot | 0 (1,304) | 3,150 (11,857) |
+| those two, and requesters' budgets | 0 (1,577) | 12,891 (17,849) |
+| those two, and the test for duplicate uplinks | 0 (2,573) | 6,992 (14,204) |
+| all of these, penalties, the test for repeated pulls, and reactions to corrupt streams | 10 (3,222) | 5,671 (14,613) |
+
+So more edits alone would not do, and the scenario had to be harder. It keeps its three flooders and their times, and gains a
+fourth in the east and a channel of 1 Mbit/s. No other bitrate was tried. The row takes out the four quotas by origin: marks,
+signatures per slot, penalties and requesters' budgets. The tests for duplicates stay.
+
+| `signed-flood`, in use | Seeds with a violation | `overload` violations in a seed | Largest latency, ms |
+| --- | --- | --- | --- |
+| with the defence | 0 of 6 | 0 | 1,611 |
+| without all four layers | 6 of 6 | 2,496 to 10,961 | 14,612 |
+| with marks alone | 0 of 3 | 0 | 2,201 |
+
+Marks alone suffice here, because this flooder's updates conflict. No row shows that signatures per slot or penalties are needed
+by themselves.
+
+## Second review
+
+This review is model-made, by a model that wrote neither change. That model also made the change above, which nobody else has reviewed.
+
+| Change | As strict? | Why |
+| --- | --- | --- |
+| The `signed-flood` row also takes out the limit of signatures per slot | Yes, but it showed nothing | The run with the defence was unchanged, and the run without it still passed. |
+| A censor's victims are golden-ratio steps, not independent draws | In the mean and the minimum, not in the tail | The mean share is the same. Over all offsets, a share of 0.1 of 29 units gives 2 to 4 victims, where 4.7% of draws gave none. A share of 0.3 of 36 gives 9 to 12, so larger sets no longer occur, and neither do victims with consecutive ids at these shares. |
+
+The new victims hide no failure in `censor`: it passed seeds 1 to 24 with both methods. A seed's largest latency averaged 1,473 ms
+with the steps and 1,604 ms with the draws, and the worst were 2,208 and 2,410 ms. The draws were slower in each of the first 9 seeds,
+which looked like a real difference, but in only 7 of the other 15.
