@@ -29,6 +29,10 @@ const MIN_UNANSWERED_CALL_COUNT: u8 = 4;
 const ISOLATION_DELAY: Duration = ms(2500);
 /// Time for the successor of a lost relay to be heard.
 const SUCCESSION_DELAY: Duration = ms(130);
+/// After a silence this long, a node of a large fleet listens for the second span before it calls.
+/// Many nodes may return together, each with its own nominee, while the old relays still work.
+const LONG_SILENCE: Duration = ms(2500);
+const RETURN_SPAN: Duration = ms(600);
 /// The airtime that all non-relays together spend on announces while they lack nothing.
 const BACKGROUND_SHARE: f64 = 0.004;
 const ANNOUNCE_BYTES: f64 = 100.0;
@@ -56,6 +60,8 @@ pub struct Announcer {
     tagged_at: Monotonic,
     first_tagged_index: usize,
     was_in_fallback_window: bool,
+    frame_heard_at: Option<Monotonic>,
+    listening_until: Monotonic,
     pacer: Pacer,
 }
 
@@ -86,6 +92,8 @@ impl Default for Announcer {
             tagged_at: Monotonic::default(),
             first_tagged_index: 0,
             was_in_fallback_window: false,
+            frame_heard_at: None,
+            listening_until: Monotonic::default(),
             pacer: Pacer::default(),
         }
     }
@@ -111,6 +119,15 @@ impl Announcer {
             .is_some_and(|since| now - since > UNANSWERED_DELAY)
             && self.call_count >= MIN_UNANSWERED_CALL_COUNT
             && self.count_rivals(now) < 3.0
+    }
+
+    pub fn note_frame(&mut self, context: &Context) {
+        let now = context.time.now;
+        let has_returned =
+            (self.frame_heard_at.replace(now)).is_some_and(|at| now - at > LONG_SILENCE);
+        if has_returned && context.schedule.cadence > 1 {
+            self.listening_until = now + RETURN_SPAN;
+        }
     }
 
     pub fn note_rival(&mut self, now: Monotonic) {
@@ -162,7 +179,7 @@ impl Announcer {
         let is_ready = self.pacer.is_ready(context) || relay.is_some() && self.pacer.is_idle();
         let is_due = self.is_search_due(context, inputs, relay.is_some() || is_repairing)
             || context.is_due(self.last_sent_at + interval);
-        if !is_ready || !is_due {
+        if !is_ready || !is_due || relay.is_none() && now < self.listening_until {
             return;
         }
         // A node that has never had a relay leaves the first choice to the volunteers.

@@ -36,6 +36,7 @@ pub struct Grounding {
     shedding_at: Monotonic,
     direct_senders: Crowd,
     drone_heard_at: Monotonic,
+    crew_heard_at: Monotonic,
     /// A drone's signed announce has arrived since the last poll.
     has_drone_announced: bool,
     elected_at: Option<Monotonic>,
@@ -53,6 +54,8 @@ impl Grounding {
         }
         if context.is_drone(sender) {
             self.drone_heard_at = context.time.now;
+        } else {
+            self.crew_heard_at = context.time.now;
         }
     }
 
@@ -82,6 +85,8 @@ impl Grounding {
             } else {
                 (survey.is_starved || lacks_most)
                     && now - self.drone_heard_at > DRONE_SILENCE
+// A crew that hears nothing at all is cut off itself.
+&& self.crew_heard_at > self.drone_heard_at + DRONE_SILENCE / 2
                     && !context.is_starting()
                     && survey.crew_neighbour_count * COMPACT_FLEET_DIVISOR < unit_count
             };

@@ -217,6 +217,7 @@ impl Protocol for AggregateNode {
         match input {
             Input::Frame(frame) => {
                 self.hold_back.note_frame(now);
+                self.announcer.note_frame(&self.context);
                 if let Some(relay) = &mut self.relay {
                     relay.note_frame_heard(now, self.admission.is_flooded(now));
                 }
