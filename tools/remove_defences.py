@@ -121,6 +121,7 @@ DEFENCES = [
         [
             Edit(f"{COMMON}/directory.rs", "get_proof", "return None;"),
             Edit(f"{AGGREGATE}/relay/collector.rs", "count_signatures", "return 0;"),
+            Edit(f"{AGGREGATE}/intake.rs", "has_pending_conflict", "return false;"),
             Edit(f"{AGGREGATE}/relay/collector.rs", "penalize", "return;"),
             # Each pull then starts with full budgets.
             Edit(f"{AGGREGATE}/relay/mod.rs", "handle_pull", "self.requesters.remove(&sender);"),

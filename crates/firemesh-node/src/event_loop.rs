@@ -72,7 +72,7 @@ impl EventLoop {
             deadline = now;
         }
         self.next_receive_time = match self.queued_frame_count {
-            0 => now + self.protocol.get_receive_delay(),
+            0 if !self.radio.has_backlog() => now + self.protocol.get_receive_delay(),
             _ => now,
         };
         Ok(deadline.min(self.next_status))
@@ -224,6 +224,7 @@ impl EventLoop {
                 }
                 Output::LoadHopKey(hop_key) => self.radio.load_hop_key(hop_key),
                 Output::LoadFallbackHopKey(hop_key) => self.radio.load_fallback_hop_key(hop_key),
+                Output::ScheduleHopKeys(loads) => self.radio.schedule_hop_keys(loads),
                 Output::Store { file, bytes } => {
                     self.push_disk_request(file, DiskRequest::Store(bytes))
                 }

@@ -116,6 +116,9 @@ pub enum Output {
     LoadHopKey(HopKey),
     /// As `LoadHopKey`, for the key that revoked units hold too. It must not protect positions.
     LoadFallbackHopKey(HopKey),
+    /// The next key loads with their times, for a radio that can change keys by its own clock. It
+    /// replaces the previous schedule. Each load is still output when it is due.
+    ScheduleHopKeys(Vec<(Monotonic, HopKey)>),
     /// Replaces the file atomically and durably.
     Store {
         file: StateFile,

@@ -3,6 +3,7 @@
 //! On each tick it replays the nodes' outputs at the times at which the hubs read them, so batching delays a frame
 //! only on its way to the receivers, by half a tick on average.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::thread;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use firemesh_check::record::{HarnessMicros, TruthEvent};
-use firemesh_types::UnitId;
+use firemesh_types::{HopKey, UnitId};
 
 use super::clock::MachineClock;
 use super::machines::{Machines, Transition};
@@ -47,6 +48,8 @@ pub struct Progress {
     dropped_frame_count: u64,
     /// Frames that nodes sent while their machine was out of reach.
     discarded_frame_count: u64,
+    /// The keys that each process has told its radio to load later.
+    scheduled_keys: BTreeMap<ProcessId, Vec<(HarnessMicros, HopKey)>>,
 }
 
 const STARTUP_TIMEOUT_MICROS: i64 = 120_000_000;
@@ -167,6 +170,12 @@ impl Arbiter<'_> {
 
     fn handle_reports(&mut self, now: HarnessMicros) -> anyhow::Result<()> {
         let mut outputs = Vec::new();
+        self.progress.scheduled_keys.retain(|process, loads| {
+            let due_loads = loads.extract_if(.., |(time, _)| *time <= now);
+            outputs
+                .extend(due_loads.map(|(time, key)| (time, *process, NodeOutput::LoadHopKey(key))));
+            !loads.is_empty()
+        });
         while let Ok(report) = self.reports.try_recv() {
             outputs.extend(self.handle_report(now, report)?);
         }
@@ -214,6 +223,13 @@ impl Arbiter<'_> {
                     return Ok(None);
                 }
                 return Ok(Some((time, process, output)));
+            }
+            Report::HopKeySchedule { process, loads } => {
+                let loads =
+                    (loads.into_iter()).map(|(time, key)| (clock.to_harness_time(time), key));
+                self.progress
+                    .scheduled_keys
+                    .insert(process, loads.collect());
             }
             Report::Lag {
                 tick,

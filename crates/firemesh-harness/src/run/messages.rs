@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use firemesh_channel::RadioSet;
 use firemesh_check::record::HarnessMicros;
-use firemesh_types::{Monotonic, RadioProfile};
+use firemesh_types::{HopKey, Monotonic, RadioProfile};
 use serde::{Deserialize, Serialize};
 
 use crate::director::{NodeCommand, NodeOutput};
@@ -66,6 +66,11 @@ pub enum Report {
         process: ProcessId,
         time: Monotonic,
         output: NodeOutput,
+    },
+    /// Replaces the keys that the radio loads by itself.
+    HopKeySchedule {
+        process: ProcessId,
+        loads: Vec<(Monotonic, HopKey)>,
     },
     /// `events` is a postcard sequence of `FeedEvent`.
     Feed {

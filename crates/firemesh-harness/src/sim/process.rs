@@ -146,6 +146,8 @@ impl Process {
             Output::LoadHopKey(key) | Output::LoadFallbackHopKey(key) => {
                 host.outbox.push((now, NodeOutput::LoadHopKey(key)))
             }
+            // A simulated node polls on time, and so loads each key itself.
+            Output::ScheduleHopKeys(_) => {}
             Output::Harness(message) => host.outbox.push((now, NodeOutput::Harness(message))),
             Output::Store { file, bytes } => {
                 host.disk.begin_store(file, bytes);

@@ -45,6 +45,11 @@ pub trait Radio {
         Monotonic::default()
     }
 
+    /// Returns whether the last `receive` stopped at its bound, so that the next must not wait.
+    fn has_backlog(&self) -> bool {
+        false
+    }
+
     /// Counts the received frames that `receive` dropped because no hop key in use decrypts them.
     fn get_undecryptable_count(&self) -> u64 {
         0
@@ -60,6 +65,10 @@ pub trait Radio {
     fn load_fallback_hop_key(&mut self, hop_key: HopKey) {
         self.load_hop_key(hop_key);
     }
+
+    /// Has the radio load each key at its time, in place of an earlier schedule. The same loads
+    /// still follow as calls, so a radio that accepts a late one can ignore this.
+    fn schedule_hop_keys(&mut self, _loads: Vec<(Monotonic, HopKey)>) {}
 
     /// Sends what is due at `now`.
     fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome>;

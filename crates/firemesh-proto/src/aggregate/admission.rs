@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, RadioProfile};
+use firemesh_types::{Monotonic, RadioProfile, UnitId};
 use rand::Rng;
 
 use super::context::ms;
@@ -86,13 +86,7 @@ impl AggregateNode {
         if header.kind == FrameKind::Record {
             return self.admit_record(&header, frame, body);
         }
-        if self
-            .context
-            .replica
-            .directory
-            .get_current(header.sender)
-            .is_none()
-        {
+        if !self.context.replica.directory.has_current(header.sender) {
             if header.kind == FrameKind::Announce {
                 self.introduction.note_doubt(now);
             }
@@ -108,6 +102,12 @@ impl AggregateNode {
                 relay.check_echo(now, frame, body);
             }
             return Err(DropReason::Duplicate);
+        }
+        if self.is_marked_during_flood(header.sender) {
+            if let (Some(relay), FrameKind::Pull) = (&mut self.relay, header.kind) {
+                relay.cancel_signature_request(now, header.sender);
+            }
+            return Err(DropReason::OverBudget);
         }
         self.has_work |= self.relay.is_some();
         (self.grounding).note_frame(
@@ -130,6 +130,14 @@ impl AggregateNode {
                     .handle_request(&mut self.context, header.sender, body)
             }
         }
+    }
+
+    /// A flooder's valid frames would cost every node bundle checks, and a marked key is promised
+    /// nothing. A node still reads its own relay until it has another.
+    fn is_marked_during_flood(&self, sender: UnitId) -> bool {
+        self.admission.is_flooded(self.context.time.now)
+            && (self.context.replica.directory.get_trusted_kind(sender)).is_none()
+            && self.origin.get_primary() != Some(sender)
     }
 
     fn admit_uplink(
@@ -208,6 +216,7 @@ impl AggregateNode {
         body: &[u8],
     ) -> Result<(), DropReason> {
         let (time, sender) = (self.context.time, header.sender);
+        let is_flooded = self.admission.is_flooded(time.now);
         let is_subscribed = self
             .peers
             .heard
@@ -229,7 +238,10 @@ impl AggregateNode {
             .directory
             .get_current(sender)
             .ok_or(DropReason::UnknownSender)?;
-        let signature = StreamFrame::split_signature(header, bytes);
+        let signature = StreamFrame::split_signature(header, bytes).filter(|_| {
+            // A flooder can ask every relay to sign. Only a listener that has seen a forgery needs that.
+            !is_flooded || peer.has_seen_forgery(time.now) || peer.is_signing(time.now)
+        });
         let is_signed = signature
             .is_some_and(|(message, signature)| certificate.verify_frame(message, signature));
         let was_signing = peer.is_signing(time.now) && !peer.is_signing_ending;
@@ -249,6 +261,10 @@ impl AggregateNode {
             return Err(DropReason::BadSignature);
         }
         let frame = StreamFrame::decode(header, body, time.unix_ms);
+        if frame.is_none() && is_flooded && !is_signed {
+            // It has not reached the decoder, so it is no reason to ask for signatures.
+            return Err(DropReason::Malformed);
+        }
         let peer = self.peers.heard.get_mut(&sender);
         let items = frame
             .as_ref()

@@ -119,12 +119,12 @@ impl Context {
     /// Returns the unit's current certificate, unless a proof has marked its key.
     pub fn get_unmarked(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
         let directory = &self.replica.directory;
-        (directory.get_current(unit))
-            .filter(|certificate| directory.get_proof(certificate.key).is_none())
+        directory.get_trusted_kind(unit)?;
+        directory.get_current(unit)
     }
 
     pub fn is_drone(&self, unit: UnitId) -> bool {
-        (self.get_unmarked(unit)).is_some_and(|certificate| certificate.kind == UnitKind::Drone)
+        self.replica.directory.get_trusted_kind(unit) == Some(UnitKind::Drone)
     }
 
     /// Returns the time until the next signature of a unit whose last one covered `run_length` updates.

@@ -107,6 +107,8 @@ struct Entry {
     units: Vec<UnitId>,
     /// Kept for an implicit bundle, because its failure may be due to this node's own history.
     wire: Option<WireBundle>,
+    /// The newest update of a relay's bundle that has one member.
+    sole_head: Option<HashedUpdate>,
 }
 
 struct Seen {
@@ -194,6 +196,7 @@ impl Intake {
                 source,
                 units: Vec::new(),
                 wire: None,
+                sole_head: None,
             },
             context.time.now,
         );
@@ -228,12 +231,7 @@ impl Intake {
 
     pub fn list_pending(&self, units: &mut FixedBitSet) {
         units.clear();
-        let entries = self
-            .queued
-            .iter()
-            .map(|(_, entry)| entry)
-            .chain(self.in_flight.values().flatten());
-        entries
+        self.iter_pending()
             .flat_map(|entry| &entry.units)
             .for_each(|unit| units.grow_and_insert(unit.to_index()));
     }
@@ -491,6 +489,16 @@ impl Intake {
         if self.note_duplicate(id, supply) {
             return Some(id);
         }
+        let sole_head = match bundle.runs() {
+            [run] => Some(*run.head()),
+            _ => None,
+        };
+        let has_conflict = |intake: &Self| {
+            sole_head.is_some_and(|head| intake.has_pending_conflict(supply.relay, &head))
+        };
+        if has_conflict(self) {
+            return Some(id);
+        }
         let is_recent = bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot;
         let is_news = bundle
             .runs()
@@ -528,11 +536,31 @@ impl Intake {
                     source: Source::Relay(supply),
                     units,
                     wire,
+                    sole_head,
                 },
                 now + delay,
             );
+            if has_conflict(self) {
+                // Until the key is marked, a flooder's valid frames are all read.
+                self.flush_at = Some(now);
+            }
         }
         Some(id)
+    }
+
+    fn iter_pending(&self) -> impl Iterator<Item = &Entry> {
+        (self.queued.iter().map(|(_, entry)| entry)).chain(self.in_flight.values().flatten())
+    }
+
+    /// Returns whether two different updates from `relay`, with the key and slot of `head`, wait for
+    /// their check. They make a proof or show a corrupt stream, so a third would only delay the verifier.
+    fn has_pending_conflict(&self, relay: UnitId, head: &HashedUpdate) -> bool {
+        let mut hashes = (self.iter_pending())
+            .filter(|entry| matches!(entry.source, Source::Relay(supply) if supply.relay == relay))
+            .filter_map(|entry| entry.sole_head.as_ref())
+            .filter(|other| (other.key(), other.slot()) == (head.key(), head.slot()))
+            .map(HashedUpdate::hash);
+        (hashes.next()).is_some_and(|first| hashes.any(|hash| hash != first))
     }
 
     fn note_duplicate(&mut self, id: [u8; 16], supply: Supply) -> bool {

@@ -15,6 +15,7 @@ use super::wire::announce::{Announce, RelayState};
 use super::wire::pull::Nack;
 use super::wire::stream_frame::{StreamFrame, compute_check};
 use crate::common::bits::expand_truncated;
+use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 
 /// How far back a new listener starts, which is about half a second of data.
@@ -46,6 +47,7 @@ const PAUSE_LIMITS: [Duration; 3] = [ms(700), ms(500), ms(300)];
 const MAX_USUAL_PAUSE: Duration = ms(500);
 const MIN_JOINER_COUNT: usize = 3;
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
+const MAX_BUFFERED_STEP_COUNT: u8 = 32;
 
 /// The stream's frames contradict each other, so one of them is forged or the relay is a rogue.
 pub struct Corruption;
@@ -110,6 +112,8 @@ pub struct Peer {
     /// Frames since the relay last sent repair, while the stream is stalled.
     unrepaired_frame_count: u32,
     anchor: TokenAnchor,
+    /// For tokens that are further ahead than the time since `heard_at` explains.
+    long_steps: Budget,
     /// The last stream frame and its token index.
     last_frame: (u16, Vec<u8>),
     signed_at: Option<Monotonic>,
@@ -133,6 +137,7 @@ impl Peer {
                 index: state.token_index,
                 token: state.token,
             },
+            long_steps: Budget::new(10.0, 10.0),
             announce,
             state,
             first_heard_at: now,
@@ -210,8 +215,10 @@ impl Peer {
         if step_count == 0 {
             return Err(DropReason::Duplicate);
         }
-        if u64::from(step_count) > max_step_count || !self.anchor.advance(step_count.into(), token)
-        {
+        // Frames that have waited in the receive buffer are further apart than `elapsed` shows.
+        let is_in_reach = u64::from(step_count) <= max_step_count
+            || step_count <= MAX_BUFFERED_STEP_COUNT && self.long_steps.try_spend(now, 1.0);
+        if !is_in_reach || !self.anchor.advance(step_count.into(), token) {
             return Err(DropReason::BadToken);
         }
         for (loss, decay) in [(&mut self.loss, 0.99f64), (&mut self.recent_loss, 0.95)] {
@@ -427,5 +434,30 @@ impl Peer {
             first_missing: first_missing as u16,
             deficit: deficit.max(1) as u8,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::aggregate::token_chain::TokenChain;
+
+    #[test]
+    fn buffered_frames_may_skip_tokens_within_a_budget() {
+        let (unit, now) = (UnitId(7), Monotonic::default());
+        let mut chain = TokenChain::new(unit, 0, [1; 6]);
+        let (token_index, token) = chain.take_token().unwrap();
+        let state = RelayState {
+            token_index,
+            token,
+            ..RelayState::default()
+        };
+        let mut peer = Peer::new(unit, now, Announce::default(), state);
+        let accepted_count = std::iter::from_fn(|| chain.take_token())
+            .skip(19)
+            .step_by(20)
+            .take_while(|(index, token)| peer.admit_token(now, 10, *index as u8, token).is_ok())
+            .count();
+        assert_eq!(accepted_count, 10);
     }
 }

@@ -12,6 +12,8 @@ use super::node::AggregateNode;
 const BATCH_DELAY_DIVISOR: u32 = 5;
 /// A longer gap between frames would slow the activity clock.
 const MAX_RECEIVE_DELAY: Duration = ms(40);
+/// 400 frames at 20,000 a second. More could overflow the receive buffer.
+const MAX_FLOODED_RECEIVE_DELAY: Duration = ms(20);
 
 impl AggregateNode {
     pub(super) fn compute_receive_delay(&self) -> Duration {
@@ -25,18 +27,21 @@ impl AggregateNode {
             true => primary.state.turn.get_due_slot(time.slot),
             false => time.slot,
         };
-        // Without GNSS, arrival times set the clock. A flood would overflow the receive buffer.
+        // Without GNSS, arrival times set the clock.
         if primary.coverage.get_supplied_slot(context.get_own_unit()) < due_slot
             || !context.replica.has_gnss_time()
-            || self.survey.is_flooded
             || context.is_grounded
         {
             return Duration::ZERO;
         }
         // The radio's socket may also carry the next slot's GNSS epoch.
         let slot_ms = i64::from(context.replica.get_incident().slot_ms);
+        let max_delay = match self.survey.is_flooded {
+            true => MAX_FLOODED_RECEIVE_DELAY,
+            false => MAX_RECEIVE_DELAY,
+        };
         (context.schedule.batch_delay / BATCH_DELAY_DIVISOR)
-            .min(MAX_RECEIVE_DELAY)
+            .min(max_delay)
             .min(ms((slot_ms - time.slot_elapsed_ms).max(0) as u64))
     }
 }

@@ -48,7 +48,7 @@ impl TokenAnchor {
         let Some(index) = self
             .index
             .checked_add(step_count)
-            .filter(|_| step_count > 0)
+            .filter(|_| step_count > 0 && *token != self.token)
         else {
             return false;
         };

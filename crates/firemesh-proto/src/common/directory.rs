@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_log::{Certificate, Proof};
-use firemesh_types::{KeyId, Trust, UnitId};
+use firemesh_types::{KeyId, Trust, UnitId, UnitKind};
 use smallvec::SmallVec;
 
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub struct Directory {
     /// By unit: the epoch of the newest certificate, unless it is revoked. Every update reads it,
     /// so it is packed apart from the rest.
     current_epochs: Vec<Option<u16>>,
+    /// By unit: its kind, if its newest certificate is trusted. Every frame reads it.
+    trusted_kinds: Vec<Option<UnitKind>>,
     revoked_epochs: BTreeMap<UnitId, u16>,
     proofs: BTreeMap<KeyId, Proof>,
 }
@@ -36,6 +38,15 @@ impl Directory {
     pub fn get_current(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
         self.get_current_epoch(unit)?;
         self.certificates[unit.to_index()].last()
+    }
+
+    pub fn has_current(&self, unit: UnitId) -> bool {
+        self.get_current_epoch(unit).is_some()
+    }
+
+    /// Returns `None` unless the unit's newest certificate is trusted.
+    pub fn get_trusted_kind(&self, unit: UnitId) -> Option<UnitKind> {
+        *self.trusted_kinds.get(unit.to_index())?
     }
 
     pub fn is_current(&self, key: KeyId) -> bool {
@@ -83,7 +94,9 @@ impl Directory {
     }
 
     pub(super) fn add_proof(&mut self, proof: Proof) {
-        self.proofs.entry(proof.key()).or_insert(proof);
+        let key = proof.key();
+        self.proofs.entry(key).or_insert(proof);
+        self.update_current_epoch(key.unit);
     }
 
     fn get_current_epoch(&self, unit: UnitId) -> Option<u16> {
@@ -94,6 +107,7 @@ impl Directory {
         let unit_count = self.get_unit_count().max(unit.to_index() + 1);
         self.certificates.resize(unit_count, SmallVec::new());
         self.current_epochs.resize(unit_count, None);
+        self.trusted_kinds.resize(unit_count, None);
         &mut self.certificates[unit.to_index()]
     }
 
@@ -103,5 +117,8 @@ impl Directory {
         let revoked_epoch = self.revoked_epochs.get(&unit).copied();
         self.current_epochs[unit.to_index()] =
             newest_epoch.filter(|_| newest_epoch > revoked_epoch);
+        self.trusted_kinds[unit.to_index()] = (self.get_current(unit))
+            .filter(|certificate| self.get_proof(certificate.key).is_none())
+            .map(|certificate| certificate.kind);
     }
 }

@@ -41,6 +41,8 @@ pub struct HopSchedule {
     /// The last poll's time.
     now_ms: UnixMs,
     loaded_key: Option<HopKey>,
+    /// What the radio's current schedule was computed from.
+    scheduled: Option<ScheduleInputs>,
     is_stranded: bool,
     phase: Phase,
     phase_end_ms: UnixMs,
@@ -50,6 +52,14 @@ pub struct HopSchedule {
     probe_count: u8,
     /// Of all frames, and of authenticated ones. Junk can mask the first, and the second are few.
     frame_counts: [FrameCounts; 2],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ScheduleInputs {
+    period_index: i64,
+    key: HopKey,
+    /// From then on the key is not known in advance.
+    end_ms: UnixMs,
 }
 
 /// Recently heard frames, decaying with each period.
@@ -123,6 +133,7 @@ impl HopSchedule {
             pending: BTreeMap::new(),
             now_ms: 0,
             loaded_key: None,
+            scheduled: None,
             is_stranded: false,
             phase: Phase::Other,
             phase_end_ms: 0,
@@ -199,6 +210,32 @@ impl HopSchedule {
         (self.pending.values().map(|key| key.activation_ms)).fold(self.phase_end_ms, UnixMs::min)
     }
 
+    /// Returns the key loads that are left in this period and the next, if they have changed since
+    /// the last call. A node that waits for a CPU would load each key late, and lose frames meanwhile.
+    pub(super) fn take_schedule(&mut self) -> Option<Vec<(UnixMs, HopKey)>> {
+        let inputs = ScheduleInputs {
+            period_index: self.period_index,
+            key: self.key,
+            end_ms: (self.pending.values().map(|key| key.activation_ms))
+                .chain(self.is_stranded.then_some(UnixMs::MIN))
+                .fold(UnixMs::MAX, UnixMs::min),
+        };
+        (self.scheduled.replace(inputs) != Some(inputs)).then(|| {
+            [self.period_index, self.period_index + 1]
+                .map(|period_index| self.compute_window_start_ms(period_index))
+                .into_iter()
+                .filter(|start_ms| start_ms + WINDOW_MS < inputs.end_ms)
+                .flat_map(|start_ms| {
+                    [
+                        (start_ms, self.fallback_key),
+                        (start_ms + WINDOW_MS, self.key),
+                    ]
+                })
+                .filter(|(time_ms, _)| *time_ms > self.now_ms)
+                .collect()
+        })
+    }
+
     fn add_to_count(&mut self, index: usize) {
         let counts = &mut self.frame_counts[index];
         match self.phase {
@@ -235,12 +272,16 @@ impl HopSchedule {
     }
 
     /// The windows move each period, so that a periodic jammer cannot cover them all.
+    fn compute_window_start_ms(&self, period_index: i64) -> UnixMs {
+        let [high, low, ..] =
+            *blake3::keyed_hash(&self.fallback_key.0, &period_index.to_be_bytes()).as_bytes();
+        period_index * PERIOD_MS
+            + i64::from(u16::from_be_bytes([high, low])) % (PERIOD_MS - 2 * WINDOW_MS)
+    }
+
     fn find_phase(&self, now_ms: UnixMs) -> (Phase, UnixMs) {
         let period_start_ms = self.period_index * PERIOD_MS;
-        let [high, low, ..] =
-            *blake3::keyed_hash(&self.fallback_key.0, &self.period_index.to_be_bytes()).as_bytes();
-        let start_ms = period_start_ms
-            + i64::from(u16::from_be_bytes([high, low])) % (PERIOD_MS - 2 * WINDOW_MS);
+        let start_ms = self.compute_window_start_ms(self.period_index);
         let window_index = (now_ms - start_ms).div_euclid(WINDOW_SPACING_MS);
         let window_start_ms = start_ms + window_index * WINDOW_SPACING_MS;
         let (phase, end_ms) = match (now_ms < window_start_ms + WINDOW_MS, window_index) {
@@ -249,5 +290,42 @@ impl HopSchedule {
             (false, _) => (Phase::Other, window_start_ms + WINDOW_SPACING_MS),
         };
         (phase, end_ms.min(period_start_ms + PERIOD_MS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::Authority;
+    use firemesh_types::UnitKind;
+
+    use super::*;
+
+    #[test]
+    fn scheduled_keys_equal_polled_keys_across_a_key_change() {
+        const ACTIVATION_MS: UnixMs = 4321;
+        let identity = Authority::new(&[1; 32], 500)
+            .enroll("crew", UnitKind::Crew, &[2; 32])
+            .unwrap();
+        let mut schedule = HopSchedule::new(&identity);
+        schedule.add_key(ScheduledHopKey {
+            epoch: schedule.get_epoch() + 1,
+            key: HopKey([3; 32]),
+            activation_ms: ACTIVATION_MS,
+        });
+        let (mut loads, mut applied_count) = (Vec::new(), 0);
+        for now_ms in 0..10 * PERIOD_MS {
+            let previous_key = schedule.loaded_key;
+            schedule.poll(now_ms, &mut Vec::new());
+            let scheduled_key =
+                (loads.iter()).find_map(|(time_ms, key)| (*time_ms == now_ms).then_some(*key));
+            if scheduled_key.is_some() {
+                assert_eq!(scheduled_key, schedule.loaded_key, "now_ms={now_ms}");
+                assert_ne!(scheduled_key, previous_key, "now_ms={now_ms}");
+                applied_count += 1;
+            }
+            loads = schedule.take_schedule().unwrap_or(loads);
+        }
+        // Only a window that contains the activation is not scheduled in full.
+        assert!((18..=20).contains(&applied_count), "{applied_count}");
     }
 }

@@ -297,6 +297,7 @@ impl Connection {
                     frame_type,
                 }),
                 FromNode::LoadHopKey(hop_key) => build_report(NodeOutput::LoadHopKey(hop_key)),
+                FromNode::ScheduleHopKeys(loads) => Report::HopKeySchedule { process, loads },
                 FromNode::Harness(message) => build_report(NodeOutput::Harness(message.to_vec())),
             });
         }

@@ -49,7 +49,7 @@ pub enum FromMachine {
     Finished,
 }
 
-pub const LINK_VERSION: &str = concat!("firemesh ", env!("CARGO_PKG_VERSION"), " link 1");
+pub const LINK_VERSION: &str = concat!("firemesh ", env!("CARGO_PKG_VERSION"), " link 2");
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 const MAX_MESSAGES_PER_FLUSH: usize = 32;
 const COMPRESSION_LEVEL: i32 = 1;

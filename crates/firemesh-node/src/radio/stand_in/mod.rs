@@ -85,6 +85,10 @@ impl Radio for StandInRadio {
         Ok(())
     }
 
+    fn has_backlog(&self) -> bool {
+        self.reader.is_full()
+    }
+
     fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) {
         let message = FromNode::Transmit {
             frame: &frame,
@@ -95,6 +99,10 @@ impl Radio for StandInRadio {
 
     fn load_hop_key(&mut self, hop_key: HopKey) {
         append_message(&mut self.outgoing, &FromNode::LoadHopKey(hop_key));
+    }
+
+    fn schedule_hop_keys(&mut self, loads: Vec<(Monotonic, HopKey)>) {
+        append_message(&mut self.outgoing, &FromNode::ScheduleHopKeys(loads));
     }
 
     fn flush(&mut self, _now: Monotonic) -> io::Result<FlushOutcome> {

@@ -46,6 +46,7 @@ pub enum FromNode<'a> {
         frame_type: FrameType,
     },
     LoadHopKey(HopKey),
+    ScheduleHopKeys(Vec<(Monotonic, HopKey)>),
     Harness(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
@@ -83,6 +84,11 @@ impl MessageReader {
             Ok(_) | Err(Errno::AGAIN | Errno::INTR) => Ok(()),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Returns whether the last read filled the buffer, so that the socket may hold more.
+    pub fn is_full(&self) -> bool {
+        self.buffer.len() >= READ_BYTES
     }
 
     /// Returns the next message, or `None` if it has not been read completely.

@@ -95,6 +95,7 @@ pub struct UdpRadio {
     /// Every unread datagram has arrived since.
     socket_emptied_at: Monotonic,
     next_receive_time: Monotonic,
+    has_backlog: bool,
     undecryptable_count: u64,
     warning: ThrottledWarning,
 }
@@ -130,6 +131,7 @@ impl UdpRadio {
             waiting_since: None,
             socket_emptied_at: Monotonic::default(),
             next_receive_time: Monotonic::default(),
+            has_backlog: false,
             undecryptable_count: 0,
             warning: ThrottledWarning::default(),
         })
@@ -189,7 +191,7 @@ impl Radio for UdpRadio {
             ];
         for datagram_count in 0..RECEIVE_BATCH_SIZE {
             let Ok((length, _)) = recv(&self.socket, &mut buffer[..], RecvFlags::empty()) else {
-                self.socket_emptied_at = now;
+                (self.socket_emptied_at, self.has_backlog) = (now, false);
                 self.next_receive_time = match datagram_count {
                     0 => now,
                     1..FLOOD_DATAGRAM_COUNT => now + RECEIVE_INTERVAL,
@@ -214,12 +216,16 @@ impl Radio for UdpRadio {
                 None => self.undecryptable_count += u64::from(!self.cipher.is_echo(datagram)),
             }
         }
-        self.next_receive_time = now;
+        (self.next_receive_time, self.has_backlog) = (now, true);
         Ok(())
     }
 
     fn get_next_receive_time(&self) -> Monotonic {
         self.next_receive_time
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.has_backlog
     }
 
     fn get_undecryptable_count(&self) -> u64 {

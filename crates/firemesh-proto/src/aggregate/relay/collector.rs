@@ -73,6 +73,14 @@ struct Penalty {
 }
 
 impl Follower {
+    /// Returns whether it has signed conflicting updates in more than one of the last few slots.
+    fn is_equivocating(&self) -> bool {
+        let conflicting_count = (self.signatures.iter())
+            .filter(|(slot, _)| self.count_signatures(*slot) > 1)
+            .count();
+        conflicting_count > MAX_SIGNATURES_PER_SLOT
+    }
+
     fn count_signatures(&self, slot: Slot) -> usize {
         (self.signatures.iter())
             .filter(|(held_slot, _)| *held_slot == slot)
@@ -157,12 +165,14 @@ impl Collector {
         follower.newest_slot = follower.newest_slot.max(slot);
         follower.shared_slot = follower.shared_slot.max(if is_local { 0 } else { slot });
         follower.signatures.push((slot, uplink.signature));
+        let is_equivocating = follower.is_equivocating();
         self.acknowledge(origin, uplink.is_joining, now);
         // A marked key can have a different update at every relay, each in the explicit form. Relays
-        // wait for different times, so that one of them refreshes its position.
+        // wait for different times, so that one of them refreshes its position, unless it still equivocates.
         let wait_slot_count = MARKED_SLOT_COUNT + Slot::from(context.get_own_unit().0 % 3);
         if context.get_unmarked(origin).is_none()
-            && slot < get_head_slot(&context.replica.chains, origin) + wait_slot_count
+            && (is_equivocating
+                || slot < get_head_slot(&context.replica.chains, origin) + wait_slot_count)
         {
             return Err(DropReason::OverBudget);
         }

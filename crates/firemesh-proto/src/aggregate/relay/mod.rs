@@ -287,6 +287,14 @@ impl Relay {
             .is_some_and(|requester| (0..10_000).contains(&(requester.last_pull_ms - time_ms)))
     }
 
+    pub fn cancel_signature_request(&mut self, now: Monotonic, unit: UnitId) {
+        let requester = self.requesters.get_mut(&unit);
+        if let Some(requester) = requester.filter(|requester| requester.signatures_until > now) {
+            requester.signatures_until = now;
+            self.update_signing(now);
+        }
+    }
+
     /// Takes a pull whose tag is valid.
     pub fn handle_pull(
         &mut self,
@@ -375,12 +383,7 @@ impl Relay {
         };
         requester.answer_bytes.charge(cost as f64);
         if pull.requests_signatures {
-            self.transmitter.sign_until(
-                self.requesters
-                    .values()
-                    .map(|requester| requester.signatures_until)
-                    .fold(now, Monotonic::max),
-            );
+            self.update_signing(now);
         }
 
         // A unit that has asked for this much cannot also keep every relay in range alive.
@@ -388,6 +391,12 @@ impl Relay {
             self.note_dependent(now, sender);
         }
         Ok(())
+    }
+
+    fn update_signing(&mut self, now: Monotonic) {
+        let deadlines = (self.requesters.values()).map(|requester| requester.signatures_until);
+        self.transmitter
+            .sign_until(deadlines.fold(now, Monotonic::max));
     }
 
     /// Fewer signatures relieve both the uplinks and every relay's stream. The signal is this relay's

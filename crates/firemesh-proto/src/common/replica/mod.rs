@@ -281,6 +281,12 @@ impl Replica {
             self.records.remove_expired_hop_keys(time.unix_ms);
         }
         let mut deadline_ms = self.hop_schedule.poll(time.unix_ms, outputs);
+        if let Some(loads) = self.hop_schedule.take_schedule() {
+            let to_monotonic = |(time_ms, key)| (time.to_monotonic(time_ms), key);
+            outputs.push(Output::ScheduleHopKeys(
+                loads.into_iter().map(to_monotonic).collect(),
+            ));
+        }
         if self.clock.get_time_base().is_some() {
             deadline_ms = deadline_ms.min(self.advance_own_log(time, outputs));
         }
