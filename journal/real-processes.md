@@ -5,7 +5,8 @@
 `sim` gives each node a core. Under `run`, 600 nodes share 32 virtual EPYC cores, or 53 ms a second each.
 `incident-600` took 76 to 82% of that. A node's verifier used 25 to 29 ms a second and waited 310 to 400 ms
 for a CPU, and its protocol thread used 9 and waited 100. [Vectorized key sums](#with-vectorized-key-sums) brought
-the load to 54 to 64%. **`incident-600` passes on one such machine. `crash-600`, `flood-600` and `rogues-600` do not.**
+the load to 54 to 64%. **`incident-600` passes on one such machine. `crash-600` and `rogues-600` did not.**
+`flood-600` passes on a quiet Zen 5 machine [since the changes below](#why-the-flood-kept-relays-signing).
 
 ## Results
 
@@ -96,6 +97,62 @@ These are single runs of 120 s with seed 1, on different Zen 3 machines. The flo
 Two guesses about that signing were wrong. No relay signed because it heard a forgery before it noticed the flood.
 A backlog can make a listener refuse a real token as too far ahead, but allowing 24 steps instead of 8 ended those refusals
 and not the signing. Neither change was kept.
+
+## Why the flood kept relays signing
+
+These runs used a shared Zen 5 machine, whose load before the flood varied from 43 to 78% with its host. Counters showed that
+the flooders' requests for signatures ended once their keys were marked. **The later requests were honest nodes'**, so the guess above was wrong:
+up to 130 listeners a second had accepted a forged frame. Jamming takes a frame from everyone, so a flooder should hold no
+unused token. It got them in two ways that `sim` lacks.
+
+- Every radio changes to the fallback key and back once a second. A node that waited for a CPU changed late, and lost frames
+  that a flooder had heard. This is inferred from the effect of the schedule below; lost frames were not traced.
+- Frames that have waited in a buffer arrive together, so a real token seemed too far ahead, and its copy was accepted later.
+
+Each forgery made a relay sign, which cost CPU time, which made more nodes late. Marked flooders also added about 5 bundles a
+second under `sim`, to the usual 11, because several relays refreshed their positions with two updates each.
+
+Each row is one run of 34 s with seed 1 and the first four flooders, which start at 20 s. It takes **one** change out of the
+whole set. Equal settings can differ by 300 ms in p99, so only the first row and the two with late pairs show a clear effect.
+
+| Without | p99, ms | Max, ms | Late pairs | Cores per node | Signed frames | Corrupt streams |
+| --- | --- | --- | --- | --- | --- | --- |
+| All of these | never | never | 3,618,817 | 0.0390 | 3,393 | 727 |
+| Nothing | 1,301 | 2,146 | 0 | 0.0307 | 562 | 17 |
+| The radio changes keys on a schedule | 1,461 | 3,182 | 345 | 0.0318 | 1,232 | 37 |
+| A flooded follower's frames share a wake-up for 20 ms | 1,440 | 4,418 | 965 | 0.0338 | 641 | 86 |
+| A flooded node checks stream signatures only after a forgery | 1,680 | 2,770 | 0 | 0.0324 | 532 | 21 |
+| A flooded node drops the frames of marked keys | 1,662 | 2,400 | 0 | 0.0342 | 946 | 23 |
+| Two conflicting bundles are checked at once, and a third is dropped | 1,368 | 2,094 | 0 | 0.0335 | 839 | 21 |
+| Buffered tokens may be 32 steps ahead, and relays skip a key that goes on equivocating | 1,438 | 2,102 | 0 | 0.0334 | 701 | 31 |
+
+Four small changes were in every row, and were not measured alone: a packed table of trusted unit kinds, no hashing of a repeated token,
+no reaction to an undecodable frame during a flood, and no pause in reading while the radio has a backlog.
+
+The whole scenarios, for 120 s on the same machine. Only seed 3 had other programs beside it:
+
+| Scenario | Seed | p99, ms | Max, ms | Late pairs | Node CPU at 50 s, median and p95, ms/s |
+| --- | --- | --- | --- | --- | --- |
+| `incident-600` | 1 | 1,200 | 1,799 | 0 | 21, 31 |
+| `flood-600` | 1 | 1,370 | 2,162 | 0 | 27, 37 |
+| | 2 | 1,346 | 2,673 | 0 | 22, 39 |
+| | 3 | never | never | 28% | 28, 39 |
+
+Seed 3 had a maximum of 2,077 ms for its first 80 s. Other programs then took up to 12 of the 32 cores, and it failed. It was not repeated.
+
+The flood costs a node about 1% of a core. **Its p99 is 14% above that of `incident-600` in seed 1, where the goal is 10%.**
+
+What failed:
+
+- Skipping signature checks, limiting conflicting bundles, dropping marked streams and sharing wake-ups did not help before the
+  forgeries were rare: 23% of pairs were late, against 22%, although on a busier host.
+- Skipping the check first made matters worse in one way. A truncated copy of a signed frame used to fail its check silently, and now counted as corruption.
+- Dropping a marked flooder's pulls first prolonged signing by 2 s, because its next pull was what cancelled its request.
+- **One 120 s run collapsed for good.** The machine was 85% busy before the flood with node CPU as usual, probably from a build beside it, and then 100% for 20 s.
+  After the load fell to about 65%, the fleet kept 24 relays on a full channel until the end. That state was not investigated.
+- In one short run, before conflicts were checked at once, a node missed an update at the flood's start, while it checked four proofs on its protocol thread.
+
+The Zen 3 machines, where the load starts at 64%, were not measured again.
 
 ## Not built
 
