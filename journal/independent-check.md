@@ -28,7 +28,7 @@ check therefore had to use real enrolment, real position inputs and only the pub
 | 5 | One relay's false tips could starve the search of the history. | By reading. | A quota for each relay, served in turn. |
 | 6 | A unit enrolled during the incident stayed invisible for 7 s or more. A change against false digests made it wait to see a live mesh, which no relay would show it. | `faults` and `combined`, on a re-run. Four enrolments gave 4,978 and 4,988 late pairs in two runs. | A unit that has never seen a live mesh sends its certificate. The same runs then gave 0. |
 
-Two mismatches with real receivers are documented and not fixed: GGA fix quality 9, and several devices on
+Two mismatches with real receivers were [fixed later](specification-review.md): GGA fix quality 9, and several devices on
 one gpsd.
 
 ## Faults of the checker itself
@@ -100,6 +100,44 @@ These runs found the following in the product. The causes are from reading the c
 | A clone replaced its owner in every picture for 20 s, as `suspect`, and was marked after 22 s. | An origin takes any bundle with its slot as confirmation, so the owner kept sending implicit uplinks, which resolve against the clone's chain. |
 | Updates were late for 15 s after a partition of 20 s had healed. | Not found. |
 | In a run in which 80% were late, one node understated every age by 246 ms, and three passed 64 MiB. | An epoch is timed when the protocol thread handles it. That run did not record processor load, so the checker now does. |
+
+## 600 units at 8addfdb
+
+A model that wrote neither the node nor the checker repeated the check, and changed no rule or limit. Each configuration ran once.
+[The manual](../docs/independent-check.md#600-units) lists the five runs. The second run on 10 Mbit/s was added because a power cut
+at 38 s precedes every mark, so it cannot show that a mark survives one.
+
+| Run | Earlier | At 8addfdb |
+| --- | --- | --- |
+| 2.5 Mbit/s, one machine | 99.8% late (189e9f2), then [79%](udp-congestion.md) | 87% |
+| 2.5 Mbit/s, several machines | Not run | 42% |
+| 10 Mbit/s | 2.9% on one machine (189e9f2), and 80% in three namespaces of one (c3de633) | None late, twice, on several machines |
+| `attach` to `rogues-600` | 24% | 1.6% |
+
+The run on one machine began just as another workload ended, with a load average of 218.
+Processors were half idle on several machines, so the collapse on 2.5 Mbit/s is not an effect of a busy host. That run had these phases.
+
+| Time (s) | Event | Airtime | Late |
+| --- | --- | --- | --- |
+| 15 to 40 | Flood, replays and restarts | About 65% | None |
+| 40 to 55 | 75 nodes lose power, and a relay is killed | 66 to 84% | 229 deadlines |
+| 55 to 75 | They have returned, paused nodes resume, and the partition starts | 75 to 98% | Up to 8.7% in 5 s |
+| 75 to 85 | The end of the partition | 64 to 75% | None |
+| 85 to 160 | After the heal | 93 to 100% | 50 to 84% |
+
+With 10 Mbit/s, the mesh used over 2.5 Mbit/s in 6 of 160 seconds: 53 to 57 s and 83 s. So the steady load fits, but a mesh of UDP radios that
+has once fallen behind does not catch up. Which traffic fills the air was not measured, because the checker cannot read the frames.
+
+Every violation of the two failed `incident` runs was then grouped by rule, unit and observer.
+
+| Failure | Evidence | Cause |
+| --- | --- | --- |
+| `marks` and `withdrawn_keys` | All are missed deadlines of 10 s. None is a mark that vanished on an intact disk, or a withdrawn key that a node accepted again. | The full channel. |
+| `exclusion`, on one machine | The revoked device read seven units' positions from up to 1.5 s after the change. None of the seven had shown the revocation by its last response, at 150 s or later. | The full channel kept the record from them. The threat model states that such a unit stays readable. |
+| The hidden clone was not marked in the 78 s after the heal, on one machine | Both branches reached honest nodes. For one slot, over 100 nodes showed the clone's update, and one node showed the owner's. No other node was seen to hold the owner's branch. | By reading, and untested: only relays send tips, and other nodes do not volunteer on a congested channel. **A full channel can hide a fork without any collusion.** |
+| `silent_units` after the power cut, on 2.5 Mbit/s | The restarted nodes lacked the last update of a unit that had been off since 25 s. Most had it 40 s after their restart, and about 4 of the 75 never did. On 10 Mbit/s all had it in time. | Not found. |
+
+None of this was fixed, because no change was small and certain.
 
 ## The soak
 
