@@ -125,6 +125,7 @@ impl Rogue {
                 )]
             }
             FrameKind::Record => self.tag_for_each(|key| append_tag(header.encode(body), key, 0)),
+            FrameKind::Direct => vec![header.encode(body)],
         })
     }
 
