@@ -36,3 +36,13 @@ The row of full runs includes the [second queued frame](rogue-load.md).
 
 Three blackholes at once passed all 12 or 14 runs after each change. So did 42 runs of three new layouts at 220,
 360 and 500 units, each with kills, blackholes, a censor and an equivocator.
+
+## A rotated key
+
+The slowest update of `crash-600` took 2.9 s or more in 3 of 10 seeds, always at the rotation. Rotated units also blamed their relay
+for censorship while a witness merely lacked the new certificate, so that was the first guess. Discounting such witnesses
+changed nothing: over 24 short runs the mean maximum was 1833 ms before and 1839 ms after. It was not kept.
+
+A trace showed the cause. The relay held a thief's update for the previous slot, and resolved the owner's implicit uplink against
+it. The check failed, and the owner sent the explicit form only a period later. It now sends that form for 16 slots after a
+rotation. The mean maximum fell to 1715 ms, and the worst run from 3109 to 2220 ms.
