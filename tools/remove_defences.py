@@ -124,7 +124,9 @@ DEFENCES = [
             Edit(f"{AGGREGATE}/intake.rs", "has_pending_conflict", "return false;"),
             Edit(f"{AGGREGATE}/relay/collector.rs", "penalize", "return;"),
             # Each pull then starts with full budgets.
-            Edit(f"{AGGREGATE}/relay/mod.rs", "handle_pull", "self.requesters.remove(&sender);"),
+            Edit(
+                f"{AGGREGATE}/relay/requests.rs", "handle_pull", "self.requesters.remove(&sender);"
+            ),
         ],
         {"signed-flood": "overload"},
     ),
