@@ -79,4 +79,6 @@ call for relays and name different nominees, and a nominee volunteers at once, a
 
 Unlike the real runs, six of these seeds also had late pairs when the 105 nodes left. With `gnss_loss` alone, seed 1 had none. With the partition alone, it was like the first row.
 
-Not tried: after a long silence, a node could listen for one announce interval before it calls, nominates or restarts the election.
+A crew now counts as grounded only while it hears other crews, and after a long silence a node listens for 600 ms before it calls.
+With both, none of 12 seeds collapsed, and the last late second was 38 or earlier. Ten still had late pairs at the return, and all 12
+when the nodes left. The runs on several machines were not repeated.

@@ -71,3 +71,8 @@ The cadence limit took the mean 99th percentile from 1,438 to 996 ms. Changes 6 
 - A crowd that leaves a local jammer during a flood can still need over 3 s for every head.
 - Links between relays break without warning, because only followers predict their range.
 - Two gateways in a row, or two rogue relays in a row, take most of the deadline.
+
+## Later
+
+After the [false verdicts](false-verdicts.md) were fixed, seeds 1 to 1,000 had 8 runs with a late update, and seeds 3001 to 3300, which had
+never been diagnosed, had 2.
