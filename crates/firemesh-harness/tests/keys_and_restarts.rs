@@ -1,11 +1,9 @@
 //! Key changes, restarts and forks against the real protocol, where several faults coincide.
 
-use std::path::Path;
+mod support;
 
-use firemesh_check::{Promise, Report, check_record};
-use firemesh_harness::scenario::{Overrides, Scenario};
-use firemesh_harness::sim::{SimOptions, simulate};
-use firemesh_proto::ProtocolKind;
+use firemesh_check::{Promise, Report};
+use support::simulate_text;
 
 const FLEET: &str = r#"
 name = "test"
@@ -19,21 +17,7 @@ group = [
 const JAMMER: &str = r#"jammer = [{ pattern = "random", loss = 0.3 }]"#;
 
 fn simulate_script(parts: &[&str]) -> Report {
-    simulate_text(format!("{FLEET}{}", parts.join("\n")))
-}
-
-fn simulate_text(text: String) -> Report {
-    let scenario = Scenario::parse(Path::new("test.toml"), text, Overrides::default()).unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let options = SimOptions::new(ProtocolKind::default(), Some(1));
-    simulate(scenario, options, directory.path()).unwrap();
-    let report = check_record(directory.path()).unwrap();
-    assert!(
-        report.harness.failures.is_empty(),
-        "{}",
-        report.format_verdict()
-    );
-    report
+    simulate_text(&format!("{FLEET}{}", parts.join("\n")))
 }
 
 #[track_caller]
@@ -59,7 +43,7 @@ fn the_mesh_stays_whole_when_the_node_that_takes_a_revocation_is_lost() {
         r#"{ at_s = 5.1, action = "kill", group = "post" }"#,
         r#"{ at_s = 5.001, action = "pause", group = "post", duration_s = 13 }"#,
     ] {
-        let report = simulate_text(format!(
+        let report = simulate_text(&format!(
             r#"
             name = "test"
             duration_s = 38
@@ -177,8 +161,7 @@ fn a_restarted_node_lists_a_silent_unit_after_its_relay_fails_and_one_neighbour_
             { at_s = 8, action = "kill", group = "others", count = 1 },
             { at_s = 17, action = "kill", group = "restarted", duration_s = 1, disk = "empty" },
             { at_s = 19, action = "kill", group = "others", count = 1, select = "busiest" },
-        ]"#
-        .to_owned(),
+        ]"#,
     );
     assert!(report.passed, "{}", report.format_verdict());
 }

@@ -1,26 +1,9 @@
 //! Fleets whose crews must relay, on a channel that cannot carry every update to every node.
 
-use std::path::Path;
+mod support;
 
-use firemesh_check::{Promise, Report, check_record};
-use firemesh_harness::scenario::{Overrides, Scenario};
-use firemesh_harness::sim::{SimOptions, simulate};
-use firemesh_proto::ProtocolKind;
-
-fn simulate_text(text: &str) -> Report {
-    let scenario =
-        Scenario::parse(Path::new("test.toml"), text.into(), Overrides::default()).unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let options = SimOptions::new(ProtocolKind::default(), Some(1));
-    simulate(scenario, options, directory.path()).unwrap();
-    let report = check_record(directory.path()).unwrap();
-    assert!(
-        report.harness.failures.is_empty(),
-        "{}",
-        report.format_verdict()
-    );
-    report
-}
+use firemesh_check::Promise;
+use support::simulate_text;
 
 #[test]
 fn near_units_stay_on_time_without_drones_and_all_units_after_their_return() {

@@ -1,0 +1,23 @@
+//! Runs a scenario against the default protocol.
+
+use std::path::Path;
+
+use firemesh_check::{Report, check_record};
+use firemesh_harness::scenario::{Overrides, Scenario};
+use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_proto::ProtocolKind;
+
+pub fn simulate_text(text: &str) -> Report {
+    let scenario =
+        Scenario::parse(Path::new("test.toml"), text.into(), Overrides::default()).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let options = SimOptions::new(ProtocolKind::default(), Some(1));
+    simulate(scenario, options, directory.path()).unwrap();
+    let report = check_record(directory.path()).unwrap();
+    assert!(
+        report.harness.failures.is_empty(),
+        "{}",
+        report.format_verdict()
+    );
+    report
+}
