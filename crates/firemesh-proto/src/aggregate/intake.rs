@@ -18,7 +18,7 @@ use super::wire::bundle::{ResolveError, Resolver, WireBundle};
 use super::wire::item::{LOCAL_HOP_COUNT, MAX_HOP_COUNT};
 use super::wire::pull::{MAX_LIST_LENGTH, MAX_MEMBER_COUNT, Pull};
 use crate::Output;
-use crate::common::chains::{CHAIN_DEPTH, Held};
+use crate::common::chains::{Held, is_near_rotation};
 use crate::common::replica::Replica;
 
 const SEEN_LIFETIME: Duration = ms(2000);
@@ -141,9 +141,8 @@ impl Resolver for Replica {
             // The relay lacks the proof, and may hold the other branch.
             return None;
         }
-        let current = (self.directory.get_current(unit)).filter(|current| {
-            current.key.epoch > 0 && current.first_slot + (CHAIN_DEPTH as Slot) < slot
-        });
+        let current = (self.directory.get_current(unit))
+            .filter(|current| current.key.epoch > 0 && !is_near_rotation(current, slot));
         if let Some(current) = current {
             // An update under the replaced key is a thief's, which the relay may never have held.
             return (held.get_key() == current.key).then(|| (current, held.get_update()));

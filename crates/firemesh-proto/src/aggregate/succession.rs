@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, Slot, UnitId, UnitKind};
+use firemesh_types::{Monotonic, Slot, UnitId};
 
 use super::context::{Context, ms};
 use super::peers::Peers;
@@ -110,7 +110,7 @@ impl Succession {
 /// Returns `None` unless this node is among the successors of `relay`.
 fn compute_rank(context: &Context, peers: &Peers, relay: UnitId) -> Option<u32> {
     let (now, directory) = (context.time.now, &context.replica.directory);
-    let get_kind = |unit| -> Option<UnitKind> { Some(context.get_unmarked(unit)?.kind) };
+    let get_kind = |unit| directory.get_trusted_kind(unit);
     let kind = directory.get_current(relay)?.kind;
     if get_kind(context.get_own_unit()) != Some(kind) {
         return None;
@@ -150,6 +150,8 @@ fn compute_rank(context: &Context, peers: &Peers, relay: UnitId) -> Option<u32> 
 
 #[cfg(test)]
 mod tests {
+    use firemesh_types::UnitKind;
+
     use super::*;
     use crate::aggregate::test_node::{STEP, TestNode, TestUnit};
     use crate::aggregate::wire::announce::RelayState;

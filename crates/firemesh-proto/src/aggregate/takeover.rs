@@ -64,14 +64,13 @@ impl Takeover {
 /// Returns whether this relay is one of so many crews that it should stop at once for a drone in
 /// range. Whoever is left without a relay calls, on a channel that is then free.
 pub fn yields_to_drone(context: &Context, peers: &Peers) -> bool {
-    let is_drone = |unit| {
-        (context.get_unmarked(unit)).is_some_and(|certificate| certificate.kind == UnitKind::Drone)
-    };
     let now = context.time.now;
     let is_new_drone = |(unit, peer): (UnitId, &Peer)| {
-        is_drone(unit) && peer.state.sponsor.is_none() && now - peer.first_heard_at < TAKEOVER_HOLD
+        context.is_drone(unit)
+            && peer.state.sponsor.is_none()
+            && now - peer.first_heard_at < TAKEOVER_HOLD
     };
-    !is_drone(context.get_own_unit())
+    !context.is_drone(context.get_own_unit())
         && peers.is_overloaded()
         && peers.iter_usable(now).any(is_new_drone)
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
 
-use firemesh_log::{HashedUpdate, Run, VerifiedBundle, is_conflict};
+use firemesh_log::{Certificate, HashedUpdate, Run, VerifiedBundle, is_conflict};
 use firemesh_types::{KeyId, Monotonic, Slot, UnitId};
 
 /// Updates kept in memory for each unit. Older ones are on disk.
@@ -12,6 +12,11 @@ pub const CHAIN_DEPTH: usize = 16;
 const MAX_TIP_COUNT: usize = 16;
 /// A tip keeps its whole bundle in memory, and lasting congestion leaves one in most bundles.
 pub(super) const MAX_TIP_BYTES: usize = 8 << 20;
+
+/// Returns whether `slot` is so soon after a rotation that a chain may hold updates of both keys.
+pub fn is_near_rotation(certificate: &Certificate, slot: Slot) -> bool {
+    certificate.key.epoch > 0 && slot <= certificate.first_slot + CHAIN_DEPTH as Slot
+}
 
 /// An update, with the bundle that verifies it.
 #[derive(Clone)]

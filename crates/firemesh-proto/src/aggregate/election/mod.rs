@@ -340,7 +340,7 @@ impl Election {
         self.round_at = now;
         let (expected_count, contender_count) =
             self.compute_odds(context, survey, lack, round_index, age);
-        let get_kind = |unit| Some(context.get_unmarked(unit)?.kind);
+        let get_kind = |unit| context.replica.directory.get_trusted_kind(unit);
         let contender_count = match [sender, context.get_own_unit()].map(get_kind) {
             [Some(UnitKind::Drone), Some(UnitKind::Crew)] if !is_victim => {
                 (contender_count * DRONE_AUDIENCE_FACTOR).min(survey.live.len())

@@ -19,7 +19,7 @@ use super::survey::Survey;
 use super::wire::run::WireRun;
 use super::wire::stream_frame::Poll;
 use super::wire::uplink::Uplink;
-use crate::common::chains::CHAIN_DEPTH;
+use crate::common::chains::is_near_rotation;
 
 /// A poll that seems older than the last uplink counts after this long, because clocks differ.
 const CLOCK_ALLOWANCE_MS: i64 = 150;
@@ -423,11 +423,9 @@ fn encode_own_run(context: &Context, run_length: usize, is_held: impl Fn(Slot) -
     let (older, run) = segment.split_at(segment.len().saturating_sub(run_length));
     let certificate = &context.replica.identity.certificate;
     // Soon after a rotation, a relay may take a thief's update under the old key as the predecessor.
-    let is_ambiguous =
-        |slot| certificate.key.epoch > 0 && slot <= certificate.first_slot + CHAIN_DEPTH as Slot;
     let base = older
         .last()
-        .filter(|base| is_held(base.slot()) && !is_ambiguous(base.slot()));
+        .filter(|base| is_held(base.slot()) && !is_near_rotation(certificate, base.slot()));
     let updates: Vec<_> = run.iter().map(|update| update.update()).collect();
     WireRun::new(certificate, base.map(|base| base.update()), &updates)
 }
