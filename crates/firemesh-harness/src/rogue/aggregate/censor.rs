@@ -96,11 +96,10 @@ impl Behavior for Censor {
 }
 
 impl Filter {
-    /// Steps of the golden ratio spread evenly, so that a small fleet has its share of victims too.
     fn is_victim(&self, unit: UnitId) -> bool {
-        const GOLDEN_STEP: u16 = 40_503;
-        let offset = u16::from_le_bytes([self.shared_seed[0], self.shared_seed[1]]);
-        f64::from(unit.0.wrapping_mul(GOLDEN_STEP).wrapping_add(offset)) < self.fraction * 65_536.0
+        let hash = blake3::keyed_hash(&self.shared_seed, &unit.0.to_le_bytes());
+        f64::from(u16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]]))
+            < self.fraction * 65_536.0
     }
 
     fn collect_signatures(&mut self, context: &Context, output: &Output) {
