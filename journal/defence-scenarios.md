@@ -100,3 +100,15 @@ This review is model-made, by a model that wrote neither change. That model also
 The new victims hide no failure in `censor`: it passed seeds 1 to 24 with both methods. A seed's largest latency averaged 1,473 ms
 with the steps and 1,604 ms with the draws, and the worst were 2,208 and 2,410 ms. The draws were slower in each of the first 9 seeds,
 which looked like a real difference, but in only 7 of the other 15.
+
+## Three changes undone
+
+The reviews found each of these weaker in some respect, and each had followed a failing run.
+
+| Restored | Result |
+| --- | --- |
+| A censor's victims are independent draws. | A small fleet may again have no victim, which counts as a harness failure. |
+| `pollute` must break authenticity without the signature check. | It does, with 398 violations. |
+| Seed 1 must fail without the defence, and not any of three. | `revoke` does not. The sum had hidden that its only 36 violations were in other seeds. |
+
+With `leech`, that leaves 14 of 16 rows as expected.

@@ -3,8 +3,8 @@
 
 The script copies the workspace to target/defences, inserts a statement at the top of some
 functions, and builds once. An environment variable selects the statement that runs, so the same
-binary also gives the baseline, which must pass with every seed. Violations are summed over the
-seeds. The exit status is 1 if any row is not as expected.
+binary also gives the baseline, which must pass with every seed. Without the defence, seed 1
+must fail. The exit status is 1 if any row is not as expected.
 """
 
 import argparse
@@ -51,8 +51,7 @@ DEFENCES = [
     Defence(
         "signature check",
         [Edit(f"{LOG}/verify.rs", "verify_seals", "return vec![true; claims.len()];")],
-        # An altered update that is not checked contradicts the real one, which frames its origin.
-        {"forge": "authenticity", "pollute": "accountability"},
+        {"forge": "authenticity", "pollute": "authenticity"},
     ),
     Defence(
         "proof check",
@@ -219,8 +218,11 @@ def main() -> int:
     runs = sorted({(scenario, removed) for name, scenario, _ in rows for removed in ("", name)})
     with ThreadPoolExecutor(job_count) as executor:
         futures = {
-            run: [executor.submit(count_violations, binary, *run, seed) for seed in SEEDS]
-            for run in runs
+            (scenario, removed): [
+                executor.submit(count_violations, binary, scenario, removed, seed)
+                for seed in (SEEDS[:1] if removed else SEEDS)
+            ]
+            for scenario, removed in runs
         }
     results = {
         run: sum((future.result() for future in seed_futures), Counter[str]())
