@@ -283,6 +283,9 @@ impl Announcer {
             return ms(u64::from(context.radio.dwell_ms) + 2);
         }
         if let Some(relay) = relay {
+            if relay.is_unheard(context, inputs.peers) && !context.send_queue.is_yielding {
+                return NEEDY_INTERVAL;
+            }
             if context.send_queue.is_yielding && relay.is_congested() {
                 return YIELDING_RELAY_INTERVAL.mul_f64(self.jitter);
             }

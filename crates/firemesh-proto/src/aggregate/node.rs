@@ -134,6 +134,7 @@ impl AggregateNode {
         self.context.is_overloaded = self.peers.is_overloaded() || self.context.is_starting();
         self.spread_new_records();
         self.survey.is_flooded = self.admission.is_flooded(now);
+        self.peers.reach.poll(&mut self.context, &self.survey);
         self.survey.refresh(&self.context, &self.intake);
         if (self.grounding).poll(&mut self.context, &self.peers, &self.survey) {
             self.restart_election();
@@ -142,8 +143,10 @@ impl AggregateNode {
         let own_turn = self
             .relay
             .as_ref()
-            .filter(|relay| relay.get_retiring_since().is_none())
+            .filter(|relay| relay.carries_own_updates(&self.context, &self.peers))
             .map(|relay| relay.collector.get_turn());
+        self.origin.has_own_relay =
+            (self.relay.as_ref()).is_some_and(|relay| relay.get_retiring_since().is_none());
         let own_update =
             self.origin
                 .poll(&mut self.context, &mut self.peers, &self.survey, own_turn);
@@ -289,7 +292,7 @@ impl Protocol for AggregateNode {
             is_relay: self.relay.is_some(),
             primary_relay: primary,
             heard_relay_count: self.peers.heard.len(),
-            frame_loss: self.peers.get_mean_loss(),
+            frame_loss: self.peers.get_usual_loss(),
             fixes_per_signature: (self.context.period.as_millis()
                 / u128::from(self.context.replica.get_incident().slot_ms))
                 as u8,

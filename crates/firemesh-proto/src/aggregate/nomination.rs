@@ -44,8 +44,10 @@ pub fn choose_nominees(
     let target_distance_m = fixes.map_or(0.0, |(own_fix, target_fix)| {
         own_fix.compute_distance_m(&target_fix)
     });
-    let reach_m = survey
-        .iter_neighbours(context)
+    // Replays make far units overheard.
+    let iter_neighbours =
+        || (survey.iter_neighbours(context)).filter(|unit| !peers.reach.is_beyond(context, *unit));
+    let reach_m = iter_neighbours()
         .filter(|unit| is_like_target(*unit))
         .filter_map(|unit| compute_distance_m(context, unit))
         .fold(0.0, f64::max);
@@ -85,10 +87,7 @@ pub fn choose_nominees(
             && !peers.is_ignored(now, *unit)
             && context.get_unmarked(*unit).is_some()
     };
-    let mut candidates: Vec<_> = survey
-        .iter_neighbours(context)
-        .filter(is_eligible)
-        .collect();
+    let mut candidates: Vec<_> = iter_neighbours().filter(is_eligible).collect();
     // A neighbour whose updates do not arrive belongs to the part of the mesh that this node lacks.
     let is_overdue = |unit: &UnitId| !survey.live.contains(unit.to_index());
     if target.is_none() && candidates.iter().any(is_overdue) {

@@ -25,6 +25,9 @@ const NEW_STREAM_SYMBOL_COUNT: u64 = 24;
 /// How long a gap may hold up a stream, with and without the right to ask for repair.
 const SUBSCRIBED_STALL_LIMIT: Duration = ms(1200);
 const OVERHEARD_STALL_LIMIT: Duration = ms(600);
+/// A relay that sends this many frames without repair for a gap, for this long, will not repair it.
+const REFUSAL_FRAME_COUNT: u32 = 20;
+const REFUSAL_SPAN: Duration = ms(400);
 /// A congested relay whose frames are further apart than this gets a multiple of those limits.
 const SLOW_FRAME_INTERVAL_MS: f64 = 70.0;
 const SLOW_STALL_FACTOR: u32 = 4;
@@ -93,6 +96,10 @@ pub struct Peer {
     pub corrupt_since: Option<Duration>,
     /// A working relay says that it has replaced this one.
     pub is_replaced: bool,
+    /// Since when more relays have left it out of their neighbours than have listed it.
+    pub left_out_since: Option<Monotonic>,
+    /// It is out of range, and what arrives in its name is probably a forger's copies.
+    pub is_copied: bool,
     pub replaced_at: Option<Monotonic>,
     /// The last two relays that have stopped listing it as a neighbour, newest first.
     pub dropped_by: Vec<(UnitId, Monotonic)>,
@@ -163,6 +170,8 @@ impl Peer {
             announced_at_activity: Duration::ZERO,
             corrupt_since: None,
             is_replaced: false,
+            left_out_since: None,
+            is_copied: false,
             replaced_at: None,
             dropped_by: Vec::new(),
             was_joined_late: false,
@@ -328,6 +337,9 @@ impl Peer {
         self.coverage
             .note_frame(frame, end - decoder.get_end() > missed_count.into());
         let mut has_gap = decoder.extend_to(end);
+        if has_gap {
+            self.skipped_at = Some(now);
+        }
         if let Some(symbol) = frame.symbol {
             decoder.add_symbol(symbol.span, frame.index, symbol.data);
         }
@@ -342,7 +354,7 @@ impl Peer {
         let mut items = Vec::new();
         loop {
             if std::mem::take(&mut has_gap) {
-                (self.reassembler, self.skipped_at) = (Reassembler::default(), Some(now));
+                self.reassembler = Reassembler::default();
             }
             while let Some(symbol) = decoder.pop_symbol() {
                 self.symbol_fill +=
@@ -353,13 +365,20 @@ impl Peer {
                     .add_symbol(symbol, &mut items)
                     .ok_or(Corruption)?;
             }
-            if decoder.get_next() == end
-                || now - *self.stalled_since.get_or_insert(now) < stall_limit
-            {
+            if decoder.get_next() == end {
+                break;
+            }
+            let stall = now - *self.stalled_since.get_or_insert(now);
+            let is_refused = is_subscribed
+                && !is_slow
+                && self.unrepaired_frame_count >= REFUSAL_FRAME_COUNT
+                && stall >= REFUSAL_SPAN;
+            if stall < stall_limit && !is_refused {
                 break;
             }
             decoder.skip_gap();
             (has_gap, self.stalled_since) = (true, None);
+            self.skipped_at = Some(now).filter(|_| !is_refused);
         }
         self.has_drained &= self.stalled_since.is_none();
         self.is_nack_due = self
@@ -375,7 +394,7 @@ impl Peer {
             // Repair has moved on, so the other listeners are not asking for this gap.
             Some(symbol) if symbol.span > 0 => self.unrepaired_frame_count + 1,
             // A busy relay gets few requests, because they would take its airtime.
-            _ if !frame.is_idle => {
+            Some(_) if !frame.is_idle => {
                 (self.unrepaired_frame_count + 1).min(self.unrepaired_frame_count.max(2))
             }
             _ => self.unrepaired_frame_count + 1,

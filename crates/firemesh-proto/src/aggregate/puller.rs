@@ -253,7 +253,7 @@ pub fn send_pulls(
         .filter(|(unit, peer)| {
             inputs.primary != Some(**unit)
                 && peers.is_suspended(now, **unit)
-                && !peer.has_seen_forgery(now)
+                && (!peer.has_seen_forgery(now) || peer.is_copied && !inputs.survey.is_starved)
                 && (!peers.is_forwarding(peer) || peers.is_distrusted(now, **unit))
         })
         .map(|(unit, _)| *unit)
@@ -587,7 +587,8 @@ fn make_requests(
             || suppliers.substitute == Some(unit) && !state.is_progressing(now))
         || is_bridge;
     let is_blocked = suppliers.predecessors == Some(unit)
-        && !context.is_overloaded
+        && !context.is_starting()
+        && !(context.is_overloaded && context.is_grounded)
         && !context.replica.picture.is_holding_back()
         && (inputs.intake.iter_behind(now, Some(unit), BLOCKED_GRACE)).any(is_recent);
     if is_offered || is_blocked {

@@ -45,6 +45,35 @@ impl Default for Bracket {
     }
 }
 
+impl Bracket {
+    /// Takes each unit's distance and whether it was heard, and returns the gap that separates
+    /// them with the fewest exceptions. Replays make a few far units heard.
+    fn fit(samples: &mut [(f64, bool)]) -> Self {
+        samples.sort_unstable_by(|first, second| first.0.total_cmp(&second.0));
+        let (mut score, mut best_score, mut heard_count) = (0, 0, 0);
+        for (index, (_, is_heard)) in samples.iter().enumerate() {
+            score += if *is_heard { 1 } else { -1 };
+            if score > best_score {
+                (best_score, heard_count) = (score, index + 1);
+            }
+        }
+        let (heard, unheard) = samples.split_at(heard_count);
+        Self {
+            heard_m: heard.last().map_or(0.0, |sample| sample.0),
+            unheard_m: unheard.first().map_or(f64::INFINITY, |sample| sample.0),
+        }
+    }
+
+    /// Keeps the tighter bounds, unless they contradict each other.
+    fn narrow(&mut self, newest: Self) {
+        self.heard_m = newest.heard_m.max(self.heard_m - DRIFT_M_PER_SAMPLE);
+        self.unheard_m = newest.unheard_m.min(self.unheard_m + DRIFT_M_PER_SAMPLE);
+        if self.unheard_m < self.heard_m - 2.0 * MARGIN_M {
+            *self = newest;
+        }
+    }
+}
+
 impl Reach {
     pub fn poll(&mut self, context: &mut Context, survey: &Survey) {
         let now = context.time.now;
@@ -55,31 +84,30 @@ impl Reach {
             return;
         }
         self.next_sample_at = context.draw_time(SAMPLE_INTERVAL);
-        for bracket in &mut self.brackets {
-            bracket.heard_m -= DRIFT_M_PER_SAMPLE;
-            bracket.unheard_m += DRIFT_M_PER_SAMPLE;
-        }
+        let mut samples = [Vec::new(), Vec::new()];
         for unit in survey.live.ones().map(|index| UnitId(index as u16)) {
-            let Some((index, distance_m)) =
-                get_kind_index(context, unit).zip(compute_distance_m(context, unit))
-            else {
-                continue;
-            };
-            let bracket = &mut self.brackets[index];
-            match survey.get_overheard_at(unit).map(|at| now - at) {
-                Some(silence) if silence < SAMPLE_INTERVAL => {
-                    bracket.heard_m = bracket.heard_m.max(distance_m)
-                }
-                Some(silence) if silence < UNHEARD_SPAN => {}
-                _ if distance_m > bracket.heard_m - MARGIN_M => {
-                    bracket.unheard_m = bracket.unheard_m.min(distance_m)
-                }
-                _ => {}
-            }
-            if bracket.unheard_m < bracket.heard_m - 2.0 * MARGIN_M {
-                bracket.unheard_m = f64::INFINITY;
+            let silence = (survey.get_overheard_at(unit)).map_or(Duration::MAX, |at| now - at);
+            if !(SAMPLE_INTERVAL..UNHEARD_SPAN).contains(&silence)
+                && unit != context.get_own_unit()
+                && let Some(index) = get_kind_index(context, unit)
+                && let Some(distance_m) = compute_distance_m(context, unit)
+            {
+                samples[index].push((distance_m, silence < SAMPLE_INTERVAL));
             }
         }
+        for (bracket, samples) in self.brackets.iter_mut().zip(&mut samples) {
+            bracket.narrow(Bracket::fit(samples));
+        }
+    }
+
+    /// Returns whether `unit` is well beyond the distance from which on most units are unheard.
+    pub fn is_beyond(&self, context: &Context, unit: UnitId) -> bool {
+        (get_kind_index(context, unit).zip(compute_distance_m(context, unit))).is_some_and(
+            |(index, distance_m)| {
+                let Bracket { heard_m, unheard_m } = self.brackets[index];
+                heard_m > 0.0 && distance_m > unheard_m.max(heard_m) + 3.0 * MARGIN_M
+            },
+        )
     }
 
     /// Returns whether `unit` is about to move out of range.

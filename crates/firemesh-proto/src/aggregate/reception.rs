@@ -271,6 +271,7 @@ impl AggregateNode {
                 self.announcer.request_reply(now, false);
             }
         }
+        self.peers.mark_copied(context);
         let is_congested = self.peers.is_congested();
         if let Some(peer) = self.peers.heard.get_mut(&sender) {
             PullState::compare_digest(context, &self.survey, peer, is_congested);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::{Slot, UnitId};
+use firemesh_types::UnitId;
 
 use super::backbone::BACKBONE_HOLD;
 use super::context::ms;
@@ -33,23 +33,16 @@ impl AggregateNode {
         {
             tracing::debug!(%failed, "volunteer as successor");
             self.become_relay(Some(failed));
-            let coverage = (self.peers.heard.get(&failed)).map(|peer| &peer.coverage);
-            // The last bundles in the failed stream may not have reached all of its listeners.
-            let cadence = Slot::from(self.context.schedule.cadence);
-            let get_held_slot = |unit| {
-                coverage.map_or(0, |coverage| {
-                    coverage.get_supplied_slot(unit).saturating_sub(cadence)
-                })
-            };
             if let Some(relay) = &mut self.relay {
                 relay.is_successor = true;
-                relay.send_missed_heads(&self.context, &self.survey, get_held_slot);
+                relay.send_missed_heads(&self.context, &self.survey, self.peers.heard.get(&failed));
             }
         } else if let Some(Request {
             sender,
             lack,
             is_nominated,
             is_starved,
+            primary,
             ..
         }) = request
         {
@@ -58,7 +51,8 @@ impl AggregateNode {
             if let Some(relay) =
                 (self.relay.as_mut()).filter(|_| is_starved && !self.context.is_overloaded)
             {
-                relay.send_missed_heads(&self.context, &self.survey, |_| 0);
+                let failed = primary.and_then(|unit| self.peers.heard.get(&unit));
+                relay.send_missed_heads(&self.context, &self.survey, failed);
             }
         } else if (self.takeover).should_volunteer(context, &self.peers, &self.survey) {
             tracing::debug!("volunteer to replace crew relays");
@@ -105,6 +99,9 @@ impl AggregateNode {
         if !(bundles.is_empty() && records.is_empty()) && self.relay.is_none() {
             tracing::debug!("volunteer to publish");
             self.become_relay(None);
+            if let Some(relay) = self.relay.as_mut().filter(|_| records.is_empty()) {
+                relay.restrict_to_publishing(self.context.time.now);
+            }
         }
         if let Some(relay) = &mut self.relay {
             bundles

@@ -45,13 +45,21 @@ impl Takeover {
             (context.replica.directory.get_current(*unit))
                 .is_some_and(|certificate| certificate.kind == UnitKind::Drone)
         };
-        let replaced_count = (peers.heard.iter())
-            .filter(|(unit, peer)| {
-                peer.state.is_congested
-                    && !is_drone(unit)
-                    && !peer.state.neighbours.iter().any(is_drone)
+        let replaced_count: usize = (peers.heard.iter())
+            .filter(|(unit, peer)| !is_drone(unit) && !peer.state.neighbours.iter().any(is_drone))
+            .map(|(_, peer)| {
+                // Under overload, no call gets a gateway for such a relay.
+                let lacking_count = survey.fresh.difference_count(&peer.announce.digest.live);
+                if peers.is_overloaded()
+                    && !context.is_grounded
+                    && lacking_count * 2 > survey.live.len()
+                {
+                    MIN_REPLACED_COUNT
+                } else {
+                    peer.state.is_congested.into()
+                }
             })
-            .count();
+            .sum();
         replaced_count >= MIN_REPLACED_COUNT
             && context.draw_contention(
                 0,

@@ -65,6 +65,8 @@ pub struct Election {
     sponsor_budgets: BTreeMap<UnitId, Budget>,
     /// Each unit's budget of needy time, and its last request. The roster bounds the map.
     needy_budgets: BTreeMap<UnitId, (Budget, Monotonic)>,
+    /// The first and the last of each unit's current calls in which it hears no relay. The roster bounds the map.
+    isolated_calls: BTreeMap<UnitId, (Monotonic, Monotonic)>,
     round_at: Monotonic,
     new_relay_at: Monotonic,
     planned: Option<(Monotonic, Request)>,
@@ -201,6 +203,9 @@ impl Election {
         survey: &Survey,
         request: Request,
     ) {
+        if self.is_false_call(context, request) {
+            return;
+        }
         // Whoever carries the sender's updates should supply it too, or it calls for another relay.
         let is_doubtful = request.is_starved
             && request.lack != Lack::Relay
@@ -247,7 +252,10 @@ impl Election {
     ) -> bool {
         let (now, Request { sender, lack, .. }) = (context.time.now, request);
         // On a full channel, only a node that is cut off is worth the airtime of another relay.
-        let is_cut_off = lack == Lack::Relay && request.primary.is_none();
+        let is_cut_off = lack == Lack::Relay
+            && request.primary.is_none_or(|unit| {
+                context.is_overloaded && peers.has_stopped_forwarding(now, unit)
+            });
         let is_victim = lack == Lack::Unit(context.get_own_unit()) && !request.is_starved;
         let supplier =
             (request.supplier.filter(|_| !is_victim)).and_then(|unit| peers.heard.get(&unit));
@@ -279,6 +287,7 @@ impl Election {
         let Some(age) = ((now - need.since) * speed).checked_sub(delay) else {
             return false;
         };
+
         let has_offer = peers.iter_working(now).any(|(unit, peer)| {
             Some(unit) != request.primary
                 && !peers.is_distrusted(now, unit)

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use firemesh_types::{Monotonic, UnitId};
 
-use super::Election;
+use super::{Election, Request};
+use crate::aggregate::context::Context;
 use crate::aggregate::context::ms;
 use crate::aggregate::peers::Peers;
+use crate::aggregate::survey::get_head_slot;
 use crate::common::budget::Budget;
 
 /// The relays that one unit can keep working for it, and how often it can cause a new one.
@@ -34,6 +36,22 @@ impl Election {
             .filter(|(_, peer)| peer.state.sponsor == Some(sender));
         sponsored.count() < MAX_SPONSORED_COUNT + usize::from(is_victim)
             && self.get_sponsor_budget(sender).has_balance(now)
+    }
+
+    /// Returns whether the sender has claimed to hear no relay since before it signed an update that a relay has carried.
+    pub(super) fn is_false_call(&mut self, context: &Context, request: Request) -> bool {
+        let now = context.time.now;
+        if request.is_from_relay || request.primary.is_some() {
+            self.isolated_calls.remove(&request.sender);
+            return false;
+        }
+        let (first_at, last_at) = (self.isolated_calls.entry(request.sender)).or_insert((now, now));
+        if now - std::mem::replace(last_at, now) > MAX_NEEDY_GAP {
+            *first_at = now;
+        }
+        let head_slot = get_head_slot(&context.replica.chains, request.sender);
+        let age_ms = context.time.unix_ms - context.replica.get_incident().to_start_ms(head_slot);
+        !context.is_grounded && age_ms < (now - *first_at).as_millis() as i64
     }
 
     pub(super) fn get_sponsor_budget(&mut self, sponsor: UnitId) -> &mut Budget {

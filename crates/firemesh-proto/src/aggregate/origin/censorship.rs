@@ -6,6 +6,7 @@ use firemesh_types::UnitId;
 use fixedbitset::FixedBitSet;
 
 use super::Origin;
+
 use crate::aggregate::bundle_encoder::MAX_BASE_DISTANCE;
 use crate::aggregate::context::{Context, ms};
 use crate::aggregate::peer::Peer;
@@ -15,6 +16,8 @@ use crate::aggregate::wire::announce::Announce;
 
 /// How long another relay must keep reporting this unit as overdue before its own relay is blamed.
 const CENSORSHIP_DELAY: Duration = ms(200);
+/// Time for a bundle to pass through two relays.
+const FORWARDING_DELAY: Duration = ms(600);
 const MAX_LACK_DIVISOR: usize = 25;
 const WITNESS_MEMORY: Duration = ms(1500);
 /// Time for a grace period, several pulls and their answers.
@@ -71,6 +74,35 @@ impl Origin {
             self.follow(context, Some(relay));
             self.resend(context);
         }
+    }
+
+    /// Returns a relay that has left out the primary, and whose stream lacks what the primary has
+    /// confirmed. Congestion does not explain both, so this test holds on a full channel too.
+    pub(super) fn find_uninformed_relay(&self, context: &Context, peers: &Peers) -> Option<UnitId> {
+        let (now, primary) = (context.time.now, self.primary?);
+        let left_out_since = peers.heard.get(&primary)?.left_out_since?;
+        if self.confirmed_at < self.followed_at
+            || now - self.confirmed_at < FORWARDING_DELAY
+            || peers.is_merging(now)
+        {
+            return None;
+        }
+        peers
+            .iter_usable(now)
+            .find(|(unit, peer)| {
+                // A censor may leave out the honest relays too, once they have left it out.
+                !peer.state.neighbours.contains(&primary)
+                    && *unit != primary
+                    && peer
+                        .left_out_since
+                        .is_none_or(|since| since > left_out_since)
+                    && peer.coverage.get_supplied_slot(context.get_own_unit()) < self.confirmed_slot
+                    && now - peer.first_heard_at > FORWARDING_DELAY / 2
+                    && peers.is_forwarding(peer)
+                    && !peer.is_stalled()
+                    && !peers.is_distrusted(now, *unit)
+            })
+            .map(|(unit, _)| unit)
     }
 
     /// The same for the digest of a non-relay, which may be all that is left where every relay censors.

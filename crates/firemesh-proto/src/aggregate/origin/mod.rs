@@ -13,17 +13,24 @@ use rand::Rng;
 use self::backup::Backup;
 use super::context::{Context, Ticket, ms};
 use super::peers::Peers;
-use super::reach::Reach;
+
 use super::schedule::Turn;
 use super::survey::Survey;
 use super::wire::run::WireRun;
 use super::wire::stream_frame::Poll;
 use super::wire::uplink::Uplink;
+use crate::common::budget::Budget;
 use crate::common::chains::is_near_rotation;
 
 /// A poll that seems older than the last uplink counts after this long, because clocks differ.
 const CLOCK_ALLOWANCE_MS: i64 = 150;
-const MAX_SENDS_PER_SLOT: u8 = 10;
+const MAX_SENDS_PER_SLOT: u8 = 18;
+/// The uplinks that answer the first, second and later polls of a slot, a dwell apart. One unit in
+/// 60,000 loses twelve in a row, and on a full channel twelve polls take over a second.
+const COPY_COUNTS: [u8; 4] = [1, 1, 3, 6];
+/// A relay that polls without cause gets few copies.
+const COPY_RATE_HZ: f64 = 0.2;
+const MAX_COPY_COUNT: f64 = 14.0;
 const MAX_UPLINK_RUN_LENGTH: Slot = 6;
 /// A run from the first update needs no link hash, which every relay would have to repeat.
 const MAX_FIRST_RUN_LENGTH: Slot = 12;
@@ -33,14 +40,15 @@ const BUSY_MEMORY: Duration = ms(1200);
 /// A joining node assumes for this many uplinks that the relay holds its last confirmed update.
 const IMPLICIT_JOIN_COUNT: u8 = 3;
 /// A relay that keeps polling may lack the predecessor.
-const IMPLICIT_REPEAT_COUNT: u8 = 4;
+const IMPLICIT_REPEAT_COUNT: u8 = 5;
 /// This late in a slot, a repeat waits for the next, and shares the bundle of that turn.
 const LATE_SLOT_SHARE: f64 = 0.7;
 
 #[derive(Default)]
 pub struct Origin {
+    /// The node is a relay that has not given notice, so it depends on no other.
+    pub has_own_relay: bool,
     backup: Backup,
-    reach: Reach,
     /// Whether the primary relay is about to move out of range, and when to check again.
     is_primary_leaving: bool,
     next_reach_check_at: Monotonic,
@@ -75,6 +83,12 @@ pub struct Origin {
     /// The newest slot that was sent for the whole mesh, not only for near drones.
     shared_slot: Slot,
     send_count: u8,
+    /// Polls for `sent_slot` that the node has answered, and the copies that the last answer still lacks.
+    poll_count: u8,
+    copy_count: u8,
+    copy_budget: Option<Budget>,
+    /// When the primary relay confirmed `confirmed_slot`.
+    confirmed_at: Monotonic,
     /// Uplinks since the node chose its relay that asked to join it.
     join_count: u8,
     /// The slot of the last of them.
@@ -102,7 +116,7 @@ impl Origin {
     }
 
     pub fn needs_relay(&self) -> bool {
-        self.needs_relay
+        self.needs_relay && !self.has_own_relay
     }
 
     /// Returns whether the node's uplinks have not been confirmed for a while.
@@ -151,7 +165,7 @@ impl Origin {
                 self.contradicted_at = Some(context.time.now);
                 return;
             }
-            self.confirmed_slot = slot;
+            (self.confirmed_slot, self.confirmed_at) = (slot, context.time.now);
             self.receipt_slot = self.receipt_slot.max(slot);
             if self
                 .unconfirmed
@@ -164,8 +178,18 @@ impl Origin {
     }
 
     pub fn note_frames_sent(&mut self, context: &Context) {
-        if context.is_sent(self.ticket) {
-            self.sent_ms.get_or_insert(context.time.unix_ms);
+        if context.is_sent(self.ticket) && self.sent_ms.is_none() {
+            self.sent_ms = Some(context.time.unix_ms);
+            let budget =
+                (self.copy_budget).get_or_insert(Budget::new(COPY_RATE_HZ, MAX_COPY_COUNT));
+            if let Some(copy_count) = self.copy_count.checked_sub(1)
+                && self.receipt_slot < self.sent_slot
+                && budget.try_spend(context.time.now, 1.0)
+            {
+                self.copy_count = copy_count;
+                self.send_at
+                    .get_or_insert(context.time.now + ms(context.radio.dwell_ms.into()));
+            }
         }
     }
 
@@ -188,8 +212,13 @@ impl Origin {
             }
             None => false,
         };
-        if is_asked {
-            self.send_at.get_or_insert(context.time.now);
+        if is_asked && self.send_at.is_none() {
+            self.send_at = Some(context.time.now);
+            if self.unconfirmed.is_some() {
+                let index = usize::from(self.poll_count);
+                self.copy_count = COPY_COUNTS[index.min(COPY_COUNTS.len() - 1)] - 1;
+                self.poll_count = self.poll_count.saturating_add(1);
+            }
         }
     }
 
@@ -306,9 +335,10 @@ impl Origin {
             self.sent_slot = head_slot;
             return context.replica.own_log.sign_head(run_length).cloned();
         }
-        let is_dependent = peers.iter_usable(context.time.now).all(|(unit, _)| {
-            Some(unit) == self.primary || !self.is_substitute(context, peers, unit)
-        });
+        let is_dependent = !self.has_own_relay
+            && peers.iter_usable(context.time.now).all(|(unit, _)| {
+                Some(unit) == self.primary || !selection::is_substitute(context, peers, unit)
+            });
         self.send_uplink(context, run_length, is_dependent, signs_every_slot)?;
         if !is_local {
             self.unconfirmed
@@ -337,6 +367,9 @@ impl Origin {
         } else {
             1
         };
+        if self.send_count == 1 {
+            (self.poll_count, self.copy_count) = (0, 0);
+        }
         if self.send_count > MAX_SENDS_PER_SLOT {
             return None;
         }

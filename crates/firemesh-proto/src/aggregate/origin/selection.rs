@@ -62,11 +62,17 @@ impl Origin {
             // The relay was only slow, and there was no other to go to.
             peers.lift_suspension(now, primary);
         }
-        self.check_reach(context, peers, survey);
+        self.check_reach(context, peers);
+        if let Some((primary, relay)) = self.primary.zip(self.find_uninformed_relay(context, peers))
+        {
+            tracing::debug!(%primary, %relay, "own updates are not forwarded");
+
+            self.follow(context, Some(relay));
+            self.resend(context);
+        }
         let is_retiring_unreplaced = |unit| {
             peers.is_working(now, unit)
-                && (peers.iter_usable(now))
-                    .all(|(other, _)| !self.is_substitute(context, peers, other))
+                && (peers.iter_usable(now)).all(|(other, _)| !is_substitute(context, peers, other))
         };
         let is_better = |(unit, _): (UnitId, &Peer)| !is_last_resort(context, peers, unit);
         let is_outdone = self
@@ -91,9 +97,10 @@ impl Origin {
                     (
                         is_faint(peer),
                         peers.is_distrusted(now, *unit),
+                        peer.left_out_since.is_some(),
                         peer.lag > SUSPECT_LAG,
                         was_left,
-                        self.reach.is_leaving(context, *unit),
+                        peers.reach.is_leaving(context, *unit),
                         get_cost(*unit),
                     )
                 })
@@ -111,9 +118,11 @@ impl Origin {
                 .is_some_and(|peer| peers.is_audible(now, peer));
             // A suspended relay is still better than none.
             if let Some(relay) = nearest.or_else(|| any_audible().filter(|_| !is_primary_audible)) {
-                let has_failed = self
-                    .primary
-                    .is_some_and(|primary| !is_primary_audible || peers.is_suspended(now, primary));
+                let has_failed = self.primary.is_some_and(|primary| {
+                    !is_primary_audible
+                        || peers.is_suspended(now, primary)
+                        || peers.is_distrusted(now, primary)
+                });
                 self.follow(context, Some(relay));
                 if has_failed {
                     self.resend(context);
@@ -145,9 +154,9 @@ impl Origin {
     }
 
     /// Moves to another relay, or calls for one, while the link to the primary still works.
-    fn check_reach(&mut self, context: &mut Context, peers: &Peers, survey: &Survey) {
+    fn check_reach(&mut self, context: &mut Context, peers: &Peers) {
         let now = context.time.now;
-        self.reach.poll(context, survey);
+
         if now < self.next_reach_check_at {
             return;
         }
@@ -158,15 +167,13 @@ impl Origin {
         }
         if self
             .primary
-            .is_none_or(|unit| !self.reach.is_leaving(context, unit))
+            .is_none_or(|unit| !peers.reach.is_leaving(context, unit))
         {
             self.leave_crowded_primary(context, peers);
             return;
         }
         let staying = (peers.iter_working(now))
-            .filter(|(unit, peer)| {
-                peer.lag <= SUSPECT_LAG && self.is_substitute(context, peers, *unit)
-            })
+            .filter(|(unit, peer)| peer.lag <= SUSPECT_LAG && is_substitute(context, peers, *unit))
             .min_by_key(|(unit, peer)| {
                 (
                     peer.state.is_retiring,
@@ -193,7 +200,7 @@ impl Origin {
             .filter(|(unit, peer)| {
                 count_followers(peer) < limit
                     && peer.lag <= SUSPECT_LAG
-                    && self.is_substitute(context, peers, *unit)
+                    && is_substitute(context, peers, *unit)
             })
             .min_by_key(|(_, peer)| count_followers(peer));
         match other {
@@ -281,10 +288,12 @@ impl Origin {
         }
         Some(())
     }
+}
 
-    pub(super) fn is_substitute(&self, context: &Context, peers: &Peers, unit: UnitId) -> bool {
-        !self.reach.is_leaving(context, unit) && !is_last_resort(context, peers, unit)
-    }
+pub(super) fn is_substitute(context: &Context, peers: &Peers, unit: UnitId) -> bool {
+    !peers.reach.is_leaving(context, unit)
+        && !is_last_resort(context, peers, unit)
+        && (peers.heard.get(&unit)).is_none_or(|peer| peer.left_out_since.is_none())
 }
 
 fn is_last_resort(context: &Context, peers: &Peers, unit: UnitId) -> bool {

@@ -13,6 +13,7 @@ use crate::aggregate::context::{Context, ms};
 use crate::aggregate::coverage::Arrivals;
 use crate::aggregate::intake::Supply;
 use crate::aggregate::peer::Peer;
+use crate::aggregate::reach::Reach;
 use crate::aggregate::schedule::DESIGN_LOSS;
 use crate::aggregate::survey::Survey;
 use crate::aggregate::wire::announce::{Announce, RelayState};
@@ -45,6 +46,7 @@ const BUSY_SPAN: Duration = ms(450);
 #[derive(Default)]
 pub struct Peers {
     pub heard: BTreeMap<UnitId, Peer>,
+    pub reach: Reach,
     /// The roster bounds both maps. A suspended relay is not followed; an ignored one is not read.
     suspensions: BTreeMap<UnitId, Suspension>,
     ignored_until: BTreeMap<UnitId, Monotonic>,
@@ -201,6 +203,7 @@ impl Peers {
         // Relays that have failed would dilute the majority.
         let is_counted = |peer: &&Peer| {
             !peer.is_replaced
+                && !peer.is_copied
                 && !peer.coverage.is_stream_empty()
                 && now - peer.heard_at < BLACKOUT_LIMIT + get_queueing_allowance(peer)
         };
@@ -221,7 +224,11 @@ impl Peers {
             if !(context.is_grounded && self.is_congested) {
                 self.check_lags(context, survey, primary);
             }
+            self.mark_copied(context);
             self.mark_replaced(now);
+            if context.schedule.cadence > 1 {
+                self.mark_left_out(context);
+            }
         }
         self.heard
             .retain(|_, peer| now - peer.heard_at < PEER_TIMEOUT + get_queueing_allowance(peer));
@@ -279,6 +286,7 @@ impl Peers {
         (self.heard.iter())
             .filter(|(_, peer)| {
                 !peer.is_replaced
+                    && !peer.is_copied
                     && !peer.state.is_retiring
                     && (PEER_TIMEOUT / 10..PEER_TIMEOUT).contains(&(now - peer.worked_at))
             })
@@ -358,9 +366,11 @@ impl Peers {
         })
     }
 
-    pub fn get_mean_loss(&self) -> Option<f64> {
-        let losses = self.heard.values().map(|peer| peer.loss);
-        (!self.heard.is_empty()).then(|| losses.sum::<f64>() / self.heard.len() as f64)
+    /// Takes the lower median, because a relay that is only replayed here has more loss than any link.
+    pub fn get_usual_loss(&self) -> Option<f64> {
+        let mut losses: Vec<_> = self.heard.values().map(|peer| peer.loss).collect();
+        losses.sort_unstable_by(f64::total_cmp);
+        losses.get(losses.len().saturating_sub(1) / 2).copied()
     }
 }
 

@@ -217,6 +217,8 @@ impl Collector {
                 allows_explicit: !was_self_contained,
             },
         );
+        // The rest of the batch may be empty.
+        self.verified.append(&mut self.own_pending);
         if let Some(follower) = self.followers.get_mut(&origin) {
             follower.signatures.clear();
         }

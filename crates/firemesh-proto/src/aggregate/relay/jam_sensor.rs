@@ -17,7 +17,7 @@ const GAP_SHARE: f64 = 0.75;
 const MIN_DWELL_MS: u16 = 8;
 const SHARE_GAIN: f64 = 0.015;
 /// Fewer suspect frames than lost ones mean fading, and many more mean too little traffic to tell.
-const MIN_EXCESS: f64 = -0.08;
+const MIN_EXCESS: f64 = -0.15;
 const MAX_EXCESS: f64 = 0.22;
 /// Trust falls while listeners ask for more than one in seven of the symbols that seemed clear.
 const TRUST_RISE: f64 = 0.02;
@@ -42,6 +42,8 @@ pub struct JamSensor {
 /// A frame with a symbol.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sending {
+    /// The low byte of its token index.
+    pub index: u8,
     /// The first source symbol that it covers.
     pub first_number: u64,
     pub is_source: bool,
@@ -95,10 +97,9 @@ impl JamSensor {
         std::mem::take(&mut self.suspects)
     }
 
-    /// Returns the probability that a suspect frame was lost, or `None` unless such frames explain `loss`.
-    pub fn estimate_suspect_loss(&self, loss: f64) -> Option<f64> {
-        (self.trust > MIN_TRUST && (MIN_EXCESS..MAX_EXCESS).contains(&(self.suspect_share - loss)))
-            .then(|| loss / self.suspect_share.max(loss))
+    /// Returns whether the suspect frames explain `loss`.
+    pub fn is_reliable(&self, loss: f64) -> bool {
+        self.trust > MIN_TRUST && (MIN_EXCESS..MAX_EXCESS).contains(&(self.suspect_share - loss))
     }
 
     fn judge_sent(&mut self, is_clear: bool) {
@@ -127,6 +128,7 @@ mod tests {
     fn send_in_gap(sensor: &mut JamSensor, number: u64, gap_ms: u64) -> bool {
         sensor.note_heard(to_time(100 * number), false);
         sensor.note_sent(Some(Sending {
+            index: number as u8,
             first_number: number,
             is_source: true,
         }));
@@ -144,8 +146,8 @@ mod tests {
     }
 
     #[test]
-    fn the_estimate_is_withheld_unless_suspect_frames_explain_the_loss() {
-        let estimate = |suspect_count| {
+    fn the_sensor_is_unreliable_unless_suspect_frames_explain_the_loss() {
+        let is_reliable = |suspect_count| {
             let mut sensor = JamSensor::new(10);
             for number in 1..=500 {
                 send_in_gap(
@@ -154,10 +156,9 @@ mod tests {
                     if number % 10 < suspect_count { 20 } else { 0 },
                 );
             }
-            sensor.estimate_suspect_loss(0.4)
+            sensor.is_reliable(0.4)
         };
-        assert!(estimate(5).is_some_and(|loss| (0.75..0.85).contains(&loss)));
-        assert_eq!((estimate(1), estimate(9)), (None, None));
+        assert_eq!([1, 5, 9].map(is_reliable), [false, true, false]);
     }
 
     #[test]
@@ -167,12 +168,12 @@ mod tests {
             send_in_gap(&mut sensor, number, 0);
         }
         (0..10).for_each(|_| sensor.note_missed(1));
-        assert!(sensor.estimate_suspect_loss(0.4).is_some());
+        assert!(sensor.is_reliable(0.4));
         (2..=4).for_each(|number| sensor.note_missed(number));
-        assert_eq!(sensor.estimate_suspect_loss(0.4), None);
+        assert!(!sensor.is_reliable(0.4));
 
         let mut sensor = JamSensor::new(10);
         sensor.note_heard(to_time(1), true);
-        assert_eq!(sensor.estimate_suspect_loss(0.4), None);
+        assert!(!sensor.is_reliable(0.4));
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_log::VerifiedBundle;
-use firemesh_types::{Monotonic, Slot, UnitId};
+use firemesh_types::{Monotonic, UnitId};
 use rand::Rng;
 
 use self::answers::Answers;
@@ -21,6 +21,7 @@ use self::forwarding::Forwarding;
 use self::requests::Requester;
 use self::transmitter::Transmitter;
 use super::context::{COLD_START_SPAN, Context, ms};
+use super::peer::Peer;
 use super::peers::Peers;
 use super::schedule::Turn;
 use super::stream::fragments::{Fragmenter, Lane};
@@ -28,6 +29,7 @@ use super::survey::Survey;
 use super::wire::announce::RelayState;
 use super::wire::item::Item;
 use super::wire::stream_frame::StreamFrame;
+use crate::common::budget::Budget;
 use crate::common::records::HeldRecord;
 
 /// A relay stops counting against its sponsor after it has been independent of it for this long.
@@ -52,6 +54,7 @@ const MISSED_SPAN_MS: u64 = 3000;
 /// A second successor stops without notice while few followers would have to move again.
 const DUPLICATE_SPAN: Duration = ms(500);
 const MAX_DUPLICATE_FOLLOWER_COUNT: usize = 12;
+const INTRODUCTION_SPAN: Duration = ms(600);
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 
 pub struct Relay {
@@ -62,11 +65,15 @@ pub struct Relay {
     transmitter: Transmitter,
     /// Only authenticated units get an entry, so the roster bounds it.
     requesters: BTreeMap<UnitId, Requester>,
+    /// The repair symbols that all frequent requesters together may cause while airtime is scarce.
+    shared_repair: Budget,
     /// When each neighbour last announced a need that this relay can meet.
     offers: BTreeMap<UnitId, Monotonic>,
     sponsor: Option<(UnitId, Monotonic)>,
     /// This relay replaces its sponsor, which has not worked since.
     pub is_successor: bool,
+    /// It has started only to publish something, and nobody has asked it to stay.
+    is_publisher: bool,
     started_at: Monotonic,
 
     dependent_heard_at: Option<Monotonic>,
@@ -92,12 +99,14 @@ impl Relay {
             fragmenter: Fragmenter::default(),
             transmitter: Transmitter::new(context),
             requesters: BTreeMap::new(),
+            shared_repair: requests::create_shared_repair_budget(),
             offers: sponsor
                 .map(|unit| (unit, context.time.now))
                 .into_iter()
                 .collect(),
             sponsor: sponsor.map(|unit| (unit, context.time.now)),
             is_successor: false,
+            is_publisher: false,
             started_at: context.time.now,
 
             dependent_heard_at: None,
@@ -163,14 +172,44 @@ impl Relay {
                 < (state.follower_count.into(), context.get_own_unit())
     }
 
+    /// Every relay repeats the signature of each bundle, so in a large fleet one without followers
+    /// sends its own updates to another.
+    pub fn carries_own_updates(&self, context: &Context, peers: &Peers) -> bool {
+        let now = context.time.now;
+        let has_carrier = context.schedule.cadence > 1
+            && !context.is_starting()
+            && !context.is_grounded
+            && self.count_followers() == 0
+            && peers.iter_usable(now).any(|(unit, peer)| {
+                peer.state.follower_count > 0 && !peers.is_distrusted(now, unit)
+            });
+        self.retiring_since.is_none() && !has_carrier
+    }
+
     pub fn get_retiring_since(&self) -> Option<Monotonic> {
         self.retiring_since
     }
 
+    /// Makes a new relay take no followers and forward nothing.
+    pub fn restrict_to_publishing(&mut self, now: Monotonic) {
+        self.set_retiring(now, true);
+        self.is_publisher = true;
+    }
+
     pub fn set_retiring(&mut self, now: Monotonic, is_retiring: bool) {
+        self.is_publisher &= is_retiring;
         if self.retiring_since.is_some() != is_retiring {
             (self.retiring_since, self.has_state_changed) = (is_retiring.then_some(now), true);
         }
+    }
+
+    /// Returns whether the relay is new, and nobody has shown that they read its stream.
+    pub fn is_unheard(&self, context: &Context, peers: &Peers) -> bool {
+        context.time.now - self.started_at < INTRODUCTION_SPAN
+            && self.count_followers() == 0
+            && self.requesters.is_empty()
+            && !(peers.heard.values())
+                .any(|peer| peer.state.neighbours.contains(&context.get_own_unit()))
     }
 
     /// Returns whether neighbours should hear an announce at once.
@@ -213,7 +252,9 @@ impl Relay {
     }
 
     pub fn forward_bundle(&mut self, context: &Context, bundle: VerifiedBundle, hop_count: u8) {
-        self.forwarding.push_bundle(context, bundle, hop_count);
+        if !self.is_publisher || hop_count == 0 {
+            self.forwarding.push_bundle(context, bundle, hop_count);
+        }
     }
 
     /// Sends a bundle in its self-contained form.
@@ -221,14 +262,15 @@ impl Relay {
         self.answers.push_bundle(&bundle, None, 0, None);
     }
 
-    /// Sends what listeners have missed, without waiting for their pulls. `get_held_slot` returns
-    /// the newest slot of a unit that they may hold.
-    pub fn send_missed_heads(
-        &mut self,
-        context: &Context,
-        survey: &Survey,
-        get_held_slot: impl Fn(UnitId) -> Slot,
-    ) {
+    /// Sends what the listeners of the relay `failed` have missed, without waiting for their pulls.
+    pub fn send_missed_heads(&mut self, context: &Context, survey: &Survey, failed: Option<&Peer>) {
+        // The last bundles in the failed stream may not have reached all of its listeners.
+        let get_held_slot = |unit| {
+            failed.map_or(0, |peer| {
+                (peer.coverage.get_supplied_slot(unit))
+                    .saturating_sub(context.schedule.cadence.into())
+            })
+        };
         let slot_count = MISSED_SPAN_MS.div_ceil(context.replica.get_incident().slot_ms.into());
         let oldest_slot = context.time.slot.saturating_sub(slot_count);
         let heads = (survey.live.ones().map(|index| UnitId(index as u16)))
@@ -305,7 +347,7 @@ impl Relay {
         } else {
             schedule
                 .max_cadence
-                .min(schedule.cadence + u8::from(peers.is_overloaded() || context.is_starting()))
+                .min(schedule.cadence + u8::from(context.is_starting()))
         };
         let new_cadence = cadence
             .saturating_add_signed(step)

@@ -40,6 +40,10 @@ pub struct Repair {
     requests: BTreeMap<u64, u32>,
     /// Token index and first symbol of the newest repair frames, which a request may not have seen yet.
     recent: VecDeque<(u8, u64)>,
+    /// Token index of the newest frames that earned credit, and how much.
+    earnings: VecDeque<(u8, f64)>,
+    /// When each source symbol was made, newest first.
+    source_times: VecDeque<Monotonic>,
     /// Repair symbols since the last source symbol.
     streak: u32,
 }
@@ -59,55 +63,70 @@ impl Repair {
             credit: 0.0,
             requests: BTreeMap::new(),
             recent: VecDeque::new(),
+            earnings: VecDeque::new(),
+            source_times: VecDeque::new(),
             streak: 0,
         }
     }
 
-    /// Precedes each frame. With `is_scarce`, a suspect frame earns only its expected loss.
-    pub fn update(&mut self, now: Monotonic, loss: f64, is_scarce: bool, is_yielding: bool) {
+    /// Precedes each frame.
+    pub fn update(&mut self, now: Monotonic, loss: f64, is_yielding: bool) {
         let suspects = self.sensor.take_suspects(now);
-        let suspect_loss = self
-            .sensor
-            .estimate_suspect_loss(loss)
-            .filter(|_| !is_yielding);
-        let loss = if is_yielding {
+        self.is_sensing = self.sensor.is_reliable(loss) && !is_yielding;
+        self.loss = if is_yielding {
             (loss * YIELDING_LOSS_FACTOR).min(MAX_YIELDING_LOSS)
         } else {
             loss
         };
-        (self.loss, self.is_sensing) = (loss, suspect_loss.is_some());
-        let Some(suspect_loss) = suspect_loss else {
+        if !self.is_sensing {
             return;
-        };
-        for Sending { first_number, .. } in suspects {
+        }
+        for Sending {
+            index,
+            first_number,
+            ..
+        } in suspects
+        {
             // Repair is padded to the longest symbol in its span, so the span stays short.
-            self.start = if self.credit < 0.5 && !is_scarce {
+            self.start = if self.credit < 0.5 {
                 first_number
             } else {
                 self.start.min(first_number)
             };
-            self.credit += if is_scarce { suspect_loss } else { 1.0 };
+            self.add_credit(index, 1.0);
         }
     }
 
-    pub fn note_source(&mut self, number: u64, begins_burst: bool, is_busy: bool) {
+    pub fn note_source(
+        &mut self,
+        now: Monotonic,
+        index: u8,
+        number: u64,
+        begins_burst: bool,
+        is_busy: bool,
+    ) {
         self.streak = 0;
+        self.source_times.truncate(MAX_SPAN as usize - 1);
+        self.source_times.push_front(now);
         if begins_burst {
             self.start = number;
         }
         if !self.is_sensing {
-            self.credit +=
-                if is_busy { BUSY_REPAIR_SHARE } else { 1.0 } * self.loss / (1.0 - self.loss);
+            let share = if is_busy { BUSY_REPAIR_SHARE } else { 1.0 };
+            self.add_credit(index, share * self.loss / (1.0 - self.loss));
         }
     }
 
     /// Returns how many repair symbols the request adds. The encoder has `end` source symbols.
-    pub fn handle_nack(&mut self, nack: Nack, end: u64) -> f64 {
+    pub fn handle_nack(&mut self, since: Monotonic, nack: Nack, end: u64, max_count: u32) -> f64 {
         let start = expand_truncated(nack.first_missing.into(), 16, end);
         if !(end - MAX_SPAN..end).contains(&start) {
             return 0.0;
         }
         self.sensor.note_missed(start);
+        // Listeners have skipped older gaps, and could not use repair that covers them.
+        let awaited_count = self.source_times.partition_point(|at| *at >= since).max(1);
+        let start = start.max(end - awaited_count as u64);
         let is_unseen = |index: u8| (1..32).contains(&index.wrapping_sub(nack.frame_index));
         let unseen_count = (self.recent.iter())
             .filter(|(index, repair_start)| {
@@ -123,12 +142,37 @@ impl Repair {
             .min(MAX_NACK_DEFICIT) as f64;
         // The sensor makes up for a jammed repair by itself.
         let loss = if self.is_sensing { 0.0 } else { self.loss };
-        let added_count = ((deficit / (1.0 - loss)).round() as u32)
-            .saturating_sub(unseen_count as u32 + pending_count);
+        let credit = if serves_request(self.get_usual_start(end), start) {
+            self.credit
+        } else {
+            0.0
+        };
+        // Repair for the frames that followed the request leaves its own deficit as it is.
+        let later_credit: f64 = (self.earnings.iter())
+            .filter(|(index, _)| is_unseen(*index))
+            .map(|(_, credit)| credit)
+            .sum();
+        let due_count = (unseen_count as f64 + credit - later_credit).max(0.0);
+        let added_count = ((deficit / (1.0 - loss) - due_count).round() as u32)
+            .saturating_sub(pending_count)
+            .min(max_count);
         if added_count > 0 {
             *self.requests.entry(start).or_default() += added_count;
         }
         added_count.into()
+    }
+
+    /// Drops the requests for the oldest symbols beyond `max_count` repair symbols. Whoever still needs them asks again.
+    pub fn limit_requests(&mut self, mut max_count: u32) {
+        for count in self.requests.values_mut().rev() {
+            *count = max_count.min(*count);
+            max_count -= *count;
+        }
+        self.requests.retain(|_, count| *count > 0);
+    }
+
+    pub fn is_sensing(&self) -> bool {
+        self.is_sensing
     }
 
     pub fn is_due(&self) -> bool {
@@ -176,8 +220,13 @@ impl Repair {
             .retain(|(earlier, _)| index.wrapping_sub(*earlier) < 32);
         self.recent.push_back((index, start));
         self.streak += 1;
-
         start
+    }
+
+    fn add_credit(&mut self, index: u8, credit: f64) {
+        self.credit += credit;
+        (self.earnings).retain(|(earlier, _)| index.wrapping_sub(*earlier) < 32);
+        self.earnings.push_back((index, credit));
     }
 }
 

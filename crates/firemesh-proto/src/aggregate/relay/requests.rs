@@ -15,6 +15,18 @@ use crate::common::drops::DropReason;
 const SIGNING_DURATION: Duration = ms(2800);
 const MAX_BULK_SECONDS: f64 = 5.0;
 
+/// While airtime is scarce, each unit can cause a few repair symbols now and then. Beyond that, all share one budget.
+const OCCASIONAL_REPAIR_RATE_HZ: f64 = 0.2;
+const OCCASIONAL_REPAIR_COUNT: f64 = 2.0;
+const SHARED_REPAIR_RATE_HZ: f64 = 2.0;
+/// Without jam sensing, unrequested repair covers only the mean loss.
+const UNSENSED_SHARED_REPAIR_RATE_HZ: f64 = 5.0;
+const SHARED_REPAIR_COUNT: f64 = 4.0;
+
+pub fn create_shared_repair_budget() -> Budget {
+    Budget::new(SHARED_REPAIR_RATE_HZ, SHARED_REPAIR_COUNT)
+}
+
 /// What one unit may still ask for.
 pub struct Requester {
     last_pull_ms: UnixMs,
@@ -24,6 +36,7 @@ pub struct Requester {
     bulk_pulled_at: Monotonic,
     signatures_until: Monotonic,
     repair_symbols: Budget,
+    occasional_repair: Budget,
     /// The relay's source symbol count when `repair_symbols` was last credited.
     credited_symbol_count: u64,
 }
@@ -70,6 +83,7 @@ impl Relay {
             last_pull_ms: 0,
             answer_bytes: Budget::new(0.0, 2.0 * catch_up_bytes),
             repair_symbols: Budget::new(1.0, repair_burst),
+            occasional_repair: Budget::new(OCCASIONAL_REPAIR_RATE_HZ, OCCASIONAL_REPAIR_COUNT),
             credited_symbol_count: 0,
             bulk_seconds: Budget::new(0.1, 7.0),
             bulk_pulled_at: now,
@@ -104,10 +118,33 @@ impl Relay {
             .charge(if is_greedy { -0.05 } else { -repair_share } * new_symbol_count as f64);
         let has_repair_budget = requester.repair_symbols.has_balance(now)
             && !(is_greedy && requester.repair_symbols.get_spent() > 4.0);
+        let shared_rate = if self.transmitter.repair.is_sensing() {
+            SHARED_REPAIR_RATE_HZ
+        } else {
+            UNSENSED_SHARED_REPAIR_RATE_HZ
+        };
+        self.shared_repair
+            .set_rate(shared_rate, SHARED_REPAIR_COUNT);
         if let Some(nack) = pull.nack.filter(|_| has_repair_budget) {
-            requester
-                .repair_symbols
-                .charge(self.transmitter.handle_nack(nack));
+            if !self.transmitter.is_airtime_scarce() || context.send_queue.is_yielding {
+                (requester.repair_symbols).charge(self.transmitter.handle_nack(
+                    context,
+                    nack,
+                    u32::MAX,
+                ));
+            } else if let Some(budget) = [&mut requester.occasional_repair, &mut self.shared_repair]
+                .into_iter()
+                .filter(|_| !is_greedy)
+                .find_map(|budget| {
+                    (budget.has_balance(now) && budget.get_fill_fraction() > 0.5).then_some(budget)
+                })
+            {
+                let symbol_count =
+                    self.transmitter
+                        .handle_nack(context, nack, OCCASIONAL_REPAIR_COUNT as u32);
+                budget.charge(symbol_count);
+                requester.repair_symbols.charge(symbol_count);
+            }
         }
         if pull.requests_signatures || is_greedy {
             requester.signatures_until = if is_greedy {

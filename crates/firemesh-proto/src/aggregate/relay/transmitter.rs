@@ -50,6 +50,7 @@ const MAX_BULK_INTERVAL: Duration = ms(4000);
 /// Above these waits for airtime, a short symbol waits for more data, and repair is rationed.
 const FILL_QUEUE_DELAY: Duration = ms(4);
 const SCARCE_QUEUE_DELAY: Duration = ms(12);
+const MAX_SCARCE_REQUEST_COUNT: u32 = 4;
 const MIN_FILL_DELAY: Duration = ms(35);
 const MAX_FILL_DELAY: Duration = ms(90);
 /// Signed frames say for this long that signing ends, so that every listener hears one even
@@ -160,14 +161,32 @@ impl Transmitter {
                 && sent.get(HEADER_BYTES..).and_then(StreamFrame::peek_token)
                     == Some((index, token))
         };
-        if self.recent_frames.iter().any(is_forged) {
+        // Where all lose the same frames, a listener in range has the original of each copy.
+        if !self.repair.is_sensing() && self.recent_frames.iter().any(is_forged) {
             self.forged_until = now + FORGERY_SIGNING_DURATION;
         }
     }
 
+    pub fn is_airtime_scarce(&self) -> bool {
+        self.mean_queue_delay > SCARCE_QUEUE_DELAY
+    }
+
     /// Returns how many repair symbols the request adds.
-    pub fn handle_nack(&mut self, nack: Nack) -> f64 {
-        self.repair.handle_nack(nack, self.encoder.get_end())
+    pub fn handle_nack(&mut self, context: &Context, nack: Nack, max_count: u32) -> f64 {
+        let span = if context.send_queue.is_yielding {
+            Duration::from_secs(10)
+        } else {
+            ms(1500)
+        };
+        let since = Monotonic::from_micros(
+            context
+                .time
+                .now
+                .micros
+                .saturating_sub(span.as_micros() as u64),
+        );
+        self.repair
+            .handle_nack(since, nack, self.encoder.get_end(), max_count)
     }
 
     /// Returns how long the last frame waited for airtime, once.
@@ -212,13 +231,14 @@ impl Transmitter {
     ) {
         let now = context.time.now;
         let loss = peers
-            .get_mean_loss()
+            .get_usual_loss()
             .unwrap_or(DESIGN_LOSS)
             .clamp(0.1, 0.55);
-        let is_scarce = self.mean_queue_delay > SCARCE_QUEUE_DELAY
-            && fragmenter.count_bytes(Lane::Live) > USUAL_SYMBOL_BYTES;
         let is_yielding = context.send_queue.is_yielding;
-        self.repair.update(now, loss, is_scarce, is_yielding);
+        self.repair.update(now, loss, is_yielding);
+        if self.is_airtime_scarce() && !is_yielding {
+            self.repair.limit_requests(MAX_SCARCE_REQUEST_COUNT);
+        }
         // Symbols sent into a long jamming burst are lost beyond the reach of unrequested repair.
         let is_blacked_out = peers.is_blacked_out(now) && !is_yielding;
         let source = if self.repair.precedes_source() || is_blacked_out {
@@ -236,7 +256,15 @@ impl Transmitter {
         }
         let (index, token) = self.take_token(context);
         let end = self.encoder.get_end();
+        if source.is_some() {
+            let begins_burst = self.idle_frame_count >= PAUSE_FRAME_COUNT;
+            let is_busy = fragmenter.count_bytes(Lane::Live) + fragmenter.count_bytes(Lane::Answer)
+                > USUAL_SYMBOL_BYTES;
+            self.repair
+                .note_source(now, index as u8, end - 1, begins_burst, is_busy);
+        }
         let sending = has_symbol.then(|| Sending {
+            index: index as u8,
             first_number: match source {
                 Some(_) => end - 1,
                 None => self.repair.take_start(index as u8, end),
@@ -376,11 +404,6 @@ impl Transmitter {
         if symbol.is_empty() {
             return None;
         }
-        self.repair.note_source(
-            self.encoder.get_end(),
-            self.idle_frame_count >= PAUSE_FRAME_COUNT,
-            backlog > 2 * length,
-        );
         self.encoder.push_symbol(symbol.clone());
         Some(symbol)
     }
