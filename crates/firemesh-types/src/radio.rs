@@ -24,6 +24,8 @@ pub struct RadioProfile {
     pub frame_overhead_bytes: u16,
     pub max_frame_bytes: u16,
     pub dwell_ms: u16,
+    /// Whether the radio reports each frame when it has left the air. An IP radio only estimates that.
+    pub has_send_reports: bool,
 }
 
 impl Default for RadioProfile {
@@ -33,6 +35,7 @@ impl Default for RadioProfile {
             frame_overhead_bytes: 16,
             max_frame_bytes: 1200,
             dwell_ms: 10,
+            has_send_reports: true,
         }
     }
 }

@@ -288,6 +288,7 @@ impl ChannelSection {
                 frame_overhead_bytes: self.frame_overhead_bytes,
                 max_frame_bytes: self.max_frame_bytes,
                 dwell_ms: self.dwell_ms,
+                has_send_reports: true,
             },
             frequency_count: self.frequency_count,
             fading_loss: self.fading_loss,

@@ -121,6 +121,7 @@ impl UdpRadio {
                 frame_overhead_bytes: CIPHER_OVERHEAD_BYTES as u16
                     + IP_AND_UDP_HEADER_BYTES
                     + u16::from(config.link_overhead_bytes),
+                has_send_reports: false,
                 ..RadioProfile::default()
             },
             cipher: DatagramCipher::new(read_monotonic_clock())?,

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use firemesh_types::Monotonic;
+use firemesh_types::{Monotonic, RadioProfile};
 
 use crate::aggregate::context::ms;
 use crate::aggregate::schedule::DESIGN_LOSS;
@@ -50,10 +50,10 @@ pub struct Sending {
 }
 
 impl JamSensor {
-    pub fn new(dwell_ms: u16) -> Self {
-        let is_usable = dwell_ms >= MIN_DWELL_MS;
+    pub fn new(radio: &RadioProfile) -> Self {
+        let is_usable = radio.has_send_reports && radio.dwell_ms >= MIN_DWELL_MS;
         Self {
-            max_gap: ms(dwell_ms.into()).mul_f64(if is_usable { GAP_SHARE } else { 0.0 }),
+            max_gap: ms(radio.dwell_ms.into()).mul_f64(if is_usable { GAP_SHARE } else { 0.0 }),
             heard_at: Monotonic::default(),
 
             sent: Vec::new(),
@@ -99,7 +99,9 @@ impl JamSensor {
 
     /// Returns whether the suspect frames explain `loss`.
     pub fn is_reliable(&self, loss: f64) -> bool {
-        self.trust > MIN_TRUST && (MIN_EXCESS..MAX_EXCESS).contains(&(self.suspect_share - loss))
+        !self.max_gap.is_zero()
+            && self.trust > MIN_TRUST
+            && (MIN_EXCESS..MAX_EXCESS).contains(&(self.suspect_share - loss))
     }
 
     fn judge_sent(&mut self, is_clear: bool) {
@@ -139,16 +141,35 @@ mod tests {
 
     #[test]
     fn only_a_gap_that_can_hold_a_dwell_is_suspect() {
-        let mut sensor = JamSensor::new(10);
+        let mut sensor = JamSensor::new(&RadioProfile::default());
         assert!(!send_in_gap(&mut sensor, 1, 5));
         assert!(send_in_gap(&mut sensor, 2, 10));
-        assert!(send_in_gap(&mut JamSensor::new(4), 1, 0));
+    }
+
+    #[test]
+    fn short_dwells_and_radios_without_send_reports_get_no_sensing() {
+        let usual = RadioProfile::default();
+        let radios = [
+            usual,
+            RadioProfile {
+                dwell_ms: 4,
+                ..usual
+            },
+            RadioProfile {
+                has_send_reports: false,
+                ..usual
+            },
+        ];
+        assert_eq!(
+            radios.map(|radio| JamSensor::new(&radio).is_reliable(0.4)),
+            [true, false, false]
+        );
     }
 
     #[test]
     fn the_sensor_is_unreliable_unless_suspect_frames_explain_the_loss() {
         let is_reliable = |suspect_count| {
-            let mut sensor = JamSensor::new(10);
+            let mut sensor = JamSensor::new(&RadioProfile::default());
             for number in 1..=500 {
                 send_in_gap(
                     &mut sensor,
@@ -163,7 +184,7 @@ mod tests {
 
     #[test]
     fn requests_for_clear_symbols_and_floods_end_the_trust() {
-        let mut sensor = JamSensor::new(10);
+        let mut sensor = JamSensor::new(&RadioProfile::default());
         for number in 1..=4 {
             send_in_gap(&mut sensor, number, 0);
         }
@@ -172,7 +193,7 @@ mod tests {
         (2..=4).for_each(|number| sensor.note_missed(number));
         assert!(!sensor.is_reliable(0.4));
 
-        let mut sensor = JamSensor::new(10);
+        let mut sensor = JamSensor::new(&RadioProfile::default());
         sensor.note_heard(to_time(1), true);
         assert!(!sensor.is_reliable(0.4));
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use firemesh_types::Monotonic;
+use firemesh_types::{Monotonic, RadioProfile};
 
 use super::jam_sensor::{JamSensor, Sending};
 use crate::aggregate::schedule::DESIGN_LOSS;
@@ -49,9 +49,9 @@ pub struct Repair {
 }
 
 impl Repair {
-    pub fn new(dwell_ms: u16, cadence: u8) -> Self {
+    pub fn new(radio: &RadioProfile, cadence: u8) -> Self {
         Self {
-            sensor: JamSensor::new(dwell_ms),
+            sensor: JamSensor::new(radio),
             unrequested_span: if cadence == 1 {
                 SHORT_UNREQUESTED_SPAN
             } else {

@@ -94,7 +94,7 @@ impl Transmitter {
         let session = context.replica.rng.random();
         let bulk_rate = get_byte_rate(context, BULK_SHARE);
         Self {
-            repair: Repair::new(context.radio.dwell_ms, context.schedule.cadence),
+            repair: Repair::new(&context.radio, context.schedule.cadence),
             session,
             tokens: TokenChain::new(
                 context.get_own_unit(),
