@@ -21,6 +21,10 @@ pub struct Monotonic {
 }
 
 impl Monotonic {
+    pub fn saturating_sub(self, duration: Duration) -> Self {
+        Self::from_micros(self.micros.saturating_sub(duration.as_micros() as u64))
+    }
+
     pub const fn from_micros(micros: u64) -> Self {
         Self { micros }
     }

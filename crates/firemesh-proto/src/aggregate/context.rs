@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_log::Certificate;
-use firemesh_types::{FrameType, Monotonic, RadioProfile, UnitId, UnitKind};
+use firemesh_types::{FrameType, Monotonic, RadioProfile, Slot, UnitId, UnitKind};
 use rand::Rng;
 
 use super::pair_keys::PairKeyCache;
@@ -40,6 +40,8 @@ pub struct Context {
     pub first_frame_at: Option<Monotonic>,
     /// No relay has been heard that was running before this node began to listen.
     pub is_mesh_new: bool,
+    /// The node has dropped its relays and elected anew, at `first_frame_at`.
+    pub has_reelected: bool,
     /// The channel has been full for seconds, or the fleet is starting, so requests must be rare.
     pub is_overloaded: bool,
     /// See `grounding.rs`.
@@ -105,6 +107,7 @@ impl Context {
             outputs: Vec::new(),
             first_frame_at: None,
             is_mesh_new: true,
+            has_reelected: false,
             is_overloaded: false,
             is_grounded: false,
             send_queue: SendQueue::default(),
@@ -145,9 +148,9 @@ impl Context {
         self.is_mesh_new && self.schedule.cadence > 1 && self.get_listening_time() < ELECTION_SPAN
     }
 
-    /// Returns whether drones have just returned to a grounded fleet, and are electing its relays.
+    /// Returns whether drones are electing the relays of a fleet that was grounded or had collapsed.
     pub fn is_reelecting(&self) -> bool {
-        self.is_grounded && self.is_electing()
+        self.has_reelected && self.is_electing()
     }
 
     /// Returns whether the relays of a large fleet that has just been switched on may still be sending explicit forms.
@@ -155,6 +158,17 @@ impl Context {
         self.is_mesh_new
             && self.schedule.cadence > 1
             && self.get_listening_time() < COLD_START_SPAN + self.schedule.start_extension
+    }
+
+    /// Returns whether newer updates than `slot` are about to follow for all units, after a new election.
+    pub fn is_outdated(&self, slot: Slot) -> bool {
+        let age_ms = self.time.unix_ms - self.replica.get_incident().to_start_ms(slot);
+        self.is_restarting() && age_ms > self.get_listening_time().as_millis() as i64
+    }
+
+    /// Returns whether a new election's relays may still be sending explicit forms.
+    pub fn is_restarting(&self) -> bool {
+        self.has_reelected && self.is_starting()
     }
 
     pub fn get_send_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {

@@ -12,6 +12,7 @@ mod announcer;
 mod backbone;
 mod bridge;
 mod bundle_encoder;
+mod collapse;
 mod context;
 mod coverage;
 mod crowd;

@@ -8,6 +8,7 @@ use firemesh_types::{KeyId, Monotonic, ProtocolStatus};
 use super::admission::Admission;
 use super::announcer::{AnnounceInputs, Announcer};
 use super::backbone::Backbone;
+use super::collapse::Collapse;
 use super::context::{Context, Pacer, ms};
 use super::direct::DirectExchange;
 use super::election::Election;
@@ -50,6 +51,7 @@ pub struct AggregateNode {
     pub(super) succession: Succession,
     pub(super) takeover: Takeover,
     pub(super) grounding: Grounding,
+    pub(super) collapse: Collapse,
     pub(super) backbone: Backbone,
     pub(super) direct: DirectExchange,
     pub(super) announcer: Announcer,
@@ -86,6 +88,7 @@ impl AggregateNode {
             succession: Succession::default(),
             takeover: Takeover::default(),
             grounding: Grounding::default(),
+            collapse: Collapse::default(),
             backbone: Backbone::default(),
             direct: DirectExchange::default(),
             announcer: Announcer::default(),
@@ -136,8 +139,11 @@ impl AggregateNode {
         self.survey.is_flooded = self.admission.is_flooded(now);
         self.peers.reach.poll(&mut self.context, &self.survey);
         self.survey.refresh(&self.context, &self.intake);
-        if (self.grounding).poll(&mut self.context, &self.peers, &self.survey) {
-            self.restart_election();
+        let have_drones_returned =
+            (self.grounding).poll(&mut self.context, &self.peers, &self.survey);
+        let election_age = (self.collapse).poll(&self.context, &self.peers, &self.survey);
+        if let Some(age) = election_age.or(have_drones_returned.then_some(Duration::ZERO)) {
+            self.restart_election(age);
         }
         self.update_role();
         let own_turn = self

@@ -129,8 +129,9 @@ impl PullState {
             .replica
             .get_incident()
             .to_slot(peer.announce.time_ms);
-        let is_ahead =
-            digest.silent_age < compute_silent_age(context, slot) && !peer.state.is_congested;
+        let is_ahead = digest.silent_age < compute_silent_age(context, slot)
+            && !peer.state.is_congested
+            && !context.is_restarting();
         state.silent_heads_since = is_ahead.then(|| state.silent_heads_since.unwrap_or(now));
         if state.is_supplying_bulk(now) {
             // Live units come first, and their time must not count as the supplier's failure.
@@ -243,7 +244,7 @@ pub fn send_pulls(
     let is_quiet = |peer: &Peer| {
         now < peer.pull.next_round_at && !peer.is_stalled() && peer.pull.unanswered.is_none()
     };
-    if !pacer.is_ready(context) || peers.heard.values().all(is_quiet) {
+    if context.is_reelecting() || !pacer.is_ready(context) || peers.heard.values().all(is_quiet) {
         return;
     }
     let suppliers = Suppliers::choose(context, peers, inputs);

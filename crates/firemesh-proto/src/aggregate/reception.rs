@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::wire::announce::RelayState;
 use crate::common::replica::Time;
 use firemesh_log::VerifiedBundle;
-use firemesh_types::{Monotonic, Slot, UnitId};
+use firemesh_types::{Slot, UnitId};
 
 use super::bundle_encoder::MAX_BASE_DISTANCE;
 use super::context::ms;
@@ -189,6 +189,9 @@ impl AggregateNode {
             .find_lack(context, &self.peers, &self.survey, sender, &announce)
             .filter(|lack| context.may_forward || !matches!(lack, Lack::Unit(_)));
         self.grounding.note_verified_announce(context, sender);
+        if announce.needs_relay && announce.primary.is_none() {
+            self.collapse.note_call(now, sender);
+        }
         if self.peers.is_pretending(now, sender, &self.survey) && !self.peers.is_congested() {
             self.hold_back.remove_opinion(sender);
         } else {
@@ -244,11 +247,17 @@ impl AggregateNode {
 
     fn handle_relay_announce(&mut self, sender: UnitId, announce: Announce, state: RelayState) {
         let (now, context) = (self.context.time.now, &mut self.context);
-        if context.is_reelecting() && state.is_established && !context.is_drone(sender) {
-            // It has not heard of the new election yet.
+        let is_intact = 2 * announce.digest.live.count_ones(..) > self.survey.live.len();
+        if context.is_reelecting()
+            && state.is_established
+            && !(is_intact && context.is_drone(sender))
+        {
+            // It has not joined the new election.
             return;
         }
-        context.is_mesh_new &= !state.is_established || context.get_listening_time() > ms(3000);
+        context.is_mesh_new &= !state.is_established
+            || context.has_reelected && !is_intact
+            || context.get_listening_time() > ms(3000);
         let sponsor = state.sponsor;
         let is_own_successor = state.is_successor && sponsor == Some(context.get_own_unit());
         if self
@@ -395,13 +404,7 @@ impl AggregateNode {
     ) -> bool {
         let context = &mut self.context;
         let arrival = Time {
-            now: Monotonic::from_micros(
-                context
-                    .time
-                    .now
-                    .micros
-                    .saturating_sub(wait.as_micros() as u64),
-            ),
+            now: context.time.now.saturating_sub(wait),
             ..context.time
         };
         if context
@@ -426,6 +429,7 @@ impl AggregateNode {
         if let Some((relay, hop_count)) = self.relay.as_mut().zip(hop_count)
             && (context.may_forward || hop_count == 0 || hop_count == LOCAL_HOP_COUNT)
             && (bundle.slot() + MAX_BASE_DISTANCE >= context.time.slot || has_head())
+            && !context.is_outdated(bundle.slot())
         {
             relay.forward_bundle(context, bundle, hop_count);
         }

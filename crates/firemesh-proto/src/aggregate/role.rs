@@ -65,14 +65,14 @@ impl AggregateNode {
         }
     }
 
-    /// Drops the crew relays, and elects as after a cold start.
-    pub(super) fn restart_election(&mut self) {
+    /// Drops all relays, and elects as after a cold start that was `age` ago.
+    pub(super) fn restart_election(&mut self, age: Duration) {
         tracing::debug!("reelect");
         if self.relay.take().is_some() {
             self.announcer.announce_retirement();
         }
-        self.context.first_frame_at = Some(self.context.time.now);
-        self.context.is_mesh_new = true;
+        self.context.first_frame_at = Some(self.context.time.now.saturating_sub(age));
+        (self.context.is_mesh_new, self.context.has_reelected) = (true, true);
         let extension = &mut self.context.schedule.start_extension;
         *extension = REELECTION_START_EXTENSION.max(*extension);
         self.peers.forget_relays();
@@ -85,8 +85,11 @@ impl AggregateNode {
     }
 
     pub(super) fn publish_unshared(&mut self) {
-        let has_room =
-            self.relay.is_some() || !(is_crowded(&self.peers) || self.context.is_grounded);
+        let has_room = self.relay.is_some()
+            || !(is_crowded(&self.peers)
+                || self.context.is_grounded
+                || self.context.is_overloaded
+                || self.survey.is_starved);
         let (primary, is_relay) = (self.origin.get_primary(), self.relay.is_some());
         let bundles = if has_room {
             (self.intake.unshared).take_due(&mut self.context, &self.survey, primary, is_relay)

@@ -189,6 +189,7 @@ impl Election {
         }
         let slot = context.replica.get_incident().to_slot(announce.time_ms);
         (digest.silent_age > 0
+            && !context.is_restarting()
             && compute_silent_age(context, slot) + compute_private_age(context, peers, slot)
                 < digest.silent_age)
             .then_some(Lack::SilentHead(sender))

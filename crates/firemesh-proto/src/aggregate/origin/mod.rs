@@ -312,13 +312,9 @@ impl Origin {
             // The new relay has the last update from elsewhere, so joining can wait for its turn.
             return None;
         }
-        let max_run_length = if self.receipt_slot == 0
-            && context.is_mesh_new
-            && (!context.is_grounded || context.is_drone(context.get_own_unit()))
-        {
-            MAX_FIRST_RUN_LENGTH
-        } else {
-            MAX_UPLINK_RUN_LENGTH
+        let max_run_length = match self.receipt_slot {
+            0 if context.is_mesh_new && !context.has_reelected => MAX_FIRST_RUN_LENGTH,
+            _ => MAX_UPLINK_RUN_LENGTH,
         };
         let run_length = head_slot
             .saturating_sub(self.receipt_slot)

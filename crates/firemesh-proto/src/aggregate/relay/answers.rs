@@ -183,7 +183,7 @@ impl Answers {
             let Some(head) = replica
                 .chains
                 .get_head(*unit)
-                .filter(|head| head.slot > *slot)
+                .filter(|head| head.slot > *slot && !context.is_outdated(head.slot))
             else {
                 continue;
             };

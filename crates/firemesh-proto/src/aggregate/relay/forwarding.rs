@@ -77,7 +77,12 @@ impl Forwarding {
         let rate = get_byte_rate(context, MAX_FAR_SHARE);
         Self {
             queue: Vec::new(),
-            written_heads: WrittenHeads::from_chains(&context.replica),
+            // Before a new election, every node got a different part of the updates.
+            written_heads: if context.is_reelecting() {
+                WrittenHeads::default()
+            } else {
+                WrittenHeads::from_chains(&context.replica)
+            },
             near_hop_count: match context.replica.identity.certificate.kind {
                 _ if context.schedule.cadence == 1 => SMALL_FLEET_NEAR_HOP_COUNT,
                 UnitKind::Drone => NEAR_HOP_COUNT,

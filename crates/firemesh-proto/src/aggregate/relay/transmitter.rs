@@ -178,13 +178,7 @@ impl Transmitter {
         } else {
             ms(1500)
         };
-        let since = Monotonic::from_micros(
-            context
-                .time
-                .now
-                .micros
-                .saturating_sub(span.as_micros() as u64),
-        );
+        let since = context.time.now.saturating_sub(span);
         self.repair
             .handle_nack(since, nack, self.encoder.get_end(), max_count)
     }
