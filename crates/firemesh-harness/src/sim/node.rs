@@ -207,23 +207,7 @@ impl Node {
             })
             .transpose()?;
         self.process = Some(Process::new(
-            if super::udp_sim::knob("udp") {
-                let mut boot = boot;
-                boot.radio = firemesh_types::RadioProfile {
-                    bitrate_bps: 3_850_000,
-                    frame_overhead_bytes: 57,
-                    max_frame_bytes: 1190,
-                    dwell_ms: 10,
-                    has_send_reports: false,
-                    ..boot.radio
-                };
-                super::udp_sim::wrap(
-                    rogue::wrap(environment.factory.clone(), boot),
-                    self.radio as u16,
-                )
-            } else {
-                rogue::wrap(environment.factory.clone(), boot)
-            },
+            rogue::wrap(environment.factory.clone(), boot),
             clock_origin,
             feed,
         ));
