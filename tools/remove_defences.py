@@ -133,6 +133,7 @@ DEFENCES = [
         "key retirement",
         [
             Edit(f"{COMMON}/directory.rs", "is_current", "return true;"),
+            Edit(f"{COMMON}/directory.rs", "has_current", "return true;"),
             Edit(
                 f"{COMMON}/directory.rs",
                 "get_current",

@@ -58,6 +58,8 @@ pub struct Announcer {
     tag_budget: Budget,
     are_tags_requested: bool,
     tagged_at: Monotonic,
+    /// When another relay's announce last had tags.
+    relay_tags_heard_at: Option<Monotonic>,
     first_tagged_index: usize,
     was_in_fallback_window: bool,
     frame_heard_at: Option<Monotonic>,
@@ -90,6 +92,7 @@ impl Default for Announcer {
             tag_budget: Budget::new(2.5, 4.0),
             are_tags_requested: false,
             tagged_at: Monotonic::default(),
+            relay_tags_heard_at: None,
             first_tagged_index: 0,
             was_in_fallback_window: false,
             frame_heard_at: None,
@@ -128,6 +131,10 @@ impl Announcer {
         if has_returned && context.schedule.cadence > 1 {
             self.listening_until = now + RETURN_SPAN;
         }
+    }
+
+    pub fn note_relay_tags(&mut self, now: Monotonic) {
+        self.relay_tags_heard_at = Some(now);
     }
 
     pub fn note_rival(&mut self, now: Monotonic) {
@@ -346,7 +353,11 @@ impl Announcer {
     /// Tags cost a byte for each unit, so they are sent only where there is a sign of a flood.
     fn should_tag(&mut self, now: Monotonic, inputs: &AnnounceInputs, is_relay: bool) -> bool {
         let is_due = if is_relay {
+            // A flooded relay in range would not hear of this one.
+            let hears_flooded_relay =
+                (self.relay_tags_heard_at).is_some_and(|at| now - at < 3 * TAG_INTERVAL);
             self.are_tags_requested
+                || hears_flooded_relay && self.burst_count > 0
                 || inputs.survey.is_flooded
                     && (self.burst_count > 0 || now - self.tagged_at > TAG_INTERVAL)
         } else {

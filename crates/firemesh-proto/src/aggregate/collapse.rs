@@ -75,21 +75,25 @@ fn is_overloaded(context: &Context, peers: &Peers, survey: &Survey) -> bool {
     context.schedule.cadence > 1
         && 4 * survey.live.count_ones(..) < 3 * survey.live.len()
         && (peers.is_overloaded() || peers.hears_busy_relay(now) || context.send_queue.is_yielding || context.send_queue.is_channel_full())
-        && !peers.is_jammed()
+        && lacks_neighbours(context, survey, 10) && !peers.is_jammed()
         // Without drones, an election would only bring the same crew relays back.
         && (survey.iter_overheard(now)).any(|unit| context.is_drone(unit))
 }
 
-/// A partition or a small deployment lacks most of the roster too, but not the units in range.
 fn is_collapsed(context: &Context, peers: &Peers, survey: &Survey) -> bool {
     let now = context.time.now;
     let is_most = |count: usize| 2 * count > survey.live.len();
-    let overdue_count = (survey.iter_overheard(now))
-        .filter(|unit| !survey.live.contains(unit.to_index()))
-        .count();
     !is_most(survey.live.count_ones(..))
-        && 4 * overdue_count > survey.iter_overheard(now).count()
+        && lacks_neighbours(context, survey, 4)
         && !(context.is_starting() || survey.is_flooded)
         && !(peers.iter_working(now))
             .any(|(_, peer)| is_most(peer.announce.digest.live.count_ones(..)))
+}
+
+/// Returns whether more than one overheard unit in `divisor` is overdue. A partition or a small
+/// deployment lacks most of the roster too, but not the units in range.
+fn lacks_neighbours(context: &Context, survey: &Survey, divisor: usize) -> bool {
+    let iter_overheard = || survey.iter_overheard(context.time.now);
+    let overdue = iter_overheard().filter(|unit| !survey.live.contains(unit.to_index()));
+    divisor * overdue.count() > iter_overheard().count()
 }

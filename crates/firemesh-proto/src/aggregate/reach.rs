@@ -1,6 +1,6 @@
 //! Learns how far this node hears, so that it can change relay before the link breaks.
 //!
-//! The estimate is only a hint. Terrain, replays and floods distort it, and then the node finds out
+//! The estimate is only a hint. Terrain and floods distort it, and then the node finds out
 //! by silence as usual.
 
 use std::time::Duration;
@@ -179,6 +179,20 @@ mod tests {
                 "{east_m} m at {east_mps} m/s"
             );
         }
+    }
+
+    #[test]
+    fn a_replayed_far_unit_does_not_extend_the_range() {
+        let mut samples = [
+            (900.0, true),
+            (1400.0, true),
+            (1600.0, false),
+            (2000.0, false),
+            (5000.0, true),
+            (6000.0, false),
+        ];
+        let Bracket { heard_m, unheard_m } = Bracket::fit(&mut samples);
+        assert_eq!((heard_m, unheard_m), (1400.0, 1600.0));
     }
 
     #[test]

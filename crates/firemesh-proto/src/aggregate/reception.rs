@@ -217,6 +217,9 @@ impl AggregateNode {
                 && !context.is_reelecting(),
         });
         if let Some(state) = announce.relay.take() {
+            if has_tags {
+                self.announcer.note_relay_tags(now);
+            }
             self.handle_relay_announce(sender, announce, state);
         } else {
             self.peers.heard.remove(&sender);

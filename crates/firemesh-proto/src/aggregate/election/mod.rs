@@ -204,7 +204,7 @@ impl Election {
         survey: &Survey,
         request: Request,
     ) {
-        if self.is_false_call(context, request) {
+        if self.is_false_call(context, survey, request) {
             return;
         }
         // Whoever carries the sender's updates should supply it too, or it calls for another relay.
@@ -288,7 +288,6 @@ impl Election {
         let Some(age) = ((now - need.since) * speed).checked_sub(delay) else {
             return false;
         };
-
         let has_offer = peers.iter_working(now).any(|(unit, peer)| {
             Some(unit) != request.primary
                 && !peers.is_distrusted(now, unit)

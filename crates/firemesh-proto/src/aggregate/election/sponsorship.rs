@@ -5,10 +5,9 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, UnitId};
 
 use super::{Election, Request};
-use crate::aggregate::context::Context;
-use crate::aggregate::context::ms;
+use crate::aggregate::context::{Context, ms};
 use crate::aggregate::peers::Peers;
-use crate::aggregate::survey::get_head_slot;
+use crate::aggregate::survey::{Survey, get_head_slot};
 use crate::common::budget::Budget;
 
 /// The relays that one unit can keep working for it, and how often it can cause a new one.
@@ -38,8 +37,13 @@ impl Election {
             && self.get_sponsor_budget(sender).has_balance(now)
     }
 
-    /// Returns whether the sender has claimed to hear no relay since before it signed an update that a relay has carried.
-    pub(super) fn is_false_call(&mut self, context: &Context, request: Request) -> bool {
+    /// Returns whether the sender's updates keep arriving, though it has claimed to hear no relay since before it signed them.
+    pub(super) fn is_false_call(
+        &mut self,
+        context: &Context,
+        survey: &Survey,
+        request: Request,
+    ) -> bool {
         let now = context.time.now;
         if request.is_from_relay || request.primary.is_some() {
             self.isolated_calls.remove(&request.sender);
@@ -51,7 +55,10 @@ impl Election {
         }
         let head_slot = get_head_slot(&context.replica.chains, request.sender);
         let age_ms = context.time.unix_ms - context.replica.get_incident().to_start_ms(head_slot);
-        !context.is_grounded && age_ms < (now - *first_at).as_millis() as i64
+        // Without drones, updates also arrive directly.
+        !context.is_grounded
+            && survey.fresh.contains(request.sender.to_index())
+            && age_ms < (now - *first_at).as_millis() as i64
     }
 
     pub(super) fn get_sponsor_budget(&mut self, sponsor: UnitId) -> &mut Budget {
@@ -81,5 +88,36 @@ impl Election {
             budget.charge(elapsed.as_secs_f64() * cost);
         }
         is_spent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::aggregate::election::Lack;
+    use crate::aggregate::test_node::{TestNode, TestUnit};
+
+    #[test]
+    fn a_call_is_false_only_while_later_updates_of_its_sender_arrive() {
+        let request = Request {
+            sender: UnitId(1),
+            lack: Lack::Relay,
+            primary: None,
+            supplier: None,
+            is_nominated: true,
+            is_from_relay: false,
+            is_starved: true,
+        };
+        let mut node = TestNode::new(vec![TestUnit::new_crew(0.0), TestUnit::new_crew(100.0)]);
+        node.run_for(ms(2600), |_| {});
+        let (mut election, mut verdicts) = (Election::default(), Vec::new());
+        node.run_for(ms(600), |node| {
+            verdicts.push(election.is_false_call(&node.context, &node.survey, request))
+        });
+        verdicts.dedup();
+        assert_eq!(verdicts, [false, true]);
+
+        node.survey.fresh.clear();
+        assert!(!election.is_false_call(&node.context, &node.survey, request));
     }
 }

@@ -6,7 +6,6 @@ use firemesh_types::UnitId;
 use fixedbitset::FixedBitSet;
 
 use super::Origin;
-
 use crate::aggregate::bundle_encoder::MAX_BASE_DISTANCE;
 use crate::aggregate::context::{Context, ms};
 use crate::aggregate::peer::Peer;

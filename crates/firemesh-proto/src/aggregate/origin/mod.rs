@@ -2,6 +2,7 @@
 
 mod backup;
 mod censorship;
+mod copies;
 mod selection;
 
 use std::time::Duration;
@@ -11,26 +12,19 @@ use firemesh_types::{FrameType, Monotonic, Slot, UnitId, UnixMs};
 use rand::Rng;
 
 use self::backup::Backup;
+use self::copies::Copies;
 use super::context::{Context, Ticket, ms};
 use super::peers::Peers;
-
 use super::schedule::Turn;
 use super::survey::Survey;
 use super::wire::run::WireRun;
 use super::wire::stream_frame::Poll;
 use super::wire::uplink::Uplink;
-use crate::common::budget::Budget;
 use crate::common::chains::is_near_rotation;
 
 /// A poll that seems older than the last uplink counts after this long, because clocks differ.
 const CLOCK_ALLOWANCE_MS: i64 = 150;
 const MAX_SENDS_PER_SLOT: u8 = 18;
-/// The uplinks that answer the first, second and later polls of a slot, a dwell apart. One unit in
-/// 60,000 loses twelve in a row, and on a full channel twelve polls take over a second.
-const COPY_COUNTS: [u8; 4] = [1, 1, 3, 6];
-/// A relay that polls without cause gets few copies.
-const COPY_RATE_HZ: f64 = 0.2;
-const MAX_COPY_COUNT: f64 = 14.0;
 const MAX_UPLINK_RUN_LENGTH: Slot = 6;
 /// A run from the first update needs no link hash, which every relay would have to repeat.
 const MAX_FIRST_RUN_LENGTH: Slot = 12;
@@ -83,10 +77,7 @@ pub struct Origin {
     /// The newest slot that was sent for the whole mesh, not only for near drones.
     shared_slot: Slot,
     send_count: u8,
-    /// Polls for `sent_slot` that the node has answered, and the copies that the last answer still lacks.
-    poll_count: u8,
-    copy_count: u8,
-    copy_budget: Option<Budget>,
+    copies: Copies,
     /// When the primary relay confirmed `confirmed_slot`.
     confirmed_at: Monotonic,
     /// Uplinks since the node chose its relay that asked to join it.
@@ -180,13 +171,8 @@ impl Origin {
     pub fn note_frames_sent(&mut self, context: &Context) {
         if context.is_sent(self.ticket) && self.sent_ms.is_none() {
             self.sent_ms = Some(context.time.unix_ms);
-            let budget =
-                (self.copy_budget).get_or_insert(Budget::new(COPY_RATE_HZ, MAX_COPY_COUNT));
-            if let Some(copy_count) = self.copy_count.checked_sub(1)
-                && self.receipt_slot < self.sent_slot
-                && budget.try_spend(context.time.now, 1.0)
-            {
-                self.copy_count = copy_count;
+            if self.receipt_slot < self.sent_slot && self.copies.take_copy(context.time.now) {
+                // Frames in one dwell share its jamming.
                 self.send_at
                     .get_or_insert(context.time.now + ms(context.radio.dwell_ms.into()));
             }
@@ -215,9 +201,7 @@ impl Origin {
         if is_asked && self.send_at.is_none() {
             self.send_at = Some(context.time.now);
             if self.unconfirmed.is_some() {
-                let index = usize::from(self.poll_count);
-                self.copy_count = COPY_COUNTS[index.min(COPY_COUNTS.len() - 1)] - 1;
-                self.poll_count = self.poll_count.saturating_add(1);
+                self.copies.note_poll();
             }
         }
     }
@@ -364,7 +348,7 @@ impl Origin {
             1
         };
         if self.send_count == 1 {
-            (self.poll_count, self.copy_count) = (0, 0);
+            self.copies.begin_slot();
         }
         if self.send_count > MAX_SENDS_PER_SLOT {
             return None;

@@ -66,7 +66,6 @@ impl Origin {
         if let Some((primary, relay)) = self.primary.zip(self.find_uninformed_relay(context, peers))
         {
             tracing::debug!(%primary, %relay, "own updates are not forwarded");
-
             self.follow(context, Some(relay));
             self.resend(context);
         }
@@ -156,7 +155,6 @@ impl Origin {
     /// Moves to another relay, or calls for one, while the link to the primary still works.
     fn check_reach(&mut self, context: &mut Context, peers: &Peers) {
         let now = context.time.now;
-
         if now < self.next_reach_check_at {
             return;
         }

@@ -1,6 +1,7 @@
 //! The relays that this node hears, and how busy the channel is.
 
 mod audit;
+mod distance;
 mod suspension;
 
 use std::collections::BTreeMap;

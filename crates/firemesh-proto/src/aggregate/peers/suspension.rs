@@ -5,11 +5,11 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, UnitId};
 
 use super::{BLACKOUT_LIMIT, Peers, SETTLING_SPAN, SILENCE_LIMIT};
-use crate::aggregate::context::{Context, ms};
+use crate::aggregate::context::ms;
 use crate::aggregate::peer::Peer;
-use crate::aggregate::survey::{Survey, get_fix};
+use crate::aggregate::survey::Survey;
 
-const FORGERY_SPAN: Duration = ms(10_000);
+pub(super) const FORGERY_SPAN: Duration = ms(10_000);
 /// A successor may stop at once for another that this node does not hear.
 const REPLACEMENT_MEMORY: Duration = ms(2000);
 const PRETENCE_SPAN: Duration = ms(1500);
@@ -92,30 +92,7 @@ impl Peers {
         })
     }
 
-    /// Returns whether the relay `witness` does not list `unit` as a neighbour, though it lists a farther one.
-    fn has_left_out(&self, context: &Context, witness: UnitId, unit: UnitId) -> bool {
-        let check = || {
-            let (neighbours, fix) = (
-                &self.heard.get(&witness)?.state.neighbours,
-                get_fix(context, witness)?,
-            );
-            let compute_distance_m =
-                |other| Some(fix.compute_distance_m(&get_fix(context, other)?));
-            let is_settled =
-                context.time.now - self.heard.get(&unit)?.first_heard_at > SETTLING_SPAN / 2;
-            if witness == unit || neighbours.contains(&unit) || !is_settled {
-                return None;
-            }
-            let distance_m = compute_distance_m(unit)?;
-            Some(neighbours.iter().any(|other| {
-                context.is_drone(*other) <= context.is_drone(unit)
-                    && compute_distance_m(*other) > Some(distance_m)
-            }))
-        };
-        check().unwrap_or(false)
-    }
-
-    /// Copies of a relay's frames make it heard far beyond its range. One that is in range hears them too, and signs.
+    /// Copies of a relay's frames make it heard far beyond its range. One that is in range signs on request.
     fn may_be_impersonated(&self, now: Monotonic, peer: &Peer) -> bool {
         let has_appeared = peer.was_joined_late
             && now - peer.first_heard_at < SETTLING_SPAN
@@ -161,36 +138,6 @@ impl Peers {
         suspended
             .map(|(unit, _)| *unit)
             .chain(ignored.map(|(unit, _)| *unit))
-    }
-
-    /// A link beyond the usual range can be real, so that counts only while forgeries are about.
-    pub fn mark_copied(&mut self, context: &Context) {
-        let now = context.time.now;
-        let is_forger_near = self.forged_at.is_some_and(|at| now - at < FORGERY_SPAN);
-        for (unit, peer) in &mut self.heard {
-            peer.is_copied =
-                is_forger_near && !peer.is_signing(now) && self.reach.is_beyond(context, *unit);
-        }
-    }
-
-    /// A censor's victims see a complete stream, and only other relays' neighbour lists show its failure.
-    pub(super) fn mark_left_out(&mut self, context: &Context) {
-        let now = context.time.now;
-        let witnesses: Vec<_> = self.iter_working(now).collect();
-        let is_left_out = |unit: &UnitId| {
-            (witnesses.iter())
-                .filter(|(witness, _)| self.has_left_out(context, *witness, *unit))
-                .count()
-                > (witnesses.iter())
-                    .filter(|(_, peer)| peer.state.neighbours.contains(unit))
-                    .count()
-        };
-        let left_out: Vec<_> = self.heard.keys().copied().filter(is_left_out).collect();
-        for (unit, peer) in &mut self.heard {
-            peer.left_out_since = left_out
-                .contains(unit)
-                .then(|| peer.left_out_since.unwrap_or(now));
-        }
     }
 
     /// A censor's victims see a complete stream, so they accept the claim of a successor that works.

@@ -54,6 +54,7 @@ const MISSED_SPAN_MS: u64 = 3000;
 /// A second successor stops without notice while few followers would have to move again.
 const DUPLICATE_SPAN: Duration = ms(500);
 const MAX_DUPLICATE_FOLLOWER_COUNT: usize = 12;
+/// A new relay repeats its announce for up to this long. A listener that joins later has many symbols to catch up.
 const INTRODUCTION_SPAN: Duration = ms(600);
 const MAX_NEIGHBOUR_COUNT: usize = 32;
 

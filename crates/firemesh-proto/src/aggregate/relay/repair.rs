@@ -117,7 +117,8 @@ impl Repair {
         }
     }
 
-    /// Returns how many repair symbols the request adds. The encoder has `end` source symbols.
+    /// Returns how many repair symbols the request adds, up to `max_count`. The encoder has `end`
+    /// source symbols, and those made before `since` get no repair.
     pub fn handle_nack(&mut self, since: Monotonic, nack: Nack, end: u64, max_count: u32) -> f64 {
         let start = expand_truncated(nack.first_missing.into(), 16, end);
         if !(end - MAX_SPAN..end).contains(&start) {
@@ -232,4 +233,64 @@ impl Repair {
 
 fn serves_request(repair_start: u64, requested_start: u64) -> bool {
     (repair_start..=repair_start + SHARED_REPAIR_DISTANCE).contains(&requested_start)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::aggregate::context::ms;
+    use crate::aggregate::stream::erasure::FIRST_SYMBOL_NUMBER;
+
+    const END: u64 = FIRST_SYMBOL_NUMBER + 40;
+
+    fn to_time(symbol_count: u64) -> Monotonic {
+        Monotonic::default() + ms(100 * symbol_count)
+    }
+
+    /// Returns the repair after 40 source symbols, 100 ms apart, of which none was suspect.
+    fn create_repair() -> Repair {
+        let mut repair = Repair::new(&RadioProfile::default(), 2);
+        repair.update(to_time(0), DESIGN_LOSS, false);
+        for index in 0..40 {
+            repair.note_source(
+                to_time(index),
+                index as u8,
+                FIRST_SYMBOL_NUMBER + index,
+                false,
+                false,
+            );
+        }
+        repair
+    }
+
+    fn build_nack(first_missing: u64, deficit: u8) -> Nack {
+        Nack {
+            frame_index: 39,
+            first_missing: first_missing as u16,
+            deficit,
+        }
+    }
+
+    #[test]
+    fn repair_for_a_later_loss_does_not_count_against_a_request() {
+        let count_added = |lost_index| {
+            let mut repair = create_repair();
+            repair.add_credit(lost_index, 1.0);
+            repair.take_start(41, END);
+            repair.handle_nack(to_time(0), build_nack(END - 2, 1), END, u32::MAX)
+        };
+        assert_eq!([38, 40].map(count_added), [0.0, 1.0]);
+    }
+
+    #[test]
+    fn requested_repair_is_bounded_in_count_and_age() {
+        let mut repair = create_repair();
+        assert_eq!(
+            repair.handle_nack(to_time(25), build_nack(END - 40, 31), END, 6),
+            6.0
+        );
+        repair.limit_requests(2);
+        let starts = std::iter::from_fn(|| repair.is_due().then(|| repair.take_start(41, END)));
+        assert_eq!(starts.collect::<Vec<_>>(), [END - 15; 2]);
+    }
 }

@@ -50,6 +50,7 @@ const MAX_BULK_INTERVAL: Duration = ms(4000);
 /// Above these waits for airtime, a short symbol waits for more data, and repair is rationed.
 const FILL_QUEUE_DELAY: Duration = ms(4);
 const SCARCE_QUEUE_DELAY: Duration = ms(12);
+/// While it is, at most this many requested repair symbols wait, so that new bundles do not.
 const MAX_SCARCE_REQUEST_COUNT: u32 = 4;
 const MIN_FILL_DELAY: Duration = ms(35);
 const MAX_FILL_DELAY: Duration = ms(90);
@@ -57,6 +58,9 @@ const MAX_FILL_DELAY: Duration = ms(90);
 /// if a jamming burst takes 500 ms of it. One that does not rejects the stream for seconds.
 const SIGNING_END_SPAN: Duration = ms(900);
 const FORGERY_SIGNING_DURATION: Duration = ms(1200);
+/// Listeners skip a gap before it is this old.
+const REPAIR_SPAN: Duration = ms(1500);
+const YIELDING_REPAIR_SPAN: Duration = ms(10_000);
 const RECENT_FRAME_COUNT: usize = 6;
 const MIN_BULK_BYTES: usize = 120;
 /// Room for a poll beside the largest symbol.
@@ -171,12 +175,12 @@ impl Transmitter {
         self.mean_queue_delay > SCARCE_QUEUE_DELAY
     }
 
-    /// Returns how many repair symbols the request adds.
+    /// Returns how many repair symbols the request adds, up to `max_count`.
     pub fn handle_nack(&mut self, context: &Context, nack: Nack, max_count: u32) -> f64 {
         let span = if context.send_queue.is_yielding {
-            Duration::from_secs(10)
+            YIELDING_REPAIR_SPAN
         } else {
-            ms(1500)
+            REPAIR_SPAN
         };
         let since = context.time.now.saturating_sub(span);
         self.repair
