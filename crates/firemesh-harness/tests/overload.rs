@@ -63,3 +63,34 @@ fn a_node_that_restarts_under_overload_shows_no_older_update() {
         );
     }
 }
+
+/// The crews elect dozens of relays before the first drone starts, which fills the channel.
+#[test]
+fn a_fleet_that_starts_crews_first_recovers_by_a_new_election() {
+    let format_group = |kind, count, start_s, width_m| {
+        format!(
+            r#"{{ name = "{kind}-{start_s}", kind = "{kind}", count = {count}, start_s = {start_s}, layout = {{ shape = "ellipse", center_m = [0, 0], radii_m = [11000, 7000], width_m = {width_m} }} }},"#
+        )
+    };
+    let crews = [0, 2, 4, 6].map(|start_s| format_group("crew", 28, start_s, 500));
+    let drones = [8, 9, 10].map(|start_s| format_group("drone", 12, start_s, 1000));
+    let report = simulate_text(&format!(
+        r#"
+        name = "test"
+        seed = 2
+        duration_s = 48
+        informational = ["delivery"]
+        channel = {{ bitrate_bps = 850_000 }}
+        jammer = [{{ pattern = "random", loss = 0.4 }}]
+        group = [{}{}]"#,
+        crews.concat(),
+        drones.concat()
+    ));
+    let verdict = report.format_verdict();
+    assert!(report.passed, "{verdict}");
+    let last_late_second = (report.timeline.iter()).rfind(|second| second.late_pairs > 0);
+    assert!(
+        (13..42).contains(&last_late_second.unwrap().time_s),
+        "{verdict}"
+    );
+}

@@ -140,7 +140,7 @@ impl HoldBack {
         // On a full channel no relay starts to close a gap, and a fragment's own relays may be idle.
         let may_be_fragment = context.send_queue.is_channel_full()
             && survey.live.count_zeroes(..) * MIN_OVERDUE_DIVISOR > survey.live.len();
-        let is_shedding = peers.is_overloaded()
+        let is_shedding = peers.is_overloaded() || context.is_restarting()
             || may_be_fragment
             || context.is_grounded && peers.heard.values().any(|peer| peer.state.is_congested);
         self.convergence_time = if is_shedding {
