@@ -129,7 +129,7 @@ impl HoldBack {
     }
 
     pub fn poll(&mut self, context: &mut Context, peers: &Peers, survey: &Survey) {
-        let (now, replica) = (context.time.now, &mut context.replica);
+        let is_restarting = context.is_restarting(); let (now, replica) = (context.time.now, &mut context.replica);
         if peers.is_congested() || replica.hop_schedule.is_stranded() {
             self.impeded_at = now;
         }
@@ -140,7 +140,8 @@ impl HoldBack {
         // On a full channel no relay starts to close a gap, and a fragment's own relays may be idle.
         let may_be_fragment = context.send_queue.is_channel_full()
             && survey.live.count_zeroes(..) * MIN_OVERDUE_DIVISOR > survey.live.len();
-        let is_shedding = peers.is_overloaded() || context.is_restarting()
+        let is_shedding = peers.is_overloaded()
+            || is_restarting
             || may_be_fragment
             || context.is_grounded && peers.heard.values().any(|peer| peer.state.is_congested);
         self.convergence_time = if is_shedding {
