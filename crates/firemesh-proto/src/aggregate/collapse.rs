@@ -83,11 +83,11 @@ fn is_overloaded(context: &Context, peers: &Peers, survey: &Survey) -> bool {
 fn is_collapsed(context: &Context, peers: &Peers, survey: &Survey) -> bool {
     let now = context.time.now;
     let is_most = |count: usize| 2 * count > survey.live.len();
-    !is_most(survey.live.count_ones(..))
+    let is_served = is_most(survey.live.count_ones(..))
+        || (peers.iter_working(now))
+            .any(|(_, peer)| is_most(peer.announce.digest.live.count_ones(..)));
+    !(is_served || context.is_starting() || survey.is_flooded)
         && lacks_neighbours(context, survey, 4)
-        && !(context.is_starting() || survey.is_flooded)
-        && !(peers.iter_working(now))
-            .any(|(_, peer)| is_most(peer.announce.digest.live.count_ones(..)))
 }
 
 /// Returns whether more than one overheard unit in `divisor` is overdue. A partition or a small

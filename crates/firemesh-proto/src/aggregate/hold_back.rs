@@ -129,7 +129,8 @@ impl HoldBack {
     }
 
     pub fn poll(&mut self, context: &mut Context, peers: &Peers, survey: &Survey) {
-        let is_restarting = context.is_restarting(); let (now, replica) = (context.time.now, &mut context.replica);
+        let is_restarting = context.is_restarting();
+        let (now, replica) = (context.time.now, &mut context.replica);
         if peers.is_congested() || replica.hop_schedule.is_stranded() {
             self.impeded_at = now;
         }

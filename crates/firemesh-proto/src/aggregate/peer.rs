@@ -114,6 +114,8 @@ pub struct Peer {
     longest_pause: Duration,
     /// When this node last gave up on a part of the stream.
     pub skipped_at: Option<Monotonic>,
+    /// That was because the relay went on without repairing it.
+    pub was_repair_refused: bool,
     /// The last frame gave this node reason to ask for repair.
     is_nack_due: bool,
     /// Frames since the relay last sent repair, while the stream is stalled.
@@ -180,6 +182,7 @@ impl Peer {
             forwarded_at_activity: Duration::ZERO,
             longest_pause: Duration::ZERO,
             skipped_at: None,
+            was_repair_refused: false,
             is_nack_due: false,
             unrepaired_frame_count: 0,
             last_frame: (0, Vec::new()),
@@ -338,7 +341,7 @@ impl Peer {
             .note_frame(frame, end - decoder.get_end() > missed_count.into());
         let mut has_gap = decoder.extend_to(end);
         if has_gap {
-            self.skipped_at = Some(now);
+            (self.skipped_at, self.was_repair_refused) = (Some(now), false);
         }
         if let Some(symbol) = frame.symbol {
             decoder.add_symbol(symbol.span, frame.index, symbol.data);
@@ -378,7 +381,7 @@ impl Peer {
             }
             decoder.skip_gap();
             (has_gap, self.stalled_since) = (true, None);
-            self.skipped_at = Some(now).filter(|_| !is_refused);
+            (self.skipped_at, self.was_repair_refused) = (Some(now), is_refused);
         }
         self.has_drained &= self.stalled_since.is_none();
         self.is_nack_due = self

@@ -587,10 +587,11 @@ fn make_requests(
         && (suppliers.heads == Some(unit)
             || suppliers.substitute == Some(unit) && !state.is_progressing(now))
         || is_bridge;
+    let awaits_explicit_forms = context.is_starting()
+        || context.is_overloaded && context.is_grounded
+        || context.replica.picture.is_holding_back();
     let is_blocked = suppliers.predecessors == Some(unit)
-        && !context.is_starting()
-        && !(context.is_overloaded && context.is_grounded)
-        && !context.replica.picture.is_holding_back()
+        && !awaits_explicit_forms
         && (inputs.intake.iter_behind(now, Some(unit), BLOCKED_GRACE)).any(is_recent);
     if is_offered || is_blocked {
         // A bundle resolves only as a whole, so units that fell behind since then are listed too.

@@ -60,12 +60,17 @@ impl Peers {
             .count();
         let is_starting =
             context.get_listening_time() < AUDIT_START + 2 * context.schedule.start_extension;
+        // Under fading, one of a hundred followers can go without repair by chance.
+        let has_own_gap = |unit: UnitId, peer: &Peer| {
+            peer.is_stalled()
+                || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY)
+                    && (!peer.was_repair_refused || primary == Some(unit))
+        };
         let measure = |(unit, peer): (&UnitId, &Peer)| {
             let is_forwarding = self.is_forwarding(peer);
             let is_unclear = is_forwarding
                 && (self.is_congested || new_count >= 2 || self.is_busy(peer))
-                || peer.is_stalled()
-                || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY);
+                || has_own_gap(*unit, peer);
             let is_excused = |arrival: &Arrival| {
                 arrival.supplier == *unit || self.is_excused(peer, arrival, primary)
             };
@@ -134,8 +139,7 @@ impl Peers {
                 if now >= peer.lagging_until && now - peer.heard_at < SILENCE_LIMIT {
                     tracing::debug!(%unit, has_withheld, is_corrupt, is_deserted, "lagging relay");
                 }
-                peer.is_lag_own = peer.is_stalled()
-                    || peer.skipped_at.is_some_and(|at| now - at < SKIP_MEMORY)
+                peer.is_lag_own = has_own_gap(*unit, peer)
                     || peer.is_lag_own
                         && now < peer.lagging_until
                         && peer.forwarded_at_activity + FORWARDING_SPAN > self.activity;

@@ -13,6 +13,7 @@ use crate::common::drops::DropReason;
 
 /// A listener that needs signatures for longer asks again when the frames say that signing ends.
 const SIGNING_DURATION: Duration = ms(2800);
+const MAX_SPARE_REPAIR_COUNT: f64 = 64.0;
 const MAX_BULK_SECONDS: f64 = 5.0;
 
 /// While airtime is scarce, each unit can cause a few repair symbols now and then. Beyond that, all share one budget.
@@ -116,8 +117,12 @@ impl Relay {
         requester
             .repair_symbols
             .charge(if is_greedy { -0.05 } else { -repair_share } * new_symbol_count as f64);
+        // A sole listener that has joined late needs more than its budget, and may be the only way onward.
         let has_repair_budget = requester.repair_symbols.has_balance(now)
-            && !(is_greedy && requester.repair_symbols.get_spent() > 4.0);
+            && !(is_greedy && requester.repair_symbols.get_spent() > 4.0)
+            || !is_greedy
+                && self.transmitter.has_spare_airtime()
+                && requester.repair_symbols.get_spent() < MAX_SPARE_REPAIR_COUNT;
         let shared_rate = if self.transmitter.repair.is_sensing() {
             SHARED_REPAIR_RATE_HZ
         } else {

@@ -171,6 +171,10 @@ impl Transmitter {
         }
     }
 
+    pub fn has_spare_airtime(&self) -> bool {
+        self.mean_queue_delay < FILL_QUEUE_DELAY
+    }
+
     pub fn is_airtime_scarce(&self) -> bool {
         self.mean_queue_delay > SCARCE_QUEUE_DELAY
     }
