@@ -112,3 +112,10 @@ The reviews found each of these weaker in some respect, and each had followed a 
 | Seed 1 must fail without the defence, and not any of three. | `revoke` does not. The sum had hidden that its only 36 violations were in other seeds. |
 
 With `leech`, that leaves 14 of 16 rows as expected.
+
+## Third review
+
+This review is model-made, by reading only, by a model that did not write the change. `has_current` belongs to key retirement, so the `revoke` row is
+as strict as before: its only caller drops a revoked sender's frames at admission, and did so through `get_current`, which the row already took out, until 8addfdb.
+The new edit also admits senders that were never certified, but `revoke` and `stolen-key` have none, the run with the defence is untouched, and from d371922 to
+69e83d2 no scenario, rogue or checker rule changed (the harness only sets `has_send_reports` in its radio profile, and has one more test).
