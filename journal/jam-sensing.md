@@ -33,7 +33,7 @@ symbols that seemed clear, and during a flood, whose junk may not have crossed t
 - **Larger symbols while signing or on a full channel** slowed every hop. Larger symbols only while frames wait
   under 8 ms took the compressed rogue scenario from 4 passes of 24 to 1.
 - **A whole repair symbol for each suspect frame on a full channel**, instead of its expected loss, changed
-  nothing: 6 and 4 passes of 32.
+  nothing: 6 and 4 passes of 32. Other causes had hidden its effect, and it is [now in use](rogue-load.md#the-roofline-was-wrong).
 
 ## Fading
 

@@ -5,8 +5,7 @@ starting 5 to 8 s apart. A pass rate from 24 runs is good to about 4 runs.
 
 ## Problem
 
-`rogues-600` collapsed in every seed, with millions of late pairs. Each kind of rogue alone was survived. The
-goal of no late pair is still missed in most seeds.
+`rogues-600` collapsed in every seed, with millions of late pairs. Each kind of rogue alone was survived.
 
 ## Roofline
 
@@ -55,8 +54,48 @@ doubted a follower that claims to lack most units while its own updates arrive. 
 fix takes over 15% of the channel took the failures from 11 of 48 seeds to 5, and the mean maximum from 2275 to 1844 ms.
 Refusing every volunteer that such a caller had not nominated gave 10 of 48. Seed 1 still fails.
 
+## The roofline was wrong
+
+The conclusion from the above was that a relay needs more than one radio's share, as from two relays that each carry half of the bundles.
+That came from means over all relays. Counting by relay, and tracing each late update hop by hop, showed that most relays had a third of
+their share to spare. The late updates had separate causes, each of which a pass rate from 24 runs had hidden behind the others.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Leeches doubled the repair of the two or three relays in their range. | 19 to 23 repair symbols a second for 9 to 12 source symbols, against 10 to 13 elsewhere | While airtime is scarce, requests share a small budget, and at most four wait. |
+| Repair for the expected loss only made a listener's deficit a random walk. | Gaps stayed open for 1.2 s, while requests were discounted for repair that later losses had earned. | One repair symbol for each suspect frame, and requests count only the repair that was due before them. |
+| Some uplink is lost twelve times in a row in most runs. | 72,000 uplinks a run, and a poll every 130 to 200 ms | Later polls get three and then six copies. |
+| Replays made far units overheard, so the range estimate never converged. | By reading: it took the farthest overheard unit. | It takes the gap with the fewest exceptions. |
+| A polluter's copies made relays heard far beyond their range. | Nodes followed and pulled from them for 2 s. | Such a relay does not count as working. Requests from followers fell from 1.9 to 0.6% of the channel. |
+| Relays signed whenever they heard a copy, which cost 64 bytes a frame. | Under jamming alone, no listener in range can take a copy. | No unrequested signing while jam sensing works. |
+| Nobody read a new relay's stream for 800 ms. | Its first five announces were lost, and listeners then lacked 14 symbols. | It repeats them until it is heard. |
+| A rogue relay left one gap unrepaired, which excused it for 1.2 s. | Most late updates at a polluter's start | The gap is skipped after 400 ms and 20 frames. |
+| A censor's victims stayed with it, because digests prove nothing under congestion. | Updates were never shown. | Other relays' neighbour lists and streams decide. |
+| A cadence of 3 used 500 ms of the deadline, and rogues took the airtime that it freed. | Late in the leeches' phase: 5 of 16 runs with it, 3 of 16 without | Congestion alone does not raise the cadence. |
+| Leeches' calls made crews relays, and a node that published a bundle forwarded everything. | 12 and 17 such relays in 32 runs | Calls that contradict arriving updates are ignored, and a publisher forwards nothing. |
+| An overloaded node neither pulled predecessors nor replaced a blackhole. | One skipped gap blocked a stream for good. | Both are allowed. |
+
+The changes went in five groups, and were not measured one by one. The compressed scenario here has forgers and replayers from 4 s, and blackholes,
+censors, polluters and leeches from 7, 15, 23 and 30 s.
+
+| Step | Passes |
+| --- | --- |
+| Before, in a tighter version with equivocators, so not comparable | 3 of 32 |
+| Repair budgets, the range estimate and contradictory calls | 11 of 32 |
+| Repair for each suspect frame, copies, no signing on a copy, and publishers | 8 of 16, and 9 of 16 without the higher cadence |
+| Unrepaired gaps, neighbour lists and more copies | 22 of 32 |
+| Relays beyond the range | 12 of 16 |
+| Pulls and replacement under overload, on `rogues-600` itself | 8 of 12, against 0 of 10 before |
+
+## Failed or corrected
+
+- **Signing in the turn right after a change of relay**, to save 500 ms: 10 of 16 passed against 12, and one run collapsed.
+- **Suspending a primary whose bundle another relay lacked** blamed honest relays about 500 times in 32 runs, and started successors. The follower now only moves.
+- **Ignoring a caller once any later update of it had arrived** could lock out an honest node at the edge of the range for good. Review found that, not a run. Its updates must still be arriving.
+- **Blaming the primary for an unrepaired gap** made `fading-600` late in 1 of 5 seeds. Only successors and relays now do.
+- **The per-requester repair budget** starved a sole listener on an idle channel, in 1 of 14 runs of a key rotation. It may now overdraw while airtime is spare.
+
 ## Open
 
-Lighter rogues would pass, but would be a weaker test. A real gain needs more honest airtime than one radio's
-share: two relays that each carry half of the bundles for the same followers, or a neighbour that sends a relay's
-repair. Neither was built.
+The margin is thin: in a third of the passing runs the slowest update takes over 2.7 s. Real processes add about 250 ms, mostly in the queue for
+signature checks, and do not pass. Successors that bundle the uplinks which they have overheard would save the rejoin after a failure, 300 to 900 ms. That was not built.
