@@ -72,7 +72,7 @@ their share to spare. The late updates had separate causes, each of which a pass
 | A rogue relay left one gap unrepaired, which excused it for 1.2 s. | Most late updates at a polluter's start | The gap is skipped after 400 ms and 20 frames. |
 | A censor's victims stayed with it, because digests prove nothing under congestion. | Updates were never shown. | Other relays' neighbour lists and streams decide. |
 | A cadence of 3 used 500 ms of the deadline, and rogues took the airtime that it freed. | Late in the leeches' phase: 5 of 16 runs with it, 3 of 16 without | Congestion alone does not raise the cadence. |
-| Leeches' calls made crews relays, and a node that published a bundle forwarded everything. | 12 and 17 such relays in 32 runs | Calls that contradict arriving updates are ignored, and a publisher forwards nothing. |
+| Leeches' calls made crews relays, and a node that published a bundle forwarded everything. | 16 and 17 such relays after the leeches started, in 32 runs | Calls that contradict arriving updates are ignored, and a publisher forwards nothing. |
 | An overloaded node neither pulled predecessors nor replaced a blackhole. | One skipped gap blocked a stream for good. | Both are allowed. |
 
 The changes went in five groups, and were not measured one by one. The compressed scenario here has forgers and replayers from 4 s, and blackholes,
