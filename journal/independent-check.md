@@ -104,7 +104,8 @@ These runs found the following in the product. The causes are from reading the c
 ## 600 units at 8addfdb
 
 A model that wrote neither the node nor the checker repeated the check, and changed no rule or limit. Each configuration ran once.
-[The manual](../docs/independent-check.md#600-units) lists the five runs. The second run on 10 Mbit/s was added because a power cut
+[The manual](../docs/independent-check.md#600-units-at-an-older-commit) lists four of the five runs. The fifth, on one machine with 2.5 Mbit/s, had a full
+channel from the start, and failed `delivery`, `silent_units`, `marks`, `withdrawn_keys`, `exclusion` and `operations`. The second run on 10 Mbit/s was added because a power cut
 at 38 s precedes every mark, so it cannot show that a mark survives one.
 
 | Run | Earlier | At 8addfdb |
@@ -138,6 +139,47 @@ Every violation of the two failed `incident` runs was then grouped by rule, unit
 | `silent_units` after the power cut, on 2.5 Mbit/s | The restarted nodes lacked the last update of a unit that had been off since 25 s. Most had it 40 s after their restart, and about 4 of the 75 never did. On 10 Mbit/s all had it in time. | Not found. |
 
 None of this was fixed, because no change was small and certain.
+
+## 600 units at 69e83d2
+
+A model that wrote neither the node nor the checker repeated the check. `blackbox/` is the same as at 8addfdb, and each configuration ran once.
+
+| Run, on one machine | Exit status | Late | Load average at its start |
+| --- | --- | --- | --- |
+| `incident`, 2.5 Mbit/s | 1 | 3,279,964 of 7,683,316 | 15 |
+| `incident`, 10 Mbit/s | 0 | 0 of 7,752,764 | 55, from the run before |
+| `faults` | 0 | 0 of 52,837 | 157 |
+| `combined` | 0 | 0 of 57,564 | 157 |
+
+The last two ran side by side, beside low-priority work and the checking of records. On 10 Mbit/s the oldest connected entry was 3,043 ms old
+without a violation: a deadline is judged at the time of the request, and the slowest response took 3,051 ms. Whether that was the same response was not examined.
+
+On 2.5 Mbit/s, 87% were late at 8addfdb. The node's author measured 91% of 7,686,322 at a15329d, before the [new election](../docs/relays.md#collapse).
+The air was full from the start in both. This time it peaked at 96% during the start and was at 57% a second before time 0. One run cannot show whether a change or chance caused that.
+
+| Time (s) | Event | Airtime | Processors | Late |
+| --- | --- | --- | --- | --- |
+| 0 to 22 | Deadlines count from 14.5 s, and the flood starts at 20 s | 68% | 83% | None |
+| 22 to 62 | Flood, replays, restarts, a killed and a paused relay | 88% | 96% | 7.9% |
+| 62 to 74 | The partition | 92% | 90% | 2.2% |
+| 74 to 84 | The end of the partition | 67% | 72% | None |
+| 84 to 96 | After the heal | 95% | 93% | 20.8% |
+| 96 to 152 | Clone, rotation, restarts and revocation | 95% | 84% | 82.0% |
+| 152 to 160 | After the last dip in airtime | 92% | 87% | 58.2% |
+
+The mesh recovered once, at 73 s, while it was partitioned. **After the heal it did not recover in the remaining 75 s.**
+Multiples of 12 s fell at 101, 113, 125, 137 and 149 s. Processor load dipped within 3 s of each. Airtime fell from 100% to 62% after 137 s and to 72% after 149 s,
+and was back above 90% within 5 s. That fits new elections, but the record of `incident` holds no relay roles, so it does not prove them.
+
+Processors were over 95% busy for 55 s, so the host may have caused part of the lateness. The checker's longest delay was 112 ms, so no result is inconclusive.
+
+| Failure | Violations | Time (s) | Evidence |
+| --- | --- | --- | --- |
+| `silent_units` | 554,968 | 48.5 to the end | 597 units. An update that is late for long enough also misses this deadline. |
+| `marks` | 48 | 92 to 130 | Four observers. 14 are late marks, and 34 are marks that two nodes had not relearned 10 s after the loss of their disks. None vanished on an intact disk. The hidden clone was marked, and its proof exported. |
+| `withdrawn_keys`, the rotation at 102 s | 353 | 112.5 to 155 | 170 observers were late. None accepted a key that it had shown as withdrawn. |
+| `withdrawn_keys`, the revocation at 126 s | 1,469 | 136.5 to the end | 457 observers were late. |
+| `exclusion` | 578 | 141 to the end | The revoked device read 17 units' positions from up to 1.9 s after the change at 139.1 s. Each of the 17 still lacked the revocation after its last such position. |
 
 ## The soak
 
