@@ -97,5 +97,8 @@ censors, polluters and leeches from 7, 15, 23 and 30 s.
 
 ## Open
 
-The margin is thin: in a third of the passing runs the slowest update takes over 2.7 s. Real processes add about 250 ms, mostly in the queue for
+`rogues-600` passed 9 of 10 seeds at 3c57aa2, 9 at d9b45da and 8 at 69e83d2, each time with other seeds failing. The last run's seed 7
+has 1.8% late pairs, and was not diagnosed. `defences/leech` passed its three seeds at 6795ef0 and not at 69e83d2, also undiagnosed.
+
+The margin is thin: in 3 of the 8 passing runs the slowest update takes over 2.8 s. Real processes add about 250 ms, mostly in the queue for
 signature checks, and do not pass. Successors that bundle the uplinks which they have overheard would save the rejoin after a failure, 300 to 900 ms. That was not built.
