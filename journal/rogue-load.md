@@ -95,10 +95,25 @@ censors, polluters and leeches from 7, 15, 23 and 30 s.
 - **Blaming the primary for an unrepaired gap** made `fading-600` late in 1 of 5 seeds. Only successors and relays now do.
 - **The per-requester repair budget** starved a sole listener on an idle channel, in 1 of 14 runs of a key rotation. It may now overdraw while airtime is spare.
 
+## Real processes
+
+Late pairs in seed 1, one run each, on 32 cores. The first two columns ran alternately. The host withheld 31 to 98 s of CPU time in the first
+column's `rogues-600` and `flood-600` and the second's `rogues-600`, and under 7 s in all others.
+
+| Scenario | d371922, before these changes | 6795ef0 | 69e83d2 | Earlier commits |
+| --- | --- | --- | --- | --- |
+| `rogues-600` | 8,713,695 | 277,506 | 259,461 | 244,991 at 50f02a5, and 2.5 million at 945c363 |
+| `flood-600` | 447 | 0 | 2,707,868 | 1 at 50f02a5. Another seed had 28% late on a machine that other programs loaded. |
+| `crash-600` | 58 | 5,098 | 1,859 | 3 at f4b3a5a, 2,938 at 50f02a5, and 36,446 at 945c363 on a host that withheld 9% of the CPU time |
+
+**These runs show no gain with real processes**, and the spread between runs is larger than any difference. `crash-600` may have become worse. The collapse of
+`flood-600` at 95 s was not seen before on an idle machine, and may be a regression. Neither was diagnosed. One suspect is the repair budget: a flood turns jam
+sensing off, so a relay on a full channel then depends on requests that the budget refuses.
+
 ## Open
 
 `rogues-600` passed 9 of 10 seeds at 3c57aa2, 9 at d9b45da and 8 at 69e83d2, each time with other seeds failing. The last run's seed 7
 has 1.8% late pairs, and was not diagnosed. `defences/leech` passed its three seeds at 6795ef0 and not at 69e83d2, also undiagnosed.
 
-The margin is thin: in 3 of the 8 passing runs the slowest update takes over 2.8 s. Real processes add about 250 ms, mostly in the queue for
-signature checks, and do not pass. Successors that bundle the uplinks which they have overheard would save the rejoin after a failure, 300 to 900 ms. That was not built.
+The margin is thin: in 3 of the 8 passing runs the slowest update takes over 2.8 s. Real processes add about 250 ms,
+and do not pass. Successors that bundle the uplinks which they have overheard would save the rejoin after a failure, 300 to 900 ms. That was not built.
