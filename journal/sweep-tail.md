@@ -76,3 +76,7 @@ The cadence limit took the mean 99th percentile from 1,438 to 996 ms. Changes 6 
 
 After the [false verdicts](false-verdicts.md) were fixed, seeds 1 to 1,000 had 8 runs with a late update, and seeds 3001 to 3300, which had
 never been diagnosed, had 2.
+
+After the [changes for a full channel](rogue-load.md#the-roofline-was-wrong), 15 of seeds 1 to 1,000 broke delivery, against 9. Seven failed both times. The difference may be
+chance, or a cost of those changes in small fleets. In three traced seeds (243, 390 and 418), a lost relay was replaced by crews that needed two
+gateways in a row, and each took over a second. A new relay that hears no other could ask for a gateway at once, instead of waiting for overdue units. That is untried.
