@@ -16,7 +16,7 @@ use super::survey::Survey;
 
 /// Elections start at multiples of this in Unix time. One must be over, with its symptoms, before the next.
 const ELECTION_PERIOD_MS: i64 = 12_000;
-/// Symptoms count once they have lasted this long, less the time without them. A heal or a restart is shorter.
+/// Symptoms count once they have lasted this long, less half the time without them. A heal or a restart is shorter.
 const MIN_SYMPTOM_TIME: Duration = ms(3000);
 const MAX_SYMPTOM_TIME: Duration = ms(6000);
 /// An overloaded node joins an election this young, if this many units call.

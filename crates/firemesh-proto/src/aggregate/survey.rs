@@ -218,7 +218,7 @@ impl Survey {
         let (mut overdue_count, mut has_long_overdue) = (0, false);
         let mut missing_unit = None;
         self.has_unheard_neighbour = false;
-        let settled_before = (time.now.micros).saturating_sub(RECOVERY_MARGIN.as_micros() as u64);
+        let settled_before = time.now.saturating_sub(RECOVERY_MARGIN).micros;
         let allowance_ms = to_ms(schedule.jitter_allowance);
         for unit in replica.directory.iter_current() {
             let overdue_ms = replica.chains.get_head(unit).map_or(i64::MAX, |head| {

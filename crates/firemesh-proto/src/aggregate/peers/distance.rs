@@ -2,7 +2,6 @@
 
 use firemesh_types::UnitId;
 
-use super::suspension::FORGERY_SPAN;
 use super::{Peers, SETTLING_SPAN};
 use crate::aggregate::context::Context;
 use crate::aggregate::survey::get_fix;
@@ -11,7 +10,7 @@ impl Peers {
     /// A link beyond the usual range can be real, so that counts only while forgeries are about.
     pub fn mark_copied(&mut self, context: &Context) {
         let now = context.time.now;
-        let is_forger_near = self.forged_at.is_some_and(|at| now - at < FORGERY_SPAN);
+        let is_forger_near = self.is_forger_near(now);
         for (unit, peer) in &mut self.heard {
             peer.is_copied =
                 is_forger_near && !peer.is_signing(now) && self.reach.is_beyond(context, *unit);

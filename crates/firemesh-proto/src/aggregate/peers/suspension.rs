@@ -9,7 +9,7 @@ use crate::aggregate::context::ms;
 use crate::aggregate::peer::Peer;
 use crate::aggregate::survey::Survey;
 
-pub(super) const FORGERY_SPAN: Duration = ms(10_000);
+const FORGERY_SPAN: Duration = ms(10_000);
 /// A successor may stop at once for another that this node does not hear.
 const REPLACEMENT_MEMORY: Duration = ms(2000);
 const PRETENCE_SPAN: Duration = ms(1500);
@@ -96,9 +96,13 @@ impl Peers {
     fn may_be_impersonated(&self, now: Monotonic, peer: &Peer) -> bool {
         let has_appeared = peer.was_joined_late
             && now - peer.first_heard_at < SETTLING_SPAN
-            && self.forged_at.is_some_and(|at| now - at < FORGERY_SPAN);
+            && self.is_forger_near(now);
         peer.corrupt_since.is_some()
             || (has_appeared || peer.has_seen_forgery(now)) && !peer.is_signing(now)
+    }
+
+    pub(super) fn is_forger_near(&self, now: Monotonic) -> bool {
+        self.forged_at.is_some_and(|at| now - at < FORGERY_SPAN)
     }
 
     /// Returns whether the relay has long claimed most of the fleet without working.

@@ -144,6 +144,11 @@ mod tests {
         let mut sensor = JamSensor::new(&RadioProfile::default());
         assert!(!send_in_gap(&mut sensor, 1, 5));
         assert!(send_in_gap(&mut sensor, 2, 10));
+        let short_dwell = RadioProfile {
+            dwell_ms: 4,
+            ..RadioProfile::default()
+        };
+        assert!(send_in_gap(&mut JamSensor::new(&short_dwell), 1, 0));
     }
 
     #[test]

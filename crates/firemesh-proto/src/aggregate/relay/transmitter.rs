@@ -50,7 +50,7 @@ const MAX_BULK_INTERVAL: Duration = ms(4000);
 /// Above these waits for airtime, a short symbol waits for more data, and repair is rationed.
 const FILL_QUEUE_DELAY: Duration = ms(4);
 const SCARCE_QUEUE_DELAY: Duration = ms(12);
-/// While it is, at most this many requested repair symbols wait, so that new bundles do not.
+/// While airtime is scarce, at most this many requested repair symbols wait, so that new bundles do not.
 const MAX_SCARCE_REQUEST_COUNT: u32 = 4;
 const MIN_FILL_DELAY: Duration = ms(35);
 const MAX_FILL_DELAY: Duration = ms(90);
@@ -214,7 +214,7 @@ impl Transmitter {
         let has_room = match self.queued.len() {
             0 => true,
             1 => {
-                self.mean_queue_delay > SCARCE_QUEUE_DELAY
+                self.is_airtime_scarce()
                     && (self.repair.is_due()
                         || fragmenter.count_bytes(Lane::Live) >= USUAL_SYMBOL_BYTES)
             }
