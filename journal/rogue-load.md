@@ -87,6 +87,24 @@ censors, polluters and leeches from 7, 15, 23 and 30 s.
 | Relays beyond the range | 12 of 16 |
 | Pulls and replacement under overload, on `rogues-600` itself | 8 of 12, against 0 of 10 before |
 
+## Smaller decisions
+
+These have no measurement of their own, except the first. The option that lost is the earlier behaviour.
+
+| Decision | Earlier behaviour |
+| --- | --- |
+| A new relay tags its announces once it has heard a tagged relay. Seed 10 of `flood-600` went from 115 late pairs to none. | Untagged announces |
+| A relay without followers uplinks to another relay. | It bundled its own updates. |
+| One starved crew relay is enough for a takeover. | No takeover for it |
+| Loss is the median over the heard relays. | The mean, which one rogue could move |
+| Jam sensing holds while the share of suspect frames is up to 0.15 below the loss. | 0.08 |
+| Repair has an age limit of 1.5 s. | No such limit |
+| An origin resends when it leaves a distrusted relay. | No resend for that reason |
+| An invalid uplink flushes a relay's own update. | No flush |
+| A node that is no relay does not publish while it is overloaded or starved. This may delay the proof of a hidden fork. | It published. |
+| Distrust is held back after a new election. | No new elections |
+| Successive polls get 1, 1, 3 and 6 copies. | 1, 1, 2 and 3, in a first version |
+
 ## Failed or corrected
 
 - **Signing in the turn right after a change of relay**, to save 500 ms: 10 of 16 passed against 12, and one run collapsed.
@@ -115,5 +133,5 @@ sensing off, so a relay on a full channel then depends on requests that the budg
 `rogues-600` passed 9 of 10 seeds at 3c57aa2, 9 at d9b45da and 8 at 69e83d2, each time with other seeds failing. The last run's seed 7
 has 1.8% late pairs, and was not diagnosed. `defences/leech` passed its three seeds at 6795ef0 and not at 69e83d2, also undiagnosed.
 
-The margin is thin: in 3 of the 8 passing runs the slowest update takes over 2.8 s. Real processes add about 250 ms,
-and do not pass. Successors that bundle the uplinks which they have overheard would save the rejoin after a failure, 300 to 900 ms. That was not built.
+The margin is thin: in 3 of the 8 passing runs the slowest update takes over 2.8 s. Real processes add about 250 ms to the p99 of `incident-600`,
+and do not pass this scenario. Successors that bundle the uplinks which they have overheard would save the rejoin after a failure, 300 to 900 ms. That was not built.

@@ -78,5 +78,5 @@ After the [false verdicts](false-verdicts.md) were fixed, seeds 1 to 1,000 had 8
 never been diagnosed, had 2.
 
 After the [changes for a full channel](rogue-load.md#the-roofline-was-wrong), 15 of seeds 1 to 1,000 broke delivery, against 9. Seven failed both times. The difference may be
-chance, or a cost of those changes in small fleets. In three traced seeds (243, 390 and 418), a lost relay was replaced by crews that needed two
+chance, or a cost of those changes in small fleets. In three seeds traced at an earlier commit (243, which now passes, 390 and 418), a lost relay was replaced by crews that needed two
 gateways in a row, and each took over a second. A new relay that hears no other could ask for a gateway at once, instead of waiting for overdue units. That is untried.
