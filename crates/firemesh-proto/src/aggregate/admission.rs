@@ -202,11 +202,9 @@ impl AggregateNode {
         if relay.is_repeated_pull(header.sender, time_ms) {
             return Err(DropReason::Duplicate);
         }
-        relay.handle_pull(
-            context,
-            header.sender,
-            &Pull::decode(header, body, now_ms).ok_or(DropReason::Malformed)?,
-        )
+        let pull = Pull::decode(header, body, now_ms).ok_or(DropReason::Malformed)?;
+        relay.handle_pull(context, &self.peers, &self.survey, header.sender, &pull);
+        Ok(())
     }
 
     fn admit_stream_frame(
@@ -316,7 +314,7 @@ impl AggregateNode {
                 .is_ok()
         });
         let own_unit = self.context.get_own_unit();
-        let has_tag = envelope.has_tags()
+        let has_tag = envelope.count_tags() > 0
             && self
                 .context
                 .get_receive_key(sender)
@@ -369,7 +367,7 @@ impl AggregateNode {
             .hop_schedule
             .count_authenticated_frame();
         self.has_work = true;
-        self.handle_announce(sender, announce, envelope.has_tags());
+        self.handle_announce(sender, announce, envelope.count_tags());
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use firemesh_types::{FrameType, Monotonic, UnitId};
 
 use super::context::{Context, Pacer, ms};
 use super::nomination::choose_nominees;
+use super::peer::Peer;
 use super::peers::Peers;
 use super::puller::is_repairing;
 use super::relay::Relay;
@@ -13,6 +14,7 @@ use super::search::Search;
 use super::survey::Survey;
 use super::wire::announce::{Announce, append_tags};
 use crate::common::budget::Budget;
+use rand::seq::IndexedRandom;
 
 const RELAY_INTERVAL: Duration = ms(230);
 const YIELDING_RELAY_INTERVAL: Duration = ms(700);
@@ -39,6 +41,8 @@ const ANNOUNCE_BYTES: f64 = 100.0;
 /// Calls slow down in a fleet that takes longer than this to send one announce each.
 const USUAL_FLEET_AIRTIME_S: f64 = 0.23;
 const TAG_INTERVAL: Duration = ms(2000);
+/// This many tags cost too little to need a budget.
+const MAX_DIRECTED_TAG_COUNT: u16 = 32;
 
 pub struct Announcer {
     pub search: Search,
@@ -46,6 +50,8 @@ pub struct Announcer {
     /// Scales each interval, and is drawn anew after each announce.
     jitter: f64,
     burst_count: u8,
+    /// The burst announces a change of state, and is no reply.
+    is_introducing: bool,
     needy_since: Option<Monotonic>,
     /// Calls since `needy_since`.
     call_count: u8,
@@ -56,7 +62,8 @@ pub struct Announcer {
     /// For a relay's announces beyond the usual rate.
     needy_budget: Budget,
     tag_budget: Budget,
-    are_tags_requested: bool,
+    /// The first and the last unit that may be flooded and await a reply.
+    tag_requesters: Option<(UnitId, UnitId)>,
     tagged_at: Monotonic,
     /// When another relay's announce last had tags.
     relay_tags_heard_at: Option<Monotonic>,
@@ -83,6 +90,7 @@ impl Default for Announcer {
             last_sent_at: Monotonic::default(),
             jitter: 0.0,
             burst_count: 0,
+            is_introducing: false,
             needy_since: None,
             call_count: 0,
             rival_count: 0.0,
@@ -90,7 +98,7 @@ impl Default for Announcer {
             reply_budget: Budget::new(3.0, 5.0),
             needy_budget: Budget::new(5.0, 14.0),
             tag_budget: Budget::new(2.5, 4.0),
-            are_tags_requested: false,
+            tag_requesters: None,
             tagged_at: Monotonic::default(),
             relay_tags_heard_at: None,
             first_tagged_index: 0,
@@ -104,8 +112,11 @@ impl Default for Announcer {
 
 impl Announcer {
     /// Makes a relay answer a neighbour that needs it.
-    pub fn request_reply(&mut self, now: Monotonic, needs_tags: bool) {
-        self.are_tags_requested |= needs_tags;
+    pub fn request_reply(&mut self, now: Monotonic, tag_requester: Option<UnitId>) {
+        if let Some(unit) = tag_requester {
+            let (first, last) = self.tag_requesters.unwrap_or((unit, unit));
+            self.tag_requesters = Some((first.min(unit), last.max(unit)));
+        }
         if self.burst_count == 0 && self.reply_budget.try_spend(now, 1.0) {
             self.burst_count = 1;
         }
@@ -172,6 +183,7 @@ impl Announcer {
             .as_mut()
             .is_some_and(|relay| relay.take_state_change())
         {
+            self.is_introducing = true;
             self.burst_count = if relay.as_ref().is_some_and(|relay| relay.is_successor) {
                 BURST_COUNT + 1
             } else if inputs.peers.is_congested() {
@@ -200,7 +212,7 @@ impl Announcer {
                 .map(|(unit, since)| (inputs.peers.find_failed(now).or(Some(unit)), since))
                 .or(inputs
                     .survey
-                    .has_unheard_neighbour
+                    .has_unheard_neighbour()
                     .then_some((None, Monotonic::default()))),
         };
         if inputs.needs_relay {
@@ -219,7 +231,14 @@ impl Announcer {
             }),
             nominees: target
                 .map(|(unit, since)| {
-                    choose_nominees(context, inputs.peers, inputs.survey, unit, since)
+                    choose_nominees(
+                        context,
+                        inputs.peers,
+                        inputs.survey,
+                        unit,
+                        since,
+                        inputs.needs_relay,
+                    )
                 })
                 .unwrap_or_default(),
             needs_relay: inputs.needs_relay,
@@ -229,9 +248,7 @@ impl Announcer {
             relay: relay.map(|relay| relay.make_state(context, inputs.peers)),
         };
         let mut frame = announce.encode(&context.replica.identity);
-        if self.should_tag(now, inputs, announce.relay.is_some()) {
-            self.add_tags(context, &mut frame);
-        }
+        self.add_tags(context, inputs, &announce, &mut frame);
         self.needy_budget.charge(
             if announce.relay.is_some() && self.needy_budget.is_positive() {
                 1.0
@@ -251,6 +268,7 @@ impl Announcer {
         );
         (self.last_sent_at, self.jitter) = (now, draw_jitter(context));
         self.burst_count = self.burst_count.saturating_sub(1);
+        self.is_introducing &= self.burst_count > 0;
         self.call_count = self.call_count.saturating_add(1);
     }
 
@@ -265,16 +283,21 @@ impl Announcer {
         if is_served
             || inputs.needs_relay
             || peers.is_congested() && (context.is_overloaded || !survey.is_starved)
-            || !(survey.is_missing_units || survey.has_unheard_neighbour)
+            || !(survey.is_missing_units || survey.has_unheard_neighbour())
         {
             self.search.stop();
             return false;
         }
+        let lacks_too =
+            |(_, peer): (_, &Peer)| peer.announce.digest.live.difference_count(&survey.live) == 0;
         let is_represented = peers.hears_busy_relay(now)
-            || peers.hears_new_relay(now)
-            || !(survey.has_unheard_neighbour && survey.missing.is_none())
-                && (peers.iter_working(now))
-                    .all(|(_, peer)| peer.announce.digest.live.difference_count(&survey.live) == 0);
+            || !survey.has_unheard_neighbour()
+                && (peers.hears_new_relay(now) || peers.iter_working(now).all(lacks_too));
+        if is_represented && !survey.has_unheard_neighbour() && !survey.is_starved {
+            // A holder that the relay does not reach would be overdue too, and so would be an unheard neighbour.
+            self.search.stop();
+            return false;
+        }
         self.search.draw_turn(context, survey, is_represented)
     }
 
@@ -297,7 +320,7 @@ impl Announcer {
                 return YIELDING_RELAY_INTERVAL.mul_f64(self.jitter);
             }
             let is_needy = self.needy_budget.is_positive()
-                && (survey.is_missing_units || survey.has_unheard_neighbour)
+                && (survey.is_missing_units || survey.has_unheard_neighbour())
                 && !is_repairing
                 && !relay.is_congested()
                 && !inputs.peers.is_congested();
@@ -350,20 +373,25 @@ impl Announcer {
         interval.mul_f64(self.jitter)
     }
 
-    /// Tags cost a byte for each unit, so they are sent only where there is a sign of a flood.
-    fn should_tag(&mut self, now: Monotonic, inputs: &AnnounceInputs, is_relay: bool) -> bool {
-        let is_due = if is_relay {
+    /// Tags cost a byte for each unit, so all units get one only where there is a sign of a flood.
+    fn should_tag_all(
+        &mut self,
+        now: Monotonic,
+        inputs: &AnnounceInputs,
+        announce: &Announce,
+    ) -> bool {
+        let is_due = if announce.relay.is_some() {
             // A flooded relay in range would not hear of this one.
             let hears_flooded_relay =
                 (self.relay_tags_heard_at).is_some_and(|at| now - at < 3 * TAG_INTERVAL);
-            self.are_tags_requested
-                || hears_flooded_relay && self.burst_count > 0
+            hears_flooded_relay && self.is_introducing
                 || inputs.survey.is_flooded
                     && (self.burst_count > 0 || now - self.tagged_at > TAG_INTERVAL)
         } else {
             // The neighbours of a node that nobody answers may be flooded without its noticing.
             inputs.survey.is_flooded && (inputs.needs_relay || inputs.survey.is_missing_units)
                 || self.is_unanswered(now)
+                    && announce.primary.is_none()
                     && !inputs.peers.hears_busy_relay(now)
                     && self
                         .needy_since
@@ -372,21 +400,38 @@ impl Announcer {
         is_due && self.tag_budget.try_spend(now, 1.0)
     }
 
-    fn add_tags(&mut self, context: &mut Context, frame: &mut Vec<u8>) {
-        let unit_count = context.replica.directory.get_unit_count();
+    fn add_tags(
+        &mut self,
+        context: &mut Context,
+        inputs: &AnnounceInputs,
+        announce: &Announce,
+        frame: &mut Vec<u8>,
+    ) {
+        let (now, unit_count) = (context.time.now, context.replica.directory.get_unit_count());
         let room = usize::from(context.radio.max_frame_bytes).saturating_sub(frame.len() + 2);
-        let indexes = self.first_tagged_index..unit_count.min(self.first_tagged_index + room);
-        self.first_tagged_index = if indexes.end < unit_count {
-            indexes.end
+        let requesters = self.tag_requesters.take();
+        let indexes = if self.should_tag_all(now, inputs, announce) {
+            let indexes = self.first_tagged_index..unit_count.min(self.first_tagged_index + room);
+            (self.first_tagged_index, self.tagged_at) = (indexes.end % unit_count, now);
+            indexes
         } else {
-            0
+            let nominee = announce
+                .nominees
+                .choose(&mut context.replica.rng)
+                .filter(|_| self.is_unanswered(now));
+            let Some((first, last)) = requesters.or(nominee.map(|unit| (*unit, *unit))) else {
+                return;
+            };
+            let is_affordable =
+                last.0 - first.0 < MAX_DIRECTED_TAG_COUNT || self.tag_budget.try_spend(now, 1.0);
+            let end = if is_affordable { last } else { first }.to_index() + 1;
+            first.to_index()..end.min(first.to_index() + room)
         };
         append_tags(
             frame,
             UnitId(indexes.start as u16),
             indexes.map(|index| context.get_send_key(UnitId(index as u16))),
         );
-        (self.tagged_at, self.are_tags_requested) = (context.time.now, false);
     }
 
     fn count_rivals(&self, now: Monotonic) -> f64 {

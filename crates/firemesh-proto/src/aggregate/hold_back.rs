@@ -276,6 +276,7 @@ mod tests {
             slot: 1,
             received_at: Monotonic::default(),
             run_length: 1,
+            previous_run_length: 1,
         };
         hold_back.is_confirmed(now, now - Monotonic::default(), SILENT_UNIT, head)
     }

@@ -137,6 +137,8 @@ impl AggregateNode {
         self.context.is_overloaded = self.peers.is_overloaded() || self.context.is_starting();
         self.spread_new_records();
         self.survey.is_flooded = self.admission.is_flooded(now);
+        self.survey.known_relays.clear();
+        self.survey.known_relays.extend(self.peers.iter_known(now));
         self.peers.reach.poll(&mut self.context, &self.survey);
         self.survey.refresh(&self.context, &self.intake);
         let have_drones_returned =
@@ -227,6 +229,7 @@ impl Protocol for AggregateNode {
             Input::Frame(frame) => {
                 self.hold_back.note_frame(now);
                 self.announcer.note_frame(&self.context);
+
                 if let Some(relay) = &mut self.relay {
                     relay.note_frame_heard(now, self.admission.is_flooded(now));
                 }

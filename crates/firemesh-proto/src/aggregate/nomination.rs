@@ -20,6 +20,16 @@ const EDGE_SHARE: f64 = 0.95;
 const SILENCE_DELAY: Duration = ms(450);
 const MAX_RANK: usize = 12;
 
+/// Returns the neighbours that seem to have a relay in the part of the mesh that this node lacks.
+/// In a large fleet they are more often the followers of a failed relay, which has a successor.
+pub fn iter_border_nominees(context: &Context, survey: &Survey) -> impl Iterator<Item = UnitId> {
+    (survey
+        .unheard_neighbours
+        .ones()
+        .map(|index| UnitId(index as u16)))
+    .filter(|unit| context.schedule.cadence == 1 && !survey.is_flooded && !survey.is_calling(*unit))
+}
+
 /// Returns one nominee at first and two later. `target` is the relay to replace, or
 /// the unit whose updates are missing.
 pub fn choose_nominees(
@@ -28,6 +38,7 @@ pub fn choose_nominees(
     survey: &Survey,
     target: Option<UnitId>,
     since: Monotonic,
+    is_call: bool,
 ) -> Vec<UnitId> {
     let (now, directory) = (context.time.now, &context.replica.directory);
     let get_kind = |unit| {
@@ -90,13 +101,19 @@ pub fn choose_nominees(
     let mut candidates: Vec<_> = iter_neighbours().filter(is_eligible).collect();
     // A neighbour whose updates do not arrive belongs to the part of the mesh that this node lacks.
     let is_overdue = |unit: &UnitId| !survey.live.contains(unit.to_index());
-    if target.is_none() && candidates.iter().any(is_overdue) {
+    let border: Vec<_> = iter_border_nominees(context, survey)
+        .filter(|unit| candidates.contains(unit))
+        .collect();
+    // Every third turn goes to the rest, in case the overheard frames are replays.
+    let turn_index = (now - since).div_duration_f64(TURN) as usize;
+    if !is_call && !border.is_empty() && turn_index % 3 != 2 {
+        candidates = border;
+    } else if target.is_none() && candidates.iter().any(is_overdue) {
         candidates.retain(is_overdue);
     }
     let mut ranks: Vec<_> = candidates.into_iter().map(rank).collect();
     ranks.sort_unstable();
     ranks.truncate(MAX_RANK);
-    let turn_index = (now - since).div_duration_f64(TURN) as usize;
     let indexes = if fixes.is_some() {
         (2 * turn_index).saturating_sub(1)..=2 * turn_index
     } else {

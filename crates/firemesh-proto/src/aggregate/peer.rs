@@ -26,8 +26,7 @@ const NEW_STREAM_SYMBOL_COUNT: u64 = 24;
 const SUBSCRIBED_STALL_LIMIT: Duration = ms(1200);
 const OVERHEARD_STALL_LIMIT: Duration = ms(600);
 /// A relay that sends this many frames without repair for a gap, for this long, will not repair it.
-const REFUSAL_FRAME_COUNT: u32 = 20;
-const REFUSAL_SPAN: Duration = ms(400);
+const REFUSALS: [(u32, Duration); 2] = [(20, ms(400)), (8, ms(600))];
 /// A congested relay whose frames are further apart than this gets a multiple of those limits.
 const SLOW_FRAME_INTERVAL_MS: f64 = 70.0;
 const SLOW_STALL_FACTOR: u32 = 4;
@@ -49,6 +48,8 @@ const PAUSE_LIMITS: [Duration; 3] = [ms(700), ms(500), ms(300)];
 /// A mesh of few relays has longer pauses than this, and there they mean nothing.
 const MAX_USUAL_PAUSE: Duration = ms(500);
 const MIN_JOINER_COUNT: usize = 3;
+/// For each frame heard, so that a peak outlasts a slot.
+const PEAK_DECAY: f64 = 0.985;
 const MAX_TOKEN_STEP_COUNT: u64 = 100;
 const MAX_BUFFERED_STEP_COUNT: u8 = 32;
 
@@ -72,6 +73,8 @@ pub struct Peer {
     pub loss: f64,
     /// The same over its last 20 frames or so.
     pub recent_loss: f64,
+    /// The longest recent time between two of its frames, as in a burst of uplinks on a full channel.
+    pub peak_interval_ms: f64,
     /// The share of its recent frames that carried a symbol.
     pub symbol_share: f64,
     /// How full its recent source symbols were, from 0 to 1.
@@ -92,6 +95,7 @@ pub struct Peer {
     /// Since when it has claimed many units that it does not send.
     pub withholding_since: Option<Duration>,
     pub announced_at_activity: Duration,
+
     /// Since when its stream has been corrupt, without a bundle that resolved.
     pub corrupt_since: Option<Duration>,
     /// A working relay says that it has replaced this one.
@@ -158,6 +162,7 @@ impl Peer {
             frame_interval_ms: 0.0,
             loss: super::schedule::DESIGN_LOSS,
             recent_loss: 0.0,
+            peak_interval_ms: 0.0,
             symbol_share: 1.0,
             symbol_fill: 1.0,
             has_drained: false,
@@ -170,6 +175,7 @@ impl Peer {
             lagging_until: now,
             withholding_since: None,
             announced_at_activity: Duration::ZERO,
+
             corrupt_since: None,
             is_replaced: false,
             left_out_since: None,
@@ -237,9 +243,9 @@ impl Peer {
             let kept = decay.powi(step_count.into());
             *loss = *loss * kept + (1.0 - kept) * (1.0 - 1.0 / f64::from(step_count));
         }
-        let step_count = f64::from(step_count);
-        self.frame_interval_ms +=
-            (elapsed.as_secs_f64() * 1000.0 / step_count - self.frame_interval_ms) * 0.1;
+        let interval_ms = elapsed.as_secs_f64() * 1000.0 / f64::from(step_count);
+        self.frame_interval_ms += (interval_ms - self.frame_interval_ms) * 0.1;
+        self.peak_interval_ms = interval_ms.max(self.peak_interval_ms * PEAK_DECAY);
         Ok(())
     }
 
@@ -374,8 +380,8 @@ impl Peer {
             let stall = now - *self.stalled_since.get_or_insert(now);
             let is_refused = is_subscribed
                 && !is_slow
-                && self.unrepaired_frame_count >= REFUSAL_FRAME_COUNT
-                && stall >= REFUSAL_SPAN;
+                && (REFUSALS.iter())
+                    .any(|(count, span)| self.unrepaired_frame_count >= *count && stall >= *span);
             if stall < stall_limit && !is_refused {
                 break;
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use firemesh_types::{Fix, Monotonic, UnitId, UnitKind, VELOCITY_STEPS_PER_MPS};
 
 use super::context::{Context, ms};
-use super::survey::{Survey, compute_distance_m, get_fix};
+use super::survey::{Survey, compute_distance_m, get_fix, get_head_slot};
 
 const SAMPLE_INTERVAL: Duration = ms(1000);
 /// Old samples lose their weight at this rate, because the terrain changes as the node moves.
@@ -21,6 +21,7 @@ const UNHEARD_SPAN: Duration = ms(3500);
 const LOOK_AHEAD_S: f64 = 4.0;
 /// The farthest sample is too far by what its unit moved since it was heard.
 const MARGIN_M: f64 = 60.0;
+const MAX_POSITION_AGE_MS: i64 = 6000;
 
 #[derive(Default)]
 pub struct Reach {
@@ -102,12 +103,17 @@ impl Reach {
 
     /// Returns whether `unit` is well beyond the distance from which on most units are unheard.
     pub fn is_beyond(&self, context: &Context, unit: UnitId) -> bool {
-        (get_kind_index(context, unit).zip(compute_distance_m(context, unit))).is_some_and(
-            |(index, distance_m)| {
-                let Bracket { heard_m, unheard_m } = self.brackets[index];
-                heard_m > 0.0 && distance_m > unheard_m.max(heard_m) + 3.0 * MARGIN_M
-            },
-        )
+        // An isolated node's positions of others age while they approach.
+        let age_ms = context.time.unix_ms
+            - (context.replica.get_incident())
+                .to_start_ms(get_head_slot(&context.replica.chains, unit));
+        age_ms < MAX_POSITION_AGE_MS
+            && (get_kind_index(context, unit).zip(compute_distance_m(context, unit))).is_some_and(
+                |(index, distance_m)| {
+                    let Bracket { heard_m, unheard_m } = self.brackets[index];
+                    heard_m > 0.0 && distance_m > unheard_m.max(heard_m) + 3.0 * MARGIN_M
+                },
+            )
     }
 
     /// Returns whether `unit` is about to move out of range.

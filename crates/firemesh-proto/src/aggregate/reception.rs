@@ -181,8 +181,10 @@ impl AggregateNode {
         &mut self,
         sender: UnitId,
         mut announce: Announce,
-        has_tags: bool,
+        tag_count: usize,
     ) {
+        // A few tags are for chosen receivers, and say nothing about the sender's own state.
+        let has_tags = tag_count > 1;
         let (now, context) = (self.context.time.now, &mut self.context);
         let lack = self
             .election
@@ -217,7 +219,7 @@ impl AggregateNode {
                 && !context.is_reelecting(),
         });
         if let Some(state) = announce.relay.take() {
-            if has_tags {
+            if 2 * tag_count > self.survey.live.len() {
                 self.announcer.note_relay_tags(now);
             }
             self.handle_relay_announce(sender, announce, state);
@@ -238,7 +240,8 @@ impl AggregateNode {
                 && !is_known_to_sender
                 && (is_new_offer && lack == Some(Lack::Relay) || has_tags)
             {
-                self.announcer.request_reply(now, has_tags);
+                self.announcer
+                    .request_reply(now, has_tags.then_some(sender));
             }
         } else if context.get_unmarked(context.get_own_unit()).is_some()
             && let Some(request) = request
@@ -275,12 +278,12 @@ impl AggregateNode {
         if is_new {
             self.intake.unshared.note_new_relay(now);
             self.unshared_records.note_new_relay(now);
-            self.election.note_new_relay(now, sponsor);
+            self.election.note_new_relay(now, sender, sponsor);
             if let Some(relay) = self.relay.as_mut().filter(|_| is_own_successor) {
                 relay.retire_for_successor(now);
             }
             if self.relay.is_some() && !self.peers.is_congested() {
-                self.announcer.request_reply(now, false);
+                self.announcer.request_reply(now, None);
             }
         }
         self.peers.mark_copied(context);
@@ -291,7 +294,7 @@ impl AggregateNode {
                 peer.subscribe(now);
             }
         }
-        self.peers.note_digest(now, sender, &self.survey);
+        self.peers.note_digest(context, sender, &self.survey);
         self.origin
             .check_digest(context, &mut self.peers, &self.survey, sender);
     }

@@ -35,7 +35,7 @@ impl AggregateNode {
             self.become_relay(Some(failed));
             if let Some(relay) = &mut self.relay {
                 relay.is_successor = true;
-                relay.send_missed_heads(&self.context, &self.survey, self.peers.heard.get(&failed));
+                relay.send_missed_heads(&self.context, &self.peers, &self.survey, Some(failed));
             }
         } else if let Some(Request {
             sender,
@@ -51,8 +51,7 @@ impl AggregateNode {
             if let Some(relay) =
                 (self.relay.as_mut()).filter(|_| is_starved && !self.context.is_overloaded)
             {
-                let failed = primary.and_then(|unit| self.peers.heard.get(&unit));
-                relay.send_missed_heads(&self.context, &self.survey, failed);
+                relay.send_missed_heads(&self.context, &self.peers, &self.survey, primary);
             }
         } else if (self.takeover).should_volunteer(context, &self.peers, &self.survey) {
             tracing::debug!("volunteer to replace crew relays");

@@ -155,11 +155,6 @@ impl Default for Turn {
 }
 
 impl Turn {
-    /// A follower that has joined just before its turn leaves that turn out.
-    pub fn is_excused(self, slot: Slot, joined_slot: Slot) -> bool {
-        self.cadence == 2 && self.get_due_slot(slot) == joined_slot + 1
-    }
-
     /// Returns the latest signing slot up to `slot`.
     pub fn get_due_slot(self, slot: Slot) -> Slot {
         slot.saturating_sub(slot.saturating_sub(self.phase.into()) % Slot::from(self.cadence))

@@ -8,6 +8,7 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, UnitId};
 
 use super::context::{Context, ms};
+use super::nomination::iter_border_nominees;
 use super::survey::Survey;
 use super::wire::announce::Announce;
 
@@ -27,6 +28,8 @@ pub struct Search {
     round_index: u32,
     since: Option<Monotonic>,
     was_starved: bool,
+    /// The node nominates an unheard neighbour.
+    is_at_border: bool,
     /// `None` while the node misses nothing.
     next_round_at: Option<Monotonic>,
     /// Each lowers the odds only once in a while, so that a few rogues cannot silence the search.
@@ -41,7 +44,13 @@ impl Search {
         let is_alike = announce.digest.live.difference_count(&survey.live) == 0
             || survey.is_starved
                 && announce.digest.live.count_ones(..) < own_count + survey.live.len() / 4;
-        let is_same_search = self.next_round_at.is_some() && announce.relay.is_none() && is_alike;
+        // Only a node that overhears the missing part of the mesh can reach it.
+        let is_at_border =
+            (announce.nominees.iter()).any(|unit| !announce.digest.live.contains(unit.to_index()));
+        let is_same_search = self.next_round_at.is_some()
+            && announce.relay.is_none()
+            && is_alike
+            && (is_at_border || !self.is_at_border);
         if is_same_search && !self.recent_senders.contains(&Some(sender)) {
             self.recent_senders.rotate_right(1);
             self.recent_senders[0] = Some(sender);
@@ -63,6 +72,7 @@ impl Search {
         if survey.is_starved && !std::mem::replace(&mut self.was_starved, true) {
             (self.since, self.next_round_at) = (None, None);
         }
+        self.is_at_border = iter_border_nominees(context, survey).next().is_some();
         let since = *self.since.get_or_insert(context.time.now);
         // What many announces have not brought is probably gone.
         let is_stale = context.time.now - since > EAGER_SPAN && context.schedule.cadence > 1;

@@ -51,7 +51,12 @@ impl Succession {
         }
         self.watches.retain(|relay, watch| {
             let peer = peers.heard.get(relay);
-            if peers.is_working(now, *relay) || peers.is_only_undecoded(now, *relay) {
+            // Its followers do not wait for signatures either, and each would nominate another unit.
+            let is_corrupt = peer.is_some_and(|peer| {
+                peer.corrupt_since.is_some() && !peer.is_signing(now) && !peer.is_copied
+            }) && context.schedule.cadence > 1;
+            if peers.is_working(now, *relay) && !is_corrupt || peers.is_only_undecoded(now, *relay)
+            {
                 (watch.worked_at, watch.served_at) = (now, now);
             } else if (peers.iter_working(now)).any(|(_, peer)| peer.state.sponsor == Some(*relay))
             {

@@ -26,6 +26,8 @@ const FRESH_MARGIN: Duration = ms(300);
 const RECOVERY_MARGIN: Duration = ms(350);
 /// One lost uplink makes a unit overdue for less than this.
 const SINGLE_LOSS_SPAN: Duration = ms(200);
+/// A change of relay makes it overdue for less than this.
+const ABSENCE_SPAN: Duration = ms(1200);
 /// A unit that stays overdue this long is probably gone, and is no longer searched for quickly.
 const SEARCH_SPAN: Duration = ms(3500);
 const MAX_SEARCH_S: f64 = 7.0;
@@ -63,14 +65,19 @@ pub struct Survey {
     pub is_flooded: bool,
     /// When a neighbour was last heard to ask for more than repair.
     pub pull_heard_at: Monotonic,
-    /// The uplink of an overdue unit was overheard.
-    pub has_unheard_neighbour: bool,
+    /// The overdue units that have been overheard since their last update arrived.
+    pub unheard_neighbours: FixedBitSet,
+    /// The relays in range, working or not. A search cannot bring what they withhold of themselves.
+    pub known_relays: Vec<UnitId>,
     /// Counts of overheard senders. They are hints: a flooder can raise them.
     pub crew_neighbour_count: usize,
     pub drone_neighbour_count: usize,
     pub near_drones: Vec<UnitId>,
+
     overheard_at: Vec<Option<Monotonic>>,
     overdue_at: Vec<Monotonic>,
+    /// When each unit was last overdue for longer than a change of relay explains.
+    absent_at: Vec<Monotonic>,
     /// Seconds for which each unit may still count as missing. A rogue can come and go for ever.
     search_budgets: Vec<Budget>,
     paused_searches: FixedBitSet,
@@ -94,7 +101,7 @@ impl Survey {
     }
 
     pub fn note_overheard_directly(&mut self, now: Monotonic, unit: UnitId) {
-        self.note_overheard(now, unit, self.callers.contains(unit.to_index()));
+        self.note_overheard(now, unit, self.is_calling(unit));
     }
 
     /// `has_requests` is true for a pull that asks for more than repair.
@@ -150,6 +157,19 @@ impl Survey {
         *self.overheard_at.get(unit.to_index())?
     }
 
+    pub fn has_unheard_neighbour(&self) -> bool {
+        !self.unheard_neighbours.is_clear()
+    }
+
+    /// Returns whether the unit's updates have arrived without a gap for `span`.
+    pub fn is_in_contact(&self, now: Monotonic, unit: UnitId, span: Duration) -> bool {
+        self.live.contains(unit.to_index()) && now - self.absent_at[unit.to_index()] > span
+    }
+
+    pub fn is_calling(&self, unit: UnitId) -> bool {
+        self.callers.contains(unit.to_index())
+    }
+
     /// Counts the neighbours whose last frame was a call for a relay.
     pub fn count_callers(&self, now: Monotonic) -> usize {
         self.callers
@@ -199,6 +219,7 @@ impl Survey {
         let unit_count = replica.directory.get_unit_count();
         self.overheard_at.resize(unit_count, None);
         self.overdue_at.resize(unit_count, Monotonic::default());
+        self.absent_at.resize(unit_count, time.now);
         self.callers.grow(unit_count);
         self.paused_searches.grow(unit_count);
         let duty = if context.schedule.cadence == 1 {
@@ -209,7 +230,11 @@ impl Survey {
         (self.search_budgets).resize(unit_count, Budget::new(duty, MAX_SEARCH_S));
         let elapsed = (time.now - std::mem::replace(&mut self.surveyed_at, time.now))
             .min(2 * SURVEY_INTERVAL);
-        for set in [&mut self.live, &mut self.fresh] {
+        for set in [
+            &mut self.live,
+            &mut self.fresh,
+            &mut self.unheard_neighbours,
+        ] {
             set.clear();
             set.grow(unit_count);
         }
@@ -217,7 +242,7 @@ impl Survey {
         let (schedule, slot_ms) = (context.schedule, i64::from(replica.get_incident().slot_ms));
         let (mut overdue_count, mut has_long_overdue) = (0, false);
         let mut missing_unit = None;
-        self.has_unheard_neighbour = false;
+
         let settled_before = time.now.saturating_sub(RECOVERY_MARGIN).micros;
         let allowance_ms = to_ms(schedule.jitter_allowance);
         for unit in replica.directory.iter_current() {
@@ -225,8 +250,10 @@ impl Survey {
                 let waited_ms =
                     (time.now.micros.saturating_sub(head.received_at.micros) / 1000) as i64;
                 let age_ms = time.unix_ms - replica.get_incident().to_start_ms(head.slot);
+                // One long run is a catch-up, and two are a raised cadence.
                 let period_ms = i64::from(
                     head.run_length
+                        .min(head.previous_run_length)
                         .clamp(schedule.cadence, schedule.max_cadence),
                 ) * slot_ms;
                 (waited_ms - to_ms(ARRIVAL_SLACK)).max(age_ms - to_ms(TRANSIT_SLACK))
@@ -252,19 +279,26 @@ impl Survey {
                 // Nothing is promised for a marked key, which could keep every node searching.
                 continue;
             }
-            let is_overheard = self.overheard_at[unit.to_index()]
-                .is_some_and(|at| time.now - at < context.period * 2);
+            let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
+            if overdue_ms > to_ms(ABSENCE_SPAN) {
+                self.absent_at[unit.to_index()] = time.now;
+            }
+            let is_overheard = self.overheard_at[unit.to_index()].is_some_and(|at| {
+                let silence = time.now - at;
+                silence < context.period * 2
+                    && to_ms(silence).saturating_sub(overdue_ms) < to_ms(context.period)
+            }) && !self.known_relays.contains(&unit);
             let is_sought = overdue_ms < to_ms(SEARCH_SPAN) || is_overheard;
             if !is_sought || !self.charge_search(time.now, unit, elapsed) {
                 continue;
             }
-            let is_long_overdue = overdue_ms > to_ms(SINGLE_LOSS_SPAN);
             if overdue_ms < to_ms(SEARCH_SPAN) {
                 overdue_count += 1;
                 missing_unit = missing_unit.max(Some((overdue_ms, unit)));
                 has_long_overdue |= is_long_overdue;
             }
-            self.has_unheard_neighbour |= is_long_overdue && is_overheard;
+            self.unheard_neighbours
+                .set(unit.to_index(), is_long_overdue && is_overheard);
         }
 
         self.is_missing_units = has_long_overdue || overdue_count > 3 + unit_count / 50;

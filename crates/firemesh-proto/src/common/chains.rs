@@ -66,6 +66,8 @@ pub struct Head {
     pub received_at: Monotonic,
     /// How many new updates arrived with it, itself included.
     pub run_length: u8,
+    /// The same for the head before it.
+    pub previous_run_length: u8,
 }
 
 /// What became of one inserted update.
@@ -93,10 +95,12 @@ pub struct Chains {
     gap: Option<Gap>,
 }
 
+const MAX_PACKED_LENGTH: u8 = 15;
+
 /// An optional [`Head`] in half the bytes. A slot fits in 56 bits, because it is near the present.
 #[derive(Clone, Copy, Default)]
 struct PackedHead {
-    /// The low byte is the run length, which is 0 for no head.
+    /// The low byte holds the two run lengths, and is 0 for no head.
     slot_and_run_length: u64,
     received_at: Monotonic,
 }
@@ -288,14 +292,20 @@ impl Chains {
             union.is_long |= gap.is_long;
         }
         let head = self.get_head(key.unit);
+        let is_same_run = |head: &Head| head.received_at == now;
         if is_current_key && head.is_none_or(|head| head.slot < slot) {
             self.heads[key.unit.to_index()] = PackedHead::pack(Head {
                 slot,
                 received_at: now,
-                run_length: head
-                    .filter(|head| head.received_at == now)
-                    .map_or(0, |head| head.run_length)
-                    .saturating_add(1),
+                run_length: (head.filter(is_same_run).map_or(0, |head| head.run_length) + 1)
+                    .min(MAX_PACKED_LENGTH),
+                previous_run_length: head.map_or(MAX_PACKED_LENGTH, |head| {
+                    if is_same_run(&head) {
+                        head.previous_run_length
+                    } else {
+                        head.run_length
+                    }
+                }),
             });
         }
         insertion.is_new = true;
@@ -315,17 +325,19 @@ impl Chains {
 impl PackedHead {
     fn pack(head: Head) -> Self {
         Self {
-            slot_and_run_length: head.slot << u8::BITS | u64::from(head.run_length),
+            slot_and_run_length: head.slot << u8::BITS
+                | u64::from(head.previous_run_length << 4 | head.run_length),
             received_at: head.received_at,
         }
     }
 
     fn unpack(&self) -> Option<Head> {
-        let run_length = self.slot_and_run_length as u8;
+        let run_length = self.slot_and_run_length as u8 & MAX_PACKED_LENGTH;
         (run_length > 0).then_some(Head {
             slot: self.slot_and_run_length >> u8::BITS,
             received_at: self.received_at,
             run_length,
+            previous_run_length: self.slot_and_run_length as u8 >> 4,
         })
     }
 }

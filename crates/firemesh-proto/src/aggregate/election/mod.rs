@@ -39,6 +39,8 @@ const REPRESENTATION_DELAY: Duration = ms(450);
 const DISCOVERY_SPAN: Duration = ms(550);
 const ACTIVATION_SPAN: Duration = ms(130);
 const LAST_RESORT_DELAY: Duration = ms(1200);
+/// A unit without a sponsor budget gets a relay this often, while it is cut off and airtime is plentiful.
+const STRANDED_RELAY_INTERVAL: Duration = ms(4000);
 /// Time for a new relay to supply what its neighbours lack.
 const NEW_RELAY_PAUSE: Duration = ms(450);
 /// Beyond this many relays in range, each two more halve the odds of volunteering.
@@ -69,6 +71,7 @@ pub struct Election {
     isolated_calls: BTreeMap<UnitId, (Monotonic, Monotonic)>,
     round_at: Monotonic,
     new_relay_at: Monotonic,
+    newest_relay: Option<UnitId>,
     planned: Option<(Monotonic, Request)>,
     hold: Duration,
     retired_at: Option<Monotonic>,
@@ -204,19 +207,20 @@ impl Election {
         survey: &Survey,
         request: Request,
     ) {
-        if self.is_false_call(context, survey, request) {
-            return;
-        }
-        // Whoever carries the sender's updates should supply it too, or it calls for another relay.
+        let is_false_call = self.is_false_call(context, survey, request);
+        // Whoever carries the sender's updates should supply it too, or it nominates another relay.
         let is_doubtful = request.is_starved
-            && request.lack != Lack::Relay
             && !request.is_from_relay
             && context.schedule.is_channel_narrow
-            && survey.fresh.contains(request.sender.to_index());
-        let cost = if is_doubtful { DOUBTFUL_NEED_COST } else { 1.0 };
-        if self.has_spent_needy_time(context.time.now, request.sender, cost)
-            && !request.is_nominated
-        {
+            && !context.is_grounded
+            && survey.live.contains(request.sender.to_index());
+        let cost = if is_false_call || is_doubtful && request.lack != Lack::Relay {
+            DOUBTFUL_NEED_COST
+        } else {
+            1.0
+        };
+        let has_spent_time = self.has_spent_needy_time(context.time.now, request.sender, cost);
+        if is_false_call || (has_spent_time || is_doubtful) && !request.is_nominated {
             return;
         }
         if self.planned.is_none() && self.should_volunteer(context, peers, survey, request) {
@@ -263,11 +267,21 @@ impl Election {
         let is_represented = supplier.is_some();
         let is_urgent =
             !context.is_overloaded && !is_represented && (request.is_starved || is_victim);
+        // A unit that keeps moving out of range spends its budget, and must not stay cut off for that.
+        let is_stranded = is_cut_off
+            && request.is_nominated
+            && has_plentiful_airtime(context, peers)
+            && !survey.live.contains(sender.to_index())
+            && peers.heard.values().all(|peer| {
+                peer.state.sponsor != Some(sender)
+                    || peer.state.is_retiring
+                    || now - peer.first_heard_at > STRANDED_RELAY_INTERVAL
+            });
         if lack == Lack::Relay && has_nearer_new_relay(context, peers, sender)
             || (peers.is_congested() || peers.is_overloaded()) && !is_cut_off && !is_urgent
             || peers.is_jammed() && !is_cut_off
             || supplier.is_some_and(|peer| peers.is_busy(peer) && peers.is_forwarding(peer))
-            || !self.may_sponsor(now, peers, sender, is_victim)
+            || !self.may_sponsor(now, peers, sender, is_victim) && !is_stranded
         {
             return false;
         }
@@ -308,6 +322,10 @@ impl Election {
             _ if is_cut_off => Duration::ZERO,
             _ if peers.is_congested() => 2 * NEW_RELAY_PAUSE,
             Lack::Relay => NEW_RELAY_PAUSE / 3,
+            // The second half of a gateway need not wait for the first.
+            _ if request.is_nominated && speed > 1 && self.newest_relay == Some(sender) => {
+                Duration::ZERO
+            }
             _ => NEW_RELAY_PAUSE / speed,
         };
         if has_offer && !is_last_resort && !is_victim || now - self.new_relay_at < pause {
@@ -430,8 +448,8 @@ impl Election {
     }
 
     /// A new relay may meet the needs, so the rounds fall back. It counts against its sponsor.
-    pub fn note_new_relay(&mut self, now: Monotonic, sponsor: Option<UnitId>) {
-        self.new_relay_at = now;
+    pub fn note_new_relay(&mut self, now: Monotonic, relay: UnitId, sponsor: Option<UnitId>) {
+        (self.new_relay_at, self.newest_relay) = (now, Some(relay));
         // A caller that still hears no relay calls again.
         self.planned = None;
         self.needs.iter_mut().for_each(|need| {

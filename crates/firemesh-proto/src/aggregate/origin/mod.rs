@@ -78,12 +78,12 @@ pub struct Origin {
     shared_slot: Slot,
     send_count: u8,
     copies: Copies,
-    /// When the primary relay confirmed `confirmed_slot`.
+    /// When the bundles with `confirmed_slot` and `receipt_slot` arrived.
     confirmed_at: Monotonic,
+    received_at: Monotonic,
     /// Uplinks since the node chose its relay that asked to join it.
     join_count: u8,
-    /// The slot of the last of them.
-    joined_slot: Slot,
+
     /// `send_at` is for a repeat after a change of relay.
     is_resending: bool,
     contradicted_at: Option<Monotonic>,
@@ -122,8 +122,8 @@ impl Origin {
 
     /// Takes a bundle that lists this unit and is not verified yet.
     pub fn note_receipt(&mut self, context: &Context, slot: Slot) {
-        if slot <= self.sent_slot {
-            self.receipt_slot = self.receipt_slot.max(slot);
+        if (self.receipt_slot + 1..=self.sent_slot).contains(&slot) {
+            (self.receipt_slot, self.received_at) = (slot, context.time.now);
         }
         if let Some(bundle) = self.unwitnessed.take_if(|bundle| bundle.slot() == slot) {
             self.confirm(context, &bundle);
@@ -156,11 +156,18 @@ impl Origin {
                 self.contradicted_at = Some(context.time.now);
                 return;
             }
-            (self.confirmed_slot, self.confirmed_at) = (slot, context.time.now);
+            (self.confirmed_slot, self.confirmed_at) = (
+                slot,
+                if slot == self.receipt_slot {
+                    self.received_at
+                } else {
+                    context.time.now
+                },
+            );
             self.receipt_slot = self.receipt_slot.max(slot);
             if self
                 .unconfirmed
-                .take()
+                .take_if(|(oldest_slot, _)| *oldest_slot <= slot)
                 .is_some_and(|(oldest_slot, _)| oldest_slot < slot || slot + 1 < context.time.slot)
             {
                 self.delayed_at = context.time.now;
@@ -187,7 +194,7 @@ impl Origin {
         let Some(sent_ms) = self.sent_ms else { return };
         let is_asked = match poll {
             _ if !self.is_follower => {
-                self.unconfirmed.is_some()
+                self.confirmed_slot < self.shared_slot
                     && now_ms - sent_ms
                         > 4 * (i64::from(context.radio.dwell_ms) + sent_ms - self.queued_ms)
                             .min(150)
@@ -255,7 +262,6 @@ impl Origin {
         if head_slot != self.scheduled_slot {
             if signs_every_slot
                 || turn.get_due_slot(head_slot) > self.shared_slot
-                    && !(turn.is_excused(head_slot, self.joined_slot) && self.is_follower)
                 || head_slot < self.sent_slot
             {
                 let stagger_ms = if is_own_relay {
@@ -354,9 +360,7 @@ impl Origin {
             return None;
         }
         self.join_count = self.join_count.saturating_add((!self.is_follower).into());
-        if !self.is_follower {
-            self.joined_slot = slot;
-        }
+
         let is_contradicted =
             (self.contradicted_at).is_some_and(|at| context.time.now - at <= CONTRADICTION_MEMORY);
         let run = encode_own_run(context, run_length, |base_slot| {

@@ -16,7 +16,7 @@ use crate::aggregate::intake::Supply;
 use crate::aggregate::peer::Peer;
 use crate::aggregate::reach::Reach;
 use crate::aggregate::schedule::DESIGN_LOSS;
-use crate::aggregate::survey::Survey;
+use crate::aggregate::survey::{Survey, get_head_slot, get_silence_cutoff};
 use crate::aggregate::wire::announce::{Announce, RelayState};
 use crate::aggregate::wire::item::MAX_HOP_COUNT;
 
@@ -28,6 +28,8 @@ const SILENCE_LIMIT: Duration = ms(300);
 const BLACKOUT_LIMIT: Duration = ms(650);
 /// The most that one gap between frames adds to the activity clock.
 const MAX_ACTIVITY_STEP: Duration = ms(60);
+/// This many slow frames in a row extend the silence limit, by at most as much again.
+const PEAK_FRAME_COUNT: f64 = 4.0;
 const CONGESTION_ALLOWANCE: Duration = ms(400);
 /// A longer gap between any frames is a pause or a long jamming burst.
 const BLACKOUT_SPAN: Duration = ms(550);
@@ -137,11 +139,24 @@ impl Peers {
     }
 
     /// Takes the relay's new digest, which shows a heal before any update does.
-    pub fn note_digest(&mut self, now: Monotonic, unit: UnitId, survey: &Survey) {
+    pub fn note_digest(&mut self, context: &Context, unit: UnitId, survey: &Survey) {
+        let now = context.time.now;
+        // In a failover, each relay lacks different units for a moment.
+        let is_gone = |index: &usize| {
+            let head_slot = get_head_slot(&context.replica.chains, UnitId(*index as u16));
+            head_slot < get_silence_cutoff(context, context.time.slot)
+        };
         let is_foreign = |peer: &Peer| {
             now - peer.first_heard_at < SETTLING_SPAN
                 && !survey.is_starved
-                && peer.announce.digest.live.difference_count(&survey.live) >= MERGE_UNIT_COUNT
+                && peer
+                    .announce
+                    .digest
+                    .live
+                    .difference(&survey.live)
+                    .filter(is_gone)
+                    .count()
+                    >= MERGE_UNIT_COUNT
                 && survey.live.difference_count(&peer.announce.digest.live) >= MERGE_UNIT_COUNT
         };
         if let Some(peer) = self.heard.get_mut(&unit).filter(|peer| is_foreign(peer)) {
@@ -182,6 +197,7 @@ impl Peers {
         self.note_heard(now, unit);
         if let Some(peer) = self.heard.get_mut(&unit) {
             peer.announced_at_activity = self.activity;
+
             if is_new {
                 peer.idle_at_activity = self.activity;
                 peer.coverage.restart(context, self.activity);
@@ -246,9 +262,12 @@ impl Peers {
         } else {
             Duration::ZERO
         });
+        let burst_allowance = ms((peer.peak_interval_ms * PEAK_FRAME_COUNT) as u64)
+            .saturating_sub(SILENCE_LIMIT / 2)
+            .min(SILENCE_LIMIT);
         // Beyond the design loss, as many frames in a row are lost much more often.
         let limit = SILENCE_LIMIT.mul_f64((1.0 + 4.0 * (peer.loss - DESIGN_LOSS)).clamp(1.0, 1.6));
-        self.activity - peer.heard_at_activity < limit + allowance
+        self.activity - peer.heard_at_activity < limit + allowance.max(burst_allowance)
             && now - peer.heard_at < BLACKOUT_LIMIT + allowance
     }
 

@@ -128,7 +128,18 @@ impl Peers {
     /// Returns whether a relay in range is known to take airtime and do no work.
     pub fn hears_rogue_relay(&self, now: Monotonic) -> bool {
         self.heard.keys().any(|unit| self.is_distrusted(now, *unit))
-            || self.ignored_until.values().any(|until| now < *until)
+            || self.iter_ignored(now).next().is_some()
+    }
+
+    /// Returns the relays that are heard or ignored.
+    pub fn iter_known(&self, now: Monotonic) -> impl Iterator<Item = UnitId> {
+        self.heard.keys().copied().chain(self.iter_ignored(now))
+    }
+
+    fn iter_ignored(&self, now: Monotonic) -> impl Iterator<Item = UnitId> {
+        (self.ignored_until.iter())
+            .filter(move |(_, until)| now < **until)
+            .map(|(unit, _)| *unit)
     }
 
     /// Returns the relays that are heard and suspended, and those that are ignored.
@@ -138,10 +149,10 @@ impl Peers {
                 && !peer.is_copied
                 && now - peer.heard_at < BLACKOUT_LIMIT
         });
-        let ignored = (self.ignored_until.iter()).filter(move |(_, until)| now < **until);
+
         suspended
             .map(|(unit, _)| *unit)
-            .chain(ignored.map(|(unit, _)| *unit))
+            .chain(self.iter_ignored(now))
     }
 
     /// A censor's victims see a complete stream, so they accept the claim of a successor that works.

@@ -49,6 +49,8 @@ pub struct Answers {
     requested_records: BTreeMap<(RecordKind, u64), (HeldRecord, usize)>,
     /// Ids of the bundles and records that were sent within the repeat guard.
     recent_ids: BTreeMap<u64, Monotonic>,
+    /// The members that each of those bundles had in their explicit form.
+    explicit_units: BTreeMap<u64, BTreeSet<UnitId>>,
     /// The units and bundles whose answers are in the lane.
     queued_units: Vec<UnitId>,
     queued_ids: Vec<u64>,
@@ -89,6 +91,7 @@ impl Answers {
             new_records: BTreeMap::new(),
             requested_records: BTreeMap::new(),
             recent_ids: BTreeMap::new(),
+            explicit_units: BTreeMap::new(),
             queued_units: Vec::new(),
             queued_ids: Vec::new(),
             busy_until: context.time.now,
@@ -132,7 +135,12 @@ impl Answers {
         rank: usize,
         expires_at: Option<Monotonic>,
     ) -> usize {
-        if self.recent_ids.contains_key(&get_short_id(bundle)) {
+        let sent_units = self.explicit_units.get(&get_short_id(bundle));
+        let units: Vec<_> = (bundle.runs().iter().map(|run| run.certificate.key.unit))
+            .filter(|member| unit.is_none_or(|unit| unit == *member))
+            .filter(|member| sent_units.is_none_or(|units| !units.contains(member)))
+            .collect();
+        if units.is_empty() {
             return 0;
         }
         let index = self
@@ -150,10 +158,7 @@ impl Answers {
             });
         let request = &mut self.bundles[index];
         let unit_count = request.units.len();
-        let members = bundle.runs().iter().map(|run| run.certificate.key.unit);
-        request
-            .units
-            .extend(members.filter(|member| unit.is_none_or(|unit| unit == *member)));
+        request.units.extend(units);
         request.rank = request.rank.min(rank);
         let byte_count = HEAD_BYTES * (request.units.len() - unit_count)
             + if unit_count == 0 {
@@ -327,6 +332,8 @@ impl Answers {
             .retain(|request| request.expires_at.is_none_or(|at| now < at));
         self.recent_ids
             .retain(|_, sent_at| now - *sent_at < REPEAT_GUARD);
+        self.explicit_units
+            .retain(|id, _| self.recent_ids.contains_key(id));
         // An answer counts as given from when its last byte has left the lane.
         if fragmenter.count_bytes(Lane::Answer) > 0 {
             for unit in &self.queued_units {
@@ -465,6 +472,10 @@ impl Answers {
         self.recent_ids
             .insert(get_short_id(&bundle), context.time.now);
         self.queued_ids.push(get_short_id(&bundle));
+        self.explicit_units
+            .entry(get_short_id(&bundle))
+            .or_default()
+            .extend(&units);
         // The bundle's own slot as the current one keeps every run whole.
         let wire = encode_bundle(&context.replica, bundle.slot(), &bundle, |run| {
             (!units.contains(&run.certificate.key.unit)).then_some(bundle.slot())

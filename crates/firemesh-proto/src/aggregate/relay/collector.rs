@@ -114,6 +114,13 @@ impl Collector {
         self.followers.len()
     }
 
+    /// Returns 0 unless `unit` is a follower.
+    pub fn get_joined_slot(&self, unit: UnitId) -> Slot {
+        self.followers
+            .get(&unit)
+            .map_or(0, |follower| follower.joined_slot)
+    }
+
     /// Takes an uplink whose tag is valid and whose slot is recent.
     pub fn add_uplink(
         &mut self,
@@ -356,10 +363,9 @@ impl Collector {
         self.followers.iter().filter_map(move |(unit, follower)| {
             let lacks_local =
                 follower.signs_every_slot && is_open && follower.newest_slot < time.slot;
-            (follower.shared_slot < due_slot
-                && !self.turn.is_excused(time.slot, follower.joined_slot))
-            .then_some((*unit, due_slot))
-            .or(lacks_local.then_some((*unit, time.slot)))
+            (follower.shared_slot < due_slot)
+                .then_some((*unit, due_slot))
+                .or(lacks_local.then_some((*unit, time.slot)))
         })
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use firemesh_types::{Monotonic, RadioProfile};
 
+use super::dwell_phase::DwellPhase;
 use crate::aggregate::context::ms;
 use crate::aggregate::schedule::DESIGN_LOSS;
 
@@ -30,7 +31,8 @@ pub struct JamSensor {
     heard_at: Monotonic,
 
     /// Frames that have left since `heard_at`.
-    sent: Vec<Sending>,
+    sent: Vec<(Monotonic, Sending)>,
+    phase: DwellPhase,
     /// The share of recent frames that were not known to be clear.
     suspect_share: f64,
     trust: f64,
@@ -57,6 +59,7 @@ impl JamSensor {
             heard_at: Monotonic::default(),
 
             sent: Vec::new(),
+            phase: DwellPhase::new(ms(radio.dwell_ms.into())),
             suspect_share: DESIGN_LOSS + MAX_EXCESS / 2.0,
             trust: 1.0,
             clear_numbers: VecDeque::new(),
@@ -65,13 +68,23 @@ impl JamSensor {
     }
 
     /// The calls of this method and of [`Self::note_heard`] must be in the radio's order.
-    pub fn note_sent(&mut self, sending: Option<Sending>) {
-        self.sent.extend(sending);
+    pub fn note_sent(&mut self, now: Monotonic, sending: Option<Sending>) {
+        match sending {
+            Some(sending) if self.phase.is_same_dwell(self.heard_at, now) => {
+                self.judge(sending, true)
+            }
+            Some(sending) => self.sent.push((now, sending)),
+            None => {}
+        }
     }
 
     /// A flood's junk may not have crossed the jammed air.
     pub fn note_heard(&mut self, now: Monotonic, is_flooded: bool) {
-        self.judge_sent(now - self.heard_at < self.max_gap);
+        let is_short = now - self.heard_at < self.max_gap;
+        for (sent_at, sending) in std::mem::take(&mut self.sent) {
+            self.judge(sending, is_short || self.phase.is_same_dwell(sent_at, now));
+        }
+        self.phase.add_silence(self.heard_at, now);
         self.heard_at = now;
         if is_flooded {
             self.trust = 0.0;
@@ -91,8 +104,12 @@ impl JamSensor {
     }
 
     pub fn take_suspects(&mut self, now: Monotonic) -> Vec<Sending> {
-        if now - self.heard_at >= self.max_gap {
-            self.judge_sent(false);
+        while let Some(&(sent_at, sending)) = self.sent.first()
+            && now - self.heard_at >= self.max_gap
+            && !self.phase.is_same_dwell(sent_at, now)
+        {
+            self.sent.remove(0);
+            self.judge(sending, false);
         }
         std::mem::take(&mut self.suspects)
     }
@@ -104,16 +121,14 @@ impl JamSensor {
             && (MIN_EXCESS..MAX_EXCESS).contains(&(self.suspect_share - loss))
     }
 
-    fn judge_sent(&mut self, is_clear: bool) {
-        for sending in self.sent.drain(..) {
-            self.suspect_share += (f64::from(!is_clear) - self.suspect_share) * SHARE_GAIN;
-            if !is_clear {
-                self.suspects.push(sending);
-            } else if sending.is_source {
-                self.trust = (self.trust + TRUST_RISE).min(1.0);
-                self.clear_numbers.truncate(MAX_CLEAR_COUNT - 1);
-                self.clear_numbers.push_front(sending.first_number);
-            }
+    fn judge(&mut self, sending: Sending, is_clear: bool) {
+        self.suspect_share += (f64::from(!is_clear) - self.suspect_share) * SHARE_GAIN;
+        if !is_clear {
+            self.suspects.push(sending);
+        } else if sending.is_source {
+            self.trust = (self.trust + TRUST_RISE).min(1.0);
+            self.clear_numbers.truncate(MAX_CLEAR_COUNT - 1);
+            self.clear_numbers.push_front(sending.first_number);
         }
     }
 }
@@ -129,11 +144,14 @@ mod tests {
     /// Sends source symbol `number` in a gap of `gap_ms`, and returns whether it is suspect.
     fn send_in_gap(sensor: &mut JamSensor, number: u64, gap_ms: u64) -> bool {
         sensor.note_heard(to_time(100 * number), false);
-        sensor.note_sent(Some(Sending {
-            index: number as u8,
-            first_number: number,
-            is_source: true,
-        }));
+        sensor.note_sent(
+            to_time(100 * number),
+            Some(Sending {
+                index: number as u8,
+                first_number: number,
+                is_source: true,
+            }),
+        );
         let end = to_time(100 * number + gap_ms);
         sensor.note_heard(end, false);
         !sensor.take_suspects(end).is_empty()

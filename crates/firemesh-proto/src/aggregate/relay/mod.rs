@@ -2,6 +2,7 @@
 
 mod answers;
 mod collector;
+mod dwell_phase;
 mod forwarding;
 mod jam_sensor;
 mod repair;
@@ -21,7 +22,7 @@ use self::forwarding::Forwarding;
 use self::requests::Requester;
 use self::transmitter::Transmitter;
 use super::context::{COLD_START_SPAN, Context, ms};
-use super::peer::Peer;
+
 use super::peers::Peers;
 use super::schedule::Turn;
 use super::stream::fragments::{Fragmenter, Lane};
@@ -264,18 +265,37 @@ impl Relay {
     }
 
     /// Sends what the listeners of the relay `failed` have missed, without waiting for their pulls.
-    pub fn send_missed_heads(&mut self, context: &Context, survey: &Survey, failed: Option<&Peer>) {
-        // The last bundles in the failed stream may not have reached all of its listeners.
+    pub fn send_missed_heads(
+        &mut self,
+        context: &Context,
+        peers: &Peers,
+        survey: &Survey,
+        failed: Option<UnitId>,
+    ) {
+        let now = context.time.now;
+        let failed = failed.and_then(|unit| Some((unit, peers.heard.get(&unit)?)));
+        let others: Vec<_> = (peers.iter_working(now))
+            .filter(|(unit, _)| failed.is_none_or(|(failed, _)| failed != *unit))
+            .collect();
         let get_held_slot = |unit| {
-            failed.map_or(0, |peer| {
-                (peer.coverage.get_supplied_slot(unit))
-                    .saturating_sub(context.schedule.cadence.into())
-            })
+            let (_, peer) = failed?;
+            let slot = peer.coverage.get_supplied_slot(unit);
+            // Its last bundles may have been lost or corrupt, or shown to some listeners only.
+            let is_confirmed = peers.is_audible(now, peer)
+                && !peer.has_seen_forgery(now)
+                && others
+                    .iter()
+                    .any(|(_, other)| other.coverage.get_supplied_slot(unit) >= slot);
+            Some(slot.saturating_sub(if is_confirmed {
+                0
+            } else {
+                context.schedule.cadence.into()
+            }))
         };
         let slot_count = MISSED_SPAN_MS.div_ceil(context.replica.get_incident().slot_ms.into());
         let oldest_slot = context.time.slot.saturating_sub(slot_count);
         let heads = (survey.live.ones().map(|index| UnitId(index as u16)))
-            .map(|unit| (unit, get_held_slot(unit).max(oldest_slot)));
+            .map(|unit| (unit, get_held_slot(unit).unwrap_or(0).max(oldest_slot)));
         self.forwarding.replay_heads(context, heads);
     }
 

@@ -93,6 +93,7 @@ impl Repair {
             } else {
                 self.start.min(first_number)
             };
+
             self.add_credit(index, 1.0);
         }
     }

@@ -202,7 +202,7 @@ impl Transmitter {
             .queued
             .pop_front_if(|(ticket, _)| context.is_sent(*ticket))
         {
-            self.repair.sensor.note_sent(sending);
+            self.repair.sensor.note_sent(now, sending);
             let delay = now - std::mem::replace(&mut self.waiting_since, now);
             self.mean_queue_delay = (self.mean_queue_delay * 3 + delay) / 4;
             self.queue_delay = Some(delay);

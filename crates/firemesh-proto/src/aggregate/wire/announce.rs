@@ -219,8 +219,8 @@ impl<'a> Envelope<'a> {
         })
     }
 
-    pub fn has_tags(&self) -> bool {
-        !self.tags.is_empty()
+    pub fn count_tags(&self) -> usize {
+        self.tags.len().saturating_sub(2)
     }
 
     pub fn has_tag_for(&self, receiver: UnitId, receive_key: &[u8; 16]) -> bool {
