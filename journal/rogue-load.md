@@ -130,6 +130,8 @@ sensing off, so a relay on a full channel then depends on requests that the budg
 
 ## Open
 
+[Later changes](needless-reactions.md) address most of this.
+
 `rogues-600` passed 9 of 10 seeds at 3c57aa2, 9 at d9b45da and 8 at 69e83d2, each time with other seeds failing. The last run's seed 7
 has 1.8% late pairs, and was not diagnosed. `defences/leech` passed its three seeds at 6795ef0 and not at 69e83d2, also undiagnosed.
 

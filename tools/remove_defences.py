@@ -112,7 +112,16 @@ DEFENCES = [
     ),
     Defence(
         "budgets",
-        [Edit(f"{COMMON}/budget.rs", "charge", "return;")],
+        [
+            Edit(f"{COMMON}/budget.rs", "charge", "return;"),
+            # Doubt of a connected unit's claims limits a leech before its budgets do.
+            Edit(f"{AGGREGATE}/relay/requests.rs", "is_implausible", "return false;"),
+            Edit(
+                f"{AGGREGATE}/election/mod.rs",
+                "consider_request",
+                "context.schedule.is_channel_narrow = false;",
+            ),
+        ],
         {"leech": "delivery"},
     ),
     Defence(

@@ -1,17 +1,17 @@
 //! `firemesh sweep`: simulates random scenarios, and keeps those that fail.
 
 use std::fs;
-use std::panic::catch_unwind;
+use std::panic::{catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 
 use anyhow::Context;
 use firemesh_check::record::get_record_directory;
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
 use firemesh_proto::ProtocolKind;
-use rayon::ThreadPoolBuilder;
-use rayon::prelude::*;
 
 #[derive(clap::Args)]
 pub struct SweepArguments {
@@ -41,18 +41,7 @@ enum Outcome {
 }
 
 pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<ExitCode> {
-    let first_seed = u64::from(arguments.first_seed);
-    let seeds = first_seed..first_seed + u64::from(arguments.count);
-    // A pool of its own leaves the global one to the checker.
-    let pool = ThreadPoolBuilder::new()
-        .num_threads(arguments.jobs.map_or(0, usize::from))
-        .build()?;
-    let outcomes: Vec<Outcome> = pool.install(|| {
-        seeds
-            .par_bridge()
-            .map(|seed| run_seed(seed, &arguments))
-            .collect::<anyhow::Result<_>>()
-    })?;
+    let outcomes = run_seeds(&arguments)?;
     let [passed_count, incomplete_count, failed_count] =
         [Outcome::Passed, Outcome::Incomplete, Outcome::Failed].map(|expected| {
             outcomes
@@ -62,6 +51,31 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<ExitCode> {
         });
     println!("{passed_count} passed, {incomplete_count} incomplete, {failed_count} failed");
     Ok(ExitCode::from(u8::from(failed_count > 0)))
+}
+
+/// Uses plain threads, because a rayon worker that waits for a simulation's pool takes the next seed meanwhile.
+fn run_seeds(arguments: &SweepArguments) -> anyhow::Result<Vec<Outcome>> {
+    let next_seed = AtomicU64::new(arguments.first_seed.into());
+    let end_seed = u64::from(arguments.first_seed) + u64::from(arguments.count);
+    let job_count = match arguments.jobs {
+        Some(count) => count.into(),
+        None => thread::available_parallelism()?.get(),
+    };
+    let run_worker = || {
+        std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed))
+            .take_while(|seed| *seed < end_seed)
+            .map(|seed| run_seed(seed, arguments))
+            .collect::<anyhow::Result<Vec<_>>>()
+            .inspect_err(|_| next_seed.store(end_seed, Ordering::Relaxed))
+    };
+    thread::scope(|scope| {
+        let workers: Vec<_> = (0..job_count).map(|_| scope.spawn(run_worker)).collect();
+        let mut outcomes = Vec::new();
+        for worker in workers {
+            outcomes.extend(worker.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+        }
+        Ok(outcomes)
+    })
 }
 
 fn run_seed(seed: u64, arguments: &SweepArguments) -> anyhow::Result<Outcome> {
