@@ -26,7 +26,7 @@ The scenario was the [compressed one](rogue-load.md#the-roofline-was-wrong). Eac
 | A unit at the edge of the mesh had spent its sponsor budget. | Seed 97 was refused for 2.8 s. | One more relay every 4 s, while airtime is plentiful. |
 
 The first five and the last two went in together, with a repair budget for neighbouring relays. In the leeches' phase, the median latency fell from 1156 to 1033 ms. Runs with a late
-update there fell from 4 of 18 to 1 of 10. `defences/leech` passed 30 of 30 seeds. [The dwell phase](jam-sensing.md#the-phase-of-the-dwells) was measured alone.
+update there fell from 4 of 18 to 2 of 10. `defences/leech` passed 30 of 30 seeds. [The dwell phase](jam-sensing.md#the-phase-of-the-dwells) was measured alone.
 
 These follow from single traces, and have no measurement of their own:
 
@@ -42,11 +42,28 @@ These follow from single traces, and have no measurement of their own:
 - **An immediate verdict on a drained stream that lacks 15% of its claims**, to find a censor 600 ms sooner. It blamed up to five honest relays at once after a failure
   upstream. Stale digests, unverified updates, run lengths and the announce's wait were each suspected and corrected, and false verdicts remained.
   With 16 seeds, 6 runs were late at the censors' start with it, and 5 without. It was removed.
-- **Resending at once late in a slot, with an early close for overdue origins**: 6 of 16 runs had a late update against 7, and one collapsed.
+- **Resending at once late in a slot, with an early close for overdue origins**: 7 of 16 runs had a late update either way, and one with it collapsed.
 - [Jam sensing at the origin](jam-sensing.md#failed).
+
+## Real processes
+
+Late pairs on one machine. Each is one run, and old and new did not alternate. Traced runs log every frame.
+
+| Scenario and seed | 69e83d2 | The same protocol, traced | Half of the changes, traced | 725aef9 | The same, traced |
+| --- | --- | --- | --- | --- | --- |
+| `rogues-600`, 1 | 259,461 | | | 1,426,804 | 4,950 |
+| `rogues-600`, 2 | 1,469,073 | 13 | | 605,582 | |
+| `flood-600`, 1 | 2,707,868 | | 0 | 0 | |
+| `crash-600`, 1 | 1,859 | | 0 | 484 | |
+
+**`rogues-600` shows no gain with real processes**, though `sim` went from 8 to 10 passes of 10. Slow signature checks alone do not model a shared machine.
+In the last traced run, one relay still sent 2.3 kB/s of answers in the leeches' phase, and bundles rose from 11 to 20 a second. No trace caught the lasting failure.
+One suspect is that an overloaded node volunteers for no gateway. Another is that a greedy requester now gets nothing while airtime is scarce, which can hit an honest node.
 
 ## Open
 
+- Without their defences, `defences/pollute` and `defences/missed-hop-key` no longer fail in seed 1. Why was not examined.
+- A reply's tags start at the lowest requester, so a rogue with a low index can delay the tag of a flooded honest caller.
 - With slow signature checks, a fifth to a third of the compressed runs are late when the censors start. A follower that hears only the censor needs up to 2.4 s to leave it.
 - Seed 7 of `flood-600` is late when the flood starts. Answers and proofs fill the channel before the flooders are marked, jam sensing is off, and listeners skip gaps.
   It passed before these changes, as every seed did. Whether that is chance was not established.
