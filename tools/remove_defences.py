@@ -112,16 +112,7 @@ DEFENCES = [
     ),
     Defence(
         "budgets",
-        [
-            Edit(f"{COMMON}/budget.rs", "charge", "return;"),
-            # Doubt of a connected unit's claims limits a leech before its budgets do.
-            Edit(f"{AGGREGATE}/relay/requests.rs", "is_implausible", "return false;"),
-            Edit(
-                f"{AGGREGATE}/election/mod.rs",
-                "consider_request",
-                "context.schedule.is_channel_narrow = false;",
-            ),
-        ],
+        [Edit(f"{COMMON}/budget.rs", "charge", "return;")],
         {"leech": "delivery"},
     ),
     Defence(

@@ -136,6 +136,11 @@ impl Context {
         ms(u64::from(slot_count) * u64::from(self.replica.get_incident().slot_ms))
     }
 
+    /// Returns the time since the start of `slot`, which may come from a received frame.
+    pub fn compute_age_ms(&self, slot: Slot) -> i64 {
+        (self.time.unix_ms).saturating_sub(self.replica.get_incident().to_start_ms(slot))
+    }
+
     pub fn get_listening_time(&self) -> Duration {
         self.first_frame_at
             .map_or(Duration::ZERO, |at| self.time.now - at)
@@ -162,7 +167,7 @@ impl Context {
 
     /// Returns whether newer updates than `slot` are about to follow for all units, after a new election.
     pub fn is_outdated(&self, slot: Slot) -> bool {
-        let age_ms = self.time.unix_ms - self.replica.get_incident().to_start_ms(slot);
+        let age_ms = self.compute_age_ms(slot);
         self.is_restarting() && age_ms > self.get_listening_time().as_millis() as i64
     }
 

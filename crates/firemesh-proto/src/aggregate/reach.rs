@@ -104,9 +104,7 @@ impl Reach {
     /// Returns whether `unit` is well beyond the distance from which on most units are unheard.
     pub fn is_beyond(&self, context: &Context, unit: UnitId) -> bool {
         // An isolated node's positions of others age while they approach.
-        let age_ms = context.time.unix_ms
-            - (context.replica.get_incident())
-                .to_start_ms(get_head_slot(&context.replica.chains, unit));
+        let age_ms = context.compute_age_ms(get_head_slot(&context.replica.chains, unit));
         age_ms < MAX_POSITION_AGE_MS
             && (get_kind_index(context, unit).zip(compute_distance_m(context, unit))).is_some_and(
                 |(index, distance_m)| {

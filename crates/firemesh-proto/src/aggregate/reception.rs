@@ -183,7 +183,7 @@ impl AggregateNode {
         mut announce: Announce,
         tag_count: usize,
     ) {
-        // A few tags are for chosen receivers, and say nothing about the sender's own state.
+        // A single tag is for a chosen receiver, and says nothing about the sender's own state.
         let has_tags = tag_count > 1;
         let (now, context) = (self.context.time.now, &mut self.context);
         let lack = self
@@ -422,7 +422,7 @@ impl AggregateNode {
         }
         tracing::trace!(
             target: "bundle_path",
-            age_ms = context.time.unix_ms - context.replica.get_incident().to_start_ms(bundle.slot()),
+            age_ms = context.compute_age_ms(bundle.slot()),
             units = ?bundle.runs().iter().map(|run| run.certificate.key.unit.0).collect::<Vec<_>>(),
             "accepted"
         );

@@ -54,7 +54,7 @@ impl Election {
             *first_at = now;
         }
         let head_slot = get_head_slot(&context.replica.chains, request.sender);
-        let age_ms = context.time.unix_ms - context.replica.get_incident().to_start_ms(head_slot);
+        let age_ms = context.compute_age_ms(head_slot);
         // Without drones, updates also arrive directly.
         !context.is_grounded
             && survey.fresh.contains(request.sender.to_index())

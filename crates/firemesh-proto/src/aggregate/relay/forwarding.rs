@@ -339,10 +339,7 @@ pub fn push_bundle_item(
         .map(|(_, run)| get_first_slot(run))
         .min()
         .unwrap_or(bundle.slot);
-    if is_news
-        && context.time.unix_ms - context.replica.get_incident().to_start_ms(oldest_slot)
-            > OLD_UPDATE_MS
-    {
+    if is_news && context.compute_age_ms(oldest_slot) > OLD_UPDATE_MS {
         let updates = bundle
             .members
             .iter()
@@ -359,7 +356,7 @@ pub fn push_bundle_item(
             .filter(|(_, run)| run.start.is_some())
             .count(),
     );
-    let age_ms = context.time.unix_ms - context.replica.get_incident().to_start_ms(bundle.slot);
+    let age_ms = context.compute_age_ms(bundle.slot);
     tracing::trace!(target: "bundle_path", ?lane, hop_count, age_ms, explicit_count, units = ?bundle.list_members().iter().map(|(unit, _)| unit.0).collect::<Vec<_>>(), "sent");
     let item = Item::Bundle { hop_count, bundle }.encode(context.time.slot);
     let length = item.len();

@@ -273,12 +273,12 @@ impl Relay {
         failed: Option<UnitId>,
     ) {
         let now = context.time.now;
-        let failed = failed.and_then(|unit| Some((unit, peers.heard.get(&unit)?)));
         let others: Vec<_> = (peers.iter_working(now))
-            .filter(|(unit, _)| failed.is_none_or(|(failed, _)| failed != *unit))
+            .filter(|(unit, _)| failed != Some(*unit))
             .collect();
+        let failed = failed.and_then(|unit| peers.heard.get(&unit));
         let get_held_slot = |unit| {
-            let (_, peer) = failed?;
+            let peer = failed?;
             let slot = peer.coverage.get_supplied_slot(unit);
             // Its last bundles may have been lost or corrupt, or shown to some listeners only.
             let is_confirmed = peers.is_audible(now, peer)

@@ -9,8 +9,7 @@ use super::answers::{BULK_HEAD_COUNT, GREEDY_RANK, RANK_STEP_BYTES};
 use crate::aggregate::context::{Context, ms};
 use crate::aggregate::peers::Peers;
 use crate::aggregate::survey::Survey;
-use crate::aggregate::wire::pull::Nack;
-use crate::aggregate::wire::pull::Pull;
+use crate::aggregate::wire::pull::{Nack, Pull};
 use crate::common::budget::Budget;
 
 /// A listener that needs signatures for longer asks again when the frames say that signing ends.
@@ -196,21 +195,15 @@ impl Relay {
         sender: UnitId,
         pull: &Pull,
     ) -> bool {
-        let (now, incident) = (context.time.now, context.replica.get_incident());
-        let get_age_ms = |slot| {
-            context
-                .time
-                .unix_ms
-                .saturating_sub(incident.to_start_ms(slot))
-        };
+        let now = context.time.now;
         let is_settled = |unit: &UnitId| survey.is_in_contact(now, *unit, CATCH_UP_SPAN);
-        let old_count = (pull.heads.iter())
-            .filter(|(unit, slot)| get_age_ms(*slot) > OLD_HEAD_MS && is_settled(unit))
-            .count();
-        2 * old_count > survey.live.count_ones(..)
-            && is_settled(&sender)
+        let old_heads = (pull.heads.iter())
+            .filter(|(unit, slot)| context.compute_age_ms(*slot) > OLD_HEAD_MS && is_settled(unit));
+        is_settled(&sender)
             && !peers.is_working(now, sender)
-            && get_age_ms(self.collector.get_joined_slot(sender)) > CATCH_UP_SPAN.as_millis() as i64
+            && context.compute_age_ms(self.collector.get_joined_slot(sender))
+                > CATCH_UP_SPAN.as_millis() as i64
+            && 2 * old_heads.count() > survey.live.count_ones(..)
     }
 
     fn handle_nack(
