@@ -36,6 +36,12 @@ These follow from single traces, and have no measurement of their own:
 - A shorter replay by a successor, where another relay confirms what the failed stream carried.
 - A period from the shorter of a unit's last two runs, so that one catch-up does not postpone its being overdue.
 - A guard against repeated answers for each member, instead of each bundle.
+- No answers to a greedy requester while airtime is scarce. It got heads slowly. An [earlier trial](rogue-load.md#each-later-change-by-itself) of this showed no gain.
+- A nominee does not pause for the new relay that nominates it. It waited 225 ms.
+- A censor's victim counts its 600 ms from the bundle's arrival, and not from its verification.
+- No search for a relay in range, or for a unit that was last overheard before its update was due.
+
+`firemesh sweep` now uses plain threads. With rayon, 13 of 22 jobs ran, and three scenarios were suspended for the whole sweep. The new speed was not measured.
 
 ## Failed
 
@@ -62,6 +68,7 @@ One suspect is that an overloaded node volunteers for no gateway. Another is tha
 
 ## Open
 
+- `defences/leech` passes without the budgets, and fails once the two new doubts are taken out too. No scenario shows that the budgets alone are needed.
 - Without their defences, `defences/pollute` and `defences/missed-hop-key` no longer fail in seed 1. Why was not examined.
 - A reply's tags start at the lowest requester, so a rogue with a low index can delay the tag of a flooded honest caller.
 - With slow signature checks, a fifth to a third of the compressed runs are late when the censors start. A follower that hears only the censor needs up to 2.4 s to leave it.
