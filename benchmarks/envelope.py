@@ -43,9 +43,10 @@ DURATION_S = 30
 # A shorter run has no pair between the warm-up and the last deadline.
 MIN_DURATION_S = 15
 LOSS_PERCENTS = (0, 20, 30, 40, 45, 50, 55, 60)
-FRAME_OVERHEADS_BYTES = (16, 32, 48, 64, 96)
+FRAME_OVERHEADS_BYTES = (16, 32, 64, 96, 135, 206, 260, 480)
 LENGTHS_KM = (40, 70, 100, 115, 130)
 FLEET_LADDERS = {
+    "rotating": (150, 300, 600, 900, 1050, 1200, 1350, 1500),
     "aggregate": (150, 300, 600, 900, 1050, 1200, 1350, 1500),
     "aggregate-every-fix": (150, 300, 400, 500, 600, 700),
     "half-aggregate": (150, 200, 250, 300, 350, 400, 450, 500, 600),
@@ -58,7 +59,7 @@ FLEET_LADDERS = {
 class Point:
     """One scenario under one protocol. The defaults are `incident-600`."""
 
-    protocol: str = "aggregate"
+    protocol: str = "rotating"
     unit_count: int = 600
     loss_percent: int = 40
     frame_overhead_bytes: int = 16

@@ -16,9 +16,10 @@ from .fleet import Fleet
 from .incident.air import Channel
 from .incident.commands import join_incident, record_incident
 from .incident.plan import create_plan
+from .incident.script import create_incident_script, draw_soak_script
 from .mutations import check_mutations
 from .record import Recorder, create_file
-from .schedules import run_combined_faults, run_every_fault, run_random_faults
+from .schedules import run_combined_faults, run_every_fault
 from .threads import install_error_handlers
 from .verdict import print_verdict
 
@@ -61,13 +62,16 @@ def enter_namespaces() -> None:
 def write_record(recorder: Recorder, arguments: argparse.Namespace) -> None:
     directory: Path = arguments.directory
     if arguments.command == "attach":
-        record_run(recorder, arguments.run_directory, arguments.observer_count)
+        record_run(recorder, arguments.run_directory, arguments.observer_count, arguments.outage_s)
         return
-    if arguments.command == "incident":
+    if arguments.command in ["incident", "soak"]:
         losses = (0, arguments.loss) if arguments.fading else (arguments.loss, 0)
         channel = Channel(arguments.capacity_bps, arguments.frame_overhead_bytes, *losses)
+        script = create_incident_script(arguments.duration_s)
+        if arguments.command == "soak":
+            script = draw_soak_script(arguments.duration_s, arguments.seed)
         plan, roles = create_plan(
-            arguments.unit_count, arguments.machines, channel, arguments.seed, arguments.duration_s
+            arguments.unit_count, arguments.machines, channel, arguments.seed, script
         )
         state_directory = arguments.state_directory or directory
         record_incident(recorder, plan, roles, arguments.binary, directory, state_directory)
@@ -75,10 +79,8 @@ def write_record(recorder: Recorder, arguments: argparse.Namespace) -> None:
     fleet = Fleet(arguments.binary, directory, recorder, arguments.loss, arguments.seed)
     if arguments.command == "faults":
         run_every_fault(fleet, arguments.unit_count)
-    elif arguments.command == "combined":
-        run_combined_faults(fleet, arguments.unit_count)
     else:
-        run_random_faults(fleet, arguments.unit_count, arguments.duration_s)
+        run_combined_faults(fleet, arguments.unit_count)
     fleet.kill_nodes(*fleet.list_started_devices())
 
 

@@ -1,5 +1,6 @@
 """The steps of a schedule that involve keys or the authority."""
 
+import csv
 import json
 import shutil
 import signal
@@ -7,8 +8,9 @@ from datetime import UTC, datetime
 
 from .authority import Authority
 from .client import LOOPBACK, fetch_object
-from .clock import read_clock_ms
+from .clock import parse_time_ms, read_clock_ms
 from .host import Device, Host
+from .picture_checks import POSITION_TOLERANCE_M
 from .world import HOP_KEY_DELAY_MS
 
 # Half the side of the burned square, which holds a whole track.
@@ -68,6 +70,21 @@ def check_proof(host: Host, authority: Authority, device: Device, exporter: Devi
         key = authority.run_command("authority", "public-key", directory).stdout.strip()
         status = authority.run_command("proof", "verify", proof_path, "--authority", key).returncode
         host.record_expectation(f"{path.name} verifies {description}", status == 0, is_valid)
+
+
+def check_history(host: Host, authority: Authority, origin: Device, exporter: Device) -> None:
+    """Requires that `exporter` exports fixes of `origin`, each on its track."""
+    config = exporter.directory / "node.toml"
+    result = authority.run_command("history", origin.placement.callsign, "--config", config)
+    errors_m = []
+    for row in csv.DictReader(result.stdout.splitlines()):
+        point = origin.placement.track.compute_point(parse_time_ms(row["time"]))
+        position_deg = (float(row["latitude_deg"]), float(row["longitude_deg"]))
+        errors_m.append(point.compute_distance_m(*position_deg))
+    actual = [result.returncode, bool(errors_m) and max(errors_m) <= POSITION_TOLERANCE_M]
+    host.record_expectation(
+        f"{exporter.name} exports the track of {origin.name}", actual, [0, True]
+    )
 
 
 def submit_perimeter(authority: Authority, crew: Device, operator: Device) -> None:

@@ -18,19 +18,27 @@ WATCH_INTERVAL_S = 0.5
 RESOURCE_INTERVAL_MS = 20_000
 
 
-def record_run(recorder: Recorder, run_directory: Path, observer_count: int) -> None:
-    """Returns when no node is left."""
+def record_run(
+    recorder: Recorder, run_directory: Path, observer_count: int, outages_s: list[list[int]]
+) -> None:
+    """Returns when no node is left. No link counts from the start of an outage to its end."""
     node_file = run_directory / "nodes.json"
     nodes = wait_for_nodes(node_file)
     for node in nodes:
         fields = {"unit_id": node["id"], "callsign": node["callsign"]}
         recorder.write_event("device", device=get_name(node), track=None, neighbours=[], **fields)
     endpoints: dict[str, Endpoint] = {}
-    candidates = [get_name(node) for node in nodes if not node["rogue"]]
+    # The API of a node on another machine listens on that machine's loopback only.
+    candidates = [get_name(node) for node in nodes if not node["rogue"] and node["machine"] == 0]
     for name in random.Random(0).sample(candidates, min(observer_count, len(candidates))):
         get_endpoint = functools.partial(endpoints.get, name)
         start_thread(poll_picture_forever, recorder, name, get_endpoint, EPOCH_MS)
+    start_ms = read_clock_ms()
+    recorder.write_event("schedule", time_ms=start_ms)
     recorder.write_event("warmup")
+    for start_s, end_s in outages_s:
+        duration_ms = (end_s - start_s) * 1000
+        recorder.write_event("surge", time_ms=start_ms + start_s * 1000, duration_ms=duration_ms)
     rogues: set[str] = set()
     last_pids: dict[str, int] = {}
     last_seen_ms = resources_due_ms = read_clock_ms()

@@ -5,17 +5,18 @@ import multiprocessing
 import re
 from collections.abc import Callable
 from contextlib import closing, suppress
-from datetime import datetime
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .clock import EPOCH_MS, compute_next_tick_ms, read_clock_ms, sleep_until
-from .record import Entry, Mark, Recorder, Sample
+from .clock import EPOCH_MS, compute_next_tick_ms, parse_time_ms, read_clock_ms, sleep_until
+from .record import NO_SEQUENCE, Entry, Mark, Recorder, Sample
 
 LOOPBACK = "127.0.0.1"
 REQUEST_TIMEOUT_S = 3
 RESOURCE_INTERVAL_MS = 5000
+# The `max_disk_mib` of every node that the checker starts. A soak reaches it.
+ARCHIVE_LIMIT_MIB = 1
 # Parsing holds the interpreter's lock, so it waits until the other requests of the tick are done.
 PARSE_DELAY_MS = 100
 
@@ -106,7 +107,8 @@ def parse_picture(body: bytes) -> tuple[bool, list[Entry], list[Mark]]:
 
 
 def parse_entry(unit: dict[str, Any]) -> Entry:
-    unit["fix_time"] = round(datetime.fromisoformat(unit["fix_time"]).timestamp() * 1000)
+    unit["sequence"] = NO_SEQUENCE if unit["sequence"] is None else unit["sequence"]
+    unit["fix_time"] = parse_time_ms(unit["fix_time"])
     return Entry._make(map(unit.__getitem__, Entry._fields))
 
 
@@ -123,11 +125,14 @@ def record_resources(recorder: Recorder, name: str, pid: int, state_directory: P
     with suppress(FileNotFoundError, ProcessLookupError):
         status = Path(f"/proc/{pid}/status").read_text()
         if memory_kib := dict(re.findall(r"(VmHWM|VmRSS):\s+(\d+)", status)):
+            sizes = {path.name: path.stat().st_size for path in state_directory.iterdir()}
+            archive_bytes = sum(size for name, size in sizes.items() if name.startswith("archive-"))
             recorder.write_event(
                 "resources",
                 device=name,
                 pid=pid,
                 memory_kib=int(memory_kib["VmRSS"]),
                 peak_memory_kib=int(memory_kib["VmHWM"]),
-                disk_kib=sum(path.stat().st_size for path in state_directory.iterdir()) // 1024,
+                disk_kib=(sum(sizes.values()) - archive_bytes) // 1024,
+                archive_kib=archive_bytes // 1024,
             )

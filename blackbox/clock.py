@@ -1,6 +1,7 @@
 """The checker's clock, in Unix milliseconds. On a joined machine it follows the first machine's."""
 
 import time
+from datetime import datetime
 
 EPOCH_MS = 500
 # The interval of the fastest receivers.
@@ -27,6 +28,10 @@ def set_clock_offset(offset_ms: float) -> None:
 
 def convert_system_time(system_time_s: float) -> int:
     return int(system_time_s * 1000 + _offset_ms)
+
+
+def parse_time_ms(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
 
 
 def read_clock_ms() -> int:

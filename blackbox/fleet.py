@@ -7,7 +7,7 @@ from .authority import Authority
 from .client import NodeHandle, poll_picture_forever, record_resources_forever
 from .clock import EPOCH_MS, FAST_EPOCH_MS
 from .diagnostics import record_processor_load_forever, record_status_changes_forever
-from .flooder import send_junk
+from .flooder import OutsiderJunk, send_junk
 from .forwarder import FIRST_NODE_PORT, Forwarder
 from .host import Device, Host, Placement
 from .record import Recorder
@@ -88,7 +88,7 @@ class Fleet(Host):
 
     def start_flood(self, targets: list[Device], rate_hz: int, duration_s: float) -> None:
         """Sends junk to `targets`, and from now on replays one datagram for each new one."""
-        arguments = ([device.port for device in targets], rate_hz, duration_s)
+        arguments = (OutsiderJunk(), [device.port for device in targets], rate_hz, duration_s)
         context = multiprocessing.get_context("spawn")
         context.Process(target=send_junk, args=arguments, daemon=True).start()
         self.forwarder.is_replaying = True

@@ -1,39 +1,97 @@
-"""An attacker without keys, who sends junk straight to nodes' radio ports on loopback."""
+"""Sends junk straight to nodes' radio ports on loopback, with or without the hop key."""
 
 import random
 import socket
 import time
 from collections import deque
 from contextlib import suppress
+from typing import Protocol
 
+from .cipher import HEADER_BYTES, TAG_BYTES, append_tag, compute_tag_key, find_key
 from .client import LOOPBACK
+from .transit import MAX_DATAGRAM_BYTES
 
 BATCH_INTERVAL_S = 0.01
 OVERHEARD_COUNT = 2000
+# An insider alters only frames that are still fresh, and cuts most to an update's length.
+TEMPLATE_COUNT = 50
+UPDATE_BYTES = 120
+FULL_LENGTH_SHARE = 0.05
 
 
-def send_junk(ports: list[int], rate_hz: int, duration_s: float, listen_port: int = 0) -> int:
-    """Sends random datagrams, most with a valid version byte, and returns the number of copies.
+class JunkSource(Protocol):
+    def observe_datagrams(self, datagrams: list[bytes]) -> None: ...
 
-    Once datagrams arrive at `listen_port`, every second one sent is a copy of one of those. Copies
-    pass the radio's cipher, so the protocol has to drop them.
+    def create_datagram(self) -> bytes | None: ...
+
+
+class OutsiderJunk:
+    """Random datagrams, most with a valid version byte, and as many copies of overheard ones."""
+
+    def __init__(self) -> None:
+        self.random = random.Random(0)
+        self.junk = [b"", b"\2", self.random.randbytes(9000)]
+        self.junk += [b"\2" + self.random.randbytes(self.random.randrange(300)) for _ in range(997)]
+        self.overheard: deque[bytes] = deque(maxlen=OVERHEARD_COUNT)
+
+    def observe_datagrams(self, datagrams: list[bytes]) -> None:
+        self.overheard.extend(datagrams)
+
+    def create_datagram(self) -> bytes:
+        is_copy = self.overheard and self.random.getrandbits(1)
+        return self.random.choice(self.overheard if is_copy else self.junk)
+
+
+class InsiderJunk:
+    """Overheard frames with two random bytes, which pass the radio's cipher.
+
+    Each keeps the honest sender's name, time and token, unless the altered bytes hit them.
     """
-    radio = socket.socket(type=socket.SOCK_DGRAM)
-    radio.bind((LOOPBACK, listen_port))
-    generator = random.Random(0)
-    datagrams = [b"", b"\2", generator.randbytes(9000)]
-    datagrams += [b"\2" + generator.randbytes(generator.randrange(300)) for _ in range(997)]
-    overheard: deque[bytes] = deque(maxlen=OVERHEARD_COUNT)
-    start_s, sent_count, copy_count = time.monotonic(), 0, 0
-    while (elapsed_s := time.monotonic() - start_s) < duration_s:
-        with suppress(BlockingIOError):
-            while True:
-                overheard.append(radio.recv(2048, socket.MSG_DONTWAIT))
-        for index in range(sent_count, sent_count := int(elapsed_s * rate_hz)):
-            datagram = datagrams[index % len(datagrams)]
-            if overheard and index % 2:
-                datagram = generator.choice(overheard)
-                copy_count += 1
-            radio.sendto(datagram, (LOOPBACK, generator.choice(ports)))
-        time.sleep(BATCH_INTERVAL_S)
-    return copy_count
+
+    def __init__(self, identity: bytes) -> None:
+        self.random = random.Random(0)
+        self.identity = identity
+        self.key: bytes | None = None
+        # Each overheard datagram without its tag, and the key of that tag.
+        self.templates: deque[tuple[bytes, bytes]] = deque(maxlen=TEMPLATE_COUNT)
+
+    def observe_datagrams(self, datagrams: list[bytes]) -> None:
+        for datagram in datagrams[-3:]:
+            self.key = self.key or find_key(self.identity, datagram)
+            if self.key:
+                self.templates.append((datagram[:-TAG_BYTES], compute_tag_key(self.key, datagram)))
+
+    def create_datagram(self) -> bytes | None:
+        if not self.templates:
+            return None
+        untagged, tag_key = self.random.choice(self.templates)
+        if self.random.random() >= FULL_LENGTH_SHARE:
+            untagged = untagged[: HEADER_BYTES + UPDATE_BYTES]
+        offset = self.random.randrange(HEADER_BYTES, len(untagged))
+        altered = untagged[:offset] + self.random.randbytes(2) + untagged[offset + 2 :]
+        return append_tag(tag_key, altered)
+
+
+def send_junk(
+    source: JunkSource, ports: list[int], rate_hz: int, duration_s: float, listen_port: int = 0
+) -> int:
+    """Shows `source` what arrives at `listen_port`, and returns the number of datagrams sent."""
+    start_s, due_count, sent_count = time.monotonic(), 0, 0
+    with socket.socket(type=socket.SOCK_DGRAM) as radio:
+        radio.bind((LOOPBACK, listen_port))
+        while (elapsed_s := time.monotonic() - start_s) < duration_s:
+            overheard = []
+            with suppress(BlockingIOError):
+                while True:
+                    overheard.append(radio.recv(MAX_DATAGRAM_BYTES, socket.MSG_DONTWAIT))
+            source.observe_datagrams(overheard)
+            # A backlog is sent in parts, so that its templates stay fresh.
+            end_count = min(
+                int(elapsed_s * rate_hz), due_count + int(rate_hz * BATCH_INTERVAL_S * 3)
+            )
+            for index in range(due_count, due_count := end_count):
+                if (datagram := source.create_datagram()) is not None:
+                    radio.sendto(datagram, (LOOPBACK, ports[index % len(ports)]))
+                    sent_count += 1
+            time.sleep(max(0, start_s + due_count / rate_hz + BATCH_INTERVAL_S - time.monotonic()))
+    return sent_count

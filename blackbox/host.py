@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from .client import LOOPBACK, NodeHandle, fetch_mesh_status
+from .client import ARCHIVE_LIMIT_MIB, LOOPBACK, NodeHandle, fetch_mesh_status
 from .clock import EPOCH_MS, FAST_EPOCH_MS, compute_next_tick_ms, sleep_until
 from .diagnostics import probe_fsync_forever
 from .receiver import Receiver
@@ -76,6 +76,7 @@ class Device:
             f'listen = "{LOOPBACK}:{port}"\n'
             f'[position.{self.receiver.protocol}]\nlink = "tcp:{LOOPBACK}:{self.receiver.port}"\n'
             f'[api]\nlisten = "{LOOPBACK}:{port}"\n'
+            f"[history]\nmax_disk_mib = {ARCHIVE_LIMIT_MIB}\n"
         )
         return path
 
@@ -118,14 +119,11 @@ class Host:
         return device
 
     def start_node(self, device: Device) -> None:
-        self.spawn_process(device)
-        self.recorder.write_event("up", device=device.name)
-
-    def spawn_process(self, device: Device) -> None:
         command = [*self.node_command, str(device.directory / "node.toml")]
         with (device.directory / "node.log").open("a") as log:
             device.process = subprocess.Popen(command, stdout=log, stderr=log)
         device.handle.set_pid(device.process.pid)
+        self.recorder.write_event("up", device=device.name)
 
     def kill_nodes(self, *devices: Device) -> None:
         """Kills `devices` at once, and then waits for them."""

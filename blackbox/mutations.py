@@ -5,7 +5,7 @@ from pathlib import Path
 
 from .findings import Findings
 from .process_checks import check_processes
-from .record import Entry, Event, Mark, Sample, read_events, read_samples
+from .record import NO_SEQUENCE, Entry, Event, Mark, Sample, read_events, read_samples
 from .verdict import CHECK_NAMES, UNIT_ID_COUNT, check_samples
 from .world import HOP_KEY_DELAY_MS, World
 
@@ -74,6 +74,12 @@ def list_entry_mutations(
         and sample.sent_ms > restart["time_ms"]
         and {origin_id, hidden_id} <= {entry.id for entry in sample.entries}
     )
+    first_shown_after_restart = next(
+        sample
+        for sample in samples[samples.index(first_after_restart) :]
+        if sample.observer == restart["device"]
+        and any(entry.id == origin_id and entry.sequence != NO_SEQUENCE for entry in sample.entries)
+    )
 
     def alter_one(
         unit_id: int, alter: Callable[[Entry], Entry | Mark | None], at: Sample = target
@@ -126,7 +132,17 @@ def list_entry_mutations(
         (
             "monotonicity",
             "one earlier sequence after a restart",
-            alter_one(origin_id, rewind_sequence, first_after_restart),
+            alter_one(origin_id, rewind_sequence, first_shown_after_restart),
+        ),
+        (
+            "monotonicity",
+            "one entry lost in a restart on an intact disk",
+            alter_one(origin_id, lambda _: None, first_after_restart),
+        ),
+        (
+            "authenticity",
+            "one stored position 2.2 m off",
+            alter_one(origin_id, move_north, first_after_restart),
         ),
         ("age", "one age 300 ms too small", alter_one(origin_id, make_younger)),
         (
@@ -188,6 +204,7 @@ def list_event_mutations(world: World) -> list[tuple[str, str, list[Event]]]:
         ("operations", "a node that ended by itself", [{**expectation, "actual": 101}]),
         ("operations", "one failed request", [{**failed_request, "time_ms": time_ms}]),
         ("memory", "a peak of 65 MiB", [{**reading, "peak_memory_kib": 65 * 1024}]),
+        ("disk", "an archive of 1,025 KiB", [{**reading, "archive_kib": 1025}] * 2),
         ("growth", "memory grows by 100 KiB a minute", grow_steadily("memory_kib", 100)),
         ("growth", "disk use grows by 20 KiB a minute", grow_steadily("disk_kib", 20)),
     ]

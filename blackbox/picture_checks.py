@@ -6,10 +6,9 @@ from collections.abc import Set as AbstractSet
 
 from .clock import EPOCH_MS, FAST_EPOCH_MS
 from .findings import Findings
-from .record import Entry, Sample
+from .record import NO_SEQUENCE, Entry, Sample
 from .sample_checker import PROPAGATION_MS, SampleChecker
-from .track import METRES_PER_LATITUDE_DEG, METRES_PER_LONGITUDE_DEG
-from .world import STARTUP_MS, DeviceTruth, World
+from .world import STARTUP_MS, DeviceTruth, World, trim_cache
 
 DELIVERY_MS = 3000
 STALE_AFTER_MS = 5000
@@ -32,6 +31,8 @@ class PictureChecker(SampleChecker):
         self.last_shown: dict[str, dict[int, tuple[int, Entry]]] = defaultdict(dict)
         # For each unit: the newest entry that an honest node has shown.
         self.newest_shown: dict[int, Entry] = {}
+        # For each observer: its last response.
+        self.last_samples: dict[str, Sample] = {}
         # For each observer and unit: since when it has shown its last entry.
         self.shown_since: dict[str, dict[int, int]] = defaultdict(dict)
         # For each observer: the honest entries of its last response that were past their deadline.
@@ -42,6 +43,8 @@ class PictureChecker(SampleChecker):
     def check_sample(self, sample: Sample) -> None:
         if not self.world.devices[sample.observer].is_honest:
             return
+        self.check_stored_entries(sample)
+        sample = sample._replace(entries=[e for e in sample.entries if e.sequence != NO_SEQUENCE])
         entries = {entry.id: entry for entry in sample.entries}
         last_shown = self.last_shown[sample.observer]
         for entry in sample.entries:
@@ -69,6 +72,26 @@ class PictureChecker(SampleChecker):
             if entry.fix_time < sample.sent_ms - DELIVERY_MS
             and self.is_honest_key(entry.id, entry.key_epoch)
         ]
+
+    def check_stored_entries(self, sample: Sample) -> None:
+        """An entry from before a restart meets no deadline, but must be true and not lost."""
+        for entry in sample.entries:
+            if entry.sequence == NO_SEQUENCE:
+                self.check_age(sample, entry)
+                self.check_authenticity(sample, entry)
+                self.require("age", entry.condition != "live", sample, entry, "is a stored entry")
+        last = self.last_samples.get(sample.observer)
+        self.last_samples[sample.observer] = sample
+        if last is None or last.boot_id == sample.boot_id:
+            return
+        restarts = self.world.devices[sample.observer].restarts
+        disks = {disk for time_ms, disk in restarts if last.sent_ms <= time_ms <= sample.sent_ms}
+        if disks == {"intact"}:
+            fix_times = {entry.id: entry.fix_time for entry in sample.entries}
+            for entry in last.entries:
+                is_met = fix_times.get(entry.id, 0) >= entry.fix_time
+                is_met |= not self.is_honest_key(entry.id, entry.key_epoch)
+                self.require("monotonicity", is_met, sample, entry, "was lost in a restart")
 
     def check_authenticity(self, sample: Sample, entry: Entry) -> None:
         holders = [self.world.devices[name] for name in self.world.holders.get(entry.id, [])]
@@ -143,6 +166,7 @@ class PictureChecker(SampleChecker):
         start_ms = (sample.sent_ms - PROPAGATION_MS) // TICK_MS * TICK_MS
         peers = self.world.get_component(sample.observer, start_ms, sample.received_ms)
         if (start_ms, peers) not in self.required_sequences:
+            trim_cache(self.required_sequences)
             self.required_sequences[start_ms, peers] = self.list_silent_heads(start_ms, peers)
         for unit_id, sequence in self.required_sequences[start_ms, peers].items():
             entry = entries.get(unit_id)
@@ -175,10 +199,7 @@ def matches_device(entry: Entry, device: DeviceTruth) -> bool:
     if entry.altitude_hae_m is None or north_mps is None or east_mps is None:
         return False
     point = device.track.compute_point(entry.fix_time)
-    distance_m = math.hypot(
-        (entry.latitude_deg - point.latitude_deg) * METRES_PER_LATITUDE_DEG,
-        (entry.longitude_deg - point.longitude_deg) * METRES_PER_LONGITUDE_DEG,
-    )
+    distance_m = point.compute_distance_m(entry.latitude_deg, entry.longitude_deg)
     error_mps = math.hypot(north_mps - point.velocity_north_mps, east_mps - point.velocity_east_mps)
     return (
         max(distance_m, abs(entry.altitude_hae_m - point.altitude_hae_m)) <= POSITION_TOLERANCE_M

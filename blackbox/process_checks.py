@@ -1,8 +1,10 @@
 """Checks of what an operator sees: commands' results, failed requests, memory and disk."""
 
+import itertools
 from collections import defaultdict
 from statistics import mean
 
+from .client import ARCHIVE_LIMIT_MIB
 from .findings import Findings
 from .record import Event
 from .world import World
@@ -29,6 +31,8 @@ def check_processes(world: World, findings: dict[str, Findings]) -> None:
     for (name, _), readings in group_readings(world).items():
         peak = max(readings, key=lambda reading: reading["peak_memory_kib"])
         require(findings["memory"], peak["peak_memory_kib"] <= MAX_MEMORY_KIB, name, peak)
+        if world.has_topology:
+            check_archive(findings["disk"], readings)
         if readings[-1]["time_ms"] - readings[0]["time_ms"] >= FILL_MS + MIN_LEVEL_MS:
             for field in GROWTH_NOISE_KIB:
                 check_growth(findings["growth"], readings, field)
@@ -41,6 +45,13 @@ def group_readings(world: World) -> dict[tuple[str, int], list[Event]]:
         if world.devices[event["device"]].is_honest:
             readings[event["device"], event["pid"]].append(event)
     return readings
+
+
+def check_archive(findings: Findings, readings: list[Event]) -> None:
+    """A node adds a file before it removes the oldest, so one reading may be over the limit."""
+    for pair in itertools.pairwise(readings):
+        archive_kib = min(reading.get("archive_kib", 0) for reading in pair)
+        require(findings, archive_kib <= ARCHIVE_LIMIT_MIB * 1024, pair[1]["device"], pair[1])
 
 
 def compute_minute_mean(readings: list[Event], field: str, start_ms: int) -> float:

@@ -15,7 +15,9 @@ from typing import Any, NamedTuple
 
 from .clock import read_clock_ms
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+# Stands for the null `sequence` of an entry from before a restart.
+NO_SEQUENCE = -1
 # A shorter delay of the checker is not recorded.
 MIN_LAG_MS = 50
 

@@ -1,4 +1,4 @@
-"""The fault schedules: every fault once, faults in combination, and random faults."""
+"""The small fleet's schedules: every fault once, and faults in combination."""
 
 import errno
 import stat
@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .actions import (
     check_alert,
+    check_history,
     check_proof,
     revoke_unit,
     rotate_key,
@@ -28,7 +29,7 @@ from .host import DISKS, Device
 
 MIN_UNIT_COUNT = 15
 JUNK_RATE_HZ = 20_000
-SOAK_JUNK_RATE_HZ = 1000
+BACKGROUND_JUNK_RATE_HZ = 1000
 
 
 def run_every_fault(fleet: Fleet, unit_count: int) -> None:
@@ -114,6 +115,7 @@ def run_every_fault(fleet: Fleet, unit_count: int) -> None:
     for observer in [witness, without_fix, read_only]:
         check_alert(fleet, operator, observer)
     check_file_modes(fleet, rotated)
+    check_history(fleet, fleet.authority, witness, operator)
     stopwatch.wait_until(112)
     fleet.record_expectation("datagrams were replayed", fleet.forwarder.replayed_count > 0, True)
 
@@ -130,7 +132,7 @@ def run_combined_faults(fleet: Fleet, unit_count: int) -> None:
     for device in devices:
         fleet.start_node(device)
     fleet.recorder.write_event("warmup")
-    fleet.start_flood([devices[1], witness], SOAK_JUNK_RATE_HZ, duration_s=150)
+    fleet.start_flood([devices[1], witness], BACKGROUND_JUNK_RATE_HZ, duration_s=150)
     stopwatch = Stopwatch(read_clock_ms())
 
     # Both holders of one key fall silent, and a whole side restarts, before the partition heals.
@@ -167,43 +169,6 @@ def run_combined_faults(fleet: Fleet, unit_count: int) -> None:
     stopwatch.wait_until(122)
     restart_together(fleet, fleet.list_started_devices())
     stopwatch.wait_until(145)
-
-
-def run_random_faults(fleet: Fleet, unit_count: int, duration_s: float) -> None:
-    """Even-numbered units are never killed, so that their memory and disk can be followed."""
-    devices = fleet.enroll_units(unit_count)
-    for device in devices:
-        fleet.start_node(device)
-    fleet.recorder.write_event("warmup")
-    stopwatch, generator = Stopwatch(read_clock_ms()), fleet.random
-    fleet.start_flood(devices[:2], SOAK_JUNK_RATE_HZ, duration_s)
-    stopwatch.wait_until(5)
-    for device in devices[1::2]:
-        fleet.save_state(device)
-    while (start_s := stopwatch.get_elapsed_s() + generator.uniform(5, 14)) < duration_s - 25:
-        stopwatch.wait_until(start_s)
-        end_s = start_s + generator.choice([0, 0.3, 2, 6, 15])
-        match generator.choice(["kill", "kill", "pause", "partition", "no_fix"]):
-            case "kill":
-                device = fleet.choose_relay(devices[1::2])
-                fleet.kill_nodes(device)
-                stopwatch.wait_until(end_s)
-                fleet.restart_node(device, generator.choice(DISKS))
-            case "pause":
-                device = fleet.choose_relay(devices)
-                fleet.pause_node(device)
-                stopwatch.wait_until(end_s)
-                fleet.resume_node(device)
-            case "partition":
-                fleet.set_partition(devices[: generator.randrange(1, unit_count)])
-                stopwatch.wait_until(end_s)
-                fleet.set_partition([])
-            case "no_fix":
-                device = generator.choice(devices)
-                fleet.set_fix(device, False)
-                stopwatch.wait_until(end_s)
-                fleet.set_fix(device, True)
-    stopwatch.wait_until(duration_s)
 
 
 def restart_together(fleet: Fleet, devices: list[Device]) -> None:

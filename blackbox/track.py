@@ -18,6 +18,12 @@ class TrackPoint(NamedTuple):
     velocity_north_mps: float
     velocity_east_mps: float
 
+    def compute_distance_m(self, latitude_deg: float, longitude_deg: float) -> float:
+        return math.hypot(
+            (latitude_deg - self.latitude_deg) * METRES_PER_LATITUDE_DEG,
+            (longitude_deg - self.longitude_deg) * METRES_PER_LONGITUDE_DEG,
+        )
+
 
 class Track(NamedTuple):
     east_m: float

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Set as AbstractSet
 
 from .findings import Findings
-from .record import Entry, Mark, Sample
+from .record import NO_SEQUENCE, Entry, Mark, Sample
 from .sample_checker import FIRST_KEY_EPOCH, PROPAGATION_MS, SampleChecker
 from .world import HOP_KEY_DELAY_MS, STARTUP_MS, World
 
@@ -33,7 +33,8 @@ class TrustChecker(SampleChecker):
             self.check_mark_without_position(sample, mark)
         for entry in sample.entries:
             self.check_trust(sample, entry)
-            self.check_known_key_change(sample, entry)
+            if entry.sequence != NO_SEQUENCE:
+                self.check_known_key_change(sample, entry)
         self.check_conflicts(sample, units)
         self.check_withdrawn_keys(sample, units)
 

@@ -34,11 +34,13 @@ CHECK_NAMES = [
     "exclusion",
     "operations",
     "memory",
+    "disk",
     "growth",
 ]
 RESOURCE_REPORT_INTERVAL_MS = 5 * 60_000
 UNITS_PER_PROCESS = 75
 SATURATED_SHARE = 0.95
+MIN_FLOOD_RATE_HZ = 15_000
 
 
 class Outcome(NamedTuple):
@@ -117,16 +119,35 @@ def list_validity_problems(
         finished = {event["machine_index"] for event in by_kind["machine_finished"]}
         if unfinished := sorted(set(range(incident["machine_count"])) - finished):
             problems.append(f"machines {unfinished} did not finish")
+    for description, (sent_hz, dropped_hz) in compute_flood_rates(world).items():
+        if sent_hz < MIN_FLOOD_RATE_HZ or not dropped_hz:
+            problems.append(f"{description} were too slow, or did not reach the protocol")
     required = ["delivery"]
+    required += ["growth"] if any(each.get("is_soak") for each in by_kind["incident"]) else []
     required += ["marks"] if by_kind["conflict"] else []
     required += ["withdrawn_keys", "exclusion"] if by_kind["revocation"] else []
     return problems + [f"{name} checked nothing" for name in required if not findings[name].checked]
 
 
+def compute_flood_rates(world: World) -> dict[str, tuple[float, float]]:
+    """Returns the mean rates at which junk was sent to a node, and dropped by its protocol."""
+    rates = {}
+    for description, is_insider in [("outsiders' floods", False), ("insiders' floods", True)]:
+        if floods := [e for e in world.events_by_kind["flood"] if e["is_insider"] == is_insider]:
+            duration_s, sent_count, dropped_count = (
+                sum(flood[field] for flood in floods)
+                for field in ["duration_s", "sent_count", "dropped_count"]
+            )
+            rates[description] = (sent_count / duration_s, dropped_count / duration_s)
+    return rates
+
+
 def print_conditions(world: World, events: list[Event]) -> None:
     """Prints what the machines and the checker itself added to the scripted faults."""
-    # Partitions may be recorded ahead.
-    end_ms = max(event["time_ms"] for event in events if event["kind"] != "partition")
+    # The channel's faults may be recorded ahead.
+    end_ms = max(
+        event["time_ms"] for event in events if event["kind"] not in ["partition", "surge"]
+    )
     print(f"Recorded {(end_ms - world.start_ms) / 1000:.0f} s.")
     for machine_index, *times_ms in find_power_losses(events):
         lost, back = (
@@ -151,6 +172,10 @@ def print_conditions(world: World, events: list[Event]) -> None:
         utilization = mean(report["utilization"] for report in reports)
         refused_count = sum(report["refused_count"] for report in reports)
         print(f"Airtime: {utilization:.0%}. Frames refused by full radio queues: {refused_count}")
+    for description, (sent_hz, dropped_hz) in compute_flood_rates(world).items():
+        print(
+            f"Rate of {description}: {sent_hz:.0f} Hz sent, {dropped_hz:.0f} Hz dropped as frames"
+        )
     loads = defaultdict(list)
     for event in world.events_by_kind["load"]:
         if event["time_ms"] > world.start_ms:
@@ -183,6 +208,8 @@ def print_resources(world: World) -> None:
         return
     peak_kib = max(readings[-1]["peak_memory_kib"] for readings in processes)
     print(f"Peak memory of an honest node: {peak_kib / 1024:.1f} MiB")
+    archive_kib = max(each.get("archive_kib", 0) for readings in processes for each in readings)
+    print(f"Largest archive: {archive_kib} KiB")
     readings = max(processes, key=len)
     first_ms, last_ms = readings[0]["time_ms"], readings[-1]["time_ms"]
     for start_ms in range(first_ms, last_ms - 120_000, RESOURCE_REPORT_INTERVAL_MS):
@@ -192,5 +219,5 @@ def print_resources(world: World) -> None:
         )
         print(
             f"    {readings[0]['device']}, minute {(start_ms - first_ms) // 60_000:3}: "
-            f"memory {memory_mib:.1f} MiB, disk {disk_mib:.1f} MiB"
+            f"memory {memory_mib:.1f} MiB, other files {disk_mib:.1f} MiB"
         )

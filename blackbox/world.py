@@ -4,6 +4,7 @@ import bisect
 import functools
 from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import Any
 
 from .power_loss import list_power_loss_events
 from .record import Event
@@ -17,6 +18,8 @@ HOP_KEY_DELAY_MS = 13_000
 # A longer delay of the checker is a stall.
 MAX_LAG_MS = 250
 NEVER_MS = 1 << 62
+# Samples come in order of time, so a cache needs only its newest entries.
+CACHE_CAPACITY = 500
 
 
 class Intervals:
@@ -67,6 +70,8 @@ class World:
         self.holders: dict[int, list[str]] = defaultdict(list)
         self.partitions: list[tuple[Intervals, frozenset[str]]] = []
         self.stalls = Intervals()
+        # While the jammer destroys over 40% of the frames, no link counts.
+        self.surges = Intervals()
         self.warmup_end_ms = NEVER_MS
         derived_events = list_power_loss_events(events, HOP_KEY_DELAY_MS)
         for event in sorted(events + derived_events, key=lambda event: event["time_ms"]):
@@ -74,7 +79,7 @@ class World:
             self.apply_event(event)
         self.start_ms = (self.events_by_kind["schedule"] or events)[0]["time_ms"]
         self.has_topology = any(device.track for device in self.devices.values())
-        all_intervals = [intervals for intervals, _ in self.partitions]
+        all_intervals = [self.surges, *(intervals for intervals, _ in self.partitions)]
         all_intervals += [device.running for device in self.devices.values()]
         self.change_times_ms = sorted(
             {time_ms for each in all_intervals for bounds in each.bounds_ms for time_ms in bounds}
@@ -86,6 +91,7 @@ class World:
         find_index = functools.partial(bisect.bisect, self.change_times_ms)
         key = (find_index(start_ms), find_index(end_ms))
         if key not in self.components:
+            trim_cache(self.components)
             self.components[key] = self.compute_components(start_ms, end_ms)
         return self.components[key].get(name, frozenset())
 
@@ -95,6 +101,8 @@ class World:
             for name, device in self.devices.items()
             if device.is_honest and device.running.covers(start_ms, end_ms)
         }
+        if self.surges.overlaps(start_ms, end_ms):
+            return {name: frozenset([name]) for name in remaining}
         if not self.has_topology:
             return dict.fromkeys(remaining, frozenset(remaining))
         sides = [side for times, side in self.partitions if times.overlaps(start_ms, end_ms)]
@@ -147,6 +155,8 @@ class World:
                 if event["side"]:
                     self.partitions.append((Intervals(), frozenset(event["side"])))
                     self.partitions[-1][0].begin_interval(time_ms)
+            case "surge":
+                self.surges.bounds_ms.append([time_ms, time_ms + event["duration_ms"]])
             case "stall" if time_ms - event["start_ms"] > MAX_LAG_MS:
                 if self.stalls.overlaps(event["start_ms"], time_ms):
                     last_bounds_ms = self.stalls.bounds_ms[-1]
@@ -155,3 +165,8 @@ class World:
                     self.stalls.bounds_ms.append([event["start_ms"], time_ms])
             case "warmup":
                 self.warmup_end_ms = time_ms + WARMUP_MS
+
+
+def trim_cache(cache: dict[Any, Any]) -> None:
+    if len(cache) >= CACHE_CAPACITY:
+        del cache[next(iter(cache))]

@@ -119,3 +119,7 @@ This review is model-made, by reading only, by a model that did not write the ch
 as strict as before: its only caller drops a revoked sender's frames at admission, and did so through `get_current`, which the row already took out, until 8addfdb.
 The new edit also admits senders that were never certified, but `revoke` and `stolen-key` have none, the run with the defence is untouched, and from d371922 to
 69e83d2 no scenario, rogue or checker rule changed (the harness only sets `has_send_reports` in its radio profile, and has one more test).
+
+## Under `rotating`
+
+[Rogues and tests for rotating](rotating-rogues.md) has the table as it is now. Everything above concerns `aggregate`.

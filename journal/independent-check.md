@@ -104,7 +104,7 @@ These runs found the following in the product. The causes are from reading the c
 ## 600 units at 8addfdb
 
 A model that wrote neither the node nor the checker repeated the check, and changed no rule or limit. Each configuration ran once.
-[The manual](../docs/independent-check.md#600-units-at-an-older-commit) lists four of the five runs. The fifth, on one machine with 2.5 Mbit/s, had a full
+[A table below](#600-units-at-an-older-commit) lists four of the five runs. The fifth, on one machine with 2.5 Mbit/s, had a full
 channel from the start, and failed `delivery`, `silent_units`, `marks`, `withdrawn_keys`, `exclusion` and `operations`. The second run on 10 Mbit/s was added because a power cut
 at 38 s precedes every mark, so it cannot show that a mark survives one.
 
@@ -154,7 +154,7 @@ A model that wrote neither the node nor the checker repeated the check. `blackbo
 The last two ran side by side, beside low-priority work and the checking of records. On 10 Mbit/s the oldest connected entry was 3,043 ms old
 without a violation: a deadline is judged at the time of the request, and the slowest response took 3,051 ms. Whether that was the same response was not examined.
 
-On 2.5 Mbit/s, 87% were late at 8addfdb. The node's author measured 91% of 7,686,322 at a15329d, before the [new election](../docs/relays.md#collapse).
+On 2.5 Mbit/s, 87% were late at 8addfdb. The node's author measured 91% of 7,686,322 at a15329d, before the [new election](aggregate-protocol.md#collapse).
 The air was full from the start in both. This time it peaked at 96% during the start and was at 57% a second before time 0. One run cannot show whether a change or chance caused that.
 
 | Time (s) | Event | Airtime | Processors | Late |
@@ -200,3 +200,89 @@ therefore costs an origin one confirmation timeout, and two in a row could pass 
   sampled deadlines were missed, and the product's checker also found marks late. No wrong position was shown.
 - `rogues-600` shortly before 156db5d, with a load average of 15 beforehand, missed deadlines lastingly from 62 s,
   when the busiest relays had become blackholes. This checker counted 24% late and the product's 27%.
+
+## Runs of `aggregate`, at 16 bytes of overhead
+
+Each row is one run at 40% loss.
+
+### Small fleets
+
+These ran on a 32-core machine that was busy with other work. The first two ran side by side, with its processors about 85% busy.
+The last two are of older commits, and were not repeated.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `faults`, 15 units | 725aef9 | Every check held, with 53,091 deadlines. |
+| `combined`, 15 units | 725aef9 | Every check held, with 57,395 deadlines. |
+| `soak`, 15 units, 61 minutes | 51f7daf (older) | Every check held, with 2,963,199 deadlines. The oldest connected entry was 2.8 s old. |
+| `incident`, 60 units in three network namespaces, one of which lost its processes for 7 s | c3de633 (older) | Every check held, with 240,036 deadlines. |
+
+In the soak, memory and disk levelled off. These are the largest of the eight nodes that were never killed.
+No soak of 600 units was checked.
+
+| Minute | 0 | 10 | 20 | 30 | 40 | 50 | 59 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Memory, KiB | 11,679 | 12,412 | 12,611 | 12,716 | 12,744 | 12,764 | 12,772 |
+| Disk, KiB | 17 | 209 | 400 | 601 | 619 | 616 | 614 |
+
+### 600 units
+
+**With UDP radios, 600 units do not keep the promises through this incident on a shared 2.5 Mbit/s.** On 10 Mbit/s they do.
+They then use 1.9 Mbit/s on average, and up to 4 Mbit/s for some seconds at the start and after a heal.
+
+These are both runs of the older commit 69e83d2, on one machine with 32 cores.
+
+| Run | Processors | Late | Result |
+| --- | --- | --- | --- |
+| `incident`, 10 Mbit/s | 66% busy | 0 of 7,752,764 | Every check held. Connected entries were at most 1.6 s old in 99% of cases, and the oldest was 3.04 s old. The slowest response took 3.05 s. |
+| `incident`, 2.5 Mbit/s | 87% busy | 3,279,964 of 7,683,316 (43%) | **`delivery`, `silent_units`, `marks`, `withdrawn_keys` and `exclusion` failed.** Updates were late from 22 to 73 s, and from 85 s to the end. The mesh did not recover after the heal. The revoked device read 17 units that had not received the revocation, for up to 1.9 s after the change of the hop key. |
+
+`authenticity`, `monotonicity`, `age`, `false_marks`, `operations` and `memory` held in both, with a peak of 46.7 MiB.
+[The section above](#600-units-at-69e83d2) examines each failure.
+
+### 600 units at an older commit
+
+**These runs are of commit 8addfdb, and were not repeated.** They are the only ones with real power cuts or scripted rogues.
+Several machines are virtual ones with 8 cores each, whose processors were 36 to 62% busy
+on average. A power cut drops the unsynced writes of one machine's 75 or 86 nodes, which restart 11 s later.
+
+| Run | Machines | Power cut | Late | Result |
+| --- | --- | --- | --- | --- |
+| `incident`, 10 Mbit/s | 8 | At 38 s | 0 of 8,708,809 | Every check held. The oldest connected entry was 2.5 s old. |
+| `incident`, 10 Mbit/s | 7 | At 132 s, after the marks and across the change of the hop key | 0 of 8,107,806 | Every check held. The oldest connected entry was 2.6 s old. |
+| `incident`, 2.5 Mbit/s | 8 | At 38 s | 42% | **`delivery`, `silent_units`, `marks` and `withdrawn_keys` failed.** The air filled after the heal at 82 s and stayed full. A mark took up to 19 s, and the revocation 29 s. |
+| `attach` to `rogues-600` | One of 32 cores | None | 1.6% | **`delivery` failed** in the last 30 s, in which polluters and leeches join the other rogues. The product's checker counted 2.4%. |
+
+`authenticity`, `monotonicity`, `age`, `false_marks` and `memory` held in all four, with at most 50.6 MiB. No node lost a mark
+or went back on a key change while it kept its disk. [The section above](#600-units-at-8addfdb) examines each failure.
+
+## Extension for `rotating`
+
+Nothing in `blackbox/` knew the old protocol's frames, so nothing was ported. It gained a spread start, two surges, an insider's flood,
+checks of stored entries and of the archive's limit, and a soak on the full fleet's machinery, which replaced the small one.
+
+- **The insider needs the radio's cipher**, and Python's library has neither BLAKE3 nor ChaCha20-Poly1305. Encrypting 20,000 frames a second in Python
+  is too slow. A stream cipher lets one alter the ciphertext of an overheard frame and compute only the tag again, which reached 19,990 a second.
+  The node's protocol dropped 19,404 a second, so they passed the cipher. A run in which it drops none is invalid.
+- **Deadlines start with the last drone**, 10 s after the first. Before that, 420 crews form a ring of about 50 hops, and only safety is checked.
+- **A soak polls about a fifth as much**, because 600 units wrote 200 MB in 160 s.
+
+### Small fleets under `rotating`
+
+Every run of the extended checker is listed, on one machine that other work kept 30 to 80% busy. Two runs with replays taken out served only to find a cause.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `incident`, 37 units | 54ecc62 | Passed |
+| `incident`, 40 units as two machines, one killed across the hop key's change | 1f3dc73 | Passed |
+| `incident`, 57 units, independent loss | b4041f9 | Passed |
+| `incident`, 57 units on 600 kbit/s | 329d9a6 | **6.6% late.** The air stayed full for 12 s after the start, and from the second surge to the end. |
+| `soak`, 20 units | 54ecc62 | **Invalid:** the disk filled after 35 minutes, too early for `growth`. Until then no violation in 399,925 deadlines. Memory and files were level from minute 31, at 16.6 MiB and 933 KiB. |
+| `faults`, twice, and `combined` | 54ecc62, 1f3dc73 | **Failed**, mostly because a late unit was never shown: 2,622, 2,431 and 1,226 late checks of about 55,000 |
+| `faults` twice, `combined` three times | b4041f9 | **Failed:** 229 and 495 late, and 290, 465 and 1,024. One revocation took 12 s. |
+| `faults`, `combined` | 329d9a6 | **Failed:** 460 and 737 late, by up to 6 s |
+| `attach`, `rogues-600` cut to 34 units | cdcaa38 | **Failed:** one crew was late, as the run's own verdict said too. |
+| `attach`, `hard-heal-600` cut to 36 units, twice | cdcaa38 | Passed |
+
+With the replays taken out, `combined` had 20 late checks instead of 1,024. They reach nodes out of the sender's range, and the likely
+cause is that nodes then measure too long a range.

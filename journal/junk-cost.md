@@ -45,3 +45,24 @@ most of it in the kernel, and about a quarter in the cipher. The rest of the pro
 
 On loopback the sender pays for the network stack's receive path. With a real interface that cost falls on
 the node's machine, outside its process, and is not in these figures.
+
+## Under `rotating`
+
+Spoofed junk caused 240 failed Ed25519 checks a second. A successful check is refunded, so the shared budgets need to cover only failures,
+and their rate went from 120 to 20 a second. A sender outside the plan gets 40 checks a second, with or without tags. A wrong tag earns
+1/220 of a check, so that guesses, of which one in 256 passes, pay for themselves. The frame key is also kept decompressed, and the
+detector of repeated datagrams searches an array. These were not timed apart.
+
+Each cell has three samples of the relay, taken side by side with the other row's on a busy machine.
+
+| Build | No hop key | Random | Spoofed | Unknown | Signed | Mixed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | | | 5.9, 6.8, 6.8 | 4.9, 5.3, 5.2 | 3.8, 3.4, 4.5 | 5.7, 6.3, 5.7 |
+| After | 3.7, 3.5, 4.0 | 3.2, 3.6, 3.3 | 4.3, **5.4**, 4.7 | 3.8, 3.6, 4.0 | 4.8, 3.7, 4.1 | 4.2, 4.8, 4.8 |
+
+The follower's worst sample was 5.0, for signed junk. In a [replay](node-cpu.md) of `flood-600`, where frames arrive in batches, the mean
+node took 43.6 and 45.9 ms/s against 32.0 when calm, and the worst 62.
+
+Reading the code for this showed two ways to shut out an honest sender. A copy of a tagged frame with a malformed body spent the tag's
+budget every time, because only an invalid signature recorded its token. And the last broadcasts of a sender whose clock is ahead could be
+replayed in turn, which moved its anchor back and spent its budget. Each now has a test.

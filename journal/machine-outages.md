@@ -43,7 +43,7 @@ sampled updates that were never made were its nodes'. It now gets a smaller shar
 ## One machine of six at full load
 
 At commit 342a7cb, eight runs of `incident-600` lost a machine with 105 nodes for 20 s. The table is in
-[performance](../docs/performance.md). No run had a late pair before the return, and none marked an honest key. Six had
+[the figures of `aggregate`](aggregate-figures.md#several-machines). No run had a late pair before the return, and none marked an honest key. Six had
 late pairs at the return.
 
 - **Power loss** (2 of 2 runs, for 3 to 4 s). The ten worst origins and observers of seed 1 were all restarted nodes. Some made no

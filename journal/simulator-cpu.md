@@ -52,6 +52,16 @@ reports that were equal in every field that both builds write:
 the medians were 31.4 MiB without it, 37.2 with it, 35.6 with immediate purging and 53.4 with huge pages,
 at the same CPU time. So the process starts on the system allocator, and `sim` and `sweep` switch.
 
+## Letting frames wait
+
+The daemon sleeps through frames for `Protocol::get_receive_delay`, and the simulator woke every receiver on every tick.
+It now waits too, and each node has its own inbox in place of a scan of the tick's commands. 25 s of `incident-600` under
+`aggregate` went from 48.1 to 43.9 CPU seconds, and p99 from 1145 to 1166 ms. That is one simultaneous pair, and the second
+build also stored each shown entry.
+
+The guess that the harness held a large gain was wrong. Before the change, the harness had 3.9% of the samples, the checker
+2.8% and the channel 0.1%. The rest is the nodes' own code, its cryptography and its page faults.
+
 ## What remains
 
 The checker takes 2.2 CPU seconds and 31 MiB for a 30 s record of 115 MiB. An intermediate build ran all
@@ -61,3 +71,13 @@ blst has about 15% of the profile, for signing and for the first check of each b
 more than 6%. Writing received bytes to the history instead of encoding each bundle again would save an
 estimated 3%, and was not built: a received bundle may build on an update that the open segment lacks. A longer
 tick would change the record, and was not tried.
+
+## Under `rotating`
+
+Every node decoded and hashed each bundle, and hashed each frame before it found the cached check. Each thread now caches decoded bundles,
+and finds a check by its signature. A cached bundle is used only if the node resolves the same certificates. 20 s of `incident-600` on four
+threads went from 88.1 to 65.5 CPU seconds in one pair of runs, with an identical record.
+
+`CARGO_PROFILE_RELEASE_LTO=off` also turns off inlining between a crate's own codegen units, and took 120.1 s. After the start, a simulated second
+takes about 2 CPU seconds with the checker. The largest parts are cache misses in each node's ledger and picture (19%), the checker (about
+12%) and the plan (7%).

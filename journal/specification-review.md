@@ -93,3 +93,17 @@ which the measured node shows fewer than 594 live units at any sample.
 
 All three runs at normal priority were invalid. The other six ran at a raised priority. Two of the valid runs had late
 pairs: 0.75% and 0.08%. Memory is highest in a congested mesh, where one node reached 58.9 MiB.
+
+## Summary
+
+| Subject | Compared with | Result |
+| --- | --- | --- |
+| blst 0.3.17 | Its C source for pointer lists, empty and one-point inputs, aliasing and scalar arithmetic | No mismatch. |
+| Key sums in vector registers | blst's sums, and bounds on every limb, in [a separate review](vector-arithmetic-review.md) | No wrong sum. One fault in memory use is fixed. |
+| Aggregate signature, bundles, proofs | The conditions and the argument in [Cryptography](../docs/cryptography.md) | Each condition is enforced where the page says. |
+| Erasure code | reed-solomon-erasure 6.0.0's slice functions, and the decoder's window arithmetic | No mismatch. |
+| State files | The order of write, `fdatasync`, rename and directory `fsync`, and Linux's behaviour after a failed sync | One fault is fixed. No failing disk was used. |
+| NMEA | gpsd's driver and 123 of its test logs. The standard was not available. | Five faults are fixed, among them fix quality 9 and GNS. The parser misses 20 of gpsd's 3,279 measured fixes. |
+| gpsd | Its manual and source, and a running gpsd 3.22 | Three faults are fixed. A node reads one device, and a position entered by hand is no fix. |
+| MAVLink | `common.xml` and `standard.xml`, the senders of PX4 and ArduPilot, and pymavlink's frames | One fault is fixed: a fixed position and PX4's extrapolated one are no fixes. |
+| Cursor-on-Target | The MITRE schemas and ATAK's source, but no running ATAK | No mismatch. |

@@ -86,4 +86,16 @@ scaled with the capacity. The runs at 1.25 and 2.5 Mbit/s ended in congestion, t
 - Grounded stays late, though its queues are bounded. With exact reports it did so too, on one seed of two.
 - Nodes with different hop keys cannot measure each other's delay.
 - Identifiers are free for a holder of the hop key, so agreement of two senders stops a faulty clock and no insider.
-  [Interfaces](../docs/interfaces.md#congestion) states the limit. Counting only frames that the protocol has authenticated is untried.
+  Interfaces states the limit. Counting only frames that the protocol has authenticated is untried.
+
+## Removed
+
+The estimator above is gone, and the pacer follows the bit rate alone.
+
+- It acted on datagrams that only the hop key or the fallback key vouched for. Four empty datagrams a second from a revoked
+  device gave 880 ms of wait for each frame. Counting only frames that the protocol has authenticated would have left every
+  enrolled rogue with the same power, since a send time cannot be verified.
+- It did not do its job: 600 daemons at 2.5 Mbit/s were still 0.8% late, with ages of up to 26 s.
+- A protocol that bounds its offered load from the fleet's size needs no delay signal, and any wait adds to its latency.
+
+The cost falls on `aggregate`, which paces itself by departures. On an IP radio near capacity it is back at "No signal" above.

@@ -2,16 +2,16 @@
 """Take out each defence in turn, and check that its scenario then breaks the expected promise.
 
 The script copies the workspace to target/defences, inserts a statement at the top of some
-functions, and builds once. An environment variable selects the statement that runs, so the same
-binary also gives the baseline, which must pass with every seed. Without the defence, seed 1
-must fail. The exit status is 1 if any row is not as expected.
+functions, and builds once. An environment variable selects the statements that run. Each scenario
+must pass with the defence and fail without it, with every seed. It must also pass without both the
+defence and the attack, which shows that the attack is the cause. The exit status is 1 if any row
+is not as expected.
 """
 
 import argparse
 import json
 import os
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -22,16 +22,16 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SCRATCH_DIRECTORY = REPOSITORY / "target" / "defences"
-SELECTOR_VARIABLE = "FIREMESH_REMOVED_DEFENCE"
+SELECTOR_VARIABLE = "FIREMESH_REMOVED_DEFENCES"
 SEEDS = (1, 2, 3)
-LOG = "firemesh-log/src"
-COMMON = "firemesh-proto/src/common"
-AGGREGATE = "firemesh-proto/src/aggregate"
+LOG = "crates/firemesh-log/src"
+COMMON = "crates/firemesh-proto/src/common"
+ROTATING = "crates/firemesh-proto/src/rotating"
 
 
 @dataclass(frozen=True)
 class Edit:
-    """A statement to insert at the top of a function. The path is relative to crates/."""
+    """A statement to insert at the top of a function. No two edits share a function name."""
 
     path: str
     function: str
@@ -43,95 +43,98 @@ class Defence:
     """The edits that remove a defence, and the promise that each scenario must then break."""
 
     name: str
-    edits: list[Edit]
+    edits: tuple[Edit, ...]
     expected_breaks: dict[str, str]
+
+
+@dataclass(frozen=True)
+class Variant:
+    """A scenario, the edits that are in effect, and whether its rogues and events take place."""
+
+    scenario: str
+    edits: tuple[Edit, ...]
+    has_attack: bool = True
 
 
 DEFENCES = [
     Defence(
         "signature check",
-        [Edit(f"{LOG}/verify.rs", "verify_seals", "return vec![true; claims.len()];")],
+        (Edit(f"{LOG}/verify.rs", "verify_seals", "return vec![true; claims.len()];"),),
         {"forge": "authenticity", "pollute": "authenticity"},
     ),
     Defence(
         "proof check",
-        [
+        (
             Edit(
-                f"{LOG}/proof.rs",
+                f"{LOG}/proof/mod.rs",
                 "verify_in_batches",
-                "return Ok(Proof { excerpts: self.excerpts });",
-            )
-        ],
+                "return Ok(Proof { evidence: self.evidence });",
+            ),
+        ),
         {"forge": "accountability"},
     ),
     Defence(
+        "frame signatures",
+        (Edit(f"{LOG}/certificate.rs", "verify_frame", "return true;"),),
+        {"pollute": "delivery"},
+    ),
+    Defence(
         "conflict detection",
-        [Edit(f"{LOG}/update.rs", "is_conflict", "return false;")],
+        (Edit(f"{LOG}/update.rs", "is_conflict", "return false;"),),
         {"equivocate": "accountability"},
     ),
     Defence(
-        "link conflicts",
-        [
-            Edit(
-                f"{LOG}/update.rs",
-                "is_conflict",
-                "if a.slot() != b.slot() { return false; }",
-            )
-        ],
+        "checkpoints",
+        (Edit(f"{ROTATING}/state/ledger.rs", "find_fork", "return None;"),),
         {"fork": "accountability"},
     ),
     Defence(
-        "segment tips",
-        [Edit(f"{AGGREGATE}/history.rs", "check_tips", "return Vec::new();")],
+        "tips",
+        (Edit(f"{ROTATING}/tasks/fork_search.rs", "compare_tips", "return;"),),
         {"across-partition": "accountability"},
     ),
     Defence(
-        "relay tokens",
-        [Edit(f"{AGGREGATE}/peer.rs", "admit_token", "return Ok(());")],
-        {"replay": "delivery"},
+        "order of old updates",
+        (
+            # Recent updates overtake each other without any attack.
+            Edit(
+                f"{COMMON}/picture.rs",
+                "set_entry",
+                "if update.update().report.fix.is_some_and(|fix| now_ms - fix.time_ms > 3000)"
+                "{ self.remove_unit(key.unit); }",
+            ),
+        ),
+        {"replay": "monotonicity"},
     ),
     Defence(
-        "pairwise tags",
-        [Edit(f"{AGGREGATE}/wire/header.rs", "has_valid_tag", "return true;")],
+        "tokens and receiver tags",
+        (
+            Edit(f"{COMMON}/token_chain.rs", "advance", "return false;"),
+            Edit(f"{ROTATING}/wire/broadcast.rs", "get_tag", "return None;"),
+        ),
         {"spoofed-flood": "overload"},
     ),
     Defence(
-        "routing around a relay",
-        [
-            Edit(f"{AGGREGATE}/peers/suspension.rs", "is_suspended", "return false;"),
-            Edit(f"{AGGREGATE}/origin/censorship.rs", "check_digest", "return;"),
-            # The first election still runs. The rogues turn at 12 s.
+        "routing around a forwarder",
+        (
             Edit(
-                f"{AGGREGATE}/election/mod.rs",
-                "find_lack",
-                "let uptime = context.replica.get_uptime(context.time.now);"
-                "if !announce.needs_relay && uptime.as_secs() >= 12 { return None; }",
+                f"{ROTATING}/plan.rs",
+                "compute_plan",
+                "if round > 0 { return self.compute_plan(0); }",
             ),
-        ],
+            Edit(f"{ROTATING}/tasks/origin.rs", "is_lost", "return false;"),
+            Edit(f"{ROTATING}/tasks/puller.rs", "add_offers", "return;"),
+        ),
         {"blackhole": "delivery", "censor": "delivery"},
     ),
     Defence(
         "budgets",
-        [Edit(f"{COMMON}/budget.rs", "charge", "return;")],
-        {"leech": "delivery"},
-    ),
-    Defence(
-        "throttling by origin",
-        [
-            Edit(f"{COMMON}/directory.rs", "get_proof", "return None;"),
-            Edit(f"{AGGREGATE}/relay/collector.rs", "count_signatures", "return 0;"),
-            Edit(f"{AGGREGATE}/intake.rs", "has_pending_conflict", "return false;"),
-            Edit(f"{AGGREGATE}/relay/collector.rs", "penalize", "return;"),
-            # Each pull then starts with full budgets.
-            Edit(
-                f"{AGGREGATE}/relay/requests.rs", "handle_pull", "self.requesters.remove(&sender);"
-            ),
-        ],
-        {"signed-flood": "overload"},
+        (Edit(f"{COMMON}/budget.rs", "charge", "return;"),),
+        {"leech": "delivery", "signed-flood": "overload"},
     ),
     Defence(
         "key retirement",
-        [
+        (
             Edit(f"{COMMON}/directory.rs", "is_current", "return true;"),
             Edit(f"{COMMON}/directory.rs", "has_current", "return true;"),
             Edit(
@@ -139,70 +142,84 @@ DEFENCES = [
                 "get_current",
                 "return self.certificates.get(unit.to_index())?.first();",
             ),
-        ],
+        ),
         {"stolen-key": "authenticity", "revoke": "authenticity"},
     ),
     Defence(
         "fallback hop key",
-        [Edit(f"{COMMON}/hop_schedule.rs", "find_phase", "return (Phase::Other, now_ms + 1000);")],
+        (Edit(f"{COMMON}/hop_schedule.rs", "find_phase", "return (Phase::Other, now_ms + 1000);"),),
         {"missed-hop-key": "authenticity"},
     ),
     Defence(
         "hold-back after a restart",
-        [Edit(f"{COMMON}/picture.rs", "show", "self.first_safe_slot = 0;")],
+        (Edit(f"{COMMON}/picture.rs", "show", "self.first_safe_slot = 0;"),),
         {"restart": "monotonicity"},
     ),
 ]
 
 
-def insert_edit(defence_name: str, edit: Edit) -> None:
-    """Insert the edit's statement into the scratch copy, guarded by the defence's name."""
-    path = SCRATCH_DIRECTORY / "crates" / edit.path
+def insert_edit(text: str, edit: Edit) -> str:
+    """Return the source text with the edit's statement, guarded by the selector variable."""
     guard = (
         "{ static IS_REMOVED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| "
-        f'std::env::var("{SELECTOR_VARIABLE}").is_ok_and(|name| name == "{defence_name}")); '
+        f'std::env::var("{SELECTOR_VARIABLE}").unwrap_or_default()'
+        f'.split(" ").any(|name| name == "{edit.function}")); '
         f"if *IS_REMOVED {{ {edit.statement} }} }}"
     )
     pattern = rf"\bfn {edit.function}\b[^{{]*\{{"
-    text, match_count = re.subn(pattern, lambda match: match[0] + guard, path.read_text())
+    text, match_count = re.subn(pattern, lambda match: match[0] + guard, text)
     if match_count != 1:
         sys.exit(f"{edit.path} has {match_count} functions named {edit.function}; expected 1")
-    path.write_text(text)
+    return text
 
 
 def build_binary() -> Path:
     """Build the workspace with every edit in it, and return the binary's path."""
     tracked = subprocess.check_output(["git", "ls-files", "-z"], cwd=REPOSITORY, text=True)
-    for name in filter(None, tracked.split("\0")):
-        (SCRATCH_DIRECTORY / name).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy2(REPOSITORY / name, SCRATCH_DIRECTORY / name)
-    for defence in DEFENCES:
-        for edit in defence.edits:
-            insert_edit(defence.name, edit)
+    contents = {name: (REPOSITORY / name).read_bytes() for name in tracked.split("\0") if name}
+    for edit in dict.fromkeys(edit for defence in DEFENCES for edit in defence.edits):
+        contents[edit.path] = insert_edit(contents[edit.path].decode(), edit).encode()
+    for name, content in contents.items():
+        path = SCRATCH_DIRECTORY / name
+        # An unchanged file keeps its modification time, so that its crate is not built again.
+        if not path.exists() or path.read_bytes() != content:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)
     target_directory = SCRATCH_DIRECTORY / "target"
     command = ["cargo", "build", "--quiet", "--release", "--package", "firemesh"]
     subprocess.run([*command, "--target-dir", target_directory], cwd=SCRATCH_DIRECTORY, check=True)
     return target_directory / "release" / "firemesh"
 
 
-def count_violations(binary: Path, scenario: str, removed_defence: str, seed: int) -> Counter[str]:
-    """Simulate the scenario, and return the violation count of each promise."""
-    path = REPOSITORY / "scenarios" / "defences" / f"{scenario}.toml"
-    with tempfile.TemporaryDirectory() as output_directory:
-        options = ["--seed", str(seed), "--threads", "1", "--output", output_directory]
+def count_violations(binary: Path, variant: Variant, seed: int) -> Counter[str]:
+    """Simulate the variant, and return the violation count of each promise."""
+    base_path = REPOSITORY / "scenarios" / "defences" / f"{variant.scenario}.toml"
+    with tempfile.TemporaryDirectory() as directory:
+        path, output_directory = Path(directory, "variant.toml"), Path(directory, "output")
+        overrides = "" if variant.has_attack else "rogue = []\nevent = []\n"
+        path.write_text(f"extends = {json.dumps(str(base_path))}\n{overrides}")
+        options = ["--protocol", "rotating", "--seed", str(seed), "--threads", "1"]
+        selector = " ".join(edit.function for edit in variant.edits)
         result = subprocess.run(
-            [binary, "sim", path, *options],
-            env={**os.environ, SELECTOR_VARIABLE: removed_defence},
+            [binary, "sim", path, *options, "--output", output_directory],
+            env={**os.environ, SELECTOR_VARIABLE: selector},
             capture_output=True,
             text=True,
             check=False,
         )
         if result.returncode not in (0, 1):
-            sys.exit(
-                f"{scenario} without {removed_defence!r} did not run:\n{result.stdout}{result.stderr}"
-            )
-        report = json.loads(Path(output_directory, "report.json").read_text())
+            sys.exit(f"{variant} did not run with seed {seed}:\n{result.stdout}{result.stderr}")
+        report = json.loads((output_directory / "report.json").read_text())
     return Counter({name: result["violations"] for name, result in report["promises"].items()})
+
+
+def list_variants(defence: Defence, scenario: str) -> list[Variant]:
+    """Return the scenario with the defence, without it, and without both it and the attack."""
+    return [
+        Variant(scenario, ()),
+        Variant(scenario, defence.edits),
+        Variant(scenario, defence.edits, has_attack=False),
+    ]
 
 
 def main() -> int:
@@ -211,35 +228,42 @@ def main() -> int:
     parser.add_argument(
         "--jobs", type=int, default=os.cpu_count(), help="simulations that run at once"
     )
-    job_count = parser.parse_args().jobs
-    binary = build_binary()
+    parser.add_argument("scenarios", nargs="*", help="names of scenarios; default: all")
+    arguments = parser.parse_args()
     rows = [
-        (defence.name, *item) for defence in DEFENCES for item in defence.expected_breaks.items()
+        (defence, scenario, promise)
+        for defence in DEFENCES
+        for scenario, promise in defence.expected_breaks.items()
     ]
-    runs = sorted({(scenario, removed) for name, scenario, _ in rows for removed in ("", name)})
-    with ThreadPoolExecutor(job_count) as executor:
+    if unknown := set(arguments.scenarios) - {scenario for _, scenario, _ in rows}:
+        parser.error(f"no defence has the scenarios {sorted(unknown)}")
+    rows = [row for row in rows if row[1] in arguments.scenarios or not arguments.scenarios]
+    binary = build_binary()
+    variants = {variant for defence, name, _ in rows for variant in list_variants(defence, name)}
+    with ThreadPoolExecutor(arguments.jobs) as executor:
         futures = {
-            (scenario, removed): [
-                executor.submit(count_violations, binary, scenario, removed, seed)
-                for seed in (SEEDS[:1] if removed else SEEDS)
-            ]
-            for scenario, removed in runs
+            variant: [executor.submit(count_violations, binary, variant, seed) for seed in SEEDS]
+            for variant in variants
         }
-    results = {
-        run: sum((future.result() for future in seed_futures), Counter[str]())
-        for run, seed_futures in futures.items()
-    }
 
-    print("| defence | scenario | promise | violations with it | without it | result |")
-    print("| --- | --- | --- | --- | --- | --- |")
+    print("| defence | scenario | promise | with it | without it | and without attack | result |")
+    print("| --- | --- | --- | --- | --- | --- | --- |")
     failure_count = 0
-    for name, scenario, promise in rows:
-        with_count = sum(results[scenario, ""].values())
-        without_count = results[scenario, name][promise]
-        is_expected = with_count == 0 and without_count > 0
+    for defence, scenario, promise in rows:
+        defended, undefended, unattacked = (
+            [future.result() for future in futures[variant]]
+            for variant in list_variants(defence, scenario)
+        )
+        columns = [
+            [counts.total() for counts in defended],
+            [counts[promise] for counts in undefended],
+            [counts.total() for counts in unattacked],
+        ]
+        is_expected = not any(columns[0]) and all(columns[1]) and not any(columns[2])
         failure_count += not is_expected
+        cells = " | ".join(", ".join(map(str, column)) for column in columns)
         verdict = "ok" if is_expected else "UNEXPECTED"
-        print(f"| {name} | `{scenario}` | {promise} | {with_count} | {without_count} | {verdict} |")
+        print(f"| {defence.name} | `{scenario}` | {promise} | {cells} | {verdict} |")
     return int(failure_count > 0)
 
 

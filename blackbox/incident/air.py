@@ -18,14 +18,15 @@ QUEUE_CAPACITY = 1000
 # What the UDP radio's cipher adds to a frame.
 CIPHER_OVERHEAD_BYTES = 29
 # The least that the UDP radio counts for each frame: that, and the IP and UDP headers.
-MIN_RADIO_OVERHEAD_BYTES = CIPHER_OVERHEAD_BYTES + 28
-UPLINK_BYTES = 60
-BITRATE_BPS = 2_500_000
+MIN_OVERHEAD_BYTES = CIPHER_OVERHEAD_BYTES + 28
+# The UDP radio's defaults.
+DEFAULT_OVERHEAD_BYTES = 135
+DEFAULT_CAPACITY_BPS = 2_500_000
 REPORT_INTERVAL_MS = 1000
 
 
 class Channel(NamedTuple):
-    # Of the whole mesh. Each radio sends at BITRATE_BPS.
+    # Of the whole mesh.
     capacity_bps: int
     frame_overhead_bytes: int
     # The share of frames that is lost at all receivers.
@@ -34,13 +35,13 @@ class Channel(NamedTuple):
     fading_loss: float
 
     def format_radio_config(self) -> str:
-        """Returns the `[radio.udp]` keys with which a node expects an uplink's true airtime."""
-        overhead_bytes = max(self.frame_overhead_bytes, MIN_RADIO_OVERHEAD_BYTES)
-        ratio = (UPLINK_BYTES + overhead_bytes) / (UPLINK_BYTES + self.frame_overhead_bytes)
-        return (
-            f"bitrate_bps = {round(BITRATE_BPS * ratio)}\n"
-            f"link_overhead_bytes = {overhead_bytes - MIN_RADIO_OVERHEAD_BYTES}\n"
-        )
+        """Returns the `[radio.udp]` keys that differ from the radio's defaults."""
+        config = ""
+        if self.capacity_bps != DEFAULT_CAPACITY_BPS:
+            config += f"bitrate_bps = {self.capacity_bps}\n"
+        if self.frame_overhead_bytes != DEFAULT_OVERHEAD_BYTES:
+            config += f"link_overhead_bytes = {self.frame_overhead_bytes - MIN_OVERHEAD_BYTES}\n"
+        return config
 
 
 class Frame(NamedTuple):
@@ -58,6 +59,7 @@ class Air:
     ) -> None:
         self.recorder = recorder
         self.channel = channel
+        self.jamming_loss = channel.jamming_loss
         self.random = random.Random(seed)
         self.socket = bind_socket(("", port))
         self.transit = Transit(recorder, forwarders)
@@ -113,5 +115,5 @@ class Air:
             self.queue_lengths[frame.source_port] -= 1
             self.virtual_time_ms, self.idle_at_ms = frame.virtual_start_ms, end_ms
             self.busy_ms += frame.airtime_ms
-            if self.random.random() >= self.channel.jamming_loss:
+            if self.random.random() >= self.jamming_loss:
                 self.transit.send_datagram(frame.source_port, frame.datagram, now_ms)

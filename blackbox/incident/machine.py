@@ -3,6 +3,7 @@
 import math
 import multiprocessing
 import os
+import random
 import resource
 import time
 from collections.abc import Callable
@@ -22,15 +23,16 @@ from ..transit import Address
 from ..world import STARTUP_MS
 from .air import Air
 from .link import Setup
-from .plan import PARTITION_END_S, PARTITION_START_S, RANGES_M, REPLAY_START_S, Plan
+from .plan import RANGES_M, Plan
+from .script import DRONE_START_S, REPLAY_START_S, START_END_S
 
 NODES_PER_FORWARDER = 100
 BATCH_INTERVAL_S = 0.005
 NODES_PER_CLIENT_PROCESS = 150
 # The interval of the requests to a node that is not one of the plan's observers.
 SWEEP_INTERVAL_MS = 10_000
+SOAK_SWEEP_INTERVAL_MS = 60_000
 HEARTBEAT_INTERVAL_S = 0.1
-FLEET_BOOT_TIMEOUT_MS = 10_000
 BOOT_POLL_INTERVAL_S = 0.02
 # The channel and the receivers stand for hardware, so they must not wait for the nodes.
 NODE_NICE = 9
@@ -85,32 +87,41 @@ class Machine:
         start_thread(record_processor_load_forever, self.recorder, context.machine_index)
         start_thread(self.send_heartbeats)
 
-    def start(self, flooded_ports: list[int]) -> None:
+    def start(self) -> None:
         if self.context.machine_index == 0:
             self.start_worker("air", run_air)
         for index in range(self.context.count_forwarders()):
-            self.start_worker(f"forwarder-{index}", run_forwarder, index, flooded_ports)
+            self.start_worker(f"forwarder-{index}", run_forwarder, index)
         handles = [device.handle for device in self.host.devices]
         process_count = max(1, round(len(handles) / NODES_PER_CLIENT_PROCESS))
         for index in range(process_count):
             self.start_worker(f"clients-{index}", run_clients, handles[index::process_count])
-        units = [device for device in self.host.devices if not device.name.endswith("-clone")]
         if self.is_restart:
-            self.restart_nodes(units)
-            return
-        for device in units:
-            self.host.spawn_process(device)
-        sleep_until(self.context.plan.start_ms)
-        wait_for_boot(units, FLEET_BOOT_TIMEOUT_MS)
-        for device in units:
-            self.recorder.write_event("up", device=device.name)
-        self.recorder.write_event("warmup")
+            self.restart_nodes(self.list_units())
+        else:
+            self.start_nodes(self.list_units())
+
+    def list_units(self) -> list[Device]:
+        return [device for device in self.host.devices if not device.name.endswith("-clone")]
+
+    def start_nodes(self, devices: list[Device]) -> None:
+        """Starts each at a random time of the first minute, crews first."""
+        plan = self.context.plan
+        generator = random.Random(hash((plan.seed, self.context.machine_index)))
+        ranges_s = [(0, DRONE_START_S), (DRONE_START_S, START_END_S)]
+        times_s = {each: generator.uniform(*ranges_s[each.placement.is_drone]) for each in devices}
+        stopwatch = Stopwatch(plan.start_ms)
+        for device in sorted(devices, key=times_s.__getitem__):
+            stopwatch.wait_until(times_s[device])
+            self.host.start_node(device)
 
     def restart_nodes(self, devices: list[Device]) -> None:
         """Real units boot on their own processors, so only one boots for every two of ours."""
         batch_size = max(1, len(os.sched_getaffinity(0)) // 2)
         for index in range(0, len(devices), batch_size):
             for device in devices[index : index + batch_size]:
+                # A receiver that had lost its fix is a new one too.
+                self.recorder.write_event("unmute", device=device.name)
                 self.host.restart_node(device, "power_loss")
             wait_for_boot(devices[index : index + batch_size], STARTUP_MS)
 
@@ -169,12 +180,17 @@ def run_worker(
 
 def run_air(context: Context, recorder: Recorder) -> None:
     plan, (_, port) = context.plan, context.plan.addresses[0]
-    Air(recorder, plan.channel, plan.seed, port, context.list_forwarders()).transmit_forever()
+    air = Air(recorder, plan.channel, plan.seed, port, context.list_forwarders())
+    start_thread(air.transmit_forever)
+    stopwatch = Stopwatch(plan.start_ms)
+    for surge in plan.script.surges:
+        stopwatch.wait_until(surge.start_s)
+        air.jamming_loss = surge.loss
+        stopwatch.wait_until(surge.end_s)
+        air.jamming_loss = plan.channel.jamming_loss
 
 
-def run_forwarder(
-    context: Context, recorder: Recorder, index: int, flooded_ports: list[int]
-) -> None:
+def run_forwarder(context: Context, recorder: Recorder, index: int) -> None:
     plan = context.plan
     own_index = context.machine_index * context.count_forwarders() + index
     _, port = context.list_forwarders()[own_index]
@@ -185,22 +201,24 @@ def run_forwarder(
     forwarder.node_ports = [receiver.port for receiver in receivers]
     for source in plan.placements:
         ports = [each.port for each in receivers if each.is_in_range(source, RANGES_M)]
-        ports += [each + FLOODER_PORT_OFFSET for each in flooded_ports if each in ports]
+        ports += [each + FLOODER_PORT_OFFSET for each in plan.flooded_ports if each in ports]
         forwarder.receivers[source.port] = ports
     start_thread(forwarder.forward_forever, BATCH_INTERVAL_S)
     stopwatch = Stopwatch(plan.start_ms)
     stopwatch.wait_until(REPLAY_START_S)
     forwarder.is_replaying = True
-    stopwatch.wait_until(PARTITION_START_S)
-    forwarder.partition_ports = frozenset(each.port for each in plan.list_west_placements())
-    stopwatch.wait_until(PARTITION_END_S)
-    forwarder.partition_ports = frozenset()
+    for partition in plan.script.partitions:
+        stopwatch.wait_until(partition.start_s)
+        forwarder.partition_ports = frozenset(each.port for each in plan.list_west_placements())
+        stopwatch.wait_until(partition.end_s)
+        forwarder.partition_ports = frozenset()
 
 
 def run_clients(context: Context, recorder: Recorder, handles: list[NodeHandle]) -> None:
     sleep_until(context.plan.start_ms)
+    sweep_ms = SOAK_SWEEP_INTERVAL_MS if context.plan.script.is_soak else SWEEP_INTERVAL_MS
     for index, handle in enumerate(handles):
         is_observer = handle.port in context.plan.observer_ports
-        timing_ms = [EPOCH_MS] if is_observer else [SWEEP_INTERVAL_MS, index * EPOCH_MS]
+        timing_ms = [EPOCH_MS] if is_observer else [sweep_ms, index * EPOCH_MS]
         start_thread(poll_picture_forever, recorder, handle.name, handle.get_endpoint, *timing_ms)
     record_resources_forever(recorder, handles)

@@ -1,4 +1,4 @@
-"""What all machines know before the start: the devices, their roles and the channel's faults."""
+"""What all machines know before the start: the devices, their roles and the script."""
 
 import math
 import random
@@ -10,16 +10,13 @@ from ..host import Placement
 from ..track import Track
 from ..transit import Address
 from .air import Channel
+from .script import Script, parse_script
 
 FULL_UNIT_COUNT = 600
 MAX_UNIT_COUNT = 2000
 # The first machine's units play every role.
 MIN_UNITS_PER_MACHINE = 20
 RANGES_M = [1500, 6000, 15_000]
-# The channel's faults, in seconds from the start. Each forwarder applies them by itself.
-REPLAY_START_S = 20
-PARTITION_START_S, PARTITION_END_S = 62, 82
-MIN_DURATION_S = 160
 
 
 class Group(NamedTuple):
@@ -67,15 +64,16 @@ class Plan(NamedTuple):
     unit_count: int
     # The devices whose picture is requested in every epoch.
     observer_ports: list[int]
+    flooded_ports: list[int]
     addresses: list[Address]
     channel: Channel
     seed: int
-    duration_s: int
+    script: Script
     start_ms: int = 0
 
     @property
     def end_ms(self) -> int:
-        return self.start_ms + self.duration_s * 1000
+        return self.start_ms + self.script.duration_s * 1000
 
     def list_placements(self, machine_index: int) -> list[Placement]:
         return [each for each in self.placements if each.machine_index == machine_index]
@@ -92,29 +90,38 @@ def parse_plan(fields: Any) -> Plan:
         placements=[each._replace(track=Track(*each.track)) for each in placements],
         addresses=[(host, port) for host, port in plan.addresses],
         channel=Channel(*plan.channel),
+        script=parse_script(plan.script),
     )
 
 
 def create_plan(
-    unit_count: int, addresses: list[Address], channel: Channel, seed: int, duration_s: int
+    unit_count: int, addresses: list[Address], channel: Channel, seed: int, script: Script
 ) -> tuple[Plan, Roles]:
     generator = random.Random(seed)
     placements = place_units(unit_count, len(addresses), generator)
     roles = assign_roles([unit for unit in placements if unit.machine_index == 0], generator)
+    flooded = [roles.east_witness, roles.flooded_drone]
+    observers = set(flooded)
+    # A soak's record must stay small enough to check.
+    sample_count = max(1, 4 // len(addresses))
+    if not script.is_soak:
+        observers.update([roles.west_witness, roles.revoked], roles.restarted[:8], roles.paused[:2])
+        sample_count = max(2, 10 // len(addresses))
+    for machine_index in range(len(addresses)):
+        unit_ids = [unit.unit_id for unit in placements if unit.machine_index == machine_index]
+        observers.update(generator.sample(unit_ids, sample_count))
     beside = placements[roles.east_witness].track
-    for unit_id in [roles.cloned, roles.hidden_cloned, roles.rotated]:
+    for unit_id in [] if script.is_soak else [roles.cloned, roles.hidden_cloned, roles.rotated]:
         unit, port = placements[unit_id], FIRST_NODE_PORT + len(placements)
         track = unit.track._replace(east_m=beside.east_m, north_m=beside.north_m)
         placements.append(unit._replace(name=f"{unit.name}-clone", track=track, port=port))
-    observers = {roles.west_witness, roles.east_witness, roles.flooded_drone, roles.revoked}
-    observers.update(roles.restarted[:8], roles.paused[:2])
-    for machine_index in range(len(addresses)):
-        unit_ids = [
-            unit.unit_id for unit in placements[:unit_count] if unit.machine_index == machine_index
-        ]
-        observers.update(generator.sample(unit_ids, max(2, 10 // len(addresses))))
-    ports = [placements[unit_id].port for unit_id in sorted(observers)]
-    return Plan(placements, unit_count, ports, addresses, channel, seed, duration_s), roles
+    observer_ports, flooded_ports = (
+        [placements[unit_id].port for unit_id in sorted(each)] for each in [observers, flooded]
+    )
+    plan = Plan(
+        placements, unit_count, observer_ports, flooded_ports, addresses, channel, seed, script
+    )
+    return plan, roles
 
 
 def place_units(unit_count: int, machine_count: int, generator: random.Random) -> list[Placement]:

@@ -1,9 +1,10 @@
-//! Whole nodes of the default protocol, fed frames, records and damaged state files.
+//! Whole nodes of `aggregate`, fed frames, records and damaged state files.
 #![no_main]
 
+use firemesh_alternatives::ProtocolKind;
+use firemesh_fuzz::alternatives::{AlternativeAction, AlternativeRogue};
 use firemesh_fuzz::mesh::{Action, Mesh};
-use firemesh_proto::ProtocolKind;
 
-libfuzzer_sys::fuzz_target!(|actions: Vec<Action>| {
-    Mesh::run(ProtocolKind::Aggregate, &actions);
+libfuzzer_sys::fuzz_target!(|actions: Vec<Action<AlternativeAction>>| {
+    Mesh::<AlternativeRogue>::run(ProtocolKind::Aggregate, &actions);
 });

@@ -120,6 +120,7 @@ fn build_proof() -> Proof {
         let run = Run {
             certificate: identity.certificate.clone(),
             updates: [update][..].into(),
+            preamble: None,
         };
         let bundle = Bundle::new(
             slot,

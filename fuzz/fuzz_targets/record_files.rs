@@ -6,11 +6,11 @@ use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_check::record::get_record_directory;
 use firemesh_fuzz::patch::{Patch, apply_patches, select_element};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
-use firemesh_proto::ProtocolKind;
 
 const MAGIC_BYTES: usize = 4;
 

@@ -3,9 +3,9 @@
 
 use std::path::Path;
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
-use firemesh_proto::ProtocolKind;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     // `extends`, which an escape can spell too, would open a file of the fuzzer's choice.

@@ -1,16 +1,16 @@
-//! The default protocol's frame and item parsers, without the admission that precedes them in a node.
+//! The frame and item parsers of `aggregate`, without the admission that precedes them in a node.
 #![no_main]
 
+use firemesh_alternatives::aggregate::wire::announce::{Announce, Envelope};
+use firemesh_alternatives::aggregate::wire::direct::Direct;
+use firemesh_alternatives::aggregate::wire::header::{FrameKind, Header};
+use firemesh_alternatives::aggregate::wire::item::Item;
+use firemesh_alternatives::aggregate::wire::key_request::KeyRequest;
+use firemesh_alternatives::aggregate::wire::pull::Pull;
+use firemesh_alternatives::aggregate::wire::stream_frame::StreamFrame;
+use firemesh_alternatives::aggregate::wire::uplink::Uplink;
 use firemesh_fuzz::fleet::{FIRST_SLOT, FLEET, START_MS};
 use firemesh_log::Scheme;
-use firemesh_proto::aggregate::wire::announce::{Announce, Envelope};
-use firemesh_proto::aggregate::wire::direct::Direct;
-use firemesh_proto::aggregate::wire::header::{FrameKind, Header};
-use firemesh_proto::aggregate::wire::item::Item;
-use firemesh_proto::aggregate::wire::key_request::KeyRequest;
-use firemesh_proto::aggregate::wire::pull::Pull;
-use firemesh_proto::aggregate::wire::stream_frame::StreamFrame;
-use firemesh_proto::aggregate::wire::uplink::Uplink;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for scheme in [Scheme::Aggregate, Scheme::HalfAggregate] {

@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use firemesh_log::{Authority, Identity, Record, Roster};
-use firemesh_types::{Slot, UnitId, UnitKind, UnixMs};
+use firemesh_log::{Authority, Certificate, Identity, Record, Roster};
+use firemesh_types::{KeyId, Slot, UnitId, UnitKind, UnixMs};
 
 pub const SLOT_MS: u32 = 500;
 pub const FIRST_SLOT: Slot = 3_600_000_000;
@@ -22,6 +22,12 @@ pub struct Fleet {
 }
 
 impl Fleet {
+    pub fn resolve(&self, key: KeyId) -> Option<Arc<Certificate>> {
+        let mut identities = self.honest.iter().chain(&self.rogues);
+        let identity = identities.find(|identity| identity.certificate.key == key)?;
+        Some(identity.certificate.clone())
+    }
+
     fn enroll() -> Self {
         let mut authority = Authority::new(&[0; 32], SLOT_MS);
         let honest =
@@ -55,4 +61,16 @@ fn enroll_unit(authority: &mut Authority, kind: UnitKind) -> Arc<Identity> {
     let number = authority.iter_certificates().count() as u8 + 1;
     let identity = authority.enroll(&format!("Unit {number}"), kind, &[number; 32]);
     Arc::new(identity.unwrap())
+}
+
+pub fn to_slot(time_ms: UnixMs) -> Slot {
+    time_ms as Slot / Slot::from(SLOT_MS)
+}
+
+/// Maps the small slots that a fuzzer finds easily to those around `current_slot`, except for 0.
+pub fn move_near(slot: Slot, current_slot: Slot) -> Slot {
+    match slot {
+        1..256 => current_slot + 2 - slot,
+        _ => slot,
+    }
 }

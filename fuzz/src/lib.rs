@@ -1,8 +1,10 @@
 //! What the fuzz targets share: an enrolled fleet, a small mesh, and a rogue that the fuzzer drives.
 
+pub mod alternatives;
 pub mod fleet;
 pub mod mesh;
 pub mod patch;
+pub mod rotating;
+pub mod runs;
 
 mod node;
-mod rogue;

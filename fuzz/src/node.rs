@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_log::{Identity, VerdictCache};
-use firemesh_proto::{Boot, Input, Output, Protocol, ProtocolKind, StateFile, StoredState};
+use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
 use firemesh_types::{FeedEvent, Monotonic, RadioProfile};
 
 use crate::fleet::{FLEET, START_MS};
@@ -43,6 +44,7 @@ impl Node {
                 records: read_file(StateFile::Records),
                 heads: read_file(StateFile::Heads),
                 history_segments: history_segments.collect(),
+                picture: Vec::new(),
             },
         });
         Self {

@@ -9,7 +9,7 @@ from io import StringIO
 from pathlib import Path
 from unittest.mock import Mock
 
-from blackbox.incident.air import Air, Channel
+from blackbox.incident.air import DEFAULT_CAPACITY_BPS, DEFAULT_OVERHEAD_BYTES, Air, Channel
 from blackbox.record import Recorder, Sample, create_file, read_samples
 from blackbox.transit import HEADER, Transit
 from blackbox.verdict import print_verdict
@@ -56,6 +56,14 @@ class PowerLossTest(unittest.TestCase):
             self.assertEqual(world.devices["middle"].running.bounds_ms[-1][0], expected_ms)
 
 
+class SurgeTest(unittest.TestCase):
+    def test_surge_excuses_only_the_intervals_that_overlap_it(self):
+        world = create_world_with_power_loss(make_event("surge", 40_000, duration_ms=5000))
+        starts_ms = [36_999, 37_000, 44_999, 45_000]
+        sizes = [len(world.get_component("west", t, t + 3000)) for t in starts_ms]
+        self.assertEqual(sizes, [3, 1, 1, 3])
+
+
 class RecordTest(unittest.TestCase):
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -91,8 +99,20 @@ class RecordTest(unittest.TestCase):
         _, line = self.get_verdict(stall, make_event("incident", 0, machine_count=3))
         self.assertIn("the run was interrupted; machines [2] did not finish", line)
 
+    def test_flood_that_the_cipher_dropped_and_a_short_soak_are_reported(self):
+        stall = make_event("stall", 19_251, start_ms=19_000)
+        counts = {"sent_count": 20_000, "dropped_count": 0}
+        flood = make_event("flood", 30_000, is_insider=True, duration_s=1, **counts)
+        soak = make_event("incident", 0, machine_count=2, is_soak=True)
+        _, line = self.get_verdict(stall, flood, soak)
+        self.assertIn("did not reach the protocol; growth checked nothing", line)
+
 
 class ChannelTest(unittest.TestCase):
+    def test_default_channel_leaves_the_radio_at_its_defaults(self):
+        channel = Channel(DEFAULT_CAPACITY_BPS, DEFAULT_OVERHEAD_BYTES, 0, 0)
+        self.assertEqual(channel.format_radio_config(), "")
+
     def test_backlogged_radios_share_the_capacity_equally(self):
         air = Air(Mock(), Channel(1_000_000, 29, 0, 0), seed=1, port=0, forwarders=[])
         self.addCleanup(air.socket.close)

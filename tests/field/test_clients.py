@@ -3,6 +3,8 @@
 import asyncio
 import configparser
 import datetime
+import json
+import math
 import socket
 import subprocess
 import time
@@ -10,7 +12,7 @@ from xml.etree import ElementTree
 
 import pytak
 import pytest
-from conftest import MARKUP_CALLSIGN, REPOSITORY, format_epoch, format_sentence
+from conftest import API_PORT, FIREMESH, MARKUP_CALLSIGN, REPOSITORY, format_epoch, format_sentence
 from pymavlink import mavutil
 
 SCHEMA_DIRECTORY = REPOSITORY.parent / "shared/samples/cot"
@@ -129,12 +131,40 @@ def test_two_pymavlink_autopilots_see_each_other(fleet):
             assert 1 <= report.tslc <= 4
 
 
-async def receive_events(url, event_count):
+async def receive_events(url, expected_uids):
+    """Returns the newest event of each uid, once all of `expected_uids` have arrived."""
     parser = configparser.ConfigParser()
     parser["pytak"] = {"COT_URL": url}
     reader, _writer = await pytak.protocol_factory(parser["pytak"])
     worker = pytak.RXWorker(asyncio.Queue(), parser["pytak"], reader)
-    return [await asyncio.wait_for(worker.readcot(), 5) for _ in range(event_count)]
+    events = {}
+    while not expected_uids <= events.keys():
+        event = await worker.readcot()
+        events[ElementTree.fromstring(event).get("uid")] = event
+    return events
+
+
+def submit_perimeter(fleet, node):
+    """Submits a zigzag of 2,000 vertices around the crew, which needs several shapes."""
+    ring = []
+    for index in range(2000):
+        angle, radius_deg = math.tau * index / 2000, 0.2 + 3e-4 * (index % 2)
+        ring.append([-121.3 + radius_deg * math.cos(angle), 44.07 + radius_deg * math.sin(angle)])
+    polygon = {"type": "Polygon", "coordinates": [ring]}
+    (fleet.directory / "fire.geojson").write_text(json.dumps(polygon))
+    for arguments in (
+        "authority perimeter authority fire.geojson --name <Oak&Elm> --output fire",
+        f"submit fire/records.bin --api http://{node.host}:{API_PORT}",
+    ):
+        subprocess.run([FIREMESH, *arguments.split()], cwd=fleet.directory, check=True)
+
+
+async def receive_incident(fleet, node, url, expected_uids):
+    """Listens first, because datagrams are not kept for a later listener."""
+    events = asyncio.create_task(receive_events(url, expected_uids))
+    await asyncio.sleep(1)
+    await asyncio.to_thread(submit_perimeter, fleet, node)
+    return await asyncio.wait_for(events, 20)
 
 
 @pytest.mark.parametrize(("key", "scheme"), [("tcp_listen", "tcp"), ("udp_destination", "udp+ro")])
@@ -146,21 +176,42 @@ def test_pytak_receives_valid_events(fleet, key, scheme):
     fleet.start_node(2, fleet.start_serial_receiver(4.2))
     alpha.wait_until_live(MARKUP_CALLSIGN)
 
-    events = asyncio.run(receive_events(f"{scheme}://{address}", 6))
-    roots = {root.get("uid"): root for root in map(ElementTree.fromstring, events)}
-    assert {uid: root.get("type") for uid, root in roots.items()} == {
+    expected_types = {
         "firemesh-0": "a-f-A-M-H-Q",
         "firemesh-2": "a-f-G-U-C",
+        "firemesh-inside_burned_ground-2": "b-a-g",
+        "firemesh-perimeter-0": "u-d-f",
+        "firemesh-perimeter-1": "u-d-f",
     }
+    url = f"{scheme}://{address}"
+    events = asyncio.run(receive_incident(fleet, alpha, url, expected_types.keys()))
+    roots = {uid: ElementTree.fromstring(event) for uid, event in events.items()}
+    assert {uid: roots[uid].get("type") for uid in expected_types} == expected_types
     crew = roots["firemesh-2"]
     assert crew.find("detail/contact").get("callsign") == MARKUP_CALLSIGN
     point = {name: float(value) for name, value in crew.find("point").items()}
     assert (point["lat"], point["lon"], point["hae"]) == (44.07, -121.3, 1108)
     assert crew.find("detail/track").attrib == {"course": "0.00", "speed": "2.00"}
 
+    alert = roots["firemesh-inside_burned_ground-2"]
+    assert alert.find("point").attrib == crew.find("point").attrib
+    link = {"uid": "firemesh-2", "type": "a-f-G-U-C", "relation": "p-p"}
+    assert alert.find("detail/link").attrib == link
+    emergency = alert.find("detail/emergency")
+    assert (emergency.get("type"), emergency.text) == ("Inside burned ground", MARKUP_CALLSIGN)
+
+    shapes = [roots[f"firemesh-perimeter-{index}"] for index in range(2)]
+    assert shapes[0].find("detail/contact").get("callsign") == "<Oak&Elm> perimeter v1"
+    first, second = ([link.get("point") for link in shape.iter("link")] for shape in shapes)
+    assert (first[-1], second[-1]) == (second[0], first[0])
+    for text in first + second:
+        latitude_deg, longitude_deg = map(float, text.split(","))
+        radius_deg = math.hypot(latitude_deg - 44.07, longitude_deg + 121.3)
+        assert radius_deg == pytest.approx(0.2, abs=1e-3)
+
     if not SCHEMA_DIRECTORY.exists():
         pytest.skip(f"the events were not validated: {SCHEMA_DIRECTORY} is absent")
-    documents = [(event, "event.xsd") for event in events]
+    documents = [(event, "event.xsd") for event in events.values()]
     documents.append((ElementTree.tostring(crew.find("detail/track")), "track.xsd"))
     for document, schema_name in documents:
         command = ["xmllint", "--noout", "--nonet", "--schema", SCHEMA_DIRECTORY / schema_name, "-"]

@@ -11,7 +11,7 @@ import time
 
 import pytest
 from blake3 import blake3
-from conftest import MARKUP_CALLSIGN, wait_until
+from conftest import FIREMESH, MARKUP_CALLSIGN, wait_until
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
@@ -121,6 +121,24 @@ def test_radio_that_is_plugged_in_again_is_used_again(namespaces, fleet, radio_c
     add_radio_interface(0)
     alpha.wait_until_live("Bravo")
     bravo.wait_until_live("Alpha")
+
+
+def test_interface_may_be_omitted_only_on_a_host_with_one(namespaces, fleet):
+    alpha, bravo = (
+        fleet.start_node(index, fleet.start_serial_receiver(4), "", namespaces[index].split())
+        for index in range(2)
+    )
+    alpha.wait_until_live("Bravo")
+    bravo.wait_until_live("Alpha")
+
+    run_command("ip link add port3 up master air type veth peer uplink0 netns host2")
+    (directory,) = fleet.directory.glob("units/0002-*")
+    command = [*namespaces[2].split(), FIREMESH, "node", "--config", directory / "node.toml"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=10, check=False)
+    run_command("ip link delete port3")
+    assert result.returncode == 2
+    assert "radio0" in result.stderr
+    assert "uplink0" in result.stderr
 
 
 def test_neighbours_see_each_other_when_no_node_may_relay(namespaces, fleet):

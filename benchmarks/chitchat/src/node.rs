@@ -94,6 +94,7 @@ impl Node {
             },
             trust: Trust::Trusted,
             suspicion: None,
+            is_from_before_restart: false,
         })
     }
 

@@ -56,6 +56,11 @@ fn main() {
     }
 }
 
+fn prepare_keys(keys: &[PublicKey]) {
+    let size = TableSize::from_key_count(keys.len());
+    keys.iter().for_each(|key| key.prepare(size));
+}
+
 fn create_secret_keys() -> Vec<SecretKey> {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     (0..KEY_COUNT)
@@ -121,9 +126,8 @@ fn report_calls() {
     report_time("load a certified key", 100, || {
         PublicKey::from_certified_bytes(&key_bytes)
     });
-    let everyone = create_bundles(&secrets, 0, &[KEY_COUNT]);
-    let first_micros = measure_micros(|| count_valid_bundles(&keys, &everyone));
-    println!("first call with 600 keys, which builds their tables: {first_micros:.0} us");
+    let table_micros = measure_micros(|| prepare_keys(&keys));
+    println!("build the tables of 600 keys: {table_micros:.0} us");
 
     let report_case = |label: &str, bundles: &[Bundle], valid_count: usize| {
         let label = format!(
@@ -261,6 +265,7 @@ fn run_worker(input_path: &Path, arguments: &Arguments) {
             keys.extend(key_bytes.iter().map(|bytes| {
                 PublicKey::from_certified_bytes(bytes[..].try_into().unwrap()).unwrap()
             }));
+            prepare_keys(&keys);
             assert_eq!(count_valid_bundles(&keys, &everyone), 1);
         });
     println!("{}", cold_start_micros / 1e3);

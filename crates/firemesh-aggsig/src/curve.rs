@@ -253,6 +253,23 @@ impl G2Affine {
         Self(unsafe { *blst_p2_affine_generator() })
     }
 
+    pub fn compress(&self) -> [u8; 96] {
+        let mut bytes = [0; 96];
+        // SAFETY: blst writes exactly the compressed length.
+        unsafe { blst_p2_affine_compress(bytes.as_mut_ptr(), &self.0) };
+        bytes
+    }
+
+    /// No subgroup check.
+    pub fn decompress(bytes: &[u8; 96]) -> Result<Self, Error> {
+        let mut point = Self::default();
+        // SAFETY: blst reads exactly the compressed length, which the array type guarantees.
+        let status = unsafe { blst_p2_uncompress(&mut point.0, bytes.as_ptr()) };
+        (status == BLST_ERROR::BLST_SUCCESS)
+            .then_some(point)
+            .ok_or(Error::InvalidEncoding)
+    }
+
     pub fn negate_if(&mut self, condition: bool) {
         let y = &raw mut self.0.y;
         // SAFETY: the pointer refers to a live field element.

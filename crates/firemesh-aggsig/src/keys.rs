@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use zeroize::Zeroizing;
 
 use crate::curve::{G2Affine, Scalar};
-use crate::table::KeyTable;
+use crate::table::{KeyTable, TableSize};
 use crate::{Error, Message, Period, Signature};
 
 /// X followed by Y. Both are uncompressed, so loading a key needs no square root.
@@ -20,6 +20,8 @@ pub struct SecretKey(pub(crate) [Scalar; 2]);
 #[derive(Clone)]
 pub struct PublicKey {
     bytes: [u8; PUBLIC_KEY_BYTES],
+    /// Of `bytes`. It stands for the key in each batch's transcript.
+    pub(crate) digest: [u8; 32],
     pub(crate) points: [G2Affine; 2],
     table: Arc<OnceLock<KeyTable>>,
 }
@@ -78,13 +80,14 @@ impl PublicKey {
         self.bytes.split_at(COMPONENT_BYTES).into()
     }
 
-    /// Builds the table for verification now, instead of in the first check.
-    pub fn prepare(&self) {
-        self.get_table();
+    /// Builds the table for verification now, instead of a small one in the first check.
+    pub fn prepare(&self, size: TableSize) {
+        self.table.get_or_init(|| KeyTable::new(&self.points, size));
     }
 
     pub(crate) fn get_table(&self) -> &KeyTable {
-        self.table.get_or_init(|| KeyTable::new(&self.points))
+        self.table
+            .get_or_init(|| KeyTable::new(&self.points, TableSize::Small))
     }
 
     fn from_points(points: [G2Affine; 2]) -> Self {
@@ -92,10 +95,29 @@ impl PublicKey {
         bytes.copy_from_slice(points.map(|point| point.encode()).as_flattened());
         Self {
             bytes,
+            digest: blake3::hash(&bytes).into(),
             points,
             table: Arc::default(),
         }
     }
+}
+
+/// Halves an encoded key. Expanding it takes two square roots.
+pub fn compress_key(bytes: &[u8; PUBLIC_KEY_BYTES]) -> Result<Vec<u8>, Error> {
+    let (components, _) = bytes.as_chunks();
+    let points = components
+        .iter()
+        .map(|component| Ok(G2Affine::decode(component)?.compress()));
+    Ok(points.collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+/// Returns the encoding from which [`compress_key`] made `bytes`. It validates no key.
+pub fn expand_key(bytes: &[u8; PUBLIC_KEY_BYTES / 2]) -> Result<Vec<u8>, Error> {
+    let (components, _) = bytes.as_chunks();
+    let points = components
+        .iter()
+        .map(|component| Ok(G2Affine::decompress(component)?.encode()));
+    Ok(points.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 impl PartialEq for PublicKey {

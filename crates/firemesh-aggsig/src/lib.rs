@@ -22,9 +22,10 @@ mod simd;
 mod table;
 mod verify;
 
-pub use keys::{PUBLIC_KEY_BYTES, PublicKey, SecretKey};
+pub use keys::{PUBLIC_KEY_BYTES, PublicKey, SecretKey, compress_key, expand_key};
 pub use possession::POSSESSION_PROOF_BYTES;
 pub use signature::{Message, Period, SIGNATURE_BYTES, Signature, add_signatures};
+pub use table::TableSize;
 pub use verify::{Claim, estimate_verify_micros, verify_claims};
 
 /// The reason why a key, a signature or a proof was refused.

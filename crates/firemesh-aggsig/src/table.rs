@@ -1,134 +1,126 @@
-//! Per-key tables of `2^i Y`, which compute `sum X + sum c*Y` with no doubling per member.
+//! Per-key tables that compute `sum X + sum c*Y` with about 20 additions per member: a signed comb.
 //!
-//! Each `c` is recoded into sparse, odd, signed digits (a width-w non-adjacent form). The point
-//! for a digit's position goes into the bucket for the digit's magnitude, and each bucket is summed
-//! in affine coordinates. All inputs are public, so the time may depend on them.
+//! With `c = 4q + r`, let `m` be the sum of `+2^i` for each set bit of `q` and `-2^i` for each clear
+//! one. Then `X + c*Y = m*(2Y) + X + (r - 2 + 2^127)*Y`. Of `n` columns, column `k` has the bits
+//! `k`, `k + n` and so on, whose terms are `2^k` times one table entry. The members of a claim share
+//! the doublings. All inputs are public, so the time may depend on them.
 
 use crate::Message;
 use crate::curve::{G2, G2Affine};
 
-/// The table that verification uses: 110 points, or 12.1 MiB for 600 keys.
-/// `journal/aggregate-verification-cost.md` compares the alternatives.
-pub type KeyTable = PowerTable<6>;
-
-/// To save memory, the table omits the last of every `GROUP` consecutive powers.
-pub struct PowerTable<const GROUP: u32> {
-    /// `X - Y` and `X`, to which `(c | 1) Y` is added for an even and an odd `c`.
-    offsets: [G2Affine; 2],
-    powers: Box<[G2Affine]>,
+/// The value is the number of bits in a column. One claim may have tables of both sizes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TableSize {
+    /// 6.9 kB, and 22 additions for each signature.
+    Small = 6,
+    /// 13 kB, and 19 additions.
+    Large = 7,
 }
 
-/// Bucket `k` holds the terms of weight `2k + 1`.
-pub struct Buckets<'a>(pub Vec<Vec<Term<'a>>>);
+pub struct KeyTable {
+    size: TableSize,
+    /// Each pattern of a column whose highest bit is set, and then the offset for each `r`.
+    entries: Box<[G2Affine]>,
+}
+
+/// Column `k` holds the terms of weight `2^k`.
+pub struct Columns<'a>(pub [Vec<Term<'a>>; MAX_COLUMN_COUNT]);
 
 /// A point, and whether to negate it.
 pub type Term<'a> = (&'a G2Affine, bool);
 
-impl<const GROUP: u32> PowerTable<GROUP> {
-    pub fn new([x, y]: &[G2Affine; 2]) -> Self {
-        const { assert!(GROUP >= 2 && Self::is_stored(MAX_EXPONENT)) };
-        let y = y.to_jacobian();
-        let powers: Vec<G2> = (0..=MAX_EXPONENT)
-            .zip(std::iter::successors(Some(y), |power| Some(power.double())))
-            .filter_map(|(exponent, power)| Self::is_stored(exponent).then_some(power))
-            .collect();
+const MAX_COLUMN_COUNT: usize = TableSize::Small.get_column_count();
+
+impl TableSize {
+    /// Keeps the tables of up to 1,500 keys within 10 MiB (journal/node-cpu.md).
+    pub fn from_key_count(key_count: usize) -> Self {
+        if key_count <= 800 {
+            Self::Large
+        } else {
+            Self::Small
+        }
+    }
+
+    const fn get_column_count(self) -> usize {
+        126 / self as usize
+    }
+}
+
+impl KeyTable {
+    pub fn new([x, y]: &[G2Affine; 2], size: TableSize) -> Self {
+        let (column_bits, column_count) = (size as usize, size.get_column_count());
+        let powers = std::iter::successors(Some(y.to_jacobian()), |power| Some(power.double()));
+        let powers = Vec::from_iter(powers.take(u128::BITS as usize));
+        let exponents = (0..column_bits - 1).map(|bit| 1 + bit * column_count);
+        let highest_term = powers[1 + (column_bits - 1) * column_count];
+        let mut entries =
+            vec![(exponents.clone()).fold(highest_term, |sum, exponent| sum + -powers[exponent])];
+        // Setting a bit adds twice its term.
+        let steps = Vec::from_iter(exponents.map(|exponent| powers[exponent + 1]));
+        for step in G2::to_affine_batch(&steps) {
+            for index in 0..entries.len() {
+                entries.push(entries[index].add_affine(&step));
+            }
+        }
+        let first_offset = (powers[127] + -powers[1]).add_affine(x);
+        let offsets =
+            std::iter::successors(Some(first_offset), |offset| Some(offset.add_affine(y)));
+        entries.extend(offsets.take(4));
         Self {
-            offsets: [(-y).add_affine(x).to_affine(), *x],
-            powers: G2::to_affine_batch(&powers).into(),
+            size,
+            entries: G2::to_affine_batch(&entries).into(),
         }
     }
 
     /// Returns the terms whose weighted sum is the sum of `X + c*Y` over `members`.
-    pub fn fill_buckets<'a>(members: &[(&'a Self, &Message)]) -> Buckets<'a> {
-        // A wider window needs fewer additions per member but more buckets, at 20 additions each.
-        let window_bits = match members.len() {
-            0..24 => 4,
-            24..72 => 5,
-            _ => 6,
-        };
-        Self::fill_with_window(members, window_bits)
-    }
-
-    pub fn fill_with_window<'a>(members: &[(&'a Self, &Message)], window_bits: u32) -> Buckets<'a> {
-        let bucket_count = 1 << (window_bits - 2);
-        let capacity = members.len() * MAX_EXPONENT as usize / window_bits as usize / bucket_count;
-        let mut buckets: Vec<_> = (0..bucket_count)
-            .map(|_| Vec::with_capacity(capacity * 3 / 2))
-            .collect();
+    pub fn fill_columns<'a>(members: &[(&'a Self, &Message)]) -> Columns<'a> {
+        let mut columns = [(); MAX_COLUMN_COUNT].map(|()| Vec::with_capacity(members.len()));
         for (table, message) in members {
+            let (column_bits, column_count) = (table.size as usize, table.size.get_column_count());
+            // The complement of a pattern is its negation, so half of them are stored.
+            let (patterns, offsets) = table.entries.split_at(1 << (column_bits - 1));
             let scalar = u128::from_le_bytes(**message);
-            buckets[0].push((&table.offsets[(scalar & 1) as usize], false));
-            for (exponent, digit) in Self::recode_scalar(scalar | 1, window_bits) {
-                let point = &table.powers[Self::get_index(exponent)];
-                buckets[digit.unsigned_abs() as usize / 2].push((point, digit < 0));
+            columns[0].push((&offsets[scalar as usize % 4], false));
+            let rows: [usize; TableSize::Large as usize] =
+                std::array::from_fn(|bit| (scalar >> 2 >> (bit * column_count)) as usize);
+            for (index, column) in columns[..column_count].iter_mut().enumerate() {
+                let pattern = (rows[..column_bits].iter())
+                    .rfold(0, |pattern, row| pattern << 1 | row >> index & 1);
+                let is_negative = pattern < patterns.len();
+                let stored_pattern = if is_negative { !pattern } else { pattern };
+                column.push((
+                    &patterns[stored_pattern & (patterns.len() - 1)],
+                    is_negative,
+                ));
             }
         }
-        Buckets(buckets)
-    }
-
-    /// Yields pairs `(exponent, digit)` whose terms `digit * 2^exponent` sum to `odd_scalar`. Each
-    /// exponent is stored, and each digit is odd with a magnitude below `2^(window_bits - 1)`.
-    fn recode_scalar(odd_scalar: u128, window_bits: u32) -> impl Iterator<Item = (u32, i32)> {
-        let mut state = Some((0, odd_scalar));
-        std::iter::from_fn(move || {
-            let (exponent, scalar) = state?;
-            // Returns the next state. Halving both odd operands first avoids an overflow.
-            let subtract_digit = |digit: i32| {
-                let half = (scalar >> 1).wrapping_add_signed((-(digit >> 1)).into());
-                let shift = half.trailing_zeros();
-                (half != 0).then(|| (exponent + 1 + shift, half >> shift))
-            };
-            let unused_bits = i32::BITS - window_bits;
-            let mut digit = (scalar as i32) << unused_bits >> unused_bits;
-            state = subtract_digit(digit);
-            if state.is_some_and(|(next_exponent, _)| !Self::is_stored(next_exponent)) {
-                // Leave a set bit at the highest stored position inside the window instead.
-                let is_top_stored = Self::is_stored(exponent + window_bits - 1);
-                digit -= digit.signum() << (window_bits - if is_top_stored { 1 } else { 2 });
-                state = subtract_digit(digit);
-            }
-            Some((exponent, digit))
-        })
-    }
-
-    const fn is_stored(exponent: u32) -> bool {
-        exponent % GROUP != GROUP - 1
-    }
-
-    const fn get_index(exponent: u32) -> usize {
-        (exponent - exponent / GROUP) as usize
+        Columns(columns)
     }
 }
 
-impl Buckets<'_> {
+impl Columns<'_> {
     /// Returns the weighted sum of all terms, computed by blst.
     pub fn sum_terms(&self) -> G2 {
         let mut points = Vec::new();
-        Self::combine_sums(self.0.iter().map(|bucket| {
+        self.0.iter().rfold(G2::default(), |sum, column| {
             // Copying in a loop of its own lets the processor overlap the cache misses.
             points.clear();
-            points.extend(bucket.iter().map(|&(point, _)| *point));
-            for (point, &(_, is_negative)) in points.iter_mut().zip(bucket) {
+            points.extend(column.iter().map(|&(point, _)| *point));
+            for (point, &(_, is_negative)) in points.iter_mut().zip(column) {
                 point.negate_if(is_negative);
             }
-            G2::sum_affine(&points)
-        }))
+            sum.double() + G2::sum_affine(&points)
+        })
     }
 
-    /// Returns the weighted sum, given the sum of each bucket.
-    pub fn combine_sums(sums: impl DoubleEndedIterator<Item = G2>) -> G2 {
-        // The sum of (2k + 1) B[k] is twice the sum of k B[k], plus the sum of B[k].
-        let (mut bucket_sum, mut indexed_sum) = (G2::default(), G2::default());
-        for sum in sums.rev() {
-            indexed_sum += bucket_sum;
-            bucket_sum += sum;
-        }
-        indexed_sum.double() + bucket_sum
+    /// Returns the weighted sum of each claim, given the sums of all their columns.
+    #[cfg(target_arch = "x86_64")]
+    pub fn combine_sums(sums: &[G2Affine]) -> Vec<G2> {
+        let add_column = |sum: G2, column| sum.double().add_affine(column);
+        let claims = sums.chunks(MAX_COLUMN_COUNT);
+        Vec::from_iter(claims.map(|columns| columns.iter().rfold(G2::default(), add_column)))
     }
 }
-
-/// A negative digit can carry into the position above the scalar's highest bit.
-const MAX_EXPONENT: u32 = u128::BITS;
 
 #[cfg(test)]
 mod tests {
@@ -137,7 +129,7 @@ mod tests {
     use super::*;
     use crate::curve::Scalar;
 
-    /// Random scalars, and scalars with long runs of equal bits, which produce the rare carries.
+    /// Random scalars, and scalars with long runs of equal bits, which select the first and last entries.
     fn generate_scalar() -> impl Strategy<Value = u128> {
         (any::<u128>(), 0..=128u32, 0..=128u32, any::<bool>()).prop_flat_map(
             |(bits, left, right, is_inverted)| {
@@ -156,35 +148,28 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(configure_cases(50_000))]
-        #[test]
-        fn digits_are_in_range_and_sum_to_the_scalar(scalar in generate_scalar(), window_bits in 4..=6u32) {
-            // The high and low 64 bits are summed separately, so that no carry is lost.
-            let (mut low, mut high) = (0i128, 0i128);
-            for (exponent, digit) in KeyTable::recode_scalar(scalar | 1, window_bits) {
-                prop_assert!(exponent <= MAX_EXPONENT && KeyTable::is_stored(exponent));
-                prop_assert!(digit % 2 != 0 && digit.abs() < 1 << (window_bits - 1));
-                match exponent.checked_sub(64) {
-                    Some(high_exponent) => high += i128::from(digit) << high_exponent,
-                    None => low += i128::from(digit) << exponent,
-                }
-            }
-            prop_assert_eq!((high + (low >> 64), low as u64), ((scalar >> 64) as i128, scalar as u64 | 1));
-        }
-    }
-
-    proptest! {
         #![proptest_config(configure_cases(48))]
-        /// One table serves all members, so the buckets contain equal and opposite points.
+        /// One key serves all members, so the columns contain equal and opposite points.
         #[test]
         fn sum_equals_scalar_multiplication(scalars in prop::collection::vec(generate_scalar(), 1..100)) {
             let y = G2Affine::get_generator().to_jacobian();
             let x = -y.double();
-            let table = KeyTable::new(&[x.to_affine(), y.to_affine()]);
+            let tables = [TableSize::Small, TableSize::Large].map(|size| KeyTable::new(&[x.to_affine(), y.to_affine()], size));
             let messages: Vec<Message> = scalars.iter().map(|scalar| scalar.to_le_bytes()).collect();
-            let members: Vec<_> = messages.iter().map(|message| (&table, message)).collect();
+            let members: Vec<_> = tables.iter().cycle().zip(&messages).collect();
             let expected = messages.iter().fold(G2::default(), |sum, message| sum + x + y * &Scalar::from_le_bytes(message));
-            prop_assert!(KeyTable::fill_buckets(&members).sum_terms().to_affine() == expected.to_affine());
+            prop_assert!(KeyTable::fill_columns(&members).sum_terms().to_affine() == expected.to_affine());
+        }
+    }
+
+    #[test]
+    fn an_offset_may_be_the_identity() {
+        let y = G2Affine::get_generator().to_jacobian();
+        for message in [0, 1, 2, 3, u128::MAX].map(u128::to_le_bytes) {
+            let x = -(y * &Scalar::from_le_bytes(&(1u128 << 127).to_le_bytes()));
+            let table = KeyTable::new(&[x.to_affine(), y.to_affine()], TableSize::Large);
+            let sum = KeyTable::fill_columns(&[(&table, &message)]).sum_terms();
+            assert!(sum.to_affine() == (x + y * &Scalar::from_le_bytes(&message)).to_affine());
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Batch verification: one weighted pairing check, and bisection when it fails.
 
 use crate::curve::{G1, G1Affine, G2, G2Affine, Gt};
-use crate::table::{Buckets, KeyTable};
+use crate::table::{Columns, KeyTable};
 use crate::{Message, Period, PublicKey, Signature};
 
 /// The statement that each member signed its message in `slot`, and that `signature` is the sum.
@@ -35,17 +35,16 @@ pub fn verify_claims(
 
 /// Estimates the CPU time of one [`verify_claims`] call in which all claims are valid.
 ///
-/// The model is fitted to 600 verifying processes on 32 EPYC cores, with blst's key sums. Vector
-/// instructions make members cheaper. It excludes the table that a key's first use builds, which
-/// costs about 250 microseconds.
+/// The model is fitted to node processes with AVX2 on a busy machine (journal/node-cpu.md). It
+/// excludes the table that a key's first use builds, which costs about 250 microseconds.
 pub fn estimate_verify_micros(claim_count: usize, member_count: usize, slot_count: usize) -> u64 {
-    (700 + 370 * slot_count + 200 * claim_count + 28 * member_count) as u64
+    (950 + 370 * slot_count + 250 * claim_count + 17 * member_count) as u64
 }
 
 const WEIGHT_DOMAIN: &str = "firemesh aggsig v1 batch weights";
 const UNIT_WEIGHT: Weight = 1u64.to_le_bytes();
 /// A batch of key sums ends with the claim that reaches this count. An overloaded node's call can
-/// have over ten times as many members, and their buckets would count against its memory limit.
+/// have over ten times as many members, and their columns would count against its memory limit.
 const BATCH_MEMBER_COUNT: usize = 1024;
 
 /// A nonzero little-endian integer.
@@ -105,11 +104,11 @@ fn has_distinct_members(claim: &Claim) -> bool {
     !components.is_empty() && components.windows(2).all(|pair| pair[0] != pair[1])
 }
 
-/// Returns the key sum of each claim, and holds only one batch's buckets at a time.
+/// Returns the key sum of each claim, and holds only one batch's columns at a time.
 fn sum_keys_in_batches<'a>(claims: impl Iterator<Item = &'a Claim<'a>>) -> Vec<G2> {
     let (mut key_sums, mut batch, mut member_count) = (Vec::new(), Vec::new(), 0);
     for claim in claims {
-        batch.push(fill_buckets(claim));
+        batch.push(fill_columns(claim));
         member_count += claim.members.len();
         if member_count >= BATCH_MEMBER_COUNT {
             key_sums.extend(compute_key_sums(&std::mem::take(&mut batch)));
@@ -120,31 +119,26 @@ fn sum_keys_in_batches<'a>(claims: impl Iterator<Item = &'a Claim<'a>>) -> Vec<G
     key_sums
 }
 
-fn fill_buckets<'a>(claim: &Claim<'a>) -> Buckets<'a> {
+fn fill_columns<'a>(claim: &Claim<'a>) -> Columns<'a> {
     let members: Vec<_> = claim
         .members
         .iter()
         .map(|&(key, message)| (key.get_table(), message))
         .collect();
-    KeyTable::fill_buckets(&members)
+    KeyTable::fill_columns(&members)
 }
 
-/// Returns the key sum of each claim. Vector lanes are shared between all claims' buckets.
-fn compute_key_sums(claims: &[Buckets]) -> Vec<G2> {
+/// Returns the key sum of each claim. Vector lanes are shared between all claims' columns.
+fn compute_key_sums(claims: &[Columns]) -> Vec<G2> {
     #[cfg(target_arch = "x86_64")]
     {
-        let groups = claims.iter().flat_map(|buckets| &buckets.0);
+        let groups = claims.iter().flat_map(|columns| &columns.0);
         if let Some(sums) = crate::simd::sum_groups(&groups.map(Vec::as_slice).collect::<Vec<_>>())
         {
-            let mut sums = sums.into_iter().map(G2Affine::to_jacobian);
-            let combine_sums = |buckets: &Buckets| {
-                let claim_sums: Vec<_> = sums.by_ref().take(buckets.0.len()).collect();
-                Buckets::combine_sums(claim_sums.into_iter())
-            };
-            return claims.iter().map(combine_sums).collect();
+            return Columns::combine_sums(&sums);
         }
     }
-    claims.iter().map(Buckets::sum_terms).collect()
+    claims.iter().map(Columns::sum_terms).collect()
 }
 
 /// Yields 1 and then pseudorandom weights. They depend on all inputs, so that a repeated
@@ -160,7 +154,7 @@ fn generate_weights(
         transcript.extend(claim.signature.0);
         transcript.extend((claim.members.len() as u64).to_le_bytes());
         for (key, message) in &claim.members {
-            transcript.extend(key.to_bytes());
+            transcript.extend(key.digest);
             transcript.extend(*message);
         }
     }
@@ -238,7 +232,7 @@ mod tests {
 
     use super::*;
     use crate::curve::Scalar;
-    use crate::{SecretKey, add_signatures};
+    use crate::{SecretKey, TableSize, add_signatures};
 
     type Member = (SecretKey, PublicKey, Message);
 
@@ -250,18 +244,20 @@ mod tests {
             .map(|index| {
                 let message = blake3::hash(&[index]).as_bytes()[..16].try_into().unwrap();
                 let secret = SecretKey::from_seed(&[index; 32]);
-                (secret.clone(), secret.derive_public_key(), message)
+                let key = secret.derive_public_key();
+                key.prepare([TableSize::Small, TableSize::Large][usize::from(index % 3 > 0)]);
+                (secret, key, message)
             })
             .collect()
     }
 
     /// Returns the member with the secret scalars `x` and `y`, which signs `message`.
-    fn create_member(x: i8, y: i8, message: u128) -> Member {
+    fn create_member(x: impl Into<BigInt>, y: i8, message: u128) -> Member {
         // The group order is u^4 - u^2 + 1.
         let u = BigUint::from(0xd201_0000_0001_0000_u64);
         let order = BigInt::from(u.pow(4) - u.pow(2) + 1u8);
-        let to_scalar = |value: i8| Scalar::from_le_bytes(&(&order + value).to_bytes_le().1);
-        let secret = SecretKey([x, y].map(to_scalar));
+        let to_scalar = |value: BigInt| Scalar::from_le_bytes(&(&order + value).to_bytes_le().1);
+        let secret = SecretKey([x.into(), y.into()].map(to_scalar));
         (
             secret.clone(),
             secret.derive_public_key(),
@@ -271,31 +267,28 @@ mod tests {
 
     /// Returns claims with an addition outside the affine formula, and with a nonzero key sum.
     fn list_exceptional_claims() -> [Vec<Member>; 5] {
+        // For the message 2, the offset is X + 2^127 Y, and each column is -entry * Y.
+        let entry = (0..6).map(|bit| 2i128 << (21 * bit)).sum::<i128>();
+        let create_with_offset = |offset| create_member(BigInt::from(offset) + i128::MIN, 1, 2);
         [
-            // X - Y equals Y. The digit at exponent 0 is 1 for the message 0, and -1 for 14.
-            vec![create_member(2, 1, 0)],
-            vec![create_member(2, 1, 14)],
-            // The second X is the first X + Y, or its negation.
-            vec![create_member(2, 1, 1), create_member(3, 5, 1)],
-            vec![create_member(2, 1, 1), create_member(-3, 5, 1)],
-            // The second key is the negation of the first, so the bucket of weight 3 sums to 0.
-            vec![
-                create_member(2, 1, 3),
-                create_member(-2, -1, 3),
-                create_member(7, 5, 1),
-            ],
+            vec![create_with_offset(0)],
+            vec![create_with_offset(entry)],
+            vec![create_with_offset(-entry)],
+            // The second member's columns are those of the first, or their negations.
+            vec![create_member(2, 1, 0), create_member(3, -1, u128::MAX)],
+            vec![create_member(2, 1, 3), create_member(5, -1, 3)],
         ]
     }
 
-    fn fill_member_buckets(members: &[Member]) -> Buckets<'_> {
+    fn fill_member_columns(members: &[Member]) -> Columns<'_> {
         let tables = (members.iter()).map(|(_, key, message)| (key.get_table(), message));
-        KeyTable::fill_buckets(&tables.collect::<Vec<_>>())
+        KeyTable::fill_columns(&tables.collect::<Vec<_>>())
     }
 
     fn check_key_sums(claims: &[&[Member]]) {
-        let buckets: Vec<_> = claims
+        let columns: Vec<_> = claims
             .iter()
-            .map(|claim| fill_member_buckets(claim))
+            .map(|claim| fill_member_columns(claim))
             .collect();
         let expected = claims.iter().map(|claim| {
             let terms = claim.iter().map(|(_, key, message)| {
@@ -307,7 +300,7 @@ mod tests {
                 .to_affine()
         });
         assert!(
-            compute_key_sums(&buckets)
+            compute_key_sums(&columns)
                 .into_iter()
                 .map(G2::to_affine)
                 .eq(expected)
@@ -338,8 +331,8 @@ mod tests {
         for related in list_exceptional_claims() {
             #[cfg(target_arch = "x86_64")]
             {
-                let buckets = fill_member_buckets(&related);
-                let groups: Vec<_> = buckets.0.iter().map(Vec::as_slice).collect();
+                let columns = fill_member_columns(&related);
+                let groups: Vec<_> = columns.0.iter().map(Vec::as_slice).collect();
                 assert!(crate::simd::sum_groups(&groups).is_none());
             }
             check_key_sums(&[&members[..1], &members[1..31], &related, &members[31..]]);

@@ -44,9 +44,9 @@ fn benchmark_alert_pass(criterion: &mut Criterion) {
                 let [north_m, east_m] = to_point_m(angle, random.random_range(-250.0..1250.0));
                 let (east, north) = random.random_range(0.0..TAU).sin_cos();
                 let time_ms = NOW_MS - random.random_range(0..2000);
-                (
+                to_monitored_unit(
                     kind,
-                    make_entry(
+                    &make_entry(
                         unit,
                         time_ms,
                         [north_m, east_m, 100.0],
@@ -55,12 +55,10 @@ fn benchmark_alert_pass(criterion: &mut Criterion) {
                 )
             })
             .collect();
-        let mut monitor = AlertMonitor::new(AlertConfig::default());
+        let mut monitor = AlertMonitor::new(AlertConfig::default(), SLOT_MS);
+        monitor.set_burned_ground(Some(burned_ground));
         criterion.bench_function(&format!("alert_pass/{unit_count}"), |bencher| {
-            bencher.iter(|| {
-                let units = units.iter().map(|(kind, entry)| (*kind, entry));
-                black_box(monitor.update_alerts(units, Some(&burned_ground), SLOT_MS, NOW_MS))
-            });
+            bencher.iter(|| black_box(monitor.update_alerts(&units, to_pass_time(NOW_MS))));
         });
     }
 }

@@ -40,17 +40,18 @@ impl Default for Separation {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Approach {
-    /// From now, within the look-ahead window.
+    /// From now until the distance in three dimensions is least, which may be past the look-ahead.
     pub time_s: f64,
     pub horizontal_m: f64,
     /// `None` if an altitude is unknown, which counts as the same level.
     pub vertical_m: Option<f64>,
-    /// `horizontal_m` over the widened horizontal separation, or `vertical_m` over the widened
-    /// vertical one if the pair never comes within that. Below 1, it is a conflict. Rank by it.
+    /// Within the look-ahead window: the least horizontal distance at the same level over the
+    /// widened horizontal separation, or the height difference over the widened vertical one if the
+    /// pair is never at the same level. Below 1, it is a conflict. Rank by it.
     pub separation_ratio: f64,
 }
 
-/// Finds where two drones are horizontally closest while they are not vertically separated.
+/// Finds where two drones are closest, and whether they lose both separations at once.
 ///
 /// Each is moved on from its fix to now. Each separation is widened by both position errors and by
 /// the distance that each drone can have flown unseen: its age times its speed.
@@ -137,26 +138,37 @@ pub(crate) fn compute_approach(
     };
 
     let (start_s, end_s) = same_level_interval.unwrap_or((0.0, look_ahead_s));
-    let speed_squared = velocity_mps[0].powi(2) + velocity_mps[1].powi(2);
-    let closing = -(offset_m[0] * velocity_mps[0] + offset_m[1] * velocity_mps[1]);
-    let unbounded_time_s = if speed_squared > 0.0 {
-        closing / speed_squared
-    } else {
-        0.0
+    let compute_distances_m = |time_s: f64| {
+        let [north_m, east_m] = [0, 1].map(|axis| offset_m[axis] + velocity_mps[axis] * time_s);
+        let vertical_m = height_m.map(|height_m| (height_m + climb_mps * time_s).abs());
+        ((north_m * north_m + east_m * east_m).sqrt(), vertical_m)
     };
-    let time_s = unbounded_time_s.max(start_s).min(end_s);
-    let [north_m, east_m] = [0, 1].map(|axis| offset_m[axis] + velocity_mps[axis] * time_s);
-    let horizontal_m = north_m.hypot(east_m);
-    let vertical_m = height_m.map(|height_m| (height_m + climb_mps * time_s).abs());
+    // `vertical` is the relative height and climb rate to take into account.
+    let compute_closest_time_s = |vertical: [f64; 2]| {
+        let speed_squared = velocity_mps[0].powi(2) + velocity_mps[1].powi(2) + vertical[1].powi(2);
+        let closing = -(offset_m[0] * velocity_mps[0]
+            + offset_m[1] * velocity_mps[1]
+            + vertical[0] * vertical[1]);
+        if closing > 0.0 {
+            closing / speed_squared
+        } else {
+            0.0
+        }
+    };
+
+    let worst_time_s = compute_closest_time_s([0.0; 2]).max(start_s).min(end_s);
+    let (worst_horizontal_m, worst_vertical_m) = compute_distances_m(worst_time_s);
     let vertical_ratio = match same_level_interval {
         Some(_) => 0.0,
-        None => vertical_m.unwrap_or_default() / vertical_limit_m,
+        None => worst_vertical_m.unwrap_or_default() / vertical_limit_m,
     };
+    let time_s = compute_closest_time_s(height_m.map_or([0.0; 2], |height| [height, climb_mps]));
+    let (horizontal_m, vertical_m) = compute_distances_m(time_s);
     Approach {
         time_s,
         horizontal_m,
         vertical_m,
-        separation_ratio: (horizontal_m / horizontal_limit_m).max(vertical_ratio),
+        separation_ratio: (worst_horizontal_m / horizontal_limit_m).max(vertical_ratio),
     }
 }
 

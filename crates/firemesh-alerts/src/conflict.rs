@@ -1,17 +1,13 @@
 //! The search for conflicting pairs of drones.
 
-use firemesh_types::{Fix, UnitId};
-use rstar::primitives::{GeomWithData, Rectangle};
-use rstar::{RTree, RTreeObject};
+use firemesh_types::{EARTH_RADIUS_M, Fix, UnitId};
 
 use crate::approach::{Motion, compute_approach};
 use crate::{Approach, CLEAR_THRESHOLD_FACTOR, Separation};
 
 /// Keeps the alert count linear when many drones stand on one landing pad.
 const MAX_CONFLICTS_PER_DRONE: usize = 3;
-/// The equatorial radius. The index needs only a bound on distances.
-const INDEX_RADIUS_M: f64 = 6_378_137.0;
-/// Covers the difference between distances in the index and on the local flat Earth.
+/// Covers the difference between chords and distances on the local flat Earth.
 const REACH_MARGIN_FACTOR: f64 = 1.05;
 
 /// Returns each drone's worst conflicts, lower unit first. A pair may appear twice.
@@ -20,24 +16,28 @@ pub(crate) fn find_conflicts(
     separation: &Separation,
     is_raised: impl Fn([UnitId; 2]) -> bool,
 ) -> Vec<([UnitId; 2], Approach)> {
-    let boxes = drones.iter().enumerate().map(|(index, (_, motion))| {
-        let center_m = to_earth_centered_m(&motion.fix);
-        let reach_m =
-            motion.compute_reach_m(separation, CLEAR_THRESHOLD_FACTOR) * REACH_MARGIN_FACTOR;
-        let [lower, upper] =
-            [-reach_m, reach_m].map(|shift_m| center_m.map(|axis_m| axis_m + shift_m));
-        GeomWithData::new(Rectangle::from_corners(lower, upper), index)
-    });
-    let index = RTree::bulk_load(boxes.collect());
+    let mut spheres: Vec<_> = (drones.iter().enumerate())
+        .map(|(drone_index, (_, motion))| Sphere {
+            drone_index,
+            center_m: to_earth_centered_m(&motion.fix),
+            radius_m: motion.compute_reach_m(separation, CLEAR_THRESHOLD_FACTOR)
+                * REACH_MARGIN_FACTOR,
+        })
+        .collect();
+    // Sweeping along one axis costs less than building a tree that serves one query for each drone.
+    let get_lower_bound_m = |sphere: &Sphere| sphere.center_m[2] - sphere.radius_m;
+    spheres.sort_unstable_by(|a, b| get_lower_bound_m(a).total_cmp(&get_lower_bound_m(b)));
 
     let mut worst_conflicts = vec![Vec::<([UnitId; 2], Approach)>::new(); drones.len()];
-    for first_box in &index {
-        let (first_unit, first) = &drones[first_box.data];
-        for second_box in index.locate_in_envelope_intersecting(first_box.envelope()) {
-            let (second_unit, second) = &drones[second_box.data];
-            if first_unit >= second_unit {
-                continue;
-            }
+    for (index, sphere) in spheres.iter().enumerate() {
+        let neighbors = (spheres[index + 1..].iter())
+            .take_while(|other| get_lower_bound_m(other) < sphere.center_m[2] + sphere.radius_m)
+            .filter(|other| sphere.intersects(other));
+        for neighbor in neighbors {
+            let mut drone_indexes = [sphere.drone_index, neighbor.drone_index];
+            drone_indexes.sort_unstable_by_key(|&drone_index| drones[drone_index].0);
+            let [(first_unit, first), (second_unit, second)] =
+                drone_indexes.map(|drone_index| &drones[drone_index]);
             let pair = [*first_unit, *second_unit];
             let find_approach = |scale| {
                 Some(compute_approach(first, second, separation, scale))
@@ -56,7 +56,7 @@ pub(crate) fn find_conflicts(
             let Some(approach) = find_approach(1.0).or_else(held_approach) else {
                 continue;
             };
-            for drone_index in [first_box.data, second_box.data] {
+            for drone_index in drone_indexes {
                 let conflicts = &mut worst_conflicts[drone_index];
                 let rank = conflicts.partition_point(|(_, other)| {
                     other.separation_ratio <= approach.separation_ratio
@@ -69,6 +69,20 @@ pub(crate) fn find_conflicts(
     worst_conflicts.concat()
 }
 
+/// The space in which a drone can conflict with another.
+struct Sphere {
+    drone_index: usize,
+    center_m: [f64; 3],
+    radius_m: f64,
+}
+
+impl Sphere {
+    fn intersects(&self, other: &Self) -> bool {
+        let squares = [0, 1, 2].map(|axis| (self.center_m[axis] - other.center_m[axis]).powi(2));
+        squares.iter().sum::<f64>() < (self.radius_m + other.radius_m).powi(2)
+    }
+}
+
 /// Three axes have no seam at the antimeridian.
 fn to_earth_centered_m(fix: &Fix) -> [f64; 3] {
     let position = fix.to_gnss_fix();
@@ -79,5 +93,5 @@ fn to_earth_centered_m(fix: &Fix) -> [f64; 3] {
         latitude_cosine * longitude_sine,
         latitude_sine,
     ]
-    .map(|axis| axis * INDEX_RADIUS_M)
+    .map(|axis| axis * EARTH_RADIUS_M)
 }

@@ -1,15 +1,18 @@
-//! Drone conflict, burned ground and overdue alerts, as functions of the picture.
+//! Drone conflict, burned ground, untrusted and overdue alerts, as functions of the picture.
 
 mod age;
 mod approach;
 mod burned_ground;
+mod cause;
 mod config;
 mod conflict;
+mod crew;
 mod monitor;
 
 pub use age::*;
 pub use approach::{AgedFix, Approach, Separation, compute_closest_approach};
-pub use burned_ground::*;
+pub use burned_ground::{BurnedGround, Edge};
+pub use cause::Cause;
 pub use config::*;
 pub use monitor::*;
 

@@ -6,196 +6,200 @@ use firemesh_types::{PictureEntry, Trust, UnitId, UnitKind, UnixMs};
 
 use crate::approach::Motion;
 use crate::conflict::find_conflicts;
-use crate::{
-    AgedFix, AlertConfig, Approach, BurnedGround, CLEAR_THRESHOLD_FACTOR, compute_fix_age_ms,
-    compute_last_heard_ms,
-};
+use crate::crew::CrewMonitor;
+use crate::{AgedFix, AlertConfig, BurnedGround, Cause, compute_fix_age_ms, compute_last_heard_ms};
 
-/// After a longer interval between passes, the earlier alerts say nothing about now.
-const MAX_PASS_INTERVAL_MS: i64 = 30_000;
-/// A crew that was inside burned ground counts as inside until it is this far out.
-const EXIT_DISTANCE_M: f64 = 10.0;
-/// An older velocity says nothing about where a crew went.
-const MAX_CREW_DRIFT_S: f64 = 30.0;
+/// What a pass reads of one enrolled unit.
+#[derive(Clone, Copy, Debug)]
+pub struct MonitoredUnit {
+    pub unit: UnitId,
+    pub kind: UnitKind,
+    pub trust: Trust,
+    pub entry: Option<PictureEntry>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PassTime {
+    /// Times the delays, so that a correction of GNSS time neither shortens nor extends them.
+    pub monotonic_ms: u64,
+    pub gnss_ms: Option<UnixMs>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Alert {
     pub unit: UnitId,
     pub cause: Cause,
-    /// The first pass that found the cause.
-    pub raised_ms: UnixMs,
-    /// The last pass that found it. Earlier than the latest pass while the alert is clearing.
-    pub confirmed_ms: UnixMs,
+    /// The first pass with a known GNSS time that found the cause.
+    pub raised_ms: Option<UnixMs>,
+    /// The latest pass did not find the cause.
+    pub is_clearing: bool,
+    confirmed_monotonic_ms: u64,
 }
 
+/// A change of an alert's kind is the clearing of one alert and the raising of another.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Cause {
-    DroneConflict {
-        other_unit: UnitId,
-        approach: Approach,
-    },
-    InsideBurnedGround,
-    NearBurnedGround {
-        distance_m: f64,
-    },
-    /// `age_ms` is the age of the position, or for a unit without one the time since it was heard.
-    Overdue {
-        age_ms: u64,
-    },
+pub enum Transition {
+    Raised(Alert),
+    Cleared(Alert),
 }
 
 pub struct AlertMonitor {
     config: AlertConfig,
+    slot_ms: u32,
+    crew_monitor: Option<CrewMonitor>,
     alerts: BTreeMap<AlertKey, Alert>,
-    last_pass_ms: UnixMs,
+    /// When each heard unit without a position of known age was first seen in that state.
+    unknown_age_start_ms: BTreeMap<UnitId, u64>,
+    time: PassTime,
+    transitions: Vec<Transition>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum AlertKey {
     Conflict([UnitId; 2]),
     BurnedGround(UnitId),
+    Untrusted(UnitId),
     Overdue(UnitId),
 }
 
 impl AlertMonitor {
-    pub fn new(config: AlertConfig) -> Self {
+    pub fn new(config: AlertConfig, slot_ms: u32) -> Self {
         Self {
             config,
+            slot_ms,
+            crew_monitor: None,
             alerts: BTreeMap::new(),
-            last_pass_ms: 0,
+            unknown_age_start_ms: BTreeMap::new(),
+            time: PassTime::default(),
+            transitions: Vec::new(),
         }
     }
 
-    /// Runs one pass and returns every alert, ordered by kind and unit.
-    ///
-    /// An untrusted unit raises alerts, because it is still in the air or on the ground.
-    /// A revoked unit raises none.
-    pub fn update_alerts<'a>(
-        &mut self,
-        units: impl IntoIterator<Item = (UnitKind, &'a PictureEntry)>,
-        burned_ground: Option<&BurnedGround>,
-        slot_ms: u32,
-        now_ms: UnixMs,
-    ) -> Vec<Alert> {
-        if now_ms.abs_diff(self.last_pass_ms) > MAX_PASS_INTERVAL_MS as u64 {
-            self.alerts.clear();
-        }
-        self.last_pass_ms = now_ms;
+    pub fn set_burned_ground(&mut self, burned_ground: Option<BurnedGround>) {
+        self.crew_monitor = burned_ground.map(|ground| CrewMonitor::new(ground, self.config));
+    }
 
-        let config = self.config;
+    /// Returns the alerts of the latest pass, ordered by kind and unit.
+    pub fn iter_alerts(&self) -> impl Iterator<Item = &Alert> {
+        self.alerts.values()
+    }
+
+    /// Runs one pass and returns what it changed.
+    ///
+    /// Trust suppresses no alert: an untrusted or revoked unit is still in the air or on the
+    /// ground. Without GNSS time no age is known, so there are no conflict or overdue alerts.
+    pub fn update_alerts(&mut self, units: &[MonitoredUnit], time: PassTime) -> Vec<Transition> {
+        self.time = time;
+        for alert in self.alerts.values_mut() {
+            alert.is_clearing = true;
+        }
+        let separation = self.config.separation;
+        let max_drone_age_ms = (separation.max_age_s * 1000.0) as u64;
         let mut drones = Vec::new();
-        for (kind, entry) in units {
-            if entry.trust == Trust::Revoked {
-                continue;
+        for monitored in units {
+            let unit = monitored.unit;
+            if monitored.trust == Trust::Untrusted {
+                self.confirm_alert(unit, Cause::Untrusted);
             }
-            let unit = entry.key.unit;
-            let age_ms = compute_fix_age_ms(entry, slot_ms, now_ms);
-            let overdue_s = match kind {
-                UnitKind::Crew => config.crew_overdue_s,
-                UnitKind::Drone => config.drone_overdue_s,
-            };
-            if let Some(age_ms) = age_ms.or_else(|| compute_last_heard_ms(entry, slot_ms, now_ms))
-                && age_ms as f64 > overdue_s * 1000.0
-            {
-                self.confirm_alert(unit, Cause::Overdue { age_ms });
-            }
-            let Some(fix) = entry.report.fix else {
+            let Some(entry) = &monitored.entry else {
                 continue;
             };
-            // A position of unknown age still alerts, with the widest margins.
-            let max_drone_age_ms = (config.separation.max_age_s * 1000.0) as u64;
-            let aged_fix = AgedFix {
-                fix,
-                age_ms: age_ms.unwrap_or(max_drone_age_ms),
-            };
-            match (kind, burned_ground) {
-                (UnitKind::Drone, _) if aged_fix.age_ms <= max_drone_age_ms => {
-                    drones.push((unit, Motion::new(&aged_fix, &config.separation)));
+            let age_ms =
+                (time.gnss_ms).and_then(|now| compute_fix_age_ms(entry, self.slot_ms, now));
+            if let Some(cause) = self.assess_age(monitored.kind, entry, age_ms) {
+                self.confirm_alert(unit, cause);
+            }
+            // A position of unknown age still alerts, with wide margins.
+            let age_ms = age_ms.unwrap_or(max_drone_age_ms);
+            let aged_fix = entry.report.fix.map(|fix| AgedFix { fix, age_ms });
+            match monitored.kind {
+                UnitKind::Drone if time.gnss_ms.is_some() && age_ms <= max_drone_age_ms => {
+                    drones.extend(aged_fix.map(|fix| (unit, Motion::new(&fix, &separation))));
                 }
-                (UnitKind::Crew, Some(burned_ground)) => {
-                    if let Some(cause) = self.assess_crew(unit, &aged_fix, burned_ground) {
+                UnitKind::Drone => {}
+                UnitKind::Crew => {
+                    if let Some(cause) = self.assess_crew(unit, aged_fix) {
                         self.confirm_alert(unit, cause);
                     }
                 }
-                _ => {}
             }
         }
 
         let is_raised = |pair| self.alerts.contains_key(&AlertKey::Conflict(pair));
-        for ([unit, other_unit], approach) in find_conflicts(&drones, &config.separation, is_raised)
-        {
-            self.confirm_alert(
-                unit,
-                Cause::DroneConflict {
-                    other_unit,
-                    approach,
-                },
-            );
+        for ([unit, other_unit], approach) in find_conflicts(&drones, &separation, is_raised) {
+            let cause = Cause::DroneConflict {
+                other_unit,
+                approach,
+            };
+            self.confirm_alert(unit, cause);
         }
 
-        let clear_delay_ms = (config.clear_delay_s * 1000.0) as u64;
-        self.alerts
-            .retain(|_, alert| now_ms.abs_diff(alert.confirmed_ms) <= clear_delay_ms);
-        self.alerts.values().copied().collect()
+        let clear_delay_ms = (self.config.clear_delay_s * 1000.0) as u64;
+        let cleared_alerts = self.alerts.extract_if(.., |_, alert| {
+            time.monotonic_ms.abs_diff(alert.confirmed_monotonic_ms) > clear_delay_ms
+        });
+        (self.transitions).extend(cleared_alerts.map(|(_, alert)| Transition::Cleared(alert)));
+        std::mem::take(&mut self.transitions)
     }
 
-    fn assess_crew(
-        &self,
-        unit: UnitId,
-        crew: &AgedFix,
-        burned_ground: &BurnedGround,
+    /// Only a position outside the perimeter ends an alert, never the loss of either.
+    fn assess_crew(&mut self, unit: UnitId, crew: Option<AgedFix>) -> Option<Cause> {
+        let raised_alert = self.alerts.get(&AlertKey::BurnedGround(unit));
+        let raised_cause = raised_alert.map(|alert| alert.cause);
+        match (&mut self.crew_monitor, crew) {
+            (Some(crew_monitor), Some(crew)) => crew_monitor.assess_crew(unit, &crew, raised_cause),
+            _ => raised_cause,
+        }
+    }
+
+    fn assess_age(
+        &mut self,
+        kind: UnitKind,
+        entry: &PictureEntry,
+        fix_age_ms: Option<u64>,
     ) -> Option<Cause> {
-        if burned_ground.contains(&crew.fix) {
-            return Some(Cause::InsideBurnedGround);
-        }
-        let distance_m = burned_ground.compute_edge_distance_m(&crew.fix);
-        let raised_cause = self
-            .alerts
-            .get(&AlertKey::BurnedGround(unit))
-            .map(|alert| alert.cause);
-        if raised_cause == Some(Cause::InsideBurnedGround) && distance_m < EXIT_DISTANCE_M {
-            return raised_cause;
-        }
-        let scale = raised_cause.map_or(1.0, |_| CLEAR_THRESHOLD_FACTOR);
-        let velocity_mps = crew
-            .fix
-            .to_gnss_fix()
-            .ground_velocity_mps
-            .unwrap_or_default();
-        let speed_mps = velocity_mps[0].hypot(velocity_mps[1]);
-        let drift_s = (crew.age_ms as f64 / 1000.0).min(MAX_CREW_DRIFT_S);
-        let travel_s = (drift_s + self.config.burned_ground_look_ahead_s) * scale;
-        let is_within_margin =
-            distance_m < (self.config.burned_ground_margin_m + speed_mps * drift_s) * scale;
-        let is_heading_in = || {
-            distance_m < speed_mps * travel_s
-                && burned_ground
-                    .is_crossed_by_path(&crew.fix, velocity_mps.map(|axis_mps| axis_mps * travel_s))
+        let (unit, now_ms) = (entry.key.unit, self.time.gnss_ms?);
+        let age_ms = if let Some(age_ms) = fix_age_ms {
+            self.unknown_age_start_ms.remove(&unit);
+            age_ms
+        } else {
+            let monotonic_ms = self.time.monotonic_ms;
+            let start_ms = *self
+                .unknown_age_start_ms
+                .entry(unit)
+                .or_insert(monotonic_ms);
+            let last_heard_ms = compute_last_heard_ms(entry, self.slot_ms, now_ms);
+            (monotonic_ms.saturating_sub(start_ms)).max(last_heard_ms.unwrap_or(0))
         };
-        (is_within_margin || is_heading_in()).then_some(Cause::NearBurnedGround { distance_m })
+        let overdue_s = match kind {
+            UnitKind::Crew => self.config.crew_overdue_s,
+            UnitKind::Drone => self.config.drone_overdue_s,
+        };
+        (age_ms as f64 > overdue_s * 1000.0).then_some(Cause::Overdue { age_ms })
     }
 
     fn confirm_alert(&mut self, unit: UnitId, cause: Cause) {
         let key = match cause {
             Cause::DroneConflict { other_unit, .. } => AlertKey::Conflict([unit, other_unit]),
-            Cause::InsideBurnedGround | Cause::NearBurnedGround { .. } => {
+            Cause::InsideBurnedGround(_) | Cause::NearBurnedGround(_) => {
                 AlertKey::BurnedGround(unit)
             }
+            Cause::Untrusted => AlertKey::Untrusted(unit),
             Cause::Overdue { .. } => AlertKey::Overdue(unit),
         };
-        let confirmed_ms = self.last_pass_ms;
-        let raised_ms = self
-            .alerts
-            .get(&key)
-            .map_or(confirmed_ms, |alert| alert.raised_ms);
-        self.alerts.insert(
-            key,
-            Alert {
-                unit,
-                cause,
-                raised_ms,
-                confirmed_ms,
-            },
-        );
+        let previous = self.alerts.get(&key).copied();
+        let alert = Alert {
+            unit,
+            cause,
+            raised_ms: (previous.and_then(|alert| alert.raised_ms)).or(self.time.gnss_ms),
+            is_clearing: false,
+            confirmed_monotonic_ms: self.time.monotonic_ms,
+        };
+        self.alerts.insert(key, alert);
+        let get_kind = |alert: Alert| std::mem::discriminant(&alert.cause);
+        if previous.map(get_kind) != Some(get_kind(alert)) {
+            self.transitions.extend(previous.map(Transition::Cleared));
+            self.transitions.push(Transition::Raised(alert));
+        }
     }
 }

@@ -16,18 +16,30 @@ fn run_pass(
     entries: &[PictureEntry],
     now_ms: UnixMs,
 ) -> Vec<Alert> {
-    let burned_ground = BurnedGround::new(&make_perimeter(&[SQUARE_M]));
-    let units = entries.iter().map(|entry| (kind, entry));
-    monitor.update_alerts(units, Some(&burned_ground), SLOT_MS, now_ms)
+    let units = Vec::from_iter(entries.iter().map(|entry| to_monitored_unit(kind, entry)));
+    monitor.update_alerts(&units, to_pass_time(now_ms));
+    monitor.iter_alerts().copied().collect()
+}
+
+fn create_monitor() -> AlertMonitor {
+    let mut monitor = AlertMonitor::new(AlertConfig::default(), SLOT_MS);
+    monitor.set_burned_ground(Some(BurnedGround::new(&make_perimeter(&[SQUARE_M]))));
+    monitor
+}
+
+/// Returns whether the only cause is "inside", and its rounded distance and bearing.
+fn describe_edge(causes: &[Cause]) -> (bool, f64, f64) {
+    let (is_inside, edge) = match causes {
+        [Cause::InsideBurnedGround(edge)] => (true, edge),
+        [Cause::NearBurnedGround(edge)] => (false, edge),
+        _ => panic!("expected one burned ground alert, got {causes:?}"),
+    };
+    let distance_m = (edge.distance_m / 5.0).round() * 5.0;
+    (is_inside, distance_m, edge.bearing_deg.round() % 360.0)
 }
 
 fn find_causes(kind: UnitKind, entries: &[PictureEntry]) -> Vec<Cause> {
-    let alerts = run_pass(
-        &mut AlertMonitor::new(AlertConfig::default()),
-        kind,
-        entries,
-        NOW_MS,
-    );
+    let alerts = run_pass(&mut create_monitor(), kind, entries, NOW_MS);
     alerts.iter().map(|alert| alert.cause).collect()
 }
 
@@ -111,7 +123,7 @@ fn conflict_is_found_across_the_antimeridian() {
 }
 
 #[test]
-fn untrusted_drone_conflicts_and_revoked_drone_does_not() {
+fn untrusted_and_revoked_drones_conflict() {
     let has_conflict_with = |trust| {
         let mut pair = make_pair(0, [0.0, 400.0, 100.0], [0.0, -20.0, 0.0]);
         pair[1].trust = trust;
@@ -119,13 +131,13 @@ fn untrusted_drone_conflicts_and_revoked_drone_does_not() {
     };
     assert_eq!(
         [Trust::Untrusted, Trust::Revoked].map(has_conflict_with),
-        [true, false]
+        [true, true]
     );
 }
 
 #[test]
 fn conflict_clears_only_beyond_the_wider_threshold_and_the_delay() {
-    let mut monitor = AlertMonitor::new(AlertConfig::default());
+    let mut monitor = create_monitor();
     let steps = [
         (0, 65.0, 0),
         (1, 55.0, 1),
@@ -140,7 +152,11 @@ fn conflict_clears_only_beyond_the_wider_threshold_and_the_delay() {
             .map(|(unit, north_m)| make_entry(unit, now_ms, [north_m, 0.0, 100.0], [0.0; 3]));
         let alerts = run_pass(&mut monitor, UnitKind::Drone, &pair, now_ms);
         assert_eq!(alerts.len(), expected_count, "at {time_s} s");
-        assert!(alerts.iter().all(|alert| alert.raised_ms == NOW_MS + 1000));
+        assert!(
+            alerts
+                .iter()
+                .all(|alert| alert.raised_ms == Some(NOW_MS + 1000))
+        );
     }
 }
 
@@ -177,12 +193,7 @@ fn indexed_search_matches_a_comparison_of_all_pairs() {
             }
         }
     }
-    let alerts = run_pass(
-        &mut AlertMonitor::new(AlertConfig::default()),
-        UnitKind::Drone,
-        &entries,
-        NOW_MS,
-    );
+    let alerts = run_pass(&mut create_monitor(), UnitKind::Drone, &entries, NOW_MS);
     let pairs = alerts.iter().filter_map(|alert| match alert.cause {
         Cause::DroneConflict { other_unit, .. } => Some((alert.unit, other_unit)),
         _ => None,
@@ -212,13 +223,21 @@ fn crew_is_inside_near_or_clear_of_burned_ground() {
             )],
         )
     };
-    assert_eq!(find_crew_causes(500.0, 0.0), [Cause::InsideBurnedGround]);
-    assert!(
-        matches!(find_crew_causes(-80.0, 0.0)[..], [Cause::NearBurnedGround { distance_m }] if (distance_m - 80.0).abs() < 1.0)
+    assert_eq!(
+        describe_edge(&find_crew_causes(800.0, 0.0)),
+        (true, 200.0, 90.0)
+    );
+    assert_eq!(
+        describe_edge(&find_crew_causes(300.0, 0.0)),
+        (true, 300.0, 270.0)
+    );
+    assert_eq!(
+        describe_edge(&find_crew_causes(-80.0, 0.0)),
+        (false, 80.0, 90.0)
     );
     assert!(matches!(
         find_crew_causes(-300.0, 12.0)[..],
-        [Cause::NearBurnedGround { .. }]
+        [Cause::NearBurnedGround(_)]
     ));
     assert_eq!(find_crew_causes(-300.0, -12.0), []);
     assert_eq!(find_crew_causes(1120.0, 0.0), []);
@@ -236,13 +255,147 @@ fn engine_whose_path_crosses_burned_ground_and_ends_beyond_it_is_warned() {
 
 #[test]
 fn crew_on_the_edge_does_not_flap() {
-    let mut monitor = AlertMonitor::new(AlertConfig::default());
-    let is_inside = [3.0, -3.0, 3.0, -20.0].map(|east_m| {
+    let mut monitor = create_monitor();
+    let edges = [5.0, -5.0, 5.0, -20.0].map(|east_m| {
         let crew = make_entry(0, NOW_MS, [500.0, east_m, 0.0], [0.0; 3]);
-        run_pass(&mut monitor, UnitKind::Crew, &[crew], NOW_MS)[0].cause
-            == Cause::InsideBurnedGround
+        describe_edge(&[run_pass(&mut monitor, UnitKind::Crew, &[crew], NOW_MS)[0].cause])
     });
-    assert_eq!(is_inside, [true, true, true, false]);
+    // The exit stays to the west while the crew is just outside.
+    let inside = (true, 5.0, 270.0);
+    assert_eq!(
+        edges,
+        [inside, (true, 0.0, 270.0), inside, (false, 20.0, 90.0)]
+    );
+}
+
+#[test]
+fn exit_is_not_an_edge_inside_another_polygon() {
+    let shifted_m: Vec<_> = SQUARE_M
+        .iter()
+        .map(|[north, east]| [*north, east + 900.0])
+        .collect();
+    let mut monitor = create_monitor();
+    monitor.set_burned_ground(Some(BurnedGround::new(&make_perimeter(&[
+        SQUARE_M, &shifted_m,
+    ]))));
+    let crew = make_entry(0, NOW_MS, [300.0, 950.0, 0.0], [0.0; 3]);
+    let alerts = run_pass(&mut monitor, UnitKind::Crew, &[crew], NOW_MS);
+    assert_eq!(describe_edge(&[alerts[0].cause]), (true, 300.0, 180.0));
+}
+
+#[test]
+fn remembered_clearance_never_hides_an_alert() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut monitor = create_monitor();
+    let mut position_m = [-400.0, 500.0];
+    let mut alert_count = 0;
+    for step in 0..5000 {
+        let now_ms = NOW_MS + step * 10_000;
+        position_m = position_m
+            .map(|axis_m: f64| (axis_m + random.random_range(-150.0..150.0)).clamp(-600.0, 1300.0));
+        let [north_mps, east_mps] = [(); 2].map(|()| random.random_range(-8.0..8.0));
+        let [north_m, east_m] = position_m;
+        let crew = [make_entry(
+            0,
+            now_ms,
+            [north_m, east_m, 0.0],
+            [north_mps, east_mps, 0.0],
+        )];
+        let alerts = run_pass(&mut monitor, UnitKind::Crew, &crew, now_ms);
+        if let [expected] = run_pass(&mut create_monitor(), UnitKind::Crew, &crew, now_ms)[..] {
+            let is_inside = |alert: Alert| matches!(alert.cause, Cause::InsideBurnedGround(_));
+            assert!(is_inside(alerts[0]) >= is_inside(expected), "step {step}");
+            alert_count += 1;
+        }
+    }
+    assert!((500..4500).contains(&alert_count));
+}
+
+#[test]
+fn transitions_follow_a_crew_into_burned_ground_and_out() {
+    let mut monitor = create_monitor();
+    let steps = [
+        (0, -500.0),
+        (1, -50.0),
+        (2, -40.0),
+        (3, 50.0),
+        (4, -500.0),
+        (7, -500.0),
+    ];
+    let transitions = steps.map(|(time_s, east_m)| {
+        let now_ms = NOW_MS + time_s * 1000;
+        let crew = make_entry(0, now_ms, [500.0, east_m, 0.0], [0.0; 3]);
+        let units = [to_monitored_unit(UnitKind::Crew, &crew)];
+        let transitions = monitor.update_alerts(&units, to_pass_time(now_ms));
+        Vec::from_iter(transitions.iter().map(|transition| match transition {
+            Transition::Raised(alert) => ("raised", describe_edge(&[alert.cause]).0),
+            Transition::Cleared(alert) => ("cleared", describe_edge(&[alert.cause]).0),
+        }))
+    });
+    let expected: [&[_]; 6] = [
+        &[],
+        &[("raised", false)],
+        &[],
+        &[("cleared", false), ("raised", true)],
+        &[],
+        &[("cleared", true)],
+    ];
+    assert_eq!(transitions, expected);
+}
+
+#[test]
+fn burned_ground_alert_outlasts_the_loss_of_the_position_and_of_the_perimeter() {
+    let mut monitor = create_monitor();
+    let is_inside_at = |monitor: &mut AlertMonitor, time_s: i64, east_m: Option<f64>| {
+        let now_ms = NOW_MS + time_s * 1000;
+        let mut crew = make_entry(0, now_ms, [500.0, east_m.unwrap_or(0.0), 0.0], [0.0; 3]);
+        crew.report.fix = east_m.and(crew.report.fix);
+        let alerts = run_pass(monitor, UnitKind::Crew, &[crew], now_ms);
+        (alerts.iter()).any(|alert| matches!(alert.cause, Cause::InsideBurnedGround(_)))
+    };
+    assert!(is_inside_at(&mut monitor, 0, Some(500.0)));
+    assert!(is_inside_at(&mut monitor, 10, None));
+    assert!(!is_inside_at(&mut monitor, 20, Some(-500.0)));
+    assert!(is_inside_at(&mut monitor, 30, Some(500.0)));
+    monitor.set_burned_ground(None);
+    assert!(is_inside_at(&mut monitor, 40, Some(500.0)));
+}
+
+#[test]
+fn unit_that_is_heard_and_never_has_a_position_becomes_overdue() {
+    let mut monitor = create_monitor();
+    let alert_counts = [0, 29, 31].map(|time_s| {
+        let now_ms = NOW_MS + time_s * 1000;
+        let mut crew = make_entry(0, now_ms, [0.0; 3], [0.0; 3]);
+        crew.report = Default::default();
+        run_pass(&mut monitor, UnitKind::Crew, &[crew], now_ms).len()
+    });
+    assert_eq!(alert_counts, [0, 0, 1]);
+}
+
+#[test]
+fn closest_approach_is_the_least_distance_in_three_dimensions() {
+    // Position and velocity of the second drone, then time, horizontal and vertical distance.
+    let cases = [
+        ([0.0, 0.0, 160.0], [0.0, 20.0, -6.0], [10.0, 0.0, 0.0]),
+        ([0.0, 0.0, 40.0], [0.0, 20.0, 6.0], [10.0, 0.0, 0.0]),
+        ([0.0, 0.0, 232.0], [0.0, 20.0, -6.0], [22.0, 0.0, 0.0]),
+        ([0.0, 40.0, 110.0], [0.0, 16.0, -3.0], [7.6, 9.6, 12.8]),
+        ([0.0, 30.0, 110.0], [0.0, 25.0, 1.0], [0.0, 30.0, 10.0]),
+    ];
+    for (position_m, velocity_mps, expected) in cases {
+        let causes = find_causes(UnitKind::Drone, &make_pair(0, position_m, velocity_mps));
+        let [Cause::DroneConflict { approach, .. }] = causes[..] else {
+            panic!("expected one conflict, got {causes:?}");
+        };
+        let actual = [
+            approach.time_s,
+            approach.horizontal_m,
+            approach.vertical_m.unwrap(),
+        ];
+        let is_close = |index: usize| (actual[index] - expected[index]).abs() < 0.2;
+        assert!((0..3).all(is_close), "{actual:?}; expected {expected:?}");
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::{HopKey, RADIO_QUEUE_CAPACITY, UnitKind};
+use firemesh_types::{HopKey, UnitKind};
 use rand::distr::Bernoulli;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,7 +51,7 @@ pub struct Delivery<P> {
     pub end: Duration,
     pub receivers: RadioSet,
     /// True if the transmitter was switched off meanwhile, which already emptied its queue.
-    pub is_orphaned: bool,
+    pub is_transmitter_reset: bool,
     pub payload: P,
 }
 
@@ -118,6 +118,11 @@ impl<P> Channel<P> {
         self.find_next_end().map(|(_, end)| end)
     }
 
+    pub fn compute_dwell_index(&self, time: Duration) -> u64 {
+        let dwell_micros = u64::from(self.config.radio.dwell_ms) * 1000;
+        (time + self.dwell_phase).as_micros() as u64 / dwell_micros
+    }
+
     pub fn enqueue_frame(&mut self, radio: usize, frame: Frame<P>) -> Result<(), Refusal> {
         if !self.powered.contains(radio) {
             return Err(Refusal::SwitchedOff);
@@ -125,7 +130,7 @@ impl<P> Channel<P> {
         if frame.length > self.config.radio.max_frame_bytes.into() {
             return Err(Refusal::TooLong);
         }
-        if self.queue_depths[radio] >= RADIO_QUEUE_CAPACITY {
+        if self.queue_depths[radio] >= self.config.get_queue_capacity() {
             return Err(Refusal::QueueFull);
         }
         self.queue_depths[radio] += 1;
@@ -156,6 +161,11 @@ impl<P> Channel<P> {
         }
     }
 
+    /// Puts two radios out of each other's range, from the next [`Channel::set_positions`] on.
+    pub fn block_link(&mut self, first: usize, second: usize) {
+        self.topology.block_link(first, second);
+    }
+
     pub fn load_hop_key(&mut self, radio: usize, key: HopKey) {
         self.tuning.load_key(radio, key);
     }
@@ -173,7 +183,7 @@ impl<P> Channel<P> {
             .take_if(|(transmitter, _)| *transmitter == radio);
         self.queue_depths[radio] = 0;
         for Transmission { delivery, .. } in &mut self.on_air {
-            delivery.is_orphaned |= delivery.transmitter == radio;
+            delivery.is_transmitter_reset |= delivery.transmitter == radio;
             delivery.receivers.remove(radio);
         }
         self.start_transmissions();
@@ -244,8 +254,7 @@ impl<P> Channel<P> {
     }
 
     fn start_transmission(&mut self, radio: usize, frame: Frame<P>) {
-        let dwell_micros = u64::from(self.config.radio.dwell_ms) * 1000;
-        let dwell_index = (self.now + self.dwell_phase).as_micros() as u64 / dwell_micros;
+        let dwell_index = self.compute_dwell_index(self.now);
         let receivers = match self.tuning.get_frequency(radio, dwell_index) {
             Some(frequency) => {
                 let mut listeners = self.tuning.find_listeners(frequency, dwell_index);
@@ -259,9 +268,9 @@ impl<P> Channel<P> {
         let delivery = Delivery {
             transmitter: radio,
             start: self.now,
-            end: self.now + self.config.compute_airtime(frame.length),
+            end: self.now + self.config.radio.compute_airtime(frame.length),
             receivers,
-            is_orphaned: false,
+            is_transmitter_reset: false,
             payload: frame.payload,
         };
         self.on_air.push(Transmission {
@@ -272,7 +281,7 @@ impl<P> Channel<P> {
 
     fn finish_transmission(&mut self, transmission: Transmission<P>) -> Delivery<P> {
         let mut delivery = transmission.delivery;
-        if !delivery.is_orphaned {
+        if !delivery.is_transmitter_reset {
             self.queue_depths[delivery.transmitter] -= 1;
         }
         delivery

@@ -1,8 +1,8 @@
 //! The physical parameters of the channel.
 
-use std::time::Duration;
+use firemesh_types::{RADIO_QUEUE_CAPACITY, RadioProfile, UnitKind};
 
-use firemesh_types::{RadioProfile, UnitKind};
+const IP_RADIO_QUEUE_CAPACITY: usize = 1000;
 
 /// Metres east and north of the scenario's origin.
 pub type Position = [f64; 2];
@@ -35,10 +35,12 @@ impl Default for ChannelConfig {
 }
 
 impl ChannelConfig {
-    /// Returns the airtime of a frame of `length` bytes, overhead included.
-    pub fn compute_airtime(&self, length: usize) -> Duration {
-        let bit_count = (length as u64 + u64::from(self.radio.frame_overhead_bytes)) * 8;
-        Duration::from_nanos((bit_count * 1_000_000_000).div_ceil(self.radio.bitrate_bps.into()))
+    /// Returns the number of frames that a radio holds before it refuses more.
+    pub fn get_queue_capacity(&self) -> usize {
+        match self.radio.has_send_reports {
+            true => RADIO_QUEUE_CAPACITY,
+            false => IP_RADIO_QUEUE_CAPACITY,
+        }
     }
 
     pub fn get_range_m(&self, first: UnitKind, second: UnitKind) -> f64 {

@@ -1,4 +1,4 @@
-//! Which radios can hear each other: ranges and partitions, cached as bit sets.
+//! Which radios can hear each other: ranges, terrain and partitions, cached as bit sets.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +11,8 @@ pub(crate) struct Topology {
     kinds: Vec<UnitKind>,
     /// For each radio, the radios in its range, itself included.
     coverage: Vec<RadioSet>,
+    /// For each radio, the radios that terrain hides from it.
+    blocked: Vec<RadioSet>,
     /// The sides of each partition in force.
     partitions: BTreeMap<usize, Vec<RadioSet>>,
     /// The radios that no partition affects.
@@ -22,6 +24,7 @@ impl Topology {
         let empty = RadioSet::with_capacity(kinds.len());
         Self {
             coverage: vec![empty.clone(); kinds.len()],
+            blocked: vec![empty.clone(); kinds.len()],
             partitions: BTreeMap::new(),
             bridges: empty,
             kinds,
@@ -39,6 +42,14 @@ impl Topology {
                 }
             }
         }
+        for (coverage, blocked) in self.coverage.iter_mut().zip(&self.blocked) {
+            coverage.difference_with(blocked);
+        }
+    }
+
+    pub fn block_link(&mut self, first: usize, second: usize) {
+        self.blocked[first].insert(second);
+        self.blocked[second].insert(first);
     }
 
     pub fn add_partition(&mut self, partition_id: usize, sides: Vec<RadioSet>) {

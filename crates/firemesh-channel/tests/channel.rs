@@ -207,7 +207,7 @@ fn switching_off_drops_the_queue_and_the_key() {
         Err(Refusal::SwitchedOff)
     );
     let deliveries = deliver_all_frames(&mut channel);
-    assert!(deliveries.len() == 1 && deliveries[0].is_orphaned);
+    assert!(deliveries.len() == 1 && deliveries[0].is_transmitter_reset);
     channel.switch_on(0);
     assert_eq!(send_frame(&mut channel, 1, 10), []);
     channel.load_hop_key(0, KEY);
@@ -388,7 +388,7 @@ fn spatial_reuse_overlaps_frames_only_without_a_common_neighbour() {
 }
 
 #[test]
-fn spatial_reuse_does_not_starve_a_long_range_radio() {
+fn spatial_reuse_leaves_airtime_to_a_long_range_radio() {
     let config = ChannelConfig {
         spatial_reuse: true,
         ..ChannelConfig::default()

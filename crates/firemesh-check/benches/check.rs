@@ -66,6 +66,7 @@ fn create_header(node_count: u16, duration_s: u16) -> Header {
     let create_node = |index| Node {
         callsign: format!("unit-{index}"),
         group: "fleet".into(),
+        is_enrolled_late: false,
         kind: if index % 10 < 3 {
             UnitKind::Drone
         } else {
@@ -87,6 +88,7 @@ fn create_header(node_count: u16, duration_s: u16) -> Header {
         range_air_ground_m: 6000.0,
         range_air_air_m: 15000.0,
         fading_loss: 0.4,
+        channel: None,
         jammers: Vec::new(),
         nodes: (0..node_count).map(create_node).collect(),
     }
@@ -217,6 +219,7 @@ fn create_entry(slot_index: u64) -> PictureEntry {
         },
         trust: Trust::Trusted,
         suspicion: None,
+        is_from_before_restart: false,
     }
 }
 

@@ -52,7 +52,7 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
     let mut all_pairs = latencies.connected.clone();
     all_pairs.merge(&latencies.lossy);
     let header = &world.header;
-    Ok(Report {
+    let mut report = Report {
         generator: concat!("firemesh ", env!("CARGO_PKG_VERSION")),
         scenario: header.scenario.clone(),
         mode: header.mode,
@@ -60,15 +60,14 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
         seed: header.seed,
         node_count: header.nodes.len(),
         duration_s: header.duration_s,
-        passed: harness.failures.is_empty()
-            && promises
-                .iter()
-                .all(|(_, promise)| promise.informational || promise.violations == 0),
+        passed: false,
         promises: promises.into(),
         latency_ms: latencies.connected.compute_percentiles(),
         latency_all_pairs_ms: all_pairs.compute_percentiles(),
         latency_near_ms: latencies.near.compute_percentiles(),
         latency_near_drones_ms: latencies.near_drones.compute_percentiles(),
+        latency_rostered_ms: latencies.rostered.compute_percentiles(),
+        on_time_fraction: compute_fraction(latencies.on_time_count, obligations.running_pair_count),
         connected_pair_fraction: compute_fraction(pair_count, obligations.running_pair_count),
         exact_delivery_fraction: compute_fraction(latencies.exact_count, pair_count),
         detection_ms_max,
@@ -83,7 +82,9 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
         late_pairs: build_late_pairs(world, &latencies),
         rogues: measurements::list_rogues(world),
         timeline: build_timeline(&latencies),
-    })
+    };
+    report.passed = report.get_exit_status() == 0;
+    Ok(report)
 }
 
 fn build_promise_report(world: &World, findings: &Findings, promise: Promise) -> PromiseReport {

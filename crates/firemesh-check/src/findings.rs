@@ -11,34 +11,67 @@ use crate::record::{HarnessMicros, Promise};
 /// Examples that are kept for each clause, besides its earliest violation.
 const SAMPLE_SIZE: usize = 9;
 
-/// One way to break a promise.
+/// One way to break a promise. `report.json` names it in snake case. The [crate] defines the terms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Clause {
+    /// An entry differs in any field from every update that was signed under its key.
     UnsignedEntry,
+    /// An entry of a node that is not a rogue is over 1 m (horizontally or in altitude) or 1 m/s
+    /// from the fix that the node was handed.
     InaccurateEntry,
+    /// An update is newly shown under a key that the observer knows to be replaced or revoked.
     ShownUnderRetiredKey,
+    /// A node does not know of a key change after 10 s connected to a node that does.
     KeyChangeNotLearned,
+    /// A node does not use a new hop key after 20 s connected to a node that has it. Keyed jammers
+    /// are ignored here, or a fleet that never escaped one would pass.
     HopKeyNotAdopted,
+    /// An older update replaces an entry.
     ReplayAccepted,
+    /// The same event, within one process.
     SequenceDecreased,
+    /// A restarted node shows an older update than before, while it or a connected honest node
+    /// holds a newer one. A node holds what it has verified or read from its disk, shown or not,
+    /// and keeps that through a restart on an intact disk.
     SequenceDecreasedAfterRestart,
+    /// A node's time, and so every age that it shows, is off by more than twice `clock_skew_ms`
+    /// plus 100 ms. A node that reports no time shows no age.
     WrongAge,
+    /// A pair's latency is over 3 s.
     LateUpdate,
+    /// A running node had a fix and made no update. Each of its pairs is infinitely late.
     MissingUpdate,
+    /// A node has an entry for a unit that it does not list.
     UnlistedUnit,
+    /// A node lacks a silent honest unit's last update after 10 s connected to a node that shows
+    /// it. A unit is silent for a set of connected nodes if none gets a newer update for 10 s.
+    /// An entry from before a restart does not count, even a newer one.
     SilentUnitNotShown,
+    /// A node has not marked a key after 10 s connected to the recipients of two conflicting
+    /// updates, delivered at most 30 minutes apart, whose disks are intact.
     ConflictNotMarked,
+    /// An entry under a marked key still reads `trusted` 250 ms later.
     MarkNotShown,
+    /// A mark is missing 3 s after a restart on an intact disk or after a power loss, or 10 s after
+    /// a restart on an old or empty disk with a path to a node that has it.
     MarkLost,
+    /// A key that only an honest node holds is marked, or shown as untrusted.
     HonestKeyMarked,
+    /// A late pair's 3 s overlap a flood.
     LateDuringFlood,
+    /// An honest node's resident memory passes 64 MiB.
     MemoryExceeded,
 }
 
 const CLAUSE_COUNT: usize = Clause::MemoryExceeded as usize + 1;
 
 impl Clause {
+    /// Returns the clause's key in reports.
+    pub fn get_name(self) -> String {
+        format_name(self)
+    }
+
     pub fn get_promise(self) -> Promise {
         match self {
             Self::UnsignedEntry
@@ -188,4 +221,12 @@ impl ClauseFindings {
 
 fn hash_pair(first: u64, second: u64) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(&first.to_le_bytes(), second)
+}
+
+/// Returns the name that `report.json` gives to a variant.
+pub(crate) fn format_name(variant: impl Serialize) -> String {
+    serde_json::json!(variant)
+        .as_str()
+        .unwrap_or_default()
+        .to_owned()
 }

@@ -2,7 +2,7 @@
 //! directions, so a node that cannot hear has no link.
 
 use crate::interval::{FOREVER, IntervalSet, MILLISECOND, Window};
-use crate::network::{LinkRule, compute_squared_distance};
+use crate::link::{LinkRule, compute_squared_distance};
 use crate::record::{HarnessMicros, Jammer, JammerPattern, TruthEvent};
 use crate::world::World;
 

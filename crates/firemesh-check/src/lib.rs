@@ -1,7 +1,22 @@
 //! The record of a run and the promise checker. It shares no logic with any protocol.
 //!
 //! The checker reads the ground truth, then what each node signed, and then streams each honest
-//! node's feed through its own copy of that node's picture, in parallel.
+//! node's feed through its own copy of that node's picture, in parallel. It sees feeds and
+//! not computations, so only the protocol's own tests show that a node verified what it shows.
+//! [`Clause`] lists the violations, and [`Report`] the figures.
+//!
+//! | Term | Definition |
+//! | --- | --- |
+//! | honest | Never a rogue and never revoked, at any time of the run. |
+//! | running | From 3 s after the process starts or resumes until it is killed or paused. A node that missed a hop key runs from 10 s after it regains a path. |
+//! | missed a hop key | Not connected to the node that was handed the key until the first node switched, and did not switch too; or started later from a disk without the key. |
+//! | link | Two nodes are in range, not blocked by terrain or a partition, and the nominal loss at each is at most 0.4001. A burst of over 500 ms or a keyed jammer breaks it meanwhile. |
+//! | connected | One path of links between running honest nodes holds throughout the interval. Two paths that take turns do not count. |
+//! | pair | One update of an honest origin, and another honest node that is connected to the origin for the 3 s after the update's fix. |
+//! | latency | From the fix's GNSS epoch until the observer shows that update or a later one. |
+//!
+//! Deadlines apply to updates made after the warm-up, if they fall within the run. Everything else
+//! is checked from time 0, whether or not the node counts as running.
 
 pub mod record;
 pub mod report;
@@ -12,6 +27,7 @@ mod histogram;
 mod html;
 mod interval;
 mod jamming;
+mod link;
 mod measurements;
 mod network;
 mod promises;

@@ -5,19 +5,9 @@ use rayon::prelude::*;
 
 use crate::interval::{FOREVER, IntervalSet, Window};
 use crate::jamming::Jamming;
+use crate::link::{LinkRule, compute_squared_distance};
 use crate::record::HarnessMicros;
 use crate::world::{STARTUP_MICROS, World};
-
-/// Which jamming breaks a link.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum LinkRule {
-    /// The definition of "connected".
-    Promised,
-    /// Without the limit on nominal loss.
-    AnyLoss,
-    /// Without keyed jammers, which a new hop key has to escape.
-    IgnoreKeyed,
-}
 
 pub struct Network<'a> {
     world: &'a World<'a>,
@@ -180,9 +170,6 @@ impl<'a> Links<'a> {
             && self.samples.iter().all(|(_, positions)| {
                 compute_squared_distance(positions[first], positions[second]) <= squared_range
             })
+            && !self.world.nodes[first].blocked.contains(second)
     }
-}
-
-pub fn compute_squared_distance(first: [f32; 2], second: [f32; 2]) -> f32 {
-    (first[0] - second[0]).powi(2) + (first[1] - second[1]).powi(2)
 }

@@ -22,19 +22,32 @@ pub struct Report {
     pub seed: u64,
     pub node_count: usize,
     pub duration_s: f64,
-    /// Every promise that is not informational held, and the harness did not fail.
+    /// Every promise that is not informational held, `delivery` was tested, and the harness did not fail.
     pub passed: bool,
     pub promises: BTreeMap<Promise, PromiseReport>,
+    /// Over all pairs, rounded up to 1 ms. Percentiles above 8 s are up to 0.03% too high.
     pub latency_ms: Option<Percentiles>,
+    /// The same without the limit on loss, so that a run at 50% loss has a figure.
     pub latency_all_pairs_ms: Option<Percentiles>,
+    /// Over pairs within 1 km of each other.
     pub latency_near_ms: Option<Percentiles>,
+    /// Over such pairs of two drones.
     pub latency_near_drones_ms: Option<Percentiles>,
+    /// Over pairs without a unit of `enrolled = "late"`.
+    pub latency_rostered_ms: Option<Percentiles>,
+    /// Pairs, as a share of those in which both nodes are honest and running. A share of none is 0.
     pub connected_pair_fraction: f64,
+    /// The share of all pairs of running honest nodes, connected or not, that met 3 s.
+    pub on_time_fraction: f64,
+    /// The share of pairs in which the observer received that very update.
     pub exact_delivery_fraction: f64,
+    /// The longest time to a mark, from when both conflicting updates are delivered and the nodes
+    /// are connected.
     pub detection_ms_max: Option<u64>,
     pub heal: Heal,
     pub airtime: Airtime,
     pub topology: Topology,
+    /// Of honest nodes, with CPU time from the start of the run. `None` under `sim`.
     pub node: Option<NodeResources>,
     pub harness: Harness,
     pub late_pairs: LatePairs,
@@ -44,10 +57,12 @@ pub struct Report {
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct PromiseReport {
+    /// For `delivery`, the pairs.
     pub checked: u64,
     pub violations: u64,
     pub informational: bool,
     pub violations_by_clause: BTreeMap<Clause, u64>,
+    /// For each clause, the earliest violation and up to nine from other seconds and origins.
     pub examples: Vec<Example>,
 }
 
@@ -71,10 +86,16 @@ pub struct Percentiles {
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Heal {
+    /// From the end of a partition until every connected node shows a new update of every connected
+    /// origin that has a fix.
     pub convergence_ms_max: Option<u64>,
+    /// Updates over 10 s old that honest nodes sent after a heal, apart from heads, aggregates that
+    /// carry one, and proofs. An origin's head is its newest update that another honest node has
+    /// shown.
     pub stale_updates_sent: Option<u64>,
 }
 
+/// Frame overhead is included.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Airtime {
     pub utilization: f64,
@@ -99,9 +120,15 @@ pub struct NodeResources {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Harness {
+    /// The longest time from a tick until its frames were in the nodes' sockets, or from reading a
+    /// node's frame until the arbiter had it. Over 250 ms is a failure.
     pub lag_ms_max: u64,
+    /// The hub never waits for a node. It drops the frames of one that has 1 MiB unread.
     pub dropped_frames: u64,
+    /// The largest possible error between two machines' clocks, with 0.8 ms for drift.
     pub clock_offset_bound_ms: Option<f64>,
+    /// Once a second, each hub compares one node's `/v1/picture` with its feed: key, sequence
+    /// number, trust, position, altitude, fix time and age. A difference is a failure.
     pub spot_checks: u64,
     /// Lost machines and nodes killed from outside. The checker excuses their nodes meanwhile.
     pub unscripted_outages: Vec<String>,
@@ -147,12 +174,18 @@ pub struct TimelineSecond {
 }
 
 impl Report {
-    /// Returns 0 if every promise held, 1 if one did not, and 2 if the harness failed.
+    /// Returns 0 if every promise held, 1 if one did not, 2 if the harness failed, and 3 if
+    /// nothing was broken but `delivery` had no checks.
     pub fn get_exit_status(&self) -> u8 {
-        if self.harness.failures.is_empty() {
-            u8::from(!self.passed)
-        } else {
+        let is_broken = |promise: &PromiseReport| promise.violations > 0 && !promise.informational;
+        if !self.harness.failures.is_empty() {
             2
+        } else if self.promises.values().any(is_broken) {
+            1
+        } else if self.promises[&Promise::Delivery].checked == 0 {
+            3
+        } else {
+            0
         }
     }
 }

@@ -2,8 +2,7 @@
 
 use std::fmt::Write;
 
-use serde::Serialize;
-
+use crate::findings::format_name;
 use crate::report::{Example, INFINITE_MS, LateNode, Percentiles, PromiseReport, Report};
 
 const EXAMPLES_PER_PROMISE: usize = 3;
@@ -73,7 +72,12 @@ impl Report {
     }
 
     pub(crate) fn get_outcome(&self) -> &'static str {
-        ["PASSED", "FAILED", "INVALID: the harness failed"][usize::from(self.get_exit_status())]
+        [
+            "PASSED",
+            "FAILED",
+            "INVALID: the harness failed",
+            "NOT TESTED: delivery had no checks",
+        ][usize::from(self.get_exit_status())]
     }
 
     /// Returns the name and value of each figure that the run has.
@@ -85,6 +89,11 @@ impl Report {
             100.0 * self.exact_delivery_fraction,
             late.count,
             100.0 * late.fraction
+        );
+        // Rounded down, so that 100% means every pair.
+        let on_time = format!(
+            "{:.2}% of all pairs of running honest nodes, connected or not",
+            (self.on_time_fraction * 1e4).floor() / 100.0
         );
         let mut airtime = format!("{:.1}%", 100.0 * self.airtime.utilization);
         for (frame_type, utilization) in &self.airtime.utilization_by_frame_type {
@@ -141,6 +150,13 @@ impl Report {
                 "  near drones",
                 self.latency_near_drones_ms.map(format_percentiles),
             ),
+            (
+                "  rostered",
+                self.latency_rostered_ms
+                    .filter(|&rostered| Some(rostered) != self.latency_ms)
+                    .map(format_percentiles),
+            ),
+            ("on time", Some(on_time)),
             ("pairs", Some(pairs)),
             ("late origins", format_late_nodes(&late.top_origins)),
             ("late observers", format_late_nodes(&late.top_observers)),
@@ -160,6 +176,7 @@ impl Report {
 impl PromiseReport {
     pub(crate) fn get_outcome(&self) -> &'static str {
         match (self.violations, self.informational) {
+            (0, _) if self.checked == 0 => "not tested",
             (0, _) => "held",
             (_, true) => "broken (informational)",
             (_, false) => "BROKEN",
@@ -180,14 +197,6 @@ impl Example {
             self.time_s, self.observer, self.cause
         )
     }
-}
-
-/// Returns the name that `report.json` gives to a variant.
-pub(crate) fn format_name(variant: impl Serialize) -> String {
-    serde_json::json!(variant)
-        .as_str()
-        .unwrap_or_default()
-        .to_owned()
 }
 
 fn format_ms(milliseconds: u64) -> String {

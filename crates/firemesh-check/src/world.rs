@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use firemesh_types::{GnssFix, KeyId, Slot, UnitId, UnixMs};
+use fixedbitset::FixedBitSet;
 
 use crate::interval::{FOREVER, IntervalSet, MILLISECOND, SECOND};
 use crate::record::{
@@ -34,6 +35,8 @@ pub struct World<'a> {
 pub struct NodeTruth {
     pub is_rogue: bool,
     pub is_revoked: bool,
+    /// The nodes that terrain hides from it. It is empty without terrain.
+    pub blocked: FixedBitSet,
     pub boots: Vec<Boot>,
     /// The times at which its process exists and is not paused.
     pub active: IntervalSet,
@@ -156,6 +159,12 @@ impl<'a> World<'a> {
                 self.nodes[unit.to_index()]
                     .fixes
                     .extend(epoch.fix.map(|fix| (epoch.time_ms, fix)));
+            }
+            TruthEvent::LinksBlocked { unit, others } => {
+                for other in others {
+                    (self.nodes[unit.to_index()].blocked).grow_and_insert(other.to_index());
+                    (self.nodes[other.to_index()].blocked).grow_and_insert(unit.to_index());
+                }
             }
             event => self.events.push((time, event)),
         }
@@ -316,6 +325,9 @@ fn validate_event(event: &TruthEvent, node_count: usize) -> anyhow::Result<()> {
         | TruthEvent::Resumed { unit }
         | TruthEvent::RogueStarted { unit, .. }
         | TruthEvent::Resources { unit, .. } => validate_unit(*unit),
+        TruthEvent::LinksBlocked { unit, others } => {
+            (others.iter().chain([unit]).copied()).try_for_each(validate_unit)
+        }
         TruthEvent::KeyRotated { new_key } => validate_unit(new_key.unit),
         TruthEvent::Revoked { keys, via, .. } => keys
             .iter()

@@ -404,3 +404,63 @@ fn a_scripted_restart_or_resume_waits_for_the_end_of_an_outage() {
         );
     }
 }
+
+#[test]
+fn an_ip_radio_queues_a_thousand_frames() {
+    for (radio, expected_count) in [("hopping", 32), ("ip", 1000)] {
+        let mut director = start_director(&format!(r#"channel = {{ radio = "{radio}" }}"#));
+        for _ in 0..1100 {
+            let output = NodeOutput::Transmit {
+                frame: vec![0; 100],
+                frame_type: FrameType::Uplink,
+            };
+            director.handle_output(Duration::ZERO, 0, output);
+        }
+        director.advance(Duration::from_secs(2));
+        let deliveries = (director.drain_commands())
+            .filter(|command| matches!(command, Command::Deliver { .. }));
+        assert_eq!(deliveries.count(), expected_count);
+    }
+}
+
+#[test]
+fn the_record_holds_exactly_the_links_that_terrain_blocks() {
+    let mut director = start_director("channel = { blocked_link_fraction = 0.5 }");
+    let receivers: Vec<_> = (0..8)
+        .map(|radio| send_frame(&mut director, radio as f64, radio, 10))
+        .collect();
+    let mut blocked_count = 0;
+    for event in finish_run(&mut director) {
+        if let TruthEvent::LinksBlocked { unit, others } = event {
+            blocked_count += others.len();
+            for other in 0..unit.to_index() {
+                let is_up = !others.contains(&UnitId(other as u16));
+                assert_eq!(receivers[unit.to_index()].contains(&other), is_up);
+                assert_eq!(receivers[other].contains(&unit.to_index()), is_up);
+            }
+        }
+    }
+    assert!((7..=21).contains(&blocked_count), "{blocked_count} of 28");
+}
+
+#[test]
+fn start_spread_delays_each_unit_by_its_own_draw() {
+    let text = FLEET.replace(
+        "count = 4, speed",
+        "count = 40, start_s = 2, start_spread_s = 10, speed",
+    );
+    let scenario = Scenario::parse(Path::new("test.toml"), text, Overrides::default());
+    let mut director = Director::new(scenario.unwrap()).unwrap();
+    director.begin(START_UNIX_MS);
+    let start_counts = [0.0, 2.0, 7.0, 12.0].map(|time_s| {
+        let commands = advance_to(&mut director, time_s);
+        list_addressees(&commands, |command| {
+            matches!(command, NodeCommand::Start(_))
+        })
+        .len()
+    });
+    let [4, 0, first_half @ 10..=30, second_half] = start_counts else {
+        panic!("{start_counts:?}");
+    };
+    assert_eq!(first_half + second_half, 40);
+}

@@ -181,3 +181,39 @@ fn restarted_nodes_list_a_silent_unit_despite_a_lying_relay_and_replays() {
         ]"#,
     ]);
 }
+
+/// The two updates follow the start of the partition closely, and the rogue's later runs agree.
+#[test]
+fn a_conflict_in_a_short_partition_is_detected() {
+    for seed in 1..=4 {
+        let report = simulate_script(&[
+            &format!("seed = {seed}"),
+            r#"rogue = [{ group = "west", behavior = "equivocate", across_partition = true, start_s = 5 }]"#,
+            r#"event = [{ at_s = 8, action = "partition", sides = [["east"]], duration_s = 3 }]"#,
+        ]);
+        assert!(report.passed, "{}", report.format_verdict());
+        assert!(report.detection_ms_max.is_some());
+    }
+}
+
+#[test]
+fn a_last_update_that_only_restarted_nodes_hold_is_spread_after_a_heal() {
+    assert_promises_hold(&[r#"event = [
+        { at_s = 6, action = "partition", sides = [["east"]], duration_s = 9 },
+        { at_s = 12, action = "kill", group = "east", count = 1 },
+        { at_s = 12.1, action = "kill", group = "east", duration_s = 4 },
+    ]"#]);
+}
+
+#[test]
+fn nodes_that_restart_at_a_heal_are_sent_no_superseded_head() {
+    let report = simulate_script(&[
+        JAMMER,
+        r#"event = [
+        { at_s = 6, action = "partition", sides = [["east"]], duration_s = 15 },
+        { at_s = 15, action = "kill", group = "east", count = 2, duration_s = 5.5, disk = "empty" },
+    ]"#,
+    ]);
+    assert!(report.passed, "{}", report.format_verdict());
+    assert_eq!(report.heal.stale_updates_sent, Some(0));
+}

@@ -1,96 +1,124 @@
-//! Fleets whose crews must relay, on a channel that cannot carry every update to every node.
+//! A channel that cannot carry every update to every node: safety holds meanwhile, and the
+//! deadline holds again within 3 s of the overload's end.
+//!
+//! The seeds are the first ones, and each bit rate follows from the fleet's size.
 
 mod support;
 
-use firemesh_check::Promise;
+use std::ops::RangeInclusive;
+
+use firemesh_check::{Promise, Report};
+use rayon::prelude::*;
 use support::simulate_text;
 
-#[test]
-fn near_units_stay_on_time_without_drones_and_all_units_after_their_return() {
-    const RETURN_S: usize = 28;
-    let report = simulate_text(
-        r#"
-        name = "test"
-        duration_s = 44
-        informational = ["delivery"]
-        channel = { bitrate_bps = 600_000 }
-        jammer = [{ pattern = "random", loss = 0.3 }]
-        group = [
-            { name = "crews", kind = "crew", count = 80, layout = { shape = "line", from_m = [0, 0], to_m = [28000, 0] } },
-            { name = "drones", kind = "drone", count = 14, layout = { shape = "line", from_m = [1000, 500], to_m = [27000, 500] } },
-        ]
-        event = [{ at_s = 12, action = "kill", group = "drones", duration_s = 16 }]"#,
-    );
-    let verdict = report.format_verdict();
-    assert!(report.passed, "{verdict}");
-    assert!(report.latency_near_ms.unwrap().max <= 3000, "{verdict}");
-    let last_late_second = (report.timeline.iter()).rfind(|second| second.late_pairs > 0);
-    // The first bound shows that the channel was overloaded.
-    let expected_range = RETURN_S - 5..RETURN_S + 10;
-    assert!(
-        expected_range.contains(&last_late_second.unwrap().time_s),
-        "{verdict}"
-    );
-}
+const SEEDS: RangeInclusive<u64> = 1..=4;
+const RECOVERY_S: usize = 3;
+/// A unit's share of the channel in the full fleet: 2.5 Mbit/s for 600.
+const BITRATE_PER_UNIT_BPS: usize = 2_500_000 / 600;
 
-/// Whole neighbourhoods agree on old heads here, while other nodes hold newer ones.
-#[test]
-fn a_node_that_restarts_under_overload_shows_no_older_update() {
-    for seed in 1..=3 {
+/// Runs `script` with each seed, and asserts that no promise but the deadline is broken.
+fn simulate_seeds(bitrate_bps: usize, script: &str) -> Vec<Report> {
+    let simulate_seed = |seed| {
         let report = simulate_text(&format!(
             r#"
             name = "test"
             seed = {seed}
-            duration_s = 45
-            warmup_s = 4
-            channel = {{ bitrate_bps = 650_000 }}
-            jammer = [{{ pattern = "random", loss = 0.35 }}]
-            group = [{{ name = "crews", kind = "crew", count = 60, layout = {{ shape = "line", from_m = [0, 0], to_m = [45000, 0] }} }}]
-            event = [
-                {{ at_s = 12, action = "kill", group = "crews", count = 10, duration_s = 2 }},
-                {{ at_s = 17, action = "kill", group = "crews", count = 10, duration_s = 2 }},
-                {{ at_s = 22, action = "kill", group = "crews", count = 10, duration_s = 2 }},
-                {{ at_s = 27, action = "kill", group = "crews", count = 10, duration_s = 2 }},
-            ]"#
+            informational = ["delivery", "overload"]
+            channel = {{ bitrate_bps = {bitrate_bps} }}
+            jammer = [{{ pattern = "random", loss = 0.4 }}]
+            {script}"#
         ));
-        let count_violations = |promise| report.promises[&promise].violations;
-        assert!(count_violations(Promise::Delivery) > 0, "no overload");
-        assert_eq!(
-            count_violations(Promise::Monotonicity),
-            0,
-            "{}",
-            report.format_verdict()
-        );
+        assert!(report.passed, "{}", report.format_verdict());
+        report
+    };
+    SEEDS.into_par_iter().map(simulate_seed).collect()
+}
+
+#[track_caller]
+fn assert_recovery(report: &Report, overload_end_s: usize) {
+    let recovered_seconds: Vec<_> = (report.timeline.iter())
+        .filter(|second| second.time_s >= overload_end_s + RECOVERY_S)
+        .collect();
+    assert!(recovered_seconds.len() >= 10, "{}", report.format_verdict());
+    let late_second = recovered_seconds
+        .iter()
+        .rfind(|second| second.late_pairs > 0);
+    assert_eq!(late_second, None, "{}", report.format_verdict());
+}
+
+/// Returns a group on the perimeter of a fire that is three or four hops across.
+fn format_ring_group(kind: &str, count: usize, start_s: usize) -> String {
+    format!(
+        r#"{{ name = "{kind}-{start_s}", kind = "{kind}", count = {count}, start_s = {start_s}, layout = {{ shape = "ellipse", center_m = [0, 0], radii_m = [11000, 7000], width_m = 700 }} }},"#
+    )
+}
+
+/// Until the drones start, nearly every second crew has to relay.
+#[test]
+fn a_fleet_that_starts_crews_first_is_on_time_once_its_drones_run() {
+    let crews = [0, 2, 4, 6].map(|start_s| format_ring_group("crew", 28, start_s));
+    let drones = [8, 9, 10].map(|start_s| format_ring_group("drone", 12, start_s));
+    let script = format!(
+        "duration_s = 48\ngroup = [{}{}]",
+        crews.concat(),
+        drones.concat()
+    );
+    for report in simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script) {
+        assert_recovery(&report, 10);
     }
 }
 
-/// The crews elect dozens of relays before the first drone starts, which fills the channel.
+/// Twenty radios with full queues leave each other radio a twentieth of the airtime at most.
 #[test]
-fn a_fleet_that_starts_crews_first_recovers_by_a_new_election() {
-    let format_group = |kind, count, start_s, width_m| {
-        format!(
-            r#"{{ name = "{kind}-{start_s}", kind = "{kind}", count = {count}, start_s = {start_s}, layout = {{ shape = "ellipse", center_m = [0, 0], radii_m = [11000, 7000], width_m = {width_m} }} }},"#
-        )
-    };
-    let crews = [0, 2, 4, 6].map(|start_s| format_group("crew", 28, start_s, 500));
-    let drones = [8, 9, 10].map(|start_s| format_group("drone", 12, start_s, 1000));
-    let report = simulate_text(&format!(
+fn a_fleet_is_on_time_again_after_flooders_have_filled_the_channel() {
+    let groups =
+        [("crew", 112), ("drone", 36)].map(|(kind, count)| format_ring_group(kind, count, 0));
+    let script = format!(
         r#"
-        name = "test"
-        seed = 2
-        duration_s = 48
-        informational = ["delivery"]
-        channel = {{ bitrate_bps = 850_000 }}
-        jammer = [{{ pattern = "random", loss = 0.4 }}]
-        group = [{}{}]"#,
-        crews.concat(),
-        drones.concat()
-    ));
-    let verdict = report.format_verdict();
-    assert!(report.passed, "{verdict}");
-    let last_late_second = (report.timeline.iter()).rfind(|second| second.late_pairs > 0);
-    assert!(
-        (13..42).contains(&last_late_second.unwrap().time_s),
-        "{verdict}"
+        duration_s = 38
+        group = [{}]
+        rogue = [{{ group = "crew-0", count = 20, behavior = "flood", junk = "random", airtime = true, start_s = 12, end_s = 20 }}]"#,
+        groups.concat()
     );
+    for report in simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script) {
+        assert_recovery(&report, 20);
+    }
+}
+
+#[test]
+fn near_units_stay_on_time_without_drones_and_all_units_after_their_return() {
+    let script = r#"
+        duration_s = 46
+        group = [
+            { name = "crews", kind = "crew", count = 80, layout = { shape = "line", from_m = [0, 0], to_m = [28000, 0] } },
+            { name = "drones", kind = "drone", count = 14, layout = { shape = "line", from_m = [1000, 500], to_m = [27000, 500] } },
+        ]
+        event = [{ at_s = 12, action = "kill", group = "drones", duration_s = 16 }]"#;
+    for report in simulate_seeds(94 * BITRATE_PER_UNIT_BPS, script) {
+        let near_max_ms = report.latency_near_ms.unwrap().max;
+        assert!(near_max_ms <= 3000, "{}", report.format_verdict());
+        assert_recovery(&report, 28);
+    }
+}
+
+/// Whole neighbourhoods agree on old heads here, while other nodes hold newer ones. No protocol
+/// carries 60 units along this line of 59 hops at this bit rate.
+#[test]
+fn a_node_that_restarts_under_overload_shows_no_older_update() {
+    let script = r#"
+        duration_s = 45
+        warmup_s = 4
+        group = [{ name = "crews", kind = "crew", count = 60, layout = { shape = "line", from_m = [0, 0], to_m = [45000, 0] } }]
+        event = [
+            { at_s = 12, action = "kill", group = "crews", count = 10, duration_s = 2 },
+            { at_s = 17, action = "kill", group = "crews", count = 10, duration_s = 2 },
+            { at_s = 22, action = "kill", group = "crews", count = 10, duration_s = 2 },
+            { at_s = 27, action = "kill", group = "crews", count = 10, duration_s = 2 },
+        ]"#;
+    for report in simulate_seeds(60 * BITRATE_PER_UNIT_BPS, script) {
+        assert!(
+            report.promises[&Promise::Delivery].violations > 0,
+            "no overload"
+        );
+    }
 }

@@ -1,13 +1,13 @@
-//! Each rogue against the real protocol: it takes effect, and it breaks no safety promise.
+//! Each rogue against the real protocol: it takes effect, and it breaks no promise.
 
 use std::fs;
 use std::path::Path;
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_check::record::get_record_directory;
-use firemesh_check::{Promise, Report, check_record};
+use firemesh_check::{Report, check_record};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
-use firemesh_proto::ProtocolKind;
 use tempfile::TempDir;
 
 /// Two hops end to end, with a second path around any one node.
@@ -41,18 +41,7 @@ fn simulate_script(script: &str, thread_count: usize) -> TempDir {
 #[track_caller]
 fn check_script(script: &str) -> Report {
     let report = check_record(simulate_script(script, 1).path()).unwrap();
-    let verdict = report.format_verdict();
-    assert!(report.harness.failures.is_empty(), "{script}\n{verdict}");
-    for promise in [
-        Promise::Authenticity,
-        Promise::Monotonicity,
-        Promise::Accountability,
-    ] {
-        assert_eq!(
-            report.promises[&promise].violations, 0,
-            "{script}\n{verdict}"
-        );
-    }
+    assert!(report.passed, "{script}\n{}", report.format_verdict());
     report
 }
 
@@ -121,9 +110,7 @@ fn a_conflict_across_a_partition_is_detected_after_the_heal() {
 
 #[test]
 fn a_thief_does_not_displace_the_new_key() {
-    let report =
-        check_script(r#"event = [{ at_s = 5, action = "rotate_key", group = "east", count = 2 }]"#);
-    assert!(report.passed, "{}", report.format_verdict());
+    check_script(r#"event = [{ at_s = 5, action = "rotate_key", group = "east", count = 2 }]"#);
 }
 
 #[test]

@@ -46,6 +46,11 @@ fn every_shipped_scenario_loads() {
         let scenario = Scenario::load(path, Overrides::default()).unwrap();
         assert_eq!(Some(scenario.name.as_ref()), path.file_stem());
     }
+    for directory in paths.iter().filter(|path| path.is_dir()) {
+        for entry in fs::read_dir(directory).unwrap() {
+            Scenario::load(&entry.unwrap().path(), Overrides::default()).unwrap();
+        }
+    }
 }
 
 #[test]
@@ -209,5 +214,18 @@ fn generated_scenarios_are_valid_and_survive_being_written() {
             Ok(scenario),
             "seed {seed}"
         );
+    }
+}
+
+#[test]
+fn a_third_of_the_generated_scenarios_have_the_full_load_and_large_ones_are_valid() {
+    let has_full_load = |&seed: &u64| {
+        let scenario = Scenario::generate(seed);
+        scenario.channel.bitrate_bps as usize * 600 <= 2_500_000 * scenario.get_node_count()
+    };
+    assert_eq!((1..=300).filter(has_full_load).count(), 100);
+    for seed in 1..=300 {
+        let scenario = parse_text(&Scenario::generate_large(seed).to_toml().unwrap()).unwrap();
+        assert!((300..=600).contains(&scenario.get_node_count()));
     }
 }

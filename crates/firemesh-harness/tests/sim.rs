@@ -31,6 +31,10 @@ struct Observations {
     /// For each frame that unit 0 got from unit 1, the time since the epoch at which it was sent.
     frame_ages_ms: Vec<i64>,
     junk_frame_count: usize,
+    /// For each report to unit 1 of a sent frame, the time since the epoch at which it was sent.
+    report_delays_ms: Vec<i64>,
+    /// The dwells that were reported to each unit.
+    dwell_indexes: [Vec<u64>; 2],
 }
 
 struct Outcome {
@@ -41,7 +45,14 @@ struct Outcome {
 /// Stores and broadcasts the time of each epoch, and publishes each frame that it hears.
 struct Probe {
     boot: Boot,
+    receive_delay: Duration,
     observations: Arc<Mutex<Observations>>,
+}
+
+impl Probe {
+    fn get_unix_ms(&self, now: Monotonic) -> UnixMs {
+        self.boot.wall_clock_ms + (now - self.boot.now).as_millis() as i64
+    }
 }
 
 impl Protocol for Probe {
@@ -66,11 +77,23 @@ impl Protocol for Probe {
                 }));
                 if self.boot.identity.certificate.key.unit.0 == 0 {
                     let mut observations = self.observations.lock().unwrap();
-                    let now_ms = self.boot.wall_clock_ms + (now - self.boot.now).as_millis() as i64;
+                    let now_ms = self.get_unix_ms(now);
                     match read_time(frame).filter(|_| frame.len() == FRAME_BYTES) {
                         Some(sent_ms) => observations.frame_ages_ms.push(now_ms - sent_ms),
                         None => observations.junk_frame_count += 1,
                     }
+                }
+            }
+            Input::FramesSent(count) if self.boot.identity.certificate.key.unit.0 == 1 => {
+                let delays_ms = vec![self.get_unix_ms(now) % 500; count];
+                let mut observations = self.observations.lock().unwrap();
+                observations.report_delays_ms.extend(delays_ms);
+            }
+            Input::Dwell(dwell_index) => {
+                let unit = self.boot.identity.certificate.key.unit.to_index();
+                let mut observations = self.observations.lock().unwrap();
+                if let Some(indexes) = observations.dwell_indexes.get_mut(unit) {
+                    indexes.push(dwell_index);
                 }
             }
             _ => {}
@@ -79,6 +102,10 @@ impl Protocol for Probe {
 
     fn poll(&mut self, now: Monotonic, _outputs: &mut Vec<Output>) -> Monotonic {
         now + Duration::from_secs(1)
+    }
+
+    fn get_receive_delay(&self) -> Duration {
+        self.receive_delay
     }
 
     fn get_status(&self, _now: Monotonic) -> ProtocolStatus {
@@ -95,6 +122,10 @@ fn read_time(bytes: &[u8]) -> Option<UnixMs> {
 }
 
 fn run_probes(text: &str, thread_count: usize) -> Outcome {
+    run_probes_with_delay(text, thread_count, Duration::ZERO)
+}
+
+fn run_probes_with_delay(text: &str, thread_count: usize, receive_delay: Duration) -> Outcome {
     let observations = Arc::new(Mutex::new(Observations::default()));
     let shared = observations.clone();
     let factory = Arc::new(move |boot: Boot| -> Box<dyn Protocol> {
@@ -105,6 +136,7 @@ fn run_probes(text: &str, thread_count: usize) -> Outcome {
         }
         Box::new(Probe {
             boot,
+            receive_delay,
             observations: shared.clone(),
         })
     });
@@ -153,6 +185,51 @@ fn a_frame_arrives_within_one_tick_after_its_airtime() {
         ages_ms.len() >= 59 && ages_ms.iter().all(|age_ms| (7..=10).contains(age_ms)),
         "{ages_ms:?}"
     );
+}
+
+#[test]
+fn frames_wait_for_as_long_as_the_protocol_allows() {
+    let outcome = run_probes_with_delay(FLEET, 1, Duration::from_millis(40));
+    let ages_ms = outcome.observations.frame_ages_ms;
+    // The delay starts when unit 0 learns that its own frame has left, 4 ms after the epoch.
+    assert!(
+        ages_ms.len() >= 59 && ages_ms.iter().all(|age_ms| (43..=46).contains(age_ms)),
+        "{ages_ms:?}"
+    );
+}
+
+#[test]
+fn only_a_hopping_radio_tells_its_node_when_a_frame_has_left() {
+    // Unit 1's frame follows unit 0's. Each takes 97 ms with 16 bytes of overhead, and 102 with 71.
+    for (radio, expected_delays_ms, expected_ages_ms) in
+        [("hopping", 194..198, 194..198), ("ip", 0..1, 203..207)]
+    {
+        let channel = format!(r#"channel = {{ radio = "{radio}", bitrate_bps = 100_000 }}"#);
+        let observations = run_probes(&format!("{FLEET}{channel}"), 1).observations;
+        for (times_ms, expected_ms) in [
+            (observations.report_delays_ms, expected_delays_ms),
+            (observations.frame_ages_ms, expected_ages_ms),
+        ] {
+            assert!((59..=60).contains(&times_ms.len()), "{radio}: {times_ms:?}");
+            assert!(
+                times_ms.iter().all(|time_ms| expected_ms.contains(time_ms)),
+                "{radio}: {times_ms:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_a_hopping_radio_reports_each_change_of_dwell_to_sender_and_receiver() {
+    let list_dwells = |channel: &str| {
+        let text = format!("{FLEET}channel = {{ {channel} }}");
+        run_probes(&text, 1).observations.dwell_indexes
+    };
+    assert!(list_dwells(r#"radio = "ip""#).iter().all(Vec::is_empty));
+    let [first, second] = list_dwells("dwell_ms = 2000");
+    assert_eq!(first, second);
+    assert!((15..=16).contains(&first.len()), "{first:?}");
+    assert!(first.windows(2).all(|pair| pair[1] == pair[0] + 1));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use firemesh_types::{GnssEpoch, GnssFix, UnixMs};
 
+use crate::climb::ClimbEstimator;
 use crate::geoid::Geoid;
 use crate::time::{DAY_MS, TimeFilter};
 
@@ -64,6 +65,7 @@ pub(crate) struct EpochAssembler {
     absent_epoch_counts: [u8; 2],
     time_filter: TimeFilter,
     geoid: Geoid,
+    climb_estimator: ClimbEstimator,
 }
 
 impl EpochAssembler {
@@ -134,7 +136,9 @@ impl EpochAssembler {
                 longitude_deg,
                 altitude_hae_m,
                 ground_velocity_mps: observation.ground_velocity_mps,
-                climb_mps: observation.climb_mps,
+                climb_mps: (observation.climb_mps).or_else(|| {
+                    (self.climb_estimator).estimate_climb_mps(time_ms, altitude_hae_m?)
+                }),
             }
         });
         Some(ReceiverEpoch {

@@ -1,5 +1,6 @@
 //! NMEA, gpsd, MAVLink, Cursor-on-Target and perimeter formats, without I/O.
 
+mod climb;
 pub mod cot;
 mod epoch;
 pub mod geoid;

@@ -1,4 +1,4 @@
-//! NMEA 0183 input: GGA, GNS, RMC and ZDA sentences from any talker.
+//! NMEA 0183 input: GGA, GNS, GSA, RMC and ZDA sentences from any talker.
 //!
 //! Only the fields in use are parsed, because receivers deviate from the standard in the others.
 //! `journal/specification-review.md` lists what a parser of whole sentences lost.
@@ -17,6 +17,8 @@ const UNMEASURED_RMC_MODES: [&str; 4] = ["E", "M", "N", "S"];
 #[derive(Debug, Default)]
 pub struct NmeaDecoder {
     assembler: EpochAssembler,
+    /// What the latest GSA said. It has no time, and may follow the rest of its epoch.
+    is_fix_2d: bool,
 }
 
 impl NmeaDecoder {
@@ -25,9 +27,16 @@ impl NmeaDecoder {
         let mut epochs = Vec::new();
         // A serial overrun joins a sentence to the remains of the previous one.
         for text in String::from_utf8_lossy(line).split('$').skip(1) {
-            if let Some(observation) =
-                Sentence::parse(text).and_then(|sentence| sentence.to_observation())
-            {
+            let Some(sentence) = Sentence::parse(text) else {
+                continue;
+            };
+            if sentence.get_field(0).ends_with("GSA") {
+                self.is_fix_2d = sentence.get_field(2) == "2";
+            } else if let Some(mut observation) = sentence.to_observation() {
+                // The height of a 2D fix is assumed, and would pass for vertical separation.
+                if self.is_fix_2d || sentence.has_too_few_satellites() {
+                    (observation.altitude_msl_m, observation.altitude_hae_m) = (None, None);
+                }
                 self.assembler.push(observation, &mut epochs);
             }
         }
@@ -68,6 +77,12 @@ impl<'a> Sentence<'a> {
             time_of_day_ms: time.duration_since(Time::midnight()).as_millis() as i64,
             ..observation
         })
+    }
+
+    /// A height needs four satellites. A count of zero beside a fix means that it is not reported.
+    fn has_too_few_satellites(&self) -> bool {
+        matches!(self.get_field(0).get(2..), Some("GGA" | "GNS"))
+            && matches!(self.get_field(7).parse::<u8>(), Ok(1..=3))
     }
 
     fn convert_gga(&self) -> Option<Observation> {

@@ -90,6 +90,27 @@ fn autopilot_position_is_dated_and_converted() {
 }
 
 #[test]
+fn receiver_time_overrides_the_clock_of_the_autopilot() {
+    for clock_error_ms in [-5000, -1200, 1200, 5000] {
+        let mut autopilot = Autopilot::start_with_fix();
+        for receiver_delay_ms in [40, 180, 90] {
+            let true_ms = BOOT_TIME_MS + i64::from(autopilot.uptime_ms);
+            autopilot.send_message(MavMessage::GPS_RAW_INT(GPS_RAW_INT_DATA {
+                time_usec: (true_ms - receiver_delay_ms) as u64 * 1000,
+                fix_type: GpsFixType::GPS_FIX_TYPE_3D_FIX,
+                ..GPS_RAW_INT_DATA::default()
+            }));
+            autopilot.send_message(MavMessage::SYSTEM_TIME(SYSTEM_TIME_DATA {
+                time_unix_usec: (true_ms + clock_error_ms) as u64 * 1000,
+                time_boot_ms: autopilot.uptime_ms,
+            }));
+            let epoch = autopilot.send_position().unwrap();
+            assert_eq!(epoch.time_ms, true_ms + 200 - 40);
+        }
+    }
+}
+
+#[test]
 fn autopilot_position_needs_a_recent_gnss_fix() {
     let mut autopilot = Autopilot::start_with_fix();
     autopilot.send_position();
@@ -158,7 +179,7 @@ fn adsb_vehicle_has_sea_level_altitude_and_its_age_rounded_up() {
         ..FIX
     });
     assert_eq!((unknown.altitude, unknown.hor_velocity), (1_127_600, 0));
-    assert_eq!(unknown.flags.bits(), 17);
+    assert_eq!(unknown.flags.bits(), 31);
 }
 
 #[test]
@@ -176,6 +197,7 @@ fn cot_event_looks_current_only_for_a_fresh_trusted_fix() {
         },
         trust: Trust::Trusted,
         suspicion: None,
+        is_from_before_restart: false,
     };
     let [mut no_fix, mut untrusted, mut revoked, mut suspect] = [fresh; 4];
     no_fix.report.has_fix = false;

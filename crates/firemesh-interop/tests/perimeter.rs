@@ -6,13 +6,16 @@ use std::error::Error;
 use std::f64::consts::TAU;
 use std::io::{Cursor, Write};
 
-use firemesh_interop::perimeter::{Feature, PerimeterFile};
+use firemesh_interop::perimeter::{
+    Feature, PerimeterFile, ReplacementError, Selection, check_replacement,
+};
 use firemesh_types::Perimeter;
 use geo::{Area, BooleanOps, LineString, MultiPolygon, Polygon};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde_json::json;
 
 const SQUARE_KML: &str = "<kml><Folder><Placemark><name>Oak</name><MultiGeometry><Polygon>\
     <outerBoundaryIs><LinearRing><coordinates>-120, 37,5 -119.99,37 <!-- x --> -119.99,37.01\r\n\
@@ -116,7 +119,7 @@ fn name_and_mapping_time_are_read_from_kml_data_and_geojson_properties() {
             let file = PerimeterFile::parse(text.as_bytes()).unwrap();
             assert_eq!(file.list_names(), ["Elm"]);
             assert_eq!(file.get_mapped_time_ms(), expected_ms, "{text}");
-            assert_eq!(file.unreadable_time.is_some(), expected_ms.is_none());
+            assert_eq!(file.find_unreadable_time().is_some(), expected_ms.is_none());
         }
     }
 }
@@ -164,13 +167,174 @@ fn unusable_files_are_refused_with_their_cause() {
         ("<kml><NetworkLink/></kml>".into(), "NetworkLink"),
         (SQUARE_KML.replace("37,5", "north").into(), "line 1"),
         (make_archive("fire.shp", b""), "no .kml file"),
-        (make_archive("doc.kml", &vec![b' '; 65 << 20]), "64 MiB"),
+        (make_archive("doc.kml", &vec![b' '; 257 << 20]), "256 MiB"),
     ];
     for (bytes, expected_text) in cases {
         let error = PerimeterFile::parse(&bytes).unwrap_err();
         let message = format!("{error}: {:?}", error.source().map(ToString::to_string));
         assert!(message.contains(expected_text), "{message}");
     }
+}
+
+/// Returns a square of 0.01 degrees, `east_deg` east of [`SQUARE_GEOJSON`].
+fn make_feature(properties: serde_json::Value, east_deg: f64) -> serde_json::Value {
+    let ring = [[0.0, 0.0], [0.01, 0.0], [0.01, 0.01], [0.0, 0.01]]
+        .map(|[east, north]| [-120.0 + east_deg + east, 37.0 + north]);
+    let geometry = json!({"type": "Polygon", "coordinates": [ring]});
+    json!({"type": "Feature", "properties": properties, "geometry": geometry})
+}
+
+/// Returns the area in squares, or the error.
+fn count_squares(bytes: &[u8], selectors: &[&str]) -> Result<f64, String> {
+    let selectors = Vec::from_iter(selectors.iter().map(ToString::to_string));
+    let selection = match selectors[..] {
+        [] => Selection::Only,
+        _ => Selection::Listed(&selectors),
+    };
+    let file =
+        PerimeterFile::parse_selection(bytes, selection).map_err(|error| error.to_string())?;
+    Ok((file.compute_burned_area().compute_acres() / 244.1).round())
+}
+
+fn encode_collection(features: &[serde_json::Value]) -> Vec<u8> {
+    serde_json::to_vec(&json!({"type": "FeatureCollection", "features": features})).unwrap()
+}
+
+#[test]
+fn different_fires_and_shapes_are_merged_only_on_request() {
+    let file = encode_collection(&[
+        make_feature(json!({"IncidentName": "Juniper", "IRWINID": "{AB-1}"}), 0.0),
+        make_feature(json!({"IncidentName": "Juniper", "IRWINID": "{AB-2}"}), 0.1),
+        make_feature(json!({"name": "Oak"}), 1.0),
+        make_feature(json!({"name": "OAK"}), 1.1),
+        make_feature(json!({"name": "Elm"}), 2.0),
+        make_feature(json!({"name": "Elm"}), 3.0),
+        make_feature(
+            json!({"name": "Ash", "FeatureCategory": "Wildfire Daily Fire Perimeter"}),
+            4.0,
+        ),
+        make_feature(
+            json!({"name": "Ash", "FeatureCategory": "Evacuation Zone"}),
+            4.1,
+        ),
+        // Another fire's projected coordinates do not matter.
+        make_feature(json!({"name": "Fir"}), 500_000.0),
+    ]);
+    for (selectors, expected) in [
+        (&["ab-2"][..], 1.0),
+        (&["{AB-1}", " oak", "#3"], 3.0),
+        (&["#5"], 1.0),
+    ] {
+        assert_eq!(
+            count_squares(&file, selectors),
+            Ok(expected),
+            "{selectors:?}"
+        );
+    }
+    for (selectors, expected_count, expected_text) in [
+        (&[][..], 8, "#3 \"Oak\" at 37.005,-118.945"),
+        (&["Juniper"], 2, "{AB-2}"),
+        (&["Elm"], 2, "#5"),
+        (&["Ash"], 2, "Evacuation Zone"),
+        (&["Pine"], 8, "no fire has"),
+    ] {
+        let error = count_squares(&file, selectors).unwrap_err();
+        assert!(error.contains(expected_text), "{error}");
+        assert_eq!(error.lines().count() - 1, expected_count, "{error}");
+    }
+}
+
+#[test]
+fn fire_is_selected_whatever_the_encoding_of_its_accents() {
+    let file = encode_collection(&[
+        make_feature(json!({"name": "Can\u{303}on"}), 0.0),
+        make_feature(json!({"name": "Oak"}), 1.0),
+    ]);
+    assert_eq!(count_squares(&file, &["Ca\u{f1}on"]), Ok(1.0));
+}
+
+#[test]
+fn infrared_product_gives_its_heat_without_the_obscured_ground() {
+    let make_placemark = |name: &str, west_deg: f64, altitude: &str| {
+        let east_deg = west_deg + 0.01;
+        // Six vertices, so that tuples of both 2 and 3 values fit the comma list.
+        let vertices = [
+            (west_deg, 37.0),
+            (east_deg, 37.0),
+            (east_deg, 37.005),
+            (east_deg, 37.01),
+            (west_deg, 37.01),
+            (west_deg, 37.0),
+        ];
+        let list = vertices
+            .map(|(x, y)| format!("{x},{y}{altitude}"))
+            .join(",");
+        format!(
+            "<Placemark><name>{name}</name><Polygon><outerBoundaryIs><LinearRing>\
+             <coordinates>{list}</coordinates></LinearRing></outerBoundaryIs></Polygon></Placemark>"
+        )
+    };
+    let content = format!(
+        "{}{}{}<Folder><name>Cloud_Cover</name>{}</Folder>",
+        make_placemark("Heat Perimeter", -120.0, ",0"),
+        make_placemark("Scattered\u{a0}Heat", -119.98, ""),
+        make_placemark("Imagery Obscured", -119.96, ",0"),
+        make_placemark("0", -119.94, ",0"),
+    );
+    assert_eq!(
+        count_squares(format!("<kml>{content}</kml>").as_bytes(), &[]),
+        Ok(2.0)
+    );
+    let unknown_layer = make_placemark("Cloud", -119.92, ",0");
+    let text = format!("<kml>{content}{unknown_layer}</kml>");
+    assert!(
+        count_squares(text.as_bytes(), &[])
+            .unwrap_err()
+            .contains("#2 \"Cloud\"")
+    );
+    assert_eq!(count_squares(text.as_bytes(), &["heat perimeter"]), Ok(2.0));
+
+    for name in ["infrared_cloud.kml", "infrared_comma_list.kml"] {
+        if let Some(bytes) = samples::read_sample(&format!("cases/{name}")) {
+            let area = PerimeterFile::parse(&bytes).unwrap().compute_burned_area();
+            assert_eq!(area.compute_acres().round(), 2112.0, "{name}");
+        }
+    }
+}
+
+#[test]
+fn vertex_limit_counts_the_selected_fire_only() {
+    let mut large_fire = make_feature(json!({"name": "Large"}), 1.0);
+    large_fire["geometry"]["coordinates"] = json!([vec![[-119, 37]; 850_000]]);
+    let file = encode_collection(&[large_fire, make_feature(json!({"name": "Oak"}), 0.0)]);
+    assert_eq!(count_squares(&file, &["Oak"]), Ok(1.0));
+    assert!(
+        count_squares(&file, &["Large"])
+            .unwrap_err()
+            .contains("850000 vertices")
+    );
+}
+
+#[test]
+fn replacement_must_be_no_older_and_keep_the_burned_ground() {
+    let make_perimeter = |east_deg, mapped_time_ms| {
+        let file = PerimeterFile::parse(&encode_collection(&[make_feature(json!({}), east_deg)]));
+        file.unwrap()
+            .simplify_outward("", mapped_time_ms, 0)
+            .unwrap()
+            .perimeter
+    };
+    let current = make_perimeter(0.0, Some(1000));
+    let check = |east_deg, time_ms| check_replacement(&current, &make_perimeter(east_deg, time_ms));
+    assert_eq!(check(0.0, None), Ok(()));
+    assert_eq!(check(0.002, Some(2000)), Ok(()));
+    assert_eq!(check(0.002, None), Err(ReplacementError::Smaller(80)));
+    assert_eq!(check(0.005, Some(2000)), Err(ReplacementError::Smaller(50)));
+    assert_eq!(check(0.02, Some(2000)), Err(ReplacementError::Disjoint));
+    assert!(matches!(
+        check(0.0, Some(999)),
+        Err(ReplacementError::Older { .. })
+    ));
 }
 
 /// Returns a ring that may be a point, a line, spiky or self-intersecting, in either direction.

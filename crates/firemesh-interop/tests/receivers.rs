@@ -31,6 +31,29 @@ fn decode_log(log: &[u8]) -> Vec<ReceiverEpoch> {
 }
 
 #[test]
+fn assumed_height_of_a_2d_fix_is_dropped() {
+    for (mode, satellite_count, expected) in
+        [("3", "11", true), ("2", "11", false), ("3", "03", false)]
+    {
+        let mut decoder = NmeaDecoder::default();
+        decode_sentence(
+            &mut decoder,
+            &format!("GNGSA,A,{mode},01,02,03,,,,,,,,,,2.0,1.0,1.7"),
+        );
+        decode_sentence(
+            &mut decoder,
+            &GGA.replace(",11,", &format!(",{satellite_count},")),
+        );
+        let fix = decode_sentence(&mut decoder, RMC)[0].epoch.fix.unwrap();
+        assert_eq!(
+            fix.altitude_hae_m.is_some(),
+            expected,
+            "{mode} {satellite_count}"
+        );
+    }
+}
+
+#[test]
 fn epoch_is_emitted_with_its_last_sentence_and_only_once() {
     for [first, second] in [[GGA, RMC], [RMC, GGA]] {
         let mut decoder = NmeaDecoder::default();

@@ -16,7 +16,7 @@ use crate::incident::Signed;
 use crate::record::RecordData;
 use crate::{
     Certificate, DecodeError, Identity, Incident, MAX_CALLSIGN_BYTES, MAX_PERIMETER_BYTES,
-    MAX_PREVIOUS_HOP_KEY_COUNT, Record, Roster, ScheduledHopKey, aggsig,
+    MAX_PREVIOUS_HOP_KEY_COUNT, Record, Roster, ScheduledHopKey, aggsig, fold_callsign,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,10 +95,11 @@ impl Authority {
         self.certificates.iter().filter_map(|epochs| epochs.last())
     }
 
-    /// Ignores letter case.
+    /// Compares as [`fold_callsign`] does.
     pub fn find_unit(&self, callsign: &str) -> Option<UnitId> {
-        let callsign = callsign.to_lowercase();
-        self.units_by_callsign.get(&callsign).copied()
+        self.units_by_callsign
+            .get(&fold_callsign(callsign))
+            .copied()
     }
 
     pub fn is_revoked(&self, key: KeyId) -> bool {
@@ -149,6 +150,30 @@ impl Authority {
         let epoch = epoch.ok_or(AuthorityError::TooManyRotations(unit))?;
         let keys = ProvenKeys::generate(&self.incident, KeyId { unit, epoch }, seed)?;
         self.issue_identity(keys, first_slot, &current.callsign, current.kind)
+    }
+
+    /// As `rotate` for each unit and seed. Unless all of them were revoked, it also returns a new hop
+    /// key that their replaced identities cannot unwrap. After an error, earlier units stay rotated.
+    pub fn rotate_with_hop_key(
+        &mut self,
+        units: &[(UnitId, [u8; 32])],
+        first_slot: Slot,
+        activation_ms: UnixMs,
+        seed: &[u8; 32],
+    ) -> Result<(Vec<Identity>, Vec<Record>), AuthorityError> {
+        let (mut identities, mut needs_hop_key) = (Vec::new(), false);
+        for (unit, unit_seed) in units {
+            needs_hop_key |= !self.is_revoked(self.get_certificate(*unit)?.key);
+            identities.push(self.rotate(*unit, first_slot, unit_seed)?);
+        }
+        if !needs_hop_key {
+            return Ok((identities, Vec::new()));
+        }
+        let chunks = self.replace_hop_key(activation_ms, seed);
+        let identities = (identities.into_iter())
+            .map(|identity| self.build_identity(identity.certificate, identity.secrets))
+            .collect();
+        Ok((identities, chunks))
     }
 
     /// Returns the revocations, then a new hop key wrapped for every unit that is not revoked.
@@ -307,9 +332,12 @@ impl Authority {
         let certificate = Certificate::from_authentic(signed, &self.incident)
             .expect("the unit id and the aggregate key have been validated");
         self.insert_certificate(certificate.clone());
-        Ok(Identity {
+        Ok(self.build_identity(certificate, keys.secrets))
+    }
+
+    fn build_identity(&self, certificate: Arc<Certificate>, secrets: Secrets) -> Identity {
+        Identity {
             incident: self.incident.clone(),
-            certificate,
             hop_key: self.hop_key.key,
             hop_key_epoch: self.hop_key.epoch,
             hop_key_activation_ms: self.hop_key.activation_ms,
@@ -322,17 +350,18 @@ impl Authority {
                 "firemesh v1 fallback hop key",
                 &self.seed,
             )),
-            subtree_keys: Subtree::iter_above(keys.key.unit)
+            subtree_keys: Subtree::iter_above(certificate.key.unit)
                 .map(|subtree| subtree.derive_key(&self.seed))
                 .collect(),
-            secrets: keys.secrets,
-        })
+            certificate,
+            secrets,
+        }
     }
 
     /// Certificates arrive in key order for each unit, and first epochs in unit order.
     fn insert_certificate(&mut self, certificate: Arc<Certificate>) {
         let unit = certificate.key.unit;
-        let callsign = certificate.callsign.to_lowercase();
+        let callsign = fold_callsign(&certificate.callsign);
         self.units_by_callsign.insert(callsign, unit);
         for component in certificate.aggregate_key.get_components() {
             self.units_by_key_component.insert(component.to_vec(), unit);

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use firemesh_types::{KeyId, Slot};
 use smallvec::SmallVec;
 
+use crate::aggsig::half_aggregate::{self, VerifyingKey};
 use crate::format::truncate_hash;
-use crate::{Certificate, HashedUpdate, Seal};
+use crate::seal::build_update_message;
+use crate::{Certificate, Checkpoint, HashedUpdate, Preamble, Seal, aggsig};
 
-/// An aggregate cannot be split, so this also bounds the size of a proof.
-pub const MAX_BUNDLE_MEMBERS: usize = 128;
 pub const MAX_RUN_LENGTH: usize = 16;
 
 /// Consecutive updates of one key, oldest first. The last is signed, and vouches for the others.
@@ -18,9 +18,15 @@ pub const MAX_RUN_LENGTH: usize = 16;
 pub struct Run {
     pub certificate: Arc<Certificate>,
     pub updates: SmallVec<[HashedUpdate; 2]>,
+    /// What the first update's hash covers besides its report.
+    pub preamble: Option<Box<Preamble>>,
 }
 
 impl Run {
+    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
+        self.preamble.as_ref()?.checkpoint
+    }
+
     /// # Panics
     /// If `updates` is empty, which it never is inside a [`Bundle`].
     pub fn head(&self) -> &HashedUpdate {
@@ -38,6 +44,7 @@ impl Run {
         }
         let oldest = self.updates[0].update();
         let is_chain = oldest.previous.is_none_or(|link| link.slot < oldest.slot)
+            && self.updates[0].has_preamble(&self.certificate, self.preamble.as_deref())
             && self.updates.windows(2).all(|pair| {
                 pair[0].slot() < pair[1].slot()
                     && pair[1].update().previous == Some(pair[0].to_link())
@@ -76,7 +83,8 @@ pub enum BundleError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bundle {
     slot: Slot,
-    runs: Vec<Run>,
+    /// Shared, so that a clone is cheap and compares equal by its address.
+    runs: Arc<Vec<Run>>,
     seal: Seal,
     /// A hash of exactly what the seal's validity depends on.
     digest: blake3::Hash,
@@ -98,7 +106,7 @@ impl Bundle {
         }
         Ok(Self {
             slot,
-            runs,
+            runs: Arc::new(runs),
             seal,
             digest: blake3::keyed_hash(b"firemesh v1 bundle identifier   ", &content),
         })
@@ -157,7 +165,7 @@ impl VerifiedBundle {
             .flat_map(|bundle| bundle.runs.iter().cloned())
             .collect();
         runs.sort_by_key(|run| run.certificate.key);
-        let seal = Seal::merge(bundles).ok_or(BundleError::UnmergeableSeals)?;
+        let seal = merge_seals(bundles).ok_or(BundleError::UnmergeableSeals)?;
         Bundle::new(first.slot, runs, seal).map(Self::from_authentic)
     }
 
@@ -191,4 +199,41 @@ pub(crate) fn validate_members<'a>(
         }
     }
     Ok(())
+}
+
+/// Returns `None` for a mix of schemes, or a half-aggregate, which cannot be extended.
+fn merge_seals(bundles: &[VerifiedBundle]) -> Option<Seal> {
+    match bundles.first()?.seal() {
+        Seal::Aggregate(_) => sum_aggregates(bundles),
+        single @ Seal::Ed25519(_) if bundles.len() == 1 => Some(single.clone()),
+        _ => half_aggregate_signatures(bundles),
+    }
+}
+
+fn sum_aggregates(bundles: &[VerifiedBundle]) -> Option<Seal> {
+    let signatures = bundles.iter().map(|bundle| match bundle.seal() {
+        Seal::Aggregate(signature) => Some(*signature),
+        _ => None,
+    });
+    let sum = aggsig::add_signatures(&signatures.collect::<Option<Vec<_>>>()?);
+    sum.ok().map(Seal::Aggregate)
+}
+
+fn half_aggregate_signatures(bundles: &[VerifiedBundle]) -> Option<Seal> {
+    // The coefficients depend on the order, which must be that of the merged bundle's runs.
+    let mut sorted_bundles = Vec::from_iter(bundles);
+    sorted_bundles.sort_by_key(|bundle| bundle.runs()[0].certificate.key);
+    let entries = sorted_bundles.into_iter().map(|bundle| {
+        let ([run], Seal::Ed25519(signature)) = (bundle.runs(), bundle.seal()) else {
+            return None;
+        };
+        let key = VerifyingKey::from_bytes(&run.certificate.ed25519_key).ok()?;
+        Some((
+            key,
+            build_update_message(bundle.slot(), run.head().hash()),
+            *signature,
+        ))
+    });
+    let bytes = half_aggregate::aggregate(&entries.collect::<Option<Vec<_>>>()?);
+    Some(Seal::HalfAggregate(bytes.into()))
 }

@@ -1,10 +1,12 @@
 //! The authority's statement that a set of public keys belongs to a unit.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use ed25519_dalek::VerifyingKey;
 use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitKind, UnitProfile};
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::format::{Domain, serialize};
 use crate::incident::Signed;
@@ -23,6 +25,8 @@ pub struct Certificate {
     pub kind: UnitKind,
     pub callsign: String,
     pub(crate) ed25519_key: [u8; 32],
+    /// `ed25519_key` as a point, or `None` if it is invalid or weak.
+    frame_key: OnceLock<Option<VerifyingKey>>,
     pub(crate) x25519_key: [u8; 32],
     pub(crate) aggregate_key: aggsig::PublicKey,
     /// A hash of the incident, `key` and the public keys. It keys the hash of every update.
@@ -33,12 +37,14 @@ pub struct Certificate {
 impl Certificate {
     /// Checks a signature made by [`crate::Identity::sign_frame`].
     pub fn verify_frame(&self, message: &[u8], signature: &[u8; 64]) -> bool {
-        Domain::Frame.verify_strict(&self.ed25519_key, &self.digest, message, signature)
-    }
-
-    /// Does the one-time work of checking this key's aggregate signatures, about 0.2 ms.
-    pub fn prepare_verification(&self) {
-        self.aggregate_key.prepare();
+        let decompress_key = || {
+            VerifyingKey::from_bytes(&self.ed25519_key)
+                .ok()
+                .filter(|key| !key.is_weak())
+        };
+        (self.frame_key.get_or_init(decompress_key).as_ref()).is_some_and(|key| {
+            Domain::Frame.verify_decompressed(key, &self.digest, message, signature)
+        })
     }
 
     pub fn get_profile(&self) -> UnitProfile {
@@ -78,6 +84,7 @@ impl Certificate {
             kind: data.kind,
             callsign: data.callsign,
             ed25519_key: data.public_keys.ed25519,
+            frame_key: OnceLock::new(),
             x25519_key: data.public_keys.x25519,
             aggregate_key,
             digest: data.public_keys.compute_digest(incident, data.key),
@@ -147,4 +154,9 @@ impl PublicKeys {
         let material = serialize(&(incident.id, key, self));
         blake3::derive_key("firemesh v1 key digest", &material)
     }
+}
+
+/// Returns the form in which callsigns are compared: without letter case, and with accents composed.
+pub fn fold_callsign(callsign: &str) -> String {
+    callsign.to_lowercase().nfc().collect()
 }

@@ -1,10 +1,10 @@
 //! The envelope of every stored format, and the domains that separate Ed25519 signatures.
 
-use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signer as _, SigningKey, Verifier as _, VerifyingKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::signature_cache::verify_cached;
+use crate::simulation_cache::verify_cached;
 
 /// Why bytes were refused. Each variant names the format that was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -140,11 +140,31 @@ impl Domain {
         payload: &[u8],
         signature: &[u8; 64],
     ) -> bool {
-        let message = self.build_message(context, payload);
-        verify_cached((*public_key, message, *signature), || {
-            VerifyingKey::from_bytes(public_key)
-                .and_then(|key| key.verify_strict(&message, &signature.into()))
-                .is_ok()
-        })
+        verify_cached(
+            signature,
+            [&[self as u8], public_key, context, payload],
+            || {
+                let message = self.build_message(context, payload);
+                VerifyingKey::from_bytes(public_key)
+                    .and_then(|key| key.verify_strict(&message, &signature.into()))
+                    .is_ok()
+            },
+        )
+    }
+
+    /// Saves two point decompressions, a fifth of `verify_strict`. `key` must not be weak. Its owner
+    /// can then make a signature that only `verify_strict` refuses, and nobody else can.
+    pub fn verify_decompressed(
+        self,
+        key: &VerifyingKey,
+        context: &[u8],
+        payload: &[u8],
+        signature: &[u8; 64],
+    ) -> bool {
+        verify_cached(
+            signature,
+            [&[self as u8], key.as_bytes(), context, payload],
+            || (key.verify(&self.build_message(context, payload), &signature.into())).is_ok(),
+        )
     }
 }

@@ -4,19 +4,24 @@
 //! the newest through its [`Signer`]. Signed runs travel in a [`Bundle`], which a [`VerifyJob`]
 //! turns into a [`VerifiedBundle`]. Two of those that contradict each other form a [`Proof`].
 
+pub mod archive;
+pub mod bits;
+
 mod authority;
 mod bundle;
 mod certificate;
+mod codec;
 mod format;
 mod hop_key;
 mod identity;
 mod incident;
+mod preamble;
 mod proof;
 mod record;
 mod roster;
 mod seal;
-mod signature_cache;
 mod signer;
+mod simulation_cache;
 mod slot_ranges;
 mod update;
 mod verify;
@@ -24,16 +29,18 @@ mod verify;
 pub use authority::*;
 pub use bundle::*;
 pub use certificate::*;
+pub use codec::*;
 pub use firemesh_aggsig as aggsig;
 pub use format::DecodeError;
 pub use hop_key::*;
 pub use identity::*;
 pub use incident::*;
+pub use preamble::*;
 pub use proof::*;
 pub use record::*;
 pub use roster::*;
 pub use seal::*;
-pub use signature_cache::enable_signature_cache;
 pub use signer::*;
+pub use simulation_cache::{enable_simulation_cache, take_modelled_time};
 pub use update::*;
 pub use verify::*;

@@ -1,5 +1,6 @@
 //! The authority's signed statements, which any node may pass on.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use firemesh_types::KeyId;
@@ -10,7 +11,7 @@ use crate::certificate::CertificateData;
 use crate::format::{Domain, FileFormat, deserialize, serialize, strip_version};
 use crate::hop_key::{SignedChunk, SubtreeChunkData, UnitChunkData};
 use crate::incident::Signed;
-use crate::{Certificate, DecodeError, HopKeyChunk, Incident};
+use crate::{Certificate, DecodeError, HopKeyChunk, Incident, aggsig};
 
 /// Upper bound of [`Record::encode`]'s length.
 pub const MAX_RECORD_BYTES: usize = MAX_PERIMETER_BYTES + 80;
@@ -115,6 +116,44 @@ impl Record {
     }
 }
 
+/// Returns the form of an encoded record for the radio. A certificate's is about a third shorter.
+pub fn compress_record(bytes: &[u8]) -> Cow<'_, [u8]> {
+    let compress = || {
+        let (head, signature) = (bytes.strip_prefix(&CERTIFICATE_PREFIX)?)
+            .split_last_chunk::<SIGNATURE_FIELD_BYTES>()?;
+        let (head, key) = head.split_last_chunk()?;
+        Some(
+            [
+                &[COMPRESSED_CERTIFICATE][..],
+                head,
+                &aggsig::compress_key(key).ok()?,
+                signature,
+            ]
+            .concat(),
+        )
+    };
+    compress().map_or(Cow::Borrowed(bytes), Cow::Owned)
+}
+
+/// Undoes [`compress_record`]. Any other bytes are returned as they are, and verify as no record.
+pub fn expand_record(bytes: &[u8]) -> Cow<'_, [u8]> {
+    let expand = || {
+        let (head, signature) = (bytes.strip_prefix(&[COMPRESSED_CERTIFICATE])?)
+            .split_last_chunk::<SIGNATURE_FIELD_BYTES>()?;
+        let (head, key) = head.split_last_chunk()?;
+        Some(
+            [
+                &CERTIFICATE_PREFIX[..],
+                head,
+                &aggsig::expand_key(key).ok()?,
+                signature,
+            ]
+            .concat(),
+        )
+    };
+    expand().map_or(Cow::Borrowed(bytes), Cow::Owned)
+}
+
 pub fn encode_record_file(records: &[Record]) -> Vec<u8> {
     FILE_FORMAT.encode(&records.iter().map(Record::to_data).collect::<Vec<_>>())
 }
@@ -130,6 +169,12 @@ pub fn decode_record_file(bytes: &[u8], incident: &Incident) -> Result<Vec<Recor
 
 const RECORD_NAME: &str = "record";
 const RECORD_VERSION: u8 = 1;
+/// An encoded certificate starts with its version and variant. It ends with the aggregate key, and
+/// the signature with its length.
+const CERTIFICATE_PREFIX: [u8; 2] = [RECORD_VERSION, 0];
+const SIGNATURE_FIELD_BYTES: usize = 65;
+/// Replaces that prefix. No version of a record or a proof has this value.
+const COMPRESSED_CERTIFICATE: u8 = 0x81;
 const FILE_FORMAT: FileFormat = FileFormat {
     name: "record file",
     magic: *b"FMRC",
@@ -143,4 +188,40 @@ pub(crate) enum RecordData {
     UnitChunk(Box<Signed<UnitChunkData>>),
     Perimeter(Signed<(u32, Vec<u8>)>),
     SubtreeChunk(Box<Signed<SubtreeChunkData>>),
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::{UnitId, UnitKind};
+
+    use super::*;
+    use crate::Authority;
+
+    #[test]
+    fn only_a_certificate_is_compressed_and_every_record_is_restored() {
+        let mut authority = Authority::new(&[1; 32], 500);
+        let identities = [2, 3].map(|seed| {
+            (authority.enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32])).unwrap()
+        });
+        let mut records = authority.revoke(&[UnitId(0)], 1000, &[4; 32]).unwrap();
+        records.extend(identities.map(|identity| Record::Certificate(identity.certificate)));
+        for record in records {
+            let bytes = record.encode();
+            let compressed = compress_record(&bytes);
+            let saved_count = if matches!(record, Record::Certificate(_)) {
+                193
+            } else {
+                0
+            };
+            assert_eq!(bytes.len() - compressed.len(), saved_count);
+            assert_eq!(expand_record(&compressed), bytes);
+        }
+    }
+
+    #[test]
+    fn a_compressed_certificate_with_an_invalid_point_is_not_expanded() {
+        let bytes = [COMPRESSED_CERTIFICATE; 1].into_iter().chain([0; 340]);
+        let bytes = Vec::from_iter(bytes);
+        assert_eq!(expand_record(&bytes), bytes);
+    }
 }

@@ -9,7 +9,7 @@ use crate::certificate::CertificateData;
 use crate::format::{Domain, FileFormat};
 use crate::incident::Signed;
 use crate::record::RecordData;
-use crate::{Certificate, DecodeError, Incident, Record};
+use crate::{Certificate, DecodeError, Incident, Record, aggsig};
 
 /// It holds no secret. One signature covers the whole file, so loading costs one check.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +54,14 @@ impl Roster {
             incident,
             signature: signed.signature,
         })
+    }
+
+    /// Does the one-time work of checking aggregate signatures, about 0.2 ms for each key.
+    pub fn prepare_verification(&self) {
+        let size = aggsig::TableSize::from_key_count(self.certificates.len());
+        for certificate in &self.certificates {
+            certificate.aggregate_key.prepare(size);
+        }
     }
 
     pub(crate) fn sign(

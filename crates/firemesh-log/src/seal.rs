@@ -4,8 +4,10 @@ use firemesh_types::{Slot, UpdateHash};
 
 use crate::aggsig::half_aggregate::{self, VerifyingKey};
 use crate::format::Domain;
-use crate::{Certificate, MAX_BUNDLE_MEMBERS, VerifiedBundle, aggsig};
+use crate::{Certificate, aggsig};
 
+/// An aggregate cannot be split, so this also bounds the size of a proof.
+pub const MAX_BUNDLE_MEMBERS: usize = 128;
 /// Keeps a proof from two half-aggregates within [`crate::MAX_PROOF_BYTES`].
 pub const MAX_HALF_AGGREGATE_MEMBERS: usize = 60;
 
@@ -71,7 +73,7 @@ impl Seal {
         }
     }
 
-    /// Returns the most members that [`VerifiedBundle::merge`] combines under seals like this one.
+    /// Returns the most members that [`crate::VerifiedBundle::merge`] combines under seals like this one.
     pub fn get_merge_limit(&self) -> usize {
         match self {
             Self::Aggregate(_) => MAX_BUNDLE_MEMBERS,
@@ -87,15 +89,6 @@ impl Seal {
                 (2..=MAX_HALF_AGGREGATE_MEMBERS).contains(&member_count)
                     && bytes.len() == half_aggregate::get_length(member_count)
             }
-        }
-    }
-
-    /// Returns `None` for a mix of schemes, or a half-aggregate, which cannot be extended.
-    pub(crate) fn merge(bundles: &[VerifiedBundle]) -> Option<Self> {
-        match bundles.first()?.seal() {
-            Self::Aggregate(_) => sum_aggregates(bundles),
-            single @ Self::Ed25519(_) if bundles.len() == 1 => Some(single.clone()),
-            _ => half_aggregate_signatures(bundles),
         }
     }
 }
@@ -116,32 +109,4 @@ pub(crate) fn verify_half_aggregate(
     });
     (entries.collect::<Option<Vec<_>>>())
         .is_some_and(|entries| half_aggregate::verify(&entries, bytes))
-}
-
-fn sum_aggregates(bundles: &[VerifiedBundle]) -> Option<Seal> {
-    let signatures = bundles.iter().map(|bundle| match bundle.seal() {
-        Seal::Aggregate(signature) => Some(*signature),
-        _ => None,
-    });
-    let sum = aggsig::add_signatures(&signatures.collect::<Option<Vec<_>>>()?);
-    sum.ok().map(Seal::Aggregate)
-}
-
-fn half_aggregate_signatures(bundles: &[VerifiedBundle]) -> Option<Seal> {
-    // The coefficients depend on the order, which must be that of the merged bundle's runs.
-    let mut sorted_bundles = Vec::from_iter(bundles);
-    sorted_bundles.sort_by_key(|bundle| bundle.runs()[0].certificate.key);
-    let entries = sorted_bundles.into_iter().map(|bundle| {
-        let ([run], Seal::Ed25519(signature)) = (bundle.runs(), bundle.seal()) else {
-            return None;
-        };
-        let key = VerifyingKey::from_bytes(&run.certificate.ed25519_key).ok()?;
-        Some((
-            key,
-            build_update_message(bundle.slot(), run.head().hash()),
-            *signature,
-        ))
-    });
-    let bytes = half_aggregate::aggregate(&entries.collect::<Option<Vec<_>>>()?);
-    Some(Seal::HalfAggregate(bytes.into()))
 }

@@ -12,7 +12,7 @@ use firemesh_types::Slot;
 use crate::format::FileFormat;
 use crate::slot_ranges::SlotRanges;
 use crate::{
-    Bundle, BundleError, HashedUpdate, Identity, Run, Scheme, VerifiedBundle, is_conflict,
+    Bundle, BundleError, HashedUpdate, Identity, Preamble, Run, Scheme, VerifiedBundle, is_conflict,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,7 +79,12 @@ impl Signer {
             current_slot < *range.start() || current_slot > add_ms(*range.end(), MAX_GAP_MS)
         };
         if let Some(range) = self.reserved.take_if(has_clock_jumped) {
-            self.retired.insert(range);
+            // A bound from the abandoned time would block every slot up to it.
+            let last_slot = (*range.end()).max(self.min_slot.saturating_sub(1));
+            if current_slot < *range.start() {
+                self.min_slot = 0;
+            }
+            self.retired.insert(*range.start()..=last_slot);
             self.last_signed = None;
         }
         // At least one slot ahead, however long slots are.
@@ -119,9 +124,19 @@ impl Signer {
 
     /// Signs the last of `run_updates`. They should include every update not yet signed.
     pub fn sign(&mut self, run_updates: &[HashedUpdate]) -> Result<VerifiedBundle, SignError> {
+        self.sign_run(run_updates, None)
+    }
+
+    /// As `sign`, for a run whose first update was hashed with `preamble`.
+    pub fn sign_run(
+        &mut self,
+        run_updates: &[HashedUpdate],
+        preamble: Option<Box<Preamble>>,
+    ) -> Result<VerifiedBundle, SignError> {
         let run = Run {
             certificate: self.identity.certificate.clone(),
             updates: run_updates.into(),
+            preamble,
         };
         let slot = run_updates.last().map_or(0, HashedUpdate::slot);
         run.validate(slot)?;

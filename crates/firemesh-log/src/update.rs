@@ -3,8 +3,9 @@
 use firemesh_types::{KeyId, Report, Slot, UpdateHash};
 use serde::{Deserialize, Serialize};
 
-use crate::Certificate;
+use crate::bits::BitWriter;
 use crate::format::truncate_hash;
+use crate::{Certificate, Checkpoint, Preamble};
 
 /// Names the preceding update, and so claims that none lies between the two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,7 +18,7 @@ pub struct Link {
 pub struct Update {
     pub slot: Slot,
     pub report: Report,
-    /// `None` starts a segment, as after a boot or a key change.
+    /// `None` at the start of a segment or of a self-contained run.
     pub previous: Option<Link>,
 }
 
@@ -29,16 +30,60 @@ pub struct HashedUpdate {
     hash: UpdateHash,
     /// Tells apart certificates that share `key`, such as those of two incidents.
     certificate_tag: u64,
+    opening: Opening,
+}
+
+/// Whether an update is the first of a self-contained run, and what its hash then covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Opening {
+    No,
+    Bare,
+    WithPreamble,
+    WithSegmentStart,
 }
 
 impl HashedUpdate {
     pub fn new(certificate: &Certificate, update: Update) -> Self {
-        let hash = blake3::keyed_hash(&certificate.digest, &encode_canonical(&update));
-        Self {
-            key: certificate.key,
-            update,
-            hash: truncate_hash(hash),
-            certificate_tag: compute_certificate_tag(certificate),
+        Self::from_canonical(certificate, update, Opening::No, &encode_canonical(&update))
+    }
+
+    /// Makes the first update of a self-contained run. It has no link, so the run verifies without
+    /// history, and checkpoints chain the runs.
+    pub fn open_run(
+        certificate: &Certificate,
+        slot: Slot,
+        report: Report,
+        preamble: Option<&Preamble>,
+    ) -> Self {
+        let update = Update {
+            slot,
+            report,
+            previous: None,
+        };
+        let mut canonical = encode_canonical(&update);
+        canonical[0] |= OPENING_FLAG;
+        let Some(preamble) = preamble else {
+            return Self::from_canonical(certificate, update, Opening::Bare, &canonical);
+        };
+        let mut writer = BitWriter::default();
+        writer.write_bytes(&canonical);
+        preamble.write(&mut writer);
+        let opening = match preamble.checkpoint {
+            Some(Checkpoint::SEGMENT_START) => Opening::WithSegmentStart,
+            _ => Opening::WithPreamble,
+        };
+        Self::from_canonical(certificate, update, opening, &writer.finish())
+    }
+
+    pub fn opens_run(&self) -> bool {
+        self.opening != Opening::No
+    }
+
+    /// Returns whether the update follows no other, as after a boot or a key change.
+    pub fn starts_segment(&self) -> bool {
+        match self.opening {
+            Opening::No => self.update.previous.is_none(),
+            opening => opening == Opening::WithSegmentStart,
         }
     }
 
@@ -65,6 +110,35 @@ impl HashedUpdate {
         }
     }
 
+    /// Returns whether the hash covers exactly `preamble`.
+    pub(crate) fn has_preamble(
+        &self,
+        certificate: &Certificate,
+        preamble: Option<&Preamble>,
+    ) -> bool {
+        match preamble {
+            None => matches!(self.opening, Opening::No | Opening::Bare),
+            Some(_) => {
+                *self == Self::open_run(certificate, self.slot(), self.update.report, preamble)
+            }
+        }
+    }
+
+    fn from_canonical(
+        certificate: &Certificate,
+        update: Update,
+        opening: Opening,
+        bytes: &[u8],
+    ) -> Self {
+        Self {
+            key: certificate.key,
+            update,
+            hash: truncate_hash(blake3::keyed_hash(&certificate.digest, bytes)),
+            certificate_tag: compute_certificate_tag(certificate),
+            opening,
+        }
+    }
+
     pub(crate) fn is_hashed_for(&self, certificate: &Certificate) -> bool {
         self.certificate_tag == compute_certificate_tag(certificate)
     }
@@ -86,6 +160,8 @@ pub fn is_conflict(a: &HashedUpdate, b: &HashedUpdate) -> bool {
         .previous
         .is_some_and(|link| link.slot <= older.slot() && link != older.to_link())
 }
+
+const OPENING_FLAG: u8 = 1 << 6;
 
 fn compute_certificate_tag(certificate: &Certificate) -> u64 {
     u64::from_le_bytes(truncate_hash(certificate.digest.into()))

@@ -1,10 +1,5 @@
 //! Signature checks, packaged so that another thread can run them.
 
-#![expect(
-    clippy::result_large_err,
-    reason = "a verdict returns the rejected bundle"
-)]
-
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::sync::{Mutex, PoisonError};
@@ -146,7 +141,7 @@ pub(crate) struct SealClaim<'a> {
 }
 
 impl<'a> SealClaim<'a> {
-    fn from_bundle(bundle: &'a Bundle) -> Self {
+    pub fn from_bundle(bundle: &'a Bundle) -> Self {
         let runs = bundle.runs().iter();
         Self {
             slot: bundle.slot(),

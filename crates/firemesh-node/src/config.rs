@@ -3,13 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use firemesh_proto::ProtocolKind;
+use firemesh_alternatives::ProtocolKind;
 use serde::Deserialize;
 
 use crate::api::ApiConfig;
 use crate::output::OutputConfig;
 use crate::position::PositionConfig;
 use crate::radio::RadioConfig;
+use crate::storage::HistoryConfig;
 
 /// Relative paths in the file are relative to its directory.
 #[derive(Debug, Deserialize)]
@@ -29,6 +30,8 @@ pub struct NodeConfig {
     pub position: Option<PositionConfig>,
     #[serde(default)]
     pub output: OutputConfig,
+    #[serde(default)]
+    pub history: HistoryConfig,
 }
 
 impl NodeConfig {

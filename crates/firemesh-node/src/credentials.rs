@@ -1,23 +1,49 @@
 //! The unit's identity file and the incident's roster.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use firemesh_log::{DecodeError, Identity, Roster};
+use firemesh_types::KeyId;
 
 pub(crate) struct Credentials {
     pub identity: Arc<Identity>,
     identity_file: PathBuf,
+    /// The key of the identity in the state directory.
+    stored_key: Option<KeyId>,
 }
+
+/// Any access by other users, and writes by the group.
+const UNSAFE_MODE_BITS: u32 = 0o027;
 
 impl Credentials {
     pub fn load(identity_file: &Path) -> anyhow::Result<Self> {
         Ok(Self {
-            identity: Arc::new(decode_file(identity_file, Identity::decode)?),
+            identity: Arc::new(read_identity(identity_file)?),
+            stored_key: None,
             identity_file: identity_file.to_owned(),
         })
+    }
+
+    /// Takes the state directory's copy of the identity that signed last. Returns it if the node must
+    /// boot with it, because the identity file has been replaced by one that may not sign yet.
+    pub fn restore_previous_identity(&mut self, stored: &[u8]) -> Option<Arc<Identity>> {
+        let stored = Identity::decode(stored)
+            .ok()
+            .filter(|stored| stored.incident == self.identity.incident)?;
+        let (key, certificate) = (stored.certificate.key, &self.identity.certificate);
+        self.stored_key = Some(key);
+        (key.unit == certificate.key.unit && key < certificate.key && certificate.first_slot > 0)
+            .then(|| Arc::new(stored))
+    }
+
+    /// Takes the key of an own update. Returns its identity if the state directory lacks it.
+    pub fn take_identity_to_store(&mut self, key: KeyId) -> Option<Vec<u8>> {
+        (key == self.identity.certificate.key && self.stored_key.replace(key) != Some(key))
+            .then(|| self.identity.encode())
     }
 
     /// A roster names its own authority, so it counts only if that is the identity's.
@@ -34,7 +60,7 @@ impl Credentials {
 
     /// Reads the identity file again, and returns its keys if they replace the current ones.
     pub fn reload_identity(&mut self) -> anyhow::Result<Option<Arc<Identity>>> {
-        let identity = decode_file(&self.identity_file, Identity::decode)?;
+        let identity = read_identity(&self.identity_file)?;
         let (current_key, key) = (self.identity.certificate.key, identity.certificate.key);
         let path = self.identity_file.display();
         ensure!(
@@ -52,6 +78,23 @@ impl Credentials {
             Arc::clone(&self.identity)
         }))
     }
+}
+
+/// Refuses a file of secret keys that other users can read or replace.
+pub fn check_secret_file_mode(path: &Path) -> anyhow::Result<()> {
+    let metadata = fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    ensure!(
+        mode & UNSAFE_MODE_BITS == 0,
+        "{} has mode {mode:04o}, so other users can read or replace its secret keys; set mode 0600",
+        path.display()
+    );
+    Ok(())
+}
+
+fn read_identity(path: &Path) -> anyhow::Result<Identity> {
+    check_secret_file_mode(path)?;
+    decode_file(path, Identity::decode)
 }
 
 fn decode_file<T>(path: &Path, decode: fn(&[u8]) -> Result<T, DecodeError>) -> anyhow::Result<T> {

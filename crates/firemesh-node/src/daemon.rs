@@ -5,21 +5,24 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use firemesh_proto::{Boot, Protocol};
+use firemesh_proto::{Boot, Input, Protocol, StateFile};
 
 use crate::airtime::AirtimeMeter;
+use crate::alerts::AlertEvaluator;
 use crate::api;
 use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::event_loop::EventLoop;
 use crate::handle::NodeHandle;
+use crate::history::start_alert_log;
 use crate::inbox::{Message, create_inbox};
 use crate::radio::stand_in::StandInRadio;
 use crate::radio::udp::UdpRadio;
 use crate::radio::{Radio, RadioConfig};
 use crate::shared::NodeState;
-use crate::storage::{DiskObserver, DiskQueue, StateDirectory};
+use crate::storage::{Archive, DiskObserver, DiskQueue, StateDirectory};
+use crate::tracks::Tracks;
 use crate::verifier::Verifier;
 use crate::{output, position};
 
@@ -41,14 +44,18 @@ impl Daemon {
             signal_hook::consts::SIGHUP,
             Arc::clone(&is_reload_requested),
         )?;
-        let credentials = Credentials::load(&config.identity_file)?;
-        let roster = credentials.load_roster(&config.roster_file)?;
-        let state = StateDirectory::open(&config.state_directory, disk_observer)?;
+        let mut credentials = Credentials::load(&config.identity_file)?;
+        let roster = Arc::new(credentials.load_roster(&config.roster_file)?);
+        let mut state = StateDirectory::open(&config.state_directory, disk_observer)?;
+        let picture_file;
+        (picture_file, state.stored.picture) = (state.directory).open_picture(
+            &roster.incident.authority_public_key,
+            roster.certificates.len(),
+        )?;
+        let stored_identity = (state.directory.load_file(StateFile::Identity)).unwrap_or_default();
+        let previous_identity = credentials.restore_previous_identity(&stored_identity);
         // Left to the first check, this would delay it just when the node has to catch up.
-        roster
-            .certificates
-            .iter()
-            .for_each(|certificate| certificate.prepare_verification());
+        roster.prepare_verification();
         let mut radio = open_radio(&config.radio)?;
 
         let (sender, inbox) = create_inbox()?;
@@ -57,19 +64,21 @@ impl Daemon {
         let handle = NodeHandle::new(
             NodeState {
                 authority_public_key: Some(identity.incident.authority_public_key),
+                tracks: Tracks::with_history(config.state_directory.clone(), Arc::clone(&roster)),
                 ..NodeState::new(identity.certificate.key.unit, identity.incident.slot_ms)
             },
             move |command| command_sender.send_command(command),
         );
-        let api_server = start_services(config, &handle)?;
+        let archive = state.directory.open_archive(config.history);
+        let api_server = start_services(config, &handle, archive)?;
         radio.report_ready(api_server.get_address());
 
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let (profile, now) = (radio.get_profile(), read_monotonic_clock());
-        let protocol = start_protocol(Boot {
-            identity,
-            roster: Arc::new(roster),
+        let mut protocol = start_protocol(Boot {
+            identity: previous_identity.clone().unwrap_or(Arc::clone(&identity)),
+            roster,
             radio: profile,
             may_relay: radio.may_relay(),
             seed,
@@ -77,6 +86,10 @@ impl Daemon {
             wall_clock_ms: read_wall_clock_ms(),
             stored: state.stored,
         });
+        let mut outputs = Vec::new();
+        if previous_identity.is_some() {
+            protocol.handle_input(now, Input::Identity(identity), &mut outputs);
+        }
         let event_loop = EventLoop {
             protocol,
             radio,
@@ -91,11 +104,13 @@ impl Daemon {
             disk_queue: DiskQueue::start_for_directory(state.directory, move |replies| {
                 disk_sender.send_reply(Message::DiskReplies(replies));
             })?,
+            picture_file,
+            next_picture_sync: now,
             credentials,
             is_reload_requested,
             sent_airtime: AirtimeMeter::new(profile, now),
             heard_airtime: AirtimeMeter::new(profile, now),
-            outputs: Vec::new(),
+            outputs,
             feed: Vec::new(),
             next_status: now,
             queued_frame_count: 0,
@@ -131,8 +146,16 @@ fn open_radio(config: &RadioConfig) -> anyhow::Result<Box<dyn Radio>> {
 }
 
 /// Starts the threads that reach the protocol through `handle`, and binds the API.
-fn start_services(config: &NodeConfig, handle: &NodeHandle) -> anyhow::Result<api::Server> {
+fn start_services(
+    config: &NodeConfig,
+    handle: &NodeHandle,
+    archive: Arc<Archive>,
+) -> anyhow::Result<api::Server> {
+    let alerts = AlertEvaluator::new(config.api.alerts, handle.clone())?;
+    start_alert_log(&alerts, archive)?;
     let source = position::start_source(config.position.as_ref(), handle)?;
-    output::start_outputs(&config.output, handle, source)?;
-    api::bind(&config.api, handle.clone())
+    output::start_outputs(&config.output, handle, &alerts, source)?;
+    let server = api::bind(&config.api, handle.clone(), alerts.clone())?;
+    alerts.start_passes()?;
+    Ok(server)
 }

@@ -18,7 +18,8 @@ use crate::credentials::Credentials;
 use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
 use crate::radio::{Radio, RadioEvent};
-use crate::storage::{DiskQueue, DiskReply, DiskRequest};
+use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
+use crate::submission::{SubmitReceipt, assess_records};
 use crate::verifier::Verifier;
 use crate::warning::print_warning;
 
@@ -30,6 +31,8 @@ pub(crate) struct EventLoop {
     pub verifier: Verifier,
     pub counter_queue: DiskQueue,
     pub disk_queue: DiskQueue,
+    pub picture_file: PictureFile,
+    pub next_picture_sync: Monotonic,
     pub credentials: Credentials,
     /// Set by SIGHUP.
     pub is_reload_requested: Arc<AtomicBool>,
@@ -46,6 +49,8 @@ pub(crate) struct EventLoop {
 
 /// How often the status is published and deferred appends are written.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the age of the stored picture at a power loss.
+const PICTURE_SYNC_INTERVAL: Duration = Duration::from_secs(4);
 
 impl EventLoop {
     /// Runs the protocol and dispatches its outputs. Returns when to do so again without input.
@@ -60,6 +65,10 @@ impl EventLoop {
         if is_status_due {
             self.next_status = now + STATUS_INTERVAL;
             self.publish_status(now);
+        }
+        if now >= self.next_picture_sync {
+            self.next_picture_sync = now + PICTURE_SYNC_INTERVAL;
+            self.push_disk_request(StateFile::Picture, DiskRequest::Sync);
         }
         self.counter_queue.submit_batch(is_status_due);
         self.disk_queue.submit_batch(is_status_due);
@@ -135,6 +144,7 @@ impl EventLoop {
                     self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
                     Input::FramesSent(frame_count)
                 }
+                RadioEvent::Dwell(dwell_index) => Input::Dwell(dwell_index),
                 RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
                     epoch,
                     queue_delay: now - read_at,
@@ -166,6 +176,11 @@ impl EventLoop {
     fn handle_disk_replies(&mut self, replies: &[DiskReply]) {
         for reply in replies {
             self.handle_input(match *reply {
+                // The protocol did not ask for this store.
+                DiskReply::Stored {
+                    file: StateFile::Identity,
+                    ..
+                } => continue,
                 DiskReply::Stored { file, is_durable } => Input::Stored { file, is_durable },
                 DiskReply::Loaded { file, ref bytes } => Input::Loaded { file, bytes },
             });
@@ -192,13 +207,14 @@ impl EventLoop {
         }
     }
 
-    fn submit_records(&mut self, file: &[u8]) -> Result<usize, String> {
+    fn submit_records(&mut self, file: &[u8]) -> Result<SubmitReceipt, String> {
         let records = decode_record_file(file, &self.credentials.identity.incident)
             .map_err(|error| error.to_string())?;
+        let receipt = (self.handle).read_state(|state| assess_records(&records, state))?;
         for record in &records {
             self.handle_input(Input::Record(&record.encode()));
         }
-        Ok(records.len())
+        Ok(receipt)
     }
 
     fn handle_input(&mut self, input: Input<'_>) {
@@ -256,6 +272,18 @@ impl EventLoop {
         if self.feed.is_empty() {
             return;
         }
+        for event in &self.feed {
+            match event {
+                FeedEvent::Shown(entry) => self.picture_file.write_entry(entry),
+                FeedEvent::Made { key, .. } => {
+                    if let Some(bytes) = self.credentials.take_identity_to_store(*key) {
+                        (self.disk_queue)
+                            .push_request(StateFile::Identity, DiskRequest::Store(bytes));
+                    }
+                }
+                _ => {}
+            }
+        }
         let mut time = Monotonic::default();
         self.handle.update_state(|state| {
             self.feed.iter().for_each(|event| state.apply_event(event));
@@ -274,6 +302,7 @@ impl EventLoop {
             state.status = status;
             state.sent_airtime_fraction = self.sent_airtime.take_fraction(now);
             state.heard_airtime_fraction = self.heard_airtime.take_fraction(now);
+            state.broadcast_repeater = self.radio.get_broadcast_repeater();
         });
     }
 }

@@ -6,6 +6,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 use firemesh_types::{GnssEpoch, KeyId, Monotonic};
 
 use crate::shared::NodeState;
+use crate::submission::SubmitReceipt;
 
 /// A request to the protocol thread.
 #[derive(Debug)]
@@ -15,10 +16,10 @@ pub enum Command {
         read_at: Monotonic,
     },
     /// Verifies and spreads the records of a file that the authority wrote. The reply is the
-    /// record count, or the reason for refusal.
+    /// receipt, or the reason for refusal.
     SubmitRecords {
         file: Vec<u8>,
-        reply: SyncSender<Result<usize, String>>,
+        reply: SyncSender<Result<SubmitReceipt, String>>,
     },
     ExportProof {
         key: KeyId,

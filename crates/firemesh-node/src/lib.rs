@@ -1,14 +1,16 @@
 //! The daemon: sockets, disk, clock, configuration and the HTTP API.
 
 mod airtime;
+pub mod alerts;
 pub mod api;
 pub mod clock;
 pub mod config;
-mod credentials;
+pub mod credentials;
 pub mod daemon;
 mod essential_thread;
 mod event_loop;
 pub mod handle;
+pub mod history;
 mod inbox;
 pub mod link;
 pub mod output;
@@ -16,6 +18,7 @@ pub mod position;
 pub mod radio;
 pub mod shared;
 pub mod storage;
+pub mod submission;
 pub mod tracks;
 mod udp_socket;
 mod verifier;

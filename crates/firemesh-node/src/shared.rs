@@ -8,6 +8,8 @@ use firemesh_types::{
     UnitProfile, UnixMs,
 };
 
+use crate::position::SourceHealth;
+use crate::radio::BroadcastRepeater;
 use crate::tracks::Tracks;
 
 /// One unit as this node knows it.
@@ -39,8 +41,11 @@ pub struct NodeState {
     /// The version and the signed payload.
     pub perimeter: Option<(u32, Arc<[u8]>)>,
     pub status: ProtocolStatus,
+    /// `None` if the configuration has no `[position]` table.
+    pub position_source: Option<SourceHealth>,
     pub sent_airtime_fraction: f64,
     pub heard_airtime_fraction: f64,
+    pub broadcast_repeater: Option<BroadcastRepeater>,
 }
 
 impl NodeState {
@@ -57,8 +62,10 @@ impl NodeState {
             revoked_epochs: BTreeMap::new(),
             perimeter: None,
             status: ProtocolStatus::default(),
+            position_source: None,
             sent_airtime_fraction: 0.0,
             heard_airtime_fraction: 0.0,
+            broadcast_repeater: None,
         }
     }
 
@@ -96,7 +103,7 @@ impl NodeState {
                     entry,
                 });
             }
-            FeedEvent::Shown(entry) => {
+            FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
                 if let Some(Some(unit)) = self.units.get_mut(entry.key.unit.to_index()) {
                     unit.entry = Some(*entry);
                     self.tracks.record_entry(entry);

@@ -1,11 +1,18 @@
 //! Each unit's recent positions, thinned so that memory is bounded.
 
 use std::collections::VecDeque;
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
 
+use firemesh_log::Roster;
 use firemesh_types::{Fix, PictureEntry, UnitId, UnixMs};
 
+use crate::history::{HistoryPoint, HistoryReader, PositionQuery};
+
 pub const TRACK_INTERVAL_MS: UnixMs = 5000;
-/// Ten minutes, in 2 KiB for each unit.
+/// Ten minutes, in 3 KiB for each unit.
 pub const MAX_TRACK_POINT_COUNT: usize = 120;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,33 +20,60 @@ pub struct TrackPoint {
     pub time_ms: UnixMs,
     pub latitude: i32,
     pub longitude: i32,
+    pub key_epoch: u16,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Tracks {
     /// Indexed by unit.
     tracks: Vec<Track>,
+    /// The state directory and the roster, from which earlier boots' points are read on demand.
+    history: Option<Arc<(PathBuf, Arc<Roster>)>>,
+}
+
+/// A read of one unit's points from before this boot.
+pub(crate) struct TrackQuery {
+    history: Arc<(PathBuf, Arc<Roster>)>,
+    query: PositionQuery,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Track {
     key_epoch: u16,
+    has_read_history: bool,
     /// Kept beside `points`, so that most updates touch no other memory.
     next_time_ms: UnixMs,
     points: VecDeque<TrackPoint>,
 }
 
-impl From<Fix> for TrackPoint {
-    fn from(fix: Fix) -> Self {
+impl TrackPoint {
+    pub fn new(fix: Fix, key_epoch: u16) -> Self {
         Self {
             time_ms: fix.time_ms,
             latitude: fix.latitude,
             longitude: fix.longitude,
+            key_epoch,
         }
     }
 }
 
+impl TrackQuery {
+    /// Blocks while it reads the disk.
+    pub fn read_points(&self) -> io::Result<Vec<HistoryPoint>> {
+        let (state_directory, roster) = &*self.history;
+        let reader = HistoryReader::open(state_directory, roster)?;
+        Ok(reader.read_positions(&self.query)?.points)
+    }
+}
+
 impl Tracks {
+    pub fn with_history(state_directory: PathBuf, roster: Arc<Roster>) -> Self {
+        Self {
+            tracks: Vec::new(),
+            history: Some(Arc::new((state_directory, roster))),
+        }
+    }
+
     pub fn record_entry(&mut self, entry: &PictureEntry) {
         let Some(fix) = entry.report.fix else {
             return;
@@ -48,27 +82,63 @@ impl Tracks {
         if self.tracks.len() <= index {
             self.tracks.resize_with(index + 1, Track::default);
         }
-        let track = &mut self.tracks[index];
-        // A replaced key may have been stolen, so its positions are not the unit's track.
-        if track.key_epoch != entry.key.epoch {
-            *track = Track {
-                key_epoch: entry.key.epoch,
-                ..Track::default()
-            };
-        }
-        if fix.time_ms < track.next_time_ms {
-            return;
-        }
-        if track.points.len() == MAX_TRACK_POINT_COUNT {
-            track.points.pop_front();
-        }
-        track.next_time_ms = fix.time_ms.saturating_add(TRACK_INTERVAL_MS);
-        track.points.push_back(fix.into());
+        self.tracks[index].add_point(TrackPoint::new(fix, entry.key.epoch));
     }
 
     /// Returns the oldest point first.
     pub fn get_points(&self, unit: UnitId) -> Vec<TrackPoint> {
         let track = self.tracks.get(unit.to_index());
         track.map_or_else(Vec::new, |track| track.points.iter().copied().collect())
+    }
+
+    /// Returns `None` if the track of `unit` lacks nothing, or has been restored.
+    pub(crate) fn build_query(&self, unit: UnitId) -> Option<TrackQuery> {
+        Some(TrackQuery {
+            history: self.history.clone()?,
+            query: PositionQuery {
+                unit,
+                times_ms: self.tracks.get(unit.to_index())?.get_missing_times()?,
+                is_low_cost: true,
+            },
+        })
+    }
+
+    /// Extends the track of `unit` backwards with the result of its query.
+    pub(crate) fn restore_points(&mut self, unit: UnitId, points: &[HistoryPoint]) {
+        let mut restored = Track {
+            has_read_history: true,
+            ..Track::default()
+        };
+        let track = &mut self.tracks[unit.to_index()];
+        let stored = (points.iter()).map(|point| TrackPoint::new(point.fix, point.key_epoch));
+        for point in stored.chain(track.points.iter().copied()) {
+            restored.add_point(point);
+        }
+        *track = restored;
+    }
+}
+
+impl Track {
+    fn add_point(&mut self, point: TrackPoint) {
+        if point.key_epoch > self.key_epoch {
+            // Whatever the replaced key claims for this time or later is a thief's.
+            self.points.retain(|held| held.time_ms < point.time_ms);
+            self.key_epoch = point.key_epoch;
+        } else if point.key_epoch < self.key_epoch || point.time_ms < self.next_time_ms {
+            return;
+        }
+        if self.points.len() == MAX_TRACK_POINT_COUNT {
+            self.points.pop_front();
+        }
+        self.next_time_ms = point.time_ms.saturating_add(TRACK_INTERVAL_MS);
+        self.points.push_back(point);
+    }
+
+    /// Returns the times before this boot's first point that the track has room for.
+    fn get_missing_times(&self) -> Option<RangeInclusive<UnixMs>> {
+        let room_ms = (MAX_TRACK_POINT_COUNT - self.points.len()) as UnixMs * TRACK_INTERVAL_MS;
+        let first_ms = self.points.front()?.time_ms;
+        (!self.has_read_history && room_ms > 0)
+            .then(|| first_ms.saturating_sub(room_ms)..=first_ms.saturating_sub(TRACK_INTERVAL_MS))
     }
 }

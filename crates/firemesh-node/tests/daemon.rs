@@ -2,17 +2,19 @@
 
 use std::io::Write;
 use std::net::{TcpStream, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_log::{Authority, VerifyJob};
 use firemesh_node::config::NodeConfig;
 use firemesh_node::daemon::Daemon;
 use firemesh_node::storage::{DiskObserver, DiskStep};
-use firemesh_proto::{Input, Output, Protocol, ProtocolKind, StateFile};
+use firemesh_proto::{Input, Output, Protocol, StateFile};
 use firemesh_types::{FrameType, KeyId, Monotonic, ProtocolStatus, UnitId, UnitKind};
 use tempfile::TempDir;
 
@@ -99,7 +101,9 @@ fn provision_node(authority: &mut Authority, directory: &Path, ports: [u16; 2]) 
     let identity = authority
         .enroll(&format!("crew-{index}"), UnitKind::Crew, &[index; 32])
         .unwrap();
-    fs::write(directory.join("identity.key"), identity.encode()).unwrap();
+    let identity_file = directory.join("identity.key");
+    fs::write(&identity_file, identity.encode()).unwrap();
+    fs::set_permissions(identity_file, fs::Permissions::from_mode(0o600)).unwrap();
     fs::write(
         directory.join("roster.bin"),
         authority.build_roster().encode(),
@@ -244,6 +248,20 @@ fn sighup_adopts_only_a_newer_identity_of_the_same_unit() {
 }
 
 #[test]
+fn identity_file_that_other_users_can_read_or_replace_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = provision_node(&mut create_authority(), directory.path(), find_free_ports());
+    for mode in [0o666, 0o644, 0o660] {
+        fs::set_permissions(&config.identity_file, fs::Permissions::from_mode(mode)).unwrap();
+        let error = Daemon::start(&config, None, |_| unreachable!())
+            .err()
+            .unwrap();
+        let expected = format!("identity.key has mode {mode:04o}");
+        assert!(error.to_string().contains(&expected), "{error}");
+    }
+}
+
+#[test]
 fn roster_of_another_authority_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let config = provision_node(&mut create_authority(), directory.path(), find_free_ports());
@@ -270,7 +288,7 @@ fn first_picture_lists_every_enrolled_unit() {
     let (address_sender, address) = mpsc::channel();
     thread::spawn(move || {
         let daemon =
-            Daemon::start(&config, None, |boot| ProtocolKind::Aggregate.start(boot)).unwrap();
+            Daemon::start(&config, None, |boot| ProtocolKind::default().start(boot)).unwrap();
         address_sender.send(daemon.get_api_address()).unwrap();
         // Time for a server that did not wait for the protocol to answer.
         thread::sleep(Duration::from_millis(300));

@@ -8,10 +8,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_log::{Identity, Roster};
 use firemesh_node::storage::StateDirectory;
-use firemesh_proto::{Boot, Input, Output, ProtocolKind, StateFile, StoredState};
-use firemesh_types::{FeedEvent, GnssEpoch, KeyId, Monotonic, RadioProfile, Slot, UnitId};
+use firemesh_proto::{Boot, Input, Output, StateFile, StoredState};
+use firemesh_types::{
+    FeedEvent, GnssEpoch, KeyId, Monotonic, PictureEntry, RadioProfile, Slot, UnitId,
+};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
 const SLOT_MS: u64 = 500;
@@ -20,7 +23,7 @@ const LAST_SIGNED_SLOT: Slot = 3_598_785_533;
 
 /// Boots on a copy of the fixture, with GNSS time from 5 s before the run's end, and returns the feed.
 fn boot_from_fixture(change_state: impl FnOnce(&mut StoredState)) -> Vec<FeedEvent> {
-    boot_protocol(ProtocolKind::Aggregate, Duration::ZERO, change_state)
+    boot_protocol(ProtocolKind::default(), Duration::ZERO, change_state)
 }
 
 /// Each epoch was read `queue_delay` before the protocol gets it.
@@ -136,7 +139,7 @@ fn stored_proof_of_another_scheme_marks_nothing() {
 fn time_base_excludes_the_queue_delay_of_epochs() {
     let [prompt_micros, delayed_micros] = [0, 246].map(|delay_ms| {
         let feed = boot_protocol(
-            ProtocolKind::Aggregate,
+            ProtocolKind::default(),
             Duration::from_millis(delay_ms),
             |_| {},
         );
@@ -150,8 +153,36 @@ fn time_base_excludes_the_queue_delay_of_epochs() {
 }
 
 #[test]
-fn stored_head_of_a_silent_unit_is_shown() {
-    assert!(is_shown(&boot_from_fixture(|_| {}), UnitId(5)));
+fn stored_head_of_a_silent_unit_is_shown_flagged() {
+    assert_eq!(
+        list_restart_flags(&boot_from_fixture(|_| {}), UnitId(5)),
+        [true]
+    );
+}
+
+#[test]
+fn stored_entry_stays_flagged_without_a_neighbour_and_only_a_newer_head_replaces_it() {
+    let find_entry = |event| match event {
+        FeedEvent::Restored(entry) if entry.key.unit == UnitId(5) => Some(entry),
+        _ => None,
+    };
+    let head = boot_from_fixture(|_| {})
+        .into_iter()
+        .find_map(find_entry)
+        .unwrap();
+    for (sequence, expected_count) in [
+        (head.sequence - 1, 2),
+        (head.sequence, 1),
+        (head.sequence + 1, 1),
+    ] {
+        let feed =
+            boot_from_fixture(|stored| stored.picture = vec![PictureEntry { sequence, ..head }]);
+        assert_eq!(
+            list_restart_flags(&feed, UnitId(5)),
+            vec![true; expected_count],
+            "sequence {sequence}"
+        );
+    }
 }
 
 /// A node loads a segment only for a neighbour's query. The heads file has the same format and reader.
@@ -171,4 +202,14 @@ fn stored_history_holds_verifiable_updates_of_every_other_running_unit() {
 fn is_shown(feed: &[FeedEvent], unit: UnitId) -> bool {
     feed.iter()
         .any(|event| matches!(event, FeedEvent::Shown(entry) if entry.key.unit == unit))
+}
+
+/// Returns `is_from_before_restart` for each entry of `unit` that the node served.
+fn list_restart_flags(feed: &[FeedEvent], unit: UnitId) -> Vec<bool> {
+    Vec::from_iter(feed.iter().filter_map(|event| match event {
+        FeedEvent::Shown(entry) | FeedEvent::Restored(entry) if entry.key.unit == unit => {
+            Some(entry.is_from_before_restart)
+        }
+        _ => None,
+    }))
 }

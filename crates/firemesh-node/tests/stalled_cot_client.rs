@@ -9,6 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use firemesh_interop::time::parse_time;
+use firemesh_node::alerts::AlertEvaluator;
 use firemesh_node::clock::read_monotonic_clock;
 use firemesh_node::handle::NodeHandle;
 use firemesh_node::output::{self, OutputConfig};
@@ -64,6 +65,7 @@ fn start_moving_fleet() -> NodeHandle {
                     },
                     trust: Trust::Trusted,
                     suspicion: None,
+                    is_from_before_restart: false,
                 };
                 writer.update_state(|state| state.apply_event(&FeedEvent::Shown(entry)));
             }
@@ -96,7 +98,9 @@ fn stalled_client_is_disconnected_and_delays_no_other() {
         .local_addr()
         .unwrap();
     let config: OutputConfig = toml::from_str(&format!("cot.tcp_listen = '{address}'")).unwrap();
-    output::start_outputs(&config, &start_moving_fleet(), PositionSource::default()).unwrap();
+    let node = start_moving_fleet();
+    let alerts = AlertEvaluator::new(Default::default(), node.clone()).unwrap();
+    output::start_outputs(&config, &node, &alerts, PositionSource::default()).unwrap();
     let [mut stalled, normal] = [(); 2].map(|()| {
         let stream = TcpStream::connect(address).unwrap();
         stream
@@ -111,7 +115,9 @@ fn stalled_client_is_disconnected_and_delays_no_other() {
     let mut lines = BufReader::new(normal).lines();
     while started_at.elapsed() < STALL_DURATION {
         let line = lines.next().unwrap().unwrap();
-        if let Some(time) = find_attribute(&line, "time") {
+        // The drones share one position, so the stream carries their conflicts too.
+        let is_position = find_attribute(&line, "type").is_some_and(|name| name.starts_with("a-"));
+        if let Some(time) = find_attribute(&line, "time").filter(|_| is_position) {
             let age_ms = read_time_ms() - parse_time(time).unwrap();
             assert!(age_ms < 3000, "age_ms is {age_ms}");
             let uid = find_attribute(&line, "uid").unwrap();

@@ -1,29 +1,26 @@
-// The list of alerts. An acknowledgement stays in this browser tab.
+// The list of alerts. Acknowledgements are stored in this browser.
 
-import { createElement, getElement, setText, setTone } from "./dom.js";
-import { formatAge, formatDistance } from "./format.js";
+import { describeAlert, describeCoverage, getAlertTitle, getAlertTone } from "./alert-text.js";
+import { createElement, getElement, setChildren, setText, setTone } from "./dom.js";
 
 /** @import { Alert, AlertReport } from "./api.js" */
 
-const MAX_ROW_COUNT = 100;
-
-const TITLES = {
-  inside_burned_ground: "Inside burned ground",
-  drone_conflict: "Drone conflict",
-  overdue: "Overdue",
-  near_burned_ground: "Near burned ground",
-};
-
-/** @param {Alert} alert */
-export function getAlertTone({ kind }) {
-  return kind === "inside_burned_ground" || kind === "drone_conflict" ? "danger" : "caution";
-}
+/** Acknowledged alerts move to the end only this long after the last tap, so that none moves under a finger. */
+const REORDER_DELAY_MS = 3000;
+/** A check mark ignores taps for this long after it was tapped, appeared or moved. */
+const TAP_LOCK_MS = 700;
+/** Under half of a check mark's height. */
+const MAX_SHIFT_PX = 20;
+const STORAGE_KEY = "firemesh-acknowledged-alerts";
 
 export class AlertList {
   /** @type {Map<string, HTMLElement>} */
   #rows = new Map();
-  /** @type {Set<string>} */
-  #acknowledgedKeys = new Set();
+  /** @type {WeakMap<HTMLElement, number>} */
+  #unlockTimesMs = new WeakMap();
+  /** @type {Set<string>} The acknowledged alerts that have moved to the end. */
+  #movedKeys = new Set();
+  #reorderTimeMs = 0;
   #onSelect;
   #onChange;
 
@@ -42,81 +39,89 @@ export class AlertList {
    */
   update(report, isConnected) {
     const alerts = report.alerts ?? [];
-    const keys = new Set(alerts.map(getKey));
-    this.#acknowledgedKeys = new Set([...this.#acknowledgedKeys].filter((key) => keys.has(key)));
-    const isAcknowledged = (/** @type {Alert} */ alert) => this.#acknowledgedKeys.has(getKey(alert));
-    const openAlerts = alerts.filter((alert) => !isAcknowledged(alert));
-    const shownAlerts = [...openAlerts, ...alerts.filter(isAcknowledged)].slice(0, MAX_ROW_COUNT);
+    const isComplete = isConnected && report.incomplete_reasons.length === 0;
+    const storedKeys = loadAcknowledgedKeys();
+    const acknowledgedKeys = new Set(alerts.map(getKey).filter((key) => storedKeys.has(key)));
+    if (isConnected && acknowledgedKeys.size < storedKeys.size) storeAcknowledgedKeys(acknowledgedKeys);
+    if (performance.now() >= this.#reorderTimeMs) this.#movedKeys = acknowledgedKeys;
+    const hasMoved = (/** @type {Alert} */ alert) => this.#movedKeys.has(getKey(alert));
+    const orderedAlerts = [...alerts.filter((alert) => !hasMoved(alert)), ...alerts.filter(hasMoved)];
 
-    // Rows are reused and moved only when needed, so that a tap in progress still lands.
-    const rows = new Map(
-      shownAlerts.map((alert) => [getKey(alert), this.#rows.get(getKey(alert)) ?? this.#createRow(alert)]),
-    );
-    for (const [key, row] of this.#rows) if (!rows.has(key)) row.remove();
-    this.#rows = rows;
-    const list = getElement("alert-list");
-    [...rows.values()].forEach((row, index) => {
-      const alert = shownAlerts[index];
-      if (list.children[index] !== row) list.insertBefore(row, list.children[index] ?? null);
-      const [title, detail] = row.children[0].children;
-      const suffix = alert.is_clearing ? " · clearing" : isAcknowledged(alert) ? " · acknowledged" : "";
-      setText(title, TITLES[alert.kind] + suffix);
-      setText(detail, alert.callsigns.join(" and ") + keepUnitsWithNumbers(describeMeasurements(alert)));
+    const previousTops = new Map([...this.#rows.values()].map((row) => [row, row.getBoundingClientRect().top]));
+    const rows = new Map();
+    for (const alert of orderedAlerts) {
+      const key = getKey(alert);
+      const row = this.#rows.get(key) ?? this.#createRow(alert);
+      const [text, checkMark] = row.children;
+      const suffix = alert.is_clearing ? " · clearing" : acknowledgedKeys.has(key) ? " · acknowledged" : "";
+      setText(text.children[0], getAlertTitle(alert) + suffix);
+      setText(text.children[1], [alert.callsigns.join(" and "), describeAlert(alert)].filter(Boolean).join(": "));
+      checkMark.ariaPressed = String(acknowledgedKeys.has(key));
       row.classList.toggle("quiet", suffix !== "");
-    });
+      rows.set(key, row);
+    }
+    this.#rows = rows;
+    setChildren(getElement("alert-list"), [...rows.values()]);
 
-    const count = getElement("alert-count");
-    setText(count, isConnected && report.alerts ? String(alerts.length) : "?");
-    setTone(count, openAlerts.length > 0 && getAlertTone(openAlerts[0]));
-    setText(getElement("alert-note"), composeNote(report, isConnected));
+    const firstOpenAlert = alerts.find((alert) => !acknowledgedKeys.has(getKey(alert)));
+    for (const count of [getElement("alert-count"), getElement("alert-tab-count")]) {
+      setText(count, isConnected && report.alerts ? `${alerts.length}${isComplete ? "" : "+"}` : "?");
+      setTone(count, firstOpenAlert ? getAlertTone(firstOpenAlert) : !isComplete && "caution");
+    }
+    setText(getElement("alert-note"), describeCoverage(report, isConnected));
+    setTone(getElement("alert-note"), !isComplete && "caution");
+
+    // A tap on a row that has just moved was aimed at another.
+    for (const row of rows.values()) {
+      const shiftPx = row.getBoundingClientRect().top - (previousTops.get(row) ?? Infinity);
+      if (Math.abs(shiftPx) > MAX_SHIFT_PX) this.#lockRow(row);
+    }
+  }
+
+  /** @param {HTMLElement} row */
+  #lockRow(row) {
+    this.#unlockTimesMs.set(row, performance.now() + TAP_LOCK_MS);
   }
 
   /** @param {Alert} alert */
   #createRow(alert) {
     const text = createElement("button", "row-text", createElement("b"), createElement("small"));
     text.addEventListener("click", () => this.#onSelect(alert.unit_ids));
-    const acknowledge = createElement("button", "icon-button", "✓");
-    acknowledge.ariaLabel = acknowledge.title = "Acknowledge";
-    acknowledge.addEventListener("click", () => {
-      if (!this.#acknowledgedKeys.delete(getKey(alert))) this.#acknowledgedKeys.add(getKey(alert));
-      this.#onChange();
+    const checkMark = createElement("button", "icon-button", "✓");
+    checkMark.ariaLabel = checkMark.title = "Acknowledge";
+    const row = createElement("li", "", text, checkMark);
+    checkMark.addEventListener("click", () => {
+      const isLocked = performance.now() < (this.#unlockTimesMs.get(row) ?? 0);
+      if (!isLocked) this.#toggleAcknowledgement(row, getKey(alert));
     });
-    const row = createElement("li", "", text, acknowledge);
     setTone(row, getAlertTone(alert));
     return row;
   }
+
+  /** @type {(row: HTMLElement, key: string) => void} */
+  #toggleAcknowledgement(row, key) {
+    const keys = loadAcknowledgedKeys();
+    if (!keys.delete(key)) keys.add(key);
+    storeAcknowledgedKeys(keys);
+    this.#lockRow(row);
+    this.#reorderTimeMs = performance.now() + REORDER_DELAY_MS;
+    this.#onChange();
+  }
+}
+
+function loadAcknowledgedKeys() {
+  return new Set(localStorage.getItem(STORAGE_KEY)?.match(/.+/g));
+}
+
+/** @param {Set<string>} keys */
+function storeAcknowledgedKeys(keys) {
+  localStorage.setItem(STORAGE_KEY, [...keys].join("\n"));
 }
 
 /**
- * An alert that escalates or is raised again needs a new acknowledgement.
+ * An alert that escalates, loses its trust or is raised again needs a new acknowledgement.
  * @param {Alert} alert
  */
 function getKey(alert) {
-  return `${alert.id} ${alert.kind} ${alert.raised_time}`;
-}
-
-/** @param {Alert} alert */
-function describeMeasurements({ horizontal_m, time_to_closest_s, distance_m, age_ms }) {
-  if (horizontal_m !== undefined)
-    return `: ${formatDistance(horizontal_m)} apart ${time_to_closest_s ? `in ${time_to_closest_s} s` : "now"}`;
-  if (distance_m !== undefined) return `: ${formatDistance(distance_m)} from the edge`;
-  if (age_ms !== undefined) return `: no position for ${formatAge(age_ms)}`;
-  return "";
-}
-
-/** @param {string} text */
-function keepUnitsWithNumbers(text) {
-  return text.replace(/(\d) /g, "$1\u00a0");
-}
-
-/** @type {(report: AlertReport, isConnected: boolean) => string} */
-function composeNote({ alerts, has_perimeter }, isConnected) {
-  if (!isConnected) return "Alerts are not being updated.";
-  if (!alerts) return "Alerts cannot be evaluated without GNSS time.";
-  const sentences = [
-    alerts.length === 0 && "No alerts.",
-    alerts.length > MAX_ROW_COUNT && `${alerts.length - MAX_ROW_COUNT} more are not listed.`,
-    !has_perimeter && "Without a perimeter, crews are not checked against burned ground.",
-  ];
-  return sentences.filter(Boolean).join(" ");
+  return `${alert.id} ${alert.kind} ${alert.trust} ${alert.raised_time}`;
 }

@@ -18,6 +18,8 @@
 /**
  * @typedef {object} FixFields
  * @property {"impossible_jump" | "frequent_restarts" | null} suspicion
+ * @property {boolean} is_from_before_restart
+ * @property {string | null} fix_time
  * @property {number | null} age_ms
  * @property {number | null} altitude_hae_m
  * @property {number | null} velocity_north_mps
@@ -39,18 +41,28 @@
 /**
  * @typedef {object} Alert
  * @property {string} id
- * @property {"inside_burned_ground" | "drone_conflict" | "overdue" | "near_burned_ground"} kind
+ * @property {"inside_burned_ground" | "drone_conflict" | "untrusted" | "overdue" | "near_burned_ground"} kind
  * @property {number[]} unit_ids
  * @property {string[]} callsigns
  * @property {string | null} raised_time
  * @property {boolean} is_clearing
+ * @property {"trusted" | "untrusted" | "revoked"} trust
+ * @property {boolean} is_from_before_restart
+ * @property {number | null} position_age_ms
  * @property {number} [time_to_closest_s]
  * @property {number} [horizontal_m]
  * @property {number} [distance_m]
+ * @property {number} [bearing_deg]
  * @property {number} [age_ms]
  */
 
-/** @typedef {{has_perimeter: boolean, alerts: Alert[] | null}} AlertReport */
+/**
+ * @typedef {object} AlertReport
+ * @property {boolean} has_perimeter
+ * @property {number} never_heard_count
+ * @property {("no_time" | "no_contact" | "catching_up" | "unreadable_perimeter")[]} incomplete_reasons
+ * @property {Alert[] | null} alerts
+ */
 
 /**
  * @typedef {object} MeshHealth
@@ -63,6 +75,7 @@
  * @property {boolean} is_congested
  * @property {boolean} has_time_conflict
  * @property {number} hop_key_epoch
+ * @property {{epoch: number} | null} pending_hop_key
  * @property {Record<string, number>} dropped_frames
  * @property {number} sent_airtime_fraction
  * @property {number} heard_airtime_fraction
@@ -71,8 +84,10 @@
 /**
  * @typedef {object} Status
  * @property {string} version
+ * @property {number} id
  * @property {string | null} time
  * @property {string | null} callsign
+ * @property {{name: string, state: "no_data" | "no_fix" | "fix"} | null} position_source
  * @property {MeshHealth} mesh
  * @property {{p50: number, p99: number, max: number} | null} age_ms
  * @property {{unit: number, epoch: number}[]} marked_keys
@@ -81,7 +96,7 @@
  */
 
 /** @typedef {{features: {geometry: {coordinates: [number, number][][]}}[]}} PerimeterFeatures */
-/** @typedef {{sequence: number, hash: string, position: Position | null}} ProofUpdate */
+/** @typedef {{sequence: number, time: string | null, position: Position | null}} ProofUpdate */
 /** @typedef {{key_epoch: number, updates: ProofUpdate[]}} ProofDescription */
 
 const REQUEST_TIMEOUT_MS = 5000;

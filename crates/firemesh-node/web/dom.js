@@ -58,6 +58,23 @@ export function setFields(list, fields) {
   });
 }
 
+/**
+ * Moves only the children that are out of order, and never the focused one, so that a tap in
+ * progress still lands and the keyboard keeps its position.
+ * @param {HTMLElement} parent
+ * @param {HTMLElement[]} children
+ */
+export function setChildren(parent, children) {
+  const keptChildren = new Set(/** @type {Element[]} */ (children));
+  for (const child of [...parent.children]) if (!keptChildren.has(child)) child.remove();
+  children.forEach((child, index) => {
+    while (parent.children[index] !== child) {
+      if (child.contains(document.activeElement)) parent.append(parent.children[index]);
+      else parent.insertBefore(child, parent.children[index] ?? null);
+    }
+  });
+}
+
 /** @param {HTMLCanvasElement} canvas */
 export function getContext(canvas) {
   const context = canvas.getContext("2d");

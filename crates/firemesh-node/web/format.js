@@ -3,6 +3,7 @@
 /** @import { Position } from "./api.js" */
 
 export const NO_VALUE = "–";
+const COMPASS_POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 
 /**
  * Rounds up, so that an age is never understated.
@@ -26,9 +27,30 @@ export function formatPercent(fraction) {
   return fraction === null ? NO_VALUE : `${(fraction * 100).toFixed(fraction < 0.1 ? 1 : 0)}%`;
 }
 
-/** @param {Position} position */
-export function formatPosition(position) {
-  return `${position.latitude_deg.toFixed(5)}, ${position.longitude_deg.toFixed(5)}`;
+/**
+ * Degrees and decimal minutes, as aviation reads them. A thousandth of a minute is under 2 m.
+ * @param {Position} position
+ */
+export function formatPosition({ latitude_deg, longitude_deg }) {
+  /** @type {(degrees: number, hemispheres: string) => string} */
+  const formatAngle = (degrees, hemispheres) => {
+    const thousandths = Math.round(Math.abs(degrees) * 60_000);
+    const minutes = ((thousandths % 60_000) / 1000).toFixed(3).padStart(6, "0");
+    return `${Math.floor(thousandths / 60_000)}°\u00a0${minutes}′\u00a0${hemispheres[Number(degrees < 0)]}`;
+  };
+  return `${formatAngle(latitude_deg, "NS")}\n${formatAngle(longitude_deg, "EW")}`;
+}
+
+/** @param {number} bearingDeg Clockwise from true north. */
+export function formatBearing(bearingDeg) {
+  const degrees = (Math.round(bearingDeg) + 360) % 360;
+  const compassPoint = COMPASS_POINTS[Math.round(degrees / 45) % 8];
+  return `${String(degrees).padStart(3, "0")}°\u00a0true\u00a0(${compassPoint})`;
+}
+
+/** @param {string | null} time RFC 3339, in UTC. */
+export function formatClockTime(time) {
+  return time ? `${time.slice(11, 19)} UTC` : "an unknown time";
 }
 
 /**

@@ -1,7 +1,7 @@
 // The header's summary, the mesh health panel and the banner.
 
 import { getElement, setFields, setText, setTone } from "./dom.js";
-import { NO_VALUE, formatAge, formatName, formatPercent } from "./format.js";
+import { NO_VALUE, formatAge, formatClockTime, formatName, formatPercent } from "./format.js";
 
 /** @import { Status } from "./api.js" */
 /** @import { Field } from "./dom.js" */
@@ -19,7 +19,7 @@ const SIGNING_FAULTS = {
 
 /** @type {(snapshot: Snapshot, units: Map<number, Unit>, isConnected: boolean) => void} */
 export function showHealth({ status, getElapsedMs }, units, isConnected) {
-  const { mesh } = status;
+  const { mesh, position_source: source } = status;
   const liveCount = [...units.values()].filter((unit) => unit.condition === "live").length;
   const relay = mesh.is_relay ? "This node" : (mesh.primary_relay_callsign ?? "None");
   const formatPercentile = (/** @type {"p50" | "p99" | "max"} */ name) =>
@@ -43,10 +43,15 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     frameLoss,
     ["Relay", relay],
     airtime,
-    ["GNSS time", status.time ? `${status.time.slice(11, 19)} UTC` : "Unknown", !status.time && "danger"],
+    ["GNSS time", status.time ? formatClockTime(status.time) : "Unknown", !status.time && "danger"],
   ]);
   showFields("health-fields", [
     ["Own updates", formatName(mesh.signing), mesh.signing !== "signing" && "danger"],
+    [
+      "Position source",
+      source ? `${source.name}: ${formatName(source.state).toLowerCase()}` : "None",
+      source?.state !== "fix" && "caution",
+    ],
     ["Relay", relay],
     ["Relays heard", String(mesh.heard_relay_count)],
     frameLoss,
@@ -57,7 +62,7 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     ["Position age, median", formatPercentile("p50")],
     ["Position age, p99", formatPercentile("p99")],
     ["Position age, oldest", formatPercentile("max")],
-    ["Hop key epoch", String(mesh.hop_key_epoch)],
+    ["Hop key epoch", mesh.hop_key_epoch + (mesh.pending_hop_key ? `, ${mesh.pending_hop_key.epoch} pending` : "")],
     ["Keys marked untrusted", String(status.marked_keys.length)],
     ...Object.entries(mesh.dropped_frames).map(
       ([reason, count]) =>
@@ -97,7 +102,7 @@ export function showBanner(snapshot, isConnected) {
 /** @type {(status: Status) => Banner | null} */
 function findFault({ time, mesh, perimeter_error }) {
   const signingFault = SIGNING_FAULTS[mesh.signing];
-  if (!time) return ["No GNSS time", "Every age is unknown, and alerts cannot be evaluated.", "danger"];
+  if (!time) return ["No GNSS time", "Every age is unknown, so there are no conflict or overdue alerts.", "danger"];
   if (signingFault) return ["This unit is not reporting", signingFault, "danger"];
   if (perimeter_error) return ["No perimeter", `The node ${perimeter_error}.`, "danger"];
   if (mesh.has_time_conflict)

@@ -10,7 +10,6 @@ import { getColor } from "./symbols.js";
 const LABEL_HEIGHT_PX = 16;
 const LABEL_CELL_PX = 8;
 const MAX_LABEL_COUNT = 120;
-const MAX_LABEL_CALLSIGN_LENGTH = 24;
 export const LABEL_FONT = "11px system-ui, sans-serif";
 /** An important unit's label may move this far out, on a leader line, to find a free area. */
 const LEADER_LENGTHS_PX = [17, 36, 60, 90];
@@ -18,7 +17,7 @@ const SIDEWAYS_DIRECTIONS = [
   [1, 0],
   [-1, 0],
 ];
-const ALL_DIRECTIONS = [...SIDEWAYS_DIRECTIONS, [0.7, -0.7], [-0.7, -0.7], [0.7, 0.7], [-0.7, 0.7]];
+const ALL_DIRECTIONS = [...SIDEWAYS_DIRECTIONS, [0.7, -0.7], [-0.7, -0.7], [0.7, 0.7], [-0.7, 0.7], [0, -1], [0, 1]];
 /** Bounds the search when nearly every unit is important, as after a partition. */
 const MAX_LEADER_SEARCH_COUNT = 60;
 const PLAIN_LABEL_GAP_PX = 12;
@@ -26,11 +25,12 @@ const MIN_LABEL_WIDTH_PX = 60;
 
 /**
  * Labels the markers in order while there is room. A label covers no other label and no symbol.
- * @type {(context: CanvasRenderingContext2D, viewport: Viewport, markers: Marker[], ownId: number | null) => void}
+ * @type {(context: CanvasRenderingContext2D, viewport: Viewport, markers: Marker[], coveredAreas: DOMRect[]) => void}
  */
-export function drawLabels(context, viewport, markers, ownId) {
+export function drawLabels(context, viewport, markers, coveredAreas) {
   const grid = new OccupancyGrid(viewport.width, viewport.height);
   for (const { x, y } of markers) grid.occupy(x - 4, y - 4, 8, 8);
+  for (const { x, y, width, height } of coveredAreas) grid.occupy(x, y, width, height);
   let labelCount = 0;
   context.setLineDash([]);
   for (const [index, marker] of markers.entries()) {
@@ -42,8 +42,7 @@ export function drawLabels(context, viewport, markers, ownId) {
 
     const { unit } = marker;
     const { label, tone } = CONDITIONS[unit.condition];
-    const name =
-      unit.data.callsign.slice(0, MAX_LABEL_CALLSIGN_LENGTH) + (unit.data.id === ownId ? " (this unit) " : " ");
+    const name = unit.data.callsign + (unit.shape === "own" ? " (this unit) " : " ");
     const detail = (tone ? `${label.toUpperCase()} ` : "") + formatAge(unit.ageMs);
     context.font = isImportant ? `600 ${LABEL_FONT}` : LABEL_FONT;
     const nameWidth = context.measureText(name).width + 2;
@@ -84,7 +83,7 @@ function findLabelArea(grid, { x, y }, width, hasLeader) {
   for (const distancePx of hasLeader ? LEADER_LENGTHS_PX : [PLAIN_LABEL_GAP_PX]) {
     for (const [east, south] of hasLeader ? ALL_DIRECTIONS : SIDEWAYS_DIRECTIONS) {
       const anchorX = x + east * distancePx;
-      const [left, top] = [east > 0 ? anchorX : anchorX - width, y + south * distancePx - LABEL_HEIGHT_PX / 2];
+      const [left, top] = [anchorX + (width * (Math.sign(east) - 1)) / 2, y + south * distancePx - LABEL_HEIGHT_PX / 2];
       if (grid.isFree(left, top, width, LABEL_HEIGHT_PX)) return { left, top, anchorX };
     }
   }

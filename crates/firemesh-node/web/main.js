@@ -11,12 +11,14 @@ import { CONDITIONS, computeUnits, fetchSnapshot } from "./model.js";
 import { createPerimeter, drawScene, roundToStep } from "./renderer.js";
 import { RollCall } from "./roll-call.js";
 import { clearThemeCache, showSymbol } from "./symbols.js";
+import { attachTabs } from "./tabs.js";
 import { UnitCard } from "./unit-card.js";
 import { Viewport } from "./viewport.js";
 
-/** @import { Condition, Kind, Status } from "./api.js" */
+/** @import { Condition, Status } from "./api.js" */
 /** @import { Snapshot } from "./model.js" */
 /** @import { Scene } from "./renderer.js" */
+/** @import { Shape } from "./symbols.js" */
 /** @import { Point } from "./viewport.js" */
 
 const POLL_INTERVAL_MS = 500;
@@ -29,19 +31,19 @@ const THEME_STORAGE_KEY = "firemesh-theme";
 const canvas = /** @type {HTMLCanvasElement} */ (getElement("map"));
 const loginDialog = /** @type {HTMLDialogElement} */ (getElement("login"));
 const viewport = new Viewport();
-const unitCard = new UnitCard(updateDisplay);
+const unitCard = new UnitCard(updateDisplay, showPoints);
 const rollCall = new RollCall((id) => focusUnits([id]));
 const alertList = new AlertList(focusUnits, updateDisplay);
 
 /** @type {Scene} */
-const scene = { units: new Map(), ownId: null, alerts: [], perimeter: null, basemap: null, selection: null };
+const scene = { units: new Map(), alerts: [], coveredAreas: [], perimeter: null, basemap: null, selection: null };
 /** @type {Snapshot | null} */
 let snapshot = null;
 let hasRequestFailed = false;
 let hasLoadedBasemap = false;
 let loadedPerimeterKey = "";
-/** Until the user moves the map, it keeps the whole incident in view. */
-let isAutoFitting = true;
+/** @type {"incident" | "selection" | null} What the map keeps in view until the user moves it. */
+let viewTarget = "incident";
 let isDrawPending = false;
 let expiryTimer = 0;
 
@@ -91,17 +93,40 @@ function updateDisplay() {
   if (!loginDialog.open || snapshot) showBanner(snapshot, isConnected);
   if (!snapshot) return;
   scene.units = computeUnits(snapshot, isConnected);
-  scene.ownId = snapshot.picture.own_id;
   scene.alerts = snapshot.report.alerts ?? [];
   scene.selection = unitCard.selection;
   showHealth(snapshot, scene.units, isConnected);
   alertList.update(snapshot.report, isConnected);
   rollCall.update(scene.units, scene.selection?.id);
   unitCard.update(scene.units, snapshot.status);
-  const cardWidth = getElement("unit-card").offsetWidth;
-  viewport.coveredWidth = cardWidth < viewport.width / 2 ? cardWidth : 0;
-  if (isAutoFitting && !isIncidentInView()) viewport.fitPoints(listIncidentPoints());
+  moveViewport();
   requestDraw();
+}
+
+function moveViewport() {
+  const [card, map] = [getElement("unit-card"), canvas].map((element) => element.getBoundingClientRect());
+  const coversMap = card.width > 0 && card.left < map.right && card.top < map.bottom;
+  Object.assign(viewport, { width: map.width, height: map.height, coveredWidth: coversMap ? card.width : 0 });
+  scene.coveredAreas = [...document.querySelectorAll("#controls, #unit-card, #legend, .map-notes > *")].map(
+    (element) => {
+      const { x, y, width, height } = element.getBoundingClientRect();
+      return new DOMRect(x - map.x, y - map.y, width, height);
+    },
+  );
+  const selectedPoint = getSelectedPoint();
+  if (viewTarget === "incident" && !isIncidentInView()) viewport.fitPoints(listIncidentPoints());
+  if (viewTarget === "selection" && selectedPoint) viewport.keepInView(selectedPoint);
+  getElement("unit-follow").ariaPressed = String(viewTarget === "selection");
+}
+
+function getSelectedPoint() {
+  return scene.selection && scene.units.get(scene.selection.id)?.point;
+}
+
+/** @param {typeof viewTarget} target */
+function setViewTarget(target) {
+  viewTarget = target;
+  updateDisplay();
 }
 
 function requestDraw() {
@@ -139,21 +164,27 @@ function isIncidentInView() {
  * @param {number[]} ids
  */
 function focusUnits(ids) {
-  isAutoFitting = false;
+  viewTarget = "selection";
   unitCard.selectUnit(ids[0]);
   viewport.fitPoints(ids.flatMap((id) => scene.units.get(id)?.point ?? []));
 }
 
+/** @param {Point[]} points */
+function showPoints(points) {
+  viewport.fitPoints(points);
+  setViewTarget(null);
+}
+
 /** @type {(from: Point, to: Point, factor: number) => void} */
 function transformView(from, to, factor) {
-  isAutoFitting = false;
+  viewTarget = null;
   viewport.transform(from, to, factor);
   requestDraw();
 }
 
 /** @param {Point} pixel */
 function selectNearestUnit(pixel) {
-  isAutoFitting = false;
+  viewTarget = "selection";
   let [nearestId, nearestDistancePx] = [/** @type {number | undefined} */ (undefined), TAP_RADIUS_PX];
   for (const [id, { point }] of scene.units) {
     if (!point) continue;
@@ -173,8 +204,9 @@ function showLogin() {
 function applyTheme(theme) {
   document.documentElement.dataset.theme = theme;
   clearThemeCache();
-  /** @type {[Kind, Condition][]} */
+  /** @type {[Shape, Condition][]} */
   const legend = [
+    ["own", "live"],
     ["crew", "live"],
     ["drone", "live"],
     ["crew", "stale"],
@@ -184,10 +216,11 @@ function applyTheme(theme) {
     ["crew", "revoked"],
   ];
   getElement("legend").replaceChildren(
-    ...legend.map(([kind, condition]) => {
+    ...legend.map(([shape, condition]) => {
       const symbol = createElement("canvas", "symbol");
-      showSymbol(symbol, kind, condition);
-      return createElement("li", "", symbol, condition === "live" ? formatName(kind) : CONDITIONS[condition].label);
+      showSymbol(symbol, shape, condition);
+      const shapeName = shape === "own" ? "This unit" : formatName(shape);
+      return createElement("li", "", symbol, condition === "live" ? shapeName : CONDITIONS[condition].label);
     }),
   );
 }
@@ -196,34 +229,24 @@ function attachControls() {
   /** @type {(id: string, listener: () => void) => void} */
   const onClick = (id, listener) => getElement(id).addEventListener("click", listener);
   const zoomBy = (/** @type {number} */ factor) => {
-    const center = viewport.toScreen(viewport.center);
-    transformView(center, center, factor);
+    const followedPoint = viewTarget === "selection" && getSelectedPoint();
+    const anchor = viewport.toScreen(followedPoint || viewport.center);
+    viewport.transform(anchor, anchor, factor);
+    setViewTarget(followedPoint ? "selection" : null);
   };
   attachGestures(canvas, transformView, selectNearestUnit);
   onClick("zoom-in", () => zoomBy(2));
   onClick("zoom-out", () => zoomBy(0.5));
-  onClick("show-own", () => scene.ownId !== null && focusUnits([scene.ownId]));
-  onClick("show-all", () => {
-    isAutoFitting = true;
-    updateDisplay();
-  });
+  onClick("show-own", () => snapshot && focusUnits([snapshot.picture.own_id]));
+  onClick("show-all", () => setViewTarget("incident"));
+  onClick("unit-follow", () => setViewTarget(viewTarget === "selection" ? null : "selection"));
   onClick("theme", () => {
     const theme = document.documentElement.dataset.theme === "dark" ? "light" : "dark";
     localStorage.setItem(THEME_STORAGE_KEY, theme);
     applyTheme(theme);
     updateDisplay();
   });
-
-  const tabs = document.querySelectorAll("[role=tab]");
-  for (const clickedTab of tabs) {
-    clickedTab.addEventListener("click", () => {
-      for (const tab of tabs) {
-        tab.ariaSelected = String(tab === clickedTab);
-        getElement(tab.getAttribute("aria-controls") ?? "").hidden = tab !== clickedTab;
-      }
-      updateDisplay();
-    });
-  }
+  attachTabs(updateDisplay);
 
   getElement("login-form").addEventListener("submit", (event) => {
     event.preventDefault();
@@ -233,7 +256,7 @@ function attachControls() {
   // A hidden tab's timers are throttled, so its ages are out of date when it is shown again.
   document.addEventListener("visibilitychange", updateDisplay);
   new ResizeObserver(() => {
-    Object.assign(viewport, { width: canvas.clientWidth, height: canvas.clientHeight });
+    moveViewport();
     requestDraw();
   }).observe(canvas);
   expiryTimer = window.setTimeout(updateDisplay, CONNECTION_TIMEOUT_MS);

@@ -1,9 +1,11 @@
 // The node's last answer, aged to the present.
 
 import { fetchJson } from "./api.js";
+import { formatName } from "./format.js";
 import { toWorldPoint } from "./viewport.js";
 
-/** @import { AlertReport, Condition, Picture, PositionedUnit, Status, UnitBase } from "./api.js" */
+/** @import { Alert, AlertReport, Condition, Picture, PositionedUnit, Status, UnitBase } from "./api.js" */
+/** @import { Shape } from "./symbols.js" */
 /** @import { Point } from "./viewport.js" */
 
 /**
@@ -19,7 +21,9 @@ import { toWorldPoint } from "./viewport.js";
  * @property {UnitBase} data
  * @property {PositionedUnit | null} fix
  * @property {Point | null} point
+ * @property {Shape} shape
  * @property {Condition} condition
+ * @property {Alert[]} alerts The most urgent first.
  * @property {number | null} ageMs
  * @property {number | null} lastHeardMs
  */
@@ -35,7 +39,7 @@ export const CONDITIONS = {
     tone: "caution",
     warning: "Heard, but without a GNSS fix. Any position is the last known one.",
   },
-  not_heard: { label: "Not heard", tone: "caution", warning: "Enrolled, and never heard by this node." },
+  not_heard: { label: "Never heard", tone: "caution", warning: "Enrolled, and never heard by this node." },
   suspect: { label: "Suspect", tone: "suspect", warning: "Suspect. Nothing is proved; confirm the position by voice." },
   untrusted: {
     label: "Untrusted",
@@ -55,11 +59,16 @@ export const CONDITIONS = {
  * @returns {Promise<Snapshot>}
  */
 export async function fetchSnapshot() {
-  const [monotonicMs, wallMs] = [performance.now(), Date.now()];
+  const getElapsedMs = startStopwatch();
   const [picture, report, status] = await Promise.all(["picture", "alerts", "status"].map(fetchJson));
-  // The monotonic clock may stop while a tablet sleeps, and the wall clock may step back.
-  const getElapsedMs = () => Math.max(performance.now() - monotonicMs, Date.now() - wallMs);
   return { picture, report, status, getElapsedMs };
+}
+
+/** Returns a function that reads the elapsed milliseconds, and never understates them. */
+export function startStopwatch() {
+  const [monotonicMs, wallMs] = [performance.now(), Date.now()];
+  // The monotonic clock may stop while a tablet sleeps, and the wall clock may step back.
+  return () => Math.max(performance.now() - monotonicMs, Date.now() - wallMs);
 }
 
 /**
@@ -67,7 +76,7 @@ export async function fetchSnapshot() {
  * @param {boolean} isConnected Without a connection, no unit is live.
  * @returns {Map<number, Unit>}
  */
-export function computeUnits({ picture, getElapsedMs }, isConnected) {
+export function computeUnits({ picture, report, getElapsedMs }, isConnected) {
   const elapsedMs = getElapsedMs();
   /** @param {number | null} ageMs */
   const addElapsed = (ageMs) => (ageMs === null ? null : ageMs + elapsedMs);
@@ -78,12 +87,27 @@ export function computeUnits({ picture, getElapsedMs }, isConnected) {
     const hasExpired = !isFresh && (data.condition === "live" || data.condition === "suspect");
     const condition = hasExpired ? "stale" : data.condition;
     const point = fix && toWorldPoint(fix);
-    return [data.id, { data, fix, point, condition, ageMs, lastHeardMs: addElapsed(data.last_heard_ms) }];
+    const shape = data.id === picture.own_id ? "own" : data.kind;
+    const lastHeardMs = addElapsed(data.last_heard_ms);
+    return [data.id, { data, fix, point, shape, condition, alerts: [], ageMs, lastHeardMs }];
   };
-  return new Map([
+  const units = new Map([
     ...picture.units.map((unit) => toEntry(unit, unit)),
     ...picture.units_without_position.map((unit) => toEntry(unit, null)),
   ]);
+  for (const alert of report.alerts ?? []) for (const id of alert.unit_ids) units.get(id)?.alerts.push(alert);
+  return units;
+}
+
+/**
+ * Returns the words for a unit's kind and condition.
+ * @param {Unit} unit
+ */
+export function describeUnit({ data, fix, shape, condition }) {
+  const terms = [formatName(data.kind), CONDITIONS[condition].label];
+  if (shape === "own") terms.unshift("This unit");
+  if (fix?.is_from_before_restart) terms.push("From before the restart");
+  return terms;
 }
 
 /**

@@ -1,6 +1,6 @@
 // Draws the map. Units stand where they signed that they were: nothing is extrapolated.
 
-import { getAlertTone } from "./alert-list.js";
+import { getAlertTone } from "./alert-text.js";
 import { getContext } from "./dom.js";
 import { LABEL_FONT, drawLabels } from "./labels.js";
 import { CONDITIONS, computeVelocity } from "./model.js";
@@ -13,14 +13,14 @@ import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
 /** @import { Point, Viewport } from "./viewport.js" */
 
 /** @typedef {{points: Point[], path: Path2D}} Perimeter `path` is relative to the first point. */
-/** @typedef {{id: number, track: Point[], proofPoints: (Point | null)[]}} UnitSelection */
+/** @typedef {{id: number, track: (Point & {keyEpoch: number})[], proofPoints: (Point | null)[]}} UnitSelection */
 /** @typedef {{unit: Unit, x: number, y: number, priority: number}} Marker */
 
 /**
  * @typedef {object} Scene
  * @property {Map<number, Unit>} units
- * @property {number | null} ownId
  * @property {Alert[]} alerts
+ * @property {DOMRect[]} coveredAreas The parts of the map under a control or a panel.
  * @property {Perimeter | null} perimeter
  * @property {Basemap | null} basemap
  * @property {UnitSelection | null} selection
@@ -79,7 +79,7 @@ export function drawScene(canvas, viewport, scene) {
   drawVelocityVectors(context, viewport, markers);
   drawAlerts(context, viewport, scene);
   drawSelection(context, viewport, scene);
-  drawLabels(context, viewport, [...markers].reverse(), scene.ownId);
+  drawLabels(context, viewport, [...markers].reverse(), scene.coveredAreas);
   drawSymbols(context, markers);
 }
 
@@ -88,19 +88,16 @@ export function drawScene(canvas, viewport, scene) {
  * @type {(viewport: Viewport, scene: Scene) => Marker[]}
  */
 function createMarkers(viewport, scene) {
-  const alertedIds = new Set(
-    scene.alerts.filter((alert) => getAlertTone(alert) === "danger").flatMap((alert) => alert.unit_ids),
-  );
   const markers = [];
   for (const [id, unit] of scene.units) {
     if (!unit.point) continue;
     const { x, y } = viewport.toScreen(unit.point);
     if (Math.min(x, y, viewport.width - x, viewport.height - y) < -SYMBOL_SIZE_PX) continue;
     const reasons = [
-      id === scene.ownId,
       unit.condition !== "live",
-      alertedIds.has(id),
+      unit.alerts.some((alert) => getAlertTone(alert) === "danger"),
       CONDITIONS[unit.condition].tone === "danger",
+      unit.shape === "own",
       id === scene.selection?.id,
     ];
     markers.push({ unit, x, y, priority: reasons.lastIndexOf(true) + 1 });
@@ -207,21 +204,31 @@ function drawAlerts(context, viewport, scene) {
 function drawSelection(context, viewport, { selection, units }) {
   const unit = selection && units.get(selection.id);
   if (!unit?.point) return;
-  const trackPixels = [...(selection?.track ?? []), unit.point].map((point) => viewport.toScreen(point));
+  const track = selection?.track ?? [];
+  const trackPixels = [...track, unit.point].map((point) => viewport.toScreen(point));
   const colorName = CONDITIONS[unit.condition].tone ?? "text";
-  context.beginPath();
-  for (const { x, y } of trackPixels) context.lineTo(x, y);
-  strokeCurrentPath(context, colorName, 1);
+  // A replaced key may have been stolen, so its part of the track is dashed.
+  const earlierCount = track.filter(({ keyEpoch }) => keyEpoch !== unit.data.key_epoch).length;
+  /** @type {(pixels: Point[], dash: number[]) => void} */
+  const strokePixels = (pixels, dash) => {
+    context.beginPath();
+    for (const { x, y } of pixels) context.lineTo(x, y);
+    strokeCurrentPath(context, colorName, 1, dash);
+  };
+  strokePixels(trackPixels.slice(0, earlierCount + 1), [3, 4]);
+  strokePixels(trackPixels.slice(earlierCount), []);
   context.beginPath();
   for (const pixel of trackPixels) addCircle(context, pixel, 1.8);
   Object.assign(context, { fillStyle: getColor(colorName) }).fill();
 
   context.font = `700 ${LABEL_FONT}`;
-  selection?.proofPoints.forEach((point, index) => {
-    if (!point) return;
-    // A stands above its point and B below, so that both show when the points are close.
-    const { x, y } = viewport.toScreen(point);
-    const labelY = y + (index === 0 ? -34 : 34);
+  const proofPixels = (selection?.proofPoints ?? []).map((point) => point && viewport.toScreen(point));
+  // The labels point away from each other, so that both show, in the right order, when the points are close.
+  const upperIndex = proofPixels[0] && proofPixels[1] && proofPixels[1].y < proofPixels[0].y ? 1 : 0;
+  proofPixels.forEach((pixel, index) => {
+    if (!pixel) return;
+    const { x, y } = pixel;
+    const labelY = y + (index === upperIndex ? -34 : 34);
     context.fillStyle = getColor("danger");
     context.fillRect(x - 0.75, y, 1.5, labelY - y);
     context.fillRect(x - 8, labelY - 8, 16, 16);
@@ -241,12 +248,12 @@ function drawSymbols(context, markers) {
   const counts = [];
   for (const { priority } of markers) counts[priority] = (counts[priority] ?? 0) + 1;
   for (const { unit, x, y, priority } of markers) {
-    const isDirected = unit.data.kind === "drone" && unit.condition === "live";
+    const isDirected = unit.shape === "drone" && unit.condition === "live";
     const course = (isDirected && computeVelocity(unit)?.course) || 0;
     const scale = ratio * Math.min(Math.max(1.1 - counts[priority] / (priority === 0 ? 1600 : 400), 0.6), 1);
     const [cosine, sine] = [Math.cos(course) * scale, Math.sin(course) * scale];
     context.setTransform(cosine, sine, -sine, cosine, x * ratio, y * ratio);
-    drawSymbol(context, unit.data.kind, unit.condition);
+    drawSymbol(context, unit.shape, unit.condition);
   }
   context.setTransform(ratio, 0, 0, ratio, 0, 0);
 }

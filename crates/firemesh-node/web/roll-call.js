@@ -1,20 +1,33 @@
-// The searchable list of every enrolled unit. Only the visible rows exist in the document.
+// The searchable list of every enrolled unit. Only the rows near the view exist in the document.
 
-import { createElement, getElement, setText, setTone } from "./dom.js";
-import { formatAge, formatName } from "./format.js";
-import { CONDITIONS } from "./model.js";
+import { getAlertTitle, getAlertTone } from "./alert-text.js";
+import { createElement, getElement, setChildren, setText, setTone } from "./dom.js";
+import { formatAge } from "./format.js";
+import { CONDITIONS, describeUnit } from "./model.js";
 import { showSymbol } from "./symbols.js";
 
 /** @import { Unit } from "./model.js" */
 
-const ROW_HEIGHT_PX = 44;
+/** Rows exist this far outside the view, so that Tab finds the next one. */
+const OVERSCAN_PX = 100;
 const CALLSIGN_COLLATOR = new Intl.Collator(undefined, { numeric: true });
+const NO_POSITION_TEXT = "no position";
+
+/** @type {Record<string, number | undefined>} */
+const KEY_STEPS = { ArrowDown: 1, ArrowUp: -1, PageDown: 10, PageUp: -10, End: Infinity, Home: -Infinity };
 
 export class RollCall {
   /** @type {Unit[]} */
   #units = [];
   /** @type {Unit[]} */
   #matches = [];
+  /** The top of each match's row, and then the bottom of the last. */
+  #offsetsPx = [0];
+  /** @type {Map<number, HTMLButtonElement>} By unit, so that the focus and a tap stay with their unit. */
+  #rows = new Map();
+  /** @type {Map<string, number>} By the row's text, which wraps at `#measuredWidthPx`. */
+  #heightsPx = new Map();
+  #measuredWidthPx = 0;
   /** @type {number | undefined} */
   #selectedId;
   #search = /** @type {HTMLInputElement} */ (getElement("search"));
@@ -24,15 +37,18 @@ export class RollCall {
   /** @param {(id: number) => void} onSelect */
   constructor(onSelect) {
     this.#scroller.addEventListener("scroll", () => this.#showRows());
+    this.#container.addEventListener("focusin", () => this.#showRows());
     this.#search.addEventListener("input", () => {
       this.#scroller.scrollTop = 0;
       this.#applySearch();
     });
     this.#search.addEventListener("keydown", (event) => {
       const query = this.#getQuery();
-      const unit = this.#matches.find((match) => match.data.callsign.toLowerCase() === query) ?? this.#matches[0];
+      const unit = this.#matches.find((match) => foldText(match.data.callsign) === query) ?? this.#matches[0];
       if (event.key === "Enter" && unit) onSelect(unit.data.id);
+      if (event.key === "ArrowDown") this.#moveFocus(event);
     });
+    this.#container.addEventListener("keydown", (event) => this.#moveFocus(event));
     this.#container.addEventListener("click", (event) => {
       const row = /** @type {Element} */ (event.target).closest("button");
       if (row) onSelect(Number(row.value));
@@ -50,46 +66,93 @@ export class RollCall {
   }
 
   #getQuery() {
-    return this.#search.value.trim().toLowerCase();
+    return foldText(this.#search.value.trim());
+  }
+
+  #getFocusedIndex() {
+    return this.#matches.findIndex(({ data }) => this.#rows.get(data.id) === document.activeElement);
+  }
+
+  /** @param {KeyboardEvent} event */
+  #moveFocus(event) {
+    const step = KEY_STEPS[event.key];
+    if (!step || this.#matches.length === 0) return;
+    event.preventDefault();
+    const index = Math.min(Math.max(this.#getFocusedIndex() + step, 0), this.#matches.length - 1);
+    this.#showRows(index);
+    this.#rows.get(this.#matches[index].data.id)?.focus();
   }
 
   #applySearch() {
     const query = this.#getQuery();
-    this.#matches = this.#units.filter(
-      ({ data, condition }) =>
-        data.callsign.toLowerCase().includes(query) ||
-        data.kind === query ||
-        CONDITIONS[condition].label.toLowerCase().startsWith(query),
-    );
-    this.#container.style.height = `${this.#matches.length * ROW_HEIGHT_PX}px`;
+    this.#matches = this.#units.filter((unit) => matchesQuery(unit, query));
     setText(getElement("unit-count"), String(this.#matches.length));
     setText(getElement("roll-call-note"), query && this.#matches.length === 0 ? "No unit matches." : "");
+    const isHidden = this.#container.clientWidth === 0;
+    if (isHidden) return;
+    let offsetPx = 0;
+    this.#offsetsPx = [0, ...this.#measureRows().map((heightPx) => (offsetPx += heightPx))];
+    this.#container.style.height = `${offsetPx}px`;
     this.#showRows();
   }
 
-  #showRows() {
-    const firstIndex = Math.floor(this.#scroller.scrollTop / ROW_HEIGHT_PX);
-    const units = this.#matches.slice(
-      firstIndex,
-      firstIndex + Math.ceil(this.#scroller.clientHeight / ROW_HEIGHT_PX) + 2,
+  /** Returns the height of each match's row. Texts that are new are laid out once, together. */
+  #measureRows() {
+    if (this.#container.clientWidth !== this.#measuredWidthPx) this.#heightsPx.clear();
+    this.#measuredWidthPx = this.#container.clientWidth;
+    const texts = this.#matches.map((unit) => `${unit.data.callsign}\n${listTerms(unit)}`);
+    const probes = new Map(
+      this.#matches.flatMap((unit, index) =>
+        this.#heightsPx.has(texts[index]) ? [] : [[texts[index], setRowText(createRow(), unit)]],
+      ),
     );
-    const rows = this.#container.children;
-    while (rows.length > units.length) rows[rows.length - 1].remove();
-    while (rows.length < units.length) this.#container.append(createRow());
-    units.forEach((unit, index) => {
-      const row = /** @type {HTMLButtonElement} */ (rows[index]);
-      const [symbol, text, age] = row.children;
-      const { label, tone } = CONDITIONS[unit.condition];
-      row.value = String(unit.data.id);
-      row.style.top = `${(firstIndex + index) * ROW_HEIGHT_PX}px`;
-      row.ariaCurrent = String(unit.data.id === this.#selectedId);
-      setTone(row, tone);
-      showSymbol(/** @type {HTMLCanvasElement} */ (symbol), unit.data.kind, unit.condition);
-      setText(text.children[0], unit.data.callsign);
-      setText(text.children[1], `${formatName(unit.data.kind)} · ${label}`);
-      setText(age, unit.fix ? formatAge(unit.ageMs) : "no position");
-    });
+    this.#container.append(...probes.values());
+    for (const [text, probe] of probes) this.#heightsPx.set(text, probe.offsetHeight);
+    for (const probe of probes.values()) probe.remove();
+    return texts.map((text) => Number(this.#heightsPx.get(text)));
   }
+
+  /** @param {number} focusedIndex This row and its neighbours exist wherever the view is. */
+  #showRows(focusedIndex = this.#getFocusedIndex()) {
+    const top = this.#scroller.scrollTop - OVERSCAN_PX;
+    const bottom = this.#scroller.scrollTop + this.#scroller.clientHeight + OVERSCAN_PX;
+    const rows = new Map();
+    for (const [index, unit] of this.#matches.entries()) {
+      const isNearView = this.#offsetsPx[index + 1] > top && this.#offsetsPx[index] < bottom;
+      if (!isNearView && Math.abs(index - focusedIndex) > 1) continue;
+      const row = setRowText(this.#rows.get(unit.data.id) ?? createRow(), unit);
+      row.value = String(unit.data.id);
+      row.style.top = `${this.#offsetsPx[index]}px`;
+      row.ariaCurrent = String(unit.data.id === this.#selectedId);
+      setTone(row, unit.alerts.length > 0 ? getAlertTone(unit.alerts[0]) : CONDITIONS[unit.condition].tone);
+      showSymbol(/** @type {HTMLCanvasElement} */ (row.children[0]), unit.shape, unit.condition);
+      rows.set(unit.data.id, row);
+    }
+    this.#rows = rows;
+    setChildren(this.#container, [...rows.values()]);
+  }
+}
+
+/**
+ * What a row says beside the callsign.
+ * @param {Unit} unit
+ */
+function listTerms(unit) {
+  return [...new Set([...describeUnit(unit), ...unit.alerts.map(getAlertTitle)])];
+}
+
+/**
+ * A query is a part of the callsign, or the beginnings of words that the row or the API uses for the unit.
+ * @type {(unit: Unit, query: string) => boolean}
+ */
+function matchesQuery(unit, query) {
+  if (foldText(unit.data.callsign).includes(query)) return true;
+  const terms = [...listTerms(unit), unit.condition, unit.fix ? "" : NO_POSITION_TEXT];
+  const words = terms
+    .join(" ")
+    .toLowerCase()
+    .split(/[\s_]+/);
+  return query.split(/[\s_]+/).every((prefix) => words.some((word) => word.startsWith(prefix)));
 }
 
 /**
@@ -108,4 +171,21 @@ function compareUnits(first, second) {
 function createRow() {
   const text = createElement("span", "row-text", createElement("b"), createElement("small"));
   return createElement("button", "unit-row", createElement("canvas", "symbol"), text, createElement("span", "age"));
+}
+
+/** @type {(row: HTMLButtonElement, unit: Unit) => HTMLButtonElement} */
+function setRowText(row, unit) {
+  const [, text, age] = row.children;
+  setText(text.children[0], unit.data.callsign);
+  setText(text.children[1], listTerms(unit).join(" · "));
+  setText(age, unit.fix ? formatAge(unit.ageMs) : NO_POSITION_TEXT);
+  return row;
+}
+
+/**
+ * Returns the form in which texts are compared: without letter case, and with accents composed.
+ * @param {string} text
+ */
+function foldText(text) {
+  return text.toLowerCase().normalize();
 }

@@ -4,14 +4,16 @@ import { getContext } from "./dom.js";
 import { CONDITIONS } from "./model.js";
 
 /** @import { Condition, Kind } from "./api.js" */
+/** @typedef {Kind | "own"} Shape */
 
 export const SYMBOL_SIZE_PX = 32;
 
-const KIND_PATHS = {
+const SHAPE_PATHS = {
   crew: new Path2D("M4.5 0a4.5 4.5 0 1 0-9 0a4.5 4.5 0 1 0 9 0"),
   drone: new Path2D("M0-7.5 5.5 6 0 3-5.5 6Z"),
+  own: new Path2D("M0-10 2.6-3.6 9.5-3.1 4.2 1.4 5.9 8.1 0 4.4-5.9 8.1-4.2 1.4-9.5-3.1-2.6-3.6Z"),
 };
-const KIND_SIZES_PX = { crew: 13, drone: 19 };
+const SHAPE_SIZES_PX = { crew: 13, drone: 19, own: 24 };
 const CIRCLE = "M11 0a11 11 0 1 0-22 0a11 11 0 1 0 22 0";
 
 /** @type {Partial<Record<Condition, {path: Path2D, dash?: number[]}>>} */
@@ -46,13 +48,13 @@ export function getColor(name) {
 /**
  * Draws a symbol around the origin. A drone's points north.
  * @param {CanvasRenderingContext2D} context
- * @param {Kind} kind
+ * @param {Shape} shape
  * @param {Condition} condition
  */
-export function drawSymbol(context, kind, condition) {
-  const sprite = getSprite(kind, condition);
+export function drawSymbol(context, shape, condition) {
+  const sprite = getSprite(shape, condition);
   // Skipping the transparent margin saves most of the pixels of a crowded map.
-  const sizePx = condition === "live" ? KIND_SIZES_PX[kind] : SYMBOL_SIZE_PX;
+  const sizePx = condition === "live" ? SHAPE_SIZES_PX[shape] : SYMBOL_SIZE_PX;
   const sourceSize = (sprite.width * sizePx) / SYMBOL_SIZE_PX;
   const margin = (sprite.width - sourceSize) / 2;
   context.drawImage(sprite, margin, margin, sourceSize, sourceSize, -sizePx / 2, -sizePx / 2, sizePx, sizePx);
@@ -60,11 +62,11 @@ export function drawSymbol(context, kind, condition) {
 
 /**
  * @param {HTMLCanvasElement} canvas
- * @param {Kind} kind
+ * @param {Shape} shape
  * @param {Condition} condition
  */
-export function showSymbol(canvas, kind, condition) {
-  const sprite = getSprite(kind, condition);
+export function showSymbol(canvas, shape, condition) {
+  const sprite = getSprite(shape, condition);
   if (shownSprites.get(canvas) === sprite) return;
   shownSprites.set(canvas, sprite);
   canvas.width = canvas.height = sprite.width;
@@ -72,21 +74,21 @@ export function showSymbol(canvas, kind, condition) {
 }
 
 /**
- * @param {Kind} kind
+ * @param {Shape} shape
  * @param {Condition} condition
  */
-function getSprite(kind, condition) {
-  const key = `${kind} ${condition} ${devicePixelRatio}`;
-  const sprite = sprites.get(key) ?? createSprite(kind, condition);
+function getSprite(shape, condition) {
+  const key = `${shape} ${condition} ${devicePixelRatio}`;
+  const sprite = sprites.get(key) ?? createSprite(shape, condition);
   sprites.set(key, sprite);
   return sprite;
 }
 
 /**
- * @param {Kind} kind
+ * @param {Shape} shape
  * @param {Condition} condition
  */
-function createSprite(kind, condition) {
+function createSprite(shape, condition) {
   const sprite = document.createElement("canvas");
   // Twice the screen's resolution keeps a rotated sprite sharp.
   sprite.width = sprite.height = Math.round(SYMBOL_SIZE_PX * Math.max(devicePixelRatio, 2));
@@ -94,7 +96,7 @@ function createSprite(kind, condition) {
   const scale = sprite.width / SYMBOL_SIZE_PX;
   context.setTransform(scale, 0, 0, scale, sprite.width / 2, sprite.width / 2);
   context.lineJoin = "round";
-  const color = getColor(CONDITIONS[condition].tone ?? kind);
+  const color = getColor(CONDITIONS[condition].tone ?? shape);
   /** @type {(path: Path2D, style: string, width: number) => void} */
   const strokePath = (path, style, width) => {
     Object.assign(context, { strokeStyle: style, lineWidth: width }).stroke(path);
@@ -108,9 +110,9 @@ function createSprite(kind, condition) {
     context.setLineDash([]);
   }
   const isCurrent = condition === "live" || condition === "suspect";
-  strokePath(KIND_PATHS[kind], getColor("map"), 3);
+  strokePath(SHAPE_PATHS[shape], getColor("map"), 3);
   context.fillStyle = isCurrent ? color : getColor("map");
-  context.fill(KIND_PATHS[kind]);
-  if (!isCurrent) strokePath(KIND_PATHS[kind], color, 1.6);
+  context.fill(SHAPE_PATHS[shape]);
+  if (!isCurrent) strokePath(SHAPE_PATHS[shape], color, 1.6);
   return sprite;
 }

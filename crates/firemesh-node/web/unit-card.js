@@ -1,16 +1,21 @@
 // The selected unit: its details, its track and the proof against it.
 
-import { fetchJson, fetchResponse } from "./api.js";
-import { createElement, getElement, setFields, setText, setTone } from "./dom.js";
-import { NO_VALUE, formatAge, formatName, formatPosition } from "./format.js";
-import { CONDITIONS, computeVelocity } from "./model.js";
+import { describeAlert, getAlertTitle, getAlertTone } from "./alert-text.js";
+import { fetchJson } from "./api.js";
+import { getElement, setFields, setText, setTone } from "./dom.js";
+import { NO_VALUE, formatAge, formatBearing, formatDistance, formatName } from "./format.js";
+import { computeOffset } from "./geodesy.js";
+import { CONDITIONS, computeVelocity, describeUnit } from "./model.js";
+import { PositionReadout } from "./position-readout.js";
+import { saveProof, showProof } from "./proof-panel.js";
 import { showSymbol } from "./symbols.js";
 import { toWorldPoint } from "./viewport.js";
 
-/** @import { ProofDescription, Status } from "./api.js" */
+/** @import { Position, ProofDescription, Status } from "./api.js" */
 /** @import { Field } from "./dom.js" */
 /** @import { Unit } from "./model.js" */
 /** @import { UnitSelection } from "./renderer.js" */
+/** @import { Point } from "./viewport.js" */
 
 /** The node adds a track point this often. */
 const REFRESH_INTERVAL_MS = 5000;
@@ -18,15 +23,23 @@ const REFRESH_INTERVAL_MS = 5000;
 export class UnitCard {
   /** @type {UnitSelection & {proof: ProofDescription | null, requestedMs: number} | null} */
   selection = null;
+  #readout;
   #onChange;
+  #onShowPoints;
 
-  /** @param {() => void} onChange */
-  constructor(onChange) {
+  /**
+   * @param {() => void} onChange
+   * @param {(points: Point[]) => void} onShowPoints
+   */
+  constructor(onChange, onShowPoints) {
     this.#onChange = onChange;
+    this.#onShowPoints = onShowPoints;
+    this.#readout = new PositionReadout(onChange);
     getElement("unit-close").addEventListener("click", () => this.selectUnit(undefined));
+    getElement("proof-show").addEventListener("click", () => this.#showProofPoints());
     const button = getElement("proof-download");
     button.addEventListener("click", () =>
-      this.#saveProof().then(
+      saveProof(Number(this.selection?.id)).then(
         () => setText(button, "Save the proof"),
         () => setText(button, "The node did not send it. Try again"),
       ),
@@ -36,6 +49,8 @@ export class UnitCard {
   /** @param {number | undefined} id */
   selectUnit(id) {
     this.selection = id === undefined ? null : { id, track: [], proofPoints: [], proof: null, requestedMs: -Infinity };
+    this.#readout.clearReading();
+    getElement("unit-card").scrollTop = 0;
     this.#onChange();
   }
 
@@ -52,25 +67,17 @@ export class UnitCard {
     // A failed request is repeated at the next refresh, and the banner reports a lost node.
     this.#refreshSelection(hasProof).catch(console.warn);
 
-    const { label, tone, warning } = CONDITIONS[unit.condition];
-    showSymbol(/** @type {HTMLCanvasElement} */ (getElement("unit-symbol")), unit.data.kind, unit.condition);
+    const { tone, warning } = CONDITIONS[unit.condition];
+    showSymbol(/** @type {HTMLCanvasElement} */ (getElement("unit-symbol")), unit.shape, unit.condition);
     setText(getElement("unit-callsign"), unit.data.callsign);
-    setText(getElement("unit-subtitle"), `${formatName(unit.data.kind)} · ${label} · id ${selection.id}`);
+    setText(getElement("unit-subtitle"), [...describeUnit(unit), `id ${selection.id}`].join(" · "));
     setText(getElement("unit-warning"), warning);
     setTone(getElement("unit-warning"), tone);
+    setFields(getElement("unit-directions"), listDirectionFields(unit, units.get(status.id)));
+    this.#readout.update(unit);
     setFields(getElement("unit-fields"), listUnitFields(unit));
-
-    const { proof } = selection;
     getElement("proof").hidden = !hasProof;
-    setText(getElement("proof-title"), proof ? `Verified proof against key epoch ${proof.key_epoch}` : "Proof");
-    setText(getElement("proof-reason"), proof ? explainConflict(proof) : "");
-    setFields(
-      getElement("proof-fields"),
-      (proof?.updates ?? []).map(({ sequence, hash, position }, index) => [
-        `Update ${"AB"[index]}`,
-        `${position ? formatPosition(position) : "no position"}\n#${sequence} · ${hash.slice(0, 8)}`,
-      ]),
-    );
+    showProof(selection.proof);
   }
 
   /** @param {boolean} hasProof */
@@ -78,46 +85,59 @@ export class UnitCard {
     const selection = this.selection;
     if (!selection || performance.now() - selection.requestedMs < REFRESH_INTERVAL_MS) return;
     selection.requestedMs = performance.now();
-    selection.track = (await fetchJson(`units/${selection.id}/track`)).points.map(toWorldPoint);
-    this.#onChange();
-    if (!hasProof || selection.proof) return;
-    /** @type {ProofDescription} */
-    const proof = await fetchJson(`units/${selection.id}/proof.json`);
-    Object.assign(selection, {
-      proof,
-      proofPoints: proof.updates.map(({ position }) => position && toWorldPoint(position)),
-    });
+    if (hasProof && !selection.proof) {
+      /** @type {ProofDescription} */
+      const proof = await fetchJson(`units/${selection.id}/proof.json`);
+      const proofPoints = proof.updates.map(({ position }) => position && toWorldPoint(position));
+      Object.assign(selection, { proof, proofPoints });
+      if (selection === this.selection) this.#showProofPoints();
+    }
+    selection.track = (await fetchJson(`units/${selection.id}/track`)).points.map(toTrackPoint);
     this.#onChange();
   }
 
-  async #saveProof() {
-    const id = this.selection?.id;
-    // A plain link could not carry the token.
-    const url = URL.createObjectURL(await (await fetchResponse(`units/${id}/proof`)).blob());
-    Object.assign(createElement("a"), { href: url, download: `unit-${id}.proof` }).click();
-    URL.revokeObjectURL(url);
+  #showProofPoints() {
+    this.#onShowPoints(this.selection?.proofPoints.flatMap((point) => point ?? []) ?? []);
   }
 }
 
-/** @param {ProofDescription} proof */
-function explainConflict({ updates: [first, second] }) {
-  return first.sequence === second.sequence
-    ? "Two different updates have one number."
-    : "The later update's chain link contradicts the earlier update.";
+/** @param {Position & {key_epoch: number}} point */
+function toTrackPoint(point) {
+  return { ...toWorldPoint(point), keyEpoch: point.key_epoch };
+}
+
+/**
+ * The way to the unit, and the alerts that give its way out.
+ * @type {(unit: Unit, ownUnit: Unit | undefined) => Field[]}
+ */
+function listDirectionFields(unit, ownUnit) {
+  /** @type {Field[]} */
+  const fields = unit.alerts
+    .filter(({ kind }) => kind !== "untrusted")
+    .map((alert) => {
+      const otherCallsigns = alert.callsigns.filter((_, index) => alert.unit_ids[index] !== unit.data.id);
+      return [getAlertTitle(alert), [...otherCallsigns, describeAlert(alert)].join(": "), getAlertTone(alert)];
+    });
+  if (!unit.fix || unit === ownUnit) return fields;
+  if (!ownUnit?.fix) return [["From this unit", "This unit has no position", "caution"], ...fields];
+  const { distanceM, bearingDeg } = computeOffset(ownUnit.fix, unit.fix);
+  const offset = `${formatDistance(distanceM)} at ${formatBearing(bearingDeg)}`;
+  const { label, tone } = CONDITIONS[ownUnit.condition];
+  const caveat = tone ? `\nOwn position: ${label.toLowerCase()}, ${formatAge(ownUnit.ageMs)}` : "";
+  return [["From this unit", offset + caveat, tone], ...fields];
 }
 
 /** @type {(unit: Unit) => Field[]} */
 function listUnitFields(unit) {
   const { data, fix } = unit;
-  if (data.sequence === null) return [];
+  if (data.key_epoch === null) return [];
   /** @type {Field[]} */
   const fields = [];
   if (fix) {
     const velocity = computeVelocity(unit);
-    const courseText = velocity?.speedMps ? ` at ${(Math.round((velocity.course * 180) / Math.PI) + 360) % 360}°` : "";
+    const courseText = velocity?.speedMps ? ` at ${formatBearing((velocity.course * 180) / Math.PI)}` : "";
     const climbText = fix.climb_mps ? `, ${fix.climb_mps > 0 ? "up" : "down"} ${Math.abs(fix.climb_mps)} m/s` : "";
     fields.push(
-      ["Position", formatPosition(fix)],
       ["Position age", formatAge(unit.ageMs), CONDITIONS[unit.condition].tone],
       ["Height (ellipsoid)", fix.altitude_hae_m === null ? NO_VALUE : `${fix.altitude_hae_m} m${climbText}`],
       ["Speed", velocity ? `${velocity.speedMps.toFixed(1)} m/s${courseText}` : NO_VALUE],
@@ -126,7 +146,10 @@ function listUnitFields(unit) {
   }
   fields.push(
     ["Last heard", unit.lastHeardMs === null ? "unknown" : `${formatAge(unit.lastHeardMs)} ago`],
-    ["Update", `#${data.sequence}, key epoch ${data.key_epoch}`],
+    [
+      "Update",
+      `${data.sequence === null ? "from before the restart" : `#${data.sequence}`}, key epoch ${data.key_epoch}`,
+    ],
   );
   return fields;
 }

@@ -80,6 +80,17 @@ export class Viewport {
     this.center = { x: this.center.x + anchor.x - moved.x, y: clamp(this.center.y + anchor.y - moved.y, 0, 1) };
   }
 
+  /**
+   * Centres `point` if it is near an edge or covered, so that the map holds still until then.
+   * @param {Point} point
+   */
+  keepInView(point) {
+    const { x, y } = this.toScreen(point);
+    const center = { x: (this.coveredWidth + this.width) / 2, y: this.height / 2 };
+    const marginPx = Math.min(x - this.coveredWidth, y, this.width - x, this.height - y);
+    if (marginPx < FIT_MARGIN_PX - 1) this.transform({ x, y }, center, 1);
+  }
+
   /** @param {Point[]} points */
   fitPoints(points) {
     if (points.length === 0) return;

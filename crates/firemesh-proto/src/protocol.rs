@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Identity, Roster, Scheme, Verdict, VerifyJob};
+use firemesh_log::{Identity, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Monotonic, ProtocolStatus, RadioProfile, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Monotonic, PictureEntry, ProtocolStatus,
+    RadioProfile, UnixMs,
 };
 
 /// A node without I/O. The driver hands over every input that is ready, then calls `poll` once.
@@ -29,10 +30,22 @@ pub trait Protocol: Send {
     /// Makes the node a relay until calls stop, whatever the election says. For test harnesses.
     fn hold_relay_role(&mut self) {}
 
-    /// Returns the scheme that signs the log, which a rogue must know to imitate the protocol.
-    fn get_scheme(&self) -> Scheme {
-        Scheme::Aggregate
+    /// Makes the node report `survey` instead of what it measures. For test harnesses.
+    fn override_survey(&mut self, _survey: Option<Survey>) {}
+
+    /// Returns the format of the protocol's frames, which selects the rogues that imitate it.
+    fn get_wire_format(&self) -> WireFormat {
+        WireFormat::Other
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WireFormat {
+    Rotating,
+    Aggregate(Scheme),
+    SignedHeads,
+    /// Only the rogues that need not read frames apply.
+    Other,
 }
 
 /// Everything that a node knows when it starts.
@@ -59,6 +72,8 @@ pub struct StoredState {
     pub records: Vec<u8>,
     pub heads: Vec<u8>,
     pub history_segments: Vec<u64>,
+    /// Each unit's last shown entry. The driver writes it before it publishes a `FeedEvent::Shown`.
+    pub picture: Vec<PictureEntry>,
 }
 
 /// A file in the node's state directory. The protocol defines and versions the contents.
@@ -70,6 +85,11 @@ pub enum StateFile {
     Records,
     /// The last updates of silent units.
     Heads,
+    /// The source of [`StoredState::picture`]. Only the driver writes it.
+    Picture,
+    /// The identity that signed last, which bridges a restart before a scheduled key's first slot.
+    /// Only the driver writes it.
+    Identity,
     /// Ten seconds of verified updates.
     History(u64),
 }
@@ -79,6 +99,9 @@ pub enum Input<'a> {
     Frame(&'a [u8]),
     /// This many more of the node's own frames have left the radio's queue, sent or refused.
     FramesSent(usize),
+    /// The dwell index in which the following `Frame` and `FramesSent` inputs started on air. Only
+    /// a hopping radio reports it, on each change. Reports of adjacent dwells can be out of order.
+    Dwell(u64),
     Gnss {
         epoch: GnssEpoch,
         /// The time since the driver read the epoch from the receiver.

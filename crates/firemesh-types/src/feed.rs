@@ -39,4 +39,7 @@ pub enum FeedEvent {
     RelayedOld(Vec<(UnitId, Slot)>),
     /// The node holds a newer perimeter. The payload is what the authority signed.
     PerimeterSet { version: u32, payload: Vec<u8> },
+    /// The unit's stored entry from before the restart, which its first `Shown` replaces. The disk
+    /// may be an old copy, so its sequence number does not count as shown.
+    Restored(PictureEntry),
 }

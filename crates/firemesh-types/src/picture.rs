@@ -42,4 +42,8 @@ pub struct PictureEntry {
     pub report: Report,
     pub trust: Trust,
     pub suspicion: Option<Suspicion>,
+    /// The entry predates the node's boot, and the unit may have a newer one that the node has
+    /// shown before. It is true in [`crate::FeedEvent::Restored`] only, so it is not serialized.
+    #[serde(skip)]
+    pub is_from_before_restart: bool,
 }

@@ -1,6 +1,7 @@
 //! What passes between a protocol and its radio.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +25,17 @@ pub struct RadioProfile {
     pub frame_overhead_bytes: u16,
     pub max_frame_bytes: u16,
     pub dwell_ms: u16,
-    /// Whether the radio reports each frame when it has left the air. An IP radio only estimates that.
+    /// True for a hopping radio, which reports each frame when it has left the air. False for an
+    /// IP radio: a report then says only that the frame was handed over, and `dwell_ms` means nothing.
     pub has_send_reports: bool,
+}
+
+impl RadioProfile {
+    /// Returns the airtime of a frame of `length` bytes, overhead included.
+    pub fn compute_airtime(&self, length: usize) -> Duration {
+        let bit_count = (length as u64 + u64::from(self.frame_overhead_bytes)) * 8;
+        Duration::from_nanos((bit_count * 1_000_000_000).div_ceil(self.bitrate_bps.into()))
+    }
 }
 
 impl Default for RadioProfile {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::UnitId;
+use crate::{UnitId, UnixMs};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -14,11 +14,20 @@ pub enum SigningState {
     WaitingForTime,
     /// The current slot may have been signed before the restart, or its reservation is being saved.
     WaitingForCounter,
+    /// The hop key may be one that a revoked device holds, so updates are made and not sent.
+    WaitingForHopKey,
     Signing,
     /// The counter cannot be saved. The node keeps receiving.
     StorageFailed,
     /// The node's own key is replaced or revoked.
     KeyRetired,
+}
+
+/// A hop key that the node holds and does not use yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HopKeyChange {
+    pub epoch: u32,
+    pub activation_ms: UnixMs,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +45,7 @@ pub struct ProtocolStatus {
     /// True while the receiver's time contradicts the time that the node carries forward.
     pub has_time_conflict: bool,
     pub hop_key_epoch: u32,
+    pub pending_hop_key: Option<HopKeyChange>,
     /// Received frames that were dropped, by reason.
     pub dropped_frames: BTreeMap<String, u64>,
 }

@@ -12,12 +12,14 @@ mod receiver;
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::rogue::{self, FromRogue, Role, Situation, ToRogue};
 use firemesh_log::{Authority, Identity};
 use firemesh_node::api::Status;
@@ -26,7 +28,7 @@ use firemesh_node::config::NodeConfig;
 use firemesh_node::daemon::Daemon;
 use firemesh_node::radio::Radio;
 use firemesh_node::radio::udp::{UdpConfig, UdpRadio};
-use firemesh_proto::{Input, Output, Protocol, ProtocolKind};
+use firemesh_proto::{Input, Output, Protocol};
 use firemesh_types::{FrameType, HopKey, KeyId, Monotonic, ProtocolStatus, UnitId, UnitKind};
 use serde_json::json;
 
@@ -83,8 +85,8 @@ fn main() {
     let mut is_within_limit = true;
     for (label, junk, has_key) in CASES {
         if labels.is_empty() || labels.iter().any(|selected| selected == label) {
-            for [quiet, flooded] in measure_case(&identities, &roster, junk, has_key) {
-                let extra_percent = flooded.core_percent - quiet.core_percent;
+            for [baseline, flooded] in measure_case(&identities, &roster, junk, has_key) {
+                let extra_percent = flooded.core_percent - baseline.core_percent;
                 is_within_limit &= extra_percent <= MAX_EXTRA_CORE_PERCENT;
                 println!(
                     "{label:<10} {:<8} {:5.2}% of a core without junk, {extra_percent:+6.2}% with it; \
@@ -94,7 +96,7 @@ fn main() {
                     } else {
                         "follower"
                     },
-                    quiet.core_percent,
+                    baseline.core_percent,
                     flooded.drops_per_second.values().sum::<u64>(),
                     flooded.drops_per_second,
                 );
@@ -133,11 +135,9 @@ fn measure_case(
             addresses[(index + 2) % 3],
         );
         fs::create_dir(&unit_directory).unwrap();
-        fs::write(
-            unit_directory.join("identity.key"),
-            identities[index].encode(),
-        )
-        .unwrap();
+        let identity_file = unit_directory.join("identity.key");
+        fs::write(&identity_file, identities[index].encode()).unwrap();
+        fs::set_permissions(identity_file, fs::Permissions::from_mode(0o600)).unwrap();
         fs::write(unit_directory.join("roster.bin"), roster).unwrap();
         fs::write(unit_directory.join("node.toml"), config).unwrap();
         (unit_directory.join("node.toml"), api_address)
@@ -161,6 +161,7 @@ fn measure_case(
         ..Situation::default()
     };
     let role = Role {
+        accomplices: Vec::new(),
         entry: serde_json::from_value(entry).unwrap(),
         seed: [2; 32],
         shared_seed: [3; 32],

@@ -2,10 +2,13 @@
 
 mod allocator;
 mod authority;
+mod batch;
 mod check;
 mod demo;
+mod history;
 mod inspect;
 mod io;
+mod matrix;
 mod node;
 mod perimeter_input;
 mod proof;
@@ -13,6 +16,7 @@ mod remote;
 mod run;
 mod sim;
 mod sweep;
+mod unit_name;
 
 use std::process::ExitCode;
 
@@ -41,6 +45,8 @@ enum Command {
     Join(run::JoinArguments),
     /// Run a scenario in one process on virtual time.
     Sim(sim::SimArguments),
+    /// Simulate scenarios with several seeds and protocols, and print one table.
+    Matrix(matrix::MatrixArguments),
     /// Simulate random scenarios, and keep those that fail.
     Sweep(sweep::SweepArguments),
     /// Rebuild the reports of a run from its record.
@@ -55,6 +61,10 @@ enum Command {
     Status(remote::ShowArguments),
     /// Show every unit as a running node sees it.
     Picture(remote::ShowArguments),
+    /// Show a running node's alerts. Exits 0 for none, 1 for some, and 3 if the node cannot tell.
+    Alerts(remote::ShowArguments),
+    /// Export a unit's past positions, verified again, or the alert log, from a node's disk.
+    History(history::HistoryArguments),
     /// Hand the authority's records to a running node, which spreads them.
     Submit(remote::SubmitArguments),
     /// Handle proofs that a key signed conflicting updates.
@@ -63,7 +73,10 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    if matches!(command, Command::Sim(_) | Command::Sweep(_)) {
+    if matches!(
+        command,
+        Command::Sim(_) | Command::Sweep(_) | Command::Matrix(_)
+    ) {
         allocator::enable_mimalloc();
     }
     match command {
@@ -72,12 +85,15 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Run(arguments) => run::run_processes(arguments),
         Command::Join(arguments) => run::run_join(arguments),
         Command::Sweep(arguments) => sweep::run_sweep(arguments),
+        Command::Matrix(arguments) => matrix::run_matrix(arguments),
         Command::Sim(arguments) => sim::run_sim(arguments),
         Command::Check(arguments) => check::check_directory(&arguments.output_directory),
         Command::Authority(command) => authority::run_authority_command(command),
         Command::Inspect(command) => inspect::run_inspect_command(command),
         Command::Status(arguments) => remote::show_status(&arguments),
         Command::Picture(arguments) => remote::show_picture(&arguments),
+        Command::Alerts(arguments) => remote::show_alerts(&arguments),
+        Command::History(arguments) => history::export_history(&arguments),
         Command::Submit(arguments) => remote::submit_records(&arguments),
         Command::Proof(command) => proof::run_proof_command(command),
     }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use firemesh_interop::perimeter::{MAX_FILE_BYTES, PerimeterFile, SimplifiedPerimeter};
+use firemesh_interop::perimeter::{MAX_FILE_BYTES, PerimeterFile, Selection, SimplifiedPerimeter};
 use jiff::Timestamp;
 
 use crate::io::read_file_prefix;
@@ -15,9 +15,13 @@ const MAX_NAME_LENGTH: usize = 80;
 pub struct PerimeterInput {
     /// GeoJSON, KML or KMZ.
     pub file: PathBuf,
-    /// Read only the features of this name, from a file with several fires.
-    #[arg(long, value_name = "NAME")]
-    fire: Option<String>,
+    /// The fire to read from a file with several: its name, its identifier, or the '#NUMBER' that
+    /// the refusal lists. Repeat it to merge fires.
+    #[arg(long, value_name = "FIRE")]
+    fire: Vec<String>,
+    /// Merge every fire and shape of the file.
+    #[arg(long, conflicts_with = "fire")]
+    all_fires: bool,
     /// The name to show [default: the features' names, or else the file's].
     #[arg(long)]
     name: Option<String>,
@@ -34,17 +38,24 @@ impl PerimeterInput {
     }
 
     fn read_and_simplify(&self) -> anyhow::Result<(PerimeterFile, SimplifiedPerimeter)> {
-        let mut file = PerimeterFile::parse(&read_file_prefix(&self.file, MAX_FILE_BYTES)?)?;
-        if let Some(name) = &self.fire {
-            file.select_fire(name)?;
+        let selection = match &self.fire[..] {
+            [] if self.all_fires => Selection::All,
+            [] => Selection::Only,
+            selectors => Selection::Listed(selectors),
+        };
+        let bytes = read_file_prefix(&self.file, MAX_FILE_BYTES)?;
+        let file = PerimeterFile::parse_selection(&bytes, selection)?;
+        if file.obscured_area_count > 0 {
+            let (path, count) = (self.file.display(), file.obscured_area_count);
+            eprintln!("warning: {path}: areas that the sensor could not see are ignored ({count})");
         }
         if file.ignored_geometry_count > 0 {
             let (path, count) = (self.file.display(), file.ignored_geometry_count);
             eprintln!("warning: {path}: points and lines are ignored ({count})");
         }
-        if let (Some(time), None) = (&file.unreadable_time, self.mapped_at) {
+        if let (Some(time), None) = (file.find_unreadable_time(), self.mapped_at) {
             let path = self.file.display();
-            eprintln!("warning: {path}: mapping time {time:.80} is not RFC 3339; give --mapped-at");
+            eprintln!("warning: {path}: mapping time {time:?} is not RFC 3339; give --mapped-at");
         }
         let mapped_time_ms =
             (self.mapped_at.map(Timestamp::as_millisecond)).or(file.get_mapped_time_ms());

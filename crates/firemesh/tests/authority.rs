@@ -66,10 +66,10 @@ fn lost_device_is_revoked_and_replaced() {
             .contains("1  active   E7")
     );
 
-    let drone_file = "ca/issued/1/0001-k-1/identity.key";
+    let drone_file = "ca-units/1/0001-k-1/identity.key";
     let drone = Identity::decode(&workspace.read_file(drone_file)).unwrap();
     let spare = Identity::decode(&workspace.read_file("spare/0000-e7/identity.key")).unwrap();
-    let records = workspace.read_file("ca/issued/2/records.bin");
+    let records = workspace.read_file("ca/issued/1/records.bin");
     let records = decode_record_file(&records, &drone.incident).unwrap();
     let [Record::Revocation(_), Record::HopKey(chunk)] = &records[..] else {
         panic!("unexpected records {records:?}");
@@ -82,6 +82,40 @@ fn lost_device_is_revoked_and_replaced() {
         let metadata = fs::metadata(workspace.get_path(secret_file)).unwrap();
         assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
     }
+}
+
+#[test]
+fn rotation_keeps_the_configuration_and_locks_the_old_identity_out_of_the_new_hop_key() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "Call Sign,Type\nE7,Engine\nK1,UAS\n");
+    workspace.run_command(0, "authority enroll ca units.csv");
+    workspace.run_command(0, "authority rotate ca K1");
+    assert!(workspace.get_path("ca-units/1/0001-k1/node.toml").exists());
+    assert!(!workspace.get_path("ca-units/2/0001-k1/node.toml").exists());
+    assert_eq!(fs::read_dir(workspace.get_path("ca")).unwrap().count(), 1);
+
+    let [other, old, new] = ["1/0000-e7", "1/0001-k1", "2/0001-k1"].map(|name| {
+        Identity::decode(&workspace.read_file(&format!("ca-units/{name}/identity.key"))).unwrap()
+    });
+    let records = workspace.read_file("ca-units/2/records.bin");
+    let records = decode_record_file(&records, &new.incident).unwrap();
+    let [Record::Certificate(_), Record::HopKey(chunk)] = &records[..] else {
+        panic!("unexpected records {records:?}");
+    };
+    assert_eq!(other.unwrap_hop_key(chunk), Some(new.hop_key));
+    assert_eq!(old.unwrap_hop_key(chunk), None);
+}
+
+#[test]
+fn authority_file_that_other_users_can_read_is_refused() {
+    let workspace = Workspace::with_authority();
+    let path = workspace.get_path("ca/authority.key");
+    fs::set_permissions(path, fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(
+        workspace
+            .run_command(2, "authority list ca")
+            .contains("has mode 0644")
+    );
 }
 
 #[test]
@@ -105,6 +139,7 @@ fn refused_command_changes_nothing() {
             "rotate ca A --output first.csv/new",
             "cannot write first.csv/new",
         ),
+        ("rotate ca A --output ca/a/b", "--output must be outside ca"),
         ("rotate ca A --config bad.toml --output new", "bad.toml"),
         ("revoke ca A Z --output new", "no unit has callsign \"Z\""),
         ("list missing", "cannot read missing/authority.key"),
@@ -202,4 +237,15 @@ fn version_2_identity_and_authority_still_open() {
     let hop_key = identity.unwrap_hop_key(chunk).unwrap();
     assert_eq!(late.unwrap_hop_key(chunk), Some(hop_key));
     assert_eq!(lost.unwrap_hop_key(chunk), None);
+}
+
+#[test]
+fn unit_of_an_agency_spreadsheet_is_found_whatever_the_encoding_of_its_accents() {
+    let workspace = Workspace::with_authority();
+    let unit_list = "Call Sign,Type\nPen\u{303}a,Engine\nKestrel,UAS\n";
+    workspace.write_file("units.csv", unit_list);
+    workspace.run_command(0, "authority enroll ca units.csv");
+    workspace.run_command(0, "authority revoke ca Pe\u{f1}a");
+    let list = workspace.run_command(0, "authority list ca");
+    assert!(list.contains("crew       0  revoked"), "{list}");
 }

@@ -51,6 +51,16 @@ fn assert_promises_hold(protocol: &str) {
 }
 
 #[test]
+fn aggregate_keeps_the_promises() {
+    assert_promises_hold("aggregate");
+}
+
+#[test]
+fn aggregate_every_fix_keeps_the_promises() {
+    assert_promises_hold("aggregate-every-fix");
+}
+
+#[test]
 fn digest_pull_keeps_the_promises() {
     assert_promises_hold("digest-pull");
 }

@@ -110,6 +110,13 @@ fn count_live_processes(nodes: &[NodeEntry]) -> usize {
     nodes.iter().filter_map(get_process_state).count()
 }
 
+fn list_api_urls(nodes: &[NodeEntry]) -> Vec<&String> {
+    nodes
+        .iter()
+        .filter_map(|node| node.api_url.as_ref())
+        .collect()
+}
+
 fn read_report(directory: &TempDir) -> Value {
     serde_json::from_slice(&fs::read(directory.path().join("out/report.json")).unwrap()).unwrap()
 }
@@ -131,6 +138,7 @@ fn promises_hold_through_kills_bad_disks_a_pause_and_a_key_change() {
     wait_for_nodes(&directory, 7);
     let nodes = wait_for_nodes(&directory, 9);
     assert_eq!(count_live_processes(&first_nodes), 7);
+    assert_eq!(list_api_urls(&nodes), list_api_urls(&first_nodes));
     run.expect_exit_status(0);
     assert_eq!(count_live_processes(&nodes), 0);
 
@@ -229,6 +237,7 @@ fn run_survives_a_machine_that_restarts_and_one_that_pauses() {
     let restarted = join_run(1);
     let nodes = wait_for_nodes(&directory, 9);
     assert_eq!(count_live_processes(&first_nodes), 6);
+    assert_eq!(list_api_urls(&nodes), list_api_urls(&first_nodes));
     paused.send_signal(Signal::STOP);
     thread::sleep(Duration::from_secs(3));
     paused.send_signal(Signal::CONT);

@@ -8,8 +8,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_log::{Identity, Roster};
-use firemesh_proto::{Boot, Input, Output, ProtocolKind, StoredState};
+use firemesh_proto::{Boot, Input, Output, StoredState};
 use firemesh_types::{FeedEvent, GnssEpoch, KeyId, Monotonic, Perimeter, UnitId, UnixMs};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v2/unit");
@@ -22,7 +23,7 @@ fn read_fixture(name: &str) -> Vec<u8> {
 
 /// Returns the feed of the first two seconds after a boot with `records` on disk.
 fn boot_with_records(records: Vec<u8>) -> Vec<FeedEvent> {
-    let mut protocol = ProtocolKind::Aggregate.start(Boot {
+    let mut protocol = ProtocolKind::default().start(Boot {
         identity: Arc::new(Identity::decode(&read_fixture("identity.key")).unwrap()),
         roster: Arc::new(Roster::decode(&read_fixture("roster.bin")).unwrap()),
         stored: StoredState {

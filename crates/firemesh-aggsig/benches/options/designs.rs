@@ -5,7 +5,7 @@ use std::ptr::null;
 use blst::*;
 
 use crate::curve::{G1, G1Affine, G2, G2Affine, Scalar};
-use crate::table::KeyTable;
+use crate::powers::KeyTable;
 use crate::{Workload, build_powers};
 
 /// The powers `2^0` to `2^128` of one key.

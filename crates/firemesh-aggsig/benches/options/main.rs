@@ -11,9 +11,8 @@ mod common;
 #[path = "../../src/curve.rs"]
 mod curve;
 mod designs;
-#[allow(dead_code, unused_imports)]
-#[path = "../../src/table.rs"]
-mod table;
+#[allow(dead_code)]
+mod powers;
 
 use std::cell::RefCell;
 use std::hint::black_box;
@@ -25,9 +24,9 @@ use comb::CombTable;
 use common::{CLAIM_SIZES, measure_micros, report_samples, report_time};
 use curve::{G1, G1Affine, G2, G2Affine, Gt, Scalar};
 use firemesh_aggsig::{Error, Message};
+use powers::PowerTable;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use table::PowerTable;
 
 fn main() {
     let workload: &'static Workload = Box::leak(Box::new(Workload::new()));

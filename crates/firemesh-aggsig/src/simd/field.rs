@@ -1,257 +1,46 @@
 //! The base field and its quadratic extension, with one element in each lane of a vector.
-//!
-//! An element `a` is any integer congruent to `a R` modulo `p`, in `N` limbs. `R` is 2 to the
-//! power of their total width, which exceeds the 381 bits of `p` by 11 or more, so sums need no
-//! reduction. Each function states its bounds.
 
-use super::vector::{Lanes, MAX_LANE_COUNT, Vector};
-
-/// One vector per limb, least significant first. Every limb has at most `V::LIMB_BITS` bits.
-#[derive(Clone, Copy)]
-pub struct Fp<V, const N: usize>([V; N]);
-
-/// `real + imaginary * i`, where `i^2 = -1`.
-#[derive(Clone, Copy)]
-pub struct Fp2<V, const N: usize> {
-    pub real: Fp<V, N>,
-    pub imaginary: Fp<V, N>,
-}
+use super::vector::LANE_COUNT;
 
 /// The canonical form of blst: `a * 2^384` modulo `p`, in 64-bit words.
 pub type Words = [u64; WORD_COUNT];
 
-impl<V: Vector, const N: usize> Fp<V, N> {
-    /// Returns values below `3p`.
-    pub fn from_words(lanes: [&Words; MAX_LANE_COUNT]) -> Self {
-        V::call_with_features(
-            #[inline(always)]
-            || {
-                let mut words = [V::broadcast(0); WORD_COUNT];
-                for (index, word) in words.iter_mut().enumerate() {
-                    *word = V::from_lanes(std::array::from_fn(|lane| lanes[lane][index]));
-                }
-                // The extra bits turn the factor 2^384 into R.
-                let extra_bits = Self::RADIX_BITS - 64 * WORD_COUNT;
-                Self(split_digits(words, 64, V::LIMB_BITS, extra_bits)).reduce()
-            },
-        )
-    }
-
-    /// Requires values below `2^8 p`, so that their product with 2^384 is below `R p`.
-    pub fn to_words(self) -> [Words; MAX_LANE_COUNT] {
-        let value = self.multiply(&Self::get_word_factor());
-        let words: [Lanes; WORD_COUNT] = V::call_with_features(
-            #[inline(always)]
-            || {
-                // Adding R - p overflows for exactly the values from p on.
-                let sum = value.add(&Self::from_limbs(Self::COMPLEMENT));
-                let canonical = value.subtract_multiple(Self::get_carry(sum.0[N - 1]));
-                split_digits(canonical.0, V::LIMB_BITS, 64, 0).map(V::to_lanes)
-            },
-        );
-        std::array::from_fn(|lane| words.map(|word| word[lane]))
-    }
-
-    /// Returns the integer 2^384, which is below `10p` and not 0 in the field.
-    #[inline(always)]
-    pub fn get_word_factor() -> Self {
-        let mut limbs = [0; N];
-        limbs[N - 1] = 1 << (64 * WORD_COUNT - (N - 1) * V::LIMB_BITS);
-        Self::from_limbs(limbs)
-    }
-
-    #[inline(always)]
-    pub fn add(&self, other: &Self) -> Self {
-        V::call_with_features(
-            #[inline(always)]
-            || {
-                let mut limbs = self.0;
-                for (limb, &other_limb) in limbs.iter_mut().zip(&other.0) {
-                    *limb = limb.add(other_limb);
-                }
-                Self::propagate_carries(limbs)
-            },
-        )
-    }
-
-    /// Returns `self + 8p - other`. Requires `other <= 8p`.
-    #[inline(always)]
-    pub fn subtract(&self, other: &Self) -> Self {
-        V::call_with_features(
-            #[inline(always)]
-            || {
-                let mut limbs = Self::from_limbs(Self::SUBTRACTION_OFFSET).0;
-                for (index, limb) in limbs.iter_mut().enumerate() {
-                    *limb = limb.add(self.0[index]).subtract(other.0[index]);
-                }
-                Self::propagate_carries(limbs)
-            },
-        )
-    }
-
-    /// Returns `8p - self`. Requires `self <= 8p`.
-    #[inline(always)]
-    pub fn negate(&self) -> Self {
-        Self::from_limbs([0; N]).subtract(self)
-    }
-
-    /// See [`Self::sum_products`].
-    #[inline(always)]
-    pub fn multiply(&self, other: &Self) -> Self {
-        Self::sum_products([(self, other)])
-    }
-
-    /// Montgomery multiplication with one reduction for all `pairs`. Returns values below `2p`.
-    /// Requires that the integer products sum to less than `R p`, which exceeds `2^11 p^2`.
-    #[inline(always)]
-    pub fn sum_products<const PAIR_COUNT: usize>(pairs: [(&Self, &Self); PAIR_COUNT]) -> Self {
-        // A limb collects this many parts below 2^56, and a carry.
-        const { assert!(2 * N * (PAIR_COUNT + 1) < 256) };
-        V::call_with_features(
-            #[inline(always)]
-            || {
-                let (zero, modulus) = (V::broadcast(0), Self::from_limbs(Self::MODULUS));
-                let negated_inverse = V::broadcast(NEGATED_INVERSE & Self::LIMB_MASK);
-                // This aligns the stack, where the compiler keeps the operands of the loop.
-                std::hint::black_box(&mut V::broadcast(0));
-                let mut sum = [zero; N];
-                for index in 0..N {
-                    let mut overflow = zero;
-                    for (left, right) in pairs {
-                        overflow = right.add_scaled_limbs(left.0[index], &mut sum, overflow);
-                    }
-                    let factor = Self::mask_limb(zero.add_low_product(sum[0], negated_inverse));
-                    overflow = modulus.add_scaled_limbs(factor, &mut sum, overflow);
-                    sum[1] = sum[1].add(Self::get_carry(sum[0]));
-                    sum = std::array::from_fn(|index| *sum.get(index + 1).unwrap_or(&overflow));
-                }
-                Self::propagate_carries(sum)
-            },
-        )
-    }
-
-    /// Barrett reduction by the top limb. Returns values below `3p`. Requires `self < R / 2`.
-    #[inline(always)]
-    pub fn reduce(&self) -> Self {
-        V::call_with_features(
-            #[inline(always)]
-            || {
-                let top_limb = self.0[N - 1];
-                let reciprocal = V::broadcast(RECIPROCAL >> (RECIPROCAL_BITS - Self::RADIX_BITS));
-                let low_product = V::broadcast(0).add_low_product(top_limb, reciprocal);
-                let quotient = Self::get_carry(low_product).add_high_product(top_limb, reciprocal);
-                self.subtract_multiple(quotient)
-            },
-        )
-    }
-
+/// Elements in a redundant Montgomery form. Each implementation states its bounds.
+pub trait Field: Copy {
+    fn is_supported() -> bool;
+    /// Compiles `function`, which must be `#[inline(always)]`, for this type's instructions.
+    fn call_with_features<T>(function: impl FnOnce() -> T) -> T;
+    fn from_words(lanes: [&Words; LANE_COUNT]) -> Self;
+    fn to_words(self) -> [Words; LANE_COUNT];
+    /// Returns some element that is not 0.
+    fn get_nonzero() -> Self;
+    fn add(&self, other: &Self) -> Self;
+    fn subtract(&self, other: &Self) -> Self;
+    fn negate(&self) -> Self;
+    /// Montgomery multiplication with one reduction for all `pairs`, of which there are one or two.
+    fn sum_products<const PAIR_COUNT: usize>(pairs: [(&Self, &Self); PAIR_COUNT]) -> Self;
+    /// Returns a small representative of the same element.
+    fn reduce(&self) -> Self;
     /// Takes lane `i` from `other` if bit `i` of `mask` is set.
-    #[inline(always)]
-    pub fn replace_lanes(&mut self, mask: u8, other: &Self) {
-        let mask = V::from_lanes(std::array::from_fn(|lane| {
-            u64::from(mask >> lane & 1).wrapping_neg()
-        }));
-        for (limb, other_limb) in self.0.iter_mut().zip(&other.0) {
-            *limb = limb.add(other_limb.subtract(*limb).and(mask));
-        }
-    }
-
+    fn replace_lanes(&mut self, mask: u8, other: &Self);
     /// Exchanges each lane `i` with lane `i ^ distance`.
-    pub fn swap_lanes(&self, distance: usize) -> Self {
-        let swap_limb = |lanes: Lanes| std::array::from_fn(|lane| lanes[lane ^ distance]);
-        Self(self.0.map(|limb| V::from_lanes(swap_limb(limb.to_lanes()))))
-    }
-
-    const RADIX_BITS: usize = N * V::LIMB_BITS;
-    const LIMB_MASK: u64 = (1 << V::LIMB_BITS) - 1;
-
-    const MODULUS: [u64; N] = {
-        let (mut limbs, mut bit) = ([0; N], 0);
-        while bit < 64 * WORD_COUNT {
-            limbs[bit / V::LIMB_BITS] |=
-                (MODULUS[bit / 64] >> (bit % 64) & 1) << (bit % V::LIMB_BITS);
-            bit += 1;
-        }
-        limbs
-    };
-
-    /// `R - p`.
-    const COMPLEMENT: [u64; N] = {
-        let (mut limbs, mut index) = ([0; N], 0);
-        while index < N {
-            limbs[index] = Self::LIMB_MASK - Self::MODULUS[index];
-            index += 1;
-        }
-        limbs[0] += 1;
-        limbs
-    };
-
-    /// `8p`, where each limb has borrowed 1 from the next, so that no subtraction underflows.
-    const SUBTRACTION_OFFSET: [u64; N] = {
-        let (mut limbs, mut index) = ([0; N], 0);
-        while index < N {
-            limbs[index] = 8 * Self::MODULUS[index] + Self::LIMB_MASK;
-            index += 1;
-        }
-        limbs[0] += 1;
-        limbs[N - 1] -= Self::LIMB_MASK + 1;
-        limbs
-    };
+    fn swap_lanes(&self, distance: usize) -> Self;
 
     #[inline(always)]
-    fn from_limbs(limbs: [u64; N]) -> Self {
-        let mut vectors = [V::broadcast(0); N];
-        for (vector, limb) in vectors.iter_mut().zip(limbs) {
-            *vector = V::broadcast(limb);
-        }
-        Self(vectors)
-    }
-
-    /// Returns `self - factor * p`, which must not be negative.
-    #[inline(always)]
-    fn subtract_multiple(&self, factor: V) -> Self {
-        let mut limbs = self.0;
-        Self::from_limbs(Self::COMPLEMENT).add_scaled_limbs(factor, &mut limbs, V::broadcast(0));
-        let mut difference = Self::propagate_carries(limbs);
-        difference.0[N - 1] = Self::mask_limb(difference.0[N - 1]);
-        difference
-    }
-
-    /// Adds `factor * self` to `sum` without carries. `overflow` is the limb above `sum`.
-    #[inline(always)]
-    fn add_scaled_limbs(&self, factor: V, sum: &mut [V; N], overflow: V) -> V {
-        for (limb, &own_limb) in sum.iter_mut().zip(&self.0) {
-            *limb = limb.add_low_product(factor, own_limb);
-        }
-        for (limb, &own_limb) in sum[1..].iter_mut().zip(&self.0) {
-            *limb = limb.add_high_product(factor, own_limb);
-        }
-        overflow.add_high_product(factor, self.0[N - 1])
-    }
-
-    /// The top limb keeps its excess.
-    #[inline(always)]
-    fn propagate_carries(mut limbs: [V; N]) -> Self {
-        for index in 1..N {
-            limbs[index] = limbs[index].add(Self::get_carry(limbs[index - 1]));
-            limbs[index - 1] = Self::mask_limb(limbs[index - 1]);
-        }
-        Self(limbs)
-    }
-
-    #[inline(always)]
-    fn get_carry(limb: V) -> V {
-        limb.shift_right(V::LIMB_BITS as i64)
-    }
-
-    #[inline(always)]
-    fn mask_limb(limb: V) -> V {
-        limb.and(V::broadcast(Self::LIMB_MASK))
+    fn multiply(&self, other: &Self) -> Self {
+        Self::sum_products([(self, other)])
     }
 }
 
-/// The bounds of the functions of [`Fp`] apply to both components.
-impl<V: Vector, const N: usize> Fp2<V, N> {
+/// `real + imaginary * i`, where `i^2 = -1`.
+#[derive(Clone, Copy)]
+pub struct Fp2<F> {
+    pub real: F,
+    pub imaginary: F,
+}
+
+/// The bounds are those of `IntegerField`, and apply to both components.
+impl<F: Field> Fp2<F> {
     #[inline(always)]
     pub fn add(&self, other: &Self) -> Self {
         Self {
@@ -282,8 +71,8 @@ impl<V: Vector, const N: usize> Fp2<V, N> {
         let Self { real, imaginary } = self;
         let negated = imaginary.negate();
         Self {
-            real: Fp::sum_products([(real, &other.real), (&negated, &other.imaginary)]),
-            imaginary: Fp::sum_products([(real, &other.imaginary), (imaginary, &other.real)]),
+            real: F::sum_products([(real, &other.real), (&negated, &other.imaginary)]),
+            imaginary: F::sum_products([(real, &other.imaginary), (imaginary, &other.real)]),
         }
     }
 
@@ -299,13 +88,13 @@ impl<V: Vector, const N: usize> Fp2<V, N> {
 
     /// The norm is 0 only for 0, because -1 is not a square modulo `p`. Requires `self <= 16p`.
     #[inline(always)]
-    pub fn compute_norm(&self) -> Fp<V, N> {
-        Fp::sum_products([(&self.real, &self.real), (&self.imaginary, &self.imaginary)])
+    pub fn compute_norm(&self) -> F {
+        F::sum_products([(&self.real, &self.real), (&self.imaginary, &self.imaginary)])
     }
 
     /// Returns the inverse, at most `8p`, given the inverse of the norm.
     #[inline(always)]
-    pub fn invert(&self, inverse_norm: &Fp<V, N>) -> Self {
+    pub fn invert(&self, inverse_norm: &F) -> Self {
         Self {
             real: self.real.multiply(inverse_norm),
             imaginary: self.imaginary.multiply(inverse_norm).negate(),
@@ -327,9 +116,9 @@ impl<V: Vector, const N: usize> Fp2<V, N> {
     }
 }
 
-const WORD_COUNT: usize = 6;
+pub const WORD_COUNT: usize = 6;
 /// `p`.
-const MODULUS: Words = [
+pub const MODULUS: Words = [
     0xb9fe_ffff_ffff_aaab,
     0x1eab_fffe_b153_ffff,
     0x6730_d2a0_f6b0_f624,
@@ -338,34 +127,4 @@ const MODULUS: Words = [
     0x1a01_11ea_397f_e69a,
 ];
 /// `-1 / p` modulo 2^64.
-const NEGATED_INVERSE: u64 = 0x89f3_fffc_fffc_fffd;
-/// `2^RECIPROCAL_BITS / p`, rounded down.
-const RECIPROCAL: u64 = 0x9_d835_d2f3;
-const RECIPROCAL_BITS: usize = 416;
-
-/// Multiplies by `2^extra_bits` the number whose `digits` have `input_bits` each, and returns its
-/// digits of `output_bits` each.
-#[inline(always)]
-fn split_digits<V: Vector, const INPUT_COUNT: usize, const OUTPUT_COUNT: usize>(
-    digits: [V; INPUT_COUNT],
-    input_bits: usize,
-    output_bits: usize,
-    extra_bits: usize,
-) -> [V; OUTPUT_COUNT] {
-    let mut outputs = [V::broadcast(0); OUTPUT_COUNT];
-    for (output_index, output) in outputs.iter_mut().enumerate() {
-        for (index, digit) in digits.iter().enumerate() {
-            let offset =
-                (index * input_bits + extra_bits) as i64 - (output_index * output_bits) as i64;
-            *output = output.add(match offset {
-                0.. => digit.shift_left(offset),
-                _ => digit.shift_right(-offset),
-            });
-        }
-        *output = output.and(V::broadcast(u64::MAX >> (64 - output_bits)));
-    }
-    outputs
-}
-
-#[cfg(test)]
-pub(super) mod tests;
+pub const NEGATED_INVERSE: u64 = 0x89f3_fffc_fffc_fffd;

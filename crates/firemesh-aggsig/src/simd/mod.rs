@@ -4,24 +4,28 @@
 //! this module reports such a sum as not computed, and the caller leaves it to blst.
 
 mod field;
+mod float;
+mod integer;
 #[allow(unsafe_code)]
 mod vector;
 
 use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::cmp::Reverse;
 
-use self::field::{Fp, Fp2};
-use self::vector::{Avx2, Ifma, MAX_LANE_COUNT, Vector};
+use self::field::{Field, Fp2};
+use self::float::FloatField;
+use self::integer::IntegerField;
+use self::vector::LANE_COUNT;
 use crate::curve::{G2Affine, invert_field_element};
 use crate::table::Term;
 
 /// Returns the sum of each of `groups`. Returns `None` if the processor lacks the instructions, or
 /// if an addition is outside the affine formula.
 pub fn sum_groups(groups: &[&[Term]]) -> Option<Vec<G2Affine>> {
-    if Ifma::is_supported() {
-        sum_recursively::<Ifma, 8>(groups)
-    } else if Avx2::is_supported() {
-        sum_recursively::<Avx2, 14>(groups)
+    if IntegerField::is_supported() && !cfg!(feature = "avx2-only") {
+        sum_recursively::<IntegerField>(groups)
+    } else if FloatField::is_supported() {
+        sum_recursively::<FloatField>(groups)
     } else {
         None
     }
@@ -32,51 +36,51 @@ const CHAIN_COUNT: usize = 192;
 /// A shorter chain spends more on converting its sum than on additions.
 const MIN_CHAIN_LENGTH: usize = 4;
 
-/// One point per lane, with `x < 3p` and `y <= 8p`.
+/// One point per lane. Each component is a result of `from_words` or `reduce`, or its negation.
 #[derive(Clone, Copy)]
-struct Points<V, const N: usize> {
-    x: Fp2<V, N>,
-    y: Fp2<V, N>,
+struct Points<F> {
+    x: Fp2<F>,
+    y: Fp2<F>,
 }
 
 /// The state of a vector of additions while they wait for the shared inversion.
-struct PendingAddition<V, const N: usize> {
-    addend: Points<V, N>,
-    norm: Fp<V, N>,
+struct PendingAddition<F> {
+    addend: Points<F>,
+    norm: F,
     /// The product of the norms of all earlier additions.
-    prefix_product: Fp<V, N>,
+    prefix_product: F,
     active_mask: u8,
 }
 
 /// Splits the groups into chains, sums those, and repeats that with the sums.
-fn sum_recursively<V: Vector, const N: usize>(groups: &[&[Term]]) -> Option<Vec<G2Affine>> {
+fn sum_recursively<F: Field>(groups: &[&[Term]]) -> Option<Vec<G2Affine>> {
     let term_count: usize = groups.iter().map(|group| group.len()).sum();
     let chain_length = (term_count / CHAIN_COUNT).max(MIN_CHAIN_LENGTH);
     let chains: Vec<_> = (groups.iter())
         .flat_map(|group| group.chunks(chain_length))
         .collect();
-    let chain_sums = sum_chains::<V, N>(&chains)?;
+    let chain_sums = sum_chains::<F>(&chains)?;
     let terms: Vec<Term> = chain_sums.iter().map(|sum| (sum, false)).collect();
     let mut remaining_terms = terms.as_slice();
     let next_groups: Vec<_> = (groups.iter())
         .map(|group| remaining_terms.split_off(..group.len().div_ceil(chain_length)))
         .collect::<Option<_>>()?;
     if next_groups.iter().any(|group| group.len() > 1) {
-        return sum_recursively::<V, N>(&next_groups);
+        return sum_recursively::<F>(&next_groups);
     }
     let get_sum = |group: &&[Term]| group.first().map(|&(sum, _)| *sum).unwrap_or_default();
     Some(next_groups.iter().map(get_sum).collect())
 }
 
 /// Each of the nonempty `chains` has one lane, and each step adds one term to every chain.
-fn sum_chains<V: Vector, const N: usize>(chains: &[&[Term]]) -> Option<Vec<G2Affine>> {
+fn sum_chains<F: Field>(chains: &[&[Term]]) -> Option<Vec<G2Affine>> {
     // With the longest first, the chains that have a term left are always a prefix.
     let mut order: Vec<usize> = (0..chains.len()).collect();
     order.sort_by_key(|&index| Reverse(chains[index].len()));
     let chains: Vec<_> = order.iter().map(|&index| chains[index]).collect();
-    let mut sums: Vec<Points<V, N>> = (chains.chunks(V::LANE_COUNT))
+    let mut sums: Vec<Points<F>> = (chains.chunks(LANE_COUNT))
         .map(|lanes| {
-            V::call_with_features(
+            F::call_with_features(
                 #[inline(always)]
                 || Points::load_terms(lanes, 0),
             )
@@ -85,13 +89,13 @@ fn sum_chains<V: Vector, const N: usize>(chains: &[&[Term]]) -> Option<Vec<G2Aff
     let mut pending = Vec::with_capacity(sums.len());
     for step in 1..chains.first().map_or(0, |chain| chain.len()) {
         let active_count = chains.partition_point(|chain| chain.len() > step);
-        V::call_with_features(
+        F::call_with_features(
             #[inline(always)]
             || add_terms(&mut sums, &chains[..active_count], step, &mut pending),
         )?;
     }
     let mut points = vec![G2Affine::default(); chains.len()];
-    for (sum, indexes) in sums.iter().zip(order.chunks(V::LANE_COUNT)) {
+    for (sum, indexes) in sums.iter().zip(order.chunks(LANE_COUNT)) {
         for (point, &index) in sum.to_affine().into_iter().zip(indexes) {
             points[index] = point;
         }
@@ -102,19 +106,19 @@ fn sum_chains<V: Vector, const N: usize>(chains: &[&[Term]]) -> Option<Vec<G2Aff
 /// Adds term `step` of each chain to its sum, with Montgomery's batch inversion of the norms of
 /// the differences in x. `pending` is a reused buffer.
 #[inline(always)]
-fn add_terms<V: Vector, const N: usize>(
-    sums: &mut [Points<V, N>],
+fn add_terms<F: Field>(
+    sums: &mut [Points<F>],
     chains: &[&[Term]],
     step: usize,
-    pending: &mut Vec<PendingAddition<V, N>>,
+    pending: &mut Vec<PendingAddition<F>>,
 ) -> Option<()> {
     // Any nonzero factor cancels, so it serves as the empty product and fills the unused lanes.
-    let filler = Fp::get_word_factor();
+    let filler = F::get_nonzero();
     let mut product = filler;
     pending.clear();
-    for (sum, lanes) in sums.iter().zip(chains.chunks(V::LANE_COUNT)) {
+    for (sum, lanes) in sums.iter().zip(chains.chunks(LANE_COUNT)) {
         let addend = Points::load_terms(lanes, step)?;
-        let active_mask = u8::MAX >> (MAX_LANE_COUNT - lanes.len());
+        let active_mask = u8::MAX >> (LANE_COUNT - lanes.len());
         let mut norm = addend.x.subtract(&sum.x).compute_norm();
         norm.replace_lanes(!active_mask, &filler);
         pending.push(PendingAddition {
@@ -127,7 +131,7 @@ fn add_terms<V: Vector, const N: usize>(
     }
     let mut inverse = invert_lanes(&product)?;
     let additions = sums.iter_mut().zip(&*pending);
-    for ((sum, addition), lanes) in additions.zip(chains.chunks(V::LANE_COUNT)).rev() {
+    for ((sum, addition), lanes) in additions.zip(chains.chunks(LANE_COUNT)).rev() {
         prefetch_terms(lanes, step + 1);
         let inverse_norm = inverse.multiply(&addition.prefix_product);
         inverse = inverse.multiply(&addition.norm);
@@ -137,16 +141,16 @@ fn add_terms<V: Vector, const N: usize>(
 }
 
 /// Inverts all lanes with one inversion of their product. Returns `None` if a lane is 0.
-fn invert_lanes<V: Vector, const N: usize>(value: &Fp<V, N>) -> Option<Fp<V, N>> {
+fn invert_lanes<F: Field>(value: &F) -> Option<F> {
     let mut other_lanes = value.swap_lanes(1);
     let mut product = value.multiply(&other_lanes);
-    for distance in (1..V::LANE_COUNT.ilog2()).map(|exponent| 1 << exponent) {
+    for distance in (1..LANE_COUNT.ilog2()).map(|exponent| 1 << exponent) {
         let swapped = product.swap_lanes(distance);
         other_lanes = other_lanes.multiply(&swapped);
         product = product.multiply(&swapped);
     }
     let inverse = invert_field_element(product.to_words()[0])?;
-    Some(Fp::from_words([&inverse; MAX_LANE_COUNT]).multiply(&other_lanes))
+    Some(F::from_words([&inverse; LANE_COUNT]).multiply(&other_lanes))
 }
 
 /// The tables of 600 keys are larger than the cache.
@@ -161,11 +165,11 @@ fn prefetch_terms(chains: &[&[Term]], step: usize) {
     }
 }
 
-impl<V: Vector, const N: usize> Points<V, N> {
+impl<F: Field> Points<F> {
     /// Loads term `step` of `chains`, one per lane. Returns `None` if one is the identity.
     #[inline(always)]
     fn load_terms(chains: &[&[Term]], step: usize) -> Option<Self> {
-        let mut points = [&chains[0][step].0.0; MAX_LANE_COUNT];
+        let mut points = [&chains[0][step].0.0; LANE_COUNT];
         let mut negation_mask = 0;
         for (lane, chain) in chains.iter().enumerate() {
             let (point, is_negative) = chain[step];
@@ -176,9 +180,9 @@ impl<V: Vector, const N: usize> Points<V, N> {
             points[lane] = &point.0;
             negation_mask |= u8::from(is_negative) << lane;
         }
-        let load_coordinate = |lanes: [&blst::blst_fp2; MAX_LANE_COUNT]| Fp2 {
-            real: Fp::from_words(lanes.map(|lane| &lane.fp[0].l)),
-            imaginary: Fp::from_words(lanes.map(|lane| &lane.fp[1].l)),
+        let load_coordinate = |lanes: [&blst::blst_fp2; LANE_COUNT]| Fp2 {
+            real: F::from_words(lanes.map(|lane| &lane.fp[0].l)),
+            imaginary: F::from_words(lanes.map(|lane| &lane.fp[1].l)),
         };
         let x = load_coordinate(points.map(|point| &point.x));
         let mut y = load_coordinate(points.map(|point| &point.y));
@@ -186,8 +190,8 @@ impl<V: Vector, const N: usize> Points<V, N> {
         Some(Self { x, y })
     }
 
-    fn to_affine(self) -> [G2Affine; MAX_LANE_COUNT] {
-        let mut points = [G2Affine::default(); MAX_LANE_COUNT];
+    fn to_affine(self) -> [G2Affine; LANE_COUNT] {
+        let mut points = [G2Affine::default(); LANE_COUNT];
         let components = [
             (self.x.real, self.y.real),
             (self.x.imaginary, self.y.imaginary),
@@ -202,13 +206,13 @@ impl<V: Vector, const N: usize> Points<V, N> {
 
     /// Adds in the lanes of `active_mask`. `inverse_norm` belongs to `addend.x - self.x`.
     #[inline(always)]
-    fn add_points(&mut self, addend: &Self, inverse_norm: &Fp<V, N>, active_mask: u8) {
+    fn add_points(&mut self, addend: &Self, inverse_norm: &F, active_mask: u8) {
         let inverse = addend.x.subtract(&self.x).invert(inverse_norm);
         let slope = inverse.multiply(&addend.y.subtract(&self.y));
         let x = slope.square().subtract(&self.x.add(&addend.x)).reduce();
         let y = slope.multiply(&self.x.subtract(&x)).subtract(&self.y);
         let y = y.reduce();
-        if active_mask.count_ones() as usize == V::LANE_COUNT {
+        if active_mask.count_ones() as usize == LANE_COUNT {
             *self = Self { x, y };
         } else {
             self.x.replace_lanes(active_mask, &x);

@@ -13,8 +13,8 @@ type SumGroups = fn(&[&[Term]]) -> Option<Vec<G2Affine>>;
 /// Returns those that this processor supports.
 fn list_implementations() -> Vec<SumGroups> {
     let implementations = [
-        Ifma::is_supported().then_some(sum_recursively::<Ifma, 8> as SumGroups),
-        Avx2::is_supported().then_some(sum_recursively::<Avx2, 14>),
+        IntegerField::is_supported().then_some(sum_recursively::<IntegerField> as SumGroups),
+        FloatField::is_supported().then_some(sum_recursively::<FloatField>),
     ];
     implementations.into_iter().flatten().collect()
 }
@@ -84,7 +84,7 @@ fn an_addition_outside_the_affine_formula_gives_no_result() {
 fn the_entry_point_computes_ordinary_sums_and_refuses_equal_points() {
     let points = generate_points(&mut ChaCha8Rng::seed_from_u64(3), 2);
     let ordinary = [(&points[0], false), (&points[1], true)];
-    let expected = Avx2::is_supported().then(|| vec![sum_with_blst(&ordinary)]);
+    let expected = FloatField::is_supported().then(|| vec![sum_with_blst(&ordinary)]);
     assert!(sum_groups(&[&ordinary]) == expected);
     assert!(sum_groups(&[&[ordinary[0]; 2]]).is_none());
 }
@@ -150,10 +150,10 @@ fn draw_groups<'a>(rng: &mut ChaCha8Rng, points: &'a [G2Affine]) -> Vec<Vec<Term
 /// Returns curve points with distinct x, whose components in blst's form are next to 0, to `p` or
 /// to a limb boundary. They need not be in G2, because the addition formula does not depend on that.
 fn generate_extreme_points() -> Vec<G2Affine> {
-    let modulus = field::tests::get_modulus();
+    let modulus = get_modulus();
     let inverse_radix = (BigUint::from(1u8) << 384usize).modinv(&modulus).unwrap();
     let mut components = vec![BigUint::ZERO];
-    for exponent in [1usize, 20, 28, 52, 64, 332, 356, 364, 380] {
+    for exponent in [1usize, 20, 47, 48, 52, 64, 335, 336, 364, 380] {
         let power = BigUint::from(1u8) << exponent;
         for value in [&power - 1u8, power] {
             components.extend([&modulus - &value, value]);
@@ -171,4 +171,12 @@ fn generate_extreme_points() -> Vec<G2Affine> {
     let points: Vec<_> = pairs.filter_map(decode_point).collect();
     assert!(points.len() > 500);
     points
+}
+
+pub fn join_digits(digits: &[u64], digit_bits: usize) -> BigUint {
+    (digits.iter().rev()).fold(BigUint::ZERO, |sum, &digit| (sum << digit_bits) + digit)
+}
+
+pub fn get_modulus() -> BigUint {
+    join_digits(&field::MODULUS, 64)
 }

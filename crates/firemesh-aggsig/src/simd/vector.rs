@@ -1,153 +1,151 @@
-//! The instructions that the field arithmetic needs, from AVX-512 IFMA and from AVX2.
+//! The instructions that the field arithmetic needs, from AVX-512 IFMA and from AVX2 with FMA.
 //!
 //! Safety: the types are private to `simd`, which uses one only after its `is_supported`.
 
 use std::arch::x86_64::*;
 
-pub const MAX_LANE_COUNT: usize = 8;
+pub const LANE_COUNT: usize = 8;
 
-/// A vector with fewer lanes ignores the last values, and yields 0 for them.
-pub type Lanes = [u64; MAX_LANE_COUNT];
+pub type Lanes = [u64; LANE_COUNT];
 
 /// Lanes of 64 bits, with wrapping arithmetic.
-pub trait Vector: Copy {
-    const LANE_COUNT: usize;
-    /// The bits of each factor of a product.
-    const LIMB_BITS: usize;
-
-    fn is_supported() -> bool;
-    /// Compiles `function`, which must be `#[inline(always)]`, for this type's instructions.
-    fn call_with_features<T>(function: impl FnOnce() -> T) -> T;
-    fn from_lanes(lanes: Lanes) -> Self;
-    fn to_lanes(self) -> Lanes;
-    fn add(self, other: Self) -> Self;
-    fn subtract(self, other: Self) -> Self;
-    fn and(self, other: Self) -> Self;
-    /// A `bit_count` outside 0 to 63 gives 0.
-    fn shift_left(self, bit_count: i64) -> Self;
-    /// A `bit_count` outside 0 to 63 gives 0.
-    fn shift_right(self, bit_count: i64) -> Self;
-    /// A product is `low + high * 2^LIMB_BITS`, where `low` is below 2^56. Only the lowest
-    /// `LIMB_BITS` of `low` are defined for a factor that is wider than that.
-    fn add_low_product(self, left: Self, right: Self) -> Self;
-    fn add_high_product(self, left: Self, right: Self) -> Self;
-
-    #[inline(always)]
-    fn broadcast(value: u64) -> Self {
-        Self::from_lanes([value; MAX_LANE_COUNT])
-    }
-}
-
 #[derive(Clone, Copy)]
-#[repr(transparent)]
-pub struct Ifma(__m512i);
+pub struct Integers(__m512i);
 
+/// Lanes of `f64`. Each operation rounds once, to nearest. The two halves hide each other's latency.
 #[derive(Clone, Copy)]
-#[repr(transparent)]
-pub struct Avx2(__m256i);
+pub struct Floats([__m256d; 2]);
 
-/// Implements what differs only in the names of the instructions.
-macro_rules! implement_common_methods {
-    ($feature:tt, $add:ident, $subtract:ident, $and:ident, $shift_left:ident, $shift_right:ident) => {
-        fn is_supported() -> bool {
-            is_x86_feature_detected!($feature)
+macro_rules! implement_features {
+    ($($feature:tt),+) => {
+        pub fn is_supported() -> bool {
+            $(is_x86_feature_detected!($feature))&&+
         }
 
+        /// Compiles `function`, which must be `#[inline(always)]`, for this type's instructions.
         #[inline(always)]
-        fn call_with_features<T>(function: impl FnOnce() -> T) -> T {
-            #[target_feature(enable = $feature)]
+        pub fn call_with_features<T>(function: impl FnOnce() -> T) -> T {
+            $(#[target_feature(enable = $feature)])+
             fn call_function<T>(function: impl FnOnce() -> T) -> T {
                 function()
             }
             // SAFETY: see the module.
             unsafe { call_function(function) }
         }
-
-        #[inline(always)]
-        fn from_lanes(lanes: Lanes) -> Self {
-            let bytes = bytemuck::cast_slice(&lanes[..Self::LANE_COUNT]);
-            Self(bytemuck::pod_read_unaligned(bytes))
-        }
-
-        #[inline(always)]
-        fn to_lanes(self) -> Lanes {
-            let mut lanes = Lanes::default();
-            lanes[..Self::LANE_COUNT].copy_from_slice(bytemuck::cast_slice(&[self.0]));
-            lanes
-        }
-
-        #[inline(always)]
-        fn add(self, other: Self) -> Self {
-            // SAFETY: see the module.
-            Self(unsafe { $add(self.0, other.0) })
-        }
-
-        #[inline(always)]
-        fn subtract(self, other: Self) -> Self {
-            // SAFETY: see the module.
-            Self(unsafe { $subtract(self.0, other.0) })
-        }
-
-        #[inline(always)]
-        fn and(self, other: Self) -> Self {
-            // SAFETY: see the module.
-            Self(unsafe { $and(self.0, other.0) })
-        }
-
-        #[inline(always)]
-        fn shift_left(self, bit_count: i64) -> Self {
-            // SAFETY: see the module.
-            Self(unsafe { $shift_left(self.0, Self::broadcast(bit_count as u64).0) })
-        }
-
-        #[inline(always)]
-        fn shift_right(self, bit_count: i64) -> Self {
-            // SAFETY: see the module.
-            Self(unsafe { $shift_right(self.0, Self::broadcast(bit_count as u64).0) })
-        }
     };
 }
 
-impl Vector for Ifma {
-    const LANE_COUNT: usize = 8;
-    const LIMB_BITS: usize = 52;
+macro_rules! implement_integer_operations {
+    ($($(#[$doc:meta])* $name:ident($($operand:ident),+) = $instruction:ident;)+) => {$(
+        $(#[$doc])*
+        #[inline(always)]
+        pub fn $name(self, $($operand: Self),+) -> Self {
+            // SAFETY: see the module.
+            Self(unsafe { $instruction(self.0, $($operand.0),+) })
+        }
+    )+};
+}
 
-    implement_common_methods! {
-        "avx512ifma",
-        _mm512_add_epi64, _mm512_sub_epi64, _mm512_and_si512, _mm512_sllv_epi64, _mm512_srlv_epi64
+macro_rules! implement_float_operations {
+    ($($(#[$doc:meta])* $name:ident($($operand:ident),+) = $instruction:ident;)+) => {$(
+        $(#[$doc])*
+        #[inline(always)]
+        pub fn $name(self, $($operand: Self),+) -> Self {
+            // SAFETY: see the module.
+            Self(unsafe {
+                [$instruction(self.0[0], $($operand.0[0]),+), $instruction(self.0[1], $($operand.0[1]),+)]
+            })
+        }
+    )+};
+}
+
+impl Integers {
+    /// The bits of each factor of a product.
+    pub const LIMB_BITS: usize = 52;
+
+    implement_features!("avx512ifma");
+
+    implement_integer_operations! {
+        add(other) = _mm512_add_epi64;
+        subtract(other) = _mm512_sub_epi64;
+        and(other) = _mm512_and_si512;
+        /// A product is `low + high * 2^LIMB_BITS`. A factor's higher bits are ignored.
+        add_low_product(left, right) = _mm512_madd52lo_epu64;
+        add_high_product(left, right) = _mm512_madd52hi_epu64;
     }
 
     #[inline(always)]
-    fn add_low_product(self, left: Self, right: Self) -> Self {
-        // SAFETY: see the module.
-        Self(unsafe { _mm512_madd52lo_epu64(self.0, left.0, right.0) })
+    pub fn from_lanes(lanes: Lanes) -> Self {
+        Self(bytemuck::cast(lanes))
     }
 
     #[inline(always)]
-    fn add_high_product(self, left: Self, right: Self) -> Self {
+    pub fn to_lanes(self) -> Lanes {
+        bytemuck::cast(self.0)
+    }
+
+    #[inline(always)]
+    pub fn broadcast(value: u64) -> Self {
+        Self::from_lanes([value; LANE_COUNT])
+    }
+
+    /// A `bit_count` outside 0 to 63 gives 0.
+    #[inline(always)]
+    pub fn shift_left(self, bit_count: i64) -> Self {
         // SAFETY: see the module.
-        Self(unsafe { _mm512_madd52hi_epu64(self.0, left.0, right.0) })
+        Self(unsafe { _mm512_sllv_epi64(self.0, Self::broadcast(bit_count as u64).0) })
+    }
+
+    /// A `bit_count` outside 0 to 63 gives 0.
+    #[inline(always)]
+    pub fn shift_right(self, bit_count: i64) -> Self {
+        // SAFETY: see the module.
+        Self(unsafe { _mm512_srlv_epi64(self.0, Self::broadcast(bit_count as u64).0) })
     }
 }
 
-impl Vector for Avx2 {
-    const LANE_COUNT: usize = 4;
-    const LIMB_BITS: usize = 28;
+impl Floats {
+    implement_features!("avx2", "fma");
 
-    implement_common_methods! {
-        "avx2",
-        _mm256_add_epi64, _mm256_sub_epi64, _mm256_and_si256, _mm256_sllv_epi64, _mm256_srlv_epi64
+    implement_float_operations! {
+        add(other) = _mm256_add_pd;
+        subtract(other) = _mm256_sub_pd;
+        /// Returns `self * factor + addend`.
+        multiply_add(factor, addend) = _mm256_fmadd_pd;
+        /// Takes the lanes of `other` in which `mask` has its sign bit set.
+        blend(other, mask) = _mm256_blendv_pd;
     }
 
     #[inline(always)]
-    fn add_low_product(self, left: Self, right: Self) -> Self {
-        // SAFETY: see the module.
-        self.add(Self(unsafe { _mm256_mul_epu32(left.0, right.0) }))
+    pub fn from_lanes(lanes: [f64; LANE_COUNT]) -> Self {
+        Self(bytemuck::cast(lanes))
     }
 
-    /// The whole product fits in the low part.
     #[inline(always)]
-    fn add_high_product(self, _left: Self, _right: Self) -> Self {
-        self
+    pub fn to_lanes(self) -> [f64; LANE_COUNT] {
+        bytemuck::cast(self.0)
+    }
+
+    #[inline(always)]
+    pub fn broadcast(value: f64) -> Self {
+        Self::from_lanes([value; LANE_COUNT])
+    }
+
+    /// Converts 48 bits of each of `words`, from bit `shift` on.
+    #[inline(always)]
+    pub fn from_bit_fields(words: Lanes, shift: i32) -> Self {
+        // The mantissa of 2^52 counts in units of 1.
+        const BASE: f64 = (1u64 << 52) as f64;
+        let halves: [__m256i; 2] = bytemuck::cast(words);
+        let mut sums = Self::broadcast(BASE);
+        for (sum, half) in sums.0.iter_mut().zip(halves) {
+            // SAFETY: see the module.
+            *sum = unsafe {
+                let shifted = _mm256_srl_epi64(half, _mm_cvtsi32_si128(shift));
+                let bits = _mm256_and_si256(shifted, _mm256_set1_epi64x((1 << 48) - 1));
+                _mm256_or_pd(*sum, _mm256_castsi256_pd(bits))
+            };
+        }
+        sums.subtract(Self::broadcast(BASE))
     }
 }

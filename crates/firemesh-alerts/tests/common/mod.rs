@@ -1,5 +1,6 @@
 //! Units and perimeters at metre offsets, for the tests and the benchmark.
 
+use firemesh_alerts::{MonitoredUnit, PassTime};
 use firemesh_types::*;
 
 pub const SLOT_MS: u32 = 500;
@@ -34,6 +35,7 @@ pub fn make_entry(
         },
         trust: Trust::Trusted,
         suspicion: None,
+        is_from_before_restart: false,
     }
 }
 
@@ -52,5 +54,21 @@ pub fn make_perimeter(polygons_m: &[&[[f64; 2]]]) -> Perimeter {
             .iter()
             .map(|polygon| polygon.iter().map(to_vertex).collect())
             .collect(),
+    }
+}
+
+pub fn to_monitored_unit(kind: UnitKind, entry: &PictureEntry) -> MonitoredUnit {
+    MonitoredUnit {
+        unit: entry.key.unit,
+        kind,
+        trust: entry.trust,
+        entry: Some(*entry),
+    }
+}
+
+pub fn to_pass_time(now_ms: UnixMs) -> PassTime {
+    PassTime {
+        monotonic_ms: now_ms as u64,
+        gnss_ms: Some(now_ms),
     }
 }

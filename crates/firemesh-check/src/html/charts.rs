@@ -6,9 +6,9 @@ use maud::{Markup, html};
 
 use super::events::Event;
 use super::{WIDTH, find_round_step, get_color, render_legend, round_coordinate};
+use crate::findings::format_name;
 use crate::record::TruthEvent;
 use crate::report::{Report, TimelineSecond};
-use crate::verdict::format_name;
 use crate::world::World;
 
 const HEIGHT: f64 = 280.0;

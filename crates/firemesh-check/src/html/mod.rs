@@ -1,13 +1,14 @@
 //! `report.html`: one page without scripts or outside resources. `maud` escapes all text.
 
+mod channel;
 mod charts;
 mod events;
 mod layout;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+use crate::findings::format_name;
 use crate::report::{Example, Report};
-use crate::verdict::format_name;
 use crate::world::World;
 
 /// The Okabe-Ito colours, which readers with a colour-vision deficiency can tell apart.
@@ -32,6 +33,8 @@ pub fn render_page(world: &World, report: &Report) -> String {
                 h1 { (report.format_title()) }
                 p.outcome.failed[!report.passed] { (report.get_outcome()) }
                 @for failure in &report.harness.failures { p.failed { (failure) } }
+                h2 { "Channel" }
+                (channel::render_table(&world.header))
                 h2 { "Promises" }
                 (render_promises(report))
                 h2 { "Figures" }

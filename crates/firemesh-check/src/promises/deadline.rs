@@ -7,11 +7,12 @@ use super::Evidence;
 use crate::findings::{Clause, Findings, Violation};
 use crate::histogram::Histogram;
 use crate::interval::{MILLISECOND, SECOND, Window};
-use crate::network::{LinkRule, compute_squared_distance};
+use crate::link::{LinkRule, compute_squared_distance};
 use crate::record::HarnessMicros;
 use crate::report::INFINITE_MS;
 
 pub const DEADLINE_MICROS: i64 = 3 * SECOND;
+const DEADLINE_MS: u64 = (DEADLINE_MICROS / MILLISECOND) as u64;
 const NEAR_DISTANCE_M: f32 = 1000.0;
 /// The label of a node that has no path.
 const ISOLATED: u16 = u16::MAX;
@@ -41,6 +42,8 @@ struct Cell {
     position: [f32; 2],
     label: u16,
     any_loss_label: u16,
+    is_running: bool,
+    is_enrolled_late: bool,
     is_drone: bool,
     is_made: bool,
     has_fix: bool,
@@ -52,12 +55,16 @@ pub struct Latencies {
     pub connected: LatencyHistogram,
     /// The pairs that are connected only without the limit on loss.
     pub lossy: LatencyHistogram,
+    /// The connected pairs without a unit that was enrolled late.
+    pub rostered: LatencyHistogram,
     pub near: LatencyHistogram,
     pub near_drones: LatencyHistogram,
     /// Indexed by the second of the run in which the update was made.
     pub seconds: Vec<SecondLatencies>,
     pub late_counts_by_origin: Vec<u64>,
     pub late_counts_by_observer: Vec<u64>,
+    /// The pairs of running nodes, connected or not, that met the deadline.
+    pub on_time_count: u64,
     pub exact_count: u64,
     pub flooded_count: u64,
     pub convergence_ms_max: Option<u64>,
@@ -119,19 +126,17 @@ fn build_row(evidence: &Evidence, slot: Slot) -> (Row, u64) {
                 position: positions[index],
                 label,
                 any_loss_label,
+                is_running: network.is_running(index, window),
+                is_enrolled_late: world.header.nodes[index].is_enrolled_late,
                 is_drone: world.header.nodes[index].kind == UnitKind::Drone,
                 is_made: logs[index].has_made(slot),
                 has_fix: world.nodes[index].find_fix(time / MILLISECOND).is_some(),
             }
         })
         .collect();
-    let running: Vec<_> = (0..cells.len())
-        .filter(|&index| network.is_running(index, window))
-        .collect();
-    let update_count = running
-        .iter()
-        .filter(|&&index| cells[index].is_due())
-        .count();
+    let running_cells = cells.iter().filter(|cell| cell.is_running);
+    let running_count = running_cells.clone().count();
+    let update_count = running_cells.filter(|cell| cell.is_due()).count();
     let row = Row {
         time,
         second_index: ((time - world.start) / SECOND) as usize,
@@ -144,7 +149,7 @@ fn build_row(evidence: &Evidence, slot: Slot) -> (Row, u64) {
             .min(),
         cells,
     };
-    (row, (update_count * running.len().saturating_sub(1)) as u64)
+    (row, (update_count * running_count.saturating_sub(1)) as u64)
 }
 
 impl Cell {
@@ -171,6 +176,7 @@ impl Latencies {
     pub fn merge(&mut self, other: &Self) {
         self.connected.merge(&other.connected);
         self.lossy.merge(&other.lossy);
+        self.rostered.merge(&other.rostered);
         self.near.merge(&other.near);
         self.near_drones.merge(&other.near_drones);
         for (second, other) in self.seconds.iter_mut().zip(&other.seconds) {
@@ -181,6 +187,7 @@ impl Latencies {
             self.late_counts_by_origin[index] += other.late_counts_by_origin[index];
             self.late_counts_by_observer[index] += other.late_counts_by_observer[index];
         }
+        self.on_time_count += other.on_time_count;
         self.exact_count += other.exact_count;
         self.flooded_count += other.flooded_count;
         self.convergence_ms_max = self.convergence_ms_max.max(other.convergence_ms_max);
@@ -247,21 +254,26 @@ impl<'a> DeadlineTracker<'a> {
     ) {
         let row = &self.obligations.rows[row_index];
         let (source, target) = (&row.cells[origin], &row.cells[self.observer]);
-        if !source.is_due()
-            || source.any_loss_label == ISOLATED
-            || source.any_loss_label != target.any_loss_label
-        {
+        if !(source.is_due() && source.is_running && target.is_running) {
             return;
         }
         let measure_ms = |start: HarnessMicros| {
             shown_time.map(|time| ((time - start).max(0) as u64).div_ceil(MILLISECOND as u64))
         };
         let latency_ms = measure_ms(row.time).filter(|_| source.is_made);
+        let is_on_time = latency_ms.is_some_and(|latency_ms| latency_ms <= DEADLINE_MS);
+        latencies.on_time_count += u64::from(is_on_time);
+        if source.any_loss_label == ISOLATED || source.any_loss_label != target.any_loss_label {
+            return;
+        }
         if source.label == ISOLATED || source.label != target.label {
             latencies.lossy.add(latency_ms);
             return;
         }
         latencies.connected.add(latency_ms);
+        if !source.is_enrolled_late && !target.is_enrolled_late {
+            latencies.rostered.add(latency_ms);
+        }
         latencies.flooded_count += u64::from(row.is_flooded);
         let second = &mut latencies.seconds[row.second_index];
         second.histogram.add(latency_ms);
@@ -277,8 +289,7 @@ impl<'a> DeadlineTracker<'a> {
                 .convergence_ms_max
                 .max(measure_ms(heal_time).or(Some(INFINITE_MS)));
         }
-        if latency_ms.is_some_and(|latency_ms| latency_ms <= (DEADLINE_MICROS / MILLISECOND) as u64)
-        {
+        if is_on_time {
             return;
         }
         second.late_count += 1;

@@ -5,7 +5,7 @@ use rayon::prelude::*;
 use super::{Evidence, SPREAD_MICROS};
 use crate::findings::{Clause, Findings, Violation};
 use crate::interval::{FOREVER, IntervalSet, MILLISECOND, SECOND, Window};
-use crate::network::LinkRule;
+use crate::link::LinkRule;
 use crate::record::{DiskMode, HarnessMicros, Promise, TruthEvent};
 use crate::summary::{Fact, list_known_times};
 

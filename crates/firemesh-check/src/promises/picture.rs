@@ -157,6 +157,7 @@ impl<'a> Observer<'a> {
     fn apply_change(&mut self, time: HarnessMicros, change: Change) {
         match change {
             Change::Shown(shown) => self.check_entry(time, &shown),
+            Change::Restored(restored) => self.check_restored_entry(time, &restored),
             Change::Received {
                 key,
                 sequence,
@@ -225,6 +226,44 @@ impl<'a> Observer<'a> {
             self.replay.findings.add_violation(violation, || {
                 format!("every age is off by {error_ms:+.0} ms, limit {limit_ms} ms")
             });
+        }
+    }
+
+    /// A stored entry has no sequence number and meets no deadline. Its position, trust and age
+    /// are served like any other's.
+    fn check_restored_entry(&mut self, time: HarnessMicros, restored: &ShownEntry) {
+        let origin = restored.key.unit.to_index();
+        let observer = self.index;
+        let locate = |clause| Violation {
+            time,
+            origin: Some(origin),
+            observer,
+            sequence: Some(restored.sequence),
+            clause,
+        };
+        let findings = &mut self.replay.findings;
+        let log = self.evidence.logs.get(origin);
+        if log.is_none_or(|log| log.find_shown(restored, 0).is_none()) {
+            findings.add_violation(locate(Clause::UnsignedEntry), || {
+                "the stored entry equals no signed update".to_owned()
+            });
+            return;
+        }
+        let ShownEntry { key, trust, .. } = *restored;
+        if trust == Trust::Untrusted && !self.evidence.world.is_key_exposed(key, time) {
+            findings.add_violation(locate(Clause::HonestKeyMarked), || {
+                format!("the stored entry of key epoch {} is untrusted", key.epoch)
+            });
+        }
+        self.check_mark_is_shown(origin, time);
+        self.entries[origin].trusted_epoch = (trust == Trust::Trusted).then_some(key.epoch);
+        self.note_served_age(time);
+    }
+
+    fn note_served_age(&mut self, time: HarnessMicros) {
+        if !self.clock.has_entries {
+            self.clock.has_entries = true;
+            self.check_age(time);
         }
     }
 
@@ -334,10 +373,7 @@ impl<'a> Observer<'a> {
         entry.trusted_epoch = (shown.trust == Trust::Trusted).then_some(shown.key.epoch);
         // A node that shows an update has the certificate that replaces the earlier keys.
         entry.first_valid_epoch = entry.first_valid_epoch.max(shown.key.epoch.into());
-        if !self.clock.has_entries {
-            self.clock.has_entries = true;
-            self.check_age(time);
-        }
+        self.note_served_age(time);
     }
 
     fn note_received(&mut self, time: HarnessMicros, origin: usize, update_index: usize) {

@@ -8,8 +8,8 @@ use super::Evidence;
 use super::deadline::DEADLINE_MICROS;
 use crate::findings::{Clause, Findings, Violation};
 use crate::interval::Window;
-use crate::network::LinkRule;
-use crate::record::{Change, HarnessMicros};
+use crate::link::LinkRule;
+use crate::record::{Change, DiskMode, HarnessMicros};
 use crate::world::World;
 
 /// A process's first entry for an origin is older than the previous process's last.
@@ -32,7 +32,7 @@ pub fn check_regressions(
     }
     let world = evidence.world;
     // A holder counts if it had the update, and a path, for the 3 s before or since the restart.
-    let mut cases: Vec<(Window, &Regression)> = regressions
+    let cases: Vec<(Window, &Regression)> = regressions
         .iter()
         .map(|regression| {
             let boot_start = world.nodes[regression.observer]
@@ -47,7 +47,6 @@ pub fn check_regressions(
             )
         })
         .collect();
-    cases.sort_by_key(|(window, _)| window.start);
     let holders = world
         .list_honest_nodes()
         .into_par_iter()
@@ -67,7 +66,9 @@ pub fn check_regressions(
             holders
                 .iter()
                 .find(|(holder, is_newer)| {
-                    is_newer[case_index] && components.are_connected(*holder, regression.observer)
+                    is_newer[case_index]
+                        && (*holder == regression.observer
+                            || components.are_connected(*holder, regression.observer))
                 })
                 .map(|&(holder, _)| holder)
         })
@@ -88,39 +89,56 @@ pub fn check_regressions(
                 sequence: Some(sequence),
                 clause: Clause::SequenceDecreasedAfterRestart,
             };
-            findings.add_violation(violation, || format!("it showed sequence {last_sequence} before its restart, and connected node {holder} holds a newer update"));
+            findings.add_violation(violation, || format!("it showed sequence {last_sequence} before its restart, and node {holder} holds a newer update"));
         }
     }
     Ok(findings)
 }
 
-/// Returns, for each case, whether `holder` showed a newer update at the start of its window.
+/// Returns, for each case, whether `holder` held a newer update at the start of its window, or at
+/// its end if it is the observer.
+///
+/// A node holds what it has verified or read from its disk, whether or not it shows it. It
+/// still holds all of that after a restart on an intact disk.
 fn list_newer_holdings(
     world: &World,
     holder: usize,
     cases: &[(Window, &Regression)],
 ) -> anyhow::Result<Vec<bool>> {
-    let mut answers = Vec::with_capacity(cases.len());
+    let mut queries: Vec<(HarnessMicros, usize)> = (cases.iter().enumerate())
+        .map(
+            |(index, (window, regression))| match regression.observer == holder {
+                true => (window.end, index),
+                false => (window.start, index),
+            },
+        )
+        .collect();
+    queries.sort_unstable();
+    let mut queries = queries.into_iter().peekable();
+    let mut answers = vec![false; cases.len()];
     let mut answer_until = |time: HarnessMicros, sequences: &[Slot]| {
-        while let Some((_, regression)) = cases
-            .get(answers.len())
-            .filter(|(window, _)| window.start < time)
-        {
-            answers.push(sequences[regression.origin] > regression.sequence);
+        while let Some((_, index)) = queries.next_if(|&(query_time, _)| query_time < time) {
+            let regression = cases[index].1;
+            answers[index] = sequences[regression.origin] > regression.sequence;
         }
     };
+    let mut sequences = vec![0; world.nodes.len()];
     for boot in &world.nodes[holder].boots {
-        let mut sequences = vec![0; world.nodes.len()];
+        if boot.disk != DiskMode::Intact {
+            sequences.fill(0);
+        }
         world.open_feed(holder, boot).read_changes(|time, change| {
             answer_until(time, &sequences);
-            if let Change::Shown(entry) = change
-                && let Some(sequence) = sequences.get_mut(entry.key.unit.to_index())
-            {
-                *sequence = entry.sequence;
+            let (key, sequence) = match change {
+                Change::Shown(entry) | Change::Restored(entry) => (entry.key, entry.sequence),
+                Change::Received { key, sequence, .. } => (key, sequence),
+                _ => return,
+            };
+            if let Some(held) = sequences.get_mut(key.unit.to_index()) {
+                *held = sequence.max(*held);
             }
         })?;
         answer_until(boot.end, &sequences);
     }
-    answers.resize(cases.len(), false);
     Ok(answers)
 }

@@ -13,7 +13,8 @@ use rayon::prelude::*;
 use super::{Evidence, SPREAD_MICROS};
 use crate::findings::{Clause, Findings, Violation};
 use crate::interval::Window;
-use crate::network::{Components, LinkRule};
+use crate::link::LinkRule;
+use crate::network::Components;
 use crate::record::HarnessMicros;
 use crate::summary::Fact;
 

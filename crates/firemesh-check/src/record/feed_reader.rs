@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use firemesh_types::{FeedEvent, KeyId, Report, Slot, Trust, UnitId, UpdateHash};
+use firemesh_types::{FeedEvent, KeyId, PictureEntry, Report, Slot, Trust, UnitId, UpdateHash};
 use serde::de::DeserializeOwned;
 
 use super::chunk::{ChunkReader, decode_items};
@@ -24,6 +24,7 @@ pub(crate) enum Change {
         hash_prefix: u8,
     },
     Shown(ShownEntry),
+    Restored(ShownEntry),
     Enrolled(UnitId),
     /// The node's monotonic clock minus the harness's clock.
     ClockOffset(i64),
@@ -44,6 +45,17 @@ pub(crate) enum ShownContent {
     Fingerprint(u32),
     /// An entry without a fix, whose position may come from an earlier update.
     Explicit(Box<(UpdateHash, Report)>),
+}
+
+impl From<PictureEntry> for ShownEntry {
+    fn from(entry: PictureEntry) -> Self {
+        Self {
+            key: entry.key,
+            sequence: entry.sequence,
+            trust: entry.trust,
+            content: ShownContent::Explicit(Box::new((entry.hash, entry.report))),
+        }
+    }
 }
 
 impl FeedReader {
@@ -160,12 +172,8 @@ fn decode_changes(
                 Control::ClockOffset(offset) => Change::ClockOffset(offset),
                 Control::Enrolled(unit) => Change::Enrolled(unit),
                 Control::Event(event) => match *event {
-                    FeedEvent::Shown(entry) => Change::Shown(ShownEntry {
-                        key: entry.key,
-                        sequence: entry.sequence,
-                        trust: entry.trust,
-                        content: ShownContent::Explicit(Box::new((entry.hash, entry.report))),
-                    }),
+                    FeedEvent::Shown(entry) => Change::Shown(entry.into()),
+                    FeedEvent::Restored(entry) => Change::Restored(entry.into()),
                     _ => Change::Event(event),
                 },
             }

@@ -34,6 +34,8 @@ pub struct Header {
     pub range_air_ground_m: f64,
     pub range_air_air_m: f64,
     pub fading_loss: f64,
+    /// `None` in the records of version 0.2.
+    pub channel: Option<Channel>,
     pub jammers: Vec<Jammer>,
     /// Indexed by `UnitId`. Thieves' radios are not nodes.
     pub nodes: Vec<Node>,
@@ -61,6 +63,18 @@ pub struct Node {
     pub callsign: String,
     pub group: String,
     pub kind: UnitKind,
+    /// It is in no other node's first roster.
+    #[serde(default)]
+    pub is_enrolled_late: bool,
+}
+
+/// What the report states of the channel. No promise depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Channel {
+    pub bitrate_bps: u32,
+    pub frame_overhead_bytes: u16,
+    pub is_ip_radio: bool,
+    pub blocked_link_fraction: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

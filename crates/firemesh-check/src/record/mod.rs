@@ -7,6 +7,9 @@
 //! | `feed-UNIT-BOOT.bin` | [`FeedWriter`] | what one process of one node published |
 //!
 //! The parts that several machines wrote are merged by copying the files into one directory.
+//! Each file has a format version. A feed may end torn if its process was killed, and any other
+//! damage invalidates the run. A feed holds a 32-bit fingerprint of each entry, so an altered entry
+//! escapes with probability 2^-32, and a violation cannot quote the altered position.
 
 mod chunk;
 mod feed;

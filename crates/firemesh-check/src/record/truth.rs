@@ -145,6 +145,11 @@ pub enum TruthEvent {
     Relaying {
         radio_count: u32,
     },
+    /// Terrain puts `unit` and each of `others` out of each other's range, for the whole run.
+    LinksBlocked {
+        unit: UnitId,
+        others: Vec<UnitId>,
+    },
 }
 
 /// The state of a node's disk when its process starts.

@@ -169,3 +169,17 @@ fn a_keyed_jammer_breaks_links_until_the_radios_leave_its_key() {
     });
     assert_eq!(pair_count, 2 * 5);
 }
+
+#[test]
+fn a_pair_that_terrain_blocks_is_connected_only_through_a_third_node() {
+    let play_without_node_0 = |others: &[usize]| {
+        let mut run = Run::new(3, 20.0);
+        let (unit, others) = (to_unit(0), others.iter().copied().map(to_unit).collect());
+        run.truth
+            .push((0.0, TruthEvent::LinksBlocked { unit, others }));
+        run.play_with(|origin, observer, _| (origin != 0 && observer != 0).then_some(LATENCY_S))
+    };
+    assert_eq!(play_without_node_0(&[1]).check().get_exit_status(), 1);
+    let report = play_without_node_0(&[1, 2]).assert_passes();
+    assert_eq!(report.on_time_fraction, 1.0 / 3.0);
+}

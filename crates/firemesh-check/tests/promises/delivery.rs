@@ -190,6 +190,24 @@ fn a_restarted_node_must_list_a_silent_unit_again() {
 }
 
 #[test]
+fn a_stored_entry_does_not_stand_for_a_last_update_and_must_be_signed() {
+    let mut run = Run::new(3, 45.0);
+    run.kill(0, 15.0);
+    run.restart(2, 16.0..17.0, DiskMode::Intact);
+    let run = run.play_with(|origin, observer, time_s| {
+        ((origin, observer, time_s) != (0, 1, 14.5)).then_some(LATENCY_S)
+    });
+    let restore = |time_s| {
+        let entry = create_entry(create_update(create_key(0, 0), time_s));
+        run.with(|run| run.publish(2, 17.1, firemesh_types::FeedEvent::Restored(entry)))
+    };
+    let not_shown = (Clause::SilentUnitNotShown, 1);
+    restore(14.5).assert_violations(&[not_shown]);
+    restore(14.0).assert_violations(&[not_shown]);
+    restore(15.5).assert_violations(&[(Clause::UnsignedEntry, 1), not_shown]);
+}
+
+#[test]
 fn near_figures_cover_pairs_within_one_kilometre() {
     let mut run = Run::new(4, 20.0);
     run.set_positions(0.0, [0.0, 1000.0, 1900.0, 3000.0]);

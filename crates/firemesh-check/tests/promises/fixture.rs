@@ -29,6 +29,7 @@ impl Run {
             callsign: format!("CREW-{index}"),
             group: "crews".into(),
             kind: UnitKind::Crew,
+            is_enrolled_late: false,
         };
         let header = Header {
             scenario: "test".into(),
@@ -45,6 +46,7 @@ impl Run {
             range_air_ground_m: 6000.0,
             range_air_air_m: 15000.0,
             fading_loss: 0.0,
+            channel: None,
             jammers: Vec::new(),
             nodes: (0..node_count).map(create_node).collect(),
         };
@@ -318,7 +320,13 @@ impl Run {
             "{}",
             report.format_verdict()
         );
-        assert_eq!(report.get_exit_status(), u8::from(!expected.is_empty()));
+        let is_tested = report.promises[&Promise::Delivery].checked > 0;
+        let expected_status = match (expected, is_tested) {
+            ([], true) => 0,
+            ([], false) => 3,
+            _ => 1,
+        };
+        assert_eq!(report.get_exit_status(), expected_status);
         report
     }
 
@@ -424,6 +432,7 @@ pub fn create_entry(update: SignedUpdate) -> PictureEntry {
         report,
         trust: Trust::Trusted,
         suspicion: None,
+        is_from_before_restart: false,
     }
 }
 

@@ -1,6 +1,6 @@
 use firemesh_check::Clause;
-use firemesh_check::record::{DiskMode, FeedWriter};
-use firemesh_types::{FeedEvent, Monotonic};
+use firemesh_check::record::{DiskMode, FeedWriter, TruthEvent};
+use firemesh_types::{FeedEvent, Monotonic, Trust};
 
 use crate::fixture::*;
 
@@ -41,6 +41,30 @@ fn a_restarted_node_may_fall_back_only_to_the_newest_update_that_connected_nodes
 }
 
 #[test]
+fn an_update_that_is_held_and_not_shown_forbids_a_fallback() {
+    let expected = [(Clause::SequenceDecreasedAfterRestart, 1)];
+    let last_update = create_update(create_key(0, 0), 11.5);
+    let received = FeedEvent::Received {
+        key: last_update.key,
+        sequence: last_update.sequence,
+        hash: last_update.hash,
+    };
+    let restored = FeedEvent::Restored(create_entry(last_update));
+    for (holder, time_s, event) in [(2, 13.0, received), (1, 15.1, restored)] {
+        let run = create_fallback(11.0).with(|run| run.publish(holder, time_s, event));
+        run.assert_violations(&expected);
+    }
+    let intact = create_fallback(11.0).with(|run| {
+        for (_, event) in &mut run.truth {
+            if let TruthEvent::Started { disk, .. } = event {
+                *disk = DiskMode::Intact;
+            }
+        }
+    });
+    intact.assert_violations(&expected);
+}
+
+#[test]
 fn an_age_may_be_off_by_twice_the_skew_plus_100_ms() {
     let clean = Run::new(2, 20.0).play();
     for sign in [-1, 1] {
@@ -57,6 +81,25 @@ fn an_age_may_be_off_by_twice_the_skew_plus_100_ms() {
     without_time
         .with(|run| run.feeds[1].insert(0, (0.0, create_time_event(-5000))))
         .assert_violations(&[(Clause::WrongAge, 1)]);
+}
+
+#[test]
+fn a_stored_entry_needs_a_true_age_and_no_false_mark() {
+    let mut run = Run::new(2, 20.0);
+    run.restart(1, 17.0..18.0, DiskMode::Intact);
+    let mut run = run.play();
+    run.feeds[1].retain(|(time_s, event)| *time_s < 17.0 || !matches!(event, FeedEvent::Shown(_)));
+    let restore = |trust, error_ms| {
+        let mut entry = create_entry(create_update(create_key(0, 0), 16.0));
+        entry.trust = trust;
+        run.with(|run| {
+            run.publish(1, 18.1, FeedEvent::Restored(entry));
+            run.publish(1, 18.5, create_time_event(error_ms));
+        })
+    };
+    restore(Trust::Trusted, 200).assert_passes();
+    restore(Trust::Trusted, 201).assert_violations(&[(Clause::WrongAge, 1)]);
+    restore(Trust::Untrusted, 0).assert_violations(&[(Clause::HonestKeyMarked, 1)]);
 }
 
 #[test]

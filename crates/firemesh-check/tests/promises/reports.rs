@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use firemesh_check::record::TruthEvent;
+use firemesh_check::record::{Channel, Jammer, JammerPattern, TruthEvent};
 use firemesh_check::{Promise, check_and_write};
 use firemesh_types::FrameType;
 use serde_json::{Value, json};
@@ -169,4 +169,50 @@ fn markup_and_control_characters_stay_text() {
     let (_, html) = write_reports(&run);
     assert!(html.contains("&lt;script&gt;") && !html.contains("<script"));
     assert!(!run.check().format_verdict().contains('\u{1b}'));
+}
+
+#[test]
+fn a_mesh_in_which_nobody_hears_anyone_is_not_tested() {
+    let mut run = Run::new(3, 20.0);
+    run.header.channel = Some(Channel {
+        bitrate_bps: 1_234_567,
+        frame_overhead_bytes: 480,
+        is_ip_radio: true,
+        blocked_link_fraction: 0.0,
+    });
+    run.header.jammers.push(Jammer {
+        pattern: JammerPattern::Sweep,
+        loss: 0.85,
+        start_s: 0.0,
+        end_s: None,
+        area: None,
+    });
+    let directory = tempfile::tempdir().unwrap();
+    run.play_with(|_, _, _| None).write(directory.path());
+    let report = firemesh_check::check_and_write(directory.path()).unwrap();
+    assert_eq!((report.get_exit_status(), report.passed), (3, false));
+    let page = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
+    for text in [&report.format_verdict(), &page] {
+        for expected in ["NOT TESTED", "not tested", "0.00% of all pairs"] {
+            assert!(text.contains(expected), "no {expected:?} in {text}");
+        }
+    }
+    assert!(page.contains("1234567 bit/s") && page.contains("sweep, 85.0% loss"));
+}
+
+#[test]
+fn on_time_fraction_counts_unconnected_pairs_and_rostered_latency_omits_late_units() {
+    let mut run = Run::new(4, 20.0);
+    run.header.nodes[2].is_enrolled_late = true;
+    run.set_positions(1.0, [0.0, 100.0, 200.0, 9000.0]);
+    let run = run.play_with(|origin, observer, _| match (origin, observer) {
+        (3, 0) => Some(2.9),
+        (3, _) | (_, 3) => None,
+        (2, _) | (_, 2) => Some(2.0),
+        _ => Some(1.0),
+    });
+    let report = run.assert_passes();
+    assert_eq!(report.on_time_fraction, 7.0 / 12.0);
+    assert_eq!(report.latency_ms.unwrap().max, 2000);
+    assert_eq!(report.latency_rostered_ms.unwrap().max, 1000);
 }

@@ -1,6 +1,5 @@
 //! Frames on their way through the channel, and the airtime that they use.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,34 +7,12 @@ use firemesh_channel::{Delivery, Frame, RadioSet, Refusal};
 use firemesh_check::record::TruthEvent;
 use firemesh_types::FrameType;
 
-use super::{Command, Director, NodeCommand};
-use crate::rogue::Label;
+use super::state::{Director, Payload};
+use super::{Command, NodeCommand};
+use crate::scenario::RadioKind;
 
 /// The interval over which `select = "busiest"` compares airtime.
 const BUSIEST_WINDOW: Duration = Duration::from_secs(5);
-
-pub(super) struct Payload {
-    pub bytes: Vec<u8>,
-    pub frame_type: FrameType,
-    /// `Some` marks the frame as misbehaviour, and lists the conflicting updates in it.
-    pub labels: Option<Vec<Label>>,
-}
-
-#[derive(Default)]
-pub(super) struct AirtimeLedger {
-    /// The end, transmitter and airtime of each frame within [`BUSIEST_WINDOW`].
-    recent: VecDeque<(Duration, usize, Duration)>,
-    unrecorded: BTreeMap<FrameType, Usage>,
-    /// The radios that have relayed since the last `record_relay_count`.
-    relaying_radios: BTreeSet<usize>,
-}
-
-#[derive(Default)]
-struct Usage {
-    frame_count: u64,
-    bit_count: u64,
-    airtime: Duration,
-}
 
 impl Director {
     pub(super) fn transmit_honest_frame(
@@ -63,6 +40,7 @@ impl Director {
         audience: Option<RadioSet>,
         payload: Payload,
     ) {
+        let is_misbehavior = payload.labels.is_some();
         let frame = Frame {
             length: payload.bytes.len(),
             audience,
@@ -70,8 +48,22 @@ impl Director {
         };
         if let Err(Refusal::QueueFull | Refusal::TooLong) = self.channel.enqueue_frame(radio, frame)
         {
+            self.report_departure(radio, is_misbehavior);
+        }
+    }
+
+    /// An IP radio reports nothing, and the node's pacer counts its frames instead. A rogue's
+    /// behaviour bypasses that pacer.
+    pub(super) fn report_departure(&mut self, radio: usize, is_misbehavior: bool) {
+        if is_misbehavior || self.scenario.channel.radio == RadioKind::Hopping {
             self.send_command(radio, NodeCommand::FramesSent(1));
         }
+    }
+
+    /// Returns the dwell that a radio reports for a frame that starts at `time`.
+    pub(super) fn find_reported_dwell(&self, time: Duration) -> Option<u64> {
+        (self.scenario.channel.radio == RadioKind::Hopping)
+            .then(|| self.channel.compute_dwell_index(time))
     }
 
     pub(super) fn advance_channel(&mut self, now: Duration) {
@@ -114,7 +106,7 @@ impl Director {
 
     fn account_airtime(&mut self, delivery: &Delivery<Payload>) {
         let airtime = delivery.end - delivery.start;
-        let overhead_bytes = u64::from(self.scenario.channel.frame_overhead_bytes);
+        let overhead_bytes = u64::from(self.scenario.channel.get_frame_overhead_bytes());
         let usage = self
             .airtime
             .unrecorded
@@ -141,8 +133,12 @@ impl Director {
             payload,
             ..
         } = delivery;
-        if !delivery.is_orphaned {
-            self.send_command(transmitter, NodeCommand::FramesSent(1));
+        let dwell_index = self.find_reported_dwell(delivery.start);
+        if !delivery.is_transmitter_reset {
+            if let Some(dwell_index) = dwell_index {
+                self.send_command(transmitter, NodeCommand::Dwell(dwell_index));
+            }
+            self.report_departure(transmitter, payload.labels.is_some());
         }
         if let Some(labels) = &payload.labels {
             self.account_misbehavior(
@@ -158,6 +154,7 @@ impl Director {
             self.commands.push(Command::Deliver {
                 receivers,
                 frames: Arc::new([payload.bytes]),
+                dwell_index,
             });
         }
     }

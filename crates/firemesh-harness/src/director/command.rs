@@ -21,6 +21,8 @@ pub enum Command {
     Deliver {
         receivers: RadioSet,
         frames: FrameBatch,
+        /// The dwell in which the frames started. An IP radio does not report it.
+        dwell_index: Option<u64>,
     },
     Node {
         radio: usize,
@@ -48,6 +50,8 @@ pub enum NodeCommand {
         offset_ms: i64,
     },
     FramesSent(usize),
+    /// The dwell in which the frames of the next `FramesSent` started.
+    Dwell(u64),
     Gnss(GnssEpoch),
     /// An encoded `Record`.
     Record(Vec<u8>),

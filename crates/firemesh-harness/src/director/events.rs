@@ -9,7 +9,8 @@ use firemesh_check::record::{self, TruthEvent};
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Director, NodeCommand, ProcessState, StartCommand, Step, to_unit};
+use super::state::{Director, Partition, ProcessState, Step, to_unit};
+use super::{NodeCommand, StartCommand};
 use crate::rogue::ToRogue;
 use crate::scenario::{Action, DiskMode, Event, Selection};
 use crate::seed::derive_rng;
@@ -17,19 +18,7 @@ use crate::seed::derive_rng;
 /// The time from a revocation until its hop key takes effect.
 const HOP_KEY_DELAY_MS: i64 = 12_000;
 
-pub(super) struct Partition {
-    /// The side of each radio.
-    pub sides: Vec<usize>,
-    pub end: Duration,
-}
-
 impl Director {
-    pub(super) fn start_group(&mut self, group_index: usize) {
-        for node in self.list_group(group_index) {
-            self.start_node(node, DiskMode::Empty);
-        }
-    }
-
     pub(super) fn snapshot_disks(&mut self, event_index: usize) {
         for node in self.list_named_group(self.scenario.events[event_index].group.as_deref()) {
             if self.radios[node].process != ProcessState::NotStarted {

@@ -14,87 +14,25 @@ mod events;
 mod outages;
 mod rogues;
 mod setup;
+mod state;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_channel::{Channel, Position};
+use firemesh_channel::Position;
 use firemesh_check::record::{HarnessMicros, TruthEvent};
 use firemesh_types::{GnssEpoch, UnitId, UnixMs};
-use rand_chacha::ChaCha8Rng;
 
 pub use command::*;
 
-use self::air::{AirtimeLedger, Payload};
-use self::events::Partition;
-use self::outages::Outage;
-use self::rogues::RogueState;
+pub use self::state::Director;
+use self::state::{ProcessState, Step, to_unit};
 use crate::fleet::Fleet;
-use crate::motion::{Track, draw_gnss_error};
-use crate::scenario::Scenario;
+use crate::motion::draw_gnss_error;
+use crate::scenario::DiskMode;
 
 /// How far east and north of its true position a thief claims to be.
 const THIEF_OFFSET_M: f64 = 300.0;
 const ROUTINE_PERIOD: Duration = Duration::from_secs(1);
-
-pub struct Director {
-    scenario: Scenario,
-    fleet: Fleet,
-    channel: Channel<Payload>,
-    airtime: AirtimeLedger,
-    /// The nodes, then the thieves.
-    radios: Vec<RadioState>,
-    tracks: Vec<Track>,
-    rogues: BTreeMap<usize, RogueState>,
-    partitions: BTreeMap<usize, Partition>,
-    /// Steps of one instant run in the order in which they were scheduled.
-    script: BTreeMap<Duration, Vec<Step>>,
-    gnss_rng: ChaCha8Rng,
-    start_unix_ms: UnixMs,
-    now: Duration,
-    commands: Vec<Command>,
-    truth: Vec<(Duration, TruthEvent)>,
-}
-
-struct RadioState {
-    group_index: usize,
-    process: ProcessState,
-    /// When the process last started or resumed.
-    running_since: Duration,
-    outage: Option<Outage>,
-    boot_count: u32,
-    wall_clock_offset_ms: i64,
-    /// The number of `gnss_loss` events in force.
-    gnss_loss_count: u32,
-    is_revoked: bool,
-    /// It was chosen as the honest node that takes a revocation, so it must never turn rogue.
-    has_taken_revocation: bool,
-    /// Set on a thief's radio once it has stolen a key.
-    victim: Option<usize>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum ProcessState {
-    NotStarted,
-    Running,
-    Paused,
-    Killed,
-}
-
-enum Step {
-    GnssEpoch,
-    /// Records airtime, and sends each rogue its `Situation`.
-    Routine,
-    StartGroup(usize),
-    StartRogues(usize),
-    EndRogues(usize),
-    SnapshotDisks(usize),
-    StartEvent(usize),
-    EndEvent {
-        event_index: usize,
-        nodes: Vec<usize>,
-    },
-}
 
 impl Director {
     /// Sets time 0. Outputs that arrive earlier are passed on with time 0.
@@ -194,7 +132,7 @@ impl Director {
                 self.send_situations();
                 self.schedule_step(self.now + ROUTINE_PERIOD, Step::Routine);
             }
-            Step::StartGroup(group_index) => self.start_group(group_index),
+            Step::StartNode(node) => self.start_node(node, DiskMode::Empty),
             Step::StartRogues(entry_index) => self.start_rogues(entry_index),
             Step::EndRogues(entry_index) => self.end_rogues(entry_index),
             Step::SnapshotDisks(event_index) => self.snapshot_disks(event_index),
@@ -280,8 +218,4 @@ impl Director {
             self.record_truth(create_event(to_unit(radio)));
         }
     }
-}
-
-fn to_unit(radio: usize) -> UnitId {
-    UnitId(radio as u16)
 }

@@ -4,15 +4,9 @@ use std::time::Duration;
 
 use firemesh_check::record::TruthEvent;
 
-use super::{Director, NodeCommand, ProcessState, to_unit};
+use super::NodeCommand;
+use super::state::{Director, ProcessState, to_unit};
 use crate::scenario::DiskMode;
-
-/// What is left to do when the outage ends. Meanwhile, events do not select the node.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Outage {
-    pub pending_start: Option<DiskMode>,
-    pub is_resume_pending: bool,
-}
 
 impl Director {
     /// Records that `node` has been out of reach `since` then, and counts it as paused.
@@ -67,7 +61,7 @@ impl Director {
 
     /// Reports a frame that `node` sent during its outage as sent, without putting it on the channel.
     pub fn discard_frame(&mut self, node: usize) {
-        self.send_command(node, NodeCommand::FramesSent(1));
+        self.report_departure(node, false);
     }
 
     /// Returns the boot index of the process on `radio`, unless the radio is switched off.

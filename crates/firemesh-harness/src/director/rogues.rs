@@ -4,32 +4,16 @@ use std::collections::BTreeSet;
 
 use firemesh_channel::RadioSet;
 use firemesh_check::record::TruthEvent;
-use firemesh_types::UpdateHash;
 use rand::Rng;
 
-use super::air::Payload;
-use super::{Command, Director, NodeCommand, ProcessState, to_unit};
+use super::state::{Director, Payload, Phase, ProcessState, RogueState, to_unit};
+use super::{Command, NodeCommand};
 use crate::rogue::{Audience, FromRogue, Label, Role, Situation, ToRogue};
 use crate::scenario::{Action, BehaviorKind, Rogue, Selection};
 use crate::seed::derive_rng;
 
-pub(super) struct RogueState {
-    /// The index of its `[[rogue]]` entry.
-    entry_index: usize,
-    phase: Phase,
-    unrecorded_frame_count: u64,
-    unrecorded_byte_count: u64,
-    has_reached_honest_node: bool,
-    /// Up to two of the conflicting updates that honest nodes received.
-    delivered_updates: BTreeSet<UpdateHash>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    Waiting,
-    Active,
-    Ended,
-}
+/// Decoding an identity takes a rogue milliseconds.
+const MAX_ACCOMPLICE_COUNT: usize = 7;
 
 impl Director {
     /// Random rogues are selected before the run, so that no event takes one for an honest node.
@@ -78,7 +62,13 @@ impl Director {
         let Some(entry) = self.find_active_entry(node) else {
             return;
         };
+        let entry_index = self.rogues[&node].entry_index;
+        let accomplices = (self.rogues.iter())
+            .filter(|(other, rogue)| **other != node && rogue.entry_index == entry_index)
+            .take(MAX_ACCOMPLICE_COUNT)
+            .map(|(other, _)| self.fleet.members[*other].identity.clone());
         let role = Role {
+            accomplices: accomplices.collect(),
             entry: entry.clone(),
             seed: derive_rng(self.scenario.seed, "rogue", node).random(),
             shared_seed: derive_rng(self.scenario.seed, "all rogues", 0).random(),
@@ -127,6 +117,7 @@ impl Director {
                 self.commands.push(Command::Deliver {
                     receivers,
                     frames: frames.into(),
+                    dwell_index: self.find_reported_dwell(self.now),
                 });
             }
             Ok(FromRogue::Signed(update)) => self.record_truth(TruthEvent::Signed(update)),

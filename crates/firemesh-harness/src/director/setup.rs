@@ -8,18 +8,17 @@ use firemesh_check::record::{self, Header, Mode, TruthEvent};
 use firemesh_types::HopKey;
 use rand::Rng;
 
-use super::air::AirtimeLedger;
-use super::{Director, ProcessState, RadioState, Step};
+use super::state::{AirtimeLedger, Director, ProcessState, RadioState, Step, to_unit};
 use crate::fleet::Fleet;
 use crate::motion::Track;
-use crate::scenario::{Action, DiskMode, Pattern, Scenario};
+use crate::scenario::{Action, DiskMode, Enrolment, Pattern, RadioKind, Scenario};
 use crate::seed::{derive_rng, derive_seed};
 
 /// The age of the copy that [`DiskMode::Old`] restores.
 const OLD_DISK_AGE: Duration = Duration::from_secs(20);
 
 impl Director {
-    /// Enrols the fleet, and queues the commands that start the groups with `start_s = 0`.
+    /// Enrols the fleet, and queues the commands that start the nodes that are there at time 0.
     pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
         let fleet = Fleet::enroll(&scenario)?;
         let radios = create_radios(&scenario);
@@ -57,11 +56,12 @@ impl Director {
             truth: Vec::new(),
             scenario,
         };
+        director.block_links();
         director.update_positions();
         director.select_random_rogues();
-        for group_index in 0..director.scenario.groups.len() {
-            if director.scenario.groups[group_index].start_s == 0.0 {
-                director.start_group(group_index);
+        for node in 0..director.get_node_count() {
+            if director.draw_start_s(node) == 0.0 {
+                director.start_node(node, DiskMode::Empty);
             }
         }
         for jammer_index in 0..director.scenario.jammers.len() {
@@ -94,6 +94,12 @@ impl Director {
             range_air_ground_m: scenario.channel.range_air_ground_m,
             range_air_air_m: scenario.channel.range_air_air_m,
             fading_loss: scenario.channel.fading_loss,
+            channel: Some(record::Channel {
+                bitrate_bps: scenario.channel.bitrate_bps,
+                frame_overhead_bytes: scenario.channel.get_frame_overhead_bytes(),
+                is_ip_radio: scenario.channel.radio == RadioKind::Ip,
+                blocked_link_fraction: scenario.channel.blocked_link_fraction,
+            }),
             jammers: (0..scenario.jammers.len())
                 .map(|index| describe_jammer(scenario, index))
                 .collect(),
@@ -102,6 +108,8 @@ impl Director {
                     callsign: member.callsign.clone(),
                     group: scenario.groups[member.group_index].name.clone(),
                     kind: scenario.groups[member.group_index].kind,
+                    is_enrolled_late: scenario.groups[member.group_index].enrolled
+                        == Enrolment::Late,
                 })
                 .collect(),
         }
@@ -109,9 +117,10 @@ impl Director {
 
     pub(super) fn schedule_script(&mut self) {
         let mut steps = Vec::new();
-        for (index, group) in self.scenario.groups.iter().enumerate() {
-            if group.start_s > 0.0 {
-                steps.push((group.start_s, Step::StartGroup(index)));
+        for node in 0..self.get_node_count() {
+            let start_s = self.draw_start_s(node);
+            if start_s > 0.0 {
+                steps.push((start_s, Step::StartNode(node)));
             }
         }
         for (index, rogue) in self.scenario.rogues.iter().enumerate() {
@@ -127,6 +136,31 @@ impl Director {
         }
         for (time_s, step) in steps {
             self.schedule_step(Duration::from_secs_f64(time_s), step);
+        }
+    }
+
+    /// Returns the same time in every call.
+    fn draw_start_s(&self, node: usize) -> f64 {
+        let group = &self.scenario.groups[self.radios[node].group_index];
+        let share: f64 = derive_rng(self.scenario.seed, "start spread", node).random();
+        group.start_s + share * group.start_spread_s
+    }
+
+    fn block_links(&mut self) {
+        let fraction = self.scenario.channel.blocked_link_fraction;
+        if fraction == 0.0 {
+            return;
+        }
+        let mut rng = derive_rng(self.scenario.seed, "terrain", 0);
+        for radio in 0..self.radios.len() {
+            let others: Vec<usize> = (0..radio).filter(|_| rng.random_bool(fraction)).collect();
+            for &other in &others {
+                self.channel.block_link(radio, other);
+            }
+            self.record_for_node(radio, |unit| TruthEvent::LinksBlocked {
+                unit,
+                others: others.into_iter().map(to_unit).collect(),
+            });
         }
     }
 }

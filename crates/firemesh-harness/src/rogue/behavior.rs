@@ -1,15 +1,17 @@
 //! What a rogue's behaviour can see and do.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_check::record::SignedUpdate;
-use firemesh_log::{Certificate, HashedUpdate, Link, Scheme, Update};
+use firemesh_log::{Certificate, HashedUpdate, Link, Scheme, Survey, Update};
 use firemesh_proto::{Boot, Output};
 use firemesh_types::{
     FeedEvent, FrameType, Monotonic, RADIO_QUEUE_CAPACITY, Report, Slot, TimeBase, UnitId, UnixMs,
 };
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Audience, FromRogue, Label, Situation};
@@ -55,6 +57,12 @@ pub struct Context {
     pub time_base: TimeBase,
     pub situation: Situation,
     pub rng: ChaCha8Rng,
+    /// The latitude and longitude, in degrees, that the honest protocol gets instead of the fix's.
+    pub false_position: Option<[f64; 2]>,
+    /// The wrapper takes it, and has the honest protocol report it from then on.
+    pub false_survey: Option<Survey>,
+    /// Those that are newer than the first roster.
+    learned_certificates: BTreeMap<UnitId, Arc<Certificate>>,
     pub(super) messages: Vec<FromRogue>,
     /// Who waits for each frame in the radio's queue.
     pub(super) queued_frames: VecDeque<FrameOwner>,
@@ -76,6 +84,9 @@ impl Context {
             },
             situation: Situation::default(),
             rng: ChaCha8Rng::from_seed(boot.seed),
+            false_position: None,
+            false_survey: None,
+            learned_certificates: BTreeMap::new(),
             messages: Vec::new(),
             queued_frames: VecDeque::new(),
             boot,
@@ -94,8 +105,49 @@ impl Context {
         self.boot.identity.incident.to_slot(self.get_unix_ms())
     }
 
-    /// Returns the unit's certificate in the first roster.
-    pub fn find_certificate(&self, unit: UnitId) -> Option<&Certificate> {
+    pub fn is_honest_neighbour(&self, unit: UnitId) -> bool {
+        self.situation
+            .honest_neighbours
+            .binary_search(&unit)
+            .is_ok()
+    }
+
+    /// Splits the honest neighbours at random. The second part has `second_count` of them, or half.
+    /// Returns `None` if there are fewer than two.
+    pub fn split_neighbours(&mut self, second_count: Option<usize>) -> Option<[Vec<UnitId>; 2]> {
+        let mut first =
+            Some(self.situation.honest_neighbours.clone()).filter(|units| units.len() >= 2)?;
+        first.shuffle(&mut self.rng);
+        let second_count = second_count.unwrap_or(first.len() / 2).min(first.len() - 1);
+        let second = first.split_off(first.len() - second_count);
+        Some([first, second])
+    }
+
+    /// Keeps the newer certificates among the bundles that the honest protocol verifies.
+    pub(super) fn learn_certificates(&mut self, output: &Output) {
+        let Output::Verify { job, .. } = output else {
+            return;
+        };
+        for run in job.bundles.iter().flat_map(|bundle| bundle.runs()) {
+            let key = run.certificate.key;
+            if self
+                .find_certificate(key.unit)
+                .is_none_or(|known| known.key < key)
+            {
+                self.learned_certificates
+                    .insert(key.unit, run.certificate.clone());
+            }
+        }
+    }
+
+    /// Returns the unit's newest known certificate.
+    pub fn find_certificate(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
+        if unit == self.get_unit() {
+            return Some(&self.boot.identity.certificate);
+        }
+        if let Some(certificate) = self.learned_certificates.get(&unit) {
+            return Some(certificate);
+        }
         let certificates = &self.boot.roster.certificates;
         let index = certificates.binary_search_by_key(&unit, |certificate| certificate.key.unit);
         Some(&certificates[index.ok()?])
@@ -162,12 +214,17 @@ impl Context {
 
     /// Tells the checker of an update that this node signed outside its honest log.
     pub fn report_update(&mut self, update: &HashedUpdate) {
+        self.report_linked_update(update, update.update().previous);
+    }
+
+    /// As `report_update`, for an update that commits to `previous` by other means than its link.
+    pub fn report_linked_update(&mut self, update: &HashedUpdate, previous: Option<Link>) {
         self.messages.push(FromRogue::Signed(SignedUpdate {
             key: update.key(),
             sequence: update.slot(),
             hash: *update.hash(),
             report: update.update().report,
-            previous: update.update().previous.map(|link| (link.slot, link.hash)),
+            previous: previous.map(|link| (link.slot, link.hash)),
         }));
     }
 }

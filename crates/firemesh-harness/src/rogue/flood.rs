@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use firemesh_log::{Authority, Identity};
 use firemesh_proto::Output;
-use firemesh_types::{FrameType, Monotonic};
+use firemesh_types::{FrameType, Monotonic, UnitKind};
 use rand::Rng;
 
 use super::Role;
 use super::behavior::{Behavior, Context, Pacer};
+use crate::scenario::Junk;
 
 /// Junk that uses no airtime goes out in batches, so that the harness can keep up with it.
 const BATCH_PERIOD: Duration = Duration::from_millis(5);
@@ -16,8 +18,10 @@ const BATCH_PERIOD: Duration = Duration::from_millis(5);
 pub trait JunkSource: Send {
     fn observe_frame(&mut self, context: &Context, frame: &[u8]);
 
-    /// Sees an output of the honest protocol.
-    fn observe_output(&mut self, context: &Context, output: &Output);
+    /// Sees an output of the honest protocol, and may replace its frame.
+    fn filter_output(&mut self, _context: &mut Context, output: Output) -> Output {
+        output
+    }
 
     fn create_junk(&mut self, context: &mut Context) -> Vec<u8>;
 }
@@ -49,14 +53,21 @@ pub fn create_random_junk(context: &mut Context, length: usize) -> Vec<u8> {
     frame
 }
 
+/// Flips one bit in the second half of `data`, where it is least likely to break the framing.
+pub fn corrupt_tail(context: &mut Context, data: &mut [u8]) {
+    if !data.is_empty() {
+        data[context.rng.random_range(data.len() / 2..data.len())] ^=
+            1 << context.rng.random_range(0..8);
+    }
+}
+
 impl<S: JunkSource> Behavior for Flood<S> {
     fn observe_frame(&mut self, context: &mut Context, frame: &[u8]) {
         self.source.observe_frame(context, frame);
     }
 
     fn filter_output(&mut self, context: &mut Context, output: Output) -> Option<Output> {
-        self.source.observe_output(context, &output);
-        Some(output)
+        Some(self.source.filter_output(context, output))
     }
 
     fn poll(&mut self, context: &mut Context) -> Duration {
@@ -81,4 +92,24 @@ impl<S: JunkSource> Behavior for Flood<S> {
         }
         self.next_batch - context.now
     }
+}
+
+/// Returns `kind`, or a random other kind for `Junk::Mixed`.
+pub fn draw_junk_kind(context: &mut Context, kind: Junk) -> Junk {
+    match kind {
+        Junk::Mixed => [Junk::Random, Junk::Spoofed, Junk::Unknown, Junk::Signed]
+            [context.rng.random_range(0..4)],
+        kind => kind,
+    }
+}
+
+/// Returns an identity certified by a new authority, which no honest node trusts.
+pub fn create_foreign_identity(context: &mut Context) -> Option<Identity> {
+    let mut authority = Authority::new(
+        &context.rng.random(),
+        context.boot.identity.incident.slot_ms,
+    );
+    authority
+        .enroll("stranger", UnitKind::Drone, &context.rng.random())
+        .ok()
 }

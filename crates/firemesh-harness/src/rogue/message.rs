@@ -1,8 +1,10 @@
 //! The messages between the director and the wrapper around a node's protocol.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_check::record::SignedUpdate;
+use firemesh_log::Identity;
 use firemesh_types::{FrameType, KeyId, Slot, UnitId, UpdateHash};
 use serde::{Deserialize, Serialize};
 
@@ -25,11 +27,14 @@ pub struct Role {
     pub seed: [u8; 32],
     /// The same for all rogues, so that they can agree on victims.
     pub shared_seed: [u8; 32],
+    /// The encoded identities of some other rogues of the entry.
+    pub accomplices: Vec<Vec<u8>>,
 }
 
 /// The ground truth that a rogue needs to aim its frames. It is renewed every second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Situation {
+    /// In increasing order.
     pub honest_neighbours: Vec<UnitId>,
     /// Empty unless the rogue is heard on both sides of a partition.
     pub honest_neighbours_across_partition: Vec<UnitId>,
@@ -68,6 +73,17 @@ pub struct Label {
     pub hash: UpdateHash,
     /// The receivers that would act on the frame if they held no rival update.
     pub actors: Audience,
+}
+
+impl Role {
+    /// Returns `own` and the accomplices' identities.
+    pub(super) fn decode_identities(&self, own: &Arc<Identity>) -> Vec<Arc<Identity>> {
+        let accomplices = self
+            .accomplices
+            .iter()
+            .filter_map(|bytes| Identity::decode(bytes).ok());
+        accomplices.map(Arc::new).chain([own.clone()]).collect()
+    }
 }
 
 impl Audience {

@@ -2,12 +2,16 @@
 
 mod aggregate;
 mod behavior;
+mod factory;
 mod flood;
+mod generic;
 mod message;
 mod replay;
+mod rotating;
 mod signed_heads;
 mod thief;
 mod wrapper;
 
+pub use factory::ProtocolFactory;
 pub use message::*;
-pub use wrapper::{ProtocolFactory, wrap};
+pub use wrapper::wrap;

@@ -2,36 +2,25 @@
 
 use std::time::Duration;
 
+use firemesh_alternatives::signed_heads::{RUN_LENGTH, encode_head_frame};
 use firemesh_log::{HashedUpdate, Run, Scheme, Update};
 use firemesh_proto::Output;
-use firemesh_proto::signed_heads::{RUN_LENGTH, encode_head_frame};
 use firemesh_types::{FrameType, Monotonic, Slot, UnitId};
 use rand::seq::IndexedRandom;
 
 use super::behavior::{Behavior, Context, displace_report};
-use super::replay::Replay;
-use super::{Audience, FromRogue, Label, Role};
+use super::{Audience, Label, Role, generic};
 use crate::scenario::BehaviorKind;
 
-/// Reports a harness failure for a behaviour that exists only against the aggregate protocol.
 pub fn create_behavior(role: &Role, context: &mut Context) -> Option<Box<dyn Behavior>> {
-    let name = match role.entry.behavior {
-        BehaviorKind::Replay => return Some(Box::new(Replay::new(context))),
-        BehaviorKind::Equivocate if role.entry.across_partition == Some(true) => {
-            "across_partition".to_owned()
-        }
-        BehaviorKind::Equivocate => {
-            return Some(Box::new(Equivocate {
-                audience_size: role.entry.audience,
-                ..Equivocate::default()
-            }));
-        }
-        other => format!("behavior \"{other}\""),
-    };
-    context.messages.push(FromRogue::Failure(format!(
-        "{name} is not implemented for this protocol"
-    )));
-    None
+    if role.entry.behavior != BehaviorKind::Equivocate || role.entry.across_partition == Some(true)
+    {
+        return generic::create_behavior(role, context);
+    }
+    Some(Box::new(Equivocate {
+        audience_size: role.entry.audience,
+        ..Equivocate::default()
+    }))
 }
 
 /// Copies of each update, so that loss almost never hides the conflict.
@@ -77,6 +66,7 @@ impl Equivocate {
             let run = Run {
                 certificate: identity.certificate.clone(),
                 updates: [update][..].into(),
+                preamble: None,
             };
             let frame = encode_head_frame(&run, &identity.sign_update(Scheme::Ed25519, &update));
             let label = Label {

@@ -1,29 +1,21 @@
 //! The protocol that every node runs under the stand-in. It is transparent until told otherwise.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::Scheme;
-use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
+use firemesh_proto::{Boot, Input, Output, Protocol, StoredState, WireFormat};
 use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::behavior::{Behavior, Context, FrameOwner};
 use super::thief::Thief;
-use super::{FromRogue, ToRogue, aggregate, signed_heads};
-
-/// Starts an honest protocol.
-pub type ProtocolFactory = Arc<dyn Fn(Boot) -> Box<dyn Protocol> + Send + Sync>;
+use super::{FromRogue, ProtocolFactory, ToRogue, aggregate, generic, rotating, signed_heads};
 
 /// Starts the honest protocol inside a wrapper that obeys the director's messages.
 pub fn wrap(factory: ProtocolFactory, mut boot: Boot) -> Box<dyn Protocol> {
     let inner = factory(boot.clone());
     boot.stored = StoredState::default();
-    let context = Context {
-        scheme: inner.get_scheme(),
-        ..Context::new(boot)
-    };
+    let context = Context::new(boot);
     Box::new(Wrapper {
         factory,
         inner,
@@ -55,12 +47,19 @@ impl Protocol for Wrapper {
                 let inner_count = sent.filter(|&owner| owner == FrameOwner::Protocol).count();
                 self.report_frames_sent(inner_count);
             }
-            input => {
-                match (&input, &mut self.behavior) {
+            mut input => {
+                match (&mut input, &mut self.behavior) {
                     (Input::Frame(frame), Some(behavior)) => {
                         behavior.observe_frame(&mut self.context, frame)
                     }
                     (Input::Identity(identity), _) => self.context.boot.identity = identity.clone(),
+                    (Input::Gnss { epoch, .. }, Some(_)) => {
+                        if let (Some(fix), Some(position)) =
+                            (&mut epoch.fix, self.context.false_position)
+                        {
+                            [fix.latitude_deg, fix.longitude_deg] = position;
+                        }
+                    }
                     _ => {}
                 }
                 self.inner.handle_input(now, input, &mut self.inner_outputs);
@@ -78,6 +77,9 @@ impl Protocol for Wrapper {
         if let Some(behavior) = &mut self.behavior {
             next_poll = next_poll.min(now + behavior.poll(&mut self.context));
             self.forward_messages(outputs);
+            if let Some(survey) = self.context.false_survey.take() {
+                self.inner.override_survey(Some(survey));
+            }
         }
         next_poll
     }
@@ -103,11 +105,18 @@ impl Wrapper {
         match ToRogue::decode(message) {
             Ok(ToRogue::Start(role)) => {
                 self.context.rng = ChaCha8Rng::from_seed(role.seed);
-                self.behavior = match self.context.scheme {
-                    Scheme::Aggregate | Scheme::HalfAggregate => {
+                self.behavior = match self.inner.get_wire_format() {
+                    WireFormat::Aggregate(scheme) => {
+                        self.context.scheme = scheme;
                         Some(aggregate::create_behavior(&role, &mut self.context))
                     }
-                    Scheme::Ed25519 => signed_heads::create_behavior(&role, &mut self.context),
+                    WireFormat::SignedHeads => {
+                        signed_heads::create_behavior(&role, &mut self.context)
+                    }
+                    WireFormat::Rotating => {
+                        Some(rotating::create_behavior(&role, &mut self.context))
+                    }
+                    WireFormat::Other => generic::create_behavior(&role, &mut self.context),
                 };
             }
             Ok(ToRogue::StartThief) => {
@@ -119,7 +128,10 @@ impl Wrapper {
                     self.context.boot.clone(),
                 ));
             }
-            Ok(ToRogue::Stop) => self.behavior = None,
+            Ok(ToRogue::Stop) => {
+                self.behavior = None;
+                self.inner.override_survey(None);
+            }
             Ok(ToRogue::Situation(situation)) => self.context.situation = situation,
             Ok(ToRogue::Overheard(frame)) => {
                 if let Some(behavior) = &mut self.behavior {
@@ -179,6 +191,7 @@ impl Wrapper {
         let Some(behavior) = &mut self.behavior else {
             return Some(output);
         };
+        self.context.learn_certificates(&output);
         let is_frame = matches!(output, Output::Transmit { .. });
         let queued_count = self.context.queued_frames.len();
         let output = behavior.filter_output(&mut self.context, output);

@@ -152,8 +152,15 @@ impl Machines {
                 Command::Node { radio, command } => {
                     node_commands[self.get_machine_index(radio)].push((radio, command))
                 }
-                Command::Deliver { receivers, frames } => {
+                Command::Deliver {
+                    receivers,
+                    frames,
+                    dwell_index,
+                } => {
                     let mut messages = Vec::new();
+                    if let Some(dwell_index) = dwell_index {
+                        append_message(&mut messages, &ToNode::Dwell(dwell_index));
+                    }
                     frames
                         .iter()
                         .for_each(|frame| append_message(&mut messages, &ToNode::Frame(frame)));

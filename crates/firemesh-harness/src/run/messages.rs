@@ -18,6 +18,7 @@ pub struct HubSetup {
     pub run_id: u64,
     pub protocol_name: String,
     pub profile: RadioProfile,
+    pub slot_ms: u32,
     #[serde(with = "serde_bytes")]
     pub roster: Vec<u8>,
     pub tracks_synced_writes: bool,

@@ -87,7 +87,8 @@ pub fn run_scenario(
     create_record_directory(output_directory)
         .with_context(|| format!("cannot create the record in {}", output_directory.display()))?;
 
-    let profile = scenario.channel.to_config().radio;
+    let profile = scenario.channel.to_node_profile();
+    let slot_ms = scenario.get_slot_ms();
     let tracks_synced_writes = scenario
         .events
         .iter()
@@ -102,6 +103,7 @@ pub fn run_scenario(
         run_id: rand::random(),
         protocol_name: options.protocol_name.clone(),
         profile,
+        slot_ms,
         roster: director.get_fleet().roster.encode(),
         tracks_synced_writes,
     };

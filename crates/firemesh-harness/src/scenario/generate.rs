@@ -1,7 +1,9 @@
-//! Random scenarios of 20 to 150 nodes, for finding what hand-written ones miss.
+//! Random scenarios, for finding what hand-written ones miss.
 //!
 //! Every fault is drawn independently, so faults overlap. The load stays inside the promises:
 //! at most about ten hops, and at most two flooders that use airtime.
+
+use std::ops::RangeInclusive;
 
 use firemesh_channel::Position;
 use firemesh_types::UnitKind;
@@ -21,10 +23,30 @@ const DURATION_S: f64 = 70.0;
 const FAULT_START_S: std::ops::Range<f64> = 12.0..45.0;
 /// Time for a rogue to send both of its conflicting updates.
 const CONFLICT_DURATION_S: f64 = 2.0;
+/// The fleet for which the default bit rate is meant.
+const FULL_FLEET_NODE_COUNT: usize = 600;
 const SIDE_NAMES: [&str; 2] = ["west", "east"];
 
 impl Scenario {
+    /// Returns 20 to 150 nodes. Every third seed has at least 100, and a bit rate that gives each
+    /// node the share that it would have in the full fleet.
     pub fn generate(seed: u64) -> Self {
+        if !seed.is_multiple_of(3) {
+            return Self::generate_with_size(seed, 20..=140);
+        }
+        let mut scenario = Self::generate_with_size(seed, 100..=140);
+        let bitrate_per_node_bps = scenario.channel.bitrate_bps / FULL_FLEET_NODE_COUNT as u32;
+        scenario.channel.bitrate_bps = bitrate_per_node_bps * scenario.get_node_count() as u32;
+        scenario
+    }
+
+    /// Returns 300 to 600 nodes at the default bit rate.
+    pub fn generate_large(seed: u64) -> Self {
+        Self::generate_with_size(seed, 300..=FULL_FLEET_NODE_COUNT - 10)
+    }
+
+    /// Up to 10 more nodes than `node_counts` may join later.
+    fn generate_with_size(seed: u64, node_counts: RangeInclusive<usize>) -> Self {
         let mut generator = Generator {
             rng: derive_rng(seed, "scenario", 0),
             scenario: Self {
@@ -34,7 +56,7 @@ impl Scenario {
                 ..Self::default()
             },
         };
-        generator.add_groups();
+        generator.add_groups(node_counts);
         generator.add_loss();
         for _ in 0..generator.rng.random_range(0..=5) {
             generator.add_event();
@@ -53,8 +75,8 @@ struct Generator {
 }
 
 impl Generator {
-    fn add_groups(&mut self) {
-        let node_count: usize = self.rng.random_range(20..=140);
+    fn add_groups(&mut self, node_counts: RangeInclusive<usize>) {
+        let node_count: usize = self.rng.random_range(node_counts);
         let drone_share = self.choose(&[0.0, 0.1, 0.3, 0.3, 0.6]);
         let drone_count = (node_count as f64 * drone_share / 2.0) as usize;
         let crew_count = node_count.div_ceil(2) - drone_count;
@@ -112,6 +134,7 @@ impl Generator {
             roam_m,
             altitude_m: None,
             start_s: 0.0,
+            start_spread_s: 0.0,
             enrolled: Enrolment::Roster,
         }
     }

@@ -1,23 +1,39 @@
-//! The keys of a scenario file, with their defaults. `docs/scenarios.md` explains each.
+//! The keys of a scenario file, with their meanings and defaults.
 
 use firemesh_channel::{ChannelConfig, Position};
 use firemesh_check::record::Promise;
 use firemesh_types::{RadioProfile, UnitKind};
 use serde::{Deserialize, Serialize};
 
+/// Ethernet, IP and UDP headers, and the datagram cipher.
+const IP_FRAME_OVERHEAD_BYTES: u16 = 71;
+
+/// Coordinates are metres `[east, north]` from `origin_deg`. Times are seconds from the moment at
+/// which all nodes have started.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {
+    /// Required.
     pub name: String,
+    /// A base file, relative to this one. Each top-level key here replaces the base's whole value.
     /// Always `None` once the scenario is loaded.
     pub extends: Option<String>,
+    /// Fixes keys, layout, motion, loss and selection. Default: 1.
     pub seed: u64,
+    /// Required, and at most one day.
     pub duration_s: f64,
+    /// Deadlines apply to updates made after it. Default: 10.
     pub warmup_s: f64,
+    /// Promises that are reported and do not affect the exit status.
     pub informational: Vec<Promise>,
+    /// From 0.1 to 20. Default: 2.
     pub report_rate_hz: f64,
+    /// Latitude and longitude. Default: `[39.9, -121.2]`.
     pub origin_deg: [f64; 2],
+    /// The standard deviation of each fix on each of three axes. Velocity has no noise. Default:
+    /// 0.5.
     pub gnss_noise_m: f64,
+    /// Each wall clock is off by a uniform draw within this. Default: 50.
     pub clock_skew_ms: f64,
     pub channel: ChannelSection,
     #[serde(rename = "group")]
@@ -30,21 +46,48 @@ pub struct Scenario {
     pub events: Vec<Event>,
 }
 
+/// The `[channel]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ChannelSection {
+    /// Default: 2,500,000.
     pub bitrate_bps: u32,
-    pub frame_overhead_bytes: u16,
+    /// Default: 16, or 71 for an IP radio.
+    pub frame_overhead_bytes: Option<u16>,
+    /// Default: 1,200.
     pub max_frame_bytes: u16,
+    /// Default: 50.
     pub frequency_count: u32,
+    /// A keyed hash of the dwell's index selects the frequency. A frame stays on that of its first
+    /// dwell, and a radio hears it only if its own key gave the same one. Default: 10.
     pub dwell_ms: u16,
+    /// Drawn on top of jamming, for each frame and receiver. Default: 0.
     pub fading_loss: f64,
+    /// Ranges are horizontal, and positions change at each GNSS epoch. Default: 1,500.
     pub range_ground_ground_m: f64,
+    /// Default: 6,000.
     pub range_air_ground_m: f64,
+    /// Default: 15,000.
     pub range_air_air_m: f64,
+    /// Lets two frames overlap if no radio is in range of both transmitters. The frame whose turn
+    /// has come reserves its area, so short-range radios cannot block a drone. Default: false.
     pub spatial_reuse: bool,
+    /// The probability that terrain blocks a pair, both ways and for the whole run. Default: 0.
+    pub blocked_link_fraction: f64,
+    pub radio: RadioKind,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RadioKind {
+    /// Holds 32 frames, the one on air included, and tells its node when each has left the air.
+    #[default]
+    Hopping,
+    /// Holds 1,000 frames and tells its node nothing, so the node runs the UDP radio's pacer.
+    Ip,
+}
+
+/// A `[[group]]` table. A fleet has at most 8,192 units.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
@@ -52,20 +95,29 @@ pub struct Group {
     pub kind: UnitKind,
     pub count: usize,
     pub layout: Layout,
+    /// Units move on straight legs between random waypoints. Default: 0.
     #[serde(default)]
     pub speed_mps: f64,
+    /// The waypoints' largest distance from the start. Default: 300.
     #[serde(default = "get_default_roam_m")]
     pub roam_m: f64,
+    /// Default: 0 for crews and 100 for drones.
     pub altitude_m: Option<f64>,
+    /// A later group joins with empty disks.
     #[serde(default)]
     pub start_s: f64,
+    /// Each unit starts later by a uniform draw up to this.
+    #[serde(default)]
+    pub start_spread_s: f64,
     #[serde(default)]
     pub enrolled: Enrolment,
 }
 
+/// Selected by the key `shape`. Units are distributed uniformly.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "shape", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Layout {
+    /// A uniform angle, and one uniform offset within half the width added to both radii.
     Ellipse {
         center_m: Position,
         radii_m: [f64; 2],
@@ -80,6 +132,7 @@ pub enum Layout {
         center_m: Position,
         size_m: [f64; 2],
     },
+    /// Evenly spaced, ends included.
     Line {
         from_m: Position,
         to_m: Position,
@@ -95,6 +148,8 @@ pub enum Enrolment {
     Late,
 }
 
+/// A `[[jammer]]` table. A frame that starts on a jammed frequency is lost at every receiver within
+/// `radius_m` of `center_m`. By default it acts everywhere and for the whole run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Jammer {
@@ -113,13 +168,20 @@ pub struct Jammer {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Pattern {
+    /// A fresh share `loss` of the frequencies in each dwell.
     #[default]
     Random,
+    /// A block of that share, which moves by one frequency in each dwell.
     Sweep,
+    /// Every frequency for that share of each `period_ms` (default 1,000). The seed sets the phase.
     Burst,
+    /// The frequency of the hop key in use at the start of the run. `loss` is ignored.
     Keyed,
 }
 
+/// A `[[rogue]]` table: `count` (default 1) nodes misbehave, by default for the whole run. No node
+/// is selected twice. Random rogues are drawn before the run, so no event takes one for an honest
+/// node. `docs/rogues.md` explains each behaviour and its keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rogue {
@@ -189,6 +251,9 @@ pub enum Junk {
     Mixed,
 }
 
+/// An `[[event]]` table, for `count` (default: all) nodes of `group`. Every action but `revoke`
+/// selects among honest nodes that are neither killed nor paused. If there are fewer than `count`
+/// it takes those, and if there are none the run is invalid.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Event {
@@ -218,13 +283,23 @@ pub struct Event {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Action {
+    /// With `duration_s` the node restarts, on `disk`. Its identity and roster survive.
     #[default]
     Kill,
+    /// Stops the process for `duration_s`. Its inputs wait for it.
     Pause,
+    /// No frame crosses between `sides`, which are lists of groups, for `duration_s`. The groups
+    /// that are not named form one more side.
     Partition,
+    /// Moves the wall clock by `offset_ms`, for `duration_s` or permanently.
     ClockStep,
+    /// No position and no GNSS time for `duration_s`.
     GnssLoss,
+    /// The node gets newly certified keys. A thief's radio beside it continues with the old key and
+    /// a false position.
     RotateKey,
+    /// Revokes the nodes, rogues first, and issues a hop key that takes effect 12 s later. The
+    /// records enter at the first honest running node.
     Revoke,
 }
 
@@ -281,14 +356,30 @@ impl Default for Scenario {
 }
 
 impl ChannelSection {
+    pub fn get_frame_overhead_bytes(&self) -> u16 {
+        self.frame_overhead_bytes.unwrap_or(match self.radio {
+            RadioKind::Hopping => RadioProfile::default().frame_overhead_bytes,
+            RadioKind::Ip => IP_FRAME_OVERHEAD_BYTES,
+        })
+    }
+
+    /// Returns what a node knows of its radio. An IP radio hides its dwell, as the UDP radio does.
+    pub fn to_node_profile(&self) -> RadioProfile {
+        let mut profile = self.to_config().radio;
+        if self.radio == RadioKind::Ip {
+            profile.dwell_ms = RadioProfile::default().dwell_ms;
+        }
+        profile
+    }
+
     pub fn to_config(&self) -> ChannelConfig {
         ChannelConfig {
             radio: RadioProfile {
                 bitrate_bps: self.bitrate_bps,
-                frame_overhead_bytes: self.frame_overhead_bytes,
+                frame_overhead_bytes: self.get_frame_overhead_bytes(),
                 max_frame_bytes: self.max_frame_bytes,
                 dwell_ms: self.dwell_ms,
-                has_send_reports: true,
+                has_send_reports: self.radio == RadioKind::Hopping,
             },
             frequency_count: self.frequency_count,
             fading_loss: self.fading_loss,
@@ -305,7 +396,7 @@ impl Default for ChannelSection {
         let config = ChannelConfig::default();
         Self {
             bitrate_bps: config.radio.bitrate_bps,
-            frame_overhead_bytes: config.radio.frame_overhead_bytes,
+            frame_overhead_bytes: None,
             max_frame_bytes: config.radio.max_frame_bytes,
             frequency_count: config.frequency_count,
             dwell_ms: config.radio.dwell_ms,
@@ -314,6 +405,8 @@ impl Default for ChannelSection {
             range_air_ground_m: config.range_air_ground_m,
             range_air_air_m: config.range_air_air_m,
             spatial_reuse: config.spatial_reuse,
+            blocked_link_fraction: 0.0,
+            radio: RadioKind::default(),
         }
     }
 }

@@ -100,6 +100,11 @@ impl Table<'_> {
         self.check_range("dwell_ms", [channel.dwell_ms.into()], 1.0..=60_000.0)?;
         self.check_range("fading_loss", [channel.fading_loss], SHARE)?;
         self.check_range(
+            "blocked_link_fraction",
+            [channel.blocked_link_fraction],
+            SHARE,
+        )?;
+        self.check_range(
             "range_ground_ground_m",
             [channel.range_ground_ground_m],
             DISTANCE_M,
@@ -138,6 +143,7 @@ impl Table<'_> {
         self.check_range("roam_m", [group.roam_m], DISTANCE_M)?;
         self.check_range("altitude_m", group.altitude_m, -1000.0..=30_000.0)?;
         self.check_interval("start_s", group.start_s, None)?;
+        self.check_range("start_spread_s", [group.start_spread_s], TIME_S)?;
         match group.layout {
             Layout::Ellipse {
                 center_m,

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use firemesh_proto::{StateFile, StoredState};
+use firemesh_types::PictureEntry;
 use rand::Rng;
 
 /// How long an append can stay in the page cache: Linux's default `dirty_expire_centisecs`.
@@ -28,7 +29,9 @@ pub struct Disk {
     pending_stores: VecDeque<(StateFile, Option<Content>)>,
     /// The lengths that files had before the appends that may not be durable yet, oldest first.
     checkpoints: VecDeque<(Duration, StateFile, usize)>,
-    snapshots: BTreeMap<usize, Files>,
+    /// Indexed by unit.
+    picture: Vec<Option<PictureEntry>>,
+    snapshots: BTreeMap<usize, (Files, Vec<Option<PictureEntry>>)>,
 }
 
 type Files = BTreeMap<StateFile, Content>;
@@ -61,7 +64,14 @@ impl Disk {
                     _ => None,
                 })
                 .collect(),
+            picture: self.picture.iter().flatten().copied().collect(),
         })
+    }
+
+    pub fn write_picture_entry(&mut self, entry: &PictureEntry) {
+        let index = entry.key.unit.to_index();
+        self.picture.resize(self.picture.len().max(index + 1), None);
+        self.picture[index] = Some(*entry);
     }
 
     pub fn read_file(&self, file: StateFile, spill: &SpillFile) -> io::Result<Vec<u8>> {
@@ -129,7 +139,8 @@ impl Disk {
     }
 
     pub fn take_snapshot(&mut self, snapshot_id: usize) {
-        self.snapshots.insert(snapshot_id, self.files.clone());
+        self.snapshots
+            .insert(snapshot_id, (self.files.clone(), self.picture.clone()));
     }
 
     /// The process died, and the operating system goes on to write everything.
@@ -140,6 +151,8 @@ impl Disk {
 
     /// Undoes the pending stores, and cuts each file somewhere in its unsynced tail.
     pub fn lose_power(&mut self, rng: &mut impl Rng) {
+        // The worst case: a real disk keeps the picture of its last sync.
+        self.picture.clear();
         // The oldest checkpoint of a file is collected last, so it is the one that stays.
         let durable_lengths: BTreeMap<StateFile, usize> = self
             .checkpoints
@@ -168,7 +181,7 @@ impl Disk {
     /// Restores that snapshot, or empties the disk if there is none.
     pub fn restore_snapshot(&mut self, snapshot_id: Option<usize>) {
         self.sync_all();
-        self.files = snapshot_id
+        (self.files, self.picture) = snapshot_id
             .and_then(|id| self.snapshots.remove(&id))
             .unwrap_or_default();
     }

@@ -2,29 +2,30 @@
 //!
 //! Nodes run in lockstep ticks. Within a tick they cannot affect each other, so they run in
 //! parallel, and the record does not depend on the thread count. A frame is handed over at the end
-//! of the tick in which its airtime ends.
+//! of the tick in which its airtime ends, or later if the protocol lets frames wait, as in the daemon.
 
 mod disk;
+mod environment;
 mod node;
 mod process;
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use firemesh_channel::RadioSet;
+use firemesh_alternatives::ProtocolKind;
 use firemesh_check::record::{Mode, TruthWriter, create_record_directory};
-use firemesh_log::{Roster, VerdictCache, enable_signature_cache};
-use firemesh_proto::ProtocolKind;
-use firemesh_types::{RadioProfile, UnixMs};
+use firemesh_log::{VerdictCache, enable_simulation_cache};
+use firemesh_types::UnixMs;
 use rand::Rng;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::disk::SpillFile;
-use self::node::{Node, TickInput};
+use self::environment::Environment;
+use self::node::{Node, NodeInput};
 use crate::director::{Command, Director};
 use crate::rogue::ProtocolFactory;
 use crate::scenario::Scenario;
@@ -54,33 +55,22 @@ impl SimOptions {
     }
 }
 
-/// What all nodes of a run share.
-struct Environment {
-    factory: ProtocolFactory,
-    roster: Arc<Roster>,
-    radio: RadioProfile,
-    node_count: usize,
-    start_unix_ms: UnixMs,
-    output_directory: PathBuf,
-    verdicts: VerdictCache,
-    spill: SpillFile,
-}
-
 struct Simulation {
     director: Director,
     environment: Environment,
     nodes: Vec<Node>,
-    /// Each node's wake time, kept apart so that an idle node's memory is not touched.
-    wake_times: Vec<Duration>,
+    /// One for each node, kept apart so that an idle node's memory is not touched.
+    inboxes: Vec<Inbox>,
     /// `None` runs the nodes on the calling thread.
     pool: Option<ThreadPool>,
 }
 
-/// The director's commands for one tick.
-struct TickCommands {
+struct Inbox {
     /// In the director's order.
-    commands: Vec<Command>,
-    addressees: RadioSet,
+    inputs: Vec<NodeInput>,
+    wake_time: Duration,
+    /// A frame does not wake the node before this time.
+    receive_time: Duration,
 }
 
 /// Runs `scenario` and writes its record under `output_directory`.
@@ -126,13 +116,13 @@ impl Simulation {
         output_directory: &Path,
     ) -> anyhow::Result<Self> {
         let (seed, node_count) = (scenario.seed, scenario.get_node_count());
-        let radio = scenario.channel.to_config().radio;
+        let radio = scenario.channel.to_node_profile();
         let start_unix_ms =
             EARLIEST_START_UNIX_MS + derive_rng(seed, "start time", 0).random_range(0..60_000);
         let mut director = Director::new(scenario)?;
         director.begin(start_unix_ms);
         let roster = director.get_fleet().roster.clone();
-        enable_signature_cache();
+        enable_simulation_cache();
         let thread_count = match options.thread_count {
             Some(thread_count) => thread_count,
             None => std::thread::available_parallelism()?
@@ -153,12 +143,18 @@ impl Simulation {
             nodes: (0..director.get_radio_count())
                 .map(|radio| Node::new(radio, derive_rng(seed, "node", radio)))
                 .collect(),
-            wake_times: vec![Duration::MAX; director.get_radio_count()],
+            inboxes: (0..director.get_radio_count())
+                .map(|_| Inbox {
+                    inputs: Vec::new(),
+                    wake_time: Duration::MAX,
+                    receive_time: Duration::ZERO,
+                })
+                .collect(),
             pool: (thread_count > 1)
                 .then(|| {
                     ThreadPoolBuilder::new()
                         .num_threads(thread_count)
-                        .start_handler(|_| enable_signature_cache())
+                        .start_handler(|_| enable_simulation_cache())
                         .build()
                 })
                 .transpose()?,
@@ -167,15 +163,13 @@ impl Simulation {
     }
 
     fn run_tick(&mut self, tick: Range<Duration>) -> anyhow::Result<()> {
-        let tick_commands = TickCommands::collect(&mut self.director);
-        let mut active: Vec<_> = (self.nodes.iter_mut().zip(&mut self.wake_times).enumerate())
-            .filter(|(radio, (_, wake_time))| {
-                **wake_time < tick.end || tick_commands.addressees.contains(*radio)
-            })
+        self.distribute_commands();
+        let mut active: Vec<_> = (self.nodes.iter_mut().zip(&mut self.inboxes).enumerate())
+            .filter(|(_, (_, inbox))| inbox.wake_time < tick.end)
             .collect();
-        let run_node = |(radio, (node, wake_time)): &mut (usize, (&mut Node, &mut Duration))| {
-            node.run_tick(&tick, tick_commands.iter_inputs(*radio), &self.environment)?;
-            **wake_time = node.get_wake_time();
+        let run_node = |(_, (node, inbox)): &mut (usize, (&mut Node, &mut Inbox))| {
+            node.run_tick(&tick, inbox.inputs.drain(..), &self.environment)?;
+            (inbox.wake_time, inbox.receive_time) = (node.get_wake_time(), node.get_receive_time());
             anyhow::Ok(())
         };
         match &self.pool {
@@ -197,34 +191,29 @@ impl Simulation {
         self.director.advance(tick.end);
         Ok(())
     }
-}
 
-impl TickCommands {
-    fn collect(director: &mut Director) -> Self {
-        let mut addressees = RadioSet::with_capacity(director.get_radio_count());
-        let commands: Vec<Command> = director.drain_commands().collect();
-        for command in &commands {
+    fn distribute_commands(&mut self) {
+        for command in self.director.drain_commands() {
             match command {
-                Command::Deliver { receivers, .. } => addressees.union_with(receivers),
-                Command::Node { radio, .. } => addressees.insert(*radio),
+                Command::Deliver {
+                    receivers,
+                    frames,
+                    dwell_index,
+                } => {
+                    for radio in receivers.ones() {
+                        let inbox = &mut self.inboxes[radio];
+                        inbox
+                            .inputs
+                            .push(NodeInput::Frames(frames.clone(), dwell_index));
+                        inbox.wake_time = inbox.wake_time.min(inbox.receive_time);
+                    }
+                }
+                Command::Node { radio, command } => {
+                    let inbox = &mut self.inboxes[radio];
+                    inbox.inputs.push(NodeInput::Command(Box::new(command)));
+                    inbox.wake_time = Duration::ZERO;
+                }
             }
         }
-        Self {
-            commands,
-            addressees,
-        }
-    }
-
-    fn iter_inputs(&self, addressee: usize) -> impl Iterator<Item = TickInput<'_>> {
-        self.commands
-            .iter()
-            .filter_map(move |command| match command {
-                Command::Deliver { receivers, frames } => receivers
-                    .contains(addressee)
-                    .then_some(TickInput::Frames(frames)),
-                Command::Node { radio, command } => {
-                    (*radio == addressee).then_some(TickInput::Command(command))
-                }
-            })
     }
 }

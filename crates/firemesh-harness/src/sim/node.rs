@@ -11,8 +11,8 @@ use firemesh_types::{Monotonic, UnitId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use super::Environment;
 use super::disk::Disk;
+use super::environment::Environment;
 use super::process::{Host, Process};
 use crate::director::{FrameBatch, NodeCommand, NodeOutput, StartCommand};
 use crate::rogue;
@@ -36,20 +36,17 @@ pub struct Node {
 }
 
 /// Something for a node to handle at the start of a tick.
-pub enum TickInput<'a> {
-    Frames(&'a FrameBatch),
-    Command(&'a NodeCommand),
+pub enum NodeInput {
+    /// Frames, and the dwell in which they started.
+    Frames(FrameBatch, Option<u64>),
+    /// Boxed, because nearly all inputs are frames.
+    Command(Box<NodeCommand>),
 }
 
 #[derive(Default)]
 struct Backlog {
-    items: Vec<BacklogItem>,
+    items: Vec<NodeInput>,
     frame_count: usize,
-}
-
-enum BacklogItem {
-    Frames(FrameBatch),
-    Command(NodeCommand),
 }
 
 impl Node {
@@ -65,10 +62,10 @@ impl Node {
     }
 
     /// Handles `inputs` at the start of `tick`, then runs the process until its end.
-    pub fn run_tick<'a>(
+    pub fn run_tick(
         &mut self,
         tick: &Range<Duration>,
-        inputs: impl Iterator<Item = TickInput<'a>>,
+        inputs: impl Iterator<Item = NodeInput>,
         environment: &Environment,
     ) -> anyhow::Result<()> {
         let _span = tracing::error_span!(
@@ -77,14 +74,7 @@ impl Node {
             ms = tick.start.as_millis() as u64
         )
         .entered();
-        for input in inputs {
-            match input {
-                TickInput::Frames(frames) => self.receive_frames(tick.start, frames),
-                TickInput::Command(command) => {
-                    self.apply_command(tick.start, command, environment)?
-                }
-            }
-        }
+        self.apply_inputs(tick.start, inputs, environment)?;
         self.run_process(tick, environment)
     }
 
@@ -95,8 +85,29 @@ impl Node {
         }
     }
 
+    pub fn get_receive_time(&self) -> Duration {
+        (self.process.as_ref()).map_or(Duration::ZERO, Process::get_receive_time)
+    }
+
     pub fn flush_feed(&mut self) -> std::io::Result<()> {
         self.process.as_mut().map_or(Ok(()), Process::flush_feed)
+    }
+
+    fn apply_inputs(
+        &mut self,
+        now: Duration,
+        inputs: impl Iterator<Item = NodeInput>,
+        environment: &Environment,
+    ) -> anyhow::Result<()> {
+        for input in inputs {
+            match input {
+                NodeInput::Frames(frames, dwell_index) => {
+                    self.receive_frames(now, frames, dwell_index)
+                }
+                NodeInput::Command(command) => self.apply_command(now, &command, environment)?,
+            }
+        }
+        Ok(())
     }
 
     fn run_process(
@@ -118,13 +129,16 @@ impl Node {
         Ok(())
     }
 
-    fn receive_frames(&mut self, now: Duration, frames: &FrameBatch) {
+    fn receive_frames(&mut self, now: Duration, frames: FrameBatch, dwell_index: Option<u64>) {
         if let Some(backlog) = &mut self.backlog {
             if backlog.frame_count < MAX_PAUSED_FRAME_COUNT {
                 backlog.frame_count += frames.len();
-                backlog.items.push(BacklogItem::Frames(frames.clone()));
+                backlog.items.push(NodeInput::Frames(frames, dwell_index));
             }
         } else if let Some(process) = &mut self.process {
+            if let Some(dwell_index) = dwell_index {
+                process.handle_input(now, Input::Dwell(dwell_index));
+            }
             for frame in frames.iter() {
                 process.handle_input(now, Input::Frame(frame));
             }
@@ -139,6 +153,7 @@ impl Node {
     ) -> anyhow::Result<()> {
         let input = match command {
             NodeCommand::FramesSent(count) => Input::FramesSent(*count),
+            NodeCommand::Dwell(dwell_index) => Input::Dwell(*dwell_index),
             NodeCommand::Gnss(epoch) => Input::Gnss {
                 epoch: *epoch,
                 queue_delay: Duration::ZERO,
@@ -170,7 +185,9 @@ impl Node {
             if backlog.items.len() < MAX_PAUSED_INPUT_COUNT
                 || !matches!(command, NodeCommand::Gnss(_))
             {
-                backlog.items.push(BacklogItem::Command(command.clone()));
+                backlog
+                    .items
+                    .push(NodeInput::Command(Box::new(command.clone())));
             }
         } else if let Some(process) = &mut self.process {
             process.handle_input(now, input);
@@ -210,6 +227,7 @@ impl Node {
             rogue::wrap(environment.factory.clone(), boot),
             clock_origin,
             feed,
+            environment.radio,
         ));
         Ok(())
     }
@@ -228,12 +246,7 @@ impl Node {
     }
 
     fn resume_process(&mut self, now: Duration, environment: &Environment) -> anyhow::Result<()> {
-        for item in self.backlog.take().unwrap_or_default().items {
-            match item {
-                BacklogItem::Frames(frames) => self.receive_frames(now, &frames),
-                BacklogItem::Command(command) => self.apply_command(now, &command, environment)?,
-            }
-        }
-        Ok(())
+        let items = self.backlog.take().unwrap_or_default().items;
+        self.apply_inputs(now, items.into_iter(), environment)
     }
 }

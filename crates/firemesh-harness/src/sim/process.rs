@@ -4,14 +4,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_check::record::FeedWriter;
-use firemesh_log::VerifyJob;
+use firemesh_log::{VerifyJob, take_modelled_time};
+use firemesh_node::radio::pacer::Pacer;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::Monotonic;
+use firemesh_types::{FrameType, Monotonic, RadioProfile};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use super::Environment;
 use super::disk::Disk;
+use super::environment::Environment;
 use crate::director::NodeOutput;
 
 const STORE_DELAY: std::ops::Range<Duration> = Duration::from_millis(1)..Duration::from_millis(8);
@@ -25,7 +26,15 @@ pub struct Process {
     clock_origin: Monotonic,
     /// `None` for a thief.
     feed: Option<FeedWriter>,
+    /// `Some` on an IP radio.
+    pacer: Option<Pacer<FrameType>>,
     next_poll: Duration,
+    /// Until then the protocol thread does the work whose results the simulated nodes share.
+    busy_until: Duration,
+    /// Frames that the radio has not reported as sent.
+    queued_frame_count: usize,
+    dwell_index: Option<u64>,
+    receive_time: Duration,
     outputs: Vec<Output>,
     /// Stores and loads with their completion times. They complete in order.
     disk_requests: VecDeque<(Duration, DiskRequest)>,
@@ -58,12 +67,18 @@ impl Process {
         protocol: Box<dyn Protocol>,
         clock_origin: Monotonic,
         feed: Option<FeedWriter>,
+        radio: RadioProfile,
     ) -> Self {
         Self {
             protocol,
             clock_origin,
             feed,
+            pacer: (!radio.has_send_reports).then(|| Pacer::new(radio)),
             next_poll: Duration::ZERO,
+            busy_until: Duration::ZERO,
+            queued_frame_count: 0,
+            dwell_index: None,
+            receive_time: Duration::ZERO,
             outputs: Vec::new(),
             disk_requests: VecDeque::new(),
             verifier: Verifier::default(),
@@ -72,8 +87,18 @@ impl Process {
 
     /// Hands over an input. Its outputs are carried out by the next [`Process::run`].
     pub fn handle_input(&mut self, now: Duration, input: Input<'_>) {
-        self.protocol
-            .handle_input(self.clock_origin + now, input, &mut self.outputs);
+        if let Input::Dwell(index) = input
+            && self.dwell_index.replace(index) == Some(index)
+        {
+            return;
+        }
+        if let Input::FramesSent(frame_count) = input {
+            self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
+        }
+        let clock = self.clock_origin + now;
+        self.call_protocol(now, |protocol, outputs| {
+            protocol.handle_input(clock, input, outputs)
+        });
         self.next_poll = now;
     }
 
@@ -85,6 +110,12 @@ impl Process {
             .into_iter()
             .flatten()
             .fold(self.next_poll, Duration::min)
+            .max(self.busy_until)
+    }
+
+    /// Returns until when frames may wait without waking the process.
+    pub fn get_receive_time(&self) -> Duration {
+        self.receive_time
     }
 
     /// Hands over the answers that are ready at `now`, polls, and carries out the outputs.
@@ -118,15 +149,51 @@ impl Process {
             self.handle_input(now, Input::Verified { job_id, verdicts });
         }
         let clock = self.clock_origin + now;
-        let wait = self.protocol.poll(clock, &mut self.outputs) - clock;
+        let wait =
+            self.call_protocol(now, |protocol, outputs| protocol.poll(clock, outputs)) - clock;
         self.next_poll = now + wait.max(MIN_POLL_INTERVAL);
         let mut outputs = std::mem::take(&mut self.outputs);
         for output in outputs.drain(..) {
             self.apply_output(now, output, host)?;
         }
         self.outputs = outputs;
+        self.release_frames(now, host);
+        self.receive_time = match self.queued_frame_count {
+            0 => now + self.protocol.get_receive_delay(),
+            _ => now,
+        };
         self.verifier.start_next_job(now);
         Ok(())
+    }
+
+    /// Charges the node the modelled time of `call`, and of no earlier work of this thread.
+    fn call_protocol<T>(
+        &mut self,
+        now: Duration,
+        call: impl FnOnce(&mut dyn Protocol, &mut Vec<Output>) -> T,
+    ) -> T {
+        take_modelled_time();
+        let result = call(&mut *self.protocol, &mut self.outputs);
+        self.busy_until = self.busy_until.max(now) + take_modelled_time();
+        result
+    }
+
+    fn release_frames(&mut self, now: Duration, host: &mut Host<'_>) {
+        let Some(pacer) = &mut self.pacer else {
+            return;
+        };
+        let clock = self.clock_origin + now;
+        let outcome = pacer.release_frames(clock, |frame, frame_type| {
+            (host.outbox).push((now, NodeOutput::Transmit { frame, frame_type }))
+        });
+        if let Some(next_flush) = outcome.next_flush {
+            self.next_poll = self.next_poll.min(now + (next_flush - clock));
+        }
+        if outcome.sent_frame_count > 0 {
+            self.handle_input(now, Input::FramesSent(outcome.sent_frame_count));
+            // A protocol that answers each refusal with another frame must not stop time.
+            self.next_poll = now + MIN_POLL_INTERVAL;
+        }
     }
 
     pub fn flush_feed(&mut self) -> std::io::Result<()> {
@@ -139,10 +206,12 @@ impl Process {
         output: Output,
         host: &mut Host<'_>,
     ) -> std::io::Result<()> {
+        self.queued_frame_count += usize::from(matches!(output, Output::Transmit { .. }));
         match output {
-            Output::Transmit { frame, frame_type } => host
-                .outbox
-                .push((now, NodeOutput::Transmit { frame, frame_type })),
+            Output::Transmit { frame, frame_type } => match &mut self.pacer {
+                Some(pacer) => pacer.push_frame(frame, frame_type),
+                None => (host.outbox).push((now, NodeOutput::Transmit { frame, frame_type })),
+            },
             Output::LoadHopKey(key) | Output::LoadFallbackHopKey(key) => {
                 host.outbox.push((now, NodeOutput::LoadHopKey(key)))
             }
@@ -174,6 +243,9 @@ impl Process {
                 is_urgent: false,
             } => self.verifier.ordinary.push_back((job_id, job)),
             Output::Feed(event) => {
+                if let firemesh_types::FeedEvent::Shown(entry) = &event {
+                    host.disk.write_picture_entry(entry);
+                }
                 if let Some(feed) = &mut self.feed {
                     let time = host.environment.start_unix_ms * 1000 + now.as_micros() as i64;
                     feed.push(time, self.clock_origin + now, &event)?;
@@ -201,6 +273,16 @@ impl Verifier {
                 .or_else(|| self.ordinary.pop_front())
         {
             let duration = Duration::from_micros(job.estimate_micros().max(1));
+            tracing::debug!(
+                bundle_count = job.bundles.len(),
+                member_count = job
+                    .bundles
+                    .iter()
+                    .map(|bundle| bundle.runs().len())
+                    .sum::<usize>(),
+                ?duration,
+                "verification started"
+            );
             self.running = Some((now + duration, job_id, job));
         }
     }

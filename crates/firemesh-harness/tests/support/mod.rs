@@ -2,16 +2,20 @@
 
 use std::path::Path;
 
+use firemesh_alternatives::ProtocolKind;
 use firemesh_check::{Report, check_record};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
-use firemesh_proto::ProtocolKind;
 
+#[allow(dead_code, reason = "each test file compiles this module")]
 pub fn simulate_text(text: &str) -> Report {
+    simulate_with_options(text, SimOptions::new(ProtocolKind::default(), Some(1)))
+}
+
+pub fn simulate_with_options(text: &str, options: SimOptions) -> Report {
     let scenario =
         Scenario::parse(Path::new("test.toml"), text.into(), Overrides::default()).unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let options = SimOptions::new(ProtocolKind::default(), Some(1));
     simulate(scenario, options, directory.path()).unwrap();
     let report = check_record(directory.path()).unwrap();
     assert!(

@@ -10,7 +10,7 @@ pub use mavlink::MavlinkReader;
 pub use mavlink::dialects::common::MavMessage;
 pub use mavlink::error::MessageReadError;
 pub use position::{MavlinkDecoder, make_stream_requests};
-pub use traffic::make_adsb_vehicle;
+pub use traffic::{make_adsb_vehicle, make_traffic_warning};
 
 /// `MAV_COMP_ID_ADSB`: the node is a traffic receiver on board the vehicle.
 const OWN_COMPONENT_ID: u8 = 156;

@@ -1,5 +1,9 @@
-//! An autopilot's position: GLOBAL_POSITION_INT, gated by GPS_RAW_INT and dated by SYSTEM_TIME.
+//! An autopilot's position: GLOBAL_POSITION_INT, gated by GPS_RAW_INT.
+//!
+//! It is dated by the receiver's time in GPS_RAW_INT. SYSTEM_TIME is the autopilot's own clock, which
+//! PX4 lets drift by 5 s, so it serves only where GPS_RAW_INT carries an uptime, as on ArduPilot.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_types::{Monotonic, UnixMs};
@@ -14,6 +18,8 @@ use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
 const AUTOPILOT_COMPONENT_ID: u8 = 1;
 /// GLOBAL_POSITION_INT has no validity flag, and the estimator keeps sending it without GNSS.
 const GNSS_STATUS_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The least delayed of this many GPS_RAW_INT messages dates the positions.
+const RECEIVER_SAMPLE_COUNT: usize = 10;
 /// The years 1980 to 2200. A smaller timestamp is an uptime.
 const UNIX_TIME_RANGE_MS: std::ops::Range<u64> = 315_532_800_000..7_258_118_400_000;
 
@@ -24,8 +30,10 @@ pub struct MavlinkDecoder {
     autopilot: Option<MavAutopilot>,
     assembler: EpochAssembler,
     gnss_status: Option<GnssStatus>,
-    /// Unix time of the autopilot's boot.
+    /// Unix time of the autopilot's boot, according to SYSTEM_TIME.
     boot_time_ms: Option<UnixMs>,
+    /// The same according to the receiver, oldest first. A delay can only make a sample too early.
+    receiver_boot_times_ms: VecDeque<UnixMs>,
     last_uptime_ms: u32,
 }
 
@@ -33,6 +41,7 @@ pub struct MavlinkDecoder {
 struct GnssStatus {
     received_at: Monotonic,
     dimension_count: u8,
+    /// `None` once it has been sampled.
     time_ms: Option<UnixMs>,
     geoid_separation_m: Option<f64>,
 }
@@ -46,6 +55,7 @@ impl MavlinkDecoder {
             assembler: EpochAssembler::default(),
             gnss_status: None,
             boot_time_ms: None,
+            receiver_boot_times_ms: VecDeque::new(),
             last_uptime_ms: 0,
         }
     }
@@ -72,7 +82,9 @@ impl MavlinkDecoder {
             }
             MavMessage::SYSTEM_TIME(time) => self.handle_system_time(time),
             MavMessage::GLOBAL_POSITION_INT(position) => {
+                let interval_ms = position.time_boot_ms.saturating_sub(self.last_uptime_ms);
                 self.observe_uptime(position.time_boot_ms);
+                self.sample_receiver_time(now, interval_ms);
                 if let Some(observation) = self.convert_position(position) {
                     self.assembler.push(observation, &mut epochs);
                 }
@@ -96,8 +108,27 @@ impl MavlinkDecoder {
         // The two messages are stamped by different tasks, so a small step back is not a reboot.
         if uptime_ms.saturating_add(1000) < self.last_uptime_ms {
             self.boot_time_ms = None;
+            self.receiver_boot_times_ms.clear();
         }
         self.last_uptime_ms = uptime_ms;
+    }
+
+    /// Pairs a new receiver time with the uptime that has just arrived, `interval_ms` after the last.
+    fn sample_receiver_time(&mut self, now: Monotonic, interval_ms: u32) {
+        let Some(status) = (self.gnss_status.as_mut()).filter(|status| status.dimension_count > 0)
+        else {
+            return;
+        };
+        if let Some(time_ms) = status.time_ms.take() {
+            // A longer wait was this process's, and says nothing about the autopilot.
+            let elapsed_ms =
+                ((now - status.received_at).as_millis() as i64).min(interval_ms.into());
+            if self.receiver_boot_times_ms.len() == RECEIVER_SAMPLE_COUNT {
+                self.receiver_boot_times_ms.pop_front();
+            }
+            (self.receiver_boot_times_ms)
+                .push_back(time_ms + elapsed_ms - i64::from(self.last_uptime_ms));
+        }
     }
 
     fn get_dimension_count(&self) -> u8 {
@@ -105,11 +136,9 @@ impl MavlinkDecoder {
     }
 
     fn convert_position(&self, position: &GLOBAL_POSITION_INT_DATA) -> Option<Observation> {
-        let time_ms = match self.boot_time_ms {
-            Some(boot_time_ms) => boot_time_ms + i64::from(position.time_boot_ms),
-            // The receiver's time is slightly before the estimate's, which only overstates the age.
-            None => self.gnss_status?.time_ms?,
-        };
+        let receiver_boot_time_ms = self.receiver_boot_times_ms.iter().max().copied();
+        let time_ms =
+            receiver_boot_time_ms.or(self.boot_time_ms)? + i64::from(position.time_boot_ms);
         let is_3d = self.get_dimension_count() == 3;
         let altitude_msl_m = is_3d.then(|| f64::from(position.alt) / 1000.0);
         let separation_m = self

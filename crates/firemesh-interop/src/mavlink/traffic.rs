@@ -2,7 +2,8 @@
 
 use firemesh_types::{Fix, UnitProfile};
 use mavlink::dialects::common::{
-    ADSB_VEHICLE_DATA, AdsbAltitudeType, AdsbEmitterType, AdsbFlags, MavMessage,
+    ADSB_VEHICLE_DATA, AdsbAltitudeType, AdsbEmitterType, AdsbFlags, MavMessage, MavSeverity,
+    STATUSTEXT_DATA,
 };
 
 use crate::velocity::to_course_and_speed;
@@ -10,12 +11,14 @@ use crate::velocity::to_course_and_speed;
 /// A unit's address is this plus its roster index. ArduPilot refuses addresses over 24 bits.
 const ICAO_ADDRESS_BASE: u32 = 0xF0_0000;
 const CALLSIGN_LENGTH: usize = 8;
+const COMPASS_POINTS: [&str; 8] = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 
 /// Describes `fix` to an autopilot at `own_fix`, whose sea-level height is its ellipsoid height
 /// minus `geoid_separation_m`.
 ///
-/// ArduPilot reads fields whose flag is clear, and takes the "unknown" values literally. So an
-/// unknown velocity is sent as zero, and an unknown altitude as that of `own_fix`.
+/// ArduPilot takes the "unknown" values literally, and PX4 ignores a report unless its altitude,
+/// heading and velocity are all flagged valid. So an unknown velocity is sent as a valid zero, and
+/// an unknown altitude as that of `own_fix`, which the autopilot must avoid.
 pub fn make_adsb_vehicle(
     profile: &UnitProfile,
     fix: &Fix,
@@ -24,15 +27,14 @@ pub fn make_adsb_vehicle(
     age_ms: u64,
 ) -> MavMessage {
     let position = fix.to_gnss_fix();
-    let mut flags = AdsbFlags::ADSB_FLAGS_VALID_COORDS | AdsbFlags::ADSB_FLAGS_VALID_CALLSIGN;
+    let altitude_hae_m = fix.altitude_hae_m.or(own_fix.altitude_hae_m);
+    let mut flags = AdsbFlags::ADSB_FLAGS_VALID_COORDS
+        | AdsbFlags::ADSB_FLAGS_VALID_CALLSIGN
+        | AdsbFlags::ADSB_FLAGS_VALID_HEADING
+        | AdsbFlags::ADSB_FLAGS_VALID_VELOCITY;
     flags.set(
         AdsbFlags::ADSB_FLAGS_VALID_ALTITUDE,
-        fix.altitude_hae_m.is_some(),
-    );
-    // PX4 ignores a report without a heading, so a hovering drone has heading zero.
-    flags.set(
-        AdsbFlags::ADSB_FLAGS_VALID_HEADING | AdsbFlags::ADSB_FLAGS_VALID_VELOCITY,
-        fix.ground_velocity.is_some(),
+        altitude_hae_m.is_some(),
     );
     flags.set(
         AdsbFlags::ADSB_FLAGS_VERTICAL_VELOCITY_VALID,
@@ -40,7 +42,7 @@ pub fn make_adsb_vehicle(
     );
     let (heading, speed_mps) =
         to_course_and_speed(position.ground_velocity_mps.unwrap_or_default());
-    let altitude_mm = (fix.altitude_hae_m.or(own_fix.altitude_hae_m)).map_or(i32::MAX, |hae_m| {
+    let altitude_mm = altitude_hae_m.map_or(i32::MAX, |hae_m| {
         ((f64::from(hae_m) - geoid_separation_m) * 1000.0).round() as i32
     });
     MavMessage::ADSB_VEHICLE(ADSB_VEHICLE_DATA {
@@ -52,7 +54,7 @@ pub fn make_adsb_vehicle(
         heading,
         hor_velocity: (speed_mps * 100.0).round() as u16,
         ver_velocity: (position.climb_mps.unwrap_or(0.0) * 100.0).round() as i16,
-        callsign: encode_callsign(&profile.callsign).into(),
+        callsign: shorten_callsign(&profile.callsign).as_str().into(),
         emitter_type: AdsbEmitterType::ADSB_EMITTER_TYPE_UAV,
         tslc: u8::try_from(age_ms.div_ceil(1000)).unwrap_or(u8::MAX),
         flags,
@@ -60,12 +62,27 @@ pub fn make_adsb_vehicle(
     })
 }
 
+/// Returns a text such as "Drone ALPHA untrusted, 300m NE", which autopilots pass to the pilot.
+pub fn make_traffic_warning(
+    profile: &UnitProfile,
+    fix: &Fix,
+    own_fix: &Fix,
+    cause: &str,
+) -> MavMessage {
+    let (bearing_centidegrees, distance_m) = to_course_and_speed(own_fix.compute_offset_m(fix));
+    let direction = COMPASS_POINTS[(usize::from(bearing_centidegrees) + 2250) / 4500 % 8];
+    let callsign = shorten_callsign(&profile.callsign);
+    let text = format!("Drone {callsign} {cause}, {distance_m:.0}m {direction}");
+    MavMessage::STATUSTEXT(STATUSTEXT_DATA {
+        severity: MavSeverity::MAV_SEVERITY_WARNING,
+        text: text.as_str().into(),
+        ..STATUSTEXT_DATA::default()
+    })
+}
+
 /// Keeps the last letters and digits, because callsigns of one fleet differ at the end.
-fn encode_callsign(callsign: &str) -> [u8; CALLSIGN_LENGTH + 1] {
-    let mut characters = callsign.to_ascii_uppercase().into_bytes();
-    characters.retain(u8::is_ascii_alphanumeric);
-    let suffix = &characters[characters.len().saturating_sub(CALLSIGN_LENGTH)..];
-    let mut field = [0; CALLSIGN_LENGTH + 1];
-    field[..suffix.len()].copy_from_slice(suffix);
-    field
+fn shorten_callsign(callsign: &str) -> String {
+    let mut characters = callsign.to_ascii_uppercase();
+    characters.retain(|character| character.is_ascii_alphanumeric());
+    characters.split_off(characters.len().saturating_sub(CALLSIGN_LENGTH))
 }

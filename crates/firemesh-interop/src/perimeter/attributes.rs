@@ -1,4 +1,5 @@
-//! A feature's attributes, under the names of the interagency perimeter service (WFIGS).
+//! A feature's attributes, under the names of the interagency perimeter service (WFIGS)
+//! and of infrared mapping products.
 
 use firemesh_types::UnixMs;
 use geo::LineString;
@@ -8,12 +9,23 @@ use jiff::fmt::rfc2822;
 use super::{Feature, PerimeterFile};
 use crate::time::parse_time;
 
-const NAME_KEYS: [&str; 4] = [
-    "poly_IncidentName",
-    "attr_IncidentName",
-    "IncidentName",
-    "name",
+/// The key under which a KML placemark's folder is passed.
+pub(super) const FOLDER_KEY: &str = "kml:Folder";
+
+const FIRE_NAME_KEYS: [&str; 3] = ["poly_IncidentName", "attr_IncidentName", "IncidentName"];
+const IRWIN_KEYS: [&str; 3] = ["poly_IRWINID", "attr_IrwinID", "IRWINID"];
+const FIRE_NUMBER_KEYS: [&str; 2] = ["attr_UniqueFireIdentifier", "UniqueFireIdentifier"];
+const CATEGORY_KEYS: [&str; 2] = ["poly_FeatureCategory", "FeatureCategory"];
+/// The layers of an infrared product, which together are one fire.
+const HEAT_PHRASES: [&str; 4] = [
+    "heat perimeter",
+    "intense heat",
+    "scattered heat",
+    "isolated heat",
 ];
+/// Ground that the infrared sensor could not see.
+const OBSCURED_PHRASES: [&str; 4] = ["imagery obscured", "cloud cover", "cloud aoi", "no data"];
+const FIRE_CATEGORY_PHRASES: [&str; 2] = ["fire perimeter", "prescribed fire"];
 /// `poly_DateCurrent` is not listed: it is the time of the last edit, which can be months later.
 const MAPPED_TIME_KEYS: [&str; 2] = ["poly_PolygonDateTime", "PolygonDateTime"];
 
@@ -28,17 +40,49 @@ impl PerimeterFile {
                 values.find(|value| !value.is_empty())
             })
         };
+        let [own_name, category, folder] =
+            [&["name"][..], &CATEGORY_KEYS, &[FOLDER_KEY]].map(find_value);
+        let layer_name = [own_name, category, folder]
+            .into_iter()
+            .flatten()
+            .find(|label| {
+                contains_phrase(label, &HEAT_PHRASES) || contains_phrase(label, &OBSCURED_PHRASES)
+            });
+        if layer_name.is_some_and(|label| !contains_phrase(label, &HEAT_PHRASES)) {
+            self.obscured_area_count += usize::from(!rings.is_empty());
+            return;
+        }
+        let fallback_name = own_name.or(folder).filter(|_| layer_name.is_none());
+        let is_other_category = |category: &&str| {
+            layer_name.is_none() && !contains_phrase(category, &FIRE_CATEGORY_PHRASES)
+        };
         let mapped_time = find_value(&MAPPED_TIME_KEYS);
         let mapped_time_ms = mapped_time.and_then(parse_mapped_time);
-        if let (Some(time), None) = (mapped_time, mapped_time_ms) {
-            self.unreadable_time = Some(format!("{time:?}"));
-        }
         self.features.push(Feature {
-            name: find_value(&NAME_KEYS).map(str::to_owned),
+            name: (find_value(&FIRE_NAME_KEYS).or(fallback_name)).map(str::to_owned),
+            identifiers: [&IRWIN_KEYS[..], &FIRE_NUMBER_KEYS]
+                .into_iter()
+                .filter_map(|keys| find_value(keys).map(str::to_owned))
+                .collect(),
+            layer_name: layer_name.map(str::to_owned),
+            category: category.filter(is_other_category).map(str::to_owned),
             mapped_time_ms,
+            unreadable_time: (mapped_time.filter(|_| mapped_time_ms.is_none())).map(str::to_owned),
             rings,
         });
     }
+}
+
+/// Ignores letter case and separators, which differ between products.
+fn contains_phrase(label: &str, phrases: &[&str]) -> bool {
+    let normalize = |text: &str| {
+        text.to_lowercase()
+            .replace(|character: char| !character.is_alphanumeric(), "")
+    };
+    let label = normalize(label);
+    phrases
+        .iter()
+        .any(|phrase| label.contains(&normalize(phrase)))
 }
 
 /// Reads Unix milliseconds, RFC 3339, RFC 2822 and GDAL's `2022/07/01 10:00:00+00`.

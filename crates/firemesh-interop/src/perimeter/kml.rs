@@ -2,11 +2,12 @@
 
 use std::io::{Cursor, Read};
 
-use geo::LineString;
+use geo::{BoundingRect, LineString};
 use roxmltree::{Document, Node};
 use zip::ZipArchive;
 use zip::result::ZipError;
 
+use super::attributes::FOLDER_KEY;
 use super::{ImportError, MAX_FILE_BYTES, PerimeterFile, decode_text};
 
 pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
@@ -63,9 +64,19 @@ fn append_features(text: &str, file: &mut PerimeterFile) -> Result<bool, ImportE
         .is_some())
 }
 
-/// Returns the placemark's name, and its extended data in both of KML's forms.
-fn list_attributes<'a>(placemark: Node<'a, '_>) -> Vec<(&'a str, String)> {
-    let name = placemark.children().find(|node| node.has_tag_name("name"));
+/// Returns the placemark's name, its folder's name, and its extended data in both of KML's forms.
+fn list_attributes<'a, 'input>(placemark: Node<'a, 'input>) -> Vec<(&'a str, String)> {
+    // The schema puts a folder's name ahead of its placemarks, which may be many.
+    let find_name = |parent: Node<'a, 'input>| {
+        (parent
+            .children()
+            .take_while(|node| !node.has_tag_name("Placemark")))
+        .find(|node| node.has_tag_name("name"))
+    };
+    let name = find_name(placemark);
+    let folder = placemark
+        .ancestors()
+        .find(|node| node.has_tag_name("Folder"));
     let simple_data = find_elements(placemark, "SimpleData")
         .filter_map(|node| Some((node.attribute("name")?, node)));
     let data = find_elements(placemark, "Data").filter_map(|node| {
@@ -75,6 +86,7 @@ fn list_attributes<'a>(placemark: Node<'a, '_>) -> Vec<(&'a str, String)> {
         ))
     });
     (name.map(|node| ("name", node)).into_iter())
+        .chain(folder.and_then(find_name).map(|node| (FOLDER_KEY, node)))
         .chain(simple_data)
         .chain(data)
         .filter_map(|(key, node)| Some((key, node.text()?.to_owned())))
@@ -95,15 +107,32 @@ fn parse_coordinates(element: Node) -> Result<LineString, ImportError> {
     let text_nodes = element.children().filter(Node::is_text);
     let text = Vec::from_iter(text_nodes.filter_map(|node| node.text())).join(" ");
     let text = Vec::from_iter(text.split(',').map(str::trim)).join(",");
-    let parse_tuple = |tuple: &str| {
-        let values: Result<Vec<f64>, _> = tuple.split(',').map(str::parse).collect();
-        match values.as_deref() {
-            Ok(&[longitude, latitude] | &[longitude, latitude, _]) => Ok([longitude, latitude]),
-            _ => Err(ImportError::KmlCoordinate {
-                line: element.document().text_pos_at(element.range().start).row,
-                tuple: tuple.chars().take(80).collect(),
-            }),
-        }
+    let mut vertices = Vec::new();
+    for tuple in text.split_whitespace() {
+        let line = parse_tuples(tuple).ok_or_else(|| ImportError::KmlCoordinate {
+            line: element.document().text_pos_at(element.range().start).row,
+            tuple: tuple.chars().take(80).collect(),
+        })?;
+        vertices.extend(line);
+    }
+    Ok(LineString::new(vertices))
+}
+
+/// Reads one tuple, or several that commas join, as in infrared products.
+///
+/// If tuples of both 2 and 3 values fit, the wrong length mixes longitudes with latitudes or
+/// altitudes, and so gives the larger extent.
+fn parse_tuples(text: &str) -> Option<LineString> {
+    let values = text.trim_end_matches(',').split(',').map(str::parse);
+    let values: Vec<f64> = values.collect::<Result<_, _>>().ok()?;
+    let compute_extent_deg = |line: &LineString| {
+        (line.bounding_rect()).map_or(0.0, |bounds| bounds.width() + bounds.height())
     };
-    text.split_whitespace().map(parse_tuple).collect()
+    [2, 3]
+        .into_iter()
+        .filter(|&length| values.len().is_multiple_of(length))
+        .map(|length| {
+            LineString::from_iter(values.chunks(length).map(|tuple| [tuple[0], tuple[1]]))
+        })
+        .min_by(|first, second| compute_extent_deg(first).total_cmp(&compute_extent_deg(second)))
 }

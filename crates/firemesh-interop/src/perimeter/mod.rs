@@ -4,6 +4,8 @@ mod attributes;
 mod geojson;
 mod kml;
 mod outline;
+mod replacement;
+mod selection;
 
 use firemesh_types::{Perimeter, UnixMs};
 use geo::orient::Direction;
@@ -12,26 +14,38 @@ use geo::{
     Polygon, unary_union,
 };
 
+pub use self::replacement::{ReplacementError, check_replacement};
+pub use self::selection::{CandidateList, Selection};
+
 /// Upper bound of a file, and of the KML inside a KMZ.
-pub const MAX_FILE_BYTES: usize = 64 << 20;
+pub const MAX_FILE_BYTES: usize = 256 << 20;
+/// Upper bound of the selected features.
 pub const MAX_VERTEX_COUNT: usize = 500_000;
 
 const SQUARE_METRES_PER_ACRE: f64 = 4_046.856_422_4;
 
-/// The polygon features of a file.
+/// The selected polygon features of a file.
 #[derive(Debug, Default)]
 pub struct PerimeterFile {
     pub features: Vec<Feature>,
     /// Points and lines, which enclose nothing.
     pub ignored_geometry_count: usize,
-    /// A mapping time that is neither Unix milliseconds nor a time with an offset.
-    pub unreadable_time: Option<String>,
+    /// Areas of an infrared product that the sensor could not see.
+    pub obscured_area_count: usize,
 }
 
 #[derive(Debug, Default)]
 pub struct Feature {
     pub name: Option<String>,
+    /// The fire's IRWIN identifier and its unique fire identifier, where given.
+    pub identifiers: Vec<String>,
+    /// The heat layer of an infrared product.
+    pub layer_name: Option<String>,
+    /// A category that does not mean burned ground, such as a flight restriction.
+    pub category: Option<String>,
     pub mapped_time_ms: Option<UnixMs>,
+    /// A mapping time that is neither Unix milliseconds nor a time with an offset.
+    pub unreadable_time: Option<String>,
     /// Closed, with x as longitude. Shells and holes are not told apart, because published files
     /// list detached burns as holes and islands as shells.
     pub rings: Vec<LineString>,
@@ -54,7 +68,7 @@ pub struct SimplifiedPerimeter {
 pub enum ImportError {
     #[error("the file is over the limit of {} MiB", MAX_FILE_BYTES >> 20)]
     FileTooLarge,
-    #[error("the file has {0} vertices, over the limit of {MAX_VERTEX_COUNT}")]
+    #[error("the selected fire has {0} vertices, over the limit of {MAX_VERTEX_COUNT}")]
     TooManyVertices(usize),
     #[error("expected GeoJSON, KML or KMZ")]
     UnknownFormat,
@@ -81,18 +95,26 @@ pub enum ImportError {
     NotDegrees(f64, f64),
     #[error("a ring spans over 180 degrees of longitude; split it at the antimeridian")]
     CrossesAntimeridian,
-    #[error("no feature is named {name:?}; the names are {known_names:?}")]
-    UnknownName {
-        name: String,
-        known_names: Vec<String>,
-    },
+    #[error(
+        "the file holds several fires or kinds of shape; select with --fire, which may repeat:{0}"
+    )]
+    SeveralFires(CandidateList),
+    #[error("no fire has the name or identifier {0:?}; the file holds:{1}")]
+    UnknownFire(String, CandidateList),
+    #[error("{0:?} matches several; give --fire an identifier or a '#NUMBER':{1}")]
+    AmbiguousFire(String, CandidateList),
     #[error("the perimeter does not fit the signed payload even when grown by {0:.0} m")]
     TooComplex(f64),
 }
 
 impl PerimeterFile {
-    /// Tells the format from the content.
+    /// Reads a file that holds one fire.
     pub fn parse(bytes: &[u8]) -> Result<Self, ImportError> {
+        Self::parse_selection(bytes, Selection::Only)
+    }
+
+    /// Tells the format from the content. Limits and coordinates are checked in the selection only.
+    pub fn parse_selection(bytes: &[u8], selection: Selection) -> Result<Self, ImportError> {
         if bytes.len() > MAX_FILE_BYTES {
             return Err(ImportError::FileTooLarge);
         }
@@ -111,21 +133,13 @@ impl PerimeterFile {
             feature.rings.iter_mut().for_each(LineString::close);
         }
         file.features.retain(|feature| !feature.rings.is_empty());
+        file.features = selection::select_features(file.features, selection)?;
         file.validate()?;
         Ok(file)
     }
 
-    /// Keeps only the features called `name`, in any letter case.
-    pub fn select_fire(&mut self, name: &str) -> Result<(), ImportError> {
-        let known_names = self.list_names();
-        self.features.retain(|feature| {
-            (feature.name.as_ref()).is_some_and(|known| known.eq_ignore_ascii_case(name.trim()))
-        });
-        if self.features.is_empty() {
-            let name = name.to_owned();
-            return Err(ImportError::UnknownName { name, known_names });
-        }
-        Ok(())
+    pub fn find_unreadable_time(&self) -> Option<&str> {
+        (self.features.iter()).find_map(|feature| feature.unreadable_time.as_deref())
     }
 
     /// Returns the distinct feature names, sorted.

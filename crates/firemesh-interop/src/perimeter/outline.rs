@@ -11,7 +11,7 @@ use geo::{Buffer, Coord, LineString, MultiLineString, Polygon, Simplify, unary_u
 
 use super::{ImportError, SimplifiedPerimeter};
 
-const METRES_PER_DEGREE: f64 = 111_195.0;
+pub(super) const METRES_PER_DEGREE: f64 = 111_195.0;
 const MIN_TOLERANCE_M: f64 = 1.0;
 const MAX_TOLERANCE_M: f64 = 2000.0;
 const TOLERANCE_FACTOR: f64 = 1.4;

@@ -82,6 +82,7 @@ pub fn build_run(identity: &Identity, updates: &[HashedUpdate]) -> Run {
     Run {
         certificate: identity.certificate.clone(),
         updates: updates.into(),
+        preamble: None,
     }
 }
 
@@ -117,4 +118,33 @@ pub fn iter_corruptions(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     });
     let prefixes = (0..bytes.len()).map(|length| bytes[..length].to_vec());
     flips.chain(prefixes).chain([[bytes, &[0]].concat()])
+}
+
+/// Signs a self-contained run of `reports` from `first_slot` on, without the signer's guard.
+pub fn sign_reports(
+    identity: &Identity,
+    first_slot: Slot,
+    reports: &[Report],
+    preamble: Preamble,
+) -> VerifiedBundle {
+    let (certificate, preamble) = (identity.certificate.clone(), preamble.into_boxed());
+    let first = HashedUpdate::open_run(&certificate, first_slot, reports[0], preamble.as_deref());
+    let mut run = Run {
+        preamble,
+        ..build_run(identity, &[first])
+    };
+    for (slot, &report) in (first_slot + 1..).zip(&reports[1..]) {
+        let previous = Some(run.head().to_link());
+        run.updates.push(HashedUpdate::new(
+            &certificate,
+            Update {
+                slot,
+                report,
+                previous,
+            },
+        ));
+    }
+    let seal = identity.sign_update(Scheme::Aggregate, run.head());
+    let bundle = Bundle::new(run.head().slot(), vec![run], seal).unwrap();
+    build_job(&[bundle]).run().remove(0).unwrap()
 }

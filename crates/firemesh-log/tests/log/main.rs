@@ -2,6 +2,8 @@
 
 mod authority;
 mod bundles;
+mod checkpoints;
+mod codec;
 mod fleet;
 mod half_aggregate;
 mod proofs;

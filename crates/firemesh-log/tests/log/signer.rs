@@ -51,6 +51,18 @@ fn reservation_is_renewed_once_a_second_before_it_runs_out() {
 }
 
 #[test]
+fn key_change_under_a_future_time_blocks_only_the_slots_of_that_time() {
+    let unit = &Fleet::new(1).units[0];
+    let (mut signer, _) = boot_signer(unit, &[], 7300);
+    signer.sign(&build_chain(unit, &[7301], 0)).unwrap();
+    signer.set_identity(unit.clone());
+    renew_reservation(&mut signer, 110).unwrap();
+    assert!(signer.can_sign(110));
+    renew_reservation(&mut signer, 7301).unwrap();
+    assert!(!signer.can_sign(7301));
+}
+
+#[test]
 fn restart_skips_the_reservation_unless_the_counter_is_corrupt() {
     let unit = &Fleet::new(1).units[0];
     let (_, counter) = boot_signer(unit, &[], 100);

@@ -1,11 +1,9 @@
 //! Who may call the API: the bearer token, and the guards against other web sites.
 
-use std::fs;
 use std::net::IpAddr;
-use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context as _, ensure};
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
@@ -13,26 +11,13 @@ use axum::middleware::Next;
 use axum::response::Response;
 use subtle::ConstantTimeEq;
 
+use super::connections::Connection;
 use super::context::Context;
 use super::error::ApiError;
 
-const MIN_TOKEN_LENGTH: usize = 16;
-
-/// Reads a bearer token, without the white space and byte-order mark that editors add.
-pub fn read_token_file(path: &Path) -> anyhow::Result<String> {
-    let text = fs::read_to_string(path)
-        .with_context(|| format!("cannot read the token file {}", path.display()))?;
-    let token = text.trim_start_matches('\u{feff}').trim();
-    ensure!(
-        token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic()),
-        "{}: a token must be {MIN_TOKEN_LENGTH} or more printable ASCII characters without spaces",
-        path.display()
-    );
-    Ok(token.to_owned())
-}
-
 pub(super) async fn authorize_request(
     State(context): State<Arc<Context>>,
+    Extension(connection): Extension<Connection>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
@@ -42,6 +27,7 @@ pub(super) async fn authorize_request(
         None => check_loopback_host(headers)?,
     }
     check_same_origin(headers)?;
+    connection.mark_authorized();
     Ok(next.run(request).await)
 }
 

@@ -2,19 +2,11 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use anyhow::{Context as _, ensure};
-use axum::Json;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use anyhow::{Context, ensure};
 use serde::Serialize;
 
 use super::BasemapConfig;
-use super::context::Context;
-use super::error::ApiError;
 
 const MAX_ZOOM: u8 = 24;
 const TILE_FORMATS: [(&str, &str); 3] = [
@@ -50,28 +42,13 @@ impl Basemap {
             attribution: config.attribution.clone(),
         })
     }
-}
 
-pub(super) async fn get_basemap(State(context): State<Arc<Context>>) -> Json<Option<Basemap>> {
-    Json(context.basemap.clone())
-}
-
-/// The path is built from three integers, so no request can leave the directory.
-pub(super) async fn get_tile(
-    State(context): State<Arc<Context>>,
-    coordinates: Result<Path<(u8, u32, u32)>, PathRejection>,
-) -> Result<impl IntoResponse, ApiError> {
-    let Path((zoom, x, y)) = coordinates?;
-    let tile = TILE_FORMATS.iter().find_map(|(extension, content_type)| {
-        let path = context
-            .basemap
-            .as_ref()?
-            .directory
-            .join(format!("{zoom}/{x}/{y}.{extension}"));
-        Some((
-            [(header::CONTENT_TYPE, *content_type)],
-            fs::read(path).ok()?,
-        ))
-    });
-    tile.ok_or_else(|| ApiError(StatusCode::NOT_FOUND, format!("no tile {zoom}/{x}/{y}")))
+    /// Returns the content type and the bytes. The path is built from three integers, so no request
+    /// can leave the directory.
+    pub fn read_tile(&self, zoom: u8, x: u32, y: u32) -> Option<(&'static str, Vec<u8>)> {
+        TILE_FORMATS.iter().find_map(|(extension, content_type)| {
+            let path = self.directory.join(format!("{zoom}/{x}/{y}.{extension}"));
+            Some((*content_type, fs::read(path).ok()?))
+        })
+    }
 }

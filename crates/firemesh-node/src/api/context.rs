@@ -1,20 +1,18 @@
 //! What the request handlers share.
 
 use std::sync::mpsc::{self, SyncSender, TryRecvError};
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use axum::http::StatusCode;
-use firemesh_alerts::AlertMonitor;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::basemap::Basemap;
 use super::error::ApiError;
-use super::perimeter::{LoadedPerimeter, PerimeterCache};
 use super::snapshot::Snapshot;
-use super::{AlertReport, ApiConfig, Picture, Status, read_token_file};
+use super::{ApiConfig, Picture, Status, read_token_file};
+use crate::alerts::AlertEvaluator;
 use crate::handle::{Command, NodeHandle};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -22,17 +20,20 @@ const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct Context {
     pub node: NodeHandle,
+    pub alerts: AlertEvaluator,
     pub token: Option<String>,
     pub basemap: Option<Basemap>,
     /// Has one permit, so that the node holds one uploaded file at a time.
     pub upload_limit: Semaphore,
     stale_after_ms: u32,
-    alert_monitor: Mutex<AlertMonitor>,
-    perimeter_cache: Mutex<PerimeterCache>,
 }
 
 impl Context {
-    pub fn new(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<Self> {
+    pub fn new(
+        config: &ApiConfig,
+        node: NodeHandle,
+        alerts: AlertEvaluator,
+    ) -> anyhow::Result<Self> {
         let token = config
             .token_file
             .as_deref()
@@ -47,18 +48,13 @@ impl Context {
             config.stale_after_ms > 0,
             "api.stale_after_ms must be positive"
         );
-        config
-            .alerts
-            .validate()
-            .map_err(|error| anyhow!("api.alerts.{error}"))?;
         Ok(Self {
             node,
+            alerts,
             token,
             basemap: config.basemap.as_ref().map(Basemap::open).transpose()?,
             upload_limit: Semaphore::new(1),
             stale_after_ms: config.stale_after_ms,
-            alert_monitor: Mutex::new(AlertMonitor::new(config.alerts)),
-            perimeter_cache: Mutex::default(),
         })
     }
 
@@ -67,32 +63,7 @@ impl Context {
     }
 
     pub fn build_status(&self) -> Status {
-        Status::build(self, &Snapshot::capture(&self.node), self.stale_after_ms)
-    }
-
-    /// Alerts are evaluated when a client asks, so that an unwatched node does no work.
-    pub fn build_alerts(&self) -> AlertReport {
-        let perimeter = self.load_perimeter().unwrap_or_default();
-        let mut monitor = self
-            .alert_monitor
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
-        AlertReport::build(
-            &mut monitor,
-            &Snapshot::capture(&self.node),
-            perimeter.as_deref(),
-        )
-    }
-
-    pub fn load_perimeter(&self) -> Result<Option<Arc<LoadedPerimeter>>, String> {
-        let Some((version, payload)) = self.node.read_state(|state| state.perimeter.clone()) else {
-            return Ok(None);
-        };
-        let mut cache = self
-            .perimeter_cache
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
-        cache.load(version, payload).map(Some)
+        Status::build(&self.node, &self.alerts, self.stale_after_ms)
     }
 
     /// Polls for the reply, because a blocking receive would stall every other client.

@@ -50,7 +50,7 @@ pub(super) async fn stream_events(
                 }
                 1 => Event::default()
                     .event("alerts")
-                    .json_data(context.build_alerts()),
+                    .json_data(context.alerts.build_report()),
                 _ => Event::default()
                     .event("status")
                     .json_data(context.build_status()),

@@ -6,8 +6,8 @@ use axum::response::{IntoResponse, Response};
 use firemesh_types::{PerimeterVertex, UnixMs};
 use serde::Serialize;
 
-use super::perimeter::LoadedPerimeter;
-use super::{PerimeterSummary, Picture, Unit};
+use super::{Picture, Unit};
+use crate::alerts::{LoadedPerimeter, PerimeterSummary};
 
 #[derive(Serialize)]
 #[serde(tag = "type")]

@@ -3,7 +3,8 @@
 use firemesh_types::SigningState;
 use prometheus::{CounterVec, Gauge, GaugeVec, Opts, Registry, TextEncoder};
 
-use super::{AlertKind, AlertReport, Status, to_variant_name};
+use super::{Status, to_variant_name};
+use crate::alerts::{AlertKind, AlertReport};
 
 /// A value that the node does not know has no sample, so that it never reads as zero.
 pub(super) fn encode_metrics(status: &Status, report: &AlertReport) -> prometheus::Result<String> {
@@ -16,6 +17,7 @@ pub(super) fn encode_metrics(status: &Status, report: &AlertReport) -> prometheu
     let gauges = [
         ("time_known", "1 if the node knows GNSS time.", from_flag(status.time.is_some())),
         ("time_conflict", "1 while the receiver's time contradicts the node's.", from_flag(protocol.has_time_conflict)),
+        ("alerts_complete", "1 while the node can evaluate every kind of alert.", from_flag(report.incomplete_reasons.is_empty())),
         ("signing", "1 while the node signs its own updates.", from_flag(protocol.signing == SigningState::Signing)),
         ("relay", "1 while the node is a relay.", from_flag(protocol.is_relay)),
         ("congested", "1 while the channel cannot carry every update.", from_flag(protocol.is_congested)),
@@ -55,9 +57,9 @@ pub(super) fn encode_metrics(status: &Status, report: &AlertReport) -> prometheu
         let gauges = GaugeVec::new(Opts::new("alerts", "Listed alerts, by kind."), &["kind"])?;
         for kind in AlertKind::ALL {
             let count = alerts.iter().filter(|alert| alert.kind == kind).count();
-            gauges
-                .with_label_values(&[to_variant_name(&kind)])
-                .set(count as f64);
+            if count > 0 || report.incomplete_reasons.is_empty() {
+                (gauges.with_label_values(&[to_variant_name(&kind)])).set(count as f64);
+            }
         }
         registry.register(Box::new(gauges))?;
     }

@@ -1,16 +1,15 @@
 //! The HTTP API and the live map.
 
 mod access;
-mod alerts;
 mod assets;
 mod basemap;
 mod config;
+mod connections;
 mod context;
 mod error;
 mod events;
 mod geojson;
 mod metrics;
-mod perimeter;
 mod picture;
 mod proof;
 mod records;
@@ -18,33 +17,39 @@ mod routes;
 mod server;
 mod snapshot;
 mod status;
+mod token;
 mod track;
+mod usng;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-pub use self::access::read_token_file;
-use self::alerts::{AlertKind, AlertReport};
 pub use self::config::*;
 pub use self::error::ErrorBody;
-pub use self::perimeter::PerimeterSummary;
 pub use self::picture::*;
-pub use self::records::{MAX_RECORD_FILE_BYTES, RECORD_FILE_CONTENT_TYPE, SubmitReceipt};
+pub use self::records::{MAX_RECORD_FILE_BYTES, RECORD_FILE_CONTENT_TYPE};
 pub(crate) use self::server::Server;
 pub use self::status::*;
+pub use self::token::read_token_file;
+use crate::alerts::AlertEvaluator;
 use crate::handle::NodeHandle;
 
 /// Serves the API on a thread of its own until the process ends. Returns the bound address.
 pub fn start_server(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<SocketAddr> {
-    let server = bind(config, node)?;
+    let alerts = AlertEvaluator::new(config.alerts, node.clone())?;
+    let server = bind(config, node, alerts)?;
     let address = server.get_address();
     server.start()?;
     Ok(address)
 }
 
 /// Listens. Clients wait in the backlog until [`Server::start`].
-pub(crate) fn bind(config: &ApiConfig, node: NodeHandle) -> anyhow::Result<Server> {
-    let context = Arc::new(context::Context::new(config, node)?);
+pub(crate) fn bind(
+    config: &ApiConfig,
+    node: NodeHandle,
+    alerts: AlertEvaluator,
+) -> anyhow::Result<Server> {
+    let context = Arc::new(context::Context::new(config, node, alerts)?);
     Server::bind(config.listen, routes::build_router(context))
 }
 

@@ -28,7 +28,11 @@ pub struct Unit {
     pub trust: Trust,
     pub suspicion: Option<Suspicion>,
     pub key_epoch: u16,
-    pub sequence: Slot,
+    /// `None` for an entry from before the restart, which an old disk could move backwards.
+    pub sequence: Option<Slot>,
+    /// The entry comes from the node's disk, and no update has confirmed or replaced it yet.
+    #[serde(default)]
+    pub is_from_before_restart: bool,
     pub has_fix: bool,
     pub fix_time: Option<String>,
     pub age_ms: Option<u64>,
@@ -62,7 +66,7 @@ pub enum Condition {
     NotHeard,
     /// The unit is heard, and says that it has no fix.
     NoFix,
-    /// The position is older than `stale_after_ms`, or its age is unknown.
+    /// The position is older than `stale_after_ms` or from before the restart, or its age is unknown.
     Stale,
     Suspect,
     Live,
@@ -104,6 +108,7 @@ impl Picture {
                 (Trust::Revoked, _) => Condition::Revoked,
                 (Trust::Untrusted, _) => Condition::Untrusted,
                 (_, None) => Condition::NotHeard,
+                (_, Some(entry)) if entry.is_from_before_restart => Condition::Stale,
                 (_, Some(entry)) if !entry.report.has_fix && is_recent(last_heard_ms) => {
                     Condition::NoFix
                 }
@@ -111,6 +116,9 @@ impl Picture {
                 (_, Some(entry)) if entry.suspicion.is_some() => Condition::Suspect,
                 _ => Condition::Live,
             };
+            let sequence = entry
+                .filter(|entry| !entry.is_from_before_restart)
+                .map(|entry| entry.sequence);
             let Some((entry, fix)) = entry.and_then(|entry| Some((entry, entry.report.fix?)))
             else {
                 picture.units_without_position.push(UnitWithoutPosition {
@@ -120,7 +128,7 @@ impl Picture {
                     condition,
                     trust,
                     key_epoch: entry.map(|entry| entry.key.epoch),
-                    sequence: entry.map(|entry| entry.sequence),
+                    sequence,
                     last_heard_ms,
                 });
                 continue;
@@ -134,7 +142,8 @@ impl Picture {
                 trust,
                 suspicion: entry.suspicion,
                 key_epoch: entry.key.epoch,
-                sequence: entry.sequence,
+                sequence,
+                is_from_before_restart: entry.is_from_before_restart,
                 has_fix: entry.report.has_fix,
                 fix_time: try_format_time(fix.time_ms),
                 age_ms,

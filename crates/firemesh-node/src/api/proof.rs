@@ -7,6 +7,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
+use firemesh_interop::time::try_format_time;
 use firemesh_log::{HashedUpdate, Proof, Scheme};
 use firemesh_types::{KeyId, Slot, UnitId};
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub(super) struct ProofDescription {
 #[derive(Serialize)]
 struct UpdateDescription {
     sequence: Slot,
+    /// The start of the slot that `sequence` numbers.
+    time: Option<String>,
     hash: String,
     previous_sequence: Option<Slot>,
     previous_hash: Option<String>,
@@ -70,7 +73,8 @@ pub(super) async fn describe_proof(
     // The protocol holds only proofs of its own scheme.
     let proof = Proof::verify_exported(&file, &authority_public_key, &Scheme::ALL)
         .map_err(|error| make_error(error.to_string()))?;
-    let updates = proof.get_conflicting_updates().map(describe_update);
+    let slot_ms = proof.certificate().slot_ms;
+    let updates = (proof.get_conflicting_updates()).map(|update| describe_update(update, slot_ms));
     Ok(Json(ProofDescription {
         id: key.unit,
         key_epoch: key.epoch,
@@ -102,13 +106,18 @@ async fn export_proof(
     Ok((key, file.ok_or_else(make_not_found_error)?))
 }
 
-fn describe_update(hashed: &HashedUpdate) -> UpdateDescription {
+fn describe_update(hashed: &HashedUpdate, slot_ms: u32) -> UpdateDescription {
     let update = hashed.update();
     UpdateDescription {
         sequence: update.slot,
+        time: (update.slot.checked_mul(slot_ms.into()))
+            .and_then(|time_ms| try_format_time(time_ms.try_into().ok()?)),
         hash: hex::encode(hashed.hash()),
         previous_sequence: update.previous.map(|link| link.slot),
         previous_hash: update.previous.map(|link| hex::encode(link.hash)),
-        position: update.report.fix.map(|fix| TrackPoint::from(fix).into()),
+        position: update
+            .report
+            .fix
+            .map(|fix| TrackPoint::new(fix, hashed.key().epoch).into()),
     }
 }

@@ -7,23 +7,18 @@ use axum::Json;
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::context::Context;
 use super::error::ApiError;
 use crate::handle::Command;
+use crate::submission::SubmitReceipt;
 
 pub const MAX_RECORD_FILE_BYTES: usize = 4 * 1024 * 1024;
 /// No HTML form can send this type, so another site cannot post without a CORS preflight.
 pub const RECORD_FILE_CONTENT_TYPE: &str = "application/octet-stream";
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct SubmitReceipt {
-    pub record_count: usize,
-}
 
 pub(super) async fn submit_records(
     State(context): State<Arc<Context>>,
@@ -53,9 +48,9 @@ pub(super) async fn submit_records(
             ApiError(StatusCode::PAYLOAD_TOO_LARGE, message)
         })?;
     let file = file.into();
-    let record_count = context
+    let receipt = context
         .request_reply(|reply| Command::SubmitRecords { file, reply })
         .await?
         .map_err(|reason| ApiError(StatusCode::UNPROCESSABLE_ENTITY, reason))?;
-    Ok(Json(SubmitReceipt { record_count }))
+    Ok(Json(receipt))
 }

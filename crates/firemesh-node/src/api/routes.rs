@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
 use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -10,7 +11,7 @@ use axum::{Json, Router, middleware};
 
 use super::context::Context;
 use super::error::ApiError;
-use super::{access, assets, basemap, events, geojson, metrics, proof, records, track};
+use super::{access, assets, events, geojson, metrics, proof, records, track, usng};
 use crate::clock::read_monotonic_clock;
 
 const CONTENT_SECURITY_POLICY: &str =
@@ -29,9 +30,10 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/units/{id}/track", get(track::get_track))
         .route("/v1/units/{id}/proof", get(proof::get_proof))
         .route("/v1/units/{id}/proof.json", get(proof::describe_proof))
+        .route("/v1/usng", get(usng::convert_position))
         .route("/v1/records", post(records::submit_records))
-        .route("/v1/basemap", get(basemap::get_basemap))
-        .route("/v1/basemap/{zoom}/{x}/{y}", get(basemap::get_tile))
+        .route("/v1/basemap", get(get_basemap))
+        .route("/v1/basemap/{zoom}/{x}/{y}", get(get_tile))
         .route("/metrics", get(get_metrics))
         .route_layer(middleware::from_fn_with_state(
             context.clone(),
@@ -56,11 +58,12 @@ async fn get_status(State(context): SharedContext) -> impl IntoResponse {
 }
 
 async fn get_alerts(State(context): SharedContext) -> impl IntoResponse {
-    Json(context.build_alerts())
+    Json(context.alerts.build_report())
 }
 
 async fn get_perimeter(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {
     let perimeter = context
+        .alerts
         .load_perimeter()
         .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error))?
         .ok_or_else(|| {
@@ -76,9 +79,24 @@ async fn get_perimeter(State(context): SharedContext) -> Result<impl IntoRespons
 }
 
 async fn get_metrics(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {
-    let text = metrics::encode_metrics(&context.build_status(), &context.build_alerts())
+    let text = metrics::encode_metrics(&context.build_status(), &context.alerts.build_report())
         .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
+}
+
+async fn get_basemap(State(context): SharedContext) -> impl IntoResponse {
+    Json(context.basemap.clone())
+}
+
+async fn get_tile(
+    State(context): SharedContext,
+    coordinates: Result<Path<(u8, u32, u32)>, PathRejection>,
+) -> Result<impl IntoResponse, ApiError> {
+    let Path((zoom, x, y)) = coordinates?;
+    let (content_type, bytes) = (context.basemap.as_ref())
+        .and_then(|basemap| basemap.read_tile(zoom, x, y))
+        .ok_or_else(|| ApiError(StatusCode::NOT_FOUND, format!("no tile {zoom}/{x}/{y}")))?;
+    Ok(([(header::CONTENT_TYPE, content_type)], bytes))
 }
 
 async fn refuse_unknown_path(uri: Uri) -> ApiError {

@@ -1,22 +1,25 @@
 //! The API's one thread. It sets no timer while no client is connected, so it never wakes.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::pin::pin;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context as _;
 use axum::Router;
+use futures_util::future::select;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
 
-/// Further clients wait in the listen backlog.
-const MAX_CONNECTION_COUNT: usize = 64;
+use super::connections::{Connection, ConnectionTable};
+
 /// Also ends an idle keep-alive connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel ends a connection whose client takes no data for this long.
@@ -60,22 +63,34 @@ impl Server {
 }
 
 async fn accept_connections(listener: TcpListener, router: Router) {
-    let connection_limit = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    while let Ok(permit) = connection_limit.clone().acquire_owned().await {
+    let connections = ConnectionTable::default();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
         let router = router.clone();
+        let (connection, close_receiver) = connections.insert_connection();
         tokio::spawn(async move {
             // A failed connection concerns only its client.
-            let _ = serve_connection(stream, router).await;
-            drop(permit);
+            let serve = pin!(serve_connection(stream, router, connection));
+            select(close_receiver, serve).await;
         });
+        // Waiting requests are read first, so that a burst of connections cannot displace theirs.
+        tokio::task::yield_now().await;
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router) -> anyhow::Result<()> {
+async fn serve_connection(
+    stream: TcpStream,
+    router: Router,
+    connection: Connection,
+) -> anyhow::Result<()> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(connection.clone());
+        router.call(request)
+    });
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
@@ -84,7 +99,7 @@ async fn serve_connection(stream: TcpStream, router: Router) -> anyhow::Result<(
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service)
         .await?;
     Ok(())
 }

@@ -5,9 +5,13 @@ use std::collections::BTreeMap;
 use firemesh_types::{KeyId, ProtocolStatus, UnitId};
 use serde::{Deserialize, Serialize};
 
-use super::context::Context;
 use super::snapshot::Snapshot;
-use super::{Condition, PerimeterSummary, Picture};
+use super::{Condition, Picture};
+use crate::alerts::{AlertEvaluator, PerimeterSummary};
+use crate::clock::read_monotonic_clock;
+use crate::handle::NodeHandle;
+use crate::position::SourceStatus;
+use crate::radio::BroadcastRepeater;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -15,6 +19,8 @@ pub struct Status {
     pub time: Option<String>,
     pub id: UnitId,
     pub callsign: Option<String>,
+    /// `None` if none is configured.
+    pub position_source: Option<SourceStatus>,
     pub mesh: MeshHealth,
     /// Has every condition as a key.
     pub unit_counts: BTreeMap<Condition, usize>,
@@ -34,6 +40,7 @@ pub struct MeshHealth {
     pub primary_relay_callsign: Option<String>,
     pub sent_airtime_fraction: f64,
     pub heard_airtime_fraction: f64,
+    pub broadcast_repeater: Option<BroadcastRepeater>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,13 +51,15 @@ pub struct AgeSummary {
 }
 
 impl Status {
-    pub(super) fn build(context: &Context, snapshot: &Snapshot, stale_after_ms: u32) -> Self {
+    pub(super) fn build(node: &NodeHandle, alerts: &AlertEvaluator, stale_after_ms: u32) -> Self {
+        let snapshot = &Snapshot::capture(node);
         let find_callsign = |id| Some(snapshot.find_unit(id)?.profile.callsign.clone());
-        let mesh = context.node.read_state(|state| MeshHealth {
+        let mesh = node.read_state(|state| MeshHealth {
             protocol: state.status.clone(),
             primary_relay_callsign: state.status.primary_relay.and_then(find_callsign),
             sent_airtime_fraction: state.sent_airtime_fraction,
             heard_airtime_fraction: state.heard_airtime_fraction,
+            broadcast_repeater: state.broadcast_repeater,
         });
         let picture = Picture::build(snapshot, stale_after_ms);
         let mut unit_counts = BTreeMap::from(Condition::ALL.map(|condition| (condition, 0)));
@@ -63,7 +72,7 @@ impl Status {
         ) {
             *unit_counts.entry(condition).or_default() += 1;
         }
-        let (perimeter, perimeter_error) = match context.load_perimeter() {
+        let (perimeter, perimeter_error) = match alerts.load_perimeter() {
             Ok(perimeter) => (
                 perimeter.map(|perimeter| perimeter.summarize(snapshot.time_ms)),
                 None,
@@ -74,6 +83,14 @@ impl Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             id: snapshot.own_unit,
             callsign: find_callsign(snapshot.own_unit),
+            position_source: node.read_state(|state| {
+                Some(
+                    state
+                        .position_source
+                        .as_ref()?
+                        .get_status(read_monotonic_clock()),
+                )
+            }),
             mesh,
             unit_counts,
             age_ms: summarize_ages(&picture),

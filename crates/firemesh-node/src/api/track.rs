@@ -9,10 +9,13 @@ use axum::http::StatusCode;
 use firemesh_interop::time::try_format_time;
 use firemesh_types::{COORDINATE_STEPS_PER_DEGREE, Trust, UnitId};
 use serde::Serialize;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 
 use super::context::Context;
 use super::error::ApiError;
 use super::snapshot::Snapshot;
+use crate::handle::NodeHandle;
 use crate::tracks::TrackPoint;
 
 #[derive(Serialize)]
@@ -27,6 +30,7 @@ pub(super) struct Point {
     fix_time: Option<String>,
     latitude_deg: f64,
     longitude_deg: f64,
+    key_epoch: u16,
 }
 
 impl From<TrackPoint> for Point {
@@ -35,6 +39,7 @@ impl From<TrackPoint> for Point {
             fix_time: try_format_time(point.time_ms),
             latitude_deg: f64::from(point.latitude) / COORDINATE_STEPS_PER_DEGREE,
             longitude_deg: f64::from(point.longitude) / COORDINATE_STEPS_PER_DEGREE,
+            key_epoch: point.key_epoch,
         }
     }
 }
@@ -48,10 +53,22 @@ pub(super) async fn get_track(
     let unit = snapshot.find_unit(id);
     let unit =
         unit.ok_or_else(|| ApiError(StatusCode::NOT_FOUND, format!("unit {id} is not enrolled")))?;
+    // One read at a time bounds the memory. A failed one leaves the track short, and is repeated.
+    static RESTORE_LOCK: Mutex<()> = Mutex::const_new(());
+    let (guard, node) = (RESTORE_LOCK.lock().await, context.node.clone());
+    let _ = spawn_blocking(move || (restore_track(&node, id), drop(guard))).await;
     let points = context.node.read_state(|state| state.tracks.get_points(id));
     Ok(Json(Track {
         id,
         trust: snapshot.get_trust(unit),
         points: points.into_iter().map(Point::from).collect(),
     }))
+}
+
+fn restore_track(node: &NodeHandle, unit: UnitId) -> std::io::Result<()> {
+    if let Some(query) = node.read_state(|state| state.tracks.build_query(unit)) {
+        let points = query.read_points()?;
+        node.update_state(|state| state.tracks.restore_points(unit, &points));
+    }
+    Ok(())
 }

@@ -1,6 +1,6 @@
-//! The picture as Cursor-on-Target and as MAVLink traffic reports. Each is off until configured.
+//! Cursor-on-Target and MAVLink traffic reports. Each is off until configured.
 //!
-//! No output has a queue. Each reads the picture just before it sends, on a thread of its own.
+//! No output queues positions. Each reads the picture just before it sends, on a thread of its own.
 
 mod cot;
 mod traffic;
@@ -12,7 +12,8 @@ use firemesh_alerts::compute_fix_age_ms;
 use firemesh_types::{PictureEntry, UnitProfile, UnixMs};
 use serde::Deserialize;
 
-use crate::clock::read_monotonic_clock;
+use crate::alerts::AlertEvaluator;
+use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::handle::NodeHandle;
 use crate::position::PositionSource;
 use crate::shared::NodeState;
@@ -31,13 +32,15 @@ pub struct OutputConfig {
 pub fn start_outputs(
     config: &OutputConfig,
     handle: &NodeHandle,
+    alerts: &AlertEvaluator,
     source: PositionSource,
 ) -> anyhow::Result<()> {
     if let Some(config) = &config.cot {
-        cot::start_output(config, handle).context("[output.cot]")?;
+        cot::start_output(config, handle, alerts).context("[output.cot]")?;
     }
     if let Some(config) = &config.mavlink {
-        traffic::start_output(config, handle, source).context("[output.mavlink]")?;
+        traffic::start_output(config, handle, alerts.get_config().separation, source)
+            .context("[output.mavlink]")?;
     }
     Ok(())
 }
@@ -50,17 +53,21 @@ struct Track {
     now_ms: UnixMs,
 }
 
-/// Returns the units at `indexes` that were heard, or none while the node does not know the time.
+/// Without GNSS time the wall clock dates an event, but it never yields an age.
+fn read_output_time_ms(state: &NodeState) -> UnixMs {
+    (state.get_gnss_time_ms(read_monotonic_clock())).unwrap_or_else(read_wall_clock_ms)
+}
+
+/// Returns the units at `indexes` that were heard.
 fn copy_tracks(state: &NodeState, indexes: impl IntoIterator<Item = usize>) -> Vec<Track> {
-    let Some(now_ms) = state.get_gnss_time_ms(read_monotonic_clock()) else {
-        return Vec::new();
-    };
+    let now_ms = read_output_time_ms(state);
     let copy_track = |index: usize| {
         let unit = state.units.get(index)?.as_ref()?;
         let entry = unit.entry?;
         Some(Track {
             profile: Arc::clone(&unit.profile),
-            age_ms: compute_fix_age_ms(&entry, state.slot_ms, now_ms),
+            age_ms: (state.time_base)
+                .and_then(|_| compute_fix_age_ms(&entry, state.slot_ms, now_ms)),
             entry,
             now_ms,
         })

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use firemesh_alerts::{AgedFix, Separation, compute_closest_approach};
 use firemesh_interop::geoid::Geoid;
-use firemesh_interop::mavlink::make_adsb_vehicle;
+use firemesh_interop::mavlink::{make_adsb_vehicle, make_traffic_warning};
 use firemesh_types::{Trust, UnitKind};
 use serde::Deserialize;
 
@@ -19,6 +19,11 @@ use crate::position::{Autopilot, GeoidSeparation, PositionSource, get_default_sy
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// ArduPilot drops a report over 5 s old. PX4 ignores the age, so older ones must not be sent.
 const MAX_AGE_MS: u64 = 4000;
+/// One warning is sent in this many report intervals.
+const WARNING_PERIOD: u32 = 10;
+const WARNING_RADIUS_M: f64 = 1000.0;
+/// After this time a last position says nothing about where a drone is.
+const MAX_WARNING_AGE_MS: u64 = 60_000;
 const MAX_VEHICLE_COUNT: u8 = 50;
 /// Two 50-byte reports a second, at 10 bits a byte, may fill half of a serial link. More would
 /// wait in the port's buffer, and arrive older than they say.
@@ -44,6 +49,7 @@ fn get_default_vehicle_count() -> u8 {
 pub(super) fn start_output(
     config: &TrafficConfig,
     handle: &NodeHandle,
+    separation: Separation,
     source: PositionSource,
 ) -> anyhow::Result<()> {
     let vehicle_count = config.vehicle_count;
@@ -71,8 +77,11 @@ pub(super) fn start_output(
     thread::Builder::new()
         .name("traffic".into())
         .spawn(move || {
-            loop {
-                let threat_indexes = rank_threats(&sender.handle);
+            for phase in (0..WARNING_PERIOD).cycle() {
+                if phase == 0 {
+                    sender.send_warning();
+                }
+                let threat_indexes = rank_threats(&sender.handle, &separation);
                 // Even pacing keeps a serial link's and the autopilot's queues short.
                 for rank in 0..usize::from(vehicle_count) {
                     if let Some(&unit_index) = threat_indexes.get(rank) {
@@ -110,30 +119,59 @@ impl TrafficSender {
         self.autopilot.send_message(&report);
         Some(())
     }
+
+    /// ADSB_VEHICLE cannot express doubt, so the pilot is told of the nearest doubtful drone.
+    fn send_warning(&self) -> Option<()> {
+        let own_fix = get_own_fix(&self.handle)?.fix;
+        let tracks = copy_other_drones(&self.handle);
+        let warnings = tracks.iter().filter_map(|track| {
+            let fix = track.entry.report.fix?;
+            let age_ms = track
+                .age_ms
+                .filter(|&age_ms| age_ms <= MAX_WARNING_AGE_MS)?;
+            let cause = match track.entry.trust {
+                _ if age_ms > MAX_AGE_MS => format!("lost {}s", age_ms.div_ceil(1000)),
+                Trust::Untrusted => "untrusted".to_owned(),
+                Trust::Revoked => "revoked".to_owned(),
+                Trust::Trusted => return None,
+            };
+            let warning = make_traffic_warning(&track.profile, &fix, &own_fix, &cause);
+            Some((own_fix.compute_distance_m(&fix), warning))
+        });
+        let (_, warning) = warnings
+            .filter(|(distance_m, _)| *distance_m <= WARNING_RADIUS_M)
+            .min_by(|left, right| left.0.total_cmp(&right.0))?;
+        self.autopilot.send_message(&warning);
+        Some(())
+    }
 }
 
 /// Returns the indexes of the reportable drones, the most threatening first.
-fn rank_threats(handle: &NodeHandle) -> Vec<usize> {
+///
+/// A liar can claim any position, so it never displaces a trusted drone that is in conflict.
+fn rank_threats(handle: &NodeHandle, separation: &Separation) -> Vec<usize> {
     let Some(own_fix) = get_own_fix(handle) else {
         return Vec::new();
     };
-    let tracks = handle.read_state(|state| {
-        let own_index = state.own_unit.to_index();
-        copy_tracks(
-            state,
-            (0..state.units.len()).filter(|&index| index != own_index),
-        )
-    });
-    let separation = Separation::default();
-    let mut threats: Vec<_> = (tracks.iter())
+    let mut threats: Vec<_> = (copy_other_drones(handle).iter())
         .filter_map(|track| {
-            let approach =
-                compute_closest_approach(&own_fix, &get_reportable_fix(track)?, &separation);
-            Some((approach.separation_ratio, track.profile.unit.to_index()))
+            let fix = get_reportable_fix(track)?;
+            let min_ratio = f64::from(track.entry.trust != Trust::Trusted);
+            let ratio = compute_closest_approach(&own_fix, &fix, separation).separation_ratio;
+            Some((ratio.max(min_ratio), track.profile.unit.to_index()))
         })
         .collect();
     threats.sort_by(|left, right| left.0.total_cmp(&right.0));
     threats.into_iter().map(|(_, index)| index).collect()
+}
+
+fn copy_other_drones(handle: &NodeHandle) -> Vec<Track> {
+    handle.read_state(|state| {
+        let profiles = state.units.iter().flatten().map(|unit| &unit.profile);
+        let drones =
+            profiles.filter(|other| other.kind == UnitKind::Drone && other.unit != state.own_unit);
+        copy_tracks(state, drones.map(|drone| drone.unit.to_index()))
+    })
 }
 
 /// An old own position still says which drones are near, but is not extrapolated far.
@@ -146,14 +184,10 @@ fn get_own_fix(handle: &NodeHandle) -> Option<AgedFix> {
     })
 }
 
-/// ADSB_VEHICLE has no field for distrust or for a lost fix, so such drones are left out.
+/// An untrusted drone is still in the air, and its claim is the only evidence of where.
 fn get_reportable_fix(track: &Track) -> Option<AgedFix> {
-    let entry = &track.entry;
-    let is_reportable = track.profile.kind == UnitKind::Drone
-        && entry.trust == Trust::Trusted
-        && entry.report.has_fix;
     Some(AgedFix {
-        fix: entry.report.fix.filter(|_| is_reportable)?,
+        fix: track.entry.report.fix?,
         age_ms: track.age_ms.filter(|&age_ms| age_ms <= MAX_AGE_MS)?,
     })
 }
@@ -169,7 +203,7 @@ mod tests {
     use crate::shared::NodeState;
 
     #[test]
-    fn closing_drone_ranks_first_and_unreliable_ones_are_left_out() {
+    fn trusted_conflicts_rank_ahead_of_untrusted_drones_and_old_positions_are_left_out() {
         let time_base = TimeBase {
             offset_micros: 1_800_000_000_000_000,
         };
@@ -184,7 +218,7 @@ mod tests {
             (drone, trusted, true, 0, 300, -40),
             (drone, trusted, true, 0, 2000, 0),
             (drone, trusted, true, 4500, 10, 0),
-            (drone, trusted, false, 0, 10, 0),
+            (drone, trusted, false, 1000, 1000, 0),
             (drone, Trust::Untrusted, true, 0, 10, 0),
             (drone, Trust::Revoked, true, 0, 10, 0),
             (UnitKind::Crew, trusted, true, 0, 10, 0),
@@ -211,8 +245,10 @@ mod tests {
                 report: Report { fix, has_fix },
                 trust,
                 suspicion: None,
+                is_from_before_restart: false,
             }));
         }
-        assert_eq!(rank_threats(&NodeHandle::new(state, drop)), [2, 1, 3]);
+        let indexes = rank_threats(&NodeHandle::new(state, drop), &Separation::default());
+        assert_eq!(indexes, [2, 6, 7, 1, 5, 3]);
     }
 }

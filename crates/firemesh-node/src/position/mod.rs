@@ -1,6 +1,7 @@
 //! Position input: an NMEA receiver, gpsd or a MAVLink autopilot.
 
 mod autopilot;
+mod health;
 mod replay;
 mod sink;
 
@@ -16,6 +17,7 @@ use crate::handle::NodeHandle;
 use crate::link::{Link, LinkAddress};
 use crate::warning::ThrottledWarning;
 pub(crate) use autopilot::Autopilot;
+pub use health::{SourceHealth, SourceState, SourceStatus};
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
 
@@ -50,6 +52,15 @@ pub enum PositionConfig {
 }
 
 impl PositionConfig {
+    fn format_name(&self) -> String {
+        match self {
+            Self::Nmea { link } => format!("nmea {link}"),
+            Self::NmeaFile { path, .. } => format!("nmea_file {}", path.display()),
+            Self::Gpsd { link, .. } => format!("gpsd {link}"),
+            Self::Mavlink { link, system_id } => format!("mavlink {link}, system {system_id}"),
+        }
+    }
+
     /// Makes a relative path relative to `base_directory`.
     pub fn resolve_paths(&mut self, base_directory: &Path) {
         if let Self::NmeaFile { path, .. } = self {
@@ -70,6 +81,12 @@ pub(crate) fn start_source(
     handle: &NodeHandle,
 ) -> anyhow::Result<PositionSource> {
     let mut source = PositionSource::default();
+    handle.update_state(|state| {
+        state.position_source = config.map(|config| SourceHealth {
+            name: config.format_name(),
+            ..SourceHealth::default()
+        });
+    });
     let mut sink = EpochSink::new(handle.clone(), source.geoid_separation.clone());
     match config {
         None => {}

@@ -45,12 +45,12 @@ impl EpochSink {
 
     /// Takes the result of decoding each line or message, even an empty one.
     pub fn send_epochs(&mut self, epochs: impl IntoIterator<Item = ReceiverEpoch>) {
+        let (read_at, mut has_fix) = (read_monotonic_clock(), None);
         for ReceiverEpoch {
             mut epoch,
             geoid_separation_m,
         } in epochs
         {
-            let read_at = read_monotonic_clock();
             self.last_epoch_at = Instant::now();
             let reported_ms = epoch.time_ms;
             if reported_ms < EARLIEST_LIVE_TIME_MS {
@@ -72,8 +72,17 @@ impl EpochSink {
             if let Some(separation_m) = geoid_separation_m {
                 self.geoid_separation.set_metres(separation_m);
             }
+            has_fix = Some(epoch.fix.is_some());
             self.handle.send_command(Command::Gnss { epoch, read_at });
         }
+        self.handle.update_state(|state| {
+            if let Some(health) = &mut state.position_source {
+                health.last_data_at = Some(read_at);
+                if let Some(has_fix) = has_fix {
+                    health.last_fix_at = has_fix.then_some(read_at);
+                }
+            }
+        });
         if self.last_epoch_at.elapsed() > UNUSABLE_INPUT_TIMEOUT {
             self.warning.print(
                 "the position source sends data but no fix; check its antenna, and the baud rate \

@@ -1,5 +1,6 @@
 //! The one interface between the node and its radio.
 
+pub mod pacer;
 pub mod stand_in;
 pub mod udp;
 
@@ -8,7 +9,7 @@ use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
 use firemesh_types::{FeedEvent, FrameType, GnssEpoch, HopKey, Monotonic, RadioProfile};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// The `[radio.KIND]` table of the configuration.
 #[derive(Debug, Deserialize)]
@@ -31,6 +32,11 @@ pub trait Radio {
     /// Returns false for a radio that floods frames by itself.
     fn may_relay(&self) -> bool {
         true
+    }
+
+    /// Returns the evidence that the radio repeats broadcasts by itself, if there is any.
+    fn get_broadcast_repeater(&self) -> Option<BroadcastRepeater> {
+        None
     }
 
     /// Returns the descriptor that becomes readable when `receive` has work.
@@ -83,11 +89,24 @@ pub trait Radio {
     fn send_harness_message(&mut self, _message: &[u8]) {}
 }
 
+/// What repeats each broadcast beneath the node, which multiplies the airtime of every frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BroadcastRepeater {
+    BatmanAdv,
+    /// An 802.11s mesh point with `mesh_fwding` on.
+    Ieee80211s,
+    /// Many datagrams arrive more than once.
+    DuplicateDatagrams,
+}
+
 #[derive(Debug)]
 pub enum RadioEvent<'a> {
     Frame(&'a [u8]),
     /// This many more of the node's own frames have left the queue.
     FramesSent(usize),
+    /// The dwell in which the following frames, received or sent, started. Reported on each change.
+    Dwell(u64),
     /// An epoch of the radio's built-in GNSS receiver.
     Gnss {
         epoch: GnssEpoch,

@@ -8,14 +8,18 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use firemesh_proto::{StateFile, StoredState};
+use firemesh_types::PictureEntry;
 
+use super::archive::{Archive, HistoryConfig};
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
-use super::disk::{Disk, DiskObserver};
+use super::disk::{Disk, DiskObserver, ignore_not_found, list_files};
+use super::picture::{PICTURE_FILE_NAME, PictureFile};
 use crate::warning::print_warning;
 
 /// Every state file but the counter, which has a thread of its own.
 pub struct StateDirectory {
     disk: Arc<Disk>,
+    archive: Option<Arc<Archive>>,
 }
 
 /// The directory stays locked until `directory` and `counter` are both dropped.
@@ -40,6 +44,26 @@ impl StateDirectory {
             .with_context(|| format!("cannot open state directory {}", path.display()))
     }
 
+    /// Returns the picture file, with room for `unit_count` units, and its entries of the incident.
+    pub fn open_picture(
+        &self,
+        authority_public_key: &[u8; 32],
+        unit_count: usize,
+    ) -> anyhow::Result<(PictureFile, Vec<PictureEntry>)> {
+        PictureFile::open(Arc::clone(&self.disk), authority_public_key, unit_count).with_context(
+            || {
+                format!(
+                    "cannot read {}",
+                    self.disk.path.join(PICTURE_FILE_NAME).display()
+                )
+            },
+        )
+    }
+
+    pub fn sync_file(&self, file: StateFile) -> io::Result<()> {
+        self.disk.sync_file(&format_file_name(file))
+    }
+
     /// Replaces `file` atomically and durably.
     pub fn store_file(&self, file: StateFile, bytes: &[u8]) -> io::Result<()> {
         self.disk.replace_file(&format_file_name(file), bytes)
@@ -54,11 +78,22 @@ impl StateDirectory {
         self.disk.read_file(&format_file_name(file))
     }
 
+    /// From now on, a removed history segment moves to the returned archive.
+    pub fn open_archive(&mut self, config: HistoryConfig) -> Arc<Archive> {
+        let archive = Arc::new(Archive::new(Arc::clone(&self.disk), config));
+        Arc::clone(self.archive.insert(archive))
+    }
+
     pub fn remove_file(&self, file: StateFile) -> io::Result<()> {
-        match fs::remove_file(self.disk.path.join(format_file_name(file))) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+        let path = self.disk.path.join(format_file_name(file));
+        let archive_result = match (file, &self.archive) {
+            (StateFile::History(first_slot), Some(archive)) => {
+                archive.add_segment(&path, first_slot)
+            }
+            _ => Ok(()),
+        };
+        // The protocol may reuse the name, so the file must be gone even if the archive failed.
+        ignore_not_found(fs::remove_file(path)).and(ignore_not_found(archive_result))
     }
 
     fn lock_and_read(
@@ -84,7 +119,10 @@ impl StateDirectory {
         check_version(&disk)?;
         let (counter, counter_bytes) =
             CounterFile::open(Arc::clone(&disk)).context(COUNTER_FILE_NAME)?;
-        let directory = Self { disk };
+        let directory = Self {
+            disk,
+            archive: None,
+        };
         let load_file = |file| {
             directory
                 .load_file(file)
@@ -95,6 +133,7 @@ impl StateDirectory {
             records: load_file(StateFile::Records)?,
             heads: load_file(StateFile::Heads)?,
             history_segments: list_history_segments(path)?,
+            picture: Vec::new(),
         };
         Ok(OpenedState {
             directory,
@@ -126,24 +165,17 @@ fn check_version(disk: &Disk) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn list_history_segments(path: &Path) -> io::Result<Vec<u64>> {
-    let mut segments = Vec::new();
-    for entry in fs::read_dir(path)? {
-        let name = entry?.file_name();
-        let number = name
-            .to_str()
-            .and_then(|name| name.strip_prefix(HISTORY_PREFIX));
-        segments.extend(number.and_then(|number| number.parse::<u64>().ok()));
-    }
-    segments.sort_unstable();
-    Ok(segments)
+pub(crate) fn list_history_segments(path: &Path) -> io::Result<Vec<u64>> {
+    list_files(path, |name| name.strip_prefix(HISTORY_PREFIX)?.parse().ok())
 }
 
-fn format_file_name(file: StateFile) -> String {
+pub(crate) fn format_file_name(file: StateFile) -> String {
     match file {
         StateFile::Counter => COUNTER_FILE_NAME.to_owned(),
         StateFile::Records => "records".to_owned(),
         StateFile::Heads => "heads".to_owned(),
+        StateFile::Identity => "identity".to_owned(),
+        StateFile::Picture => PICTURE_FILE_NAME.to_owned(),
         StateFile::History(segment) => format!("{HISTORY_PREFIX}{segment}"),
     }
 }

@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// A completed operation on the named file of the state directory.
@@ -35,10 +35,7 @@ const FILE_MODE: u32 = 0o600;
 impl Disk {
     /// A missing file is empty.
     pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
-        match fs::read(self.path.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            result => result,
-        }
+        ignore_not_found(fs::read(self.path.join(name)))
     }
 
     /// After a crash, `name` holds either its previous contents or `bytes`.
@@ -68,6 +65,11 @@ impl Disk {
         self.report_step(DiskStep::FileSynced(name))
     }
 
+    pub fn sync_file(&self, name: &str) -> io::Result<()> {
+        File::open(self.path.join(name))?.sync_data()?;
+        self.report_step(DiskStep::FileSynced(name))
+    }
+
     pub fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut file = self.open_file(name, File::options().create(true).append(true))?;
         file.write_all(bytes)?;
@@ -91,4 +93,25 @@ impl Disk {
             .as_ref()
             .map_or(Ok(()), |observer| observer.observe_step(step))
     }
+}
+
+/// Turns a missing file into the default value.
+pub(crate) fn ignore_not_found<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result,
+    }
+}
+
+/// Returns what `parse_name` makes of the names in `directory`, sorted.
+pub(super) fn list_files<T: Ord>(
+    directory: &Path,
+    parse_name: impl Fn(&str) -> Option<T>,
+) -> io::Result<Vec<T>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        files.extend(entry?.file_name().to_str().and_then(&parse_name));
+    }
+    files.sort_unstable();
+    Ok(files)
 }

@@ -1,11 +1,18 @@
 //! The state directory, and the threads that keep its I/O off the protocol thread.
 
+mod archive;
 mod counter;
 mod directory;
 mod disk;
+mod picture;
 mod queue;
 
+pub(crate) use archive::list_archive_files;
+pub use archive::{Archive, HistoryConfig};
 pub use counter::CounterFile;
 pub use directory::{OpenedState, StateDirectory};
+pub(crate) use directory::{format_file_name, list_history_segments};
+pub(crate) use disk::ignore_not_found;
 pub use disk::{DiskObserver, DiskStep};
+pub use picture::PictureFile;
 pub(crate) use queue::{DiskQueue, DiskReply, DiskRequest};

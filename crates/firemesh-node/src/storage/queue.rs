@@ -14,6 +14,7 @@ pub(crate) enum DiskRequest {
     Append(Vec<u8>),
     Load,
     Remove,
+    Sync,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,6 +64,7 @@ impl DiskQueue {
                 DiskRequest::Store(bytes) => directory.store_file(file, bytes)?,
                 DiskRequest::Append(bytes) => directory.append_to_file(file, bytes)?,
                 DiskRequest::Remove => directory.remove_file(file)?,
+                DiskRequest::Sync => directory.sync_file(file)?,
                 DiskRequest::Load => return directory.load_file(file),
             }
             Ok(Vec::new())
@@ -88,7 +90,7 @@ impl DiskQueue {
         }));
     }
 
-    /// Hands the pending requests to an idle thread. Appends and removals have no reply, so they
+    /// Hands the pending requests to an idle thread. Requests without a reply
     /// wake the thread only if `includes_deferred` is true.
     pub fn submit_batch(&mut self, includes_deferred: bool) {
         let is_due = |entry: &Entry| {
@@ -144,8 +146,9 @@ impl Entry {
         match (&mut self.request, request) {
             (DiskRequest::Store(bytes), DiskRequest::Store(newer)) => *bytes = newer,
             (DiskRequest::Append(bytes), DiskRequest::Append(more)) => bytes.extend(more),
-            (DiskRequest::Load, DiskRequest::Load) | (DiskRequest::Remove, DiskRequest::Remove) => {
-            }
+            (DiskRequest::Load, DiskRequest::Load)
+            | (DiskRequest::Remove, DiskRequest::Remove)
+            | (DiskRequest::Sync, DiskRequest::Sync) => {}
             (_, request) => return Some(request),
         }
         self.request_count += 1;
@@ -163,7 +166,7 @@ impl Entry {
                 file,
                 bytes: result.unwrap_or_default(),
             }),
-            DiskRequest::Append(_) | DiskRequest::Remove => None,
+            DiskRequest::Append(_) | DiskRequest::Remove | DiskRequest::Sync => None,
         }
     }
 }

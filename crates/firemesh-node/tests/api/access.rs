@@ -102,7 +102,7 @@ fn records_are_submitted_unless_the_post_is_cross_site_or_bad() {
     let own_origin = format!("http://{}", server.address);
     assert_eq!(
         post(&[RECORD_HEADER, ("origin", &own_origin)], RECORD_FILE),
-        (200, r#"{"record_count":2}"#.into())
+        (200, r#"{"record_count":2,"new_record_count":1}"#.into())
     );
     assert_eq!(
         post(&[RECORD_HEADER], b"other"),
@@ -171,4 +171,43 @@ fn stalled_event_client_is_disconnected_without_a_backlog_while_another_reads() 
         result.unwrap_err().kind(),
         std::io::ErrorKind::ConnectionReset
     );
+}
+
+/// Sends a request on an open connection. Returns the status line, or `None` if it was closed.
+fn send_head_request(stream: &mut TcpStream, token: &str) -> Option<String> {
+    let request = format!(
+        "HEAD /v1/alerts HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\r\n"
+    );
+    // Shorter than the timeout after which the server closes an idle connection anyway.
+    stream
+        .set_read_timeout(Some(Duration::from_secs(5)))
+        .unwrap();
+    stream.write_all(request.as_bytes()).ok()?;
+    let lines = BufReader::new(stream).lines().map_while(Result::ok);
+    Vec::from_iter(lines.take_while(|line| !line.is_empty()))
+        .into_iter()
+        .next()
+}
+
+#[test]
+fn open_connections_keep_out_no_holder_of_the_token() {
+    let directory = tempfile::tempdir().unwrap();
+    let token_file = directory.path().join("token");
+    fs::write(&token_file, TOKEN).unwrap();
+    let server = Server::start(20, &format!("token_file = {token_file:?}")).unwrap();
+    let connect = |token: &str, expected_code: &str| {
+        let mut stream = TcpStream::connect(server.address).unwrap();
+        let status_line = send_head_request(&mut stream, token).expect("the server answers");
+        assert!(status_line.contains(expected_code), "{status_line}");
+        stream
+    };
+    let mut holder = connect(TOKEN, "200");
+    let mut strangers = Vec::from_iter((0..200).map(|_| connect("wrong", "401")));
+    assert!(send_head_request(&mut holder, TOKEN).is_some());
+    assert_eq!(send_head_request(&mut strangers[0], "wrong"), None);
+
+    // Holders displace only the holder whose latest request is the oldest.
+    let mut holders = Vec::from_iter((0..64).map(|_| connect(TOKEN, "200")));
+    assert_eq!(send_head_request(&mut holder, TOKEN), None);
+    assert!(send_head_request(&mut holders[0], TOKEN).is_some());
 }

@@ -5,6 +5,7 @@ use std::f64::consts::TAU;
 use firemesh_node::clock::read_monotonic_clock;
 use firemesh_node::handle::{Command, NodeHandle};
 use firemesh_node::shared::NodeState;
+use firemesh_node::submission::SubmitReceipt;
 use firemesh_types::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -74,7 +75,10 @@ pub fn create_node(unit_count: u16) -> NodeHandle {
         Command::ExportProof { reply, .. } => reply.send(Some(PROOF_FILE.to_vec())).unwrap(),
         Command::SubmitRecords { file, reply } => {
             let result = (file == RECORD_FILE)
-                .then_some(2)
+                .then_some(SubmitReceipt {
+                    record_count: 2,
+                    new_record_count: 1,
+                })
                 .ok_or("not a record file".to_owned());
             reply.send(result).unwrap();
         }
@@ -135,6 +139,7 @@ pub fn move_units(state: &mut NodeState, now_ms: UnixMs) {
                 _ => Trust::Trusted,
             },
             suspicion: (unit == SUSPECT_UNIT).then_some(Suspicion::ImpossibleJump),
+            is_from_before_restart: false,
         }));
     }
 }

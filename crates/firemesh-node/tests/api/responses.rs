@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use firemesh_interop::time::parse_time;
+use firemesh_node::alerts::{AlertChange, AlertEvaluator, AlertKind};
 use firemesh_node::api::{Condition, Picture};
 use firemesh_node::tracks::MAX_TRACK_POINT_COUNT;
-use firemesh_types::{FeedEvent, UnitId};
+use firemesh_types::{FeedEvent, Trust, UnitId};
 use serde_json::{Value, json};
 
 use crate::Server;
@@ -28,6 +31,7 @@ fn assert_matches_openapi(server: &Server) {
         };
         let path = path
             .replace("{id}", &UNTRUSTED_UNIT.to_string())
+            .replace("usng", "usng?latitude_deg=39.9&longitude_deg=-121.2")
             .replace("{zoom}/{x}/{y}", "1/0/0");
         let mut response = server.send_request(&path, &[], &[]);
         let content_type = response.headers()["content-type"]
@@ -134,10 +138,20 @@ fn nothing_looks_fresh_or_clear_while_the_time_is_unknown() {
         (picture.units.iter())
             .all(|unit| unit.age_ms.is_none() && unit.condition != Condition::Live)
     );
-    assert_eq!(server.get_json("/v1/alerts")["alerts"], Value::Null);
+    let report = server.get_json("/v1/alerts");
+    assert_eq!(report["incomplete_reasons"], json!(["no_time"]));
+    assert_eq!(report["alerts"][0]["kind"], "inside_burned_ground");
+    assert_eq!(report["alerts"][0]["position_age_ms"], Value::Null);
     let metrics = server.get_text("/metrics");
     assert!(metrics.contains("firemesh_time_known 0\n"));
-    assert!(!metrics.contains("_age_") && !metrics.contains("firemesh_alerts"));
+    assert!(metrics.contains("firemesh_alerts_complete 0\n"));
+    assert!(!metrics.contains("_age_") && !metrics.contains("kind=\"overdue\""));
+
+    // The first six units have no alert that needs no time.
+    let server = Server::start(6, API_TABLE).unwrap();
+    (server.node).update_state(|state| (state.time_base, state.perimeter) = (None, None));
+    assert_eq!(server.get_json("/v1/alerts")["alerts"], Value::Null);
+    assert!(!server.get_text("/metrics").contains("firemesh_alerts{"));
 }
 
 #[test]
@@ -147,6 +161,7 @@ fn alerts_name_their_units_and_come_most_urgent_first() {
     let expected_alerts = [
         ("inside_burned_ground", json!([BURNED_GROUND_UNIT])),
         ("drone_conflict", json!(CONFLICT_UNITS)),
+        ("untrusted", json!([UNTRUSTED_UNIT])),
         ("overdue", json!([STALE_UNIT])),
     ];
     let indexes = expected_alerts.map(|(kind, ids)| {
@@ -156,6 +171,7 @@ fn alerts_name_their_units_and_come_most_urgent_first() {
         index.unwrap_or_else(|| panic!("no {kind} in {report}"))
     });
     assert!(indexes.is_sorted());
+    assert_eq!(report["never_heard_count"], 1);
 }
 
 #[test]
@@ -190,11 +206,17 @@ fn unreadable_newer_perimeter_is_reported_and_replaces_the_old_one() {
             .unwrap()
             .contains("version 4")
     );
-    assert_eq!(server.get_json("/v1/alerts")["has_perimeter"], false);
+    let report = server.get_json("/v1/alerts");
+    assert_eq!(report["has_perimeter"], false);
+    assert!(
+        report["incomplete_reasons"]
+            .to_string()
+            .contains("unreadable_perimeter")
+    );
 }
 
 #[test]
-fn track_is_thinned_bounded_and_restarted_by_a_new_key() {
+fn track_is_thinned_bounded_and_continued_by_a_new_key() {
     let server = Server::start(20, API_TABLE).unwrap();
     let count_points = || {
         server.get_json("/v1/units/0/track")["points"]
@@ -215,9 +237,18 @@ fn track_is_thinned_bounded_and_restarted_by_a_new_key() {
     server.node.update_state(|state| {
         let mut entry = state.units[0].as_ref().unwrap().entry.unwrap();
         entry.key.epoch += 1;
+        // The replaced key has claimed three points since this time.
+        entry.report.fix.as_mut().unwrap().time_ms -= 12_000;
         state.apply_event(&FeedEvent::Shown(entry));
     });
-    assert_eq!(count_points(), 1);
+    let points = server.get_json("/v1/units/0/track")["points"].take();
+    let epochs = points
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|point| &point["key_epoch"]);
+    let expected = [vec![0; MAX_TRACK_POINT_COUNT - 3], vec![1]].concat();
+    assert_eq!(Vec::from_iter(epochs.cloned()), expected);
 }
 
 #[test]
@@ -292,4 +323,33 @@ fn basemap_serves_the_tiles_of_its_directory() {
     );
     assert_eq!(server.get_text("/v1/basemap/12/668/1552"), "tile");
     assert_eq!(server.get_status_code("/v1/basemap/12/668/1553", &[]), 404);
+}
+
+#[test]
+fn subscriber_gets_each_transition_without_any_request() {
+    let node = create_node(20);
+    let evaluator = AlertEvaluator::new(Default::default(), node.clone()).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    evaluator.subscribe(move |transition| {
+        if transition.alert.kind == AlertKind::Untrusted {
+            let _ = sender.send((transition.change, transition.alert.callsigns.clone()));
+        }
+    });
+    evaluator.start_passes().unwrap();
+    let receive_transition = || receiver.recv_timeout(Duration::from_secs(15)).unwrap();
+    let callsigns = vec![format!("Crew {UNTRUSTED_UNIT}")];
+    assert_eq!(
+        receive_transition(),
+        (AlertChange::Raised, callsigns.clone())
+    );
+    node.update_state(|state| {
+        let mut entry = state.units[usize::from(UNTRUSTED_UNIT)]
+            .as_ref()
+            .unwrap()
+            .entry
+            .unwrap();
+        (entry.key.epoch, entry.trust) = (1, Trust::Trusted);
+        state.apply_event(&FeedEvent::Shown(entry));
+    });
+    assert_eq!(receive_transition(), (AlertChange::Cleared, callsigns));
 }

@@ -6,9 +6,14 @@ import { tmpdir } from "node:os";
 import { after, afterEach, test } from "node:test";
 
 import {
+  DEVICES,
   MARKUP_CALLSIGN,
+  SELECTION_RADIUS_PX,
+  findOnMap,
   launchBrowser,
   openMap,
+  saveScreenshot,
+  searchUnits,
   selectUnit,
   startSyntheticMap,
   stopServers,
@@ -16,6 +21,9 @@ import {
 } from "./support.js";
 
 /** @import { BrowserContextOptions, Page } from "playwright-core" */
+
+/** As in alert-list.js. */
+const TAP_LOCK_MS = 700;
 
 const browser = await launchBrowser();
 /** @type {string[]} */
@@ -75,7 +83,7 @@ test("every two symbols differ in outline, whatever their colour", async () => {
       return [...pixels].filter((_, index) => index % 4 === 3).map((alpha) => alpha > 127);
     }),
   );
-  assert.equal(masks.length, 7);
+  assert.equal(masks.length, 8);
   masks.forEach((first, index) => {
     for (const second of masks.slice(index + 1)) {
       assert.ok(first.filter((isOpaque, pixel) => isOpaque !== second[pixel]).length > 100);
@@ -83,15 +91,166 @@ test("every two symbols differ in outline, whatever their colour", async () => {
   });
 });
 
-test("an alert leads to its units and can be acknowledged", async () => {
+test("an alert leads to its units", async () => {
   const { page } = await openIncident(60);
-  const firstAlert = page.locator("#alert-list li").first();
-  assert.match(await firstAlert.innerText(), /Inside burned ground\s+Crew 14/);
-  await firstAlert.getByLabel("Acknowledge").click();
-  assert.match(await page.locator("#alert-list li").last().innerText(), /Inside burned ground · acknowledged/);
-  await firstAlert.getByText("Drone 1 and Drone 2").click();
+  assert.match(await page.locator("#alert-list li").first().innerText(), /Inside burned ground\s+Crew 14/);
+  await page.locator("#alert-list").getByText("Drone 1 and Drone 2").click();
   await waitForText(page, "#unit-callsign", "Drone 1");
   assert.ok((await getMetresPerPixel(page)) < 3);
+});
+
+/**
+ * Replaces the node's alerts by one for each unit in the returned array, which the test may change.
+ * @type {(page: Page, count: number) => Promise<number[]>}
+ */
+async function replaceAlerts(page, count) {
+  const ids = Array.from({ length: count }, (_, index) => index + 20);
+  await page.route("**/v1/alerts", async (route) => {
+    const report = await (await route.fetch()).json();
+    const alerts = ids.map((id) => ({ ...report.alerts[0], id: `${id}`, unit_ids: [id], callsigns: [`Unit ${id}.`] }));
+    await route.fulfill({ json: { ...report, alerts } });
+  });
+  await waitForText(page, "#alert-list li", `Unit ${ids.at(-1)}.`);
+  await page.waitForTimeout(TAP_LOCK_MS);
+  return ids;
+}
+
+/** @param {Page} page */
+async function listAcknowledgedUnits(page) {
+  const texts = await page.locator("#alert-list li:has([aria-pressed=true]) small").allTextContents();
+  return texts.map((text) => Number(text.match(/\d+/)));
+}
+
+/** @param {Page} page */
+async function findFirstCheckMark(page) {
+  const box = await page.getByLabel("Acknowledge").first().boundingBox();
+  assert.ok(box);
+  return /** @type {const} */ ([box.x + box.width / 2, box.y + box.height / 2]);
+}
+
+for (const [name, device] of Object.entries(DEVICES)) {
+  test(`on a ${name}, a double tap acknowledges one of 161 alerts, which stays listed after a reload`, async () => {
+    const { page } = await openIncident(600, device);
+    await replaceAlerts(page, 161);
+    const checkMark = await findFirstCheckMark(page);
+    await page.touchscreen.tap(...checkMark);
+    await page.touchscreen.tap(...checkMark);
+    assert.deepEqual(await listAcknowledgedUnits(page), [20]);
+    await waitForText(page, "#alert-list li:last-child", /acknowledged.*Unit 20\./);
+
+    await page.reload();
+    await waitForText(page, "#alert-list li:last-child", /acknowledged.*Unit 20\./);
+    assert.equal(await page.locator("#alert-list li").count(), 161);
+    await page.locator("#alert-list li").last().getByText("Unit 20.").tap();
+    await waitForText(page, "#unit-callsign", "Drone 20");
+    assert.deepEqual(await listAcknowledgedUnits(page), [20]);
+  });
+
+  test(`on a ${name}, the map follows a drone among 600 while its read-out holds still`, async () => {
+    const { page } = await openIncident(600, device);
+    await saveScreenshot(page, `${name}-incident`);
+    await selectUnit(page, "Drone 590");
+    await waitForText(page, "#readout-fields", /USNG10[ST] \w\w \d{5} \d{5}/);
+    const reading = await page.innerText("#readout-fields");
+    // At about 0.25 m a pixel, the drone crosses half of the map within 5 s.
+    for (let step = 0; step < 3; step++) await page.tap("#zoom-in");
+    for (let second = 0; second < 10; second++) {
+      await page.waitForTimeout(1000);
+      assert.ok(await findOnMap(page, SELECTION_RADIUS_PX));
+      assert.equal(await page.innerText("#readout-fields"), reading);
+    }
+    assert.match(await page.innerText("#readout-note"), /, \d\d s old\. The unit is now \d{3} m from there/);
+    await saveScreenshot(page, `${name}-follow`);
+    await page.tap("#readout-update");
+    assert.notEqual(await page.innerText("#readout-fields"), reading);
+
+    await page.locator("#map").press("ArrowLeft");
+    await page.locator("#unit-follow[aria-pressed=false]").waitFor();
+    await page.tap("#unit-follow");
+    assert.ok(await findOnMap(page, SELECTION_RADIUS_PX));
+  });
+}
+
+test("a tap does not acknowledge an alert that has just moved under it", async () => {
+  const { page } = await openIncident(60);
+  const ids = await replaceAlerts(page, 3);
+  // Tapping from inside the page leaves no delay after the change.
+  const tapAfterChange = page.evaluate(
+    ([x, y]) =>
+      new Promise((resolve) => {
+        const tap = () => resolve(/** @type {HTMLElement} */ (document.elementFromPoint(x, y)).click());
+        new MutationObserver(tap).observe(document.querySelectorAll("#alert-list")[0], { childList: true });
+      }),
+    await findFirstCheckMark(page),
+  );
+  ids.shift();
+  await tapAfterChange;
+  assert.deepEqual(await listAcknowledgedUnits(page), []);
+  await page.waitForTimeout(TAP_LOCK_MS);
+  await page.mouse.click(...(await findFirstCheckMark(page)));
+  assert.deepEqual(await listAcknowledgedUnits(page), [21]);
+});
+
+test("search finds the display's own words", async () => {
+  const { page } = await openIncident(60);
+  for (const [query, expected] of Object.entries({
+    "never heard": ["Crew 8"],
+    not_heard: ["Crew 8"],
+    "no position": ["Crew 8", "Crew 9"],
+    "Inside burned": ["Crew 14"],
+    "stale crew": ["Crew 3"],
+    "this unit": ["Crew 0"],
+    conflict: ["Drone 1", "Drone 2"],
+  })) {
+    await searchUnits(page, query);
+    assert.deepEqual(await page.locator(".unit-row b").allTextContents(), expected, query);
+  }
+  await searchUnits(page, "overdue");
+  await waitForText(page, ".unit-row", /Crew 3.*Overdue/);
+});
+
+test("the keyboard reaches every row of the roll call", async () => {
+  const { page } = await openIncident(120);
+  const readFocusedRow = () => page.innerText(".unit-row:focus b");
+  for (const key of ["Tab", "ArrowDown"]) {
+    await page.locator("#search").press("ArrowDown");
+    const callsigns = new Set([await readFocusedRow()]);
+    for (let index = 1; index < 120; index++) {
+      await page.keyboard.press(key);
+      callsigns.add(await readFocusedRow());
+    }
+    assert.equal(callsigns.size, 120, key);
+  }
+  for (const key of ["Home", "End", "Enter"]) await page.keyboard.press(key);
+  await waitForText(page, "#unit-callsign", "Drone 112");
+});
+
+test("a fork is explained in plain words", async () => {
+  const { page } = await openIncident(60, DEVICES.phone);
+  const updates = [0, 1].map((index) => ({
+    sequence: 10 - index,
+    time: `2027-08-11T15:00:0${1 - index}.000Z`,
+    position: { latitude_deg: 39.9 + index / 100, longitude_deg: -121.2 },
+  }));
+  await page.route("**/proof.json", (route) => route.fulfill({ json: { key_epoch: 0, updates } }));
+  await selectUnit(page, "Crew 6");
+  await waitForText(page, "#proof-reason", /two versions of its own past.*A vouches.*includes B.*1\.1 km apart/);
+  await waitForText(page, "#proof-fields", /A2027-08-11 15:00:01 UTC\s39°\s54\.000′\sN\s121°\s12\.000′\sW/);
+});
+
+test("the northern position of a proof has the upper label, however close the two are", async () => {
+  const { page } = await openIncident(60);
+  const updates = [0, 1].map((index) => ({
+    sequence: 10,
+    time: "2027-08-11T15:00:00.000Z",
+    position: { latitude_deg: 39.9 + index / 100_000, longitude_deg: -121.2 },
+  }));
+  await page.route("**/proof.json", (route) => route.fulfill({ json: { key_epoch: 0, updates } }));
+  await selectUnit(page, "Crew 6");
+  await waitForText(page, "#proof-reason", "two places");
+  await page.click("#show-all");
+  const [south, north] = [await findOnMap(page, "A"), await findOnMap(page, "B")];
+  assert.ok(south && north && north.y < south.y, JSON.stringify({ south, north }));
 });
 
 test("a hung or ended node leaves nothing looking live, until it answers again", async () => {
@@ -136,7 +295,7 @@ for (const viewport of [
     await page.tap("#unit-close");
     const map = await page.locator("#map").boundingBox();
     assert.ok(map);
-    const [x, y] = [(map.width + 300) / 2, map.y + map.height / 2];
+    const [x, y] = [(map.width + 320) / 2, map.y + map.height / 2];
     await dragFingers([400], [300], y);
     await page.touchscreen.tap(x - 100, y);
     await waitForText(page, "#unit-card", "Crew 3");

@@ -2,23 +2,32 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { cpSync, mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { after, test } from "node:test";
 
 import {
+  DEVICES,
   MARKUP_CALLSIGN,
+  SELECTION_RADIUS_PX,
   TARGET_DIRECTORY,
+  findOnMap,
   launchBrowser,
   openMap,
+  saveScreenshot,
+  searchUnits,
   selectUnit,
   startServer,
   stopServers,
   waitForText,
 } from "./support.js";
 
+/** @import { Page } from "playwright-core" */
+
 const TOKEN = "token-of-the-map-tests";
-const UNIT_LIST = `callsign,kind\nBase,crew\n"${MARKUP_CALLSIGN.replaceAll('"', '""')}",crew\nHawk,drone\nCloned,crew\nAbsent,crew\n`;
+const LONG_CALLSIGNS = [1, 2].map((number) => `Plumas Interagency Hotshot Crew Squad ${number}`);
+const UNIT_LIST = `callsign,kind\nBase,crew\n"${MARKUP_CALLSIGN.replaceAll('"', '""')}",crew\nHawk,drone\nCloned,crew\n${LONG_CALLSIGNS.join(",crew\n")},crew\n`;
 /** Holds the crew at 39° 55′ N. */
 const PERIMETER = {
   type: "Polygon",
@@ -49,7 +58,7 @@ runFiremesh("authority init authority");
 runFiremesh("authority enroll authority units.csv --output units");
 const base = await startNode(0, 0, "api.token_file = '../token'");
 const crew = await startNode(1, 1);
-await startNode(2, 2);
+const drone = await startNode(2, 2);
 await startNode(3, 3);
 const { page, faults } = await openMap(browser, base.url);
 
@@ -59,19 +68,20 @@ test("the map asks for the token, then shows the running units", async () => {
   await waitForText(page, "#login-error", "refuses");
   await page.fill("#token", TOKEN);
   await page.click("#login button");
-  await waitForText(page, "#summary", "4 of 5");
-  await waitForText(page, ".unit-row", /Absent.*Not heard/);
+  await waitForText(page, "#summary", "4 of 6");
+  await waitForText(page, ".unit-row", /Squad 1.*Never heard/);
+  await waitForText(page, ".unit-row", /Base.*This unit/);
   await selectUnit(page, MARKUP_CALLSIGN);
-  await waitForText(page, "#unit-fields", "39.91667, -121.20000");
+  await waitForText(page, "#readout", /39°\s55\.000′\sN\s121°\s12\.000′\sW/);
   await page.getByRole("tab", { name: "Mesh health" }).click();
-  await waitForText(page, "#health", "Own updatesSigning");
+  await waitForText(page, "#health", /Own updatesSigningPosition source.*: fix/);
   await page.getByRole("tab", { name: "Roll call" }).click();
 });
 
 test("status and picture print a node's state, and name the cause of a refusal", () => {
   assert.match(
     runFiremesh(`status --api ${base.url} --token-file token`),
-    /Node +Base \(id 0\)[^]*4 live, 1 not_heard/,
+    /Node +Base \(id 0\)[^]*4 live, 2 not_heard/,
   );
   assert.match(
     runFiremesh(`picture --api ${base.url} --token-file token`),
@@ -112,7 +122,7 @@ from prometheus_client.parser import text_string_to_metric_families as parse
 units, = (family for family in parse(sys.argv[1]) if family.name == "firemesh_units")
 print({sample.labels["condition"]: sample.value for sample in units.samples}["not_heard"])`;
   const metrics = await (await fetch(`${crew.url}metrics`)).text();
-  assert.equal(Number(runProgram("/usr/bin/python3", ["-c", script, metrics])), 1);
+  assert.equal(Number(runProgram("/usr/bin/python3", ["-c", script, metrics])), 2);
 });
 
 test("the browser's EventSource receives pictures", async () => {
@@ -133,7 +143,7 @@ test("a cloned unit becomes untrusted, and its proof verifies offline", async ()
   await startNode(4, 3);
   await selectUnit(page, "Cloned");
   await waitForText(page, "#unit-subtitle", "Untrusted");
-  await waitForText(page, "#proof", /Verified proof[^]*Update A39\.9[^]*Update B39\.9/);
+  await waitForText(page, "#proof", /Verified proof[^]*Update A[^]*39°[^]*Update B[^]*39°/);
   const [download] = await Promise.all([page.waitForEvent("download"), page.click("#proof-download")]);
 
   const exportCommand = `proof export cloned --output cloned.proof --api ${base.url} --token-file token`;
@@ -144,6 +154,53 @@ test("a cloned unit becomes untrusted, and its proof verifies offline", async ()
   assert.match(runFiremesh(`proof verify cloned.proof --authority ${publicKey}`), /Cloned/);
 });
 
+for (const [name, device] of Object.entries(DEVICES)) {
+  test(`a ${name} directs someone to a crew, shows whole callsigns, and explains a mark`, async () => {
+    const { page, faults } = await openMap(browser, drone.url, device);
+    await searchUnits(page, "never heard");
+    await waitForText(page, ".unit-row", LONG_CALLSIGNS[1]);
+    assert.deepEqual(await page.locator(".unit-row b").allTextContents(), LONG_CALLSIGNS);
+    await searchUnits(page, "");
+    await saveScreenshot(page, `${name}-roll-call`);
+    assert.deepEqual(await listCutTexts(page, ".unit-row :is(b, small, .age)"), []);
+
+    // The crew is one minute of latitude to the south. GeoConvert gives its USNG reference.
+    await selectUnit(page, MARKUP_CALLSIGN);
+    await waitForText(page, "#unit-directions", /From this unit1\.9 km at 180°\strue\s\(S\)/);
+    // The perimeter's southern edge is 0.4 minutes away, plus the margin that simplification adds.
+    await waitForText(page, "#unit-directions", /Inside burned groundnearest edge 74\d\sm at 180°\strue\s\(S\)/);
+    await waitForText(page, "#readout", "USNG10S FK 53838 20059");
+    assert.ok(await findOnMap(page, SELECTION_RADIUS_PX));
+    await saveScreenshot(page, `${name}-crew`);
+    assert.deepEqual(await listCutTexts(page, ":is(#unit-directions, #readout) dd"), []);
+
+    await selectUnit(page, "Cloned");
+    await waitForText(
+      page,
+      "#proof-reason",
+      /At \d\d:\d\d:\d\d UTC .* two places, 1\.9 km apart|A and B are 1\.9 km apart/,
+    );
+    for (const label of "AB") assert.ok(await findOnMap(page, label), label);
+    await saveScreenshot(page, `${name}-proof`);
+    assert.deepEqual(faults, []);
+    await page.close();
+  });
+}
+
+test("ogrinfo reads a running node's history in each format", () => {
+  for (const format of ["geojson", "gpx", "csv"]) {
+    runFiremesh(`history 1 --config node0/node.toml --output track.${format}`);
+    runFiremesh(`history --alerts --config node0/node.toml --output alerts.${format}`);
+    for (const [name, text] of [
+      ["track", "39.91667"],
+      ["alerts", "inside_burned_ground"],
+    ]) {
+      const layers = runProgram("ogrinfo", ["-ro", "-al", `${name}.${format}`]);
+      assert.ok(layers.includes(MARKUP_CALLSIGN) && layers.includes(text), layers);
+    }
+  }
+});
+
 test("a killed unit stays listed and turns stale", async () => {
   crew.child.kill("SIGKILL");
   await selectUnit(page, MARKUP_CALLSIGN);
@@ -151,6 +208,38 @@ test("a killed unit stays listed and turns stale", async () => {
   assert.throws(() => runFiremesh(`status --api ${crew.url}`), { status: 2, stderr: /no node answers/ });
   assert.deepEqual(faults, []);
 });
+
+test("a node that restarts alone shows its stored units and alerts, and says that it cannot judge", async () => {
+  stopServers();
+  await once(drone.child, "close");
+  const { page } = await openMap(browser, (await restartNode(2)).url, DEVICES.phone);
+  await waitForText(page, "#alert-note", /cannot judge, because it hears no other unit.*Never heard.*2 units/);
+  await waitForText(page, "#alert-tab-count", /\d\+/);
+  await waitForText(page, "#alert-list li", /Inside burned ground.*position [\d.]+\ss old/);
+  await waitForText(page, "#alert-list li", "UntrustedCloned: its key signed conflicting updates");
+  await waitForText(page, "#alert-list li", /Overdue.*Base.*from before the restart/);
+  // By now the node has verified this crew's last update in its own history, which confirms nothing.
+  await waitForText(page, "#alert-list li", /Inside burned ground.*from before the restart/);
+  await saveScreenshot(page, "phone-restart");
+  await selectUnit(page, "Base");
+  await waitForText(page, "#unit-subtitle", "Stale · From before the restart");
+});
+
+/**
+ * Returns the texts that overflow their element, or that something else covers at either end.
+ * @type {(page: Page, selector: string) => Promise<string[]>}
+ */
+function listCutTexts(page, selector) {
+  return page.locator(selector).evaluateAll((elements) =>
+    elements.flatMap((element) => {
+      element.scrollIntoView({ block: "center" });
+      const { left, top, right, bottom } = element.getBoundingClientRect();
+      const corners = [document.elementFromPoint(left + 1, top + 1), document.elementFromPoint(right - 1, bottom - 1)];
+      const isWhole = element.scrollWidth <= element.clientWidth && corners.every((corner) => corner === element);
+      return isWhole ? [] : [String(element.textContent)];
+    }),
+  );
+}
 
 /** @type {(program: string, programArguments: string[]) => string} */
 function runProgram(program, programArguments) {
@@ -171,7 +260,6 @@ function startNode(index, unitId, extraConfig = "") {
   const nodeDirectory = `${directory}/node${index}`;
   const issuedName = readdirSync(`${directory}/units`).find((name) => name.startsWith(`000${unitId}-`));
   cpSync(`${directory}/units/${issuedName}`, nodeDirectory, { recursive: true });
-  writeFileSync(`${nodeDirectory}/fixes.nmea`, createNmeaLog(54 + index));
   const peers = RADIO_ADDRESSES.filter((address) => address !== RADIO_ADDRESSES[index]);
   const config = [
     "position.nmea_file.path = 'fixes.nmea'",
@@ -181,6 +269,13 @@ function startNode(index, unitId, extraConfig = "") {
     extraConfig,
   ];
   writeFileSync(`${nodeDirectory}/node.toml`, config.join("\n"));
+  return restartNode(index);
+}
+
+/** @param {number} index */
+function restartNode(index) {
+  const nodeDirectory = `${directory}/node${index}`;
+  writeFileSync(`${nodeDirectory}/fixes.nmea`, createNmeaLog(54 + index));
   return startServer("release/firemesh", ["node", "--config", `${nodeDirectory}/node.toml`]);
 }
 

@@ -10,6 +10,14 @@ import { chromium } from "playwright-core";
 
 export const TARGET_DIRECTORY = fileURLToPath(new URL("../../../../target/", import.meta.url));
 export const MARKUP_CALLSIGN = '<img src=x onerror=alert(1)>&"';
+/** The circle around the selected unit. */
+export const SELECTION_RADIUS_PX = 19;
+
+/** @type {Record<"phone" | "tablet", BrowserContextOptions>} */
+export const DEVICES = {
+  phone: { viewport: { width: 390, height: 844 }, hasTouch: true, isMobile: true, deviceScaleFactor: 2 },
+  tablet: { viewport: { width: 768, height: 1024 }, hasTouch: true, isMobile: true, deviceScaleFactor: 2 },
+};
 
 /** @type {ChildProcess[]} */
 const children = [];
@@ -71,9 +79,52 @@ export function waitForText(page, selector, hasText) {
   return page.locator(selector, { hasText }).first().waitFor();
 }
 
+/** @type {(page: Page, query: string) => Promise<void>} */
+export async function searchUnits(page, query) {
+  await page.getByRole("tab", { name: "Roll call" }).click();
+  await page.fill("#search", query);
+}
+
 /** @type {(page: Page, callsign: string) => Promise<void>} */
 export async function selectUnit(page, callsign) {
-  await page.fill("#search", callsign);
+  await searchUnits(page, callsign);
   await page.locator(".unit-row").getByText(callsign, { exact: true }).click();
   await waitForText(page, "#unit-callsign", callsign);
+}
+
+/**
+ * Returns the page coordinates at which the map next draws a text or a circle's centre, or null if
+ * they are off the map or covered.
+ * @param {Page} page
+ * @param {string | number} textOrRadius
+ * @returns {Promise<{x: number, y: number} | null>}
+ */
+export function findOnMap(page, textOrRadius) {
+  return page.evaluate(
+    (target) =>
+      new Promise((resolve) => {
+        const canvas = /** @type {HTMLCanvasElement} */ (document.getElementById("map"));
+        const context = /** @type {any} */ (canvas.getContext("2d"));
+        const method = typeof target === "string" ? "fillText" : "arc";
+        context[method] = (/** @type {any[]} */ ...values) => {
+          Object.getPrototypeOf(context)[method].apply(context, values);
+          const [value, mapX, mapY] = method === "arc" ? [values[2], ...values] : values;
+          if (value !== target) return;
+          delete context[method];
+          const { left, top } = canvas.getBoundingClientRect();
+          const [x, y] = [left + mapX, top + mapY];
+          resolve(document.elementFromPoint(x, y) === canvas ? { x, y } : null);
+        };
+      }),
+    textOrRadius,
+  );
+}
+
+/**
+ * Saves a screenshot if SCREENSHOT_DIRECTORY is set.
+ * @type {(page: Page, name: string) => Promise<void>}
+ */
+export async function saveScreenshot(page, name) {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: `${directory}/${name}.png`, scale: "css" });
 }

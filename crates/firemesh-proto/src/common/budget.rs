@@ -3,7 +3,7 @@
 use firemesh_types::Monotonic;
 
 /// A token bucket that starts full.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Budget {
     rate_per_s: f64,
     capacity: f64,
@@ -37,6 +37,11 @@ impl Budget {
     /// As of the last `has_balance`.
     pub fn is_positive(&self) -> bool {
         self.balance > 0.0
+    }
+
+    /// As of the last `has_balance`.
+    pub fn get_balance(&self) -> f64 {
+        self.balance
     }
 
     /// How far the balance is below the capacity, as of the last `has_balance`.

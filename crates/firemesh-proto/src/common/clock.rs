@@ -14,40 +14,10 @@ const MIN_WINDOW_EPOCH_COUNT: u32 = 5;
 /// Smaller corrections are not worth a feed event.
 const MIN_CORRECTION_MICROS: i64 = 1000;
 
-/// Stale frames must arrive for this long, with no peer's update between them, to be a conflict.
-const PEER_CONFLICT_DELAY: Duration = Duration::from_secs(3);
-const PEER_CONFLICT_MEMORY: Duration = Duration::from_secs(10);
-
-/// Notices that no neighbour shares the node's time. Anyone can send a stale frame, so this only
-/// informs the operator.
-#[derive(Default)]
-pub struct PeerTimeCheck {
-    /// The first and the last stale frame since a peer's update was accepted.
-    stale_span: Option<(Monotonic, Monotonic)>,
-}
-
-impl PeerTimeCheck {
-    pub fn note_stale_frame(&mut self, now: Monotonic) {
-        let first_at = self
-            .get_recent_span(now)
-            .map_or(now, |(first_at, _)| first_at);
-        self.stale_span = Some((first_at, now));
-    }
-
-    pub fn note_peer_update(&mut self) {
-        self.stale_span = None;
-    }
-
-    pub fn has_conflict(&self, now: Monotonic) -> bool {
-        self.get_recent_span(now)
-            .is_some_and(|(first_at, last_at)| last_at - first_at >= PEER_CONFLICT_DELAY)
-    }
-
-    fn get_recent_span(&self, now: Monotonic) -> Option<(Monotonic, Monotonic)> {
-        self.stale_span
-            .filter(|(_, last_at)| now - *last_at < PEER_CONFLICT_MEMORY)
-    }
-}
+/// Two epochs are live if the second's delay is shorter by at most their interval divided by this.
+const PACE_DIVISOR: i64 = 4;
+/// A first epoch is live if it is no later than this by the neighbours' time.
+const MAX_FIRST_DELAY_MICROS: i64 = 50_000;
 
 /// An epoch can only arrive late, so the largest recent offset is the best estimate, and the one
 /// that least understates ages.
@@ -59,12 +29,14 @@ pub struct GnssClock {
     window_started_at: Monotonic,
     window_epoch_count: u32,
     candidate: Option<Candidate>,
+    independent_base: Option<TimeBase>,
 }
 
 /// A time that is not trusted yet.
 struct Candidate {
+    /// Of the newest epoch.
     offset_micros: i64,
-    first_time_ms: UnixMs,
+    time_micros: i64,
     first_seen_at: Monotonic,
 }
 
@@ -77,15 +49,9 @@ impl GnssClock {
         self.time_base.is_some() && self.candidate.is_some()
     }
 
-    /// Spares the wait for a second epoch if the first agrees with `time_base`.
-    pub fn add_independent_time(&mut self, now: Monotonic, time_base: TimeBase) {
-        if self.time_base.is_none() && self.candidate.is_none() {
-            self.candidate = Some(Candidate {
-                offset_micros: time_base.offset_micros,
-                first_time_ms: 0,
-                first_seen_at: now,
-            });
-        }
+    /// Spares the wait for a second epoch if the first is live according to `time_base`.
+    pub fn set_independent_time(&mut self, time_base: Option<TimeBase>) {
+        self.independent_base = time_base;
     }
 
     /// Returns whether the epoch agrees with the carried time.
@@ -96,7 +62,13 @@ impl GnssClock {
         let offset_micros = time_micros - now.micros as i64;
         let agrees_with =
             |other_micros: i64| other_micros.abs_diff(offset_micros) <= JUMP_LIMIT_MICROS as u64;
-        if !self
+        let confirms_epoch = |base: TimeBase| {
+            agrees_with(base.offset_micros)
+                && base.offset_micros - offset_micros <= MAX_FIRST_DELAY_MICROS
+        };
+        if self.time_base.is_none() && self.independent_base.is_some_and(confirms_epoch) {
+            self.window_offsets = [offset_micros; 2];
+        } else if !self
             .time_base
             .is_some_and(|base| agrees_with(base.offset_micros))
         {
@@ -105,25 +77,26 @@ impl GnssClock {
             } else {
                 Duration::ZERO
             };
-            match &self.candidate {
+            match &mut self.candidate {
                 Some(candidate) if agrees_with(candidate.offset_micros) => {
-                    if time_ms <= candidate.first_time_ms
-                        || now - candidate.first_seen_at < confirmation
-                    {
+                    let interval_micros = time_micros - candidate.time_micros;
+                    if interval_micros <= 0 {
                         return false;
                     }
-                    // An independent time only confirms the epoch, and contributes no offset.
-                    let is_epoch = candidate.first_time_ms > 0;
-                    self.window_offsets = [if is_epoch {
-                        candidate.offset_micros
-                    } else {
-                        offset_micros
-                    }; 2];
+                    // Epochs that waited in a buffer arrive faster than they were measured.
+                    let is_live =
+                        offset_micros - candidate.offset_micros <= interval_micros / PACE_DIVISOR;
+                    if !is_live || now - candidate.first_seen_at < confirmation {
+                        (candidate.offset_micros, candidate.time_micros) =
+                            (offset_micros, time_micros);
+                        return false;
+                    }
+                    self.window_offsets = [candidate.offset_micros; 2];
                 }
                 _ => {
                     self.candidate = Some(Candidate {
                         offset_micros,
-                        first_time_ms: time_ms,
+                        time_micros,
                         first_seen_at: now,
                     });
                     return false;
@@ -193,17 +166,26 @@ mod tests {
     }
 
     #[test]
-    fn stale_frames_are_a_conflict_only_while_no_peer_agrees() {
-        let mut check = PeerTimeCheck::default();
-        for elapsed_ms in [0, 1500, 3000] {
-            assert!(!check.has_conflict(at_ms(elapsed_ms)));
-            check.note_stale_frame(at_ms(elapsed_ms));
+    fn epochs_queued_before_the_first_time_do_not_set_it() {
+        for backlog_ms in [0, 500, 1000, 8000] {
+            let mut clock = GnssClock::default();
+            for elapsed_ms in (10_000 - backlog_ms..=10_000).step_by(500) {
+                assert!(!clock.observe_epoch(at_ms(10_400), START_MS + elapsed_ms));
+            }
+            assert!(!clock.observe_epoch(at_ms(10_500), START_MS + 10_500));
+            assert_eq!(clock.get_time_base(), None);
+            assert!(clock.observe_epoch(at_ms(11_000), START_MS + 11_000));
+            assert_eq!(get_error_ms(&clock), 0);
         }
-        assert!(check.has_conflict(at_ms(3000)));
-        assert!(!check.has_conflict(at_ms(13_000)));
-        check.note_peer_update();
-        check.note_stale_frame(at_ms(3500));
-        assert!(!check.has_conflict(at_ms(3500)));
+    }
+
+    #[test]
+    fn an_independent_time_confirms_a_first_epoch_only_if_it_did_not_wait() {
+        for (delay_ms, is_accepted) in [(0, true), (50, true), (51, false), (1400, false)] {
+            let mut clock = GnssClock::default();
+            clock.set_independent_time(start_clock().get_time_base());
+            assert_eq!(clock.observe_epoch(at_ms(delay_ms), START_MS), is_accepted);
+        }
     }
 
     #[test]

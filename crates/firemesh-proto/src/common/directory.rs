@@ -1,10 +1,10 @@
 //! Every unit's certified keys, and what is known against them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use firemesh_log::{Certificate, Proof};
-use firemesh_types::{KeyId, Trust, UnitId, UnitKind};
+use firemesh_types::{KeyId, Slot, Trust, UnitId, UnitKind};
 use smallvec::SmallVec;
 
 #[derive(Default)]
@@ -12,19 +12,34 @@ pub struct Directory {
     /// By unit, then by increasing epoch. Replaced keys stay, because aggregates that include them
     /// must verify.
     certificates: Vec<SmallVec<[Arc<Certificate>; 1]>>,
-    /// By unit: the epoch of the newest certificate, unless it is revoked. Every update reads it,
-    /// so it is packed apart from the rest.
+    /// By unit: the epoch of the effective certificate, unless it is revoked. Every update reads
+    /// it, so it is packed apart from the rest.
     current_epochs: Vec<Option<u16>>,
-    /// By unit: its kind, if its newest certificate is trusted. Every frame reads it.
+    /// By unit: its kind, if its current certificate is trusted. Every frame reads it.
     trusted_kinds: Vec<Option<UnitKind>>,
     revoked_epochs: BTreeMap<UnitId, u16>,
     proofs: BTreeMap<KeyId, Proof>,
+    /// The units that have a certificate with a first slot.
+    scheduled_units: BTreeSet<UnitId>,
+    /// `None` without GNSS time. Every certificate is then effective, so that replayed frames
+    /// cannot bring a replaced key back.
+    slot: Option<Slot>,
 }
 
 impl Directory {
     /// One more than the highest known unit index.
     pub fn get_unit_count(&self) -> usize {
         self.current_epochs.len()
+    }
+
+    /// Returns the lowest unit without a certificate.
+    pub fn find_first_unknown_unit(&self) -> UnitId {
+        UnitId(
+            self.certificates
+                .iter()
+                .take_while(|held| !held.is_empty())
+                .count() as u16,
+        )
     }
 
     pub fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>> {
@@ -34,17 +49,22 @@ impl Directory {
             .rfind(|certificate| certificate.key == key)
     }
 
-    /// Returns the unit's newest certificate, unless it is revoked.
+    /// By increasing epoch.
+    pub fn get_certificates(&self, unit: UnitId) -> &[Arc<Certificate>] {
+        (self.certificates.get(unit.to_index())).map_or(&[], |certificates| certificates)
+    }
+
+    /// Returns the unit's newest certificate whose first slot has come, unless it is revoked.
     pub fn get_current(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
-        self.get_current_epoch(unit)?;
-        self.certificates[unit.to_index()].last()
+        let epoch = self.get_current_epoch(unit)?;
+        self.get_certificate(KeyId { unit, epoch })
     }
 
     pub fn has_current(&self, unit: UnitId) -> bool {
         self.get_current_epoch(unit).is_some()
     }
 
-    /// Returns `None` unless the unit's newest certificate is trusted.
+    /// Returns `None` unless the unit's current certificate is trusted.
     pub fn get_trusted_kind(&self, unit: UnitId) -> Option<UnitKind> {
         *self.trusted_kinds.get(unit.to_index())?
     }
@@ -74,17 +94,38 @@ impl Directory {
         }
     }
 
-    /// Returns whether the certificate is new and is now the unit's newest.
+    /// Returns whether the certificate is new and is now the unit's effective one.
     pub(super) fn add_certificate(&mut self, certificate: Arc<Certificate>) -> bool {
         let key = certificate.key;
+        if certificate.first_slot > 0 {
+            self.scheduled_units.insert(key.unit);
+        }
         let certificates = self.get_certificates_mut(key.unit);
         let Err(index) = certificates.binary_search_by_key(&key, |held| held.key) else {
             return false;
         };
         certificates.insert(index, certificate);
-        let is_newest = index + 1 == certificates.len();
         self.update_current_epoch(key.unit);
-        is_newest
+        self.find_effective_key(key.unit) == Some(key)
+    }
+
+    /// Returns the keys that become effective. A corrected time can bring an earlier one back.
+    pub(super) fn set_slot(&mut self, slot: Slot) -> Vec<KeyId> {
+        if self.slot == Some(slot) {
+            return Vec::new();
+        }
+        let mut keys: Vec<_> = (self.scheduled_units.iter())
+            .filter_map(|unit| self.find_effective_key(*unit))
+            .collect();
+        self.slot = Some(slot);
+        keys.retain_mut(|key| {
+            let effective_key = self.find_effective_key(key.unit).unwrap_or(*key);
+            std::mem::replace(key, effective_key) != effective_key
+        });
+        for key in &keys {
+            self.update_current_epoch(key.unit);
+        }
+        keys
     }
 
     pub(super) fn revoke(&mut self, key: KeyId) {
@@ -97,6 +138,15 @@ impl Directory {
         let key = proof.key();
         self.proofs.entry(key).or_insert(proof);
         self.update_current_epoch(key.unit);
+    }
+
+    /// A key is effective one slot early, because a node accepts updates one slot ahead.
+    fn find_effective_key(&self, unit: UnitId) -> Option<KeyId> {
+        let certificates = self.certificates.get(unit.to_index())?;
+        let last_slot = self.slot.map_or(Slot::MAX, |slot| slot + 1);
+        let effective =
+            (certificates.iter()).rfind(|certificate| certificate.first_slot <= last_slot);
+        Some(effective.or(certificates.first())?.key)
     }
 
     fn get_current_epoch(&self, unit: UnitId) -> Option<u16> {
@@ -112,11 +162,10 @@ impl Directory {
     }
 
     fn update_current_epoch(&mut self, unit: UnitId) {
-        let newest_epoch =
-            (self.get_certificates_mut(unit).last()).map(|certificate| certificate.key.epoch);
+        self.get_certificates_mut(unit);
+        let epoch = self.find_effective_key(unit).map(|key| key.epoch);
         let revoked_epoch = self.revoked_epochs.get(&unit).copied();
-        self.current_epochs[unit.to_index()] =
-            newest_epoch.filter(|_| newest_epoch > revoked_epoch);
+        self.current_epochs[unit.to_index()] = epoch.filter(|_| epoch > revoked_epoch);
         self.trusted_kinds[unit.to_index()] = (self.get_current(unit))
             .filter(|certificate| self.get_proof(certificate.key).is_none())
             .map(|certificate| certificate.kind);

@@ -2,13 +2,18 @@
 //!
 //! Once a second every node visits the fallback key for a short window. The mesh carries on as
 //! usual during it, and a node that missed a key change can reach the others. A node that hears
-//! traffic only then is stranded, by a missed change or by a jammer that holds its key. It stays
+//! traffic only then is on a wrong key: it missed a change, or a jammer holds its key. It stays
 //! on the fallback key, and tries its own key in several probe windows.
+//!
+//! A node that has just started may hold a key that a revoked device holds too. Hearing a peer on it
+//! proves nothing, since that device may be the peer. So the key counts as unchecked until the node
+//! has had one whole fallback window in which to ask for a newer one. It asks in further windows if
+//! that one was silent, or if the mesh is not clearly on its key.
 
 use std::collections::BTreeMap;
 
 use firemesh_log::{HopKeyChunk, Identity, ScheduledHopKey};
-use firemesh_types::{FeedEvent, HopKey, UnixMs};
+use firemesh_types::{FeedEvent, HopKey, HopKeyChange, UnixMs};
 
 use crate::Output;
 
@@ -24,6 +29,24 @@ const PROBE_SPACING_MS: i64 = 15;
 const MAX_PENDING_KEY_COUNT: usize = 16;
 /// Time for a key that arrives late to reach the other nodes on the old one, so that all change together.
 const HANDOVER_MS: i64 = 1500;
+/// Time for an answer that was sent at the end of a window to arrive.
+const ANSWER_DELAY_MS: i64 = 30;
+/// No window of the key check ends later than this after its start, so that a liar cannot make the
+/// node's first updates late. At least two windows fit.
+const MAX_CHECK_MS: i64 = 3200;
+
+/// How far the node is with asking for a newer key after boot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum KeyCheck {
+    /// Without the mesh's time, the node's fallback windows are not its neighbours'.
+    WaitingForTime,
+    Asking {
+        /// Of the next window, and the limit for any.
+        end_ms: UnixMs,
+        max_end_ms: UnixMs,
+    },
+    Done,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -38,12 +61,18 @@ pub struct HopSchedule {
     epoch: u32,
     /// The keys that are not in use yet, by epoch. Each is used in its turn, as at every other node.
     pending: BTreeMap<u32, ScheduledHopKey>,
+    /// The keys that have been in use since a peer was last heard, oldest first and the current one
+    /// last. A change that only this node made, under a time that was ahead, can be undone.
+    undo_keys: Vec<ScheduledHopKey>,
     /// The last poll's time.
     now_ms: UnixMs,
     loaded_key: Option<HopKey>,
     /// What the radio's current schedule was computed from.
     scheduled: Option<ScheduleInputs>,
-    is_stranded: bool,
+    is_on_wrong_key: bool,
+    key_check: KeyCheck,
+    /// As `frame_counts`, since the key check began and without decay.
+    check_counts: [FrameCounts; 2],
     phase: Phase,
     phase_end_ms: UnixMs,
     period_index: i64,
@@ -80,8 +109,23 @@ impl HopSchedule {
         self.phase == Phase::FallbackWindow
     }
 
-    pub fn is_stranded(&self) -> bool {
-        self.is_stranded
+    pub fn is_on_wrong_key(&self) -> bool {
+        self.is_on_wrong_key
+    }
+
+    /// Returns whether the protocol should ask for a newer key in the fallback window, because the
+    /// node has just started.
+    pub fn is_key_unchecked(&self) -> bool {
+        self.key_check != KeyCheck::Done
+    }
+
+    /// Returns the next key change.
+    pub fn get_pending_change(&self) -> Option<HopKeyChange> {
+        let key = self.pending.values().min_by_key(|key| key.activation_ms)?;
+        Some(HopKeyChange {
+            epoch: key.epoch,
+            activation_ms: key.activation_ms,
+        })
     }
 
     /// Returns whether the key of `epoch` is held or no longer needed.
@@ -110,13 +154,16 @@ impl HopSchedule {
 
     pub fn count_authenticated_frame(&mut self) {
         self.add_to_count(1);
-        if self.is_stranded
+        if self.loaded_key == Some(self.key) {
+            self.undo_keys.drain(..self.undo_keys.len() - 1);
+        }
+        if self.is_on_wrong_key
             && self.phase == Phase::ProbeWindow
             && self.now_ms >= self.probe_heard_ms + PROBE_SPACING_MS
         {
             (self.probe_heard_ms, self.probe_count) = (self.now_ms, self.probe_count + 1);
             if self.probe_count >= MIN_PROBE_COUNT {
-                (self.is_stranded, self.frame_counts) = (false, Default::default());
+                (self.is_on_wrong_key, self.frame_counts) = (false, Default::default());
             }
         }
     }
@@ -131,10 +178,17 @@ impl HopSchedule {
             key,
             epoch,
             pending: BTreeMap::new(),
+            undo_keys: vec![ScheduledHopKey {
+                epoch,
+                key,
+                activation_ms: UnixMs::MIN,
+            }],
             now_ms: 0,
             loaded_key: None,
             scheduled: None,
-            is_stranded: false,
+            is_on_wrong_key: false,
+            key_check: KeyCheck::WaitingForTime,
+            check_counts: Default::default(),
             phase: Phase::Other,
             phase_end_ms: 0,
             period_index: 0,
@@ -154,8 +208,8 @@ impl HopSchedule {
         if self.has_key(key.epoch) {
             return;
         }
-        // Before the first poll the key comes from the disk, and no neighbour waits for it.
-        if !self.is_stranded && self.loaded_key.is_some() {
+        // No neighbour waits for a node that has just started.
+        if !self.is_on_wrong_key && !self.is_key_unchecked() {
             key.activation_ms = key.activation_ms.max(self.now_ms + HANDOVER_MS);
         }
         self.pending.insert(key.epoch, key);
@@ -168,6 +222,28 @@ impl HopSchedule {
         self.add_to_count(0);
     }
 
+    /// Call it when the node gets the mesh's time, and when that time jumps.
+    pub(super) fn start_key_check(&mut self, now_ms: UnixMs) {
+        if self.is_key_unchecked() {
+            self.check_counts = Default::default();
+            self.key_check = KeyCheck::Asking {
+                end_ms: self.find_check_end_ms(now_ms),
+                max_end_ms: now_ms + MAX_CHECK_MS,
+            };
+        }
+    }
+
+    /// Call it when time steps back. The keys whose time has not come become pending again.
+    pub(super) fn undo_early_changes(&mut self, now_ms: UnixMs) {
+        while let [.., previous, early] = self.undo_keys[..]
+            && early.activation_ms > now_ms
+        {
+            self.undo_keys.pop();
+            self.pending.insert(early.epoch, early);
+            (self.epoch, self.key) = (previous.epoch, previous.key);
+        }
+    }
+
     /// Loads the key for `now_ms`, and returns when that may change.
     pub(super) fn poll(&mut self, now_ms: UnixMs, outputs: &mut Vec<Output>) -> UnixMs {
         self.now_ms = now_ms;
@@ -176,10 +252,11 @@ impl HopSchedule {
             .values()
             .rfind(|key| key.activation_ms <= now_ms)
         {
-            self.pending
-                .retain(|pending_epoch, _| *pending_epoch > epoch);
-            (self.epoch, self.key, self.is_stranded) = (epoch, key, false);
-            self.frame_counts = Default::default();
+            let due_keys = self.pending.extract_if(..=epoch, |_, _| true);
+            self.undo_keys.extend(due_keys.map(|(_, key)| key));
+            (self.epoch, self.key, self.is_on_wrong_key) = (epoch, key, false);
+            // The records that brought the key have settled the check.
+            (self.frame_counts, self.check_counts[1]) = Default::default();
             tracing::debug!(epoch, "hop key adopted");
             outputs.push(Output::Feed(FeedEvent::HopKeyAdopted { epoch }));
         }
@@ -187,14 +264,14 @@ impl HopSchedule {
         if period_index != self.period_index {
             self.period_index = period_index;
             self.phase_end_ms = now_ms;
-            self.update_stranding();
+            self.detect_wrong_key();
         }
         if now_ms >= self.phase_end_ms {
             (self.phase, self.phase_end_ms) = self.find_phase(now_ms);
             self.probe_count = 0;
         }
-        let uses_fallback =
-            self.phase == Phase::FallbackWindow || self.is_stranded && self.phase == Phase::Other;
+        let uses_fallback = self.phase == Phase::FallbackWindow
+            || self.is_on_wrong_key && self.phase == Phase::Other;
         let key = if uses_fallback {
             self.fallback_key
         } else {
@@ -207,7 +284,12 @@ impl HopSchedule {
                 Output::LoadHopKey(key)
             });
         }
-        (self.pending.values().map(|key| key.activation_ms)).fold(self.phase_end_ms, UnixMs::min)
+        let mut deadline_ms = self.phase_end_ms;
+        self.advance_key_check(now_ms);
+        if let KeyCheck::Asking { end_ms, .. } = self.key_check {
+            deadline_ms = deadline_ms.min(end_ms);
+        }
+        (self.pending.values().map(|key| key.activation_ms)).fold(deadline_ms, UnixMs::min)
     }
 
     /// Returns the key loads that are left in this period and the next, if they have changed since
@@ -217,7 +299,7 @@ impl HopSchedule {
             period_index: self.period_index,
             key: self.key,
             end_ms: (self.pending.values().map(|key| key.activation_ms))
-                .chain(self.is_stranded.then_some(UnixMs::MIN))
+                .chain(self.is_on_wrong_key.then_some(UnixMs::MIN))
                 .fold(UnixMs::MAX, UnixMs::min),
         };
         (self.scheduled.replace(inputs) != Some(inputs)).then(|| {
@@ -237,21 +319,49 @@ impl HopSchedule {
     }
 
     fn add_to_count(&mut self, index: usize) {
-        let counts = &mut self.frame_counts[index];
-        match self.phase {
-            Phase::FallbackWindow => counts.fallback += 1.0,
-            Phase::Other if self.is_stranded => {}
-            _ => counts.own_key += 1.0,
+        for counts in [&mut self.frame_counts[index], &mut self.check_counts[index]] {
+            match self.phase {
+                Phase::FallbackWindow => counts.fallback += 1.0,
+                Phase::Other if self.is_on_wrong_key => {}
+                _ => counts.own_key += 1.0,
+            }
         }
     }
 
-    fn update_stranding(&mut self) {
+    /// Returns when the answers of the next whole fallback window have arrived.
+    fn find_check_end_ms(&self, now_ms: UnixMs) -> UnixMs {
+        let period_index = now_ms.div_euclid(PERIOD_MS);
+        let start_ms = Some(self.compute_window_start_ms(period_index))
+            .filter(|start_ms| *start_ms >= now_ms)
+            .unwrap_or_else(|| self.compute_window_start_ms(period_index + 1));
+        start_ms + WINDOW_MS + ANSWER_DELAY_MS
+    }
+
+    fn advance_key_check(&mut self, now_ms: UnixMs) {
+        let KeyCheck::Asking { end_ms, max_end_ms } = self.key_check else {
+            return;
+        };
+        if now_ms < end_ms {
+            return;
+        }
+        // Nodes that start together hear only each other's requests, which nothing authenticates.
+        let [all, authentic] = self.check_counts;
+        let is_settled = authentic.own_key >= 3.0 * authentic.fallback
+            && (all.fallback > 0.0 || authentic.own_key >= MIN_FRAME_COUNTS[0]);
+        let end_ms = self.find_check_end_ms(now_ms);
+        self.key_check = match is_settled || end_ms > max_end_ms {
+            true => KeyCheck::Done,
+            false => KeyCheck::Asking { end_ms, max_end_ms },
+        };
+    }
+
+    fn detect_wrong_key(&mut self) {
         // On a working key a node hears seven times as much outside the fallback window as in it,
         // and about as much in each probe window. On a wrong one, it hears the few shared dwells.
-        let was_stranded = self.is_stranded;
-        self.is_stranded =
+        let was_on_wrong_key = self.is_on_wrong_key;
+        self.is_on_wrong_key =
             std::iter::zip(self.frame_counts, MIN_FRAME_COUNTS).any(|(counts, min_count)| {
-                if was_stranded {
+                if was_on_wrong_key {
                     counts.fallback >= 1.0 && counts.own_key * 4.0 < counts.fallback
                 } else {
                     // Silence on both keys proves nothing, but the counts decay at different rates.
@@ -262,12 +372,12 @@ impl HopSchedule {
             });
         // A holder of the fallback key can fill its window with junk, but cannot silence the own key.
         let [_, authentic] = self.frame_counts;
-        self.is_stranded &=
+        self.is_on_wrong_key &=
             authentic.own_key < MIN_FRAME_COUNTS[1] || authentic.own_key * 2.0 < authentic.fallback;
         for counts in &mut self.frame_counts {
             counts.fallback *= 0.5;
             counts.old_fallback = counts.fallback;
-            counts.own_key *= if self.is_stranded { 0.5 } else { 0.25 };
+            counts.own_key *= if self.is_on_wrong_key { 0.5 } else { 0.25 };
         }
     }
 
@@ -299,6 +409,83 @@ mod tests {
     use firemesh_types::UnitKind;
 
     use super::*;
+
+    #[test]
+    fn key_change_is_undone_by_a_step_back_only_if_no_peer_was_heard_on_the_key() {
+        let identity = Authority::new(&[1; 32], 500)
+            .enroll("crew", UnitKind::Crew, &[2; 32])
+            .unwrap();
+        for (has_heard_peer, expected_epoch) in [(false, 0), (true, 1)] {
+            let mut schedule = HopSchedule::new(&identity);
+            schedule.add_key(ScheduledHopKey {
+                epoch: 1,
+                key: HopKey([3; 32]),
+                activation_ms: 5000,
+            });
+            schedule.poll(9999, &mut Vec::new());
+            if has_heard_peer {
+                schedule.count_authenticated_frame();
+            }
+            schedule.undo_early_changes(1000);
+            assert_eq!(schedule.get_epoch(), expected_epoch);
+            schedule.poll(5000, &mut Vec::new());
+            assert_eq!(schedule.get_epoch(), 1);
+        }
+    }
+
+    /// Returns the whole fallback windows of a key check, and its duration. `hear_frames` is called
+    /// in each millisecond.
+    fn run_key_check(start_ms: UnixMs, hear_frames: impl Fn(&mut HopSchedule)) -> (usize, i64) {
+        let identity = Authority::new(&[1; 32], 500)
+            .enroll("crew", UnitKind::Crew, &[2; 32])
+            .unwrap();
+        let mut schedule = HopSchedule::new(&identity);
+        schedule.start_key_check(start_ms);
+        let (mut window_lengths_ms, mut now_ms) = (vec![0], start_ms);
+        while schedule.is_key_unchecked() {
+            schedule.poll(now_ms, &mut Vec::new());
+            hear_frames(&mut schedule);
+            match schedule.is_in_fallback_window() {
+                true => *window_lengths_ms.last_mut().unwrap() += 1,
+                false => window_lengths_ms.push(0),
+            }
+            now_ms += 1;
+        }
+        window_lengths_ms.retain(|length_ms| *length_ms == WINDOW_MS);
+        (window_lengths_ms.len(), now_ms - 1 - start_ms)
+    }
+
+    #[test]
+    fn key_check_takes_one_window_among_starting_nodes() {
+        for start_ms in (0..20 * PERIOD_MS).step_by(37) {
+            let (window_count, duration_ms) = run_key_check(start_ms, HopSchedule::count_frame);
+            assert!(
+                window_count == 1 && duration_ms < 2000,
+                "start_ms={start_ms}"
+            );
+        }
+    }
+
+    #[test]
+    fn key_check_is_repeated_after_a_silent_window_or_a_mesh_on_another_key() {
+        let hear_mesh_in_window = |schedule: &mut HopSchedule| {
+            if schedule.is_in_fallback_window() {
+                schedule.count_frame();
+                schedule.count_authenticated_frame();
+            }
+        };
+        for start_ms in (0..20 * PERIOD_MS).step_by(37) {
+            for (window_count, duration_ms) in [
+                run_key_check(start_ms, |_| {}),
+                run_key_check(start_ms, hear_mesh_in_window),
+            ] {
+                assert!(
+                    window_count >= 2 && duration_ms <= MAX_CHECK_MS,
+                    "start_ms={start_ms}"
+                );
+            }
+        }
+    }
 
     #[test]
     fn scheduled_keys_equal_polled_keys_across_a_key_change() {

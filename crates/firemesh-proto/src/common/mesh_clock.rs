@@ -13,6 +13,8 @@ const VOTE_LIFETIME: Duration = Duration::from_secs(30);
 const AGREEMENT_MICROS: i64 = 400_000;
 /// Smaller corrections only reflect queueing delays.
 const MIN_CORRECTION_MICROS: u64 = 30_000;
+/// Votes that span this long were not all read from one backlog.
+const MIN_LIVE_SPAN: Duration = Duration::from_secs(1);
 
 /// Where a node's time comes from, by increasing credibility.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, FromRepr)]
@@ -31,6 +33,8 @@ pub struct MeshClock {
     /// Only the most credible source heard votes, so that nodes cannot echo each other's error.
     vote_source: TimeSource,
     time_base: Option<TimeBase>,
+    /// When the first vote and the last one arrived.
+    vote_span: Option<(Monotonic, Monotonic)>,
 }
 
 impl MeshClock {
@@ -42,6 +46,7 @@ impl MeshClock {
             votes: BTreeMap::new(),
             vote_source: TimeSource::Neighbours,
             time_base: None,
+            vote_span: None,
         }
     }
 
@@ -55,6 +60,13 @@ impl MeshClock {
         self.time_base
     }
 
+    /// As `get_voted_time_base`, unless all votes may have waited in one buffer.
+    pub fn get_live_time_base(&self) -> Option<TimeBase> {
+        let (first_at, last_at) = self.vote_span?;
+        self.time_base
+            .filter(|_| last_at - first_at >= MIN_LIVE_SPAN)
+    }
+
     /// Takes the time in a frame that `unit` has signed.
     pub fn add_vote(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs, source: TimeSource) {
         self.votes.retain(|_, (_, at)| now - *at < VOTE_LIFETIME);
@@ -65,6 +77,7 @@ impl MeshClock {
             return;
         }
         let offset_micros = compute_offset_micros(now, time_ms);
+        self.vote_span.get_or_insert((now, now)).1 = now;
         let vote = self.votes.entry(unit).or_insert((offset_micros, now));
         if offset_micros >= vote.0 {
             *vote = (offset_micros, now);
@@ -131,6 +144,20 @@ mod tests {
         assert_eq!(compute_error_ms(3_600_000, &[]), 3_600_000);
         assert_eq!(compute_error_ms(3_600_000, &[(1, 0)]), 0);
         assert_eq!(compute_error_ms(-3_600_000, &[(1, 0)]), 0);
+    }
+
+    #[test]
+    fn votes_from_one_backlog_are_not_a_live_time() {
+        let mut clock = MeshClock::new(Monotonic::default(), TRUE_MS);
+        for (now_ms, sent_ms, is_live) in [
+            (9000, 0, false),
+            (9001, 2000, false),
+            (10_000, 10_000, true),
+        ] {
+            let now = Monotonic::from_micros(now_ms * 1000);
+            clock.add_vote(now, UnitId(1), TRUE_MS + sent_ms, TimeSource::Gnss);
+            assert_eq!(clock.get_live_time_base().is_some(), is_live);
+        }
     }
 
     #[test]

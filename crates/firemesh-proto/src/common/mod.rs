@@ -1,14 +1,18 @@
-//! What every protocol shares: time, the node's own log, keys, other units' chains and the picture.
+//! What every protocol shares: time, the node's own log, keys, records and the picture.
 
-pub mod bits;
 pub mod budget;
-pub mod chains;
+pub mod checkpoints;
 pub mod clock;
 pub mod directory;
 pub mod drops;
 pub mod hop_schedule;
 pub mod mesh_clock;
 pub mod own_log;
+pub mod pair_keys;
+pub mod peer_time;
 pub mod picture;
+pub mod record_file;
 pub mod records;
 pub mod replica;
+pub mod token_chain;
+pub mod work_stamp;

@@ -7,6 +7,7 @@ use firemesh_log::{
 };
 use firemesh_types::{FeedEvent, Fix, GnssEpoch, Report, SigningState, Slot, UnixMs};
 
+use super::checkpoints::CheckpointChain;
 use crate::{Output, StateFile};
 
 /// A position older than this is reported as "no fix". It spans a 1 Hz receiver's interval.
@@ -22,6 +23,10 @@ pub struct OwnLog {
     segment: Vec<HashedUpdate>,
     signed: Option<VerifiedBundle>,
     has_storage_failed: bool,
+    /// `Some` if runs are self-contained. `segment` is then the newest run.
+    checkpoints: Option<CheckpointChain>,
+    /// While true, updates are made and not signed, so no protocol can send them.
+    pub(super) is_withheld: bool,
 }
 
 impl OwnLog {
@@ -35,7 +40,14 @@ impl OwnLog {
             segment: Vec::new(),
             signed: None,
             has_storage_failed: false,
+            checkpoints: None,
+            is_withheld: true,
         }
+    }
+
+    /// Makes each run self-contained: it starts after the last signature, and has no link.
+    pub fn use_checkpoints(&mut self) -> &mut CheckpointChain {
+        self.checkpoints.get_or_insert_default()
     }
 
     /// The newest updates of the current segment, oldest first, in consecutive slots.
@@ -68,14 +80,15 @@ impl OwnLog {
     /// Signs the newest update, or returns its cached signature. The bundle's run is the newest
     /// `run_length` updates at the time of signing.
     pub fn sign_head(&mut self, run_length: usize) -> Option<&VerifiedBundle> {
-        let head_slot = self.segment.last()?.slot();
+        let head_slot = self.segment.last().filter(|_| !self.is_withheld)?.slot();
         if self
             .signed
             .as_ref()
             .is_none_or(|bundle| bundle.slot() != head_slot)
         {
             let start = self.segment.len().saturating_sub(run_length.max(1));
-            self.signed = self.signer.sign(&self.segment[start..]).ok();
+            let preamble = (self.checkpoints.as_ref()).and_then(CheckpointChain::clone_preamble);
+            self.signed = self.signer.sign_run(&self.segment[start..], preamble).ok();
         }
         self.signed.as_ref()
     }
@@ -96,7 +109,7 @@ impl OwnLog {
         self.signer.confirm_reservation(is_durable);
     }
 
-    pub(super) fn skip_through(&mut self, slot: Slot) {
+    pub fn skip_through(&mut self, slot: Slot) {
         self.signer.skip_through(slot);
     }
 
@@ -145,9 +158,20 @@ impl OwnLog {
             return None;
         }
         // A skipped slot starts a segment, so that runs on air need no slot numbers.
-        let previous = head
+        let mut previous = head
             .filter(|head| head.slot() + 1 == slot && self.signer.can_link(head.slot(), slot))
             .map(HashedUpdate::to_link);
+        let is_head_signed = (self.signed.as_ref()).is_some_and(|bundle| bundle.slot() + 1 == slot);
+        if let Some(chain) = &mut self.checkpoints
+            && (previous.is_none() || is_head_signed || self.segment.len() == MAX_RUN_LENGTH)
+        {
+            let signed_head = previous.take().filter(|_| is_head_signed);
+            chain.open_run(
+                self.identity.certificate.key.unit,
+                slot,
+                signed_head.map(|head| head.hash),
+            );
+        }
         if previous.is_none() {
             self.segment.clear();
         } else if self.segment.len() == MAX_RUN_LENGTH {
@@ -166,14 +190,19 @@ impl OwnLog {
             has_fix: self.report.has_fix && is_recent,
         };
         let certificate = &self.identity.certificate;
-        let update = HashedUpdate::new(
-            certificate,
-            Update {
-                slot,
-                report,
-                previous,
-            },
-        );
+        let update = match &self.checkpoints {
+            Some(chain) if previous.is_none() => {
+                HashedUpdate::open_run(certificate, slot, report, chain.get_preamble())
+            }
+            _ => HashedUpdate::new(
+                certificate,
+                Update {
+                    slot,
+                    report,
+                    previous,
+                },
+            ),
+        };
         self.segment.push(update);
         outputs.push(Output::Feed(FeedEvent::Made {
             key: certificate.key,

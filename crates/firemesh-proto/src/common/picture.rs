@@ -1,4 +1,7 @@
 //! Decides what the node shows. A shown sequence number never decreases.
+//!
+//! After a restart, each unit's stored entry is a lower bound. It is exact on an intact disk. A
+//! disk can be old without a sign of it, so updates from before the boot are held back as well.
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
@@ -23,6 +26,8 @@ pub struct Picture {
     /// An earlier boot may have shown any slot below this one, so an older update becomes a
     /// unit's first entry only when the protocol releases it.
     first_safe_slot: Slot,
+    /// A stored entry above this slot was accepted under a wrong time, and bounds nothing.
+    max_stored_slot: Slot,
     held_back: BTreeSet<UnitId>,
     is_catching_up: bool,
 }
@@ -40,6 +45,7 @@ impl Default for Picture {
         Self {
             units: Vec::new(),
             first_safe_slot: Slot::MAX,
+            max_stored_slot: Slot::MAX,
             held_back: BTreeSet::new(),
             is_catching_up: true,
         }
@@ -61,20 +67,60 @@ impl Picture {
         self.held_back.iter().copied()
     }
 
+    /// Returns what this boot has shown, and never a stored entry.
     pub fn get_entry(&self, unit: UnitId) -> Option<&PictureEntry> {
         Some(&self.units.get(unit.to_index())?.as_ref()?.entry)
+            .filter(|entry| !entry.is_from_before_restart)
     }
 
-    pub(super) fn set_first_safe_slot(&mut self, slot: Slot) {
-        self.first_safe_slot = slot;
+    pub(super) fn set_boot_slot(&mut self, boot_slot: Slot, is_gnss_time: bool) {
+        // The earlier boot accepted updates one slot ahead of its time.
+        self.first_safe_slot = boot_slot + 2;
+        if is_gnss_time {
+            self.max_stored_slot = self.first_safe_slot;
+        }
     }
 
-    pub(super) fn remove_held_back(&mut self, unit: UnitId) {
+    /// Takes an entry from the disk. `trust` is the directory's, which may have lost a mark.
+    pub(super) fn restore_entry(
+        &mut self,
+        mut entry: PictureEntry,
+        trust: Trust,
+        outputs: &mut Vec<Output>,
+    ) {
+        entry.is_from_before_restart = true;
+        if trust != Trust::Trusted {
+            entry.trust = trust;
+        }
+        *self.get_unit_mut(entry.key.unit) = Some(ShownUnit {
+            entry,
+            restart_count: 0,
+            expiry_ms: 0,
+        });
+        outputs.push(Output::Feed(FeedEvent::Restored(entry)));
+    }
+
+    /// Shows a verified `update` like a stored entry, unless the unit's entry is as new or of this boot.
+    pub(super) fn restore_update(
+        &mut self,
+        key: KeyId,
+        update: &HashedUpdate,
+        trust: Trust,
+        outputs: &mut Vec<Output>,
+    ) {
+        let before = self.get_lower_bound(key.unit).map(|shown| shown.entry);
+        if before.is_none_or(|entry| entry.is_from_before_restart && entry.sequence < update.slot())
+        {
+            self.restore_entry(build_entry(key, update, trust, before), trust, outputs);
+        }
+    }
+
+    pub fn remove_held_back(&mut self, unit: UnitId) {
         self.held_back.remove(&unit);
     }
 
     /// Loads the unit's entry into the cache.
-    pub(super) fn prefetch_unit(&self, unit: UnitId) {
+    pub fn prefetch_unit(&self, unit: UnitId) {
         black_box(self.units.get(unit.to_index()).copied());
     }
 
@@ -87,7 +133,7 @@ impl Picture {
         now_ms: UnixMs,
         outputs: &mut Vec<Output>,
     ) -> bool {
-        if !matches!(self.units.get(key.unit.to_index()), Some(Some(_))) {
+        if self.get_entry(key.unit).is_none() {
             if update.slot() < self.first_safe_slot {
                 self.held_back.insert(key.unit);
                 return false;
@@ -106,37 +152,27 @@ impl Picture {
         now_ms: UnixMs,
         outputs: &mut Vec<Output>,
     ) -> bool {
-        let index = key.unit.to_index();
-        if self.units.len() <= index {
-            self.units.resize(index + 1, None);
-        }
-        let before = self.units[index];
-        if before.is_some_and(|shown| shown.entry.sequence >= update.slot()) {
+        let before = self.get_lower_bound(key.unit);
+        // A stored entry's own update confirms it.
+        if before.is_some_and(|ShownUnit { entry, .. }| {
+            update.slot() < entry.sequence + u64::from(!entry.is_from_before_restart)
+        }) {
             return false;
         }
         let report = update.update().report;
-        let entry = PictureEntry {
-            key,
-            sequence: update.slot(),
-            hash: *update.hash(),
-            report,
-            trust,
-            suspicion: None,
-        };
         let mut shown = ShownUnit {
-            entry,
+            entry: build_entry(key, update, trust, before.map(|shown| shown.entry)),
             restart_count: 0,
             expiry_ms: 0,
         };
         // A thief may have signed the entry of a replaced key, so nothing carries over from it.
         if let Some(before) = before.filter(|before| before.entry.key == key) {
-            shown.entry.report.fix = report.fix.or(before.entry.report.fix);
             if now_ms < before.expiry_ms {
                 (shown.entry.suspicion, shown.restart_count) =
                     (before.entry.suspicion, before.restart_count);
                 shown.expiry_ms = before.expiry_ms;
             }
-            if update.update().previous.is_none() {
+            if update.starts_segment() {
                 shown.restart_count = shown.restart_count.saturating_add(1);
                 shown.expiry_ms = now_ms + SUSPICION_MS;
                 if shown.restart_count > MAX_RESTART_COUNT {
@@ -148,7 +184,7 @@ impl Picture {
                     (Some(Suspicion::ImpossibleJump), now_ms + SUSPICION_MS);
             }
         }
-        self.units[index] = Some(shown);
+        *self.get_unit_mut(key.unit) = Some(shown);
         outputs.push(Output::Feed(FeedEvent::Shown(shown.entry)));
         true
     }
@@ -170,8 +206,48 @@ impl Picture {
             && entry.trust != get_trust(entry.key)
         {
             entry.trust = get_trust(entry.key);
-            outputs.push(Output::Feed(FeedEvent::Shown(*entry)));
+            outputs.push(Output::Feed(match entry.is_from_before_restart {
+                true => FeedEvent::Restored(*entry),
+                false => FeedEvent::Shown(*entry),
+            }));
         }
+    }
+
+    /// Returns the entry that no older update may replace.
+    fn get_lower_bound(&self, unit: UnitId) -> Option<ShownUnit> {
+        self.units.get(unit.to_index())?.filter(|shown| {
+            !shown.entry.is_from_before_restart || shown.entry.sequence <= self.max_stored_slot
+        })
+    }
+
+    fn get_unit_mut(&mut self, unit: UnitId) -> &mut Option<ShownUnit> {
+        let index = unit.to_index();
+        if self.units.len() <= index {
+            self.units.resize(index + 1, None);
+        }
+        &mut self.units[index]
+    }
+}
+
+/// An update without a fix keeps the fix of `before`, if that has the same key.
+fn build_entry(
+    key: KeyId,
+    update: &HashedUpdate,
+    trust: Trust,
+    before: Option<PictureEntry>,
+) -> PictureEntry {
+    let mut report = update.update().report;
+    if let Some(before) = before.filter(|before| before.key == key) {
+        report.fix = report.fix.or(before.report.fix);
+    }
+    PictureEntry {
+        key,
+        sequence: update.slot(),
+        hash: *update.hash(),
+        report,
+        trust,
+        suspicion: None,
+        is_from_before_restart: false,
     }
 }
 

@@ -40,6 +40,9 @@ pub struct HeldRecord {
     pub kind: RecordKind,
     pub id: u64,
     pub bytes: Arc<[u8]>,
+    /// True for a certificate that retires an earlier key.
+    #[serde(skip)]
+    pub replaces_key: bool,
 }
 
 impl HeldRecord {
@@ -48,6 +51,7 @@ impl HeldRecord {
             kind,
             id: compute_record_id(bytes),
             bytes: bytes.into(),
+            replaces_key: false,
         }
     }
 
@@ -56,6 +60,7 @@ impl HeldRecord {
             kind: RecordKind::Proof,
             id: compute_proof_id(key),
             bytes: bytes.into(),
+            replaces_key: false,
         }
     }
 }
@@ -107,6 +112,7 @@ pub(super) enum Version<'a> {
 pub struct RecordSet {
     records: BTreeMap<u64, HeldRecord>,
     digest: RecordDigest,
+    urgent_counts: [u16; 2],
     /// Each chunk and its record id, by epoch and chunk index.
     hop_chunks: BTreeMap<(u32, u16), (HopKeyChunk, u64)>,
     active_hop_epoch: u32,
@@ -115,6 +121,11 @@ pub struct RecordSet {
 impl RecordSet {
     pub fn get_digest(&self) -> RecordDigest {
         self.digest
+    }
+
+    /// Returns the number of proofs, and of records that retire a key or bring a short hop key.
+    pub fn get_urgent_counts(&self) -> [u16; 2] {
+        self.urgent_counts
     }
 
     pub fn get(&self, id: u64) -> Option<&HeldRecord> {
@@ -223,6 +234,16 @@ impl RecordSet {
 
     fn refresh_digest(&mut self) {
         self.digest.count = self.records.len() as u32;
+        let count = |is_counted: fn(&HeldRecord) -> bool| {
+            self.records
+                .values()
+                .filter(|record| is_counted(record))
+                .count() as u16
+        };
+        self.urgent_counts = [
+            count(|record| record.kind == RecordKind::Proof),
+            count(|record| record.kind == RecordKind::Revocation || record.replaces_key),
+        ];
         self.digest.checksum = self
             .records
             .keys()

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use firemesh_log::Authority;
+use firemesh_node::credentials::check_secret_file_mode;
 use tempfile::NamedTempFile;
 
 pub struct AuthorityDirectory {
@@ -42,6 +43,7 @@ impl AuthorityDirectory {
         let file = path.join(AUTHORITY_FILE_NAME);
         let describe_error = || format!("cannot read {}", file.display());
         let directory = lock_directory(path).with_context(describe_error)?;
+        check_secret_file_mode(&file)?;
         let bytes = fs::read(&file).with_context(describe_error)?;
         Ok(Self {
             authority: Authority::decode(&bytes).with_context(describe_error)?,
@@ -50,9 +52,24 @@ impl AuthorityDirectory {
         })
     }
 
-    /// Returns `issued/NUMBER`, with a number above any that is there.
-    pub(super) fn choose_output_directory(&self) -> anyhow::Result<PathBuf> {
-        let parent = self.path.join("issued");
+    /// Returns whether `path`, which need not exist, is inside this directory.
+    pub(super) fn contains_path(&self, path: &Path) -> io::Result<bool> {
+        let path = std::path::absolute(path)?;
+        let own_path = self.path.canonicalize()?;
+        let existing_path = path.ancestors().find_map(|path| path.canonicalize().ok());
+        Ok(existing_path.is_some_and(|path| path.starts_with(own_path)))
+    }
+
+    /// Returns `issued/NUMBER`, with a number above any that is there. Secret keys go to a sibling
+    /// of the directory instead, so that its backups do not hold them.
+    pub(super) fn choose_output_directory(&self, has_secrets: bool) -> anyhow::Result<PathBuf> {
+        let parent = if has_secrets {
+            let mut name = self.path.canonicalize()?.into_os_string();
+            name.push("-units");
+            name.into()
+        } else {
+            self.path.join("issued")
+        };
         let entries = create_private_directory(&parent)
             .and_then(|()| fs::read_dir(&parent))
             .with_context(|| format!("cannot create {}", parent.display()))?;

@@ -13,7 +13,7 @@ use super::directory::{AuthorityDirectory, create_private_directory};
 pub struct Issue {
     pub(super) identities: Vec<Identity>,
     records: Vec<Record>,
-    node_config: String,
+    node_config: Option<String>,
 }
 
 pub(super) const RECORD_FILE_NAME: &str = "records.bin";
@@ -26,11 +26,11 @@ impl Issue {
         Self {
             identities: Vec::new(),
             records,
-            node_config: String::new(),
+            node_config: None,
         }
     }
 
-    pub fn from_identities(identities: Vec<Identity>, node_config: String) -> Self {
+    pub fn from_identities(identities: Vec<Identity>, node_config: Option<String>) -> Self {
         Self {
             records: identities
                 .iter()
@@ -39,6 +39,11 @@ impl Issue {
             identities,
             node_config,
         }
+    }
+
+    pub fn with_records(mut self, records: Vec<Record>) -> Self {
+        self.records.extend(records);
+        self
     }
 
     /// Stages the files, saves the authority, and only then gives the files their final name.
@@ -100,7 +105,9 @@ impl Issue {
             // A copy for each unit would grow with the square of the fleet.
             fs::hard_link(&roster_file, unit_directory.join(ROSTER_FILE_NAME))?;
             write_file(&identity_file, &identity.encode(), SECRET_MODE)?;
-            write_file(&config_file, self.node_config.as_bytes(), PUBLIC_MODE)?;
+            if let Some(node_config) = &self.node_config {
+                write_file(&config_file, node_config.as_bytes(), PUBLIC_MODE)?;
+            }
             sync_directory(&unit_directory)?;
         }
         sync_directory(directory)

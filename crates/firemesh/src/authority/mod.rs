@@ -2,13 +2,15 @@
 
 mod directory;
 mod issue;
+mod perimeter;
+mod unit_kind;
 mod unit_list;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use firemesh_log::{Authority, Identity, Record};
 use firemesh_node::config::NodeConfig;
@@ -32,22 +34,22 @@ pub enum AuthorityCommand {
     Enroll {
         #[command(flatten)]
         target: Target,
-        /// A CSV file with the columns callsign and kind (crew or drone).
+        /// A CSV file with a callsign column and a kind column (crew, engine, drone, UAS and so on).
         unit_list: PathBuf,
         /// The node.toml to give to each unit.
         #[arg(long)]
         config: Option<PathBuf>,
     },
-    /// Issue new keys to enrolled units. This also readmits a wiped or revoked unit.
+    /// Issue new keys to enrolled units, and replace the hop key. This also readmits a wiped or revoked unit.
     Rotate {
         #[command(flatten)]
         target: Target,
         #[arg(required = true)]
         callsigns: Vec<String>,
-        /// The node.toml to give to each unit.
+        /// A node.toml to give to each unit [default: none, so that each keeps its own].
         #[arg(long)]
         config: Option<PathBuf>,
-        /// When the new keys may first sign, in RFC 3339 [default: now].
+        /// When the new keys replace the old ones, in RFC 3339 [default: at once].
         #[arg(long)]
         at: Option<Timestamp>,
     },
@@ -57,7 +59,7 @@ pub enum AuthorityCommand {
         target: Target,
         #[arg(required = true)]
         callsigns: Vec<String>,
-        /// When radios change to the new hop key, in RFC 3339 [default: in 2 minutes].
+        /// When radios change to the new hop key, in RFC 3339 [default: in 15 seconds].
         #[arg(long)]
         at: Option<Timestamp>,
     },
@@ -67,6 +69,9 @@ pub enum AuthorityCommand {
         target: Target,
         #[command(flatten)]
         input: PerimeterInput,
+        /// Sign it even if it is older or far smaller than the current one, or lies elsewhere.
+        #[arg(long)]
+        force: bool,
     },
     /// Print every enrolled unit.
     List { directory: PathBuf },
@@ -79,7 +84,8 @@ pub enum AuthorityCommand {
 pub struct Target {
     /// The authority's directory.
     pub directory: PathBuf,
-    /// A new directory for the issued files [default: DIRECTORY/issued/NUMBER].
+    /// A new directory for the issued files [default: DIRECTORY/issued/NUMBER, or
+    /// DIRECTORY-units/NUMBER for units' secret keys].
     #[arg(long)]
     pub output: Option<PathBuf>,
 }
@@ -93,13 +99,19 @@ impl Target {
     ) -> anyhow::Result<()> {
         let mut directory = AuthorityDirectory::open(&self.directory)?;
         let issue = change(&mut directory.authority)?;
+        let has_secrets = !issue.identities.is_empty();
         let output_directory = match &self.output {
             Some(path) => path.clone(),
-            None => directory.choose_output_directory()?,
+            None => directory.choose_output_directory(has_secrets)?,
         };
+        ensure!(
+            !has_secrets || !directory.contains_path(&output_directory)?,
+            "--output must be outside {}, so that a backup of the authority holds no unit's secret keys",
+            self.directory.display()
+        );
         issue.publish(&directory, &output_directory)?;
         let mut stdout = io::stdout();
-        if !issue.identities.is_empty() {
+        if has_secrets {
             let (count, path) = (issue.identities.len(), output_directory.display());
             writeln!(stdout, "Unit directories in {path}: {count}")?;
         }
@@ -121,7 +133,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             config,
         } => {
             let units = unit_list::read_unit_list(&unit_list)?;
-            let node_config = read_node_config(config)?;
+            let node_config = read_node_config(config)?.unwrap_or(DEFAULT_NODE_CONFIG.to_owned());
             target.apply_change(|authority| {
                 let mut identities = Vec::new();
                 for unit in units {
@@ -129,7 +141,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
                     let describe_row = || format!("{}:{}", unit_list.display(), unit.line);
                     identities.push(identity.with_context(describe_row)?);
                 }
-                Ok(Issue::from_identities(identities, node_config))
+                Ok(Issue::from_identities(identities, Some(node_config)))
             })?;
         }
         AuthorityCommand::Rotate {
@@ -139,36 +151,35 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             at,
         } => {
             let node_config = read_node_config(config)?;
-            let first_time = at.unwrap_or_else(Timestamp::now);
+            let mut hop_key_time = None;
             target.apply_change(|authority| {
-                let identities = rotate_units(authority, &callsigns, first_time)?;
-                Ok(Issue::from_identities(identities, node_config))
+                let activation_time = choose_hop_key_time(at);
+                let (identities, chunks) =
+                    rotate_units(authority, &callsigns, at, activation_time)?;
+                hop_key_time = (!chunks.is_empty()).then_some(activation_time);
+                Ok(Issue::from_identities(identities, node_config).with_records(chunks))
             })?;
-            writeln!(io::stdout(), "The new keys sign from {first_time:.0}.")?;
+            if let Some(first_time) = at {
+                writeln!(io::stdout(), "The new keys sign from {first_time:.0}.")?;
+            }
+            hop_key_time.map_or(Ok(()), print_hop_key_time)?;
         }
         AuthorityCommand::Revoke {
             target,
             callsigns,
             at,
         } => {
-            let activation_time = at.unwrap_or_else(|| Timestamp::now() + HOP_KEY_DELAY);
+            let activation_time = choose_hop_key_time(at);
             target.apply_change(|authority| {
                 revoke_units(authority, &callsigns, activation_time).map(Issue::from_records)
             })?;
-            writeln!(io::stdout(), "The hop key changes at {activation_time:.0}.")?;
+            print_hop_key_time(activation_time)?;
         }
-        AuthorityCommand::Perimeter { target, input } => {
-            let (_, simplified) = input.load()?;
-            target.apply_change(|authority| {
-                let record = authority.sign_perimeter(simplified.payload)?;
-                Ok(Issue::from_records(vec![record]))
-            })?;
-            let (name, growth_m) = (simplified.perimeter.name, simplified.max_growth_m.ceil());
-            writeln!(
-                io::stdout(),
-                "The outline of {name:?} grew by at most {growth_m} m."
-            )?;
-        }
+        AuthorityCommand::Perimeter {
+            target,
+            input,
+            force,
+        } => perimeter::sign_perimeter(&target, &input, force)?,
         AuthorityCommand::List { directory } => {
             print_units(&AuthorityDirectory::open(&directory)?.authority)?;
         }
@@ -179,19 +190,34 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
     Ok(ExitCode::SUCCESS)
 }
 
-/// Time for the operator to carry the record file to a node, and for the mesh to spread it.
-const HOP_KEY_DELAY: SignedDuration = SignedDuration::from_mins(2);
+const DEFAULT_NODE_CONFIG: &str = include_str!("node.toml");
+/// Time to submit the record file, and for a mesh of 600 units to spread it. Nodes that get the key
+/// after its time change to it 1.5 s later.
+const HOP_KEY_DELAY: SignedDuration = SignedDuration::from_secs(15);
 
+fn choose_hop_key_time(at: Option<Timestamp>) -> Timestamp {
+    at.unwrap_or_else(|| Timestamp::now() + HOP_KEY_DELAY)
+}
+
+fn print_hop_key_time(activation_time: Timestamp) -> io::Result<()> {
+    writeln!(io::stdout(), "The hop key changes at {activation_time:.0}.")
+}
+
+/// Without `first_time` the keys have no first slot, so this computer's clock cannot delay them.
 fn rotate_units(
     authority: &mut Authority,
     callsigns: &[String],
-    first_time: Timestamp,
-) -> anyhow::Result<Vec<Identity>> {
-    let first_slot = authority.incident().to_slot(first_time.as_millisecond());
-    find_units(authority, callsigns)?
-        .into_iter()
-        .map(|unit| Ok(authority.rotate(unit, first_slot, &generate_seed()?)?))
-        .collect()
+    first_time: Option<Timestamp>,
+    activation_time: Timestamp,
+) -> anyhow::Result<(Vec<Identity>, Vec<Record>)> {
+    let first_slot = first_time.map_or(0, |time| {
+        authority.incident().to_slot(time.as_millisecond())
+    });
+    let units = (find_units(authority, callsigns)?.into_iter())
+        .map(|unit| Ok((unit, generate_seed()?)))
+        .collect::<anyhow::Result<Vec<_>>>()?;
+    let activation_ms = activation_time.as_millisecond();
+    Ok(authority.rotate_with_hop_key(&units, first_slot, activation_ms, &generate_seed()?)?)
 }
 
 fn revoke_units(
@@ -214,14 +240,12 @@ fn find_units(authority: &Authority, callsigns: &[String]) -> anyhow::Result<Vec
     Ok(units)
 }
 
-fn read_node_config(path: Option<PathBuf>) -> anyhow::Result<String> {
-    match path {
-        Some(path) => {
-            NodeConfig::load(&path)?;
-            Ok(std::fs::read_to_string(path)?)
-        }
-        None => Ok(include_str!("node.toml").to_owned()),
-    }
+fn read_node_config(path: Option<PathBuf>) -> anyhow::Result<Option<String>> {
+    let read_config = |path: PathBuf| {
+        NodeConfig::load(&path)?;
+        Ok(std::fs::read_to_string(path)?)
+    };
+    path.map(read_config).transpose()
 }
 
 fn print_units(authority: &Authority) -> io::Result<()> {

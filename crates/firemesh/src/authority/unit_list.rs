@@ -4,8 +4,10 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use firemesh_log::fold_callsign;
 use firemesh_types::{MAX_UNIT_COUNT, UnitKind};
 
+use super::unit_kind::parse_kind;
 use crate::io::read_file_prefix;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -30,6 +32,23 @@ pub fn read_unit_list(path: &Path) -> anyhow::Result<Vec<UnitRow>> {
 }
 
 const MAX_FILE_BYTES: usize = 4 << 20;
+/// In lower case and without punctuation, best first. A list with both "Kind" and "Type" has the
+/// size class in the latter.
+const CALLSIGN_HEADINGS: [&str; 5] = [
+    "callsign",
+    "radiocallsign",
+    "unitcallsign",
+    "resourcename",
+    "unitname",
+];
+const KIND_HEADINGS: [&str; 6] = [
+    "kind",
+    "resourcekind",
+    "unitkind",
+    "resourcetype",
+    "unittype",
+    "type",
+];
 
 /// A row that has at least one field with text.
 struct Row {
@@ -62,9 +81,9 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<UnitRow>> {
             get_field(table.kind_column),
         );
         let kind = parse_kind(kind)
-            .ok_or_else(|| anyhow!("{name}:{line}: kind is {kind:?}; expected crew or drone"))?;
+            .ok_or_else(|| anyhow!("{name}:{line}: kind is {kind:?}; expected crew, drone or a resource such as engine or UAS"))?;
         ensure!(!callsign.is_empty(), "{name}:{line}: callsign is empty");
-        if let Some(first_line) = lines_by_callsign.insert(callsign.to_lowercase(), line) {
+        if let Some(first_line) = lines_by_callsign.insert(fold_callsign(callsign), line) {
             bail!("{name}:{line}: callsign {callsign:?} is also on line {first_line}");
         }
         units.push(UnitRow {
@@ -106,13 +125,19 @@ fn split_rows(text: &str, delimiter: u8) -> Vec<Row> {
 
 /// Skips any title above the header. Without a header, the columns are callsign and kind.
 fn find_table(mut rows: Vec<Row>) -> Option<Table> {
-    let find_column = |row: &Row, name: &str| {
-        let mut headings = row.fields.iter();
-        headings.position(|heading| heading.replace([' ', '_'], "").eq_ignore_ascii_case(name))
+    let find_column = |row: &Row, names: &[&str]| {
+        let headings: Vec<_> = (row.fields.iter())
+            .map(|field| {
+                field
+                    .to_lowercase()
+                    .replace(|character: char| !character.is_alphanumeric(), "")
+            })
+            .collect();
+        (names.iter()).find_map(|name| headings.iter().position(|heading| heading == name))
     };
     for (index, row) in rows.iter().enumerate() {
         if let Some((callsign_column, kind_column)) =
-            find_column(row, "callsign").zip(find_column(row, "kind"))
+            find_column(row, &CALLSIGN_HEADINGS).zip(find_column(row, &KIND_HEADINGS))
         {
             return Some(Table {
                 rows: rows.split_off(index + 1),
@@ -121,7 +146,8 @@ fn find_table(mut rows: Vec<Row>) -> Option<Table> {
             });
         }
         // A unit above a header is not a title, and must not be dropped as one.
-        if row.fields.iter().any(|field| parse_kind(field).is_some()) {
+        let field_count = row.fields.iter().filter(|field| !field.is_empty()).count();
+        if field_count > 1 && row.fields.iter().any(|field| parse_kind(field).is_some()) {
             break;
         }
     }
@@ -134,14 +160,6 @@ fn find_table(mut rows: Vec<Row>) -> Option<Table> {
     })
 }
 
-fn parse_kind(text: &str) -> Option<UnitKind> {
-    match text.to_ascii_lowercase().as_str() {
-        "crew" => Some(UnitKind::Crew),
-        "drone" => Some(UnitKind::Drone),
-        _ => None,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -151,6 +169,8 @@ mod tests {
         for text in [
             "callsign,kind\nEngine 7,crew\n007,drone",
             "Engine 7,crew\n007,drone\n",
+            "Strike Team 4,\nCall Sign,Type\nEngine 7,Engine\n007,UAS\n",
+            "Type,Kind,Radio call-sign:\n3,Type 3 Engine,Engine 7\n4,sUAS,007\n",
             "sep=;\r\nDivision A;\r\n\r\nKind;Call Sign;Notes\r\nCREW; Engine 7 ;a,b\r\n;;\r\nDrone;007",
             "callsign\tkind\r\"Engine\u{a0}7\"\tcrew\r007\u{a0}\tdrone\r",
         ] {
@@ -172,6 +192,7 @@ mod tests {
                 "callsign,kind\nA,crew\n\na,drone",
                 ":4: callsign \"a\" is also on line 2",
             ),
+            ("Pe\u{f1}a,crew\nPen\u{303}a,crew", "is also on line 1"),
             ("A,crew\ncallsign,kind\nB,crew", ":2: kind is \"kind\""),
             ("name,type\nA,crew", ":1: expected a header"),
             ("callsign,kind\n", "lists no unit"),

@@ -8,6 +8,7 @@ use anyhow::{Context, bail};
 use clap::Args;
 use firemesh_log::{
     DecodeError, HashedUpdate, Incident, MAX_EXPORTED_PROOF_BYTES, Proof, ProofError, Scheme,
+    is_conflict,
 };
 use hex::FromHex;
 use jiff::Timestamp;
@@ -57,8 +58,17 @@ pub fn verify_proof(arguments: &VerifyArguments) -> anyhow::Result<ExitCode> {
         key.epoch, key.unit, certificate.callsign
     )?;
     let incident = Incident::new(arguments.authority, certificate.slot_ms);
-    for update in proof.get_conflicting_updates() {
+    let [first, second] = proof.get_conflicting_updates();
+    for update in [first, second] {
         writeln!(stdout, "  {}", describe_update(&incident, update))?;
+    }
+    if !is_conflict(first, second) {
+        writeln!(
+            stdout,
+            "  the checkpoint in slot {} does not match the runs that the key signed up to slot {}",
+            second.slot(),
+            first.slot()
+        )?;
     }
     Ok(ExitCode::SUCCESS)
 }

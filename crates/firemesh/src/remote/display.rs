@@ -1,12 +1,16 @@
 //! The status and the picture as text for a terminal.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use comfy_table::{CellAlignment, Table, presets};
+use firemesh_interop::time::try_format_time;
+use firemesh_node::alerts::{AlertKind, AlertReport};
 use firemesh_node::api::{Condition, Picture, Status, to_variant_name};
 
 const UNKNOWN: &str = "unknown";
-const PICTURE_HEADER: [&str; 10] = [
+const PICTURE_HEADER: [&str; 11] = [
     "ID",
     "CALLSIGN",
     "KIND",
@@ -17,15 +21,16 @@ const PICTURE_HEADER: [&str; 10] = [
     "LONGITUDE",
     "HAE (m)",
     "SPEED (m/s)",
+    "ALERTS",
 ];
-const FIRST_NUMERIC_COLUMN: usize = 4;
+const NUMERIC_COLUMNS: Range<usize> = 4..10;
 
 pub fn format_status(status: &Status) -> String {
     let (mesh, protocol) = (&status.mesh, &status.mesh.protocol);
     let callsign = escape_controls(status.callsign.as_deref().unwrap_or(UNKNOWN));
     let mut time = status.time.as_deref().unwrap_or(UNKNOWN).to_owned();
     if protocol.has_time_conflict {
-        time += " (the receiver's time contradicts it)";
+        time += " (the receiver or the neighbours contradict it)";
     }
     let role = match (protocol.is_relay, &mesh.primary_relay_callsign) {
         (true, _) => "this node".to_owned(),
@@ -33,7 +38,7 @@ pub fn format_status(status: &Status) -> String {
         (false, None) => "none".to_owned(),
     };
     let format_percent = |fraction: f64| format!("{:.1}%", fraction * 100.0);
-    let airtime = format!(
+    let mut airtime = format!(
         "{} sent, {} heard{}",
         format_percent(mesh.sent_airtime_fraction),
         format_percent(mesh.heard_airtime_fraction),
@@ -43,6 +48,12 @@ pub fn format_status(status: &Status) -> String {
             ""
         }
     );
+    if let Some(repeater) = &mesh.broadcast_repeater {
+        airtime += &format!(
+            "; the radio repeats every broadcast ({})",
+            to_variant_name(repeater)
+        );
+    }
     let unit_counts = status.unit_counts.iter().rev();
     let unit_counts =
         unit_counts.map(|(condition, &count)| (to_variant_name(condition), count as u64));
@@ -59,12 +70,25 @@ pub fn format_status(status: &Status) -> String {
         ),
         (None, error) => error.as_deref().unwrap_or("none").to_owned(),
     };
+    let source = (status.position_source.as_ref()).map_or("not configured".to_owned(), |source| {
+        format!(
+            "{}: {}",
+            escape_controls(&source.name),
+            to_variant_name(&source.state)
+        )
+    });
+    let mut hop_key = protocol.hop_key_epoch.to_string();
+    if let Some(change) = protocol.pending_hop_key {
+        let time = try_format_time(change.activation_ms).unwrap_or(UNKNOWN.to_owned());
+        hop_key += &format!("; changes to {} at {time}", change.epoch);
+    }
     let rows = [
         (
             "Node",
             format!("{callsign} (id {}), firemesh {}", status.id, status.version),
         ),
         ("GNSS time", time),
+        ("Position source", source),
         ("Own updates", to_variant_name(&protocol.signing)),
         (
             "Relay",
@@ -77,7 +101,7 @@ pub fn format_status(status: &Status) -> String {
                 .map_or(UNKNOWN.to_owned(), format_percent),
         ),
         ("Airtime", airtime),
-        ("Hop key epoch", protocol.hop_key_epoch.to_string()),
+        ("Hop key epoch", hop_key),
         ("Units", format_counts(unit_counts)),
         ("Position age", ages),
         ("Perimeter", perimeter),
@@ -90,12 +114,12 @@ pub fn format_status(status: &Status) -> String {
         .join("\n")
 }
 
-/// Lists first the units that are not live, then the oldest positions.
-pub fn format_picture(picture: &Picture) -> String {
+/// Lists first the units with alerts, then those that are not live, then the oldest positions.
+pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
     let mut rows = Vec::new();
     for unit in &picture.units_without_position {
         let heard = unit
-            .sequence
+            .key_epoch
             .map_or("never".to_owned(), |_| format_age(unit.last_heard_ms));
         let cells = vec![
             unit.id.to_string(),
@@ -105,7 +129,7 @@ pub fn format_picture(picture: &Picture) -> String {
             "-".to_owned(),
             heard,
         ];
-        rows.push(((unit.condition, Reverse(u64::MAX)), cells));
+        rows.push((unit.id, (unit.condition, Reverse(u64::MAX)), cells));
     }
     for unit in &picture.units {
         let speed_mps = (unit.velocity_north_mps.zip(unit.velocity_east_mps))
@@ -124,20 +148,45 @@ pub fn format_picture(picture: &Picture) -> String {
             speed_mps.map_or("-".to_owned(), |speed| format!("{speed:.1}")),
         ];
         rows.push((
+            unit.id,
             (unit.condition, Reverse(unit.age_ms.unwrap_or(u64::MAX))),
             cells,
         ));
     }
-    rows.sort_by_key(|(order, _)| *order);
+    let mut alert_kinds = BTreeMap::<_, Vec<AlertKind>>::new();
+    for alert in report.alerts.iter().flatten() {
+        for &id in &alert.unit_ids {
+            alert_kinds.entry(id).or_default().push(alert.kind);
+        }
+    }
+    rows.sort_by_key(|(id, order, _)| {
+        let most_urgent_kind = alert_kinds.get(id).map(|kinds| kinds[0]);
+        (most_urgent_kind.is_none(), most_urgent_kind, *order)
+    });
+    let rows = rows.into_iter().map(|(id, _, mut cells)| {
+        let mut kinds = alert_kinds.remove(&id).unwrap_or_default();
+        kinds.dedup();
+        let names = kinds
+            .iter()
+            .map(|kind| to_variant_name(kind).to_uppercase());
+        cells.resize(NUMERIC_COLUMNS.end, String::new());
+        cells.push(Vec::from_iter(names).join(", "));
+        cells
+    });
+    format_table(&PICTURE_HEADER, rows, NUMERIC_COLUMNS)
+}
 
+pub fn format_table(
+    header: &[&str],
+    rows: impl Iterator<Item = Vec<String>>,
+    numeric_columns: Range<usize>,
+) -> String {
     let mut table = Table::new();
-    table
-        .load_style(presets::NOTHING)
-        .set_header(PICTURE_HEADER);
-    table.add_rows(rows.into_iter().map(|(_, cells)| cells));
+    table.load_style(presets::NOTHING).set_header(header);
+    table.add_rows(rows);
     for (index, column) in table.column_iter_mut().enumerate() {
         column.set_padding((0, 2));
-        if index >= FIRST_NUMERIC_COLUMN {
+        if numeric_columns.contains(&index) {
             column.set_cell_alignment(CellAlignment::Right);
         }
     }
@@ -154,7 +203,7 @@ fn format_condition(condition: Condition) -> String {
 }
 
 /// Rounds up, so that an age is never understated.
-fn format_age(age_ms: Option<u64>) -> String {
+pub fn format_age(age_ms: Option<u64>) -> String {
     match age_ms {
         None => UNKNOWN.to_owned(),
         Some(age_ms @ ..100_000) => format!("{:.1} s", age_ms.div_ceil(100) as f64 / 10.0),
@@ -176,7 +225,7 @@ fn format_counts(counts: impl IntoIterator<Item = (String, u64)>) -> String {
 }
 
 /// Keeps a callsign from sending commands to the terminal.
-fn escape_controls(text: &str) -> String {
+pub fn escape_controls(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
 }
 
@@ -201,7 +250,7 @@ mod tests {
             json!({
                 "id": id, "callsign": callsign, "kind": "crew", "condition": condition, "trust": "trusted",
                 "key_epoch": 0, "sequence": 1, "has_fix": true, "age_ms": age_ms, "last_heard_ms": age_ms,
-                "latitude_deg": 39.9, "longitude_deg": -121.2,
+                "latitude_deg": 39.9, "longitude_deg": -121.2, "is_from_before_restart": false,
             })
         };
         let units = [
@@ -210,7 +259,11 @@ mod tests {
             make_unit(2, "C", "untrusted", 100),
         ];
         let picture = json!({ "own_id": 0, "stale_after_ms": 5000, "units": units, "units_without_position": [] });
-        let text = format_picture(&serde_json::from_value(picture).unwrap());
+        let report = json!({ "has_perimeter": true, "never_heard_count": 0, "incomplete_reasons": [], "alerts": [] });
+        let text = format_picture(
+            &serde_json::from_value(picture).unwrap(),
+            &serde_json::from_value(report).unwrap(),
+        );
         let callsigns: Vec<_> = text
             .lines()
             .map(|line| line.split_whitespace().nth(1).unwrap())

@@ -1,5 +1,6 @@
 //! The commands that talk to a running node through its API.
 
+mod alerts;
 mod client;
 mod display;
 
@@ -10,12 +11,17 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use firemesh_node::api::{MAX_RECORD_FILE_BYTES, Picture, SubmitReceipt};
+use firemesh_node::alerts::AlertReport;
+use firemesh_node::api::{MAX_RECORD_FILE_BYTES, Picture};
+use firemesh_node::submission::SubmitReceipt;
 use firemesh_types::UnitId;
 use serde::de::DeserializeOwned;
 
 pub use self::client::NodeClient;
 use crate::io::{ignore_broken_pipe, read_file_prefix};
+use crate::unit_name;
+
+const EXIT_ALERTS_UNKNOWN: u8 = 3;
 
 #[derive(Args)]
 pub struct ShowArguments {
@@ -49,11 +55,31 @@ pub struct SubmitArguments {
 }
 
 pub fn show_status(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
-    show_resource(arguments, "/v1/status", display::format_status)
+    show_resource(arguments, "/v1/status", |status| {
+        Ok(display::format_status(status))
+    })?;
+    Ok(ExitCode::SUCCESS)
 }
 
 pub fn show_picture(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
-    show_resource(arguments, "/v1/picture", display::format_picture)
+    show_resource(arguments, "/v1/picture", |picture| {
+        let report = parse_response(&arguments.client.get("/v1/alerts")?)?;
+        let mut lines = vec![display::format_picture(picture, &report)];
+        lines.extend(alerts::list_limitations(&report));
+        Ok(lines.join("\n"))
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn show_alerts(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
+    let report: AlertReport = show_resource(arguments, "/v1/alerts", |report| {
+        Ok(alerts::format_alerts(report))
+    })?;
+    Ok(match report.alerts.as_deref() {
+        None => ExitCode::from(EXIT_ALERTS_UNKNOWN),
+        Some([]) => ExitCode::SUCCESS,
+        Some(_) => ExitCode::FAILURE,
+    })
 }
 
 pub fn export_proof(arguments: &ProofExportArguments) -> anyhow::Result<ExitCode> {
@@ -90,24 +116,27 @@ pub fn submit_records(arguments: &SubmitArguments) -> anyhow::Result<ExitCode> {
         .client
         .post_records(&records)
         .with_context(|| format!("cannot submit {name}"))?;
-    let SubmitReceipt { record_count } = parse_response(&response)?;
-    print_text(&format!(
-        "Records verified and handed to the mesh: {record_count}"
-    ))
+    let receipt: SubmitReceipt = parse_response(&response)?;
+    print_text(&match receipt.new_record_count {
+        0 => format!("No effect: the node already holds every record of {name}"),
+        count => format!("Records verified and handed to the mesh: {count}"),
+    })
 }
 
+/// Prints the resource and returns it.
 fn show_resource<T: DeserializeOwned>(
     arguments: &ShowArguments,
     path: &str,
-    format: fn(&T) -> String,
-) -> anyhow::Result<ExitCode> {
+    format: impl FnOnce(&T) -> anyhow::Result<String>,
+) -> anyhow::Result<T> {
     let response = arguments.client.get(path)?;
     let resource = parse_response(&response)?;
     print_text(&if arguments.json {
         String::from_utf8(response)?
     } else {
-        format(&resource)
-    })
+        format(&resource)?
+    })?;
+    Ok(resource)
 }
 
 fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T> {
@@ -118,20 +147,8 @@ fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T> {
 fn find_unit(picture: &Picture, name: &str) -> anyhow::Result<UnitId> {
     let positioned = picture.units.iter().map(|unit| (unit.id, &unit.callsign));
     let others = (picture.units_without_position.iter()).map(|unit| (unit.id, &unit.callsign));
-    let lowercase_name = name.to_lowercase();
-    let ids: Vec<_> = (positioned.chain(others))
-        .filter(|(id, callsign)| {
-            callsign.to_lowercase() == lowercase_name || id.to_string() == name
-        })
-        .map(|(id, _)| id)
-        .collect();
-    match ids[..] {
-        [id] => Ok(id),
-        [] => bail!("no unit has the callsign or id {name:?}"),
-        [first, second, ..] => bail!(
-            "{name:?} matches the units with ids {first} and {second}; give the other of callsign and id"
-        ),
-    }
+    let units = positioned.chain(others);
+    unit_name::find_unit(units.map(|(id, callsign)| (id, &**callsign, id)), name)
 }
 
 fn print_text(text: &str) -> anyhow::Result<ExitCode> {

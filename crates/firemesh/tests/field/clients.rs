@@ -69,6 +69,7 @@ impl CotEvent {
 pub struct TrafficListener {
     pub config: String,
     pub reports: mpsc::Receiver<(UnixMs, ADSB_VEHICLE_DATA)>,
+    pub warnings: mpsc::Receiver<String>,
 }
 
 impl TrafficListener {
@@ -79,14 +80,21 @@ impl TrafficListener {
             listener.local_addr().unwrap()
         );
         let (sender, reports) = mpsc::channel();
+        let (warning_sender, warnings) = mpsc::channel();
         thread::spawn(move || {
             let mut reader = MavlinkReader::new(listener.accept().unwrap().0);
             while let Ok((_, message)) = reader.read_any_message() {
                 if let MavMessage::ADSB_VEHICLE(report) = message {
                     let _ = sender.send((read_wall_clock_ms(), report));
+                } else if let MavMessage::STATUSTEXT(status) = message {
+                    let _ = warning_sender.send(status.text.to_str().unwrap().to_owned());
                 }
             }
         });
-        Self { config, reports }
+        Self {
+            config,
+            reports,
+            warnings,
+        }
     }
 }

@@ -7,7 +7,8 @@ use firemesh_node::api::Condition;
 use firemesh_node::clock::read_wall_clock_ms;
 use firemesh_types::Trust;
 
-use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly};
+use crate::autopilot::start_drone;
+use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
 use crate::receiver::{Receiver, format_epoch};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -26,6 +27,105 @@ fn receiver_that_starts_an_hour_ahead_harms_no_one_and_recovers() {
 #[test]
 fn receiver_that_falls_1024_weeks_behind_harms_no_one_and_recovers() {
     play_clock_fault(-WEEK_ROLLOVER_MS, false);
+}
+
+#[test]
+fn receiver_18_s_ahead_is_flagged_for_as_long_as_it_is_wrong() {
+    for is_skewed_at_start in [false, true] {
+        let fleet = Fleet::enroll();
+        let receivers = [4.0, 4.1, 4.2].map(Receiver::start_stationary);
+        let set_skew =
+            |skew_ms| receivers[0].set_script(move |time_ms| format_epoch(time_ms + skew_ms, 4.0));
+        set_skew(if is_skewed_at_start { 18_000 } else { 0 });
+        let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+        let bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
+        let charlie = fleet.start_node("units/0002-charlie", &receivers[2]);
+        bravo.wait_until_live("Charlie");
+        charlie.wait_until_live("Bravo");
+        if !is_skewed_at_start {
+            alpha.wait_until_live("Bravo");
+            set_skew(18_000);
+        }
+        let has_conflict = |node: &Node| node.get_mesh_status("has_time_conflict") == true;
+        let is_flagged = || has_conflict(&alpha).then_some(());
+        wait_until(
+            "the conflict is flagged",
+            Duration::from_secs(10),
+            is_flagged,
+        );
+        check_repeatedly(FAULT_DURATION, || {
+            assert!(has_conflict(&alpha));
+            for (observer, callsign) in [(&bravo, "Charlie"), (&charlie, "Bravo")] {
+                let unit = observer.find_unit(callsign).unwrap();
+                assert_eq!(unit.condition, Condition::Live, "{unit:?}");
+            }
+        });
+        assert!(!has_conflict(&bravo));
+        set_skew(0);
+        let is_cleared = || (!has_conflict(&alpha)).then_some(());
+        wait_until("the flag clears", STARTUP_TIMEOUT, is_cleared);
+    }
+}
+
+#[test]
+fn drone_whose_autopilot_clock_is_off_is_shown_on_the_time_of_its_receiver() {
+    for clock_error_ms in [1200, -5000] {
+        let fleet = Fleet::enroll();
+        let receiver = Receiver::start_stationary(4.1);
+        let bravo = fleet.start_node("units/0001-bravo", &receiver);
+        let (alpha, autopilot) = start_drone(&fleet);
+        wait_until("the drone is live", STARTUP_TIMEOUT, || {
+            autopilot.send_epoch(&alpha, clock_error_ms);
+            (bravo.find_unit("Alpha")).filter(|unit| unit.condition == Condition::Live)
+        });
+        [&alpha, &bravo].into_iter().for_each(check_times);
+    }
+}
+
+#[test]
+fn signing_resumes_after_a_key_change_under_a_time_that_was_an_hour_ahead() {
+    // The second key is not due yet under the corrected time, so the old key signs again.
+    let later_time = jiff::Timestamp::now() + Duration::from_secs(1800);
+    for (option, expected_epoch) in [(String::new(), 1), (format!(" --at {later_time}"), 0)] {
+        let fleet = Fleet::enroll();
+        let receivers = [4.0, 4.1].map(Receiver::start_stationary);
+        receivers[0].set_script(|time_ms| format_epoch(time_ms + HOUR_MS, 4.0));
+        let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+        let bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
+        alpha.wait_until_live("Alpha");
+        std::thread::sleep(Duration::from_secs(3));
+        fleet.run_command(&format!(
+            "authority rotate authority Alpha --output new{option}"
+        ));
+        alpha.install_identity(&fleet.get_path("new/0000-alpha/identity.key"));
+        alpha.wait_for_unit("Alpha", STARTUP_TIMEOUT, |unit| unit.key_epoch == 1);
+
+        receivers[0].set_script(|time_ms| format_epoch(time_ms, 4.0));
+        alpha.wait_for_unit("Alpha", Duration::from_secs(10), |unit| {
+            parse_time(unit.fix_time.as_ref().unwrap()).unwrap() <= read_wall_clock_ms()
+        });
+        assert_eq!(bravo.wait_until_live("Alpha").key_epoch, expected_epoch);
+    }
+}
+
+#[test]
+fn epochs_that_waited_while_the_node_was_stopped_do_not_set_its_time() {
+    let fleet = Fleet::enroll();
+    let receiver = Receiver::start_silent();
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    receiver.wait_for_connection();
+    alpha.send_signal("STOP");
+    receiver.set_script(|time_ms| format_epoch(time_ms, 4.0));
+    std::thread::sleep(Duration::from_secs(6));
+    receiver.set_script(|_| String::new());
+    std::thread::sleep(Duration::from_secs(2));
+    alpha.send_signal("CONT");
+    check_repeatedly(Duration::from_secs(2), || {
+        assert_eq!(alpha.get_picture().time, None)
+    });
+    receiver.set_script(|time_ms| format_epoch(time_ms, 4.0));
+    alpha.wait_until_live("Alpha");
+    check_times(&alpha);
 }
 
 fn play_clock_fault(skew_ms: i64, is_skewed_at_start: bool) {

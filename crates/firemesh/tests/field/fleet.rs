@@ -69,17 +69,30 @@ impl Fleet {
 
     /// Runs `firemesh` in the fleet's directory, requires success and returns its output.
     pub fn run_command(&self, arguments: &str) -> String {
+        let (code, text) = self.try_command(arguments);
+        assert_eq!(code, 0, "{text}");
+        text
+    }
+
+    /// Returns the exit status, and the output or, after an error, the error output.
+    pub fn try_command(&self, arguments: &str) -> (i32, String) {
         let output = self
             .make_command()
             .args(arguments.split(' '))
             .output()
             .unwrap();
-        assert!(
-            output.status.success(),
-            "{}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        String::from_utf8(output.stdout).unwrap()
+        let code = output.status.code().unwrap();
+        let bytes = if matches!(code, 0 | 1 | 3) {
+            output.stdout
+        } else {
+            output.stderr
+        };
+        (code, String::from_utf8(bytes).unwrap())
+    }
+
+    /// As `try_command`, for a command that talks to `node`.
+    pub fn run_node_command(&self, arguments: &str, node: &Node) -> (i32, String) {
+        self.try_command(&format!("{arguments} --api {}", node.format_url("")))
     }
 
     /// Starts the unit in `unit_directory` with `receiver` and a CoT listener.
@@ -176,11 +189,32 @@ impl Node {
         request.send(fs::read(path).unwrap()).unwrap();
     }
 
+    /// Puts `identity_file` in place of the node's own, and makes the node load it.
+    pub fn install_identity(&self, identity_file: &Path) {
+        fs::copy(identity_file, self.log_file.with_file_name("identity.key")).unwrap();
+        self.send_signal("HUP");
+    }
+
+    pub fn send_signal(&self, name: &str) {
+        let command = format!("kill -{name} {}", self.process.id());
+        assert!(
+            Command::new("sh")
+                .args(["-c", &command])
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+
+    pub fn get_mesh_status(&self, field: &str) -> Value {
+        self.get_json("/v1/status")["mesh"][field].take()
+    }
+
     pub fn read_log(&self) -> String {
         fs::read_to_string(&self.log_file).unwrap_or_default()
     }
 
-    fn format_url(&self, path: &str) -> String {
+    pub fn format_url(&self, path: &str) -> String {
         format!("http://{}:{API_PORT}{path}", self.host)
     }
 }

@@ -1,17 +1,13 @@
 //! Heights, velocities and framing of the outputs, and the spreading of a perimeter.
 
 use std::fs;
-use std::net::UdpSocket;
 use std::thread;
 use std::time::Duration;
 
-use firemesh_interop::mavlink::MavMessage;
-use mavlink::MavHeader;
-use mavlink::dialects::common::{GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType};
-
+use crate::autopilot::start_drone;
 use crate::clients::{CotClient, TrafficListener};
-use crate::fleet::{Fleet, MAVLINK_PORT, Node, STARTUP_TIMEOUT, wait_until};
-use crate::receiver::{Receiver, sleep_until_next_epoch};
+use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
+use crate::receiver::Receiver;
 
 fn start_observer(fleet: &Fleet) -> (Node, TrafficListener, Receiver) {
     let (receiver, traffic) = (Receiver::start_stationary(4.0), TrafficListener::start());
@@ -45,35 +41,9 @@ fn cot_has_ellipsoid_height_and_adsb_has_sea_level_height_of_other_drones_only()
 fn autopilot_velocity_keeps_its_unit_and_sign() {
     let fleet = Fleet::enroll();
     let (_bravo, traffic, _bravo_receiver) = start_observer(&fleet);
-    let config = format!("position.mavlink.link = 'udpin:HOST:{MAVLINK_PORT}'");
-    let alpha = fleet.start_configured_node("units/0000-alpha", &config);
-    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (alpha, autopilot) = start_drone(&fleet);
     let (_, report) = wait_until("a traffic report arrives", STARTUP_TIMEOUT, || {
-        let status = MavMessage::GPS_RAW_INT(GPS_RAW_INT_DATA {
-            time_usec: sleep_until_next_epoch(200) as u64 * 1000,
-            fix_type: GpsFixType::GPS_FIX_TYPE_3D_FIX,
-            ..GPS_RAW_INT_DATA::default()
-        });
-        let position = MavMessage::GLOBAL_POSITION_INT(GLOBAL_POSITION_INT_DATA {
-            lat: 440_680_000,
-            lon: -1_213_000_000,
-            alt: 1_200_000,
-            vy: 500,
-            vz: -250,
-            ..GLOBAL_POSITION_INT_DATA::default()
-        });
-        let header = MavHeader {
-            system_id: 1,
-            component_id: 1,
-            sequence: 0,
-        };
-        let mut datagram = Vec::new();
-        for message in [status, position] {
-            mavlink::write_v2_msg(&mut datagram, header, &message).unwrap();
-        }
-        socket
-            .send_to(&datagram, (alpha.host, MAVLINK_PORT))
-            .unwrap();
+        autopilot.send_epoch(&alpha, 0);
         traffic.reports.try_recv().ok()
     });
     assert_eq!(
@@ -91,8 +61,11 @@ fn cot_stream_has_nothing_between_events_and_answers_a_ping() {
     for _ in 0..4 {
         let event = client.read_event();
         assert!(event.0.starts_with("<?xml "), "{:?}", event.0);
-        assert_eq!(event.get_attribute("callsign"), "Bravo");
     }
+    assert_eq!(
+        client.read_event_of("firemesh-1").get_attribute("callsign"),
+        "Bravo"
+    );
     client.send_text("<event version='2.0' uid='phone-ping' type='t-x-c-t'></event>");
     assert_eq!(
         client.read_event_of("takPong").get_attribute("type"),

@@ -230,3 +230,26 @@ fn cold_start_shows_nothing_until_the_first_valid_fix() {
     assert!((unit.latitude_deg - 52.21636).abs() < 1e-4, "{unit:?}");
     assert_eq!((unit.condition, unit.suspicion), (Condition::Live, None));
 }
+
+#[test]
+fn status_names_the_position_source_and_follows_its_state() {
+    let fleet = Fleet::enroll();
+    let receiver = Receiver::start_silent();
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    let wait_for_state = |state: &str| {
+        crate::fleet::wait_until(state, STARTUP_TIMEOUT, || {
+            let status = fleet.run_command(&format!("status --api {}", alpha.format_url("")));
+            let line = status
+                .lines()
+                .find(|line| line.starts_with("Position source nmea tcp:"))?;
+            line.ends_with(&format!(": {state}")).then_some(())
+        })
+    };
+    wait_for_state("no_data");
+    receiver.set_script(|time_ms| format_epoch(time_ms, 4.0));
+    wait_for_state("fix");
+    receiver.set_script(|_| "noise\r\n".to_owned());
+    wait_for_state("no_fix");
+    receiver.set_script(|_| String::new());
+    wait_for_state("no_data");
+}

@@ -91,10 +91,14 @@ impl Receiver {
 
 /// Returns a fix `north_minutes` north of 44 N 121.3 W, with the heights of the MT3339 log's end.
 pub fn format_epoch(time_ms: UnixMs, north_minutes: f64) -> String {
+    format_epoch_at_altitude(time_ms, north_minutes, 1127.4)
+}
+
+pub fn format_epoch_at_altitude(time_ms: UnixMs, north_minutes: f64, altitude_m: f64) -> String {
     let [time, date] = ["%H%M%S.000", "%d%m%y"].map(|pattern| format_utc(time_ms, pattern));
     let position = format!("44{north_minutes:07.4},N,12118.0000,W");
     format_sentence(&format!(
-        "GPGGA,{time},{position},1,09,0.9,1127.4,M,-19.6,M,,"
+        "GPGGA,{time},{position},1,09,0.9,{altitude_m:.1},M,-19.6,M,,"
     )) + &format_sentence(&format!("GPRMC,{time},A,{position},0.00,0.00,{date},,,A"))
 }
 

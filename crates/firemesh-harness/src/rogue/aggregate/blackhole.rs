@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use firemesh_alternatives::aggregate::wire::announce::Announce;
+use firemesh_alternatives::aggregate::wire::header::Header;
+use firemesh_alternatives::aggregate::wire::item::{Item, LOCAL_HOP_COUNT};
+use firemesh_alternatives::aggregate::wire::stream_frame::{StreamFrame, compute_check};
 use firemesh_proto::Output;
-use firemesh_proto::aggregate::wire::announce::Announce;
-use firemesh_proto::aggregate::wire::header::Header;
-use firemesh_proto::aggregate::wire::item::{Item, LOCAL_HOP_COUNT};
-use firemesh_proto::aggregate::wire::stream_frame::{StreamFrame, compute_check};
 use firemesh_types::{FrameType, UnitId};
 use rand::Rng;
 

@@ -5,11 +5,10 @@
 
 use std::time::Duration;
 
+use firemesh_alternatives::aggregate::wire::header::FrameKind;
 use firemesh_log::HashedUpdate;
 use firemesh_proto::Output;
-use firemesh_proto::aggregate::wire::header::FrameKind;
 use firemesh_types::{FrameType, Monotonic, UnitId};
-use rand::seq::SliceRandom;
 
 use super::observer::get_frame_kind;
 use super::stream_writer::{StreamWriter, build_bundle, encode_symbol};
@@ -116,18 +115,4 @@ impl BranchSender {
             );
         }
     }
-}
-
-/// Splits the honest neighbours at random. The second part has `second_count` of them, or half.
-/// Returns `None` if there are fewer than two.
-pub fn split_neighbours(
-    context: &mut Context,
-    second_count: Option<usize>,
-) -> Option<[Vec<UnitId>; 2]> {
-    let mut first =
-        Some(context.situation.honest_neighbours.clone()).filter(|units| units.len() >= 2)?;
-    first.shuffle(&mut context.rng);
-    let second_count = second_count.unwrap_or(first.len() / 2).min(first.len() - 1);
-    let second = first.split_off(first.len() - second_count);
-    Some([first, second])
 }

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use firemesh_alternatives::aggregate::wire::item::Item;
 use firemesh_log::Seal;
 use firemesh_log::aggsig::{Signature, add_signatures};
 use firemesh_proto::Output;
-use firemesh_proto::aggregate::wire::item::Item;
 use firemesh_types::{Slot, UnitId};
 
 use super::observer::Observer;

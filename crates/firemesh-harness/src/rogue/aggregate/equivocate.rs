@@ -6,7 +6,7 @@ use firemesh_log::{HashedUpdate, Update};
 use firemesh_proto::Output;
 use firemesh_types::{Monotonic, Slot, UnitId};
 
-use super::branch_sender::{BranchSender, SEND_DURATION, split_neighbours};
+use super::branch_sender::{BranchSender, SEND_DURATION};
 use crate::rogue::Role;
 use crate::rogue::behavior::{Behavior, Context, displace_report};
 
@@ -62,7 +62,7 @@ impl Equivocate {
             ])
             .filter(|audiences| audiences.iter().all(|audience| !audience.is_empty()))?
         } else {
-            split_neighbours(context, self.audience_count)?
+            context.split_neighbours(self.audience_count)?
         };
         self.sender
             .send_updates(context, [(genuine, first), (rival, second)]);

@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use firemesh_alternatives::aggregate::wire::bundle::WireBundle;
+use firemesh_alternatives::aggregate::wire::item::Item;
+use firemesh_alternatives::aggregate::wire::run::{Step, WireRun};
 use firemesh_log::{Bundle, HashedUpdate, Run, Seal, Update};
 use firemesh_proto::Output;
-use firemesh_proto::aggregate::wire::bundle::WireBundle;
-use firemesh_proto::aggregate::wire::item::Item;
-use firemesh_proto::aggregate::wire::run::{Step, WireRun};
 use firemesh_types::{KeyId, Monotonic};
 use rand::Rng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
@@ -228,6 +228,7 @@ mod tests {
             let run = Run {
                 certificate: victim.certificate.clone(),
                 updates: [update].into_iter().collect(),
+                preamble: None,
             };
             Bundle::new(
                 slot,

@@ -10,7 +10,7 @@ use firemesh_proto::Output;
 use firemesh_types::Slot;
 use rand::Rng;
 
-use super::branch_sender::{BranchSender, split_neighbours};
+use super::branch_sender::BranchSender;
 use crate::rogue::behavior::{Behavior, Context};
 
 pub struct Fork {
@@ -28,7 +28,7 @@ impl Fork {
 
     /// Returns the forked slot, or `None` while there are no two audiences.
     fn send_fork(&mut self, context: &mut Context, head: HashedUpdate) -> Option<Slot> {
-        let [first, second] = split_neighbours(context, None)?;
+        let [first, second] = context.split_neighbours(None)?;
         // The link either skips `head`, or names its slot with another hash.
         let skipping_link = head.update().previous.filter(|_| context.rng.random());
         let link = skipping_link.unwrap_or(Link {

@@ -3,22 +3,23 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use firemesh_log::{Authority, HashedUpdate, Record, Update};
+use firemesh_alternatives::aggregate::wire::bundle::WireBundle;
+use firemesh_alternatives::aggregate::wire::header::{FrameKind, HEADER_BYTES, Header};
+use firemesh_alternatives::aggregate::wire::key_request::{KeyRequest, MAX_RESPONDER_COUNT};
+use firemesh_alternatives::aggregate::wire::uplink::Uplink;
+use firemesh_log::{HashedUpdate, Record, Update};
 use firemesh_proto::Output;
-use firemesh_proto::aggregate::wire::bundle::WireBundle;
-use firemesh_proto::aggregate::wire::header::{FrameKind, HEADER_BYTES, Header};
-use firemesh_proto::aggregate::wire::key_request::{KeyRequest, MAX_RESPONDER_COUNT};
-use firemesh_proto::aggregate::wire::uplink::Uplink;
-use firemesh_types::{MAX_UNIT_COUNT, Monotonic, UnitId, UnitKind};
+use firemesh_types::{MAX_UNIT_COUNT, Monotonic, UnitId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::leech::{build_needy_announce, encode_greedy_pull};
+use super::leech::{build_lagging_announce, encode_greedy_pull};
 use super::observer::Observer;
-use super::rewriter::corrupt_tail;
 use super::stream_writer::{StreamWriter, build_bundle, encode_symbol};
 use crate::rogue::behavior::Context;
-use crate::rogue::flood::{JunkSource, create_random_junk};
+use crate::rogue::flood::{
+    JunkSource, corrupt_tail, create_foreign_identity, create_random_junk, draw_junk_kind,
+};
 use crate::scenario::Junk;
 
 const UPLINK_BYTES: usize = 64;
@@ -174,7 +175,7 @@ impl AggregateJunk {
 
     fn renew_signatures(&mut self, context: &mut Context) {
         self.next_signature_at = context.now + SIGNATURE_INTERVAL;
-        self.own_announce = build_needy_announce(context).encode(&context.boot.identity);
+        self.own_announce = build_lagging_announce(context).encode(&context.boot.identity);
         let Some(head) = self
             .head
             .filter(|_| matches!(self.kind, Junk::Signed | Junk::Mixed))
@@ -210,20 +211,16 @@ impl JunkSource for AggregateJunk {
         }
     }
 
-    fn observe_output(&mut self, context: &Context, output: &Output) {
-        self.head = context.read_made_update(output).or(self.head);
+    fn filter_output(&mut self, context: &mut Context, output: Output) -> Output {
+        self.head = context.read_made_update(&output).or(self.head);
+        output
     }
 
     fn create_junk(&mut self, context: &mut Context) -> Vec<u8> {
         if context.now >= self.next_signature_at {
             self.renew_signatures(context);
         }
-        let kind = match self.kind {
-            Junk::Mixed => [Junk::Random, Junk::Spoofed, Junk::Unknown, Junk::Signed]
-                [context.rng.random_range(0..4)],
-            kind => kind,
-        };
-        let frame = match kind {
+        let frame = match draw_junk_kind(context, self.kind) {
             Junk::Spoofed => self.create_spoofed(context),
             Junk::Unknown => self.create_unknown(context),
             Junk::Signed => self.create_signed(context),
@@ -236,17 +233,11 @@ impl JunkSource for AggregateJunk {
 
 impl Stranger {
     fn create(context: &mut Context, update: &Update) -> Option<Self> {
-        let mut authority = Authority::new(
-            &context.rng.random(),
-            context.boot.identity.incident.slot_ms,
-        );
-        let identity = authority
-            .enroll("stranger", UnitKind::Drone, &context.rng.random())
-            .ok()?;
+        let identity = create_foreign_identity(context)?;
         Some(Self {
             created_at: context.now,
             certificate: Record::Certificate(identity.certificate.clone()).encode(),
-            announce: build_needy_announce(context).encode(&identity),
+            announce: build_lagging_announce(context).encode(&identity),
             bundle: build_bundle(
                 &identity,
                 context.scheme,

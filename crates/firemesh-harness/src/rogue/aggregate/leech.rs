@@ -4,11 +4,11 @@
 
 use std::time::Duration;
 
+use firemesh_alternatives::aggregate::wire::announce::{Announce, Digest};
+use firemesh_alternatives::aggregate::wire::header::{FrameKind, Header};
+use firemesh_alternatives::aggregate::wire::pull::{MAX_HEAD_COUNT, MAX_LIST_LENGTH, Nack, Pull};
+use firemesh_alternatives::aggregate::wire::stream_frame::StreamFrame;
 use firemesh_proto::Output;
-use firemesh_proto::aggregate::wire::announce::{Announce, Digest};
-use firemesh_proto::aggregate::wire::header::{FrameKind, Header};
-use firemesh_proto::aggregate::wire::pull::{MAX_HEAD_COUNT, MAX_LIST_LENGTH, Nack, Pull};
-use firemesh_proto::aggregate::wire::stream_frame::StreamFrame;
 use firemesh_types::{FrameType, KeyId, Slot, UnitId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -57,14 +57,14 @@ impl Behavior for Leech {
             context.broadcast_frame(pull, FrameType::Junk);
         }
         if self.announce_pacer.take_due_count(context.now) > 0 && context.can_transmit() {
-            let announce = build_needy_announce(context).encode(&context.boot.identity);
+            let announce = build_lagging_announce(context).encode(&context.boot.identity);
             context.broadcast_frame(announce, FrameType::Junk);
         }
         Duration::from_secs_f64(1.0 / PULL_RATE_HZ)
     }
 }
 
-pub fn build_needy_announce(context: &Context) -> Announce {
+pub fn build_lagging_announce(context: &Context) -> Announce {
     let time_ms = context.get_unix_ms();
     Announce {
         time_ms,

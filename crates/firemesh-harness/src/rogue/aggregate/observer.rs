@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use firemesh_alternatives::aggregate::wire::announce::{Announce, Envelope};
+use firemesh_alternatives::aggregate::wire::header::{FrameKind, Header};
 use firemesh_proto::Output;
-use firemesh_proto::aggregate::wire::announce::{Announce, Envelope};
-use firemesh_proto::aggregate::wire::header::{FrameKind, Header};
 use firemesh_types::{Monotonic, UnitId};
 use rand::seq::IteratorRandom;
 

@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
+use firemesh_alternatives::aggregate::wire::header::{FrameKind, Header};
+use firemesh_alternatives::aggregate::wire::item::Item;
+use firemesh_alternatives::aggregate::wire::run::WireRun;
+use firemesh_alternatives::aggregate::wire::stream_frame::{StreamFrame, Symbol};
+use firemesh_alternatives::aggregate::wire::uplink::Uplink;
 use firemesh_log::Seal;
 use firemesh_proto::Output;
-use firemesh_proto::aggregate::wire::header::{FrameKind, Header};
-use firemesh_proto::aggregate::wire::item::Item;
-use firemesh_proto::aggregate::wire::run::WireRun;
-use firemesh_proto::aggregate::wire::stream_frame::{StreamFrame, Symbol};
-use firemesh_proto::aggregate::wire::uplink::Uplink;
 use firemesh_types::{FrameType, Monotonic, UnitId};
 use rand::Rng;
 
 use super::observer::Observer;
-use super::rewriter::{Rewriter, corrupt_tail};
+use super::rewriter::Rewriter;
 use crate::rogue::behavior::{Behavior, Context, IDLE_POLL_INTERVAL};
+use crate::rogue::flood::corrupt_tail;
 
 const CORRUPT_REPAIR_SHARE: f64 = 0.5;
 const CORRUPT_BUNDLE_SHARE: f64 = 0.1;

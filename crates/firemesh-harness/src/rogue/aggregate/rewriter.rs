@@ -3,18 +3,19 @@
 //! Tokens, polls, symbol numbers and repair spans stay as the honest relay chose them, so the
 //! stream remains consistent and still answers requests for repair.
 
-use firemesh_proto::aggregate::stream::erasure::Encoder;
-use firemesh_proto::aggregate::stream::fragments::{Fragmenter, Lane, Reassembler};
-use firemesh_proto::aggregate::wire::header::{
+use firemesh_alternatives::aggregate::stream::erasure::Encoder;
+use firemesh_alternatives::aggregate::stream::fragments::{Fragmenter, Lane, Reassembler};
+use firemesh_alternatives::aggregate::wire::header::{
     FRAME_SIGNATURE_BYTES, FrameKind, HEADER_BYTES, Header,
 };
-use firemesh_proto::aggregate::wire::item::Item;
-use firemesh_proto::aggregate::wire::stream_frame::{
+use firemesh_alternatives::aggregate::wire::item::Item;
+use firemesh_alternatives::aggregate::wire::stream_frame::{
     FIXED_BYTES, StreamFrame, Symbol, compute_check,
 };
 use rand::Rng;
 
 use crate::rogue::behavior::Context;
+use crate::rogue::flood::corrupt_tail;
 
 #[derive(Default)]
 pub struct Rewriter {
@@ -113,11 +114,3 @@ impl Rewriter {
 }
 
 const MAX_BACKLOG_BYTES: usize = 64 << 10;
-
-/// Flips one bit in the second half of `data`, where it is least likely to break the framing.
-pub fn corrupt_tail(context: &mut Context, data: &mut [u8]) {
-    if !data.is_empty() {
-        data[context.rng.random_range(data.len() / 2..data.len())] ^=
-            1 << context.rng.random_range(0..8);
-    }
-}

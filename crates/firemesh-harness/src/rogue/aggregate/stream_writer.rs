@@ -1,13 +1,13 @@
 //! A relay stream of the rogue's own making, which neighbours read like any other.
 
+use firemesh_alternatives::aggregate::stream::fragments::{Fragmenter, Lane};
+use firemesh_alternatives::aggregate::wire::announce::{Announce, Digest, RelayState};
+use firemesh_alternatives::aggregate::wire::bundle::WireBundle;
+use firemesh_alternatives::aggregate::wire::item::Item;
+use firemesh_alternatives::aggregate::wire::run::WireRun;
+use firemesh_alternatives::aggregate::wire::stream_frame::{StreamFrame, Symbol};
 use firemesh_log::{HashedUpdate, Identity, Scheme};
-use firemesh_proto::aggregate::stream::fragments::{Fragmenter, Lane};
-use firemesh_proto::aggregate::token_chain::{Token, TokenChain};
-use firemesh_proto::aggregate::wire::announce::{Announce, Digest, RelayState};
-use firemesh_proto::aggregate::wire::bundle::WireBundle;
-use firemesh_proto::aggregate::wire::item::Item;
-use firemesh_proto::aggregate::wire::run::WireRun;
-use firemesh_proto::aggregate::wire::stream_frame::{StreamFrame, Symbol};
+use firemesh_proto::common::token_chain::{Token, TokenChain};
 use rand::Rng;
 
 use crate::rogue::behavior::Context;

@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use firemesh_node::radio::stand_in::StandInConfig;
 use tempfile::NamedTempFile;
 
+use super::api_port::ApiPort;
 use crate::director::StartCommand;
 use crate::run::messages::HubSetup;
 use crate::run::synced_image::get_image_directory;
@@ -87,13 +88,19 @@ pub(super) struct NodeDirectory {
 }
 
 impl NodeDirectory {
+    /// Creates the directory.
+    pub fn reserve_api_port(&self) -> io::Result<ApiPort> {
+        fs::create_dir_all(&self.path)?;
+        ApiPort::reserve(&self.path.join("api-port"))
+    }
+
     /// Writes the identity and the configuration, and returns the configuration's path.
     pub fn provision_node(
         &self,
         setup: &HubSetup,
         start: &StartCommand,
+        api_port: &ApiPort,
     ) -> anyhow::Result<PathBuf> {
-        fs::create_dir_all(&self.path)?;
         self.write_identity(&start.identity)?;
         let stand_in = toml::Table::try_from(StandInConfig {
             wall_clock_offset_ms: start.wall_clock_offset_ms,
@@ -104,10 +111,11 @@ impl NodeDirectory {
             setup.protocol_name.clone(),
             format!("../{ROSTER_FILE_NAME}"),
         );
+        let api_address = api_port.address.to_string();
         let mut config = toml::toml! {
             protocol = protocol
             roster_file = roster_file
-            api = { listen = "127.0.0.1:0" }
+            api = { listen = api_address }
             radio = { stand_in = stand_in }
         };
         // A user's tables, such as outputs for a TAK client, apply from the node's next start.

@@ -1,7 +1,10 @@
 //! One machine's share of a run: its node processes, their sockets and their disks.
 
+mod api_port;
 mod directories;
+mod served_entry;
 mod shard;
+mod sink;
 mod spot_check;
 mod supervisor;
 
@@ -15,13 +18,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::directories::{NodeDirectories, lock_directory};
 use self::shard::{Shard, ShardBatch, SocketCommand};
+pub use self::sink::ReportSink;
 use self::spot_check::SpotChecker;
 use self::supervisor::{ProcessCommand, Supervisor};
-use super::messages::{Batch, HubSetup, Report};
+use super::messages::{Batch, HubSetup};
 use crate::director::NodeCommand;
-
-/// Called from the hub's threads. It may wait, which shows as lag.
-pub type ReportSink = Arc<dyn Fn(Report) + Send + Sync>;
 
 /// Dropping it kills the nodes, and returns once all their reports are in the sink.
 pub struct Hub {
@@ -53,7 +54,7 @@ impl Hub {
                 maximum,
             },
         )?;
-        let (spot_checker, report) = SpotChecker::start(report)?;
+        let (spot_checker, report) = SpotChecker::start(setup.slot_ms, report)?;
         let shard_count = std::thread::available_parallelism()?
             .get()
             .div_ceil(CORES_PER_SHARD);
@@ -138,6 +139,7 @@ fn split_command(
             send(ToNode::WallClockOffset { offset_ms })
         }
         NodeCommand::FramesSent(frame_count) => send(ToNode::FramesSent(frame_count)),
+        NodeCommand::Dwell(dwell_index) => send(ToNode::Dwell(dwell_index)),
         NodeCommand::Gnss(epoch) => send(ToNode::Gnss {
             epoch,
             read_at: read_monotonic_clock(),

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use firemesh_node::api::Picture;
 use firemesh_node::clock::read_monotonic_clock;
-use firemesh_types::{FeedEvent, Monotonic, PictureEntry, Slot, Trust, UnitId};
+use firemesh_types::{FeedEvent, Monotonic, PictureEntry, TimeBase, UnitId};
 
 use super::ReportSink;
+use super::served_entry::{ServedEntry, list_served_entries};
 use crate::run::messages::{ProcessId, Report};
 use crate::run::worker::Worker;
 
@@ -27,6 +28,9 @@ enum Input {
 struct Mirror {
     process: ProcessId,
     api_address: SocketAddr,
+    slot_ms: u32,
+    /// The time bases that the API may have used. It has several only if one was set during a request.
+    time_bases: Vec<Option<TimeBase>>,
     /// The entries that the API may have served for each unit. It has several only for a unit that
     /// changed during a request. `None` means that the unit was not yet shown.
     entries: BTreeMap<UnitId, Vec<Option<PictureEntry>>>,
@@ -41,14 +45,6 @@ struct Response {
     entries: BTreeMap<UnitId, ServedEntry>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct ServedEntry {
-    key_epoch: u16,
-    sequence: Slot,
-    position_deg: Option<[f64; 2]>,
-    trust: Trust,
-}
-
 /// Radios whose index is a multiple of this are checked. It is prime, so that every machine has some.
 const RADIO_STRIDE: usize = 23;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,10 +53,10 @@ const MAX_INITIAL_FAILURE_COUNT: usize = 10;
 
 impl SpotChecker {
     /// Returns the checker, and a sink that shows it the reports on their way to `report`.
-    pub fn start(report: ReportSink) -> std::io::Result<(Self, ReportSink)> {
+    pub fn start(slot_ms: u32, report: ReportSink) -> std::io::Result<(Self, ReportSink)> {
         let report_result = Arc::clone(&report);
         let worker = Arc::new(Worker::start("spot-check", move |inputs| {
-            check_nodes(&inputs, &report_result)
+            check_nodes(&inputs, slot_ms, &report_result)
         })?);
         let checker = Self {
             _worker: Arc::clone(&worker),
@@ -89,7 +85,7 @@ impl SpotChecker {
     }
 }
 
-fn check_nodes(inputs: &Receiver<Input>, report: &ReportSink) {
+fn check_nodes(inputs: &Receiver<Input>, slot_ms: u32, report: &ReportSink) {
     let agent = ureq::Agent::config_builder()
         .proxy(None)
         .timeout_global(Some(CHECK_INTERVAL))
@@ -100,7 +96,7 @@ fn check_nodes(inputs: &Receiver<Input>, report: &ReportSink) {
     loop {
         match inputs.recv_timeout(next_check - read_monotonic_clock()) {
             Ok(Input::Ready(process, api_address)) => {
-                mirrors.insert(process.radio, Mirror::new(process, api_address));
+                mirrors.insert(process.radio, Mirror::new(process, api_address, slot_ms));
             }
             Ok(Input::Feed(process, time, events)) => {
                 if let Some(mirror) = mirrors
@@ -147,42 +143,20 @@ fn request_picture(agent: &ureq::Agent, api_address: SocketAddr) -> anyhow::Resu
         .read_to_vec()?;
     let response_time = read_monotonic_clock();
     let picture: Picture = serde_json::from_slice(&body)?;
-    let with_position = picture.units.iter().map(|unit| {
-        let position_deg = Some([unit.latitude_deg, unit.longitude_deg]);
-        (
-            unit.id,
-            ServedEntry {
-                key_epoch: unit.key_epoch,
-                sequence: unit.sequence,
-                position_deg,
-                trust: unit.trust,
-            },
-        )
-    });
-    let without_position = picture.units_without_position.iter().filter_map(|unit| {
-        let (key_epoch, sequence) = unit.key_epoch.zip(unit.sequence)?;
-        Some((
-            unit.id,
-            ServedEntry {
-                key_epoch,
-                sequence,
-                position_deg: None,
-                trust: unit.trust,
-            },
-        ))
-    });
     Ok(Response {
         request_time,
         response_time,
-        entries: with_position.chain(without_position).collect(),
+        entries: list_served_entries(&picture)?,
     })
 }
 
 impl Mirror {
-    fn new(process: ProcessId, api_address: SocketAddr) -> Self {
+    fn new(process: ProcessId, api_address: SocketAddr, slot_ms: u32) -> Self {
         Self {
             process,
             api_address,
+            slot_ms,
+            time_bases: vec![None],
             entries: BTreeMap::new(),
             flagged_units: BTreeSet::new(),
             response: None,
@@ -201,7 +175,13 @@ impl Mirror {
             .is_some_and(|response| time >= response.request_time);
         for event in events {
             match event {
-                FeedEvent::Shown(entry) => {
+                FeedEvent::TimeSet(time_base) => {
+                    if !is_concurrent {
+                        self.time_bases.clear();
+                    }
+                    self.time_bases.push(Some(*time_base));
+                }
+                FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
                     let entries = self
                         .entries
                         .entry(entry.key.unit)
@@ -209,7 +189,10 @@ impl Mirror {
                     if !is_concurrent {
                         entries.clear();
                     }
-                    entries.push(Some(*entry));
+                    entries.push(Some(PictureEntry {
+                        is_from_before_restart: matches!(event, FeedEvent::Restored(_)),
+                        ..*entry
+                    }));
                 }
                 FeedEvent::KeyMarked(key) | FeedEvent::KeyRevoked(key) => {
                     _ = self.flagged_units.insert(key.unit)
@@ -234,6 +217,13 @@ impl Mirror {
             let is_match = |entry: &Option<PictureEntry>| match (entry, served) {
                 (Some(entry), Some(served)) => {
                     served.matches_entry(entry, self.flagged_units.contains(&unit))
+                        && (self.time_bases.iter()).any(|time_base| {
+                            let times_ms = time_base.map(|time_base| {
+                                time_base.to_unix_ms(response.request_time)
+                                    ..=time_base.to_unix_ms(response.response_time)
+                            });
+                            served.matches_age(entry, times_ms, self.slot_ms)
+                        })
                 }
                 (entry, served) => entry.is_none() && served.is_none(),
             };
@@ -244,6 +234,7 @@ impl Mirror {
             }
             entries.drain(..entries.len() - 1);
         }
+        self.time_bases.drain(..self.time_bases.len() - 1);
         Report::SpotCheck {
             process: self.process,
             entry_count: response.entries.len() as u32,
@@ -252,25 +243,9 @@ impl Mirror {
     }
 }
 
-impl ServedEntry {
-    fn matches_entry(&self, entry: &PictureEntry, is_flagged: bool) -> bool {
-        // JSON may change the last bit of a coordinate.
-        let round_position =
-            |position_deg: [f64; 2]| position_deg.map(|degrees| (degrees * 1e7).round());
-        let position_deg = entry
-            .report
-            .fix
-            .map(|fix| fix.to_gnss_fix())
-            .map(|fix| [fix.latitude_deg, fix.longitude_deg]);
-        (self.key_epoch, self.sequence) == (entry.key.epoch, entry.sequence)
-            && self.position_deg.map(round_position) == position_deg.map(round_position)
-            && (self.trust == entry.trust || is_flagged && self.trust != Trust::Trusted)
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use firemesh_types::KeyId;
+    use firemesh_types::{KeyId, Slot, Trust};
 
     use super::*;
 
@@ -283,14 +258,15 @@ mod tests {
                 boot_index: 0,
             },
             ([127, 0, 0, 1], 0).into(),
+            500,
         );
         let build_served = |sequence| {
             (
                 unit,
                 ServedEntry {
                     key_epoch: 0,
-                    sequence,
-                    position_deg: None,
+                    sequence: Some(sequence),
+                    fix: None,
                     trust: Trust::Trusted,
                 },
             )
@@ -308,6 +284,7 @@ mod tests {
                 report: Default::default(),
                 trust: Trust::Trusted,
                 suspicion: None,
+                is_from_before_restart: false,
             };
             mirror.apply_feed(
                 Monotonic::from_micros(10 * sequence),

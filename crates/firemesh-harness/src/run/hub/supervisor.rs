@@ -1,6 +1,7 @@
 //! The thread that starts, signals, measures and reaps one machine's node processes.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -15,6 +16,7 @@ use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::ReportSink;
+use super::api_port::ApiPort;
 use super::directories::{NodeDirectories, NodeDirectory};
 use crate::director::StartCommand;
 use crate::run::messages::{HubSetup, ProcessId, Report};
@@ -46,6 +48,7 @@ struct ProcessTable {
     executable: PathBuf,
     directories: NodeDirectories,
     processes: BTreeMap<usize, Process>,
+    api_ports: BTreeMap<usize, ApiPort>,
     /// Copying is slow, so it must not delay a kill.
     snapshots: Worker<(NodeDirectory, usize)>,
     report: ReportSink,
@@ -88,6 +91,7 @@ impl Supervisor {
             executable: executable.to_owned(),
             directories,
             processes: BTreeMap::new(),
+            api_ports: BTreeMap::new(),
             snapshots,
             report,
         };
@@ -150,7 +154,7 @@ impl ProcessTable {
         match command {
             ProcessCommand::Start(start, socket) => {
                 let child = self
-                    .spawn_node(&directory, &start, socket)
+                    .spawn_node(radio, &start, socket)
                     .context("cannot start it")?;
                 let id = ProcessId {
                     radio,
@@ -180,12 +184,17 @@ impl ProcessTable {
     }
 
     fn spawn_node(
-        &self,
-        directory: &NodeDirectory,
+        &mut self,
+        radio: usize,
         start: &StartCommand,
         socket: UnixStream,
     ) -> anyhow::Result<Child> {
-        let config_path = directory.provision_node(&self.setup, start)?;
+        let directory = self.directories.get_node_directory(radio);
+        let api_port = match self.api_ports.entry(radio) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(directory.reserve_api_port()?),
+        };
+        let config_path = directory.provision_node(&self.setup, start, api_port)?;
         let log = File::options()
             .create(true)
             .append(true)

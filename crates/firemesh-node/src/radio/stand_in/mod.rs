@@ -13,6 +13,7 @@ use rustix::process::{Signal, nice, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use self::wire::{FromNode, MessageReader, ToNode, append_message};
+use super::pacer::Pacer;
 use super::{FlushOutcome, Radio, RadioEvent};
 use crate::clock::set_wall_clock_offset_ms;
 
@@ -29,10 +30,13 @@ pub struct StandInConfig {
 
 pub struct StandInRadio {
     profile: RadioProfile,
+    /// `Some` if it stands in for an IP radio.
+    pacer: Option<Pacer<FrameType>>,
     socket: UnixStream,
     reader: MessageReader,
     outgoing: Vec<u8>,
     encoded_events: Vec<u8>,
+    dwell_index: Option<u64>,
 }
 
 /// Lets the harness win the CPU against the nodes. Threads that start later inherit it.
@@ -50,10 +54,12 @@ impl StandInRadio {
         set_wall_clock_offset_ms(config.wall_clock_offset_ms);
         Ok(Self {
             profile: config.profile,
+            pacer: (!config.profile.has_send_reports).then(|| Pacer::new(config.profile)),
             socket,
             reader: MessageReader::default(),
             outgoing: Vec::new(),
             encoded_events: Vec::new(),
+            dwell_index: None,
         })
     }
 }
@@ -73,6 +79,8 @@ impl Radio for StandInRadio {
             deliver(match message {
                 ToNode::Frame(frame) => RadioEvent::Frame(frame),
                 ToNode::FramesSent(frame_count) => RadioEvent::FramesSent(frame_count),
+                ToNode::Dwell(index) if self.dwell_index.replace(index) == Some(index) => continue,
+                ToNode::Dwell(index) => RadioEvent::Dwell(index),
                 ToNode::Gnss { epoch, read_at } => RadioEvent::Gnss { epoch, read_at },
                 ToNode::Record(record) => RadioEvent::Record(record),
                 ToNode::Harness(message) => RadioEvent::Harness(message),
@@ -90,11 +98,10 @@ impl Radio for StandInRadio {
     }
 
     fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) {
-        let message = FromNode::Transmit {
-            frame: &frame,
-            frame_type,
-        };
-        append_message(&mut self.outgoing, &message);
+        match &mut self.pacer {
+            Some(pacer) => pacer.push_frame(frame, frame_type),
+            None => append_frame(&mut self.outgoing, &frame, frame_type),
+        }
     }
 
     fn load_hop_key(&mut self, hop_key: HopKey) {
@@ -105,11 +112,16 @@ impl Radio for StandInRadio {
         append_message(&mut self.outgoing, &FromNode::ScheduleHopKeys(loads));
     }
 
-    fn flush(&mut self, _now: Monotonic) -> io::Result<FlushOutcome> {
+    fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome> {
+        let outcome = self.pacer.as_mut().map(|pacer| {
+            pacer.release_frames(now, |frame, frame_type| {
+                append_frame(&mut self.outgoing, &frame, frame_type)
+            })
+        });
         // The hub reads continuously, so this write waits only if the harness is overloaded.
         self.socket.write_all(&self.outgoing)?;
         self.outgoing.clear();
-        Ok(FlushOutcome::default())
+        Ok(outcome.unwrap_or_default())
     }
 
     fn report_ready(&mut self, api_address: SocketAddr) {
@@ -127,4 +139,8 @@ impl Radio for StandInRadio {
     fn send_harness_message(&mut self, message: &[u8]) {
         append_message(&mut self.outgoing, &FromNode::Harness(message));
     }
+}
+
+fn append_frame(outgoing: &mut Vec<u8>, frame: &[u8], frame_type: FrameType) {
+    append_message(outgoing, &FromNode::Transmit { frame, frame_type });
 }

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub enum ToNode<'a> {
     Frame(#[serde(with = "serde_bytes")] &'a [u8]),
     FramesSent(usize),
+    /// Precedes the frames and send reports of a hopping radio, whether or not it has changed.
+    Dwell(u64),
     /// The hub stands for the thread that reads a real receiver, and shares the node's clock.
     Gnss {
         epoch: GnssEpoch,

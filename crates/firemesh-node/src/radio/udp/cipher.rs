@@ -1,8 +1,8 @@
 //! The datagram format: version, 12-byte nonce, then the frame under ChaCha20-Poly1305.
 //!
-//! The nonce is 8 random bytes, drawn at each start, and a 32-bit send time that never repeats.
-//! The random part also identifies the sender, and so the node's own echoes. The top bit of the
-//! time says that a [`DelayReport`] follows the frame.
+//! The nonce is 8 random bytes, drawn at each start, and a 31-bit counter. The random part also
+//! identifies the node's own echoes. Version 0.2 set the counter's top bit if a delay report
+//! followed the frame. Such a report is skipped.
 
 use std::io;
 use std::time::Duration;
@@ -17,58 +17,16 @@ const FORMAT_VERSION: u8 = 2;
 const SENDER_ID_BYTES: usize = size_of::<SenderId>();
 const NONCE_BYTES: usize = SENDER_ID_BYTES + size_of::<u32>();
 const TAG_BYTES: usize = 16;
-/// The unit of the send time, which lasts for 19 hours. The sender then draws a new identifier.
-const TICK_MICROS: u64 = 32;
 const REPORT_FLAG: u32 = 1 << 31;
-const REPORT_UNIT: Duration = Duration::from_millis(16);
 const KEY_CONTEXT: &str = "firemesh 2027-01 UDP radio datagram key";
 /// Nodes change keys by their own clocks, so the replaced key is still heard for a moment.
 const REPLACED_KEY_LIFETIME: Duration = Duration::from_secs(10);
 
-pub(super) type SenderId = u64;
-
-/// The contents of a nonce, which the tag authenticates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct SendStamp {
-    pub sender_id: SenderId,
-    /// Since the sender drew `sender_id`.
-    pub time: Duration,
-}
-
-/// Two bytes of a neighbour's identifier, and the queueing delay of its datagrams in `REPORT_UNIT`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct DelayReport(pub [u8; REPORT_BYTES]);
-
-impl DelayReport {
-    pub fn new(sender_id: SenderId, delay: Duration) -> Self {
-        let [low_byte, high_byte, ..] = sender_id.to_le_bytes();
-        // The cast saturates.
-        Self([
-            low_byte,
-            high_byte,
-            delay.div_duration_f64(REPORT_UNIT) as u8,
-        ])
-    }
-
-    /// Returns `None` if the report is about another sender.
-    pub fn get_delay_of(self, sender_id: SenderId) -> Option<Duration> {
-        let [id_bytes @ .., unit_count] = self.0;
-        (sender_id.to_le_bytes().starts_with(&id_bytes)).then(|| REPORT_UNIT * unit_count.into())
-    }
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct Plaintext<'a> {
-    pub stamp: SendStamp,
-    pub frame: &'a [u8],
-    /// The sender's report, if it is about this node.
-    pub own_delay: Option<Duration>,
-}
+type SenderId = u64;
 
 pub(super) struct DatagramCipher {
     sender_id: SenderId,
-    sender_id_drawn_at: Monotonic,
-    next_tick: u64,
+    next_counter: u32,
     current_key: Option<HopKey>,
     replaced_key: Option<(HopKey, Monotonic)>,
     fallback_key: Option<HopKey>,
@@ -77,11 +35,10 @@ pub(super) struct DatagramCipher {
 }
 
 impl DatagramCipher {
-    pub fn new(now: Monotonic) -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         Ok(Self {
             sender_id: getrandom::u64()?,
-            sender_id_drawn_at: now,
-            next_tick: 0,
+            next_counter: 0,
             current_key: None,
             replaced_key: None,
             fallback_key: None,
@@ -116,26 +73,16 @@ impl DatagramCipher {
         }
     }
 
-    /// `key` is from `select_key`, and `now` is when the datagram goes to the interface.
-    pub fn encrypt(
-        &mut self,
-        key: HopKey,
-        frame: &[u8],
-        report: Option<DelayReport>,
-        now: Monotonic,
-    ) -> Option<Vec<u8>> {
-        let elapsed_micros = (now - self.sender_id_drawn_at).as_micros() as u64;
-        let mut tick = self.next_tick.max(elapsed_micros / TICK_MICROS);
-        if tick >= REPORT_FLAG.into() {
-            (self.sender_id, self.sender_id_drawn_at, tick) = (getrandom::u64().ok()?, now, 0);
+    /// `key` is from `select_key`.
+    pub fn encrypt(&mut self, key: HopKey, frame: &[u8]) -> Option<Vec<u8>> {
+        if self.next_counter == REPORT_FLAG {
+            (self.sender_id, self.next_counter) = (getrandom::u64().ok()?, 0);
         }
-        self.next_tick = tick + 1;
-        let time_field = tick as u32 | report.map_or(0, |_| REPORT_FLAG);
         let mut nonce = [0; NONCE_BYTES];
         nonce[..SENDER_ID_BYTES].copy_from_slice(&self.sender_id.to_le_bytes());
-        nonce[SENDER_ID_BYTES..].copy_from_slice(&time_field.to_le_bytes());
+        nonce[SENDER_ID_BYTES..].copy_from_slice(&self.next_counter.to_le_bytes());
+        self.next_counter += 1;
         let mut ciphertext = frame.to_vec();
-        ciphertext.extend(report.iter().flat_map(|report| report.0));
         let unique_nonce = Nonce::assume_unique_for_key(nonce);
         load_key(key)
             .seal_in_place_append_tag(unique_nonce, Aad::from([FORMAT_VERSION]), &mut ciphertext)
@@ -148,7 +95,7 @@ impl DatagramCipher {
     }
 
     /// Returns `None` for an echo, another version, and a datagram that no key in use verifies.
-    pub fn decrypt(&mut self, datagram: &[u8], now: Monotonic) -> Option<Plaintext<'_>> {
+    pub fn decrypt(&mut self, datagram: &[u8], now: Monotonic) -> Option<&[u8]> {
         let body = datagram.strip_prefix(&[FORMAT_VERSION])?;
         let (nonce, ciphertext) = body.split_first_chunk::<NONCE_BYTES>()?;
         if self.is_echo(datagram) {
@@ -169,22 +116,9 @@ impl DatagramCipher {
             let frame = load_key(key).open_in_place(nonce, aad, &mut self.plaintext);
             Some(frame.ok()?.len())
         })?;
-        let time_field = u32::from_le_bytes(*nonce.last_chunk()?);
-        let stamp = SendStamp {
-            sender_id: SenderId::from_le_bytes(*nonce.first_chunk()?),
-            time: Duration::from_micros(u64::from(time_field & !REPORT_FLAG) * TICK_MICROS),
-        };
-        let (mut frame, mut own_delay) = (&self.plaintext[..length], None);
-        if time_field & REPORT_FLAG != 0 {
-            let report;
-            (frame, report) = frame.split_last_chunk()?;
-            own_delay = DelayReport(*report).get_delay_of(self.sender_id);
-        }
-        Some(Plaintext {
-            stamp,
-            frame,
-            own_delay,
-        })
+        let has_report = u32::from_le_bytes(*nonce.last_chunk()?) & REPORT_FLAG != 0;
+        let report_length = if has_report { REPORT_BYTES } else { 0 };
+        Some(&self.plaintext[..length.checked_sub(report_length)?])
     }
 }
 
@@ -207,7 +141,7 @@ mod tests {
     const FRAME: &[u8] = b"44.06884,-121.31419";
 
     fn make_cipher(current_key: HopKey) -> DatagramCipher {
-        let mut cipher = DatagramCipher::new(START).unwrap();
+        let mut cipher = DatagramCipher::new().unwrap();
         cipher.load_fallback_key(FALLBACK_KEY);
         cipher.load_current_key(current_key, START);
         cipher
@@ -215,7 +149,7 @@ mod tests {
 
     fn encrypt_frame(sender: &mut DatagramCipher, frame_type: FrameType) -> Vec<u8> {
         let key = sender.select_key(frame_type).unwrap();
-        sender.encrypt(key, FRAME, None, START).unwrap()
+        sender.encrypt(key, FRAME).unwrap()
     }
 
     #[test]
@@ -223,7 +157,7 @@ mod tests {
         let (mut sender, mut receiver) = (make_cipher(OLD_KEY), make_cipher(OLD_KEY));
         let datagram = encrypt_frame(&mut sender, FrameType::Uplink);
         assert_eq!(datagram.len(), FRAME.len() + CIPHER_OVERHEAD_BYTES);
-        assert_eq!(receiver.decrypt(&datagram, START).unwrap().frame, FRAME);
+        assert_eq!(receiver.decrypt(&datagram, START).unwrap(), FRAME);
         assert_eq!(sender.decrypt(&datagram, START), None);
         for index in 0..datagram.len() {
             let mut damaged = datagram.clone();
@@ -279,46 +213,27 @@ mod tests {
     }
 
     #[test]
-    fn report_reaches_only_its_subject_and_leaves_the_frame_and_the_time_alone() {
-        let [mut sender, mut subject, mut bystander] = [OLD_KEY; 3].map(make_cipher);
-        bystander.sender_id = subject.sender_id ^ 0x100;
-        let key = sender.select_key(FrameType::Uplink).unwrap();
-        for (send_micros, delay_ms, expected_ms) in [(64, 500, 496), (128, 60_000, 4080)] {
-            let report = DelayReport::new(subject.sender_id, Duration::from_millis(delay_ms));
-            let now = Monotonic::from_micros(send_micros);
-            let datagram = sender.encrypt(key, FRAME, Some(report), now).unwrap();
-            let expected_delay = Some(Duration::from_millis(expected_ms));
-            for (receiver, own_delay) in [(&mut subject, expected_delay), (&mut bystander, None)] {
-                let stamp = SendStamp {
-                    sender_id: sender.sender_id,
-                    time: now - START,
-                };
-                let expected = Plaintext {
-                    stamp,
-                    frame: FRAME,
-                    own_delay,
-                };
-                assert_eq!(receiver.decrypt(&datagram, START), Some(expected));
-            }
-        }
+    fn delay_report_of_the_previous_release_is_skipped() {
+        let mut nonce = [7; NONCE_BYTES];
+        nonce[NONCE_BYTES - 1] |= 0x80;
+        let mut ciphertext = [FRAME, &[1; REPORT_BYTES]].concat();
+        let (unique_nonce, aad) = (Nonce::assume_unique_for_key(nonce), [FORMAT_VERSION]);
+        load_key(derive_key(OLD_KEY))
+            .seal_in_place_append_tag(unique_nonce, Aad::from(aad), &mut ciphertext)
+            .unwrap();
+        let datagram = [&aad[..], &nonce, &ciphertext].concat();
+        assert_eq!(make_cipher(OLD_KEY).decrypt(&datagram, START), Some(FRAME));
     }
 
     #[test]
-    fn stamp_gives_the_send_time_and_never_repeats() {
-        let (mut sender, mut receiver) = (make_cipher(OLD_KEY), make_cipher(OLD_KEY));
-        let key = sender.select_key(FrameType::Uplink).unwrap();
-        let wrap_micros = TICK_MICROS << 31;
-        let stamps = [0, 0, 64_000, wrap_micros - 1, wrap_micros - 1].map(|micros| {
-            let datagram = sender.encrypt(key, FRAME, None, Monotonic::from_micros(micros));
-            receiver.decrypt(&datagram.unwrap(), START).unwrap().stamp
-        });
-        assert_eq!(
-            stamps.map(|stamp| stamp.time.as_micros() as u64),
-            [0, TICK_MICROS, 64_000, wrap_micros - TICK_MICROS, 0]
-        );
-        assert_eq!(
-            stamps.map(|stamp| stamp.sender_id == stamps[0].sender_id),
-            [true, true, true, true, false]
-        );
+    fn nonce_never_repeats_when_the_counter_ends() {
+        let mut sender = make_cipher(OLD_KEY);
+        let first = encrypt_frame(&mut sender, FrameType::Uplink);
+        sender.next_counter = REPORT_FLAG - 1;
+        for _ in 0..2 {
+            let datagram = encrypt_frame(&mut sender, FrameType::Uplink);
+            assert_ne!(datagram[..=NONCE_BYTES], first[..=NONCE_BYTES]);
+            assert_eq!(make_cipher(OLD_KEY).decrypt(&datagram, START), Some(FRAME));
+        }
     }
 }

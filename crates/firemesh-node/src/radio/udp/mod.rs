@@ -1,9 +1,9 @@
 //! An IP radio, reached by UDP multicast, broadcast or unicast.
 
 mod cipher;
-mod delay;
+mod duplicates;
+mod interface;
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::num::{NonZeroU8, NonZeroU32};
@@ -11,25 +11,29 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use firemesh_types::{FrameType, HopKey, Monotonic, RADIO_QUEUE_CAPACITY, RadioProfile};
+use firemesh_types::{FrameType, HopKey, Monotonic, RadioProfile};
 use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
 use socket2::InterfaceIndexOrAddress;
 
-use super::{FlushOutcome, Radio, RadioEvent};
+use super::pacer::Pacer;
+use super::{BroadcastRepeater, FlushOutcome, Radio, RadioEvent};
 use crate::clock::read_monotonic_clock;
 use crate::udp_socket::create_udp_socket;
 use crate::warning::ThrottledWarning;
-use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher, Plaintext, REPORT_BYTES};
-use delay::WaitEstimator;
+use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher, REPORT_BYTES};
+use duplicates::DuplicateDetector;
+use interface::{find_only_interface, find_repeater};
 
 const DEFAULT_DESTINATION: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(239, 255, 70, 77), 7601);
 const MAX_DESTINATION_COUNT: usize = 64;
 const MIN_BITRATE_BPS: u32 = 10_000;
+/// An 802.11 broadcast at 20 MHz: 40 bytes of framing, and 122 µs of interframe space, backoff and
+/// preamble, which are 38 bytes at the default bit rate.
+const DEFAULT_LINK_OVERHEAD_BYTES: u16 = 78;
+const MAX_LINK_OVERHEAD_BYTES: u16 = 10_000;
 const IP_AND_UDP_HEADER_BYTES: u16 = 28;
-/// A late wake-up may be made up for by this much, so that it does not lower the bit rate.
-const MAX_BURST: Duration = Duration::from_millis(2);
-/// Datagrams read in one turn of the event loop, so that a flood cannot starve its timers.
+/// Datagrams read in one turn of the event loop, so that a flood cannot delay its timers.
 const RECEIVE_BATCH_SIZE: usize = 256;
 /// The least time between wake-ups for datagrams. A wake-up costs ten times what a datagram does
 /// (journal/junk-cost.md). The first datagram after a silence is not delayed.
@@ -37,8 +41,6 @@ const RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
 /// This many datagrams in one read triple the interval. A 2.5 Mbit/s channel carries about 10.
 const FLOOD_DATAGRAM_COUNT: usize = 32;
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
-/// The estimate of a wait changes while it lasts.
-const WAIT_CHECK_INTERVAL: Duration = Duration::from_millis(8);
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `[radio.udp]` table.
@@ -49,17 +51,18 @@ pub struct UdpConfig {
     pub destinations: Vec<SocketAddrV4>,
     /// Defaults to every address, with the port of the first destination.
     pub listen: Option<SocketAddrV4>,
-    /// Defaults to the routing table's choice.
+    /// Multicast and 255.255.255.255 need it unless the host has only one. Other destinations
+    /// default to the routing table's choice.
     pub interface: Option<String>,
     pub multicast_ttl: NonZeroU8,
     /// Counts every copy of a frame, with all its headers.
     pub bitrate_bps: u32,
-    /// What the radio adds to each IP packet.
-    pub link_overhead_bytes: u8,
+    /// What the radio adds to each IP packet: its headers, and its idle time at `bitrate_bps`.
+    pub link_overhead_bytes: u16,
     /// False for radios that flood datagrams through the whole mesh by themselves.
     pub may_relay: bool,
-    /// Whether to slow down while neighbours' datagrams arrive late.
-    pub congestion_control: bool,
+    /// Has no effect. Configuration files of version 0.2 may hold it.
+    pub congestion_control: Option<bool>,
 }
 
 impl Default for UdpConfig {
@@ -70,9 +73,9 @@ impl Default for UdpConfig {
             interface: None,
             multicast_ttl: NonZeroU8::MIN,
             bitrate_bps: RadioProfile::default().bitrate_bps,
-            link_overhead_bytes: 14,
+            link_overhead_bytes: DEFAULT_LINK_OVERHEAD_BYTES,
             may_relay: true,
-            congestion_control: true,
+            congestion_control: None,
         }
     }
 }
@@ -83,17 +86,11 @@ pub struct UdpRadio {
     reopen_at: Option<Monotonic>,
     config: UdpConfig,
     profile: RadioProfile,
+    interface_repeater: Option<BroadcastRepeater>,
+    duplicate_detector: DuplicateDetector,
     cipher: DatagramCipher,
-    wait_estimator: WaitEstimator,
-    /// Each frame with the key that was in use when it was queued.
-    queue: VecDeque<(HopKey, Vec<u8>)>,
-    refused_frame_count: usize,
-    /// When the frames sent so far have left the air, at the configured bit rate.
-    idle_at: Monotonic,
-    /// When the last frame was sent, while it is presumed to wait in the radio's own queue.
-    waiting_since: Option<Monotonic>,
-    /// Every unread datagram has arrived since.
-    socket_emptied_at: Monotonic,
+    /// Holds each frame with the key that was in use when it was queued.
+    pacer: Pacer<HopKey>,
     next_receive_time: Monotonic,
     has_backlog: bool,
     undecryptable_count: u64,
@@ -112,25 +109,35 @@ impl UdpRadio {
             "[radio.udp] bitrate_bps is {}; expected at least {MIN_BITRATE_BPS}",
             config.bitrate_bps
         );
+        ensure!(
+            config.link_overhead_bytes <= MAX_LINK_OVERHEAD_BYTES,
+            "[radio.udp] link_overhead_bytes is {}; expected at most {MAX_LINK_OVERHEAD_BYTES}",
+            config.link_overhead_bytes
+        );
+        let profile = RadioProfile {
+            bitrate_bps: config.bitrate_bps / destination_count as u32,
+            frame_overhead_bytes: CIPHER_OVERHEAD_BYTES as u16
+                + IP_AND_UDP_HEADER_BYTES
+                + config.link_overhead_bytes,
+            has_send_reports: false,
+            ..RadioProfile::default()
+        };
+        let mut config = config.clone();
+        // These name no network, so the kernel would send them by the default route.
+        let needs_interface = (config.destinations.iter().map(SocketAddrV4::ip))
+            .any(|address| address.is_multicast() || address.is_broadcast());
+        if needs_interface && config.interface.is_none() {
+            config.interface = find_only_interface().context("[radio.udp]")?;
+        }
         Ok(Self {
-            socket: open_socket(config).context("[radio.udp]")?,
+            socket: open_socket(&config).context("[radio.udp]")?,
             reopen_at: None,
-            config: config.clone(),
-            profile: RadioProfile {
-                bitrate_bps: config.bitrate_bps / destination_count as u32,
-                frame_overhead_bytes: CIPHER_OVERHEAD_BYTES as u16
-                    + IP_AND_UDP_HEADER_BYTES
-                    + u16::from(config.link_overhead_bytes),
-                has_send_reports: false,
-                ..RadioProfile::default()
-            },
-            cipher: DatagramCipher::new(read_monotonic_clock())?,
-            wait_estimator: WaitEstimator::new(),
-            queue: VecDeque::new(),
-            refused_frame_count: 0,
-            idle_at: Monotonic::default(),
-            waiting_since: None,
-            socket_emptied_at: Monotonic::default(),
+            interface_repeater: config.interface.as_deref().and_then(find_repeater),
+            duplicate_detector: DuplicateDetector::default(),
+            config,
+            profile,
+            cipher: DatagramCipher::new()?,
+            pacer: Pacer::new(profile),
             next_receive_time: Monotonic::default(),
             has_backlog: false,
             undecryptable_count: 0,
@@ -143,17 +150,15 @@ impl UdpRadio {
     fn reopen_socket(&mut self, now: Monotonic) {
         self.reopen_at = None;
         match open_socket(&self.config) {
-            Ok(socket) => self.socket = socket,
+            Ok(socket) => {
+                self.socket = socket;
+                self.interface_repeater = self.config.interface.as_deref().and_then(find_repeater);
+            }
             // The current socket holds the address, so it is still bound to the right interface.
             Err(error)
                 if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::AddrInUse) => {}
             Err(_) => self.reopen_at = Some(now + REOPEN_INTERVAL),
         }
-    }
-
-    fn compute_airtime(&self, frame_bytes: usize) -> Duration {
-        let bit_count = 8 * (frame_bytes as u64 + u64::from(self.profile.frame_overhead_bytes));
-        Duration::from_micros((bit_count * 1_000_000).div_ceil(self.profile.bitrate_bps.into()))
     }
 
     fn send_datagram(&mut self, now: Monotonic, datagram: &[u8]) {
@@ -178,6 +183,12 @@ impl Radio for UdpRadio {
         self.config.may_relay
     }
 
+    fn get_broadcast_repeater(&self) -> Option<BroadcastRepeater> {
+        let has_duplicates = self.duplicate_detector.has_many_duplicates();
+        (self.interface_repeater)
+            .or(has_duplicates.then_some(BroadcastRepeater::DuplicateDatagrams))
+    }
+
     fn get_socket(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
@@ -192,7 +203,7 @@ impl Radio for UdpRadio {
             ];
         for datagram_count in 0..RECEIVE_BATCH_SIZE {
             let Ok((length, _)) = recv(&self.socket, &mut buffer[..], RecvFlags::empty()) else {
-                (self.socket_emptied_at, self.has_backlog) = (now, false);
+                self.has_backlog = false;
                 self.next_receive_time = match datagram_count {
                     0 => now,
                     1..FLOOD_DATAGRAM_COUNT => now + RECEIVE_INTERVAL,
@@ -202,16 +213,8 @@ impl Radio for UdpRadio {
             };
             let datagram = &buffer[..length];
             match self.cipher.decrypt(datagram, now) {
-                Some(Plaintext {
-                    stamp,
-                    frame,
-                    own_delay,
-                }) => {
-                    if self.config.congestion_control {
-                        // A datagram can arrive during this loop, so `now` is no upper bound.
-                        let arrival = self.socket_emptied_at..read_monotonic_clock();
-                        self.wait_estimator.add_datagram(stamp, own_delay, arrival);
-                    }
+                Some(frame) => {
+                    self.duplicate_detector.add_datagram(datagram);
                     deliver(RadioEvent::Frame(frame));
                 }
                 None => self.undecryptable_count += u64::from(!self.cipher.is_echo(datagram)),
@@ -234,13 +237,9 @@ impl Radio for UdpRadio {
     }
 
     fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType) {
-        if self.queue.len() < RADIO_QUEUE_CAPACITY
-            && frame.len() <= usize::from(self.profile.max_frame_bytes)
-            && let Some(key) = self.cipher.select_key(frame_type)
-        {
-            self.queue.push_back((key, frame));
-        } else {
-            self.refused_frame_count += 1;
+        match self.cipher.select_key(frame_type) {
+            Some(key) => self.pacer.push_frame(frame, key),
+            None => self.pacer.refuse_frame(),
         }
     }
 
@@ -257,44 +256,14 @@ impl Radio for UdpRadio {
         if self.reopen_at.is_some_and(|time| time <= now) {
             self.reopen_socket(now);
         }
-        let mut sent_frame_count = std::mem::take(&mut self.refused_frame_count);
-        let earliest_start = now.micros.saturating_sub(MAX_BURST.as_micros() as u64);
-        self.idle_at = self.idle_at.max(Monotonic::from_micros(earliest_start));
-        let wait = self.wait_estimator.estimate_wait(now);
-        while self.idle_at <= now {
-            if let Some(sent_at) = self.waiting_since {
-                if now < sent_at + wait {
-                    self.idle_at =
-                        (sent_at + wait).clamp(now + MAX_BURST, now + WAIT_CHECK_INTERVAL);
-                    break;
-                }
-                self.waiting_since = None;
-                sent_frame_count += 1;
-            }
-            let Some((key, frame)) = self.queue.pop_front() else {
-                break;
-            };
-            let report = self.wait_estimator.take_report(now);
-            // `now` is from before the protocol's turn, whose duration is no queueing delay.
-            if let Some(datagram) = self
-                .cipher
-                .encrypt(key, &frame, report, read_monotonic_clock())
-            {
-                self.send_datagram(now, &datagram);
-            }
-            let airtime = self.compute_airtime(frame.len());
-            self.idle_at = self.idle_at + airtime;
-            if wait > airtime.max(MAX_BURST) {
-                self.waiting_since = Some(now);
-            } else {
-                sent_frame_count += 1;
-            }
+        let mut datagrams = Vec::new();
+        let outcome = self.pacer.release_frames(now, |frame, key| {
+            datagrams.extend(self.cipher.encrypt(key, &frame))
+        });
+        for datagram in datagrams {
+            self.send_datagram(now, &datagram);
         }
-        let is_busy = self.waiting_since.is_some() || !self.queue.is_empty();
-        Ok(FlushOutcome {
-            sent_frame_count,
-            next_flush: is_busy.then_some(self.idle_at),
-        })
+        Ok(outcome)
     }
 }
 
@@ -334,10 +303,7 @@ mod tests {
         .unwrap();
         radio.load_hop_key(HopKey([1; 32]));
         let key = radio.cipher.select_key(FrameType::Uplink).unwrap();
-        let echo = (radio
-            .cipher
-            .encrypt(key, b"own", None, read_monotonic_clock()))
-        .unwrap();
+        let echo = radio.cipher.encrypt(key, b"own").unwrap();
         let (peer, address) = (
             UdpSocket::bind("127.0.0.1:0").unwrap(),
             radio.socket.local_addr().unwrap(),
@@ -354,77 +320,69 @@ mod tests {
     }
 
     #[test]
-    fn frames_are_reported_late_only_while_neighbours_datagrams_are_delayed() {
-        for congestion_control in [true, false] {
-            let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
-            let port = peer.local_addr().unwrap().port();
-            let mut radio = UdpRadio::open(&UdpConfig {
-                destinations: vec![SocketAddrV4::new(Ipv4Addr::LOCALHOST, port)],
-                listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
-                congestion_control,
-                ..UdpConfig::default()
-            })
-            .unwrap();
-            radio.load_hop_key(HopKey([1; 32]));
-            peer.connect(radio.socket.local_addr().unwrap()).unwrap();
-            let key = radio.cipher.select_key(FrameType::Relay).unwrap();
-            let mut now = Monotonic::default();
-            let mut neighbours = [(); 2].map(|()| DatagramCipher::new(now).unwrap());
-            // Each neighbour stamps both of its datagrams at once, and the second is 100 ms late.
-            for delay_ms in [0, 100] {
-                std::thread::sleep(Duration::from_millis(delay_ms));
-                radio.receive(&mut |event| panic!("{event:?}")).unwrap();
-                for neighbour in &mut neighbours {
-                    let datagram = neighbour.encrypt(key, b"frame", None, Monotonic::default());
-                    peer.send(&datagram.unwrap()).unwrap();
-                }
-                now = read_monotonic_clock();
-                radio.receive(&mut |_| {}).unwrap();
-            }
-            radio.transmit(vec![0; 100], FrameType::Relay);
-            let (sent_at, mut outcome) = (now, radio.flush(now).unwrap());
-            assert_eq!(peer.recv(&mut [0; 2048]).unwrap(), 100 + 29);
-            while let Some(next_flush) = outcome.next_flush {
-                assert_eq!(outcome.sent_frame_count, 0);
-                (now, outcome) = (next_flush, radio.flush(next_flush).unwrap());
-            }
-            assert_eq!(outcome.sent_frame_count, 1);
-            assert_eq!(
-                now - sent_at > Duration::from_millis(50),
-                congestion_control
-            );
-        }
-    }
-
-    #[test]
-    fn frames_are_paced_to_the_bit_rate_and_each_is_counted_once() {
-        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+    fn repeated_datagrams_are_reported_while_they_last_and_repeated_frames_are_not() {
+        let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
         let mut radio = UdpRadio::open(&UdpConfig {
-            destinations: vec![SocketAddrV4::new(
-                Ipv4Addr::LOCALHOST,
-                peer.local_addr().unwrap().port(),
-            )],
-            listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
-            bitrate_bps: 800_000,
+            destinations: vec![address],
+            listen: Some(address),
             ..UdpConfig::default()
         })
         .unwrap();
+        assert_eq!(radio.get_profile().frame_overhead_bytes, 135);
         radio.load_hop_key(HopKey([1; 32]));
-        // With 71 bytes of overhead, each frame takes 10 ms.
-        for _ in 0..RADIO_QUEUE_CAPACITY + 3 {
-            radio.transmit(vec![0; 929], FrameType::Relay);
-        }
-        let (mut now, mut counted_frame_count) = (Monotonic::default(), 0);
-        loop {
-            let outcome = radio.flush(now).unwrap();
-            counted_frame_count += outcome.sent_frame_count;
-            assert_eq!(peer.recv(&mut [0; 2048]).unwrap(), 929 + 29);
-            let Some(next_flush) = outcome.next_flush else {
-                break;
+        let key = radio.cipher.select_key(FrameType::Relay).unwrap();
+        let (peer, mut cipher) = (
+            UdpSocket::bind(address).unwrap(),
+            DatagramCipher::new().unwrap(),
+        );
+        peer.connect(radio.socket.local_addr().unwrap()).unwrap();
+        let repeaters = [1, 2, 1].map(|copy_count| {
+            for _ in 0..150 {
+                let datagram = cipher.encrypt(key, b"frame").unwrap();
+                for _ in 0..copy_count {
+                    peer.send(&datagram).unwrap();
+                }
+                radio.receive(&mut |_| {}).unwrap();
+            }
+            radio.get_broadcast_repeater()
+        });
+        assert_eq!(
+            repeaters,
+            [None, Some(BroadcastRepeater::DuplicateDatagrams), None]
+        );
+    }
+
+    #[test]
+    fn late_datagrams_under_the_fallback_key_delay_no_frame() {
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let port = peer.local_addr().unwrap().port();
+        let mut radio = UdpRadio::open(&UdpConfig {
+            destinations: vec![SocketAddrV4::new(Ipv4Addr::LOCALHOST, port)],
+            listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
+            ..UdpConfig::default()
+        })
+        .unwrap();
+        radio.load_fallback_hop_key(HopKey([2; 32]));
+        let fallback_key = radio.cipher.select_key(FrameType::Record).unwrap();
+        radio.load_hop_key(HopKey([1; 32]));
+        peer.connect(radio.socket.local_addr().unwrap()).unwrap();
+        let mut revoked_devices = [(); 2].map(|()| DatagramCipher::new().unwrap());
+        let mut received_count = 0;
+        for _ in 0..4 {
+            for device in &mut revoked_devices {
+                let datagram = device.encrypt(fallback_key, b"").unwrap();
+                peer.send(&datagram).unwrap();
+            }
+            radio.receive(&mut |_| received_count += 1).unwrap();
+            std::thread::sleep(Duration::from_millis(100));
+            radio.transmit(vec![0; 100], FrameType::Relay);
+            let expected = FlushOutcome {
+                sent_frame_count: 1,
+                next_flush: None,
             };
-            now = next_flush;
+            assert_eq!(radio.flush(read_monotonic_clock()).unwrap(), expected);
+            assert_eq!(peer.recv(&mut [0; 2048]).unwrap(), 100 + 29);
         }
-        assert_eq!(counted_frame_count, RADIO_QUEUE_CAPACITY + 3);
-        assert_eq!(now.micros, 31 * 10_000);
+        assert_eq!(received_count, 8);
     }
 }

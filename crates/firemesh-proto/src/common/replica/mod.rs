@@ -1,39 +1,44 @@
 //! A node's verified state. A protocol moves bundles and records; the replica judges and shows them.
 
+mod chain_store;
+mod key_changes;
 mod record_handling;
+mod runs;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Identity, Incident, Proof, Record, Scheme, VerifiedBundle};
+use firemesh_log::{Identity, Incident, Proof, Record, Scheme};
 use firemesh_types::{
     FeedEvent, KeyId, Monotonic, ProtocolStatus, SigningState, Slot, TimeBase, UnitId, UnixMs,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
+pub use self::chain_store::ChainStore;
 pub use self::record_handling::RecordError;
-use super::chains::{Chains, MAX_TIP_BYTES};
-use super::clock::{GnssClock, JUMP_LIMIT_MICROS, PeerTimeCheck};
+use super::clock::{GnssClock, JUMP_LIMIT_MICROS};
 use super::directory::Directory;
 use super::drops::DropCounters;
 use super::hop_schedule::HopSchedule;
 use super::mesh_clock::{MeshClock, TimeSource};
 use super::own_log::OwnLog;
+use super::peer_time::PeerTimeCheck;
 use super::picture::Picture;
-use super::records::{HeldRecord, RecordKind, RecordSet, compute_proof_id};
+use super::record_file::{decode_records, encode_records};
+use super::records::{HeldRecord, RecordKind, RecordSet};
 use crate::{Boot, Input, Output, StateFile};
 
-/// Without GNSS time for this long after boot, the node receives by its neighbours' time.
+/// Without GNSS time for this long after boot, and with no neighbour's, the node uses its wall clock.
 const WALL_CLOCK_DELAY: Duration = Duration::from_millis(2000);
 /// Far enough from `i64::MAX` that a damaged file name cannot overflow a time in microseconds.
 const MAX_HISTORY_MS: UnixMs = 1 << 48;
 /// How far the GNSS times of two boots may differ, through the delay of the position source.
 const BOOT_TIME_MARGIN: Duration = Duration::from_millis(400);
+/// A peer's signed time, or the end of its update's slot, that is this close confirms the node's time.
+pub const PEER_AGREEMENT_MS: u64 = 500;
 const RECORD_STORE_INTERVAL: Duration = Duration::from_secs(1);
-const TIP_TRIM_INTERVAL: Duration = Duration::from_secs(5);
-const RECORD_FILE_VERSION: u8 = 1;
 
 /// One instant on all of a node's time scales.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,10 +56,11 @@ impl Time {
     }
 }
 
-pub struct Replica {
+pub struct Replica<Chains = ()> {
     pub identity: Arc<Identity>,
     pub own_log: OwnLog,
     pub directory: Directory,
+    /// Empty unless the protocol keeps linked logs.
     pub chains: Chains,
     pub records: RecordSet,
     pub picture: Picture,
@@ -72,15 +78,14 @@ pub struct Replica {
     mesh_clock: MeshClock,
     started_at: Monotonic,
     is_own_certificate_new: bool,
-    /// New keys whose first slot has not begun. The old ones sign until then.
-    next_identity: Option<Arc<Identity>>,
+    /// New keys whose first slot has not begun, or else the keys that they replaced.
+    standby_identity: Option<Arc<Identity>>,
     records_store_due: Option<Monotonic>,
-    next_tip_trim_at: Monotonic,
     /// What happened during construction, for the first call that has an output list.
     boot_outputs: Vec<Output>,
 }
 
-impl Replica {
+impl<Chains: ChainStore> Replica<Chains> {
     pub fn new(boot: &Boot, scheme: Scheme) -> Self {
         // A wall clock that is behind the history is certainly wrong.
         let history_ms = (boot.stored.history_segments.iter().max())
@@ -90,7 +95,7 @@ impl Replica {
             identity: boot.identity.clone(),
             own_log: OwnLog::new(boot.identity.clone(), &boot.stored.counter, scheme),
             directory: Directory::default(),
-            chains: Chains::default(),
+            chains: Chains::new(boot.now),
             records: RecordSet::default(),
             picture: Picture::default(),
             hop_schedule: HopSchedule::new(&boot.identity),
@@ -104,9 +109,8 @@ impl Replica {
             mesh_clock: MeshClock::new(boot.now, boot.wall_clock_ms.max(history_ms)),
             started_at: boot.now,
             is_own_certificate_new: false,
-            next_identity: None,
+            standby_identity: None,
             records_store_due: None,
-            next_tip_trim_at: boot.now,
             boot_outputs: Vec::new(),
         };
         let mut outputs = vec![Output::LoadHopKey(boot.identity.hop_key)];
@@ -117,25 +121,19 @@ impl Replica {
             .directory
             .get_certificate(replica.get_own_key())
             .is_none();
-        // A damaged file is ignored: every record in it verifies itself and can be pulled again.
-        if let Ok((RECORD_FILE_VERSION, mut stored)) =
-            postcard::from_bytes::<(u8, Vec<HeldRecord>)>(&boot.stored.records)
-        {
-            stored.sort_by_key(|record| record.kind);
-            for record in stored {
-                let _ = replica.add_held_record(
-                    boot.now,
-                    record.kind == RecordKind::Proof,
-                    &record.bytes,
-                    &mut outputs,
-                );
-            }
+        for record in decode_records(&boot.stored.records) {
+            let is_proof = record.kind == RecordKind::Proof;
+            let _ = replica.add_held_record(boot.now, is_proof, &record.bytes, &mut outputs);
         }
         replica.records_store_due = None;
         for record in &boot.roster.records {
             replica.insert_record(boot.now, record, &mut outputs);
         }
         replica.insert_identity_records(boot.now, &mut outputs);
+        for entry in &boot.stored.picture {
+            let trust = replica.directory.get_trust(entry.key);
+            replica.picture.restore_entry(*entry, trust, &mut outputs);
+        }
         replica.new_records.clear();
         replica.boot_outputs = outputs;
         replica
@@ -159,6 +157,13 @@ impl Replica {
         !self
             .hop_schedule
             .has_key(self.records.get_active_hop_epoch())
+    }
+
+    /// Returns false while the node's hop key may be one that a revoked device holds: for up to 3.2 s
+    /// after it learns the time, and while it has missed a key. The protocol then asks for the key in
+    /// the fallback window, and `OwnLog` signs nothing. The fallback key's windows do not affect it.
+    pub fn may_send_positions(&self) -> bool {
+        !self.hop_schedule.is_key_unchecked() && !self.has_missed_hop_key()
     }
 
     pub fn get_uptime(&self, now: Monotonic) -> Duration {
@@ -185,11 +190,18 @@ impl Replica {
         time_ms: UnixMs,
         source: TimeSource,
     ) {
-        if !self.has_gnss_time() {
+        if let Some(time_base) = self.clock.get_time_base() {
+            match time_base.to_unix_ms(now).abs_diff(time_ms) {
+                _ if unit == self.get_own_key().unit || source != TimeSource::Gnss => {}
+                ..=PEER_AGREEMENT_MS => self.peer_time_check.note_agreement(),
+                _ => self.peer_time_check.note_stale_frame(now),
+            }
+        } else {
+            let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
             let previous_base = self.get_time_base(now);
             self.mesh_clock.add_vote(now, unit, time_ms, source);
             if self.get_time_source() == TimeSource::Neighbours {
-                self.apply_time_change(now, previous_base);
+                self.apply_time_change(now, previous_base, had_mesh_time);
             }
         }
     }
@@ -215,9 +227,9 @@ impl Replica {
             Input::Gnss { epoch, queue_delay } => {
                 let (time_base, previous_base) =
                     (self.clock.get_time_base(), self.get_time_base(now));
-                if let Some(voted_base) = self.mesh_clock.get_voted_time_base() {
-                    self.clock.add_independent_time(now, voted_base);
-                }
+                let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
+                self.clock
+                    .set_independent_time(self.mesh_clock.get_live_time_base());
                 // A clock that counted the wait for this thread would understate every age.
                 let delay_micros = queue_delay.as_micros() as u64;
                 let read_at = Monotonic::from_micros(now.micros.saturating_sub(delay_micros));
@@ -230,7 +242,9 @@ impl Replica {
                     .filter(|new_base| Some(*new_base) != time_base)
                 {
                     outputs.push(Output::Feed(FeedEvent::TimeSet(new_base)));
-                    if self.apply_time_change(now, previous_base) && time_base.is_some() {
+                    if self.apply_time_change(now, previous_base, had_mesh_time)
+                        && time_base.is_some()
+                    {
                         self.abandon_own_future();
                     }
                 }
@@ -250,8 +264,7 @@ impl Replica {
                 let _ = self.add_held_record(now, false, bytes, outputs);
             }
             Input::Identity(identity) if identity.certificate.key > self.get_own_key() => {
-                self.next_identity = Some(identity.clone());
-                self.adopt_next_identity(now, outputs);
+                self.add_identity(now, identity, outputs);
             }
             _ => {}
         }
@@ -260,15 +273,10 @@ impl Replica {
     /// Makes the node's own update, switches hop keys and saves records. Returns the next deadline.
     pub fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
         outputs.append(&mut self.boot_outputs);
-        self.adopt_next_identity(now, outputs);
-        if now >= self.next_tip_trim_at {
-            self.next_tip_trim_at = now + TIP_TRIM_INTERVAL;
-            self.chains.trim_tips(MAX_TIP_BYTES);
-        }
+        self.apply_key_changes(now, outputs);
+        self.chains.poll(now);
         if self.records_store_due.take_if(|due| *due <= now).is_some() {
-            let records: Vec<_> = self.records.iter().collect();
-            let bytes = postcard::to_stdvec(&(RECORD_FILE_VERSION, records))
-                .expect("records serialize to a Vec");
+            let bytes = encode_records(&self.records);
             outputs.push(Output::Store {
                 file: StateFile::Records,
                 bytes,
@@ -281,6 +289,7 @@ impl Replica {
             self.records.remove_expired_hop_keys(time.unix_ms);
         }
         let mut deadline_ms = self.hop_schedule.poll(time.unix_ms, outputs);
+        self.own_log.is_withheld = !self.may_send_positions();
         if let Some(loads) = self.hop_schedule.take_schedule() {
             let to_monotonic = |(time_ms, key)| (time.to_monotonic(time_ms), key);
             outputs.push(Output::ScheduleHopKeys(
@@ -295,91 +304,6 @@ impl Replica {
             .map_or(deadline, |due| due.min(deadline))
     }
 
-    /// Stores and shows a bundle's updates, and turns conflicts into proofs.
-    /// Returns how many of its updates are new.
-    pub fn accept_bundle(
-        &mut self,
-        time: Time,
-        bundle: &VerifiedBundle,
-        outputs: &mut Vec<Output>,
-    ) -> usize {
-        // One update from the far future would freeze its unit's entry.
-        if bundle.slot() > time.slot + 1 {
-            return 0;
-        }
-        for run in bundle.runs() {
-            self.chains.prefetch_unit(run.certificate.key.unit);
-            self.picture.prefetch_unit(run.certificate.key.unit);
-        }
-        let mut new_count = 0;
-        for (run_index, run) in bundle.runs().iter().enumerate() {
-            let key = run.certificate.key;
-            let is_current = self.directory.is_current(key);
-            if key == self.get_own_key() && self.own_log.get_segment().is_empty() {
-                self.own_log.skip_through(bundle.slot());
-            }
-            for (update_index, update) in run.updates.iter().enumerate() {
-                let insertion =
-                    self.chains
-                        .insert(time.now, bundle, (run_index, update_index), is_current);
-                if let Some(rival) = insertion
-                    .rival
-                    .filter(|_| self.directory.get_proof(key).is_none())
-                    && let Some(proof) = Proof::new(key, &rival, bundle)
-                {
-                    self.insert_proof(time.now, proof, outputs);
-                    self.unshared_proof_ids.insert(compute_proof_id(key));
-                }
-                new_count += usize::from(insertion.is_new);
-                if insertion.is_new && key != self.get_own_key() {
-                    self.peer_time_check.note_peer_update();
-                }
-                if insertion.is_new
-                    && is_current
-                    && !self.picture.show(
-                        key,
-                        update,
-                        self.directory.get_trust(key),
-                        time.unix_ms,
-                        outputs,
-                    )
-                {
-                    outputs.push(Output::Feed(FeedEvent::Received {
-                        key,
-                        sequence: update.slot(),
-                        hash: *update.hash(),
-                    }));
-                }
-            }
-        }
-        new_count
-    }
-
-    /// Shows the heads of a bundle that the caller passes to `accept_bundle` later.
-    pub fn show_heads(&mut self, time: Time, bundle: &VerifiedBundle, outputs: &mut Vec<Output>) {
-        for run in bundle.runs() {
-            let key = run.certificate.key;
-            if bundle.slot() <= time.slot + 1 && self.directory.is_current(key) {
-                let trust = self.directory.get_trust(key);
-                (self.picture).show(key, run.head(), trust, time.unix_ms, outputs);
-            }
-        }
-    }
-
-    /// Shows the unit's head although it is from before the boot. Call it once no connected node
-    /// can hold a newer one.
-    pub fn release_head(&mut self, time: Time, unit: UnitId, outputs: &mut Vec<Output>) {
-        self.picture.remove_held_back(unit);
-        if let Some(held) = self.chains.get_newest(unit)
-            && let key = held.get_key()
-            && self.directory.is_current(key)
-        {
-            let trust = self.directory.get_trust(key);
-            self.picture
-                .set_entry(key, held.get_update(), trust, time.unix_ms, outputs);
-        }
-    }
-
     /// Returns the status fields that do not depend on the protocol.
     pub fn get_status(&self, now: Monotonic) -> ProtocolStatus {
         let signing = match self.clock.get_time_base() {
@@ -390,10 +314,14 @@ impl Replica {
             None => SigningState::WaitingForTime,
         };
         ProtocolStatus {
-            signing,
+            signing: match signing {
+                SigningState::Signing if self.own_log.is_withheld => SigningState::WaitingForHopKey,
+                _ => signing,
+            },
             fixes_per_signature: 1,
             has_time_conflict: self.clock.has_conflict() || self.peer_time_check.has_conflict(now),
             hop_key_epoch: self.hop_schedule.get_epoch(),
+            pending_hop_key: self.hop_schedule.get_pending_change(),
             dropped_frames: self.drops.to_map(),
             ..ProtocolStatus::default()
         }
@@ -404,23 +332,40 @@ impl Replica {
     }
 
     fn get_time_base(&self, now: Monotonic) -> Option<TimeBase> {
-        self.clock.get_time_base().or_else(|| {
+        let mesh_base = (self.clock.get_time_base()).or(self.mesh_clock.get_voted_time_base());
+        mesh_base.or_else(|| {
             (self.get_uptime(now) >= WALL_CLOCK_DELAY).then(|| self.mesh_clock.get_time_base())
         })
     }
 
     /// Call it after GNSS or a neighbour has given the time. Returns whether time stepped back.
-    fn apply_time_change(&mut self, now: Monotonic, previous_base: Option<TimeBase>) -> bool {
+    fn apply_time_change(
+        &mut self,
+        now: Monotonic,
+        previous_base: Option<TimeBase>,
+        had_mesh_time: bool,
+    ) -> bool {
         let Some(base) = self.get_time_base(now) else {
             return false;
         };
-        // The earlier boot accepted updates one slot ahead of its time.
         let boot_ms = base.to_unix_ms(self.started_at).max(0);
         self.picture
-            .set_first_safe_slot(self.get_incident().to_slot(boot_ms) + 2);
-        let has_stepped_back = previous_base.is_some_and(|previous| {
-            previous.offset_micros.saturating_sub(base.offset_micros) > JUMP_LIMIT_MICROS
+            .set_boot_slot(self.get_incident().to_slot(boot_ms), self.has_gnss_time());
+        let step_micros = previous_base.map_or(0, |previous| {
+            base.offset_micros.saturating_sub(previous.offset_micros)
         });
+        let has_jumped = step_micros.unsigned_abs() > JUMP_LIMIT_MICROS as u64;
+        if has_jumped {
+            self.peer_time_check.note_jump();
+        }
+        if has_jumped || !had_mesh_time {
+            self.hop_schedule
+                .start_key_check(base.to_unix_ms(now).max(0));
+        }
+        let has_stepped_back = has_jumped && step_micros < 0;
+        if has_stepped_back {
+            self.hop_schedule.undo_early_changes(base.to_unix_ms(now));
+        }
         self.has_time_stepped_back |= has_stepped_back;
         has_stepped_back
     }
@@ -464,20 +409,5 @@ impl Replica {
         self.own_log.end_segment();
         self.chains.remove_unit(unit);
         self.picture.remove_unit(unit);
-    }
-
-    fn adopt_next_identity(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
-        let slot = self.get_time(now).map_or(Slot::MAX, |time| time.slot);
-        let may_sign = self.directory.is_current(self.get_own_key());
-        if let Some(identity) = (self.next_identity)
-            .take_if(|identity| identity.certificate.first_slot <= slot || !may_sign)
-        {
-            self.identity = identity.clone();
-            self.own_log.set_identity(identity.clone());
-            self.hop_schedule.add_identity(&identity);
-            // A key for the new identity may have arrived before its first slot.
-            self.schedule_hop_keys();
-            self.insert_identity_records(now, outputs);
-        }
     }
 }

@@ -4,7 +4,7 @@ use firemesh_log::{Proof, ProofError, Record};
 use firemesh_types::{FeedEvent, Monotonic, UnitId};
 use rand::Rng;
 
-use super::{RECORD_STORE_INTERVAL, Replica};
+use super::{ChainStore, RECORD_STORE_INTERVAL, Replica};
 use crate::Output;
 use crate::common::records::{
     HeldRecord, RecordKind, Version, compute_proof_id, compute_record_id,
@@ -19,7 +19,7 @@ pub enum RecordError {
     UnknownKey,
 }
 
-impl Replica {
+impl<Chains: ChainStore> Replica<Chains> {
     /// Verifies and adds an encoded proof or authority record. A known one costs only a hash.
     pub fn add_held_record(
         &mut self,
@@ -100,7 +100,10 @@ impl Replica {
                 (RecordKind::Perimeter, Version::Perimeter(perimeter.version))
             }
         };
-        let held = HeldRecord::new(kind, &record.encode());
+        let held = HeldRecord {
+            replaces_key: matches!(record, Record::Certificate(certificate) if certificate.key.epoch > 0),
+            ..HeldRecord::new(kind, &record.encode())
+        };
         if self.insert_into_set(now, held, version) {
             self.apply_record(record, outputs);
         }
@@ -111,10 +114,7 @@ impl Replica {
             Record::Certificate(certificate) => {
                 if self.directory.add_certificate(certificate.clone()) {
                     outputs.push(Output::Feed(FeedEvent::Enrolled(certificate.get_profile())));
-                    if certificate.key.epoch > 0 {
-                        outputs.push(Output::Feed(FeedEvent::KeyReplaced(certificate.key)));
-                        self.chains.clear_head(certificate.key.unit);
-                    }
+                    self.replace_key(certificate.key, outputs);
                 }
             }
             Record::Revocation(revocation) => {
@@ -133,11 +133,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn schedule_hop_keys(&mut self) {
-        (self.hop_schedule).add_chunks(&self.identity, self.records.iter_complete_hop_chunks());
-    }
-
-    pub(super) fn insert_proof(&mut self, now: Monotonic, proof: Proof, outputs: &mut Vec<Output>) {
+    pub fn insert_proof(&mut self, now: Monotonic, proof: Proof, outputs: &mut Vec<Output>) {
         let key = proof.key();
         tracing::debug!(unit = %key.unit, key.epoch, "key marked");
         self.insert_into_set(

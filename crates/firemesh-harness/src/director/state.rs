@@ -1,0 +1,132 @@
+//! The director's state. The other modules of `director` hold its methods.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use firemesh_channel::Channel;
+use firemesh_check::record::TruthEvent;
+use firemesh_types::{FrameType, UnitId, UnixMs, UpdateHash};
+use rand_chacha::ChaCha8Rng;
+
+use super::Command;
+use crate::fleet::Fleet;
+use crate::motion::Track;
+use crate::rogue::Label;
+use crate::scenario::{DiskMode, Scenario};
+
+pub struct Director {
+    pub(super) scenario: Scenario,
+    pub(super) fleet: Fleet,
+    pub(super) channel: Channel<Payload>,
+    pub(super) airtime: AirtimeLedger,
+    /// The nodes, then the thieves.
+    pub(super) radios: Vec<RadioState>,
+    pub(super) tracks: Vec<Track>,
+    pub(super) rogues: BTreeMap<usize, RogueState>,
+    pub(super) partitions: BTreeMap<usize, Partition>,
+    /// Steps of one instant run in the order in which they were scheduled.
+    pub(super) script: BTreeMap<Duration, Vec<Step>>,
+    pub(super) gnss_rng: ChaCha8Rng,
+    pub(super) start_unix_ms: UnixMs,
+    pub(super) now: Duration,
+    pub(super) commands: Vec<Command>,
+    pub(super) truth: Vec<(Duration, TruthEvent)>,
+}
+
+pub(super) struct RadioState {
+    pub group_index: usize,
+    pub process: ProcessState,
+    /// When the process last started or resumed.
+    pub running_since: Duration,
+    pub outage: Option<Outage>,
+    pub boot_count: u32,
+    pub wall_clock_offset_ms: i64,
+    /// The number of `gnss_loss` events in force.
+    pub gnss_loss_count: u32,
+    pub is_revoked: bool,
+    /// It was chosen as the honest node that takes a revocation, so it must never turn rogue.
+    pub has_taken_revocation: bool,
+    /// Set on a thief's radio once it has stolen a key.
+    pub victim: Option<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ProcessState {
+    NotStarted,
+    Running,
+    Paused,
+    Killed,
+}
+
+pub(super) enum Step {
+    GnssEpoch,
+    /// Records airtime, and sends each rogue its `Situation`.
+    Routine,
+    StartNode(usize),
+    StartRogues(usize),
+    EndRogues(usize),
+    SnapshotDisks(usize),
+    StartEvent(usize),
+    EndEvent {
+        event_index: usize,
+        nodes: Vec<usize>,
+    },
+}
+
+pub(super) struct Payload {
+    pub bytes: Vec<u8>,
+    pub frame_type: FrameType,
+    /// `Some` marks the frame as misbehaviour, and lists the conflicting updates in it.
+    pub labels: Option<Vec<Label>>,
+}
+
+#[derive(Default)]
+pub(super) struct AirtimeLedger {
+    /// The end, transmitter and airtime of each frame within `air::BUSIEST_WINDOW`.
+    pub recent: VecDeque<(Duration, usize, Duration)>,
+    pub unrecorded: BTreeMap<FrameType, Usage>,
+    /// The radios that have relayed since the last `record_relay_count`.
+    pub relaying_radios: BTreeSet<usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Usage {
+    pub frame_count: u64,
+    pub bit_count: u64,
+    pub airtime: Duration,
+}
+
+pub(super) struct Partition {
+    /// The side of each radio.
+    pub sides: Vec<usize>,
+    pub end: Duration,
+}
+
+/// What is left to do when the outage ends. Meanwhile, events do not select the node.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Outage {
+    pub pending_start: Option<DiskMode>,
+    pub is_resume_pending: bool,
+}
+
+pub(super) struct RogueState {
+    /// The index of its `[[rogue]]` entry.
+    pub entry_index: usize,
+    pub phase: Phase,
+    pub unrecorded_frame_count: u64,
+    pub unrecorded_byte_count: u64,
+    pub has_reached_honest_node: bool,
+    /// Up to two of the conflicting updates that honest nodes received.
+    pub delivered_updates: BTreeSet<UpdateHash>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    Waiting,
+    Active,
+    Ended,
+}
+
+pub(super) fn to_unit(radio: usize) -> UnitId {
+    UnitId(radio as u16)
+}

@@ -1,0 +1,91 @@
+//! Alerts, in the form of ATAK's emergency beacons.
+
+use std::fmt::Write;
+
+use firemesh_types::{PictureEntry, UnitProfile, UnixMs};
+
+use super::{CotStyle, UNKNOWN_M, append_point, escape_text, format_event_start};
+
+const GEOFENCE_BREACH_TYPE: &str = "b-a-g";
+const CUSTOM_ALARM_TYPE: &str = "b-a-o-c";
+const CANCELLATION_TYPE: &str = "b-a-o-can";
+
+#[derive(Clone, Debug)]
+pub struct CotAlert {
+    /// Follows the `uid` prefix. ATAK compares `title` and `subject` too, so they must not change
+    /// under one `id`.
+    pub id: String,
+    pub title: &'static str,
+    /// The callsigns.
+    pub subject: String,
+    pub details: String,
+    pub is_geofence_breach: bool,
+}
+
+impl CotStyle {
+    /// Returns the event for an alert at a unit, or `None` if that has never had a position.
+    pub fn encode_alert(
+        &self,
+        alert: &CotAlert,
+        profile: &UnitProfile,
+        entry: &PictureEntry,
+        [now_ms, stale_ms]: [UnixMs; 2],
+    ) -> Option<String> {
+        let event_type = match alert.is_geofence_breach {
+            true => GEOFENCE_BREACH_TYPE,
+            false => CUSTOM_ALARM_TYPE,
+        };
+        let mut event = self.format_alert_start(alert, event_type, entry, [now_ms, stale_ms])?;
+        let [unit_uid, unit_type, title, subject, details] = [
+            &self.format_uid(profile.unit),
+            &self.format_unit_type(profile.kind, entry.trust),
+            alert.title,
+            &alert.subject,
+            &alert.details,
+        ]
+        .map(escape_text);
+        // ATAK lists the alert only if it has both the link and the emergency's type.
+        let _ = write!(
+            event,
+            "<detail><link uid=\"{unit_uid}\" type=\"{unit_type}\" relation=\"p-p\"/>\
+             <contact callsign=\"{title}: {subject}\"/>\
+             <emergency type=\"{title}\">{subject}</emergency>\
+             <remarks>{details}</remarks></detail></event>"
+        );
+        Some(event)
+    }
+
+    /// ATAK lists an alert until it gets this, even after the alert's event is stale.
+    pub fn encode_cancellation(
+        &self,
+        alert: &CotAlert,
+        entry: &PictureEntry,
+        times_ms: [UnixMs; 2],
+    ) -> Option<String> {
+        let event = self.format_alert_start(alert, CANCELLATION_TYPE, entry, times_ms)?;
+        let text = escape_text(&format!("{}: {}", alert.title, alert.subject));
+        Some(format!(
+            "{event}<detail><emergency cancel=\"true\">{text}</emergency></detail></event>"
+        ))
+    }
+
+    fn format_alert_start(
+        &self,
+        alert: &CotAlert,
+        event_type: &str,
+        entry: &PictureEntry,
+        [now_ms, stale_ms]: [UnixMs; 2],
+    ) -> Option<String> {
+        let position = entry.report.fix?.to_gnss_fix();
+        let uid = self.format_uid(&alert.id);
+        let mut event = format_event_start(&uid, event_type, [now_ms, now_ms, stale_ms]);
+        let altitude_m = position.altitude_hae_m.unwrap_or(UNKNOWN_M);
+        append_point(
+            &mut event,
+            position.latitude_deg,
+            position.longitude_deg,
+            altitude_m,
+        );
+        Some(event)
+    }
+}

@@ -1,0 +1,156 @@
+//! Cursor-on-Target (CoT) 2.0 events, as TAK clients read them.
+
+mod alert;
+mod perimeter;
+
+use std::fmt::{Display, Write};
+
+use firemesh_types::{Fix, PictureEntry, Trust, UnitKind, UnitProfile, UnixMs};
+use quick_xml::escape::escape;
+use serde::Deserialize;
+
+pub use self::alert::CotAlert;
+use crate::time::format_time;
+use crate::velocity::to_course_and_speed;
+
+const XML_DECLARATION: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\" standalone=\"yes\"?>\n";
+/// CoT's value for an unknown height or error.
+const UNKNOWN_M: f64 = 9_999_999.0;
+const PING_TYPE: &[u8] = b"t-x-c-t";
+
+/// How units appear in a TAK client.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CotStyle {
+    /// A unit's `uid` is this, a hyphen and its roster index, which survives key changes.
+    pub uid_prefix: String,
+    pub crew_type: String,
+    pub drone_type: String,
+    pub stale_after_s: u16,
+}
+
+impl Default for CotStyle {
+    fn default() -> Self {
+        Self {
+            uid_prefix: "firemesh".into(),
+            crew_type: "a-f-G-U-C".into(),
+            drone_type: "a-f-A-M-H-Q".into(),
+            stale_after_s: 10,
+        }
+    }
+}
+
+impl CotStyle {
+    /// Returns the event for `entry`, or `None` if the unit has never had a position.
+    /// `age_ms` is the age of the position, if known.
+    ///
+    /// ATAK times a marker from its arrival, by `stale - start`. So `stale` is tied to the fix, and
+    /// equals `start` for any position that must not look current. The label gives the reason.
+    pub fn encode_event(
+        &self,
+        profile: &UnitProfile,
+        entry: &PictureEntry,
+        age_ms: Option<u64>,
+        now_ms: UnixMs,
+    ) -> Option<String> {
+        let fix = entry.report.fix?;
+        let time_ms = now_ms.saturating_sub_unsigned(age_ms.unwrap_or(0));
+        let age = age_ms.map_or("?".into(), |age_ms| format!("{}s", age_ms / 1000));
+        let expiry_ms = time_ms + i64::from(self.stale_after_s) * 1000;
+        let warning = match entry.trust {
+            Trust::Untrusted => Some("UNTRUSTED"),
+            Trust::Revoked => Some("REVOKED"),
+            Trust::Trusted if entry.is_from_before_restart => Some("STALE"),
+            Trust::Trusted if !entry.report.has_fix => Some("NO FIX"),
+            Trust::Trusted if age_ms.is_none() || expiry_ms <= now_ms => Some("STALE"),
+            Trust::Trusted => entry.suspicion.map(|_| "SUSPECT"),
+        };
+        let (label, stale_ms) = match warning {
+            Some(warning) => (format!("{} [{warning} {age}]", profile.callsign), now_ms),
+            None => (profile.callsign.clone(), expiry_ms),
+        };
+        let event_type = self.format_unit_type(profile.kind, entry.trust);
+        let uid = self.format_uid(profile.unit);
+        let mut event = format_event_start(&uid, &event_type, [time_ms, now_ms, stale_ms]);
+        append_position(&mut event, &fix, &label, warning.is_none());
+        Some(event)
+    }
+
+    fn format_uid(&self, suffix: impl Display) -> String {
+        format!("{}-{suffix}", self.uid_prefix)
+    }
+
+    fn format_unit_type(&self, kind: UnitKind, trust: Trust) -> String {
+        let event_type = match kind {
+            UnitKind::Crew => &self.crew_type,
+            UnitKind::Drone => &self.drone_type,
+        };
+        match trust {
+            Trust::Trusted => event_type.clone(),
+            // The affiliation "unknown" changes the symbol's shape as well as its colour.
+            _ => event_type.replacen("a-f-", "a-u-", 1),
+        }
+    }
+}
+
+/// Returns whether `bytes` from a client hold a ping.
+pub fn contains_ping(bytes: &[u8]) -> bool {
+    (bytes.windows(PING_TYPE.len())).any(|window| window == PING_TYPE)
+}
+
+/// Returns the answer to a ping. Without it ATAK disconnects from an idle stream after 25 s.
+pub fn encode_pong(now_ms: UnixMs) -> String {
+    let mut event = format_event_start("takPong", "t-x-c-t-r", [now_ms, now_ms, now_ms + 20_000]);
+    append_point(&mut event, 0.0, 0.0, UNKNOWN_M);
+    event + "</event>"
+}
+
+fn format_event_start(uid: &str, event_type: &str, times_ms: [UnixMs; 3]) -> String {
+    let [time, start, stale] = times_ms.map(format_time);
+    let [uid, event_type] = [uid, event_type].map(escape_text);
+    format!(
+        "{XML_DECLARATION}<event version=\"2.0\" uid=\"{uid}\" type=\"{event_type}\" how=\"m-g\" \
+         time=\"{time}\" start=\"{start}\" stale=\"{stale}\">"
+    )
+}
+
+fn append_position(event: &mut String, fix: &Fix, label: &str, is_current: bool) {
+    let position = fix.to_gnss_fix();
+    let altitude_m = position.altitude_hae_m.unwrap_or(UNKNOWN_M);
+    append_point(
+        event,
+        position.latitude_deg,
+        position.longitude_deg,
+        altitude_m,
+    );
+    let _ = write!(
+        event,
+        "<detail><contact callsign=\"{}\"/>",
+        escape_text(label)
+    );
+    if is_current && let Some(velocity_mps) = position.ground_velocity_mps {
+        let (course_centidegrees, speed_mps) = to_course_and_speed(velocity_mps);
+        let course_deg = f64::from(course_centidegrees) / 100.0;
+        let _ = write!(
+            event,
+            "<track course=\"{course_deg:.2}\" speed=\"{speed_mps:.2}\"/>"
+        );
+    }
+    // Stream readers split on the closing tag, so nothing may follow it.
+    event.push_str("</detail></event>");
+}
+
+fn append_point(event: &mut String, latitude_deg: f64, longitude_deg: f64, altitude_hae_m: f64) {
+    let _ = write!(
+        event,
+        "<point lat=\"{latitude_deg:.5}\" lon=\"{longitude_deg:.5}\" hae=\"{altitude_hae_m:.1}\" \
+         ce=\"{UNKNOWN_M:.1}\" le=\"{UNKNOWN_M:.1}\"/>"
+    );
+}
+
+/// Escapes markup, and replaces the characters that XML 1.0 cannot represent.
+fn escape_text(text: &str) -> String {
+    let is_forbidden =
+        |character: char| character.is_control() || matches!(character, '\u{FFFE}' | '\u{FFFF}');
+    escape(text.replace(is_forbidden, " ")).into_owned()
+}

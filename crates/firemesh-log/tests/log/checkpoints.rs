@@ -1,0 +1,113 @@
+//! Proofs against logs of self-contained runs.
+
+use firemesh_log::*;
+use firemesh_types::Slot;
+
+use crate::fleet::*;
+
+const SLOT: Slot = 3_600_000_010;
+
+fn sign_pair(
+    fleet: &Fleet,
+    first_slot: Slot,
+    latitude: i32,
+    checkpoint: Option<Checkpoint>,
+) -> VerifiedBundle {
+    let preamble = Preamble {
+        checkpoint,
+        survey: None,
+    };
+    sign_reports(
+        &fleet.units[0],
+        first_slot,
+        &[build_report(latitude); 2],
+        preamble,
+    )
+}
+
+fn build_checkpoint(slot_count: u8, covered: &[&VerifiedBundle]) -> Option<Checkpoint> {
+    let digest =
+        Checkpoint::compute_digest(covered.iter().map(|bundle| bundle.runs()[0].head().hash()));
+    Some(Checkpoint { slot_count, digest })
+}
+
+fn verify_proof(fleet: &Fleet, bundles: &[&VerifiedBundle]) -> Result<Proof, ProofError> {
+    let encoded = Vec::from_iter(bundles.iter().map(|bundle| encode_bundle(bundle)));
+    let key = fleet.units[0].certificate.key;
+    let bytes = encode_bundle_proof(key, &Vec::from_iter(encoded.iter().map(Vec::as_slice)));
+    assert_eq!(Proof::peek_key(&bytes), Some(key));
+    Proof::decode(&bytes, Scheme::Aggregate, |key| fleet.resolve(key))?.verify(&[1; 32])
+}
+
+#[test]
+fn overlapping_runs_are_a_proof_that_verifies_offline() {
+    let fleet = Fleet::new(1);
+    let first = sign_pair(&fleet, SLOT, 1, None);
+    for rival in [
+        sign_pair(&fleet, SLOT, 2, None),
+        sign_pair(&fleet, SLOT + 1, 1, None),
+    ] {
+        let proof = verify_proof(&fleet, &[&first, &rival]).unwrap();
+        let authority_key = fleet.units[0].incident.authority_public_key;
+        let exported =
+            Proof::verify_exported(&proof.export(), &authority_key, &[Scheme::Aggregate]);
+        assert_eq!(exported, Ok(proof));
+    }
+}
+
+#[test]
+fn a_checkpoint_over_other_runs_is_a_proof() {
+    let fleet = Fleet::new(1);
+    let [first, second] = [SLOT, SLOT + 2].map(|slot| sign_pair(&fleet, slot, 1, None));
+    let hidden = sign_pair(&fleet, SLOT, 2, None);
+    let checkpoint = sign_pair(
+        &fleet,
+        SLOT + 4,
+        1,
+        build_checkpoint(4, &[&hidden, &second]),
+    );
+    let proof = verify_proof(&fleet, &[&first, &second, &checkpoint]).unwrap();
+    assert_eq!(
+        proof.get_conflicting_updates().map(HashedUpdate::slot),
+        [SLOT + 3, SLOT + 4]
+    );
+}
+
+#[test]
+fn no_selection_from_an_honest_log_is_a_proof() {
+    let fleet = Fleet::new(1);
+    let [before, first, second] =
+        [SLOT - 2, SLOT, SLOT + 2].map(|slot| sign_pair(&fleet, slot, 1, None));
+    let checkpoint = sign_pair(&fleet, SLOT + 4, 1, build_checkpoint(4, &[&first, &second]));
+    let restart = sign_pair(&fleet, SLOT + 6, 1, Some(Checkpoint::SEGMENT_START));
+    let log = [&before, &first, &second, &checkpoint, &restart];
+    for length in 0..=4 {
+        for code in 0..log.len().pow(length) {
+            let selection = Vec::from_iter(
+                (0..length).map(|digit| log[code / log.len().pow(digit) % log.len()]),
+            );
+            assert_eq!(
+                verify_proof(&fleet, &selection),
+                Err(ProofError::NoConflict)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_run_cannot_shed_or_change_its_preamble() {
+    let fleet = Fleet::new(1);
+    let bundle = sign_pair(&fleet, SLOT, 1, Some(Checkpoint::SEGMENT_START));
+    let other = Preamble {
+        checkpoint: build_checkpoint(2, &[]),
+        survey: None,
+    };
+    for preamble in [None, other.into_boxed()] {
+        let run = Run {
+            preamble,
+            ..bundle.runs()[0].clone()
+        };
+        let result = Bundle::new(bundle.slot(), vec![run], bundle.seal().clone());
+        assert!(matches!(result, Err(BundleError::BrokenChain(_))));
+    }
+}

@@ -1,0 +1,109 @@
+//! The compact encoding of bundles, and the archive files that hold it.
+
+use firemesh_log::*;
+use firemesh_types::{Fix, Report, Slot, UnitId};
+use proptest::option;
+use proptest::prelude::*;
+
+use crate::fleet::*;
+
+const SLOT: Slot = 3_600_000_010;
+
+fn generate_report() -> impl Strategy<Value = Report> {
+    let position = (
+        0..1_800_000_000_000i64,
+        -9_000_000..=9_000_000,
+        -18_000_000..=18_000_000,
+    );
+    let fix = (
+        position,
+        any::<(Option<i16>, Option<[i16; 2]>, Option<i16>)>(),
+    )
+        .prop_map(
+            |((time_ms, latitude, longitude), (altitude_hae_m, ground_velocity, climb))| Fix {
+                time_ms,
+                latitude,
+                longitude,
+                altitude_hae_m,
+                ground_velocity,
+                climb,
+            },
+        );
+    (option::of(fix), any::<bool>()).prop_map(|(fix, has_fix)| Report { fix, has_fix })
+}
+
+fn generate_preamble() -> impl Strategy<Value = Preamble> {
+    let checkpoint = (1..128u8, any::<[u8; 16]>())
+        .prop_map(|(slot_count, digest)| Checkpoint { slot_count, digest });
+    let units = proptest::collection::btree_set((0..8192u16).prop_map(UnitId), 0..5);
+    let survey = (any::<[u8; 2]>(), units).prop_map(|(range_codes, units)| Survey {
+        range_codes,
+        unheard: units.into_iter().collect(),
+    });
+    (option::of(checkpoint), option::of(survey))
+        .prop_map(|(checkpoint, survey)| Preamble { checkpoint, survey })
+}
+
+proptest! {
+    #![proptest_config(build_config(48))]
+
+    #[test]
+    fn any_bundle_decodes_to_itself(
+        runs in proptest::collection::vec(
+            (proptest::collection::vec(generate_report(), 1..5), generate_preamble()),
+            1..4,
+        )
+    ) {
+        let fleet = Fleet::new(3);
+        let sign = |((reports, preamble), identity): ((Vec<_>, _), &std::sync::Arc<Identity>)| {
+            sign_reports(identity, SLOT + 1 - reports.len() as Slot, &reports, preamble)
+        };
+        let parts = Vec::from_iter(runs.into_iter().zip(&fleet.units).map(sign));
+        let bundle = VerifiedBundle::merge(&parts).unwrap();
+        let decoded = decode_bundle(&encode_bundle(&bundle), |key| fleet.resolve(key));
+        prop_assert_eq!(decoded.as_ref(), Ok(&*bundle));
+    }
+}
+
+#[test]
+fn a_linked_run_decodes_to_itself() {
+    let fleet = Fleet::new(1);
+    let chain = build_chain(&fleet.units[0], &[SLOT - 9, SLOT - 1, SLOT], 7);
+    let bundle = sign_bundle(&fleet.units[0], Scheme::Aggregate, &chain[1..]);
+    assert_eq!(
+        decode_bundle(&encode_bundle(&bundle), |key| fleet.resolve(key)),
+        Ok(bundle)
+    );
+}
+
+#[test]
+fn no_corruption_yields_another_valid_bundle() {
+    let fleet = Fleet::new(2);
+    let preamble = Preamble {
+        checkpoint: Some(Checkpoint::SEGMENT_START),
+        survey: Some(Survey::default()),
+    };
+    let parts = (fleet.units.iter())
+        .map(|identity| sign_reports(identity, SLOT, &[build_report(5); 2], preamble.clone()));
+    let bundle = VerifiedBundle::merge(&Vec::from_iter(parts)).unwrap();
+    let encoded = encode_bundle(&bundle);
+    let candidates = iter_corruptions(&encoded)
+        .filter_map(|bytes| decode_bundle(&bytes, |key| fleet.resolve(key)).ok())
+        .filter(|candidate| *candidate != *bundle);
+    let verdicts = build_job(&Vec::from_iter(candidates)).run();
+    assert!(verdicts.len() > 48);
+    assert!(verdicts.iter().all(Result::is_err));
+}
+
+#[test]
+fn a_torn_archive_yields_its_whole_entries() {
+    let mut file = archive::FILE_HEADER.to_vec();
+    archive::append_entry(&mut file, b"first");
+    archive::append_entry(&mut file, b"second");
+    file.pop();
+    assert_eq!(
+        Vec::from_iter(archive::read_entries(&file).unwrap()),
+        [b"first"]
+    );
+    assert!(archive::read_entries(&[1, 0, 0]).is_none());
+}

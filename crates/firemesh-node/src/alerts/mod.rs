@@ -1,0 +1,167 @@
+//! Evaluates the alerts once a second and at each request, and publishes their transitions.
+
+mod coverage;
+mod perimeter;
+mod report;
+mod text;
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use firemesh_alerts::{
+    AlertConfig, AlertMonitor, BurnedGround, MonitoredUnit, PassTime, Transition,
+};
+use firemesh_interop::time::try_format_time;
+use firemesh_types::UnixMs;
+
+use self::coverage::Coverage;
+use self::perimeter::PerimeterCache;
+pub use self::perimeter::{LoadedPerimeter, PerimeterSummary};
+pub use self::report::*;
+use crate::clock::read_monotonic_clock;
+use crate::essential_thread::spawn_essential_thread;
+use crate::handle::NodeHandle;
+
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+
+type Subscriber = Box<dyn FnMut(&AlertTransition) + Send>;
+
+/// Clones share one state, so the API, the outputs and the alert log agree.
+#[derive(Clone)]
+pub struct AlertEvaluator {
+    config: AlertConfig,
+    node: NodeHandle,
+    state: Arc<Mutex<EvaluatorState>>,
+}
+
+struct EvaluatorState {
+    monitor: AlertMonitor,
+    coverage: Coverage,
+    perimeter_cache: PerimeterCache,
+    subscribers: Vec<Subscriber>,
+    /// Reused by each pass.
+    units: Vec<MonitoredUnit>,
+}
+
+impl AlertEvaluator {
+    pub fn new(config: AlertConfig, node: NodeHandle) -> anyhow::Result<Self> {
+        (config.validate()).map_err(|error| anyhow!("api.alerts.{error}"))?;
+        let (own_unit, slot_ms) = node.read_state(|state| (state.own_unit, state.slot_ms));
+        let state = EvaluatorState {
+            monitor: AlertMonitor::new(config, slot_ms),
+            coverage: Coverage::new(own_unit, slot_ms),
+            perimeter_cache: PerimeterCache::default(),
+            subscribers: Vec::new(),
+            units: Vec::new(),
+        };
+        Ok(Self {
+            config,
+            node,
+            state: Arc::new(Mutex::new(state)),
+        })
+    }
+
+    pub fn get_config(&self) -> &AlertConfig {
+        &self.config
+    }
+
+    /// Calls `subscriber` with each later transition, in order. It must neither block nor call
+    /// this evaluator.
+    pub fn subscribe(&self, subscriber: impl FnMut(&AlertTransition) + Send + 'static) {
+        self.lock_state().subscribers.push(Box::new(subscriber));
+    }
+
+    /// Runs passes on a thread of its own until the process ends.
+    pub fn start_passes(&self) -> io::Result<()> {
+        let evaluator = self.clone();
+        spawn_essential_thread("alerts", move || {
+            loop {
+                evaluator.lock_state().run_pass(&evaluator.node);
+                thread::sleep(PASS_INTERVAL);
+            }
+        })
+    }
+
+    /// Runs a pass first, so that the report is as current as the picture.
+    pub fn build_report(&self) -> AlertReport {
+        let mut evaluator = self.lock_state();
+        let now_ms = evaluator.run_pass(&self.node);
+        let mut alerts: Vec<_> = self.node.read_state(|state| {
+            let alerts = evaluator.monitor.iter_alerts();
+            Vec::from_iter(alerts.map(|alert| Alert::build(alert, state, now_ms)))
+        });
+        alerts.sort_by_key(|alert| alert.kind);
+        let perimeter = evaluator.perimeter_cache.get_perimeter();
+        let mut incomplete_reasons = Vec::from_iter(evaluator.coverage.incomplete_reason);
+        if perimeter.is_err() {
+            incomplete_reasons.push(IncompleteReason::UnreadablePerimeter);
+        }
+        AlertReport {
+            time: now_ms.and_then(try_format_time),
+            has_perimeter: matches!(perimeter, Ok(Some(_))),
+            never_heard_count: evaluator.coverage.never_heard_count,
+            alerts: (!alerts.is_empty() || incomplete_reasons.is_empty()).then_some(alerts),
+            incomplete_reasons,
+        }
+    }
+
+    /// Fails if the node holds a perimeter that it cannot read.
+    pub fn load_perimeter(&self) -> Result<Option<Arc<LoadedPerimeter>>, String> {
+        let mut evaluator = self.lock_state();
+        evaluator.refresh_perimeter(&self.node);
+        evaluator.perimeter_cache.get_perimeter()
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, EvaluatorState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl EvaluatorState {
+    /// Returns the pass's GNSS time.
+    fn run_pass(&mut self, node: &NodeHandle) -> Option<UnixMs> {
+        self.refresh_perimeter(node);
+        self.units.clear();
+        let time = node.read_state(|state| {
+            let units = state.units.iter().flatten().map(|unit| MonitoredUnit {
+                unit: unit.profile.unit,
+                kind: unit.profile.kind,
+                trust: state.get_trust(unit),
+                entry: unit.entry,
+            });
+            self.units.extend(units);
+            let now = read_monotonic_clock();
+            PassTime {
+                monotonic_ms: now.micros / 1000,
+                gnss_ms: state.get_gnss_time_ms(now),
+            }
+        });
+        let has_perimeter = matches!(self.perimeter_cache.get_perimeter(), Ok(Some(_)));
+        self.coverage.update(&self.units, has_perimeter, time);
+        for transition in self.monitor.update_alerts(&self.units, time) {
+            let (change, alert) = match transition {
+                Transition::Raised(alert) => (AlertChange::Raised, alert),
+                Transition::Cleared(alert) => (AlertChange::Cleared, alert),
+            };
+            for subscriber in &mut self.subscribers {
+                subscriber(&AlertTransition {
+                    time_ms: time.gnss_ms,
+                    change,
+                    alert: node.read_state(|state| Alert::build(&alert, state, time.gnss_ms)),
+                });
+            }
+        }
+        time.gnss_ms
+    }
+
+    fn refresh_perimeter(&mut self, node: &NodeHandle) {
+        if (self.perimeter_cache).replace(node.read_state(|state| state.perimeter.clone())) {
+            let loaded = self.perimeter_cache.get_perimeter().unwrap_or_default();
+            let burned_ground = loaded.map(|loaded| BurnedGround::new(&loaded.perimeter));
+            self.monitor.set_burned_ground(burned_ground);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Alerts as the API, the outputs and the alert log present them.
+
+use firemesh_alerts::{Cause, Edge, compute_fix_age_ms};
+use firemesh_interop::time::try_format_time;
+use firemesh_types::{Trust, UnitId, UnixMs};
+use serde::{Deserialize, Serialize};
+
+use crate::shared::NodeState;
+
+/// The body of `GET /v1/alerts`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AlertReport {
+    pub time: Option<String>,
+    /// Without a perimeter there are no burned ground alerts.
+    pub has_perimeter: bool,
+    /// Enrolled units, other than revoked ones, that the node has no update from.
+    pub never_heard_count: usize,
+    /// Why alerts may be missing.
+    pub incomplete_reasons: Vec<IncompleteReason>,
+    /// `None` instead of an empty list while there is an incomplete reason, so that nobody reads
+    /// it as "all clear".
+    pub alerts: Option<Vec<Alert>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IncompleteReason {
+    /// No age is known, so there are no conflict or overdue alerts.
+    NoTime,
+    /// The node hears no other unit.
+    NoContact,
+    /// The node has just gained contact, and lacks the perimeter or a unit's update.
+    CatchingUp,
+    UnreadablePerimeter,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alert {
+    /// The same for as long as the alert is listed.
+    pub id: String,
+    pub kind: AlertKind,
+    pub unit_ids: Vec<UnitId>,
+    pub callsigns: Vec<String>,
+    pub raised_time: Option<String>,
+    pub is_clearing: bool,
+    /// `Trusted` only if all of its units are.
+    pub trust: Trust,
+    /// One of its positions comes from the node's disk.
+    pub is_from_before_restart: bool,
+    /// The age of its units' oldest position. `None` if one is unknown.
+    pub position_age_ms: Option<u64>,
+    /// The first unit's last position.
+    pub latitude_deg: Option<f64>,
+    pub longitude_deg: Option<f64>,
+    #[serde(flatten)]
+    pub measurements: Option<Measurements>,
+}
+
+/// The most urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AlertKind {
+    InsideBurnedGround,
+    DroneConflict,
+    Untrusted,
+    Overdue,
+    NearBurnedGround,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Measurements {
+    Approach {
+        time_to_closest_s: f64,
+        horizontal_m: f64,
+        vertical_m: Option<f64>,
+    },
+    /// From the crew to the perimeter's nearest edge.
+    Edge {
+        distance_m: f64,
+        bearing_deg: f64,
+    },
+    Age {
+        age_ms: u64,
+    },
+}
+
+/// One entry of an alert log. A change of kind clears one alert and raises another with its `id`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AlertTransition {
+    /// `None` while the node does not know GNSS time.
+    pub time_ms: Option<UnixMs>,
+    pub change: AlertChange,
+    pub alert: Alert,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AlertChange {
+    Raised,
+    Cleared,
+}
+
+impl AlertKind {
+    pub const ALL: [Self; 5] = [
+        Self::InsideBurnedGround,
+        Self::DroneConflict,
+        Self::Untrusted,
+        Self::Overdue,
+        Self::NearBurnedGround,
+    ];
+}
+
+impl Alert {
+    pub(super) fn build(
+        alert: &firemesh_alerts::Alert,
+        state: &NodeState,
+        now_ms: Option<UnixMs>,
+    ) -> Self {
+        let (id_prefix, kind, measurements) = describe_cause(alert.cause);
+        let mut unit_ids = vec![alert.unit];
+        let mut id = format!("{id_prefix}-{}", alert.unit);
+        if let Cause::DroneConflict { other_unit, .. } = alert.cause {
+            unit_ids.push(other_unit);
+            id = format!("{id}-{other_unit}");
+        }
+        let units: Vec<_> = (unit_ids.iter())
+            .filter_map(|id| state.units.get(id.to_index())?.as_ref())
+            .collect();
+        let position = (units.first()).and_then(|unit| Some(unit.entry?.report.fix?.to_gnss_fix()));
+        Self {
+            id,
+            kind,
+            unit_ids,
+            callsigns: Vec::from_iter(units.iter().map(|unit| unit.profile.callsign.clone())),
+            raised_time: alert.raised_ms.and_then(try_format_time),
+            is_clearing: alert.is_clearing,
+            trust: (units.iter().map(|unit| state.get_trust(unit)))
+                .find(|&trust| trust != Trust::Trusted)
+                .unwrap_or(Trust::Trusted),
+            is_from_before_restart: (units.iter().filter_map(|unit| unit.entry))
+                .any(|entry| entry.is_from_before_restart),
+            position_age_ms: units.iter().try_fold(0, |max_age_ms, unit| {
+                let age_ms = compute_fix_age_ms(unit.entry.as_ref()?, state.slot_ms, now_ms?)?;
+                Some(age_ms.max(max_age_ms))
+            }),
+            latitude_deg: position.map(|position| position.latitude_deg),
+            longitude_deg: position.map(|position| position.longitude_deg),
+            measurements,
+        }
+    }
+}
+
+/// Rounds so that no danger looks further away, and no exit nearer, than it is.
+fn describe_cause(cause: Cause) -> (&'static str, AlertKind, Option<Measurements>) {
+    let describe_edge = |edge: Edge, round: fn(f64) -> f64| Measurements::Edge {
+        distance_m: round(edge.distance_m),
+        bearing_deg: edge.bearing_deg.round() % 360.0,
+    };
+    match cause {
+        Cause::DroneConflict { approach, .. } => {
+            let measurements = Measurements::Approach {
+                time_to_closest_s: approach.time_s.floor(),
+                horizontal_m: approach.horizontal_m.floor(),
+                vertical_m: approach.vertical_m.map(f64::floor),
+            };
+            ("conflict", AlertKind::DroneConflict, Some(measurements))
+        }
+        Cause::InsideBurnedGround(edge) => {
+            let measurements = Some(describe_edge(edge, f64::ceil));
+            ("burned-ground", AlertKind::InsideBurnedGround, measurements)
+        }
+        Cause::NearBurnedGround(edge) => {
+            let measurements = Some(describe_edge(edge, f64::floor));
+            ("burned-ground", AlertKind::NearBurnedGround, measurements)
+        }
+        Cause::Untrusted => ("untrusted", AlertKind::Untrusted, None),
+        Cause::Overdue { age_ms } => {
+            let measurements = Some(Measurements::Age { age_ms });
+            ("overdue", AlertKind::Overdue, measurements)
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Alerts in words, for the terminal and for TAK clients.
+
+use firemesh_types::Trust;
+
+use super::{Alert, AlertKind, IncompleteReason, Measurements};
+
+impl AlertKind {
+    pub fn get_title(self) -> &'static str {
+        match self {
+            Self::InsideBurnedGround => "Inside burned ground",
+            Self::DroneConflict => "Drone conflict",
+            Self::Untrusted => "Untrusted",
+            Self::Overdue => "Overdue",
+            Self::NearBurnedGround => "Near burned ground",
+        }
+    }
+}
+
+impl IncompleteReason {
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::NoTime => "the node has no GNSS time",
+            Self::NoContact => "the node hears no other unit",
+            Self::CatchingUp => "the node is catching up",
+            Self::UnreadablePerimeter => "the node cannot read its perimeter",
+        }
+    }
+}
+
+impl Alert {
+    /// Returns the measurements, followed by each reason to doubt them.
+    pub fn describe_details(&self) -> String {
+        let measurements = match self.measurements {
+            Some(Measurements::Approach {
+                time_to_closest_s,
+                horizontal_m,
+                vertical_m,
+            }) => {
+                let distance_m = horizontal_m.hypot(vertical_m.unwrap_or(0.0)).floor();
+                format!("{distance_m} m apart in {time_to_closest_s} s")
+            }
+            Some(Measurements::Edge {
+                distance_m,
+                bearing_deg,
+            }) => format!("edge {distance_m} m away at {bearing_deg:03} deg true"),
+            Some(Measurements::Age { age_ms }) => {
+                format!("no position for {} s", age_ms.div_ceil(1000))
+            }
+            None => "signed conflicting updates".to_owned(),
+        };
+        let is_untrusted = self.trust == Trust::Untrusted && self.kind != AlertKind::Untrusted;
+        let flags = [
+            (is_untrusted, ", untrusted"),
+            (self.trust == Trust::Revoked, ", revoked"),
+            (self.is_from_before_restart, ", from before the restart"),
+            (self.is_clearing, ", clearing"),
+        ];
+        let flags = flags.into_iter().filter(|(is_set, _)| *is_set);
+        flags.fold(measurements, |text, (_, flag)| text + flag)
+    }
+}

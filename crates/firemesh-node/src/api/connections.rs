@@ -1,0 +1,72 @@
+//! Bounds the open connections, so that no client can keep another out by holding them.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use tokio::sync::oneshot;
+
+/// Connections that have not yet carried an authorized request.
+const MAX_ANONYMOUS_COUNT: usize = 128;
+const MAX_AUTHORIZED_COUNT: usize = 64;
+
+/// A full queue closes its oldest connection. An anonymous one never displaces an authorized one.
+#[derive(Clone, Default)]
+pub(super) struct ConnectionTable(Arc<Mutex<Queues>>);
+
+/// An extension of each request, which names its connection.
+#[derive(Clone)]
+pub(super) struct Connection {
+    table: ConnectionTable,
+    id: u64,
+}
+
+#[derive(Default)]
+struct Queues {
+    next_id: u64,
+    /// In the order of acceptance.
+    anonymous: VecDeque<Entry>,
+    /// In the order of the latest request.
+    authorized: VecDeque<Entry>,
+}
+
+struct Entry {
+    id: u64,
+    /// Dropping it closes the connection.
+    close_sender: oneshot::Sender<()>,
+}
+
+impl ConnectionTable {
+    /// The receiver completes when the connection must close.
+    pub fn insert_connection(&self) -> (Connection, oneshot::Receiver<()>) {
+        let mut queues = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let (close_sender, close_receiver) = oneshot::channel();
+        let id = queues.next_id;
+        queues.next_id += 1;
+        let entry = Entry { id, close_sender };
+        push_entry(&mut queues.anonymous, entry, MAX_ANONYMOUS_COUNT);
+        let table = self.clone();
+        (Connection { table, id }, close_receiver)
+    }
+}
+
+impl Connection {
+    pub fn mark_authorized(&self) {
+        let mut queues = self.table.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let remove_entry = |queue: &mut VecDeque<Entry>| {
+            queue.remove(queue.iter().position(|entry| entry.id == self.id)?)
+        };
+        if let Some(entry) =
+            remove_entry(&mut queues.authorized).or_else(|| remove_entry(&mut queues.anonymous))
+        {
+            push_entry(&mut queues.authorized, entry, MAX_AUTHORIZED_COUNT);
+        }
+    }
+}
+
+fn push_entry(queue: &mut VecDeque<Entry>, entry: Entry, max_count: usize) {
+    queue.retain(|entry| !entry.close_sender.is_closed());
+    if queue.len() == max_count {
+        queue.pop_front();
+    }
+    queue.push_back(entry);
+}

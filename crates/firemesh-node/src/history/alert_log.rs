@@ -1,0 +1,77 @@
+//! The alert log: one line of JSON for each alert that was raised or cleared.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::{fs, iter, thread};
+
+use serde::{Deserialize, Serialize};
+
+use crate::alerts::{AlertEvaluator, AlertTransition};
+use crate::storage::{Archive, ignore_not_found, list_archive_files};
+use crate::warning::ThrottledWarning;
+
+#[derive(Serialize, Deserialize)]
+struct Line {
+    version: u8,
+    #[serde(flatten)]
+    transition: AlertTransition,
+}
+
+const VERSION: u8 = 1;
+/// Bounds the memory that a hung disk costs.
+const MAX_QUEUED_LINE_COUNT: usize = 8192;
+
+/// Appends the evaluator's transitions on a thread of its own, until the process ends.
+pub(crate) fn start_alert_log(alerts: &AlertEvaluator, archive: Arc<Archive>) -> io::Result<()> {
+    let (sender, receiver) = mpsc::sync_channel::<Vec<u8>>(MAX_QUEUED_LINE_COUNT);
+    let mut overflow_warning = ThrottledWarning::default();
+    alerts.subscribe(move |transition| {
+        if sender.try_send(encode_alert_line(transition)).is_err() {
+            overflow_warning.print("the alert log loses entries, because the disk is too slow");
+        }
+    });
+    let append_lines = move || {
+        let mut warning = ThrottledWarning::default();
+        while let Ok(line) = receiver.recv() {
+            let lines = iter::once(line).chain(receiver.try_iter().take(MAX_QUEUED_LINE_COUNT));
+            if let Err(error) = archive.append_alerts(&Vec::from_iter(lines.flatten())) {
+                warning.print(format_args!("cannot append to the alert log: {error}"));
+            }
+        }
+    };
+    let builder = thread::Builder::new().name("alert-log".to_owned());
+    builder.spawn(append_lines).map(drop)
+}
+
+/// Returns the transitions that `is_selected` accepts, oldest first, and the count of unreadable lines.
+pub fn read_alert_log(
+    state_directory: &Path,
+    is_selected: impl Fn(&AlertTransition) -> bool,
+) -> io::Result<(Vec<AlertTransition>, usize)> {
+    let (mut transitions, mut unreadable_count) = (Vec::new(), 0);
+    let files = list_archive_files(state_directory)?;
+    for file in files.iter().filter(|file| file.first_slot.is_none()) {
+        let bytes = ignore_not_found(fs::read(state_directory.join(file.to_string())))?;
+        for line in bytes.split_inclusive(|&byte| byte == b'\n') {
+            match serde_json::from_slice(line) {
+                Ok(Line {
+                    version: VERSION,
+                    transition,
+                }) => transitions.extend(Some(transition).filter(&is_selected)),
+                _ => unreadable_count += 1,
+            }
+        }
+    }
+    Ok((transitions, unreadable_count))
+}
+
+fn encode_alert_line(transition: &AlertTransition) -> Vec<u8> {
+    let line = Line {
+        version: VERSION,
+        transition: transition.clone(),
+    };
+    let mut bytes = serde_json::to_vec(&line).expect("a transition serializes to a Vec");
+    bytes.push(b'\n');
+    bytes
+}

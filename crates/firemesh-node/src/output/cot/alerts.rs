@@ -1,0 +1,122 @@
+//! Which alert events and cancellations one CoT destination is due.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use firemesh_interop::cot::CotAlert;
+use firemesh_types::UnitId;
+
+use super::source::EventSource;
+use crate::alerts::{Alert, AlertKind, IncompleteReason};
+use crate::api::to_variant_name;
+use crate::output::copy_tracks;
+
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// A lost datagram would otherwise leave the alert in the client's list.
+const CANCELLATION_COUNT: u8 = 3;
+
+#[derive(Default)]
+pub(super) struct AlertStream {
+    /// By [`CotAlert::id`].
+    sent_alerts: BTreeMap<String, SentAlert>,
+}
+
+struct SentAlert {
+    unit: UnitId,
+    alert: CotAlert,
+    next_send_time: Instant,
+    /// Zero while the alert is active.
+    cancellation_count: u8,
+}
+
+impl AlertStream {
+    /// Call it once in each interval.
+    pub fn encode_due_events(&mut self, source: &EventSource) -> Vec<String> {
+        let now = Instant::now();
+        let mut active_alerts: BTreeMap<_, _> = (list_alerts(source).into_iter())
+            .map(|(unit, alert)| (alert.id.clone(), (unit, alert)))
+            .collect();
+        self.sent_alerts.retain(|id, sent| {
+            match active_alerts.remove(id) {
+                Some((_, alert)) if sent.cancellation_count == 0 => sent.alert = alert,
+                Some((unit, alert)) => *sent = SentAlert::new(unit, alert, now),
+                None => {
+                    (sent.cancellation_count, sent.next_send_time) =
+                        (sent.cancellation_count + 1, now)
+                }
+            }
+            sent.cancellation_count <= CANCELLATION_COUNT
+        });
+        let new_alerts = active_alerts.into_iter();
+        (self.sent_alerts)
+            .extend(new_alerts.map(|(id, (unit, alert))| (id, SentAlert::new(unit, alert, now))));
+        (self.sent_alerts.values_mut())
+            .filter(|sent| sent.next_send_time <= now)
+            .filter_map(|sent| sent.encode_event(source, now))
+            .collect()
+    }
+}
+
+impl SentAlert {
+    fn new(unit: UnitId, alert: CotAlert, now: Instant) -> Self {
+        Self {
+            unit,
+            alert,
+            next_send_time: now,
+            cancellation_count: 0,
+        }
+    }
+
+    fn encode_event(&mut self, source: &EventSource, now: Instant) -> Option<String> {
+        let index = self.unit.to_index();
+        let track = (source
+            .handle
+            .read_state(|state| copy_tracks(state, [index])))
+        .pop()?;
+        self.next_send_time = now + REPEAT_INTERVAL;
+        let style = &source.style;
+        // An interval is at most half of `stale_after_s`, so the next repeat precedes this.
+        let validity_ms =
+            REPEAT_INTERVAL.as_millis() as i64 + i64::from(style.stale_after_s) * 1000;
+        let times_ms = [track.now_ms, track.now_ms + validity_ms];
+        match self.cancellation_count {
+            0 => style.encode_alert(&self.alert, &track.profile, &track.entry, times_ms),
+            _ => style.encode_cancellation(&self.alert, &track.entry, times_ms),
+        }
+    }
+}
+
+/// Returns each alert with the unit at which it is shown.
+fn list_alerts(source: &EventSource) -> Vec<(UnitId, CotAlert)> {
+    if source.alert_kinds.is_empty() {
+        return Vec::new();
+    }
+    let report = source.alerts.build_report();
+    let own_unit = source.handle.read_state(|state| state.own_unit);
+    // A client that lists no alert reads as "all clear", so a lasting gap is an alert too.
+    let gaps = (report.incomplete_reasons.iter())
+        .filter(|&&reason| reason != IncompleteReason::CatchingUp)
+        .map(|reason| CotAlert {
+            id: format!("{}-{own_unit}", to_variant_name(reason)),
+            title: "Alerts may be missing",
+            subject: reason.get_description().to_owned(),
+            details: String::new(),
+            is_geofence_breach: false,
+        });
+    (report.alerts.iter().flatten())
+        .filter(|alert| source.alert_kinds.contains(&alert.kind))
+        .map(|alert| (alert.unit_ids[0], convert_alert(alert)))
+        .chain(gaps.map(|alert| (own_unit, alert)))
+        .collect()
+}
+
+fn convert_alert(alert: &Alert) -> CotAlert {
+    let unit_ids = Vec::from_iter(alert.unit_ids.iter().map(ToString::to_string));
+    CotAlert {
+        id: format!("{}-{}", to_variant_name(&alert.kind), unit_ids.join("-")),
+        title: alert.kind.get_title(),
+        subject: alert.callsigns.join(" and "),
+        details: alert.describe_details(),
+        is_geofence_breach: alert.kind == AlertKind::InsideBurnedGround,
+    }
+}

@@ -1,0 +1,222 @@
+//! Cursor-on-Target over TCP and UDP.
+
+mod alerts;
+mod perimeter;
+mod source;
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use firemesh_interop::cot::{CotStyle, contains_ping, encode_pong};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
+use serde::Deserialize;
+use socket2::SockRef;
+
+use self::alerts::AlertStream;
+use self::perimeter::PerimeterStream;
+use self::source::EventSource;
+use super::copy_tracks;
+use crate::alerts::{AlertEvaluator, AlertKind};
+use crate::clock::read_wall_clock_ms;
+use crate::handle::NodeHandle;
+use crate::udp_socket::create_udp_socket;
+use crate::warning::ThrottledWarning;
+
+const MAX_CLIENT_COUNT: usize = 16;
+/// An interval's events go out in this many batches, so that they do not arrive as one burst.
+const BATCH_COUNT: u32 = 20;
+/// A batch takes alerts, and then shapes of the perimeter, until each have passed this size.
+const BATCH_EXTRA_BYTES: usize = 16 * 1024;
+/// With `STALL_TIMEOUT`, this bounds how old an event can be when it leaves the node.
+const SEND_BUFFER_BYTES: usize = 32 * 1024;
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The `[output.cot]` table.
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CotConfig {
+    pub tcp_listen: Option<SocketAddr>,
+    pub udp_destination: Option<SocketAddrV4>,
+    /// Required for multicast, because the default route may lead to the radio.
+    pub udp_interface: Option<String>,
+    /// Each unit is sent once in this interval.
+    pub interval_ms: u32,
+    pub alert_kinds: Vec<AlertKind>,
+    pub send_perimeter: bool,
+    pub style: CotStyle,
+}
+
+impl Default for CotConfig {
+    fn default() -> Self {
+        Self {
+            tcp_listen: None,
+            udp_destination: None,
+            udp_interface: None,
+            interval_ms: 1000,
+            alert_kinds: AlertKind::ALL.into(),
+            send_perimeter: true,
+            style: CotStyle::default(),
+        }
+    }
+}
+
+pub(super) fn start_output(
+    config: &CotConfig,
+    handle: &NodeHandle,
+    alerts: &AlertEvaluator,
+) -> anyhow::Result<()> {
+    ensure!(
+        config.tcp_listen.is_some() || config.udp_destination.is_some(),
+        "expected tcp_listen or udp_destination"
+    );
+    let max_interval_ms = u32::from(config.style.stale_after_s) * 500;
+    ensure!(
+        (200..=max_interval_ms).contains(&config.interval_ms),
+        "interval_ms is {}; expected at least 200 and at most half of style.stale_after_s",
+        config.interval_ms
+    );
+    let events = EventSource {
+        handle: handle.clone(),
+        alerts: alerts.clone(),
+        alert_kinds: config.alert_kinds.clone(),
+        send_perimeter: config.send_perimeter,
+        style: config.style.clone(),
+        batch_interval: Duration::from_millis(config.interval_ms.into()) / BATCH_COUNT,
+    };
+    if let Some(destination) = config.udp_destination {
+        let is_unicast = !destination.ip().is_multicast() && !destination.ip().is_broadcast();
+        ensure!(
+            is_unicast || config.udp_interface.is_some(),
+            "udp_destination {destination} needs udp_interface, to keep CoT off the radio"
+        );
+        let interface = config.udp_interface.clone();
+        let socket = create_udp_socket(interface.as_deref())?.into();
+        let events = events.clone();
+        thread::Builder::new()
+            .name("cot-udp".into())
+            .spawn(move || send_datagrams(socket, interface.as_deref(), destination, &events))?;
+    }
+    if let Some(address) = config.tcp_listen {
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        thread::Builder::new()
+            .name("cot-accept".into())
+            .spawn(move || accept_clients(&listener, &Arc::new(events)))?;
+    }
+    Ok(())
+}
+
+impl EventSource {
+    /// Calls `send_batch` until it fails. A slow call delays the next batch, and no position queues.
+    fn send_batches(
+        &self,
+        mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut deadline = Instant::now();
+        let (mut alert_stream, mut perimeter_stream) = <(AlertStream, PerimeterStream)>::default();
+        let [mut alert_events, mut shape_events] = [VecDeque::new(), VecDeque::new()];
+        for batch_index in (0..BATCH_COUNT as usize).cycle() {
+            if batch_index == 0 && alert_events.is_empty() {
+                alert_events = alert_stream.encode_due_events(self).into();
+            }
+            if batch_index == 0 && shape_events.is_empty() && self.send_perimeter {
+                shape_events = perimeter_stream.encode_due_events(self).into();
+            }
+            let tracks = self.handle.read_state(|state| {
+                copy_tracks(
+                    state,
+                    (batch_index..state.units.len()).step_by(BATCH_COUNT as usize),
+                )
+            });
+            let events = tracks.iter().filter_map(|track| {
+                (self.style).encode_event(&track.profile, &track.entry, track.age_ms, track.now_ms)
+            });
+            let extra_events = [&mut alert_events, &mut shape_events].map(take_batch_share);
+            send_batch(events.chain(extra_events.into_iter().flatten()).collect())?;
+            deadline = (deadline + self.batch_interval).max(Instant::now());
+            thread::sleep(deadline - Instant::now());
+        }
+        Ok(())
+    }
+}
+
+fn take_batch_share(events: &mut VecDeque<String>) -> Vec<String> {
+    let mut byte_count = 0;
+    let take_event = || {
+        let event = events.pop_front_if(|_| byte_count < BATCH_EXTRA_BYTES)?;
+        byte_count += event.len();
+        Some(event)
+    };
+    std::iter::from_fn(take_event).collect()
+}
+
+fn send_datagrams(
+    mut socket: UdpSocket,
+    interface: Option<&str>,
+    destination: SocketAddrV4,
+    events: &EventSource,
+) -> io::Result<()> {
+    let mut warning = ThrottledWarning::default();
+    events.send_batches(|batch| {
+        let send_event = |event: &String| socket.send_to(event.as_bytes(), destination).map(drop);
+        if let Err(error) = batch.iter().try_for_each(send_event) {
+            warning.print(format_args!("cannot send CoT to {destination}: {error}"));
+            // An interface that is plugged in again has a new index.
+            if let Ok(reopened) = create_udp_socket(interface) {
+                socket = reopened.into();
+            }
+        }
+        Ok(())
+    })
+}
+
+fn accept_clients(listener: &TcpListener, events: &Arc<EventSource>) {
+    let mut warning = ThrottledWarning::default();
+    for stream in listener.incoming() {
+        // Each client's thread holds one reference, and this thread holds one.
+        if Arc::strong_count(events) > MAX_CLIENT_COUNT {
+            warning.print(format_args!(
+                "refused a CoT client over the limit of {MAX_CLIENT_COUNT}"
+            ));
+            continue;
+        }
+        let events = Arc::clone(events);
+        let result = stream.and_then(|stream| {
+            thread::Builder::new()
+                .name("cot-client".into())
+                .spawn(move || serve_client(stream, &events))
+        });
+        if let Err(error) = result {
+            warning.print(format_args!("cannot accept a CoT client: {error}"));
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+}
+
+fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    stream.set_write_timeout(Some(STALL_TIMEOUT))?;
+    let socket = SockRef::from(&stream);
+    socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
+    // Closing then discards the unsent events, instead of delivering them late.
+    socket.set_linger(Some(Duration::ZERO))?;
+    let mut request = [0; 4096];
+    events.send_batches(|mut batch| {
+        match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
+            Ok((length, _)) if contains_ping(&request[..length]) => {
+                batch.push(encode_pong(read_wall_clock_ms()));
+            }
+            // A client may close its sending side and keep reading.
+            Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        stream.write_all(batch.concat().as_bytes())
+    })
+}

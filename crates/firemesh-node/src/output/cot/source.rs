@@ -1,0 +1,18 @@
+//! What the events of every CoT destination are made from.
+
+use std::time::Duration;
+
+use firemesh_interop::cot::CotStyle;
+
+use crate::alerts::{AlertEvaluator, AlertKind};
+use crate::handle::NodeHandle;
+
+#[derive(Clone)]
+pub(super) struct EventSource {
+    pub handle: NodeHandle,
+    pub alerts: AlertEvaluator,
+    pub alert_kinds: Vec<AlertKind>,
+    pub send_perimeter: bool,
+    pub style: CotStyle,
+    pub batch_interval: Duration,
+}

@@ -1,0 +1,79 @@
+// An alert as text, for the alert list, the roll call and the unit's card.
+
+import { formatAge, formatBearing, formatDistance } from "./format.js";
+
+/** @import { Alert, AlertReport } from "./api.js" */
+
+/** An alert names an older position's age. */
+const FRESH_AGE_MS = 5000;
+
+const TITLES = {
+  inside_burned_ground: "Inside burned ground",
+  drone_conflict: "Drone conflict",
+  untrusted: "Untrusted",
+  overdue: "Overdue",
+  near_burned_ground: "Near burned ground",
+};
+
+const INCOMPLETE_REASONS = {
+  no_time: "it has no GNSS time",
+  no_contact: "it hears no other unit",
+  catching_up: "it is still catching up",
+  unreadable_perimeter: "it cannot read the perimeter",
+};
+
+/**
+ * Says what the list of alerts does not cover.
+ * @type {(report: AlertReport, isConnected: boolean) => string}
+ */
+export function describeCoverage({ alerts, has_perimeter, incomplete_reasons, never_heard_count }, isConnected) {
+  if (!isConnected) return "Alerts are not being updated.";
+  const reasons = incomplete_reasons.map((reason) => INCOMPLETE_REASONS[reason]).join(" and ");
+  const sentences = [
+    reasons && `This node cannot judge, because ${reasons}. Alerts may be missing.`,
+    alerts?.length === 0 && "No alerts.",
+    never_heard_count > 0 &&
+      `Never heard, so not checked: ${never_heard_count} unit${never_heard_count > 1 ? "s" : ""}.`,
+    !has_perimeter && "Without a perimeter, crews are not checked against burned ground.",
+  ];
+  return sentences.filter(Boolean).join(" ");
+}
+
+/** @param {Alert} alert */
+export function getAlertTitle({ kind }) {
+  return TITLES[kind];
+}
+
+/** @param {Alert} alert */
+export function getAlertTone({ kind }) {
+  return kind === "overdue" || kind === "near_burned_ground" ? "caution" : "danger";
+}
+
+/**
+ * A no-break space keeps each number with its unit.
+ * @param {Alert} alert
+ */
+export function describeAlert(alert) {
+  return [describeMeasurements(alert), ...listCaveats(alert)].filter(Boolean).join(" · ").replace(/(\d) /g, "$1\u00a0");
+}
+
+/** @param {Alert} alert */
+function listCaveats({ kind, trust, is_from_before_restart, position_age_ms }) {
+  if (kind === "untrusted") return [];
+  const caveats = trust === "trusted" ? [] : [`${trust} unit`];
+  if (is_from_before_restart) caveats.push("from before the restart");
+  if (kind === "overdue") return caveats;
+  if (position_age_ms === null) return [...caveats, "position of unknown age"];
+  return position_age_ms > FRESH_AGE_MS ? [...caveats, `position ${formatAge(position_age_ms)} old`] : caveats;
+}
+
+/** @param {Alert} alert */
+function describeMeasurements({ kind, horizontal_m, time_to_closest_s, distance_m, bearing_deg, age_ms }) {
+  if (kind === "untrusted") return "its key signed conflicting updates";
+  if (horizontal_m !== undefined)
+    return `${formatDistance(horizontal_m)} apart ${time_to_closest_s ? `in ${time_to_closest_s} s` : "now"}`;
+  if (distance_m !== undefined && bearing_deg !== undefined)
+    return `nearest edge ${formatDistance(distance_m)} at ${formatBearing(bearing_deg)}`;
+  if (age_ms !== undefined) return `no position for ${formatAge(age_ms)}`;
+  return "";
+}

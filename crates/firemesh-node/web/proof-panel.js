@@ -1,0 +1,48 @@
+// The part of a unit's card that explains the proof against it.
+
+import { fetchResponse } from "./api.js";
+import { createElement, getElement, setFields, setText } from "./dom.js";
+import { formatClockTime, formatDistance, formatPosition } from "./format.js";
+import { computeOffset } from "./geodesy.js";
+
+/** @import { ProofDescription } from "./api.js" */
+
+/** @param {ProofDescription | null} proof */
+export function showProof(proof) {
+  const updates = proof?.updates ?? [];
+  setText(getElement("proof-title"), proof ? `Verified proof against key epoch ${proof.key_epoch}` : "Proof");
+  setText(getElement("proof-reason"), proof ? explainConflict(proof) : "");
+  getElement("proof-show").hidden = !updates.some(({ position }) => position);
+  setFields(
+    getElement("proof-fields"),
+    updates.map(({ time, position }, index) => [
+      `Update ${"AB"[index]}`,
+      `${time?.slice(0, 10) ?? ""} ${formatClockTime(time)}\n${position ? formatPosition(position) : "no position"}`,
+    ]),
+  );
+}
+
+/** @param {number} id */
+export async function saveProof(id) {
+  // A plain link could not carry the token.
+  const url = URL.createObjectURL(await (await fetchResponse(`units/${id}/proof`)).blob());
+  Object.assign(createElement("a"), { href: url, download: `unit-${id}.proof` }).click();
+  URL.revokeObjectURL(url);
+}
+
+/** @param {ProofDescription} proof */
+function explainConflict({ updates: [first, second] }) {
+  const distanceM = first.position && second.position && computeOffset(first.position, second.position).distanceM;
+  const separation = distanceM ? `${formatDistance(distanceM)} apart` : "";
+  const cause = "An honest unit never does that: the key is lying, stolen or copied.";
+  if (first.sequence === second.sequence) {
+    const claim = separation ? `to be in two places, ${separation}` : "two different things";
+    return `At ${formatClockTime(first.time)} this key claimed ${claim}. ${cause}`;
+  }
+  const [earlier, later] = first.sequence < second.sequence ? "AB" : "BA";
+  return [
+    `This key signed two versions of its own past (a fork). Each update vouches for the ones before it,`,
+    `and ${later} vouches for another past than the one that includes ${earlier}. ${cause}`,
+    separation && `A and B are ${separation}.`,
+  ].join(" ");
+}

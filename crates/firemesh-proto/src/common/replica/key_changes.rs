@@ -1,0 +1,63 @@
+//! Makes scheduled keys effective, the node's own and those of other units.
+
+use std::sync::Arc;
+
+use firemesh_log::Identity;
+use firemesh_types::{FeedEvent, KeyId, Monotonic};
+
+use super::{ChainStore, Replica};
+use crate::Output;
+use crate::common::mesh_clock::TimeSource;
+
+impl<Chains: ChainStore> Replica<Chains> {
+    /// Takes the unit's new keys. The old ones sign until their first slot.
+    pub(super) fn add_identity(
+        &mut self,
+        now: Monotonic,
+        identity: &Arc<Identity>,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.standby_identity = Some(identity.clone());
+        // Hop keys are wrapped for the newest identity only, even before its first slot.
+        self.hop_schedule.add_identity(identity);
+        self.schedule_hop_keys();
+        self.apply_key_changes(now, outputs);
+    }
+
+    pub(super) fn apply_key_changes(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
+        let slot = (self.get_time(now))
+            .filter(|_| self.get_time_source() != TimeSource::WallClock)
+            .map_or(0, |time| time.slot);
+        if self.has_gnss_time() {
+            for key in self.directory.set_slot(slot) {
+                self.replace_key(key, outputs);
+            }
+        }
+        let own_key = self.get_own_key();
+        let is_retired = self.has_gnss_time() && !self.directory.is_current(own_key);
+        let is_due = |standby: &mut Arc<Identity>| match &standby.certificate {
+            newer if newer.key > own_key => newer.first_slot <= slot || is_retired,
+            // The node changed keys early, because its time was ahead.
+            older => is_retired && self.directory.is_current(older.key),
+        };
+        if let Some(identity) = self.standby_identity.take_if(is_due) {
+            self.own_log.set_identity(identity.clone());
+            self.standby_identity = Some(std::mem::replace(&mut self.identity, identity));
+            self.insert_identity_records(now, outputs);
+        }
+    }
+
+    /// Call it when `key` has become its unit's effective key.
+    pub(super) fn replace_key(&mut self, key: KeyId, outputs: &mut Vec<Output>) {
+        self.chains.clear_head(key.unit);
+        if key.epoch > 0 {
+            outputs.push(Output::Feed(FeedEvent::KeyReplaced(key)));
+        }
+    }
+
+    pub(super) fn schedule_hop_keys(&mut self) {
+        for identity in std::iter::once(&self.identity).chain(&self.standby_identity) {
+            (self.hop_schedule).add_chunks(identity, self.records.iter_complete_hop_chunks());
+        }
+    }
+}

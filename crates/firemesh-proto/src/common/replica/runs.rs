@@ -1,0 +1,105 @@
+//! Shows verified runs, for a protocol that compares them with each other itself.
+
+use firemesh_log::{Run, VerifiedBundle};
+use firemesh_types::FeedEvent;
+
+use super::{ChainStore, PEER_AGREEMENT_MS, Replica, Time};
+use crate::Output;
+
+impl<Chains: ChainStore> Replica<Chains> {
+    /// Shows each update of the run that is its unit's newest, unless it is from before the boot.
+    pub fn show_run(
+        &mut self,
+        time: Time,
+        bundle: &VerifiedBundle,
+        run_index: usize,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(run) = self.get_showable_run(time, bundle, run_index) else {
+            return;
+        };
+        let key = run.certificate.key;
+        if key == self.get_own_key() && self.own_log.get_segment().is_empty() {
+            self.own_log.skip_through(bundle.slot());
+        }
+        // A node that is its mesh's only forwarder hears no signed time, only updates.
+        let slot_end_ms = self.get_incident().to_start_ms(bundle.slot() + 1);
+        if key != self.get_own_key() && time.unix_ms - slot_end_ms <= PEER_AGREEMENT_MS as i64 {
+            self.peer_time_check.note_agreement();
+        }
+        let trust = self.directory.get_trust(key);
+        for update in &run.updates {
+            if !self.picture.show(key, update, trust, time.unix_ms, outputs) {
+                outputs.push(Output::Feed(FeedEvent::Received {
+                    key,
+                    sequence: update.slot(),
+                    hash: *update.hash(),
+                }));
+            }
+        }
+    }
+
+    /// As `show_run` for one update, given by its run's index and its own. Returns whether it is shown.
+    pub fn show_update(
+        &mut self,
+        time: Time,
+        bundle: &VerifiedBundle,
+        (run_index, update_index): (usize, usize),
+        outputs: &mut Vec<Output>,
+    ) -> bool {
+        self.get_showable_run(time, bundle, run_index)
+            .is_some_and(|run| {
+                let (key, update) = (run.certificate.key, &run.updates[update_index]);
+                let trust = self.directory.get_trust(key);
+                self.picture.show(key, update, trust, time.unix_ms, outputs)
+            })
+    }
+
+    /// Shows the run's head although it is from before the boot. Call it once no connected node
+    /// can hold a newer one.
+    pub fn release_run(
+        &mut self,
+        time: Time,
+        bundle: &VerifiedBundle,
+        run_index: usize,
+        outputs: &mut Vec<Output>,
+    ) {
+        if let Some(run) = self.get_showable_run(time, bundle, run_index) {
+            let key = run.certificate.key;
+            self.picture.remove_held_back(key.unit);
+            (self.picture).set_entry(
+                key,
+                run.head(),
+                self.directory.get_trust(key),
+                time.unix_ms,
+                outputs,
+            );
+        }
+    }
+
+    /// Shows the run's head flagged as from before the restart. It stays held back.
+    pub fn restore_run(
+        &mut self,
+        time: Time,
+        bundle: &VerifiedBundle,
+        run_index: usize,
+        outputs: &mut Vec<Output>,
+    ) {
+        if let Some(run) = self.get_showable_run(time, bundle, run_index) {
+            let key = run.certificate.key;
+            (self.picture).restore_update(key, run.head(), self.directory.get_trust(key), outputs);
+        }
+    }
+
+    /// One update from the far future would freeze its unit's entry.
+    fn get_showable_run<'a>(
+        &self,
+        time: Time,
+        bundle: &'a VerifiedBundle,
+        run_index: usize,
+    ) -> Option<&'a Run> {
+        let run = &bundle.runs()[run_index];
+        (bundle.slot() <= time.slot + 1 && self.directory.is_current(run.certificate.key))
+            .then_some(run)
+    }
+}

@@ -1,0 +1,445 @@
+//! The shared state of the node at one instant, and the operations that several tasks need.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use firemesh_log::{
+    Bundle, CodecError, Scheme, VerifyJob, decode_received_bundle, encode_bundle_proof,
+};
+use firemesh_types::{FrameType, KeyId, UnitId, UnitKind};
+use rand::Rng;
+
+use super::parameters::*;
+use super::state::convergence::Convergence;
+use super::state::history::History;
+use super::state::ledger::Ledger;
+use super::state::load::Load;
+use super::state::outbox::{GenerationId, Outbox, Outgoing};
+use super::state::peers::{Peer, Peers};
+use super::state::planner::{Planner, find_percentile};
+use super::state::radio::{Radio, Ticket};
+use super::state::store::{LiveItem, Store};
+use super::state::timing::Timing;
+use super::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
+use super::wire::item::ItemId;
+use crate::common::budget::Budget;
+use crate::common::pair_keys::PairKeyCache;
+use crate::common::records::compute_proof_id;
+use crate::common::replica::{RecordError, Replica, Time};
+use crate::{Boot, Output};
+
+/// The task that waits for a signature check. It is the job's id, since each has one at a time.
+#[derive(Clone, Copy, strum::FromRepr)]
+#[repr(u64)]
+pub enum Verifier {
+    Intake,
+    Collector,
+    NearUnits,
+}
+
+pub struct Context {
+    pub time: Time,
+    /// `time.now` in milliseconds.
+    pub now_ms: Ms,
+    /// The earliest time for which a task has asked in this poll.
+    pub wake_ms: Ms,
+    pub outputs: Vec<Output>,
+    pub timing: Timing,
+    pub replica: Replica,
+    pub radio: Radio,
+    pub peers: Peers,
+    pub planner: Planner,
+    pub load: Load,
+    pub store: Store,
+    pub ledger: Ledger,
+    pub history: History,
+    pub convergence: Convergence,
+    pub outbox: Outbox,
+    /// False on radios that repeat frames by themselves.
+    pub may_relay: bool,
+    /// True if the roster has a drone.
+    pub has_drones: bool,
+    /// When the node started, or resumed after a pause.
+    pub joined_ms: Ms,
+    /// How much of the budget for data frames is left, from 0 to 1.
+    pub push_fill_fraction: f64,
+    /// Until then the node sends digests although no plan has it.
+    pub advertise_until_ms: Ms,
+    /// When the node last listed an item, in a digest or in parity.
+    pub advertised_ms: Ms,
+    /// When the node last published a notice.
+    pub published_ms: Ms,
+    /// Secret, for the ids of items that collide.
+    pub id_salt: [u8; 8],
+    pair_keys: PairKeyCache,
+    /// By unit: until when its frames are dropped.
+    ignored_until_ms: Vec<Ms>,
+}
+
+impl Context {
+    pub fn new(boot: &Boot) -> Self {
+        let timing = Timing {
+            slot_ms: boot.identity.incident.slot_ms.into(),
+        };
+        let load = Load::new(boot.radio, timing);
+        let mut replica = Replica::new(boot, Scheme::Aggregate);
+        replica.own_log.use_checkpoints();
+        Self {
+            id_salt: replica.rng.random(),
+            time: Time::default(),
+            now_ms: 0,
+            wake_ms: 0,
+            outputs: Vec::new(),
+            timing,
+            replica,
+            radio: Radio::new(boot.radio),
+            peers: Peers::new(boot.radio.has_send_reports, load.is_slow()),
+            planner: Planner::new(timing, boot.identity.certificate.key.unit, load.is_slow()),
+            load,
+            store: Store::default(),
+            ledger: Ledger::default(),
+            history: History::new(timing, &boot.stored.history_segments),
+            convergence: Convergence::default(),
+            outbox: Outbox::default(),
+            may_relay: boot.may_relay,
+            has_drones: (boot.roster.certificates.iter()).any(|unit| unit.kind == UnitKind::Drone),
+            joined_ms: 0,
+            push_fill_fraction: 1.0,
+            advertise_until_ms: NEVER,
+            advertised_ms: NEVER,
+            published_ms: NEVER,
+            pair_keys: PairKeyCache::default(),
+            ignored_until_ms: Vec::new(),
+        }
+    }
+
+    pub fn get_own_unit(&self) -> UnitId {
+        self.replica.get_own_key().unit
+    }
+
+    pub fn is_drone(&self) -> bool {
+        self.replica.identity.certificate.kind == UnitKind::Drone
+    }
+
+    /// Returns for how long units have been returning to this node, which has not just started itself.
+    pub fn get_heal_age_ms(&self) -> Option<Ms> {
+        (self.convergence.is_active(self.now_ms) && self.get_uptime_ms() >= STARTUP_MS)
+            .then(|| self.now_ms - self.convergence.start_ms)
+    }
+
+    pub fn get_round(&self) -> u64 {
+        self.timing.to_round(self.time.slot)
+    }
+
+    pub fn get_uptime_ms(&self) -> Ms {
+        self.replica.get_uptime(self.time.now).as_millis() as Ms
+    }
+
+    /// Returns the time since `slot` began.
+    pub fn get_slot_age_ms(&self, slot: u64) -> Ms {
+        (self.time.unix_ms).saturating_sub(self.replica.get_incident().to_start_ms(slot))
+    }
+
+    /// Returns whether the node pushes the bundles of this round, or may still push the last one's.
+    pub fn is_member(&self) -> bool {
+        self.planner.is_on_duty(self.time.slot)
+            || self.planner.is_on_duty(self.time.slot.saturating_sub(1))
+    }
+
+    /// Returns whether the node sends digests and answers requests.
+    pub fn is_advertising(&self) -> bool {
+        self.now_ms < self.advertise_until_ms
+            || self
+                .planner
+                .is_planned(self.get_own_unit(), self.get_round())
+    }
+
+    pub fn advertise_for(&mut self, duration_ms: Ms) {
+        self.advertise_until_ms = self.advertise_until_ms.max(self.now_ms + duration_ms);
+    }
+
+    /// Returns whether `due_ms` has come. If not, the node is polled then.
+    pub fn is_due(&mut self, due_ms: Ms) -> bool {
+        if due_ms > self.now_ms {
+            self.wake_ms = self.wake_ms.min(due_ms);
+        }
+        due_ms <= self.now_ms
+    }
+
+    /// Returns a delay of up to `max_ms` whose density doubles six times, so that few of many draw an early one.
+    pub fn draw_backoff_ms(&mut self, max_ms: Ms) -> Ms {
+        (max_ms as f64 * self.replica.rng.random_range(1.0..64f64).log2() / 6.0) as Ms
+    }
+
+    /// Returns true if the channel has room for an optional frame: always on a calm one, and never
+    /// on one that is congested or silent.
+    pub fn draw_slack(&mut self) -> bool {
+        self.now_ms - self.peers.heard_ms < ROUND_MS
+            && self
+                .replica
+                .rng
+                .random_bool((MAX_SLACK_CONGESTION - self.load.congestion).clamp(0.0, 1.0))
+    }
+
+    /// Returns whether a late item is more likely queued than lost.
+    pub fn is_congested(&self) -> bool {
+        self.load.congestion > 1.0
+    }
+
+    /// Returns how long a frame waits for a receipt if no other frame is heard in its dwell.
+    pub fn get_receipt_wait_ms(&self) -> Ms {
+        if let Some(interval_ms) = self.load.get_acknowledgement_interval_ms() {
+            return (MAX_ACKNOWLEDGER_COUNT as Ms - 1) * interval_ms + self.load.get_frame_ms();
+        }
+        let doubt = ((self.peers.delivery_ratios[1] - MIN_RECEIPT_RATIO) / 0.2).clamp(0.0, 1.0);
+        (doubt * (RECEIPT_WAIT_MS + RECEIPT_FRAME_COUNT * self.load.get_frame_ms() as f64)) as Ms
+    }
+
+    /// Returns whether the peer is planned, and the items that it lists exist.
+    pub fn is_reliable(&self, peer: &Peer) -> bool {
+        peer.unfulfilled_count < MAX_UNFULFILLED_COUNT
+            && !peer.is_suspect()
+            && self.planner.is_planned(peer.unit, self.get_round())
+    }
+
+    /// Returns whether nearly all live units' runs arrive, so that few origins have a reason to retry.
+    pub fn is_picture_fresh(&self) -> bool {
+        let max_age_ms = self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
+        let ages_ms = (self.ledger.iter_heads()).map(|head| self.get_slot_age_ms(head.slot));
+        let live_ages_ms = ages_ms.filter(|age_ms| *age_ms < SILENCE_MS).collect();
+        self.now_ms - self.joined_ms >= JOIN_MS
+            && find_percentile(live_ages_ms, FRESH_PERCENTILE)
+                .is_some_and(|age_ms| age_ms < max_age_ms)
+    }
+
+    pub fn has_reliable_peer(&self) -> bool {
+        (self.peers.iter())
+            .any(|peer| self.now_ms - peer.heard_ms < ROUND_MS && self.is_reliable(peer))
+    }
+
+    /// Returns the last round's claims of reliable senders, or all if there are none. Any unit can
+    /// send digests, so liars could outnumber the members.
+    pub fn select_voters<'a, Claim>(
+        &'a self,
+        claims: &'a BTreeMap<UnitId, (Claim, Ms)>,
+    ) -> impl Iterator<Item = &'a Claim> + Clone {
+        let recent = (claims.iter()).filter(|(_, (_, heard_ms))| self.now_ms - heard_ms < ROUND_MS);
+        let is_reliable = |unit| (self.peers.get(unit)).is_some_and(|peer| self.is_reliable(peer));
+        let has_reliable = recent.clone().any(|(unit, _)| is_reliable(*unit));
+        (recent.filter(move |(unit, _)| !has_reliable || is_reliable(**unit)))
+            .map(|(_, (claim, _))| claim)
+    }
+
+    /// Returns true for about `2^attempt` of the node's neighbours.
+    pub fn draw_contention(&mut self, attempt: u32) -> bool {
+        let neighbour_count = self.planner.neighbour_count.max(1);
+        self.replica.rng.random_range(0..neighbour_count) < 1 << attempt.min(16)
+    }
+
+    /// Spends the airtime of `length` bytes from this node's part of `share`. The frame only helps
+    /// if the channel has room for what it causes, so it costs more under congestion.
+    pub fn try_spend_share(&self, budget: &mut Budget, share: Share, length: usize) -> bool {
+        budget.set_rate(
+            self.load.get_unit_rate(share.fraction),
+            share.burst_count * self.load.get_cost(share.frame_bytes),
+        );
+        let mut cost = self.load.get_cost(length);
+        if self.is_member() {
+            cost *= (self.load.get_unit_rate(1.0) / self.load.get_member_rate(0.5)).min(1.0);
+        }
+        let congestion = match self.load.is_slow() {
+            true => self.load.get_peak_congestion(),
+            false => self.load.congestion,
+        };
+        let surcharge = cost * (congestion / share.double_cost_congestion).powi(2);
+        let is_allowed = budget.has_balance(self.time.now) && budget.get_balance() > surcharge;
+        if is_allowed {
+            budget.charge(cost + surcharge);
+        }
+        is_allowed
+    }
+
+    /// Every frame leaves through here.
+    pub fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
+        if !self.radio.profile.has_send_reports {
+            // Broadcasts wait for room. The other frames are repeated by their tasks.
+            if self.now_ms < self.radio.backlog.get_ready_ms() {
+                return;
+            }
+            self.radio
+                .backlog
+                .add_frame(self.now_ms, self.peers.delay_ms, self.peers.heard_ms);
+        }
+        tracing::debug!(
+            ?frame_type,
+            length = frame.len(),
+            is_member = self.is_member(),
+            "frame queued"
+        );
+        self.radio.push_frame(self.now_ms, ticket);
+        self.outputs.push(Output::Transmit { frame, frame_type });
+    }
+
+    /// Queues a live item. Returns its length, or `None` if it is not live.
+    pub fn push_item(&mut self, id: ItemId, is_own: bool) -> Option<usize> {
+        let item = self.store.get_mut(id)?;
+        let live = item.live.as_mut().filter(|_| is_own || self.may_relay)?;
+        live.is_pushed = true;
+        let generation = GenerationId {
+            slot: self.timing.to_first_slot(self.timing.to_round(live.slot)),
+            is_live: !live.units.is_empty(),
+        };
+        self.outbox.push_item(Outgoing {
+            id,
+            bytes: item.bytes.clone(),
+            generation,
+            rank: if is_own {
+                0
+            } else {
+                1 + (live.distance_m / NEAR_M) as u32
+            },
+            expiry_ms: live.expiry_ms,
+            sends: Default::default(),
+        });
+        Some(item.bytes.len())
+    }
+
+    /// Drops the items that have expired or are superseded.
+    pub fn retire_items(&mut self) {
+        let is_head = |unit, id| {
+            self.ledger
+                .get_head(unit)
+                .is_some_and(|head| head.item.id == id)
+        };
+        let retired = self.store.retire_items(self.now_ms, is_head);
+        self.outbox.remove_items(self.now_ms, &retired);
+        // On an overloaded channel, a small bundle from afar costs the most for what it brings.
+        if self.load.congestion > SHED_CONGESTION {
+            let is_shed = |live: &LiveItem| {
+                (1..SHED_MEMBER_COUNT).contains(&live.units.len())
+                    && live.distance_m > SHED_DISTANCE_M
+                    && self.get_slot_age_ms(live.slot) > SHED_AGE_MS
+            };
+            let ids = Vec::from_iter(
+                self.store
+                    .iter_live()
+                    .filter(|(_, live)| is_shed(live))
+                    .map(|(item, _)| item.id),
+            );
+            self.outbox.remove_items(self.now_ms, &ids);
+            ids.into_iter().for_each(|id| self.store.end_life(id));
+        }
+    }
+
+    /// Call it on evidence that `unit` is live, before its head changes.
+    pub fn observe_live_unit(&mut self, unit: UnitId) {
+        let cutoff = self.timing.get_silence_cutoff(self.time.slot);
+        if self
+            .ledger
+            .get_head(unit)
+            .is_none_or(|head| head.slot < cutoff)
+            && self.convergence.observe_return(self.time.now, self.now_ms)
+        {
+            let silent = self.ledger.iter_heads().filter(|head| head.slot < cutoff);
+            let ids = BTreeSet::from_iter(silent.map(|head| head.item.id));
+            self.outbox.remove_items(self.now_ms, &Vec::from_iter(ids));
+        }
+    }
+
+    pub fn start_verification(&mut self, verifier: Verifier, bundles: Vec<Bundle>) {
+        let weight_seed = self.replica.rng.random();
+        self.outputs.push(Output::Verify {
+            job_id: verifier as u64,
+            job: VerifyJob {
+                bundles,
+                weight_seed,
+            },
+            is_urgent: self.is_advertising(),
+        });
+    }
+
+    pub fn decode_bundle(&self, bytes: &[u8]) -> Result<Bundle, CodecError> {
+        decode_received_bundle(bytes, |key| self.replica.directory.get_certificate(key))
+    }
+
+    pub fn add_record(&mut self, is_proof: bool, bytes: &[u8]) -> Result<(), RecordError> {
+        (self.replica).add_held_record(self.time.now, is_proof, bytes, &mut self.outputs)
+    }
+
+    /// Marks `key` if the encoded bundles prove that it lied. Returns whether it is marked.
+    pub fn try_prove(&mut self, key: KeyId, encoded_bundles: &[&[u8]]) -> bool {
+        if self.replica.directory.get_proof(key).is_none()
+            && self
+                .add_record(true, &encode_bundle_proof(key, encoded_bundles))
+                .is_ok()
+        {
+            self.replica
+                .unshared_proof_ids
+                .insert(compute_proof_id(key));
+        }
+        self.replica.directory.get_proof(key).is_some()
+    }
+
+    pub fn get_send_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {
+        Some(self.pair_keys.get(&self.replica, unit)?.send)
+    }
+
+    pub fn get_receive_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {
+        Some(self.pair_keys.get(&self.replica, unit)?.receive)
+    }
+
+    /// Call it only for a unit that signed a frame with data that no honest node sends.
+    pub fn blame_sender(&mut self, unit: UnitId) {
+        tracing::debug!(%unit, "sender ignored");
+        if self.ignored_until_ms.len() <= unit.to_index() {
+            self.ignored_until_ms.resize(unit.to_index() + 1, NEVER);
+        }
+        self.ignored_until_ms[unit.to_index()] = self.now_ms + BLAME_MS;
+        self.peers.remove(unit);
+    }
+
+    /// Takes data in the name of `unit` that no honest node sends. If it was not signed, the node
+    /// needs signatures for a while, and says so in its uplinks.
+    pub fn reject_data(&mut self, unit: UnitId, is_signed: bool) {
+        if is_signed {
+            self.blame_sender(unit);
+        } else if let Some(peer) = self.peers.get_mut(unit) {
+            (peer.polluted_ms, self.radio.polluted_ms) = (self.now_ms, self.now_ms);
+        }
+    }
+
+    /// Returns whether `unit` is beyond the nominal range, and its last frames may be replays.
+    pub fn is_out_of_reach(&self, unit: UnitId) -> bool {
+        let (topology, own_index) = (&self.planner.topology, self.get_own_unit().to_index());
+        let range_m = topology.get_range_m(own_index, unit.to_index());
+        range_m > 0.0
+            && topology.get_distance_m(own_index, unit.to_index()) > Some(1.2 * range_m)
+            && self
+                .peers
+                .get(unit)
+                .is_none_or(|peer| !peer.has_working_link())
+    }
+
+    /// Returns whether the node has its own reason to expect that `unit` forwards nothing of use.
+    pub fn is_distrusted(&self, unit: UnitId) -> bool {
+        unit != self.get_own_unit() && (self.peers.is_suspect(unit) || !self.is_credible(unit))
+    }
+
+    /// Returns whether the node takes `unit` for a forwarder, a collector or a requester.
+    pub fn is_credible(&self, unit: UnitId) -> bool {
+        unit != self.get_own_unit()
+            && self.replica.directory.get_trusted_kind(unit).is_some()
+            && (self.ignored_until_ms.get(unit.to_index()))
+                .is_none_or(|until_ms| self.now_ms >= *until_ms)
+    }
+}
+
+/// A shared item, with the neighbour that vouched for it.
+pub struct Received {
+    pub id: ItemId,
+    pub bytes: Arc<[u8]>,
+    /// `None` for the node's own, and for one from disk.
+    pub sender: Option<UnitId>,
+    /// False if a frame without a signature took part, so that `sender` is only a claim.
+    pub is_signed: bool,
+}

@@ -1,0 +1,677 @@
+//! Routes each input to its task, and polls the tasks when one is due.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use firemesh_log::{Survey, Verdict};
+use firemesh_types::{KeyId, Monotonic, ProtocolStatus, Slot, UnitId};
+
+use super::context::{Context, Received, Verifier};
+use super::parameters::*;
+use super::state::load::estimate_plan_size;
+use super::state::peers::Peer;
+use super::state::radio::Ticket;
+use super::tasks::acceptance::Acceptance;
+use super::tasks::acknowledger::Acknowledger;
+use super::tasks::admission::Admission;
+use super::tasks::answers::Answers;
+use super::tasks::collector::Collector;
+use super::tasks::decoder::Decoder;
+use super::tasks::fork_search::ForkSearch;
+use super::tasks::intake::Intake;
+use super::tasks::introduction::Introduction;
+use super::tasks::key_spread::KeySpread;
+use super::tasks::near_units::NearUnits;
+use super::tasks::origin::Origin;
+use super::tasks::puller::Puller;
+use super::tasks::record_push::RecordPush;
+use super::tasks::records::Assembler;
+use super::tasks::surveyor::Surveyor;
+use super::tasks::synchronizer::Synchronizer;
+use super::tasks::transmitter::Transmitter;
+use super::wire::acknowledgement::{decode_acknowledgement, get_code};
+use super::wire::broadcast::{Broadcast, is_unsigned};
+use super::wire::item::{Fragment, Item, compute_item_id};
+use super::wire::{FrameKind, Header, Stamp};
+use crate::common::drops::DropReason;
+use crate::{Boot, Input, Output, Protocol, StateFile, WireFormat};
+
+pub struct RotatingNode {
+    context: Context,
+    admission: Admission,
+    acknowledger: Acknowledger,
+    origin: Origin,
+    collector: Collector,
+    intake: Intake,
+    near_units: NearUnits,
+    acceptance: Acceptance,
+    fork_search: ForkSearch,
+    decoder: Decoder,
+    assembler: Assembler,
+    record_push: RecordPush,
+    puller: Puller,
+    answers: Answers,
+    synchronizer: Synchronizer,
+    surveyor: Surveyor,
+    key_spread: KeySpread,
+    introduction: Introduction,
+    transmitter: Transmitter,
+    /// The slot of the last poll.
+    slot: Slot,
+    /// When the replica and the tasks must be polled again. Most frames change neither.
+    replica_due: Monotonic,
+    tasks_due_ms: Ms,
+}
+
+impl RotatingNode {
+    pub fn new(boot: &Boot) -> Self {
+        Self {
+            context: Context::new(boot),
+            admission: Admission::default(),
+            acknowledger: Acknowledger::default(),
+            origin: Origin::default(),
+            collector: Collector::new(boot.roster.clone()),
+            intake: Intake::default(),
+            near_units: NearUnits::default(),
+            acceptance: Acceptance::new(&boot.stored.heads),
+            fork_search: ForkSearch::default(),
+            decoder: Decoder::default(),
+            assembler: Assembler::default(),
+            record_push: RecordPush::default(),
+            puller: Puller::default(),
+            answers: Answers::default(),
+            synchronizer: Synchronizer::default(),
+            surveyor: Surveyor::default(),
+            key_spread: KeySpread::default(),
+            introduction: Introduction::new(boot.roster.clone()),
+            transmitter: Transmitter::default(),
+            slot: 0,
+            replica_due: boot.now,
+            tasks_due_ms: NEVER,
+        }
+    }
+
+    /// Returns whether the node knows the time. Until it does, it only keeps its disk and radio state.
+    fn set_time(&mut self, now: Monotonic) -> bool {
+        self.context.now_ms = (now.micros / 1000) as Ms;
+        let time = self.context.replica.get_time(now);
+        self.context.time = time.unwrap_or(self.context.time);
+        time.is_some()
+    }
+
+    /// Returns whether a token, a tag or a signature has confirmed the frame.
+    fn handle_frame(&mut self, frame: &[u8]) -> Result<bool, DropReason> {
+        let context = &mut self.context;
+        let (Header { kind, sender }, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
+        if kind == FrameKind::Record {
+            self.key_spread.handle_record(context, sender, body)?;
+            self.replica_due = context.time.now;
+            return Ok(true);
+        }
+        if !context.replica.directory.has_current(sender) || sender == context.get_own_unit() {
+            return Err(DropReason::UnknownSender);
+        }
+        self.surveyor.observe_sender(context.now_ms, sender);
+        match kind {
+            FrameKind::Acknowledgement => {
+                let code = decode_acknowledgement(body).ok_or(DropReason::Malformed)?;
+                self.acknowledger.observe_acknowledgement(code);
+                context.radio.observe_acknowledgement(code);
+                return Ok(false);
+            }
+            FrameKind::KeyRequest => {
+                self.key_spread.handle_request(context, sender, body)?;
+                return Ok(false);
+            }
+            // A marked unit's position is still shown, as untrusted.
+            FrameKind::Uplink => {
+                let result = self.collector.handle_uplink(context, sender, frame);
+                if let Some(due_ms) = self.near_units.observe_uplink(context, sender, frame) {
+                    self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
+                }
+                return result;
+            }
+            // A marked unit that missed its proof must pull it, or it keeps collecting its own runs.
+            FrameKind::Request if context.replica.directory.get_trusted_kind(sender).is_none() => {
+                self.answers.handle_request(
+                    context,
+                    &mut self.synchronizer,
+                    &mut self.puller,
+                    &self.record_push,
+                    sender,
+                    frame,
+                )?
+            }
+            _ if !context.is_credible(sender) => return Err(DropReason::UnknownSender),
+            FrameKind::Poll => {
+                let (poll, time_ms, has_token) =
+                    self.admission.admit_poll(context, sender, body)?;
+                let delay_ms = context
+                    .peers
+                    .compute_delay_ms(sender, context.time.unix_ms - time_ms);
+                self.origin.handle_poll(context, sender, &poll, delay_ms);
+                return Ok(has_token);
+            }
+            FrameKind::Broadcast => {
+                let is_signed = !is_unsigned(frame);
+                let (stamp, broadcast) = match is_signed {
+                    true => self.admission.admit_broadcast(context, sender, frame)?,
+                    false => self.admission.admit_unsigned(context, sender, body)?,
+                };
+                if let Some(acknowledgers) = broadcast.acknowledgers {
+                    (self.acknowledger).observe_data(context, get_code(stamp), &acknowledgers);
+                }
+                self.handle_broadcast(sender, stamp, broadcast, is_signed);
+            }
+            FrameKind::Request | FrameKind::Record => self.answers.handle_request(
+                context,
+                &mut self.synchronizer,
+                &mut self.puller,
+                &self.record_push,
+                sender,
+                frame,
+            )?,
+        }
+        Ok(true)
+    }
+
+    fn handle_broadcast(
+        &mut self,
+        sender: UnitId,
+        stamp: Stamp,
+        broadcast: Broadcast,
+        is_signed: bool,
+    ) {
+        let context = &mut self.context;
+        let (now_ms, slot) = (
+            context.now_ms,
+            context.replica.get_incident().to_slot(broadcast.time_ms),
+        );
+        let offset_ms = context.time.unix_ms - broadcast.time_ms;
+        let (peers, round) = (&mut context.peers, context.timing.to_round(slot));
+        match is_signed {
+            true => peers.observe_broadcast(
+                now_ms,
+                sender,
+                stamp.sequence,
+                &broadcast,
+                offset_ms,
+                round,
+            ),
+            false => peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.is_busy),
+        }
+        context.observe_live_unit(sender);
+        let is_liar = context.peers.is_liar(sender);
+        let is_reliable = (context.peers.get(sender))
+            .is_some_and(|peer| context.is_reliable(peer) && !peer.is_stray());
+        if broadcast.is_flooded {
+            context.radio.flood_claims_ms.insert(sender, now_ms);
+            if is_reliable {
+                context.radio.neighbour_flooded_ms = now_ms;
+            }
+        }
+        let has_data = !broadcast.items.is_empty() || broadcast.parity.is_some();
+        if has_data {
+            context.radio.add_receipt(now_ms, sender, stamp.sequence);
+        }
+        // This frame has waited for the air, and so has the data frame before it, which is longer.
+        let delay_ms = context.peers.get(sender).map_or(0, |peer| peer.delay_ms);
+        let covered_ms = now_ms
+            - delay_ms
+            - 2 * delay_ms.max(context.peers.delay_ms)
+            - 2 * context.load.get_frame_ms()
+            - RECEIPT_MARGIN_MS;
+        let own_unit = context.get_own_unit();
+        (context.radio).observe_receipts(own_unit, covered_ms, &broadcast.receipts);
+        audit_pushes(context, sender, &broadcast);
+        for bytes in broadcast.items {
+            self.handle_item(sender, bytes.into(), is_signed);
+        }
+        if let Some(parity) = broadcast.parity {
+            if parity.is_live {
+                self.puller.observe_window(
+                    &self.context,
+                    sender,
+                    &parity,
+                    broadcast.is_busy,
+                    is_signed,
+                );
+            } else {
+                // The sender vouches for the fragments that came from others.
+                let held = parity
+                    .window
+                    .iter()
+                    .filter_map(|(id, _)| self.context.store.get(*id));
+                for bytes in Vec::from_iter(held.map(|item| item.bytes.clone())) {
+                    if let Some(Item::Fragment(fragment)) = Item::decode(&bytes)
+                        .filter(|item| matches!(item, Item::Fragment(part) if part.count > 1))
+                    {
+                        self.handle_fragment(sender, fragment);
+                    }
+                }
+            }
+            self.decoder
+                .add_parity(&self.context, sender, parity, is_signed);
+        }
+        if has_data {
+            self.puller.observe_data(&self.context, sender);
+            while let Some((holder, is_signed, items)) = self.decoder.take_items(&self.context) {
+                if items.is_empty() && !is_signed {
+                    self.context.reject_data(holder, false);
+                }
+                items
+                    .into_iter()
+                    .for_each(|bytes| self.handle_item(holder, bytes.into(), is_signed));
+            }
+        }
+        if let Some(digest) = broadcast.digest {
+            let context = &mut self.context;
+            self.puller.observe_digest(context, sender, &digest);
+            if is_reliable {
+                let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
+                (context.outbox)
+                    .confirm_own_items(covered_ms - 3 * SHORT_VERIFY_BATCH_MS, is_listed);
+            }
+            if is_reliable || !is_liar && (!context.is_member() || !context.has_reliable_peer()) {
+                self.introduction.observe_digest(context, &digest);
+            }
+            (self.fork_search).observe_listing(sender, digest.items.iter().map(|(id, _)| *id));
+            let ordering = self
+                .synchronizer
+                .observe_digest(context, sender, slot, &digest);
+            self.acceptance
+                .catch_up
+                .observe_digest(context.now_ms, sender, ordering);
+        }
+    }
+
+    fn handle_item(&mut self, sender: UnitId, bytes: Arc<[u8]>, is_signed: bool) {
+        let (context, mut id) = (&mut self.context, compute_item_id(&bytes));
+        // An equivocator can give two runs one id, so that a node would drop the second unread.
+        if context
+            .store
+            .get(id)
+            .is_some_and(|held| held.bytes != bytes)
+        {
+            id = compute_item_id(&[&context.id_salt[..], &bytes].concat());
+        }
+        if !context.is_credible(sender)
+            || !is_signed && !matches!(Item::decode(&bytes), Some(Item::Bundle(_)))
+        {
+            return;
+        }
+        self.fork_search.observe_listing(sender, [id]);
+        let is_new = !context.store.contains(id);
+        let is_requested = is_new && self.puller.observe_item(context, sender, id);
+        let received = || Received {
+            id,
+            bytes: bytes.clone(),
+            sender: Some(sender),
+            is_signed,
+        };
+        match Item::decode(&bytes) {
+            None => context.blame_sender(sender),
+            Some(Item::Fragment(fragment)) => {
+                let record_count = context.replica.new_records.len();
+                context.store.insert(context.now_ms, id, &bytes);
+                self.transmitter.count_heard_records(context, bytes.len());
+                // A proof may have lacked a certificate, and a part of a record its other parts.
+                if is_new || fragment.is_proof || fragment.count > 1 {
+                    self.handle_fragment(sender, fragment);
+                }
+                let context = &mut self.context;
+                if context.replica.new_records.len() > record_count {
+                    self.synchronizer.observe_progress(context, sender);
+                    self.replica_due = context.time.now;
+                }
+            }
+            Some(_) if !is_new => {}
+            Some(Item::Bundle(_)) => {
+                self.fork_search.observe_bundle(context, received());
+                self.intake.add_bundle(context, received(), is_requested);
+            }
+            Some(Item::Notice(notice)) => {
+                context.store.insert(context.now_ms, id, &bytes);
+                self.fork_search
+                    .handle_notice(context, &notice, &received());
+                self.replica_due = context.time.now;
+            }
+        }
+        (self.context.store).count_copy(self.context.now_ms, id, sender);
+    }
+
+    fn handle_fragment(&mut self, sender: UnitId, fragment: Fragment) {
+        if let Some(bytes) = (self.assembler).add_fragment(&mut self.context, sender, fragment) {
+            self.handle_item(sender, bytes, true);
+        }
+    }
+
+    fn handle_verdicts(&mut self, job_id: u64, verdicts: Vec<Verdict>) {
+        let (context, acceptance) = (&mut self.context, &mut self.acceptance);
+        match Verifier::from_repr(job_id) {
+            Some(Verifier::Intake) => self.intake.handle_verdicts(context, acceptance, verdicts),
+            Some(Verifier::Collector) => self
+                .collector
+                .handle_verdicts(context, acceptance, verdicts),
+            Some(Verifier::NearUnits) => self.near_units.handle_verdicts(context, verdicts),
+            None => {}
+        }
+        context.retire_items();
+    }
+
+    fn start_slot(&mut self) {
+        let context = &mut self.context;
+        if context.time.slot.abs_diff(self.slot) > context.timing.count_slots(2 * ROUND_MS) {
+            context.joined_ms = context.now_ms;
+        }
+        self.slot = context.time.slot;
+        if std::mem::take(&mut context.replica.has_time_stepped_back) {
+            context.ledger.remove_heads_after(self.slot + 1);
+            context.planner.remove_sites_after(self.slot + 1);
+            self.origin = Origin::default();
+        }
+        context.retire_items();
+        let round = context.get_round();
+        let has_send_reports = context.radio.profile.has_send_reports;
+        context
+            .peers
+            .update_estimates(context.now_ms, has_send_reports, |unit| {
+                context.planner.is_planned(unit, round.saturating_sub(1))
+            });
+        let is_disturbed = context.peers.frame_loss > Some(DISTURBED_LOSS)
+            || context.load.congestion > DISTURBED_CONGESTION;
+        if is_disturbed {
+            context.load.disturbed_ms = context.now_ms;
+        }
+        context.planner.peer_codes = context.peers.find_range_codes(context.now_ms);
+        let range_codes = self.surveyor.measure_ranges(context);
+        if context.planner.advance(
+            self.slot,
+            &context.replica.directory,
+            range_codes,
+            is_disturbed,
+        ) {
+            self.surveyor.correct_membership(context);
+            let unit_count = context.replica.directory.iter_current().count();
+            let mut plan_size = context.planner.get_plan_size();
+            // The first plans rest on ranges that are too short.
+            if context.get_uptime_ms() < STARTUP_MS {
+                plan_size = plan_size.min(estimate_plan_size(unit_count));
+            }
+            (context.load).update(
+                unit_count,
+                context.planner.topology.candidates.count_ones(..),
+                plan_size,
+                context.peers.delivery_ratios,
+                context.peers.frame_loss.unwrap_or(0.4),
+                context.radio.is_near_flood(context.now_ms),
+            );
+            context.peers.decay_failures();
+            self.surveyor.update_survey(context, range_codes);
+            if context.replica.has_gnss_time() {
+                context
+                    .history
+                    .remove_expired(self.slot, &mut context.outputs);
+            }
+            tracing::debug!(
+                is_member = context.planner.is_on_duty(self.slot),
+                plan_size = context.load.plan_size, members = ?Vec::from_iter(context.planner.iter_members(context.get_round()).map(|unit| unit.0)),
+                cadence = context.load.cadence,
+                ranges_m = ?context.planner.topology.ranges_m,
+                ratios = ?context.peers.delivery_ratios,
+                congestion = context.load.congestion,
+                "round started"
+            );
+        }
+        self.surveyor.replace_absent_members(context);
+        Surveyor::yield_to_drones(context);
+        let is_joining = context.now_ms - context.joined_ms < 2 * ROUND_MS
+            && context.peers.iter().next().is_some();
+        // A slow channel can be so full that no broadcast arrives to show it. On a fast one, an
+        // uplink waits for the others of its slot even when the channel is calm.
+        let own_wait_ms = std::mem::take(&mut context.radio.uplink_wait_ms).min(ROUND_MS / 4)
+            - context.load.get_frame_ms();
+        (context.load).update_cadence(
+            self.slot,
+            context.now_ms,
+            context
+                .peers
+                .take_mean_delay_ms()
+                .max(if context.load.is_slow() {
+                    own_wait_ms as f64
+                } else {
+                    0.0
+                }),
+            context.peers.list_cadences(context.now_ms),
+            is_joining,
+        );
+        for item in self.acceptance.catch_up.take_stored_heads(context) {
+            self.intake.add_bundle(context, item, true);
+        }
+        self.synchronizer
+            .look_for_unconnected(context, &self.surveyor);
+        self.acceptance.catch_up.poll(context, &self.surveyor);
+    }
+
+    fn poll_tasks(&mut self) {
+        self.context.wake_ms =
+            self.context.now_ms + self.context.timing.slot_ms - self.context.time.slot_elapsed_ms;
+        if self.context.time.slot != self.slot {
+            self.start_slot();
+        }
+        let context = &mut self.context;
+        while let Some((ticket, is_clear)) = context.radio.take_outcome(context.now_ms) {
+            match ticket {
+                Ticket::Uplink => self.origin.handle_outcome(context, is_clear),
+                Ticket::Data(sequence) => {
+                    self.transmitter.handle_outcome(context, sequence, is_clear)
+                }
+                Ticket::None => {}
+            }
+        }
+        if let Some(outcome_ms) = context.radio.get_next_outcome_ms() {
+            context.is_due(outcome_ms);
+        }
+        for (sender, unit) in self.acceptance.new_silent_heads.drain(..) {
+            self.synchronizer.observe_progress(context, sender);
+            RecordPush::push_head(context, unit);
+        }
+        self.introduction
+            .observe_records(context, &self.assembler.record_ids);
+        if (self.record_push).poll(context, std::mem::take(&mut self.assembler.record_ids)) {
+            self.introduction.count_record(context.now_ms);
+            self.intake.retry_blocked(context);
+        }
+        self.acknowledger.poll(context);
+        self.key_spread.poll(context, &self.surveyor);
+        (self.introduction).poll(context, &self.surveyor, self.origin.is_known(context));
+        if !self
+            .introduction
+            .is_pending(context, self.origin.is_known(context))
+        {
+            self.origin
+                .poll(context, &mut self.collector, &self.surveyor, &self.puller);
+        }
+        self.collector.poll(context, &mut self.transmitter);
+        self.intake.poll(context);
+        (self.near_units).poll(context, &mut self.acceptance, &mut self.fork_search);
+        self.fork_search.poll(context);
+        self.puller.poll(context, &self.decoder);
+        // A long frame would keep the repeats of the uplink waiting in the radio.
+        if !(self.origin.is_awaiting_crew() && context.load.get_peak_congestion() > 1.0) {
+            self.transmitter.poll(context, &self.surveyor);
+        }
+        self.tasks_due_ms = context.wake_ms;
+    }
+}
+
+fn audit_pushes(context: &mut Context, sender: UnitId, broadcast: &Broadcast) {
+    let timeout_ms = CLAIM_TIMEOUT_MS
+        + TIMEOUT_DELAY_COUNT * context.peers.delay_ms
+        + (IDLE_FRAME_COUNT * context.load.get_frame_ms() as f64) as Ms
+        + context.load.get_backlog_ms()
+        + (PRESSURE_CLAIM_MS * context.load.get_pressure()) as Ms;
+    // The node has dropped the unsigned frames of a polluted sender.
+    let was_polluted = |peer: &Peer| context.now_ms - peer.polluted_ms < FLOOD_MEMORY_MS + LIVE_MS;
+    let is_excused = context.peers.get(sender).is_some_and(was_polluted)
+        || context.load.congestion > MAX_AUDIT_CONGESTION
+        || context.peers.frame_loss > Some(DISTURBED_LOSS);
+    let min_large_length = LARGE_ITEM_S * context.load.get_stream_rate() / context.load.plan_size;
+    let Some(audit) = (context.peers.get_mut(sender)).map(|peer| &mut peer.push_audit) else {
+        return;
+    };
+    let covered = broadcast.parity.iter().flat_map(|parity| &parity.window);
+    let sent = (broadcast.items.iter()).map(|bytes| (compute_item_id(bytes), bytes.len()));
+    for (id, length) in sent.chain(covered.copied()) {
+        audit.observe_item(id, length as f64 >= min_large_length);
+    }
+    if let Some(digest) = &broadcast.digest {
+        let pushed = digest.items.iter().filter(|(_, is_pushed)| *is_pushed);
+        audit.observe_claims(context.now_ms, pushed.map(|(id, _)| *id));
+    }
+    let was_withholding = audit.is_withholding();
+    audit.expire_claims(context.now_ms - timeout_ms, is_excused);
+    if audit.is_withholding() && !was_withholding {
+        tracing::debug!(%sender, "sender suspected");
+    }
+}
+
+/// Returns whether an authentic frame shows that its dwell is clear. A flooder's own frames arrive
+/// in jammed dwells too.
+fn check_witness(context: &mut Context, header: Header) -> bool {
+    let (now_ms, dwell) = (context.now_ms, context.radio.get_dwell());
+    let is_planned = (context.planner).is_planned(header.sender, context.get_round());
+    match (header.kind, context.peers.get_mut(header.sender).zip(dwell)) {
+        (FrameKind::Uplink, _) => true,
+        (FrameKind::Poll | FrameKind::Broadcast, Some((peer, dwell))) => {
+            peer.count_dwell(now_ms, dwell);
+            is_planned && !peer.is_suspect() && now_ms - peer.dense_ms >= FLOOD_MEMORY_MS
+        }
+        _ => false,
+    }
+}
+
+impl Protocol for RotatingNode {
+    fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
+        self.context.replica.handle_input(now, &input, outputs);
+        if let Input::Dwell(dwell) = input {
+            return self.context.radio.set_dwell(dwell);
+        }
+        let has_time = self.set_time(now);
+        let context = &mut self.context;
+        match input {
+            Input::Frame(_) if !has_time => {}
+            Input::Frame(frame) => {
+                let result = self.handle_frame(frame);
+                let (context, is_authentic) = (&mut self.context, result == Ok(true));
+                let header = Header::decode(frame).filter(|_| is_authentic);
+                let is_witness = header.is_some_and(|(header, _)| check_witness(context, header));
+                context
+                    .radio
+                    .count_arrival(context.now_ms, frame.len(), is_witness);
+                if is_authentic {
+                    context.replica.hop_schedule.count_authenticated_frame();
+                }
+                match result {
+                    Ok(_) => self.tasks_due_ms = NEVER,
+                    Err(reason) => context.replica.drops.count(reason),
+                }
+                if context.replica.hop_schedule.is_on_wrong_key()
+                    || !context.replica.has_gnss_time()
+                {
+                    self.replica_due = now;
+                }
+            }
+            Input::FramesSent(count) => {
+                context.radio.count_departures(
+                    context.now_ms,
+                    context.peers.delay_ms,
+                    context.get_receipt_wait_ms(),
+                    count,
+                );
+                self.tasks_due_ms = NEVER;
+            }
+            input => {
+                self.replica_due = now;
+                match input {
+                    Input::Verified { job_id, verdicts } => self.handle_verdicts(job_id, verdicts),
+                    Input::Loaded {
+                        file: StateFile::History(_),
+                        bytes,
+                    } => context.history.add_segment(bytes),
+                    Input::Record(_) => {
+                        self.synchronizer.note_own_record();
+                        self.record_push.has_own_record = true;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        outputs.append(&mut self.context.outputs);
+    }
+
+    fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
+        if now >= self.replica_due {
+            self.replica_due = self.context.replica.poll(now, outputs);
+            self.context.history.request_segment(outputs);
+            self.tasks_due_ms = NEVER;
+        }
+        if (now.micros / 1000) as Ms >= self.tasks_due_ms {
+            if !self.set_time(now) {
+                return self.replica_due;
+            }
+            self.poll_tasks();
+            outputs.append(&mut self.context.outputs);
+        }
+        self.replica_due
+            .min(Monotonic::from_micros(self.tasks_due_ms as u64 * 1000))
+    }
+
+    fn get_receive_delay(&self) -> Duration {
+        let context = &self.context;
+        let is_prompt = context.is_advertising()
+            || context.radio.has_pending_frames()
+            || self.origin.is_awaiting_poll()
+            || self.collector.is_collecting();
+        Duration::from_millis(if is_prompt {
+            0
+        } else {
+            RECEIVE_DELAY_MS as u64
+        })
+    }
+
+    fn get_status(&self, now: Monotonic) -> ProtocolStatus {
+        let context = &self.context;
+        let is_heard = |heard_ms: Ms| context.now_ms - heard_ms < COLLECTOR_TIMEOUT_MS;
+        ProtocolStatus {
+            is_relay: context.is_member(),
+            primary_relay: self.origin.get_primary(),
+            heard_relay_count: context
+                .peers
+                .count_heard(context.now_ms, COLLECTOR_TIMEOUT_MS),
+            frame_loss: context
+                .peers
+                .frame_loss
+                .filter(|_| is_heard(context.peers.heard_ms)),
+            fixes_per_signature: context.load.cadence as u8,
+            is_congested: context.load.is_past_capacity,
+            ..context.replica.get_status(now)
+        }
+    }
+
+    fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {
+        self.context.replica.export_proof(key)
+    }
+
+    fn hold_relay_role(&mut self) {
+        self.context.planner.forced_round = self.context.get_round() + 1;
+    }
+
+    fn override_survey(&mut self, survey: Option<Survey>) {
+        self.surveyor.forced_survey = survey;
+    }
+
+    fn get_wire_format(&self) -> WireFormat {
+        WireFormat::Rotating
+    }
+}

@@ -1,0 +1,166 @@
+//! The verified bundles of the last 30 minutes, in memory and on disk. Encoded, they take 7 kB a
+//! second for 600 units.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use firemesh_log::{Bundle, BundleHeader, archive, decode_bundle_header};
+use firemesh_types::{KeyId, Slot};
+
+use super::coverage::CoverageIndex;
+use super::timing::Timing;
+use crate::rotating::parameters::*;
+use crate::rotating::wire::item::encode_bundle_item;
+use crate::{Output, StateFile};
+
+pub struct History {
+    pub coverage: CoverageIndex,
+    timing: Timing,
+    /// Bundle items by slot.
+    items: BTreeMap<Slot, Vec<Arc<[u8]>>>,
+    byte_count: usize,
+    /// Each file is named by the slot in which it was begun.
+    segments: BTreeSet<Slot>,
+    open_segment: Option<Slot>,
+    /// The files of earlier boots that are still to be read, oldest first.
+    unread: Vec<Slot>,
+    is_reading: bool,
+    /// The last boot may have ended before it dealt with the gaps that closed from this slot on.
+    unsearched_slot: Slot,
+}
+
+impl History {
+    pub fn new(timing: Timing, stored_segments: &[Slot]) -> Self {
+        let segments = BTreeSet::from_iter(stored_segments.iter().copied());
+        Self {
+            coverage: CoverageIndex::new(timing),
+            unsearched_slot: (segments.last().unwrap_or(&0))
+                .saturating_sub(timing.count_slots(SEARCH_TIMEOUT_MS)),
+            timing,
+            items: BTreeMap::new(),
+            byte_count: 0,
+            unread: segments.iter().copied().collect(),
+            segments,
+            open_segment: None,
+            is_reading: false,
+        }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.unread.is_empty() && !self.is_reading
+    }
+
+    /// Returns the encoded bundles of `slots`, oldest first. Those from disk are not verified.
+    pub fn iter_bundles(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &[u8]> {
+        self.items
+            .range(slots)
+            .flat_map(|(_, items)| items)
+            .map(|item| &item[1..])
+    }
+
+    /// As `iter_bundles`, for those with a run of `key`.
+    pub fn iter_bundles_of(
+        &self,
+        key: KeyId,
+        slots: RangeInclusive<Slot>,
+    ) -> impl Iterator<Item = &[u8]> {
+        (self.iter_bundles(slots)).filter(move |bytes| {
+            decode_bundle_header(bytes).is_some_and(|header| header.keys.contains(&key))
+        })
+    }
+
+    pub fn add_coverage(&mut self, current_slot: Slot, cadence: Slot, bundle: &Bundle) {
+        let slot = bundle.slot();
+        // A silent unit's head says nothing of which units the node was connected to.
+        if slot >= self.timing.get_silence_cutoff(current_slot) {
+            for run in bundle.runs() {
+                let slots = run.updates[0].slot()..slot + 1;
+                (self.coverage).insert_run(run.certificate.key.unit, slots, 2 * cadence - 1, true);
+            }
+        }
+    }
+
+    /// `item` is a bundle of `slot`.
+    pub fn append_item(
+        &mut self,
+        current_slot: Slot,
+        slot: Slot,
+        item: &Arc<[u8]>,
+        outputs: &mut Vec<Output>,
+    ) {
+        let mut bytes = Vec::new();
+        let segment_slot_count = self.timing.count_slots(HISTORY_SEGMENT_MS);
+        let is_open = |first: &Slot| first.abs_diff(current_slot) < segment_slot_count;
+        let segment = self.open_segment.filter(is_open).unwrap_or_else(|| {
+            // A file of an earlier boot may end torn, so it is never appended to.
+            let segment = (current_slot..).find(|slot| self.segments.insert(*slot));
+            bytes.extend(archive::FILE_HEADER);
+            segment.expect("the range has no end")
+        });
+        self.open_segment = Some(segment);
+        archive::append_entry(&mut bytes, &item[1..]);
+        let file = StateFile::History(segment);
+        outputs.push(Output::Append { file, bytes });
+        self.insert_item(slot, item.clone());
+    }
+
+    /// Reads the files of earlier boots one at a time, newest first.
+    pub fn request_segment(&mut self, outputs: &mut Vec<Output>) {
+        if !self.is_reading
+            && let Some(segment) = self.unread.pop()
+        {
+            self.is_reading = true;
+            outputs.push(Output::Load(StateFile::History(segment)));
+        }
+    }
+
+    pub fn add_segment(&mut self, file: &[u8]) {
+        self.is_reading = false;
+        for bytes in archive::read_entries(file).into_iter().flatten() {
+            if let Some(BundleHeader { slot, keys, .. }) = decode_bundle_header(bytes) {
+                for key in keys {
+                    (self.coverage).insert_run(
+                        key.unit,
+                        slot..slot + 1,
+                        self.timing.get_max_cadence(),
+                        slot >= self.unsearched_slot,
+                    );
+                }
+                self.insert_item(slot, encode_bundle_item(bytes).into());
+            }
+        }
+    }
+
+    /// Keeps the newest files however old they look, so that a wrong time deletes none of them.
+    pub fn remove_expired(&mut self, current_slot: Slot, outputs: &mut Vec<Output>) {
+        let oldest_slot = current_slot.saturating_sub(self.timing.count_slots(HISTORY_MS));
+        self.coverage.remove_before(oldest_slot);
+        while self.segments.len() as Ms > HISTORY_MS / HISTORY_SEGMENT_MS
+            && let Some(&segment) = self.segments.first().filter(|first| **first < oldest_slot)
+        {
+            self.segments.remove(&segment);
+            outputs.push(Output::Remove(StateFile::History(segment)));
+        }
+        while self
+            .items
+            .first_key_value()
+            .is_some_and(|(slot, _)| *slot < oldest_slot)
+        {
+            self.remove_oldest_slot();
+        }
+    }
+
+    fn insert_item(&mut self, slot: Slot, item: Arc<[u8]>) {
+        self.byte_count += item.len();
+        self.items.entry(slot).or_default().push(item);
+        while self.byte_count > MAX_HISTORY_BYTES {
+            self.remove_oldest_slot();
+        }
+    }
+
+    fn remove_oldest_slot(&mut self) {
+        let (_, items) = self.items.pop_first().unwrap_or_default();
+        self.byte_count -= items.iter().map(|item| item.len()).sum::<usize>();
+    }
+}

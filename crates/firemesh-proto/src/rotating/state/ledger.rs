@@ -1,0 +1,178 @@
+//! Each unit's head and latest runs, and the test of every new run against them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use firemesh_log::{Checkpoint, MAX_SPAN_RUN_COUNT, Run};
+use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
+
+use crate::common::directory::Directory;
+use crate::rotating::wire::item::ItemId;
+use crate::rotating::wire::mix_pair;
+
+/// A whole span, its checkpoint, and the runs that can overtake a late one.
+const DEPTH: usize = MAX_SPAN_RUN_COUNT + 4;
+/// The lag of a unit without a head, in slots.
+const MAX_LAG: u64 = 1 << 24;
+
+/// A unit's newest run under its current key.
+#[derive(Clone)]
+pub struct Head {
+    pub key: KeyId,
+    pub slot: Slot,
+    pub run_length: u8,
+    pub hash: UpdateHash,
+    /// The largest bundle that holds the run.
+    pub item: Arc<HeadItem>,
+}
+
+pub struct HeadItem {
+    pub id: ItemId,
+    pub member_count: usize,
+    pub bytes: Arc<[u8]>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Comparison {
+    Known,
+    New,
+    /// A held run overlaps it, or lies inside its link.
+    Rival,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    heads: Vec<Option<Head>>,
+    /// By unit, then by increasing slot.
+    runs: Vec<VecDeque<RunSummary>>,
+}
+
+struct RunSummary {
+    slot: Slot,
+    epoch: u16,
+    length: u8,
+    hash: UpdateHash,
+    checkpoint: Option<Checkpoint>,
+}
+
+impl RunSummary {
+    fn get_first_slot(&self) -> Slot {
+        self.slot + 1 - Slot::from(self.length)
+    }
+}
+
+impl Ledger {
+    pub fn get_head(&self, unit: UnitId) -> Option<&Head> {
+        self.heads.get(unit.to_index())?.as_ref()
+    }
+
+    /// Returns 0 if the unit has no head under its current key.
+    pub fn get_head_slot(&self, unit: UnitId, directory: &Directory) -> Slot {
+        let head = self
+            .get_head(unit)
+            .filter(|head| directory.is_current(head.key));
+        head.map_or(0, |head| head.slot)
+    }
+
+    pub fn iter_heads(&self) -> impl Iterator<Item = &Head> {
+        self.heads.iter().flatten()
+    }
+
+    pub fn set_head(&mut self, head: Head) {
+        let index = head.key.unit.to_index();
+        if self.heads.len() <= index {
+            self.heads.resize(index + 1, None);
+        }
+        self.heads[index] = Some(head);
+    }
+
+    /// Forgets the heads above `slot`, which were accepted under a time that was ahead.
+    pub fn remove_heads_after(&mut self, slot: Slot) {
+        for head in &mut self.heads {
+            head.take_if(|head| head.slot > slot);
+        }
+        self.runs
+            .iter_mut()
+            .for_each(|runs| runs.retain(|run| run.slot <= slot));
+    }
+
+    /// Returns the sum that a digest holds. Its weights change with `cutoff`, so that of two nodes
+    /// that are each ahead in one unit, either is the lower at times.
+    pub fn compute_silent_lag(&self, cutoff: Slot, directory: &Directory) -> u64 {
+        let get_lag =
+            |unit: UnitId| match cutoff.saturating_sub(self.get_head_slot(unit, directory)) {
+                0 => 0,
+                lag => lag.min(MAX_LAG) * (1 + mix_pair(cutoff, unit.0.into()) % 32),
+            };
+        directory.iter_current().map(get_lag).sum()
+    }
+
+    pub fn compare_run(&self, run: &Run) -> Comparison {
+        let (key, head, first) = (run.certificate.key, run.head(), run.updates[0].update());
+        let claimed_from = first.previous.map_or(first.slot, |link| link.slot);
+        let held_runs = self
+            .runs
+            .get(key.unit.to_index())
+            .into_iter()
+            .flatten()
+            .rev();
+        let mut comparison = Comparison::New;
+        for held in held_runs.take_while(|held| held.slot >= claimed_from) {
+            if held.hash == *head.hash() {
+                return Comparison::Known;
+            }
+            let is_predecessor = first.previous.is_some_and(|link| link.hash == held.hash);
+            if held.epoch == key.epoch && held.get_first_slot() <= head.slot() && !is_predecessor {
+                comparison = Comparison::Rival;
+            }
+        }
+        comparison
+    }
+
+    /// Adds a run that is not known. If a checkpoint then contradicts the runs that it covers,
+    /// returns the slot and hash of each of them, and last of the checkpoint's run.
+    pub fn insert_run(&mut self, run: &Run) -> Option<Vec<(Slot, UpdateHash)>> {
+        let (key, slot) = (run.certificate.key, run.head().slot());
+        if self.runs.len() <= key.unit.to_index() {
+            self.runs
+                .resize_with(key.unit.to_index() + 1, VecDeque::new);
+        }
+        let runs = &mut self.runs[key.unit.to_index()];
+        if runs.len() == DEPTH {
+            runs.pop_front_if(|oldest| oldest.slot < slot)?;
+        }
+        let index = runs
+            .iter()
+            .rposition(|held| held.slot <= slot)
+            .map_or(0, |index| index + 1);
+        let summary = RunSummary {
+            slot,
+            epoch: key.epoch,
+            length: run.updates.len() as u8,
+            hash: *run.head().hash(),
+            checkpoint: run.get_checkpoint(),
+        };
+        runs.insert(index, summary);
+        (index..runs.len()).find_map(|index| find_fork(runs, index))
+    }
+}
+
+fn find_fork(runs: &VecDeque<RunSummary>, index: usize) -> Option<Vec<(Slot, UpdateHash)>> {
+    let last = &runs[index];
+    let checkpoint = last
+        .checkpoint
+        .filter(|checkpoint| checkpoint.slot_count > 0)?;
+    let mut next_slot = last.get_first_slot();
+    let first_slot = next_slot.checked_sub(checkpoint.slot_count.into())?;
+    let mut covered = Vec::new();
+    for run in runs.range(..index).rev() {
+        if run.epoch == last.epoch && run.slot + 1 == next_slot && next_slot > first_slot {
+            covered.push((run.slot, run.hash));
+            next_slot = run.get_first_slot();
+        }
+    }
+    covered.reverse();
+    let digest = Checkpoint::compute_digest(covered.iter().map(|(_, hash)| hash));
+    covered.push((last.slot, last.hash));
+    (next_slot == first_slot && digest != checkpoint.digest).then_some(covered)
+}

@@ -1,0 +1,191 @@
+//! Takes a verified bundle: shows it, tests it against what the node holds, and makes it live.
+
+use std::sync::Arc;
+
+use firemesh_log::{Run, VerifiedBundle};
+use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
+
+use super::catch_up::CatchUp;
+use super::fork_search::compare_with_history;
+use crate::rotating::context::{Context, Received};
+use crate::rotating::parameters::*;
+use crate::rotating::state::ledger::{Comparison, Head, HeadItem};
+use crate::rotating::state::store::LiveItem;
+
+/// How a verified bundle came to this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Neighbour,
+    Collector,
+    Disk,
+}
+
+pub struct Acceptance {
+    pub catch_up: CatchUp,
+    /// For each bundle that has brought silent heads: its sender, and one of their units.
+    pub new_silent_heads: Vec<(UnitId, UnitId)>,
+}
+
+impl Acceptance {
+    pub fn new(heads_file: &[u8]) -> Self {
+        Self {
+            catch_up: CatchUp::new(heads_file),
+            new_silent_heads: Vec::new(),
+        }
+    }
+
+    pub fn accept_bundle(
+        &mut self,
+        context: &mut Context,
+        bundle: &VerifiedBundle,
+        item: &Received,
+        source: Source,
+    ) {
+        let slot = bundle.slot();
+        let head_item = Arc::new(HeadItem {
+            id: item.id,
+            member_count: bundle.runs().len(),
+            bytes: item.bytes.clone(),
+        });
+        // The ledger reaches back neither far nor past the boot.
+        let age_ms = context.get_slot_age_ms(slot);
+        tracing::trace!(item.id, age_ms, sender = ?item.sender.map(|unit| unit.0), "bundle accepted");
+        let mut needs_history = age_ms > LIVE_MS || context.get_uptime_ms() < age_ms + LIVE_MS;
+        let is_outdated = source != Source::Collector && is_from_before_heal(context, bundle);
+        let (mut head_units, mut forks, mut has_new_run) = (Vec::new(), Vec::new(), false);
+        for (run_index, run) in bundle.runs().iter().enumerate() {
+            let key = run.certificate.key;
+            let comparison = context.ledger.compare_run(run);
+            let is_marked = comparison == Comparison::Rival
+                && context.replica.directory.get_proof(key).is_some();
+            if comparison != Comparison::Known && !is_marked {
+                has_new_run = true;
+                needs_history |= comparison == Comparison::Rival;
+                forks.extend(context.ledger.insert_run(run).map(|runs| (key, runs)));
+                context
+                    .replica
+                    .show_run(context.time, bundle, run_index, &mut context.outputs);
+            }
+            if age_ms < LIVE_MS {
+                context.observe_live_unit(key.unit);
+            }
+            if self.update_head(context, run, &head_item) {
+                head_units.push(key.unit);
+                self.catch_up.observe_head(context, bundle, run_index);
+            }
+        }
+        if needs_history {
+            compare_with_history(context, bundle, &item.bytes[1..]);
+        }
+        if has_new_run && source != Source::Disk {
+            (context.history).add_coverage(context.time.slot, context.load.cadence, bundle);
+            (context.history).append_item(
+                context.time.slot,
+                slot,
+                &item.bytes,
+                &mut context.outputs,
+            );
+        }
+        for (key, runs) in forks {
+            prove_fork(context, key, &runs);
+        }
+        if age_ms >= SILENCE_MS {
+            (self.new_silent_heads).extend(item.sender.zip(head_units.first().copied()));
+        }
+        if !head_units.is_empty() && age_ms < LIVE_MS {
+            context.load.count_arrivals(age_ms, head_units.len());
+            if !is_outdated {
+                publish_bundle(context, item, slot, head_units, source == Source::Collector);
+            }
+        }
+    }
+
+    /// Returns whether the bundle is now the unit's head. Of two with the same run the larger is,
+    /// so that nobody forwards both.
+    fn update_head(&mut self, context: &mut Context, run: &Run, item: &Arc<HeadItem>) -> bool {
+        let (key, update) = (run.certificate.key, run.head());
+        let previous = context.ledger.get_head(key.unit);
+        let get_order =
+            |key: KeyId, slot: Slot, item: &HeadItem| (key.epoch, slot, item.member_count);
+        if previous.is_some_and(|head| {
+            get_order(head.key, head.slot, &head.item) >= get_order(key, update.slot(), item)
+        }) {
+            return false;
+        }
+        if previous.is_none_or(|head| head.slot < update.slot()) {
+            context.planner.observe_run(run);
+        }
+        context.ledger.set_head(Head {
+            key,
+            slot: update.slot(),
+            run_length: run.updates.len() as u8,
+            hash: *update.hash(),
+            item: item.clone(),
+        });
+        true
+    }
+}
+
+/// Such a bundle has no deadline here, and would take the airtime from those that have one.
+fn is_from_before_heal(context: &Context, bundle: &VerifiedBundle) -> bool {
+    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+    let was_silent = |run: &Run| {
+        (context.ledger).get_head_slot(run.certificate.key.unit, &context.replica.directory)
+            < cutoff
+    };
+    context.get_heal_age_ms().is_some_and(|heal_age_ms| {
+        context.get_slot_age_ms(bundle.slot()) > heal_age_ms.max(MIN_OUTDATED_AGE_MS)
+            && bundle.runs().iter().all(was_silent)
+    })
+}
+
+fn publish_bundle(
+    context: &mut Context,
+    item: &Received,
+    slot: Slot,
+    units: Vec<UnitId>,
+    is_own: bool,
+) {
+    let own_unit = context.get_own_unit();
+    let distances = units
+        .iter()
+        .filter_map(|unit| context.planner.get_distance_m(own_unit, *unit));
+    let live = LiveItem {
+        slot,
+        expiry_ms: context.now_ms + LIVE_MS - context.get_slot_age_ms(slot),
+        distance_m: distances.reduce(f32::min).unwrap_or(0.0),
+        units,
+        is_pushed: false,
+    };
+    context.store.insert(context.now_ms, item.id, &item.bytes);
+    if let Some(stored) = context.store.get_mut(item.id) {
+        stored.live = Some(live);
+    }
+    if is_own || context.planner.is_on_duty(slot) {
+        context.push_item(item.id, is_own);
+    }
+}
+
+/// `runs` are the slots and hashes of the runs that a checkpoint covers, and of its own.
+fn prove_fork(context: &mut Context, key: KeyId, runs: &[(Slot, UpdateHash)]) {
+    let find_bundle = |&(slot, hash): &(Slot, UpdateHash)| {
+        let has_run = |bytes: &&[u8]| {
+            let bundle = context.decode_bundle(bytes);
+            bundle.is_ok_and(|bundle| {
+                bundle
+                    .find_run(key)
+                    .is_some_and(|run| *run.head().hash() == hash)
+            })
+        };
+        context
+            .history
+            .iter_bundles_of(key, slot..=slot)
+            .find(has_run)
+            .map(<[u8]>::to_vec)
+    };
+    if context.replica.directory.get_proof(key).is_none()
+        && let Some(bundles) = runs.iter().map(find_bundle).collect::<Option<Vec<_>>>()
+    {
+        context.try_prove(key, &Vec::from_iter(bundles.iter().map(Vec::as_slice)));
+    }
+}

@@ -1,0 +1,248 @@
+//! Keeps silent units' heads across a restart, and holds back heads from before the boot until no
+//! neighbour has newer ones. A node without a neighbour shows them flagged as from before the restart.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
+use firemesh_log::{VerifiedBundle, archive, decode_bundle_header};
+use firemesh_types::{Slot, UnitId};
+
+use super::surveyor::Surveyor;
+use crate::rotating::context::{Context, Received};
+use crate::rotating::parameters::*;
+use crate::rotating::wire::item::{ItemId, compute_item_id, encode_bundle_item};
+use crate::{Output, StateFile};
+
+pub struct CatchUp {
+    /// The file of the last boot, until the node knows the time.
+    heads_file: Vec<u8>,
+    has_read_history: bool,
+    /// Each unit's bundle, the index of its run, and when it arrived.
+    held_back: BTreeMap<UnitId, (VerifiedBundle, usize, Ms)>,
+    /// For each sender: how the silent heads of its last digest compared, and when that came.
+    comparisons: BTreeMap<UnitId, (Ordering, Ms)>,
+    /// When a digest last had a newer silent head.
+    objection_ms: Ms,
+    /// When the node last had contact on a channel past its capacity.
+    past_capacity_ms: Ms,
+    /// The sum of the silent heads' slots, and when it last changed or the channel was congested.
+    silent_slot_sum: Slot,
+    unstable_ms: Ms,
+    /// When `is_informed` was last true.
+    informed_ms: Ms,
+    /// When the current contact began, and when a digest or another unit's new head last renewed it.
+    contact_start_ms: Ms,
+    contact_ms: Ms,
+    stored_ids: Vec<ItemId>,
+    stored_ms: Ms,
+}
+
+impl CatchUp {
+    pub fn new(heads_file: &[u8]) -> Self {
+        Self {
+            heads_file: heads_file.to_vec(),
+            has_read_history: false,
+            held_back: BTreeMap::new(),
+            objection_ms: NEVER,
+            past_capacity_ms: NEVER,
+            comparisons: BTreeMap::new(),
+            silent_slot_sum: 0,
+            unstable_ms: NEVER,
+            informed_ms: NEVER,
+            contact_start_ms: NEVER,
+            contact_ms: NEVER,
+            stored_ids: Vec::new(),
+            stored_ms: NEVER,
+        }
+    }
+
+    /// Returns bundles of earlier boots to verify: first the silent heads that were stored, and
+    /// later the newest in the history for each unit that has not been heard since.
+    pub fn take_stored_heads(&mut self, context: &Context) -> Vec<Received> {
+        let file = std::mem::take(&mut self.heads_file);
+        let mut bundles = BTreeSet::from_iter(archive::read_entries(&file).into_iter().flatten());
+        if !self.has_read_history
+            && context.history.is_loaded()
+            && context.get_uptime_ms() >= LIVE_MS
+        {
+            self.has_read_history = true;
+            for (unit, slot) in context.history.coverage.iter_last_slots() {
+                let has_unit = |bytes: &&[u8]| {
+                    decode_bundle_header(bytes)
+                        .is_some_and(|header| header.keys.iter().any(|key| key.unit == unit))
+                };
+                if context
+                    .ledger
+                    .get_head(unit)
+                    .is_none_or(|head| head.slot < slot)
+                {
+                    bundles.extend(context.history.iter_bundles(slot..=slot).find(has_unit));
+                }
+            }
+        }
+        let items = bundles.into_iter().map(encode_bundle_item);
+        Vec::from_iter(items.map(|bytes| Received {
+            id: compute_item_id(&bytes),
+            bytes: bytes.into(),
+            is_signed: true,
+            sender: None,
+        }))
+    }
+
+    pub fn observe_head(&mut self, context: &Context, bundle: &VerifiedBundle, run_index: usize) {
+        let unit = bundle.runs()[run_index].certificate.key.unit;
+        // One late head shows that others may follow.
+        if context.get_slot_age_ms(bundle.slot()) > LIVE_MS {
+            self.informed_ms = NEVER;
+        }
+        if context.replica.picture.get_entry(unit).is_none() {
+            (self.held_back).insert(unit, (bundle.clone(), run_index, context.now_ms));
+        } else {
+            self.held_back.remove(&unit);
+            if unit != context.get_own_unit() {
+                self.renew_contact(context.now_ms);
+            }
+        }
+    }
+
+    /// `ordering` compares the silent heads of a digest with this node's. The greater is ahead.
+    pub fn observe_digest(&mut self, now_ms: Ms, sender: UnitId, ordering: Ordering) {
+        self.renew_contact(now_ms);
+        self.comparisons.insert(sender, (ordering, now_ms));
+        if ordering.is_gt() {
+            self.objection_ms = now_ms;
+        }
+    }
+
+    /// Call it once in each slot.
+    pub fn poll(&mut self, context: &mut Context, surveyor: &Surveyor) {
+        let (now_ms, uptime_ms) = (context.now_ms, context.get_uptime_ms());
+        (self.comparisons).retain(|_, (_, heard_ms)| now_ms - *heard_ms < MAX_OBJECTION_MS);
+        if context.load.is_past_capacity && self.has_contact(now_ms) {
+            self.past_capacity_ms = now_ms;
+        }
+        if context.replica.picture.is_holding_back() || !self.held_back.is_empty() {
+            self.release_heads(context, surveyor);
+        } else {
+            self.unstable_ms = now_ms;
+        }
+        // The file of the last boot stays until its heads are verified.
+        if uptime_ms >= CATCH_UP_MS && context.now_ms - self.stored_ms >= HEADS_STORE_INTERVAL_MS {
+            self.stored_ms = context.now_ms;
+            self.store_silent_heads(context);
+        }
+    }
+
+    fn has_contact(&self, now_ms: Ms) -> bool {
+        now_ms - self.contact_ms < MAX_OBJECTION_MS
+    }
+
+    fn renew_contact(&mut self, now_ms: Ms) {
+        if !self.has_contact(now_ms) {
+            self.contact_start_ms = now_ms;
+        }
+        self.contact_ms = now_ms;
+    }
+
+    fn release_heads(&mut self, context: &mut Context, surveyor: &Surveyor) {
+        let (now_ms, uptime_ms) = (context.now_ms, context.get_uptime_ms());
+        if self.is_informed(context, surveyor) && uptime_ms >= CATCH_UP_MS {
+            self.informed_ms = now_ms;
+        }
+        // Past capacity an honest objector delivers nothing either, and most neighbours may lack its
+        // head. A digest holds a sum, so one that is behind can be ahead in some units.
+        if now_ms - self.past_capacity_ms < MAX_OBJECTION_MS
+            && self.count_senders(Ordering::Equal) < self.comparisons.len()
+        {
+            self.informed_ms = NEVER;
+        }
+        // A liar objects for good and delivers nothing.
+        let has_objection =
+            now_ms - self.objection_ms < OBJECTION_MS || self.count_senders(Ordering::Greater) > 0;
+        let is_confirmed = |arrival_ms: Ms| {
+            self.informed_ms - arrival_ms >= OBJECTION_MS
+                && (!has_objection
+                    || uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_OBJECTION_MS)
+        };
+        if is_confirmed(now_ms - uptime_ms) {
+            context.replica.picture.finish_catching_up();
+        }
+        // A head is shown flagged if nobody could have objected, or if the objections do not end.
+        let has_contact = self.has_contact(now_ms);
+        for (bundle, run_index, arrival_ms) in self.held_back.values() {
+            let is_overdue =
+                uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_OBJECTION_MS;
+            if is_overdue || !has_contact && is_confirmed(*arrival_ms) {
+                (context.replica).restore_run(
+                    context.time,
+                    bundle,
+                    *run_index,
+                    &mut context.outputs,
+                );
+            }
+        }
+        if !has_contact {
+            return;
+        }
+        let confirmed = self.held_back.extract_if(.., |_, (.., arrival_ms)| {
+            let start_ms = self.contact_start_ms.max(*arrival_ms);
+            self.contact_ms - self.contact_start_ms >= OBJECTION_MS && is_confirmed(start_ms)
+        });
+        for (_, (bundle, run_index, _)) in confirmed {
+            (context.replica).release_run(context.time, &bundle, run_index, &mut context.outputs);
+        }
+    }
+
+    /// Under overload an objector may get no airtime, and late units look silent. So its silence or its
+    /// failure to deliver counts only if most neighbours agree, or if the channel is not congested
+    /// and no silent head is changing.
+    fn is_informed(&mut self, context: &Context, surveyor: &Surveyor) -> bool {
+        let (now_ms, cutoff) = (
+            context.now_ms,
+            context.timing.get_silence_cutoff(context.time.slot),
+        );
+        let agreeing_count = self.count_senders(Ordering::Equal);
+        let slots = context.ledger.iter_heads().map(|head| head.slot);
+        let sum = slots.filter(|slot| *slot < cutoff).sum();
+        let directory = &context.replica.directory;
+        let is_late_neighbour = |unit| {
+            now_ms - surveyor.get_overheard_ms(unit) < OBJECTION_MS
+                && context.ledger.get_head_slot(unit, directory) < cutoff
+        };
+        let is_overloaded = || {
+            self.past_capacity_ms == now_ms
+                || !context.radio.is_overrun(now_ms)
+                    && directory.iter_current().any(is_late_neighbour)
+        };
+        if std::mem::replace(&mut self.silent_slot_sum, sum) != sum
+            || context.is_congested()
+            || agreeing_count == 0 && is_overloaded()
+        {
+            self.unstable_ms = now_ms;
+        }
+        2 * agreeing_count > self.comparisons.len() || now_ms - self.unstable_ms >= MAX_OBJECTION_MS
+    }
+
+    fn count_senders(&self, ordering: Ordering) -> usize {
+        let comparisons = self.comparisons.values();
+        comparisons.filter(|(other, _)| *other == ordering).count()
+    }
+
+    fn store_silent_heads(&mut self, context: &mut Context) {
+        let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+        let silent = context
+            .ledger
+            .iter_heads()
+            .filter(|head| head.slot < cutoff);
+        let items = BTreeMap::from_iter(silent.map(|head| (head.item.id, &head.item.bytes)));
+        if !items.keys().eq(&self.stored_ids) {
+            let mut bytes = archive::FILE_HEADER.to_vec();
+            items
+                .values()
+                .for_each(|item| archive::append_entry(&mut bytes, &item[1..]));
+            self.stored_ids = items.into_keys().collect();
+            let file = StateFile::Heads;
+            context.outputs.push(Output::Store { file, bytes });
+        }
+    }
+}

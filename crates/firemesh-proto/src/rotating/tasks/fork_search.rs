@@ -1,0 +1,655 @@
+//! Finds forks that a gap hides, as when each side of a partition got its own runs.
+//!
+//! Runs are self-contained, so equal heads prove nothing of the runs before them. But a unit that
+//! deceives two parts of the mesh must be heard in both while they are apart, which few honest
+//! units are. The search takes three notices, each published by the first node whose backoff ends:
+//!
+//! 1. When a gap closes: the coverage, or which units the node holds in its slots.
+//! 2. From a node that held other units then: tips, or fingerprints of the units that both hold.
+//! 3. From a node that holds another update than a tip: that bundle, which completes a proof.
+//!
+//! A rogue can also hand each run to nodes that forward nothing. So a small bundle that no other
+//! sender lists is published as in step 3.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use firemesh_log::{Bundle, decode_bundle_header, is_conflict};
+use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
+use rand::Rng;
+
+use crate::common::budget::Budget;
+use crate::rotating::context::{Context, Received};
+use crate::rotating::parameters::*;
+use crate::rotating::state::store::LiveItem;
+use crate::rotating::wire::broadcast::OVERHEAD_BYTES;
+use crate::rotating::wire::coverage::Coverage;
+use crate::rotating::wire::item::{
+    ItemId, NOTICE_OVERHEAD_BYTES, Notice, NoticeKind, Tips, compute_item_id, encode_notice,
+};
+
+#[derive(Default)]
+pub struct ForkSearch {
+    /// The slots of closed gaps, and those of recent notices.
+    gap_slots: BTreeMap<Slot, GapSlot>,
+    /// The runs to publish as tips, each with its expiry.
+    tips: BTreeMap<(KeyId, Slot), Ms>,
+    /// The bundles to publish, each by the update that it is for, and with its expiry.
+    evidence: BTreeMap<(KeyId, Slot), (Vec<u8>, Ms)>,
+    /// The small bundles that only their sender has listed, each with its timeout. Oldest first.
+    unwitnessed: Vec<(Received, Ms)>,
+    /// What the notices that the node has just made live are about, each with its expiry.
+    forwarded: BTreeMap<Subject, Ms>,
+    coverage_backoff: Backoff,
+    tips_backoff: Backoff,
+    evidence_backoff: Backoff,
+    own_budget: Budget,
+    author_budgets: BTreeMap<UnitId, Budget>,
+    kind_budgets: BTreeMap<u8, Budget>,
+    /// When the gaps are taken however heavy the loss is.
+    gap_check_ms: Ms,
+    /// The earliest time at which a poll has anything to do, unless a gap closes.
+    due_ms: Ms,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    /// A slot of a coverage that stands for this node's own.
+    OwnSide(Slot),
+    Tip(KeyId, Slot),
+    Evidence(Vec<u8>),
+}
+
+struct GapSlot {
+    remaining_count: u8,
+    ready_ms: Ms,
+    interval_ms: Ms,
+    expiry_ms: Ms,
+}
+
+/// Delays a notice that many nodes could publish, so that the first silences the others.
+#[derive(Default)]
+struct Backoff {
+    /// When the node publishes if it is a member then, and in any case.
+    due_ms: Option<[Ms; 2]>,
+    /// No backoff starts before this. `None` until the first notice of this kind.
+    quiet_until_ms: Option<Ms>,
+}
+
+impl ForkSearch {
+    pub fn poll(&mut self, context: &mut Context) {
+        let now_ms = context.now_ms;
+        while let Some(&(_, due_ms)) = self.unwitnessed.first()
+            && context.is_due(due_ms)
+        {
+            let (item, _) = self.unwitnessed.remove(0);
+            self.add_unwitnessed_evidence(context, &item);
+        }
+        // Under heavy loss gaps keep closing, and one notice afterwards covers them all.
+        if context.history.is_loaded() && (!is_lossy(context) || now_ms >= self.gap_check_ms) {
+            self.gap_check_ms = now_ms + MAX_GAP_DELAY_MS;
+            let mut gaps = context.history.coverage.take_gaps();
+            // Congestion and loss make short gaps by themselves.
+            gaps.retain(|gap| {
+                !has_many_gaps(context) && !is_lossy(context)
+                    || gap.end - gap.start >= context.timing.count_silence_slots()
+            });
+            for slot in gaps.into_iter().flatten() {
+                let gap_slot = self.gap_slots.entry(slot).or_insert(GapSlot::NEW);
+                gap_slot.remaining_count = gap_slot.remaining_count.max(1);
+                (gap_slot.expiry_ms, self.due_ms) = (now_ms + SEARCH_TIMEOUT_MS, now_ms);
+            }
+        }
+        if !context.is_due(self.due_ms) {
+            return;
+        }
+        let is_open = |key, expiry_ms| {
+            now_ms < expiry_ms && context.replica.directory.get_proof(key).is_none()
+        };
+        (self.gap_slots).retain(|_, gap_slot| now_ms < gap_slot.expiry_ms);
+        (self.tips).retain(|(key, _), expiry_ms| is_open(*key, *expiry_ms));
+        (self.evidence).retain(|(key, _), (_, expiry_ms)| is_open(*key, *expiry_ms));
+        if (self.evidence_backoff).is_over(context, !self.evidence.is_empty(), false) {
+            self.publish_evidence(context);
+        }
+        // In a heal, updates need the channel first.
+        let may_search = !context.convergence.is_active(now_ms)
+            || !context.load.is_scarce() && !context.is_congested()
+            || context.load.idle_share > 0.0;
+        if may_search
+            && self
+                .tips_backoff
+                .is_over(context, !self.tips.is_empty(), has_many_gaps(context))
+        {
+            self.publish_tips(context);
+        }
+        let ready_slots = self.find_ready_slots(now_ms);
+        if may_search
+            && self
+                .coverage_backoff
+                .is_over(context, ready_slots.is_some(), has_many_gaps(context))
+        {
+            self.publish_coverage(context, ready_slots.unwrap_or_default());
+        }
+        let is_idle = self.gap_slots.is_empty() && self.tips.is_empty() && self.evidence.is_empty();
+        self.due_ms = if is_idle {
+            Ms::MAX
+        } else {
+            now_ms + SEARCH_POLL_MS
+        };
+        context.is_due(self.due_ms);
+    }
+
+    /// Acts on a notice and makes it live, if it is authentic and within its author's budget.
+    pub fn handle_notice(&mut self, context: &mut Context, notice: &Notice, item: &Received) {
+        let age_ms = context.get_slot_age_ms(notice.slot);
+        let is_valid = (-context.timing.slot_ms..LIVE_MS).contains(&age_ms)
+            && context.is_credible(notice.author)
+            && (context.replica.directory.get_current(notice.author))
+                .is_some_and(|certificate| notice.is_signed_by(certificate));
+        // A short notice takes a frame of its own at each member, and parity.
+        let length = item.bytes.len().max(context.load.get_coded_payload());
+        if !is_valid || !self.charge_author(context, notice.author, length) {
+            return;
+        }
+        let mut subjects = Vec::new();
+        match notice.kind {
+            NoticeKind::Coverage => {
+                if let Some(coverage) = Coverage::decode(notice.content)
+                    && self.compare_coverage(context, notice.author, &coverage)
+                {
+                    subjects.extend(coverage.slots.map(Subject::OwnSide));
+                }
+            }
+            NoticeKind::Tips => {
+                if let Some(tips) = Tips::decode(notice.content) {
+                    self.compare_tips(context, notice.author, &tips);
+                    subjects.extend(
+                        tips.tips
+                            .iter()
+                            .map(|&(key, slot, _)| Subject::Tip(key, slot)),
+                    );
+                }
+            }
+            NoticeKind::Evidence => {
+                if let Ok(bundle) = context.decode_bundle(notice.content) {
+                    compare_with_history(context, &bundle, notice.content);
+                }
+                self.remove_evidence(notice.content);
+                subjects.push(Subject::Evidence(notice.content.to_vec()));
+            }
+        }
+        self.due_ms = context.now_ms;
+        // Backoffs that end together give several notices of one content.
+        self.forwarded
+            .retain(|_, expiry_ms| context.now_ms < *expiry_ms);
+        let is_repeated = !subjects.is_empty()
+            && subjects
+                .iter()
+                .all(|subject| self.forwarded.contains_key(subject));
+        if is_repeated
+            || !matches!(notice.kind, NoticeKind::Evidence) && context.peers.is_liar(notice.author)
+        {
+            return;
+        }
+        // Rogues add up their budgets, so beyond its first notices an author shares one with all.
+        let is_among_first = self.author_budgets[&notice.author].get_spent()
+            <= FIRST_NOTICE_COUNT * compute_spread_s(context, length);
+        let kind_budget = self.kind_budgets.entry(notice.kind as u8).or_default();
+        kind_budget.set_rate(get_kind_share(context) / 2.0, KIND_BURST_S);
+        if is_among_first
+            || kind_budget.try_spend(
+                context.time.now,
+                compute_spread_s(context, length)
+                    * (1.0 + PRESSURE_NOTICE_COST * context.load.get_pressure()),
+            )
+        {
+            self.restart_backoff(context, notice.kind, item.bytes.len());
+            make_live(context, item, notice.slot, false);
+            let expiry_ms = context.now_ms + REPUBLICATION_MS / 2;
+            self.forwarded
+                .extend(subjects.into_iter().map(|subject| (subject, expiry_ms)));
+        }
+    }
+
+    /// Takes a bundle that is new to the store, and not yet verified.
+    pub fn observe_bundle(&mut self, context: &Context, item: Received) {
+        let is_small = decode_bundle_header(&item.bytes[1..]).is_some_and(|header| {
+            // Under heavy loss a member has few runs besides its own, and listings are lost too.
+            let round = context.timing.to_round(header.slot);
+            let is_collected = item
+                .sender
+                .is_some_and(|unit| context.planner.is_member(unit, round))
+                && (header.keys.len() > 1 || is_lossy(context));
+            header.keys.len() <= MAX_UNWITNESSED_MEMBER_COUNT
+                && context.get_slot_age_ms(header.slot) < LIVE_MS
+                && !context.planner.is_on_duty(header.slot)
+                // A lost run looks alike, and a large fleet loses a few each second.
+                && (header.keys.iter().any(|key| Some(key.unit) == item.sender) && !is_collected
+                    || !context.is_congested() && !is_lossy(context)
+                        && compute_spread_s(context, item.bytes.len()) <= MAX_UNWITNESSED_SPREAD_S)
+        });
+        if is_small && self.unwitnessed.len() < MAX_UNWITNESSED_COUNT {
+            (self.unwitnessed).push((item, context.now_ms + WITNESS_TIMEOUT_MS));
+        }
+    }
+
+    /// Takes the items that `sender` has listed or sent.
+    pub fn observe_listing(
+        &mut self,
+        sender: UnitId,
+        ids: impl IntoIterator<Item = ItemId> + Clone,
+    ) {
+        self.unwitnessed.retain(|(item, _)| {
+            item.sender == Some(sender) || ids.clone().into_iter().all(|id| id != item.id)
+        });
+    }
+
+    pub fn add_unwitnessed_evidence(&mut self, context: &Context, item: &Received) {
+        let encoded = &item.bytes[1..];
+        let could_be_listed = !is_lossy(context)
+            && context.peers.iter().any(|peer| {
+                Some(peer.unit) != item.sender
+                    && context.now_ms - peer.heard_ms < WITNESS_TIMEOUT_MS
+            });
+        let Some(header) = decode_bundle_header(encoded).filter(|_| could_be_listed) else {
+            return;
+        };
+        // The history has only verified bundles, and a run that came in a second one is witnessed.
+        let is_hidden = |key: &KeyId| {
+            (context
+                .history
+                .iter_bundles_of(*key, header.slot..=header.slot))
+            .eq([encoded])
+        };
+        // Overheard uplinks leave room for the other evidence.
+        let max_count = MAX_EVIDENCE_COUNT / if item.sender.is_some() { 1 } else { 4 };
+        if let Some(key) = header.keys.iter().copied().find(is_hidden)
+            && self.evidence.len() < max_count
+        {
+            let expiry_ms = context.now_ms + SEARCH_TIMEOUT_MS;
+            self.evidence
+                .entry((key, header.slot))
+                .or_insert((encoded.to_vec(), expiry_ms));
+            self.due_ms = context.now_ms;
+        }
+    }
+
+    /// Returns the hull of the slots that are ready to be published.
+    fn find_ready_slots(&self, now_ms: Ms) -> Option<Range<Slot>> {
+        let mut ready = (self.gap_slots.iter())
+            .filter(|(_, gap_slot)| gap_slot.remaining_count > 0 && now_ms >= gap_slot.ready_ms)
+            .map(|(slot, _)| *slot);
+        let first = ready.next()?;
+        Some(first..ready.next_back().unwrap_or(first) + 1)
+    }
+
+    fn publish_coverage(&mut self, context: &mut Context, mut slots: Range<Slot>) {
+        let (index, max_length) = (&context.history.coverage, get_max_content_length(context));
+        // The other nodes' gaps start and end a little earlier or later.
+        slots.start = slots.start.saturating_sub(index.margin);
+        slots.end = (slots.end + index.margin).min(context.time.slot.max(slots.end));
+        let mut coverage = index.make_coverage(slots);
+        while coverage.encode().len() > max_length {
+            let Range { start, end } = coverage.slots;
+            match end - start {
+                1 => coverage
+                    .intervals
+                    .truncate(coverage.intervals.len() * 9 / 10),
+                length => coverage = index.make_coverage(start + length.div_ceil(4)..end),
+            }
+        }
+        if self.publish_notice(context, NoticeKind::Coverage, &coverage.encode()) {
+            self.count_coverage(context.now_ms, coverage.slots);
+        }
+    }
+
+    fn count_coverage(&mut self, now_ms: Ms, slots: impl IntoIterator<Item = Slot>) {
+        for slot in slots {
+            let gap_slot = self.gap_slots.entry(slot).or_insert(GapSlot {
+                remaining_count: 0,
+                expiry_ms: now_ms + SEARCH_TIMEOUT_MS,
+                ..GapSlot::NEW
+            });
+            // Two nodes whose backoffs ended together count as one.
+            if gap_slot.ready_ms <= now_ms + REPUBLICATION_MS / 2 {
+                gap_slot.remaining_count = gap_slot.remaining_count.saturating_sub(1);
+                // Units that return one after another keep opening the same slots.
+                gap_slot.ready_ms = now_ms + gap_slot.interval_ms;
+                gap_slot.interval_ms = MAX_REPUBLICATION_MS.min(2 * gap_slot.interval_ms);
+            }
+        }
+    }
+
+    /// Returns whether the coverage stands for this node's own in every slot.
+    fn compare_coverage(
+        &mut self,
+        context: &mut Context,
+        author: UnitId,
+        coverage: &Coverage,
+    ) -> bool {
+        let Range { start, end } = coverage.slots;
+        let max_length = context.timing.count_slots(HISTORY_MS + SEARCH_TIMEOUT_MS);
+        if end > context.time.slot + 2 || start + max_length < context.time.slot {
+            return false;
+        }
+        let comparison = context.history.coverage.compare_coverage(coverage);
+        let is_equivalent = comparison.equal_slots.iter().copied().eq(start..end);
+        self.count_coverage(context.now_ms, comparison.equal_slots);
+        if has_many_gaps(context) {
+            // Every node has other gaps, so that none would be equal.
+            for (_, gap_slot) in self.gap_slots.range_mut(start..end) {
+                gap_slot.ready_ms = gap_slot.ready_ms.max(context.now_ms + gap_slot.interval_ms);
+            }
+        }
+        let margin = context.history.coverage.margin;
+        let widen = |slots: &Range<Slot>| slots.start.saturating_sub(margin)..=slots.end + margin;
+        let mut runs = Vec::new();
+        if !comparison.shared_units.is_empty() {
+            let bundles = context.history.iter_bundles(widen(&coverage.slots));
+            for header in bundles.filter_map(decode_bundle_header) {
+                let is_shared = |key: &KeyId| {
+                    (comparison.shared_units.get(&key.unit))
+                        .is_some_and(|slots| widen(slots).contains(&header.slot))
+                        && context.replica.directory.get_proof(*key).is_none()
+                };
+                runs.extend(
+                    header
+                        .keys
+                        .into_iter()
+                        .filter(is_shared)
+                        .map(|key| (key, header.slot)),
+                );
+            }
+        }
+        runs.truncate(MAX_TIP_COUNT - self.tips.len());
+        let length = (Tips::MEAN_TIP_BYTES * runs.len()).max(context.load.get_max_payload());
+        if !runs.is_empty() && self.charge_author(context, author, length) {
+            let expiry_ms = context.now_ms + SEARCH_TIMEOUT_MS;
+            self.tips
+                .extend(runs.into_iter().map(|run| (run, expiry_ms)));
+        }
+        is_equivalent
+    }
+
+    fn publish_tips(&mut self, context: &mut Context) {
+        let max_length = get_max_content_length(context);
+        let is_first = (self.tips_backoff.quiet_until_ms)
+            .is_none_or(|until_ms| context.now_ms - until_ms > SEARCH_TIMEOUT_MS);
+        // The runs of the units with the most come first, each unit's evenly spaced.
+        let pending = Vec::from_iter(self.tips.keys().copied());
+        let mut by_key = Vec::from_iter(pending.chunk_by(|first, second| first.0 == second.0));
+        by_key.sort_by_key(|runs| std::cmp::Reverse(runs.len()));
+        let max_count = if is_first {
+            FIRST_TIP_COUNT
+        } else {
+            usize::MAX
+        };
+        let chosen = (by_key.into_iter())
+            .flat_map(|runs| runs.iter().step_by(runs.len().div_ceil(max_count)))
+            .take(max_length / Tips::MEAN_TIP_BYTES);
+        let (salt, mut chosen) = (
+            context.replica.rng.random(),
+            Vec::from_iter(chosen.copied()),
+        );
+        chosen.sort_unstable();
+        let mut tips = Tips {
+            salt,
+            tips: Vec::new(),
+        };
+        visit_updates(context, &chosen, |key, slot, hash, _| {
+            tips.tips
+                .push((key, slot, Tips::compute_fingerprint(salt, hash)));
+        });
+        tips.tips.sort_unstable();
+        tips.tips.dedup();
+        while tips.encode().len() > max_length {
+            tips.tips.truncate(tips.tips.len() * 9 / 10);
+            chosen.retain(|run| Some(*run) <= tips.tips.last().map(|tip| (tip.0, tip.1)));
+        }
+        if self.publish_notice(context, NoticeKind::Tips, &tips.encode()) {
+            self.remove_tips(&chosen);
+        }
+    }
+
+    fn remove_tips(&mut self, runs: &[(KeyId, Slot)]) {
+        for run in runs {
+            self.tips.remove(run);
+        }
+    }
+
+    fn compare_tips(&mut self, context: &mut Context, author: UnitId, tips: &Tips) {
+        let fingerprints: BTreeMap<_, _> = (tips.tips.iter())
+            .filter(|(key, ..)| context.replica.directory.get_proof(*key).is_none())
+            .map(|&(key, slot, fingerprint)| ((key, slot), fingerprint))
+            .collect();
+        let mut runs = Vec::from_iter(fingerprints.keys().copied());
+        self.remove_tips(&runs);
+        // An honest tip answers a coverage like this node's.
+        runs.retain(|(_, slot)| self.gap_slots.contains_key(slot));
+        let mut rivals = BTreeMap::new();
+        visit_updates(context, &runs, |key, slot, hash, bytes| {
+            if Tips::compute_fingerprint(tips.salt, hash) != fingerprints[&(key, slot)] {
+                rivals.entry(key).or_insert_with(|| (slot, bytes.to_vec()));
+            }
+        });
+        for (key, (slot, bytes)) in rivals {
+            if self.evidence.len() < MAX_EVIDENCE_COUNT
+                && self.charge_author(context, author, bytes.len())
+            {
+                (self.evidence).insert((key, slot), (bytes, context.now_ms + SEARCH_TIMEOUT_MS));
+            }
+        }
+    }
+
+    fn publish_evidence(&mut self, context: &mut Context) {
+        if let Some((bytes, _)) = self.evidence.values().next().cloned()
+            && self.publish_notice(context, NoticeKind::Evidence, &bytes)
+        {
+            self.remove_evidence(&bytes);
+        }
+    }
+
+    fn remove_evidence(&mut self, encoded_bundle: &[u8]) {
+        self.evidence
+            .retain(|_, (bytes, _)| bytes != encoded_bundle);
+    }
+
+    /// Returns whether the budget allowed it.
+    fn publish_notice(&mut self, context: &mut Context, kind: NoticeKind, content: &[u8]) -> bool {
+        let length = content.len() + NOTICE_OVERHEAD_BYTES;
+        if !context.try_spend_share(&mut self.own_budget, NOTICE_SHARE, length) {
+            return false;
+        }
+        tracing::debug!(?kind, length, "notice published");
+        let bytes = encode_notice(&context.replica.identity, context.time.slot, kind, content);
+        let item = Received {
+            id: compute_item_id(&bytes),
+            bytes: bytes.into(),
+            is_signed: true,
+            sender: None,
+        };
+        context.advertise_for(VOLUNTEER_MS);
+        context.published_ms = context.now_ms;
+        self.restart_backoff(context, kind, length);
+        make_live(context, &item, context.time.slot, true);
+        true
+    }
+
+    /// Takes a notice of `length` bytes, and spaces the next of its kind by the airtime of that.
+    fn restart_backoff(&mut self, context: &Context, kind: NoticeKind, length: usize) {
+        let backoff = match kind {
+            NoticeKind::Coverage => &mut self.coverage_backoff,
+            NoticeKind::Tips => &mut self.tips_backoff,
+            NoticeKind::Evidence => &mut self.evidence_backoff,
+        };
+        let interval_ms = 1000.0 * compute_spread_s(context, length) / get_kind_share(context);
+        let start_ms = (backoff.quiet_until_ms.unwrap_or(NEVER)).max(context.now_ms);
+        backoff.due_ms = None;
+        backoff.quiet_until_ms =
+            Some((start_ms + interval_ms as Ms).min(context.now_ms + MAX_NOTICE_INTERVAL_MS));
+    }
+
+    /// Charges `author` for `length` bytes of notices. Returns whether its budget allowed it.
+    fn charge_author(&mut self, context: &Context, author: UnitId, length: usize) -> bool {
+        (self.author_budgets.entry(author))
+            .or_insert(Budget::new(AUTHOR_SHARE, AUTHOR_BURST_S))
+            .try_spend(context.time.now, compute_spread_s(context, length))
+    }
+}
+
+impl GapSlot {
+    const NEW: Self = Self {
+        remaining_count: 2,
+        ready_ms: NEVER,
+        interval_ms: REPUBLICATION_MS,
+        expiry_ms: NEVER,
+    };
+}
+
+impl Backoff {
+    /// Returns true once for each backoff that ends while the node has something to publish.
+    fn is_over(&mut self, context: &mut Context, is_pending: bool, is_crowded: bool) -> bool {
+        // Nodes that start together would all publish before they hear each other.
+        if !is_pending || context.now_ms - context.joined_ms < JOIN_MS {
+            self.due_ms = None;
+            return false;
+        }
+        let [member_ms, listener_ms] = *self.due_ms.get_or_insert_with(|| {
+            let start_ms = self.quiet_until_ms.unwrap_or(NEVER).max(context.now_ms);
+            // A notice that waits for the air silences the others later.
+            let member_ms = (MEMBER_NOTICE_BACKOFF_MS * (2.0 + context.load.plan_size)) as Ms
+                + NOTICE_DELAY_COUNT * context.peers.delay_ms;
+            let (member_ms, backoff_ms, rival_count) = match is_crowded {
+                true => (
+                    member_ms + CROWDED_NOTICE_FRAME_COUNT * context.load.get_frame_ms(),
+                    CROWDED_NOTICE_BACKOFF_MS,
+                    MAX_RIVAL_COUNT,
+                ),
+                false => (
+                    member_ms,
+                    LISTENER_NOTICE_BACKOFF_MS,
+                    (context.planner.neighbour_count as Ms)
+                        .clamp(MAX_RIVAL_COUNT / 4, MAX_RIVAL_COUNT),
+                ),
+            };
+            let listener_ms = MIN_LISTENER_NOTICE_BACKOFF_MS + context.draw_backoff_ms(backoff_ms);
+            [
+                start_ms + context.replica.rng.random_range(0..member_ms),
+                start_ms + member_ms + listener_ms * rival_count / MAX_RIVAL_COUNT,
+            ]
+        });
+        let due_ms = if context.is_member() {
+            member_ms
+        } else {
+            listener_ms
+        };
+        self.due_ms.take_if(|_| context.now_ms >= due_ms).is_some()
+    }
+}
+
+fn get_kind_share(context: &Context) -> f64 {
+    NOTICE_KIND_SHARE / if has_many_gaps(context) { 3.0 } else { 1.0 }
+}
+
+/// Returns whether congestion has left most nodes with gaps, which they would publish together.
+fn has_many_gaps(context: &Context) -> bool {
+    context.is_congested() || context.now_ms - context.load.disturbed_ms <= SEARCH_TIMEOUT_MS
+}
+
+fn is_lossy(context: &Context) -> bool {
+    context.peers.frame_loss > Some(DISTURBED_LOSS)
+}
+
+/// Returns the airtime in which every member sends `length` bytes once.
+fn compute_spread_s(context: &Context, length: usize) -> f64 {
+    context.load.get_cost(length + OVERHEAD_BYTES) * context.load.plan_size
+        / context.load.get_bytes_per_s()
+}
+
+fn get_max_content_length(context: &Context) -> usize {
+    context.load.get_max_payload() - NOTICE_OVERHEAD_BYTES
+}
+
+/// Calls `visit` with each held update that `updates` names, and with its encoded bundle.
+fn visit_updates(
+    context: &Context,
+    updates: &[(KeyId, Slot)],
+    mut visit: impl FnMut(KeyId, Slot, &UpdateHash, &[u8]),
+) {
+    let mut keys_by_slot: BTreeMap<Slot, Vec<KeyId>> = BTreeMap::new();
+    for &(key, slot) in updates {
+        keys_by_slot.entry(slot).or_default().push(key);
+    }
+    for (slot, keys) in keys_by_slot {
+        for (bytes, bundle) in find_bundles(context, slot, slot, |key| keys.contains(&key)) {
+            for run in keys.iter().filter_map(|key| bundle.find_run(*key)) {
+                if let Some(update) = run.updates.iter().find(|update| update.slot() == slot) {
+                    visit(run.certificate.key, slot, update.hash(), bytes);
+                }
+            }
+        }
+    }
+}
+
+/// Proves each conflict between `bundle`, which need not be verified, and the history.
+pub fn compare_with_history(context: &mut Context, bundle: &Bundle, encoded: &[u8]) {
+    let first_updates = bundle.runs().iter().map(|run| run.updates[0].update());
+    let first_slot = first_updates
+        .map(|update| update.slot - u64::from(update.previous.is_some()))
+        .min();
+    let mut rivals = Vec::new();
+    for (bytes, held) in find_bundles(context, first_slot.unwrap_or(0), bundle.slot(), |key| {
+        bundle.find_run(key).is_some()
+    }) {
+        for run in bundle.runs() {
+            let mut held_updates = held
+                .find_run(run.certificate.key)
+                .into_iter()
+                .flat_map(|held| &held.updates);
+            if held_updates.any(|held| run.updates.iter().any(|update| is_conflict(held, update))) {
+                rivals.push((run.certificate.key, bytes.to_vec()));
+            }
+        }
+    }
+    for (key, rival) in rivals {
+        // If one proof fails, `bundle` is forged and so are the others.
+        if !context.try_prove(key, &[&rival, encoded]) {
+            break;
+        }
+    }
+}
+
+/// Returns the held bundles with an expected key that can have an update in the given slots.
+fn find_bundles(
+    context: &Context,
+    first_slot: Slot,
+    last_slot: Slot,
+    is_expected: impl Fn(KeyId) -> bool,
+) -> Vec<(&[u8], Bundle)> {
+    let slots = first_slot..=last_slot.saturating_add(firemesh_log::MAX_RUN_LENGTH as Slot - 1);
+    let has_key = |bytes: &&[u8]| {
+        decode_bundle_header(bytes).is_some_and(|header| header.keys.into_iter().any(&is_expected))
+    };
+    let bundles = context.history.iter_bundles(slots).filter(has_key);
+    bundles
+        .filter_map(|bytes| Some((bytes, context.decode_bundle(bytes).ok()?)))
+        .collect()
+}
+
+fn make_live(context: &mut Context, item: &Received, slot: Slot, is_own: bool) {
+    let expiry_ms = context.now_ms + LIVE_MS - context.get_slot_age_ms(slot);
+    context.store.insert(context.now_ms, item.id, &item.bytes);
+    if let Some(stored) = context.store.get_mut(item.id) {
+        stored.live = Some(LiveItem {
+            slot,
+            expiry_ms,
+            units: Vec::new(),
+            distance_m: 0.0,
+            is_pushed: false,
+        });
+    }
+    if is_own || context.planner.is_on_duty(slot) {
+        context.push_item(item.id, is_own);
+    }
+}

@@ -1,0 +1,241 @@
+//! Decodes received bundles, and has them verified in batches.
+
+use firemesh_log::{Bundle, CodecError, Run, Verdict};
+
+use super::acceptance::{Acceptance, Source};
+use crate::rotating::context::{Context, Received, Verifier};
+use crate::rotating::parameters::*;
+use crate::rotating::state::ledger::Comparison;
+
+/// A bundle with fewer members is charged to its sender.
+const SMALL_MEMBER_COUNT: usize = 4;
+/// A sender outside the plan pays this many times as much for one.
+const UNPLANNED_COST: f64 = 5.0;
+const OLD_BUNDLE_COST: f64 = 20.0;
+const MAX_WAITING_COUNT: usize = 256;
+const MAX_JOB_MEMBER_COUNT: usize = 1500;
+
+#[derive(Default)]
+pub struct Intake {
+    pending: Vec<(Received, Bundle)>,
+    pending_since_ms: Ms,
+    /// Set when `pending` holds about all that its slot is expected to bring, or an urgent run.
+    is_complete: bool,
+    verifying: Vec<Received>,
+    /// The bundles with a key whose certificate has not arrived.
+    blocked: Vec<(Received, Ms)>,
+    /// Small bundles that wait for a collector's bundle to supersede them, each until its time.
+    deferred: Vec<(Received, Ms)>,
+}
+
+impl Intake {
+    /// Takes a bundle item that the store lacks.
+    pub fn add_bundle(&mut self, context: &mut Context, item: Received, is_requested: bool) {
+        let bundle = match context.decode_bundle(&item.bytes[1..]) {
+            Ok(bundle) => bundle,
+            Err(CodecError::Malformed) => {
+                return item
+                    .sender
+                    .into_iter()
+                    .for_each(|unit| context.reject_data(unit, item.is_signed));
+            }
+            Err(CodecError::UnknownKey(key)) => {
+                if let Some(peer) = item.sender.and_then(|unit| context.peers.get_mut(unit)) {
+                    peer.unknown_key = Some(key);
+                }
+                context.store.insert(context.now_ms, item.id, &item.bytes);
+                self.blocked
+                    .retain(|(_, received_ms)| context.now_ms - received_ms < LIVE_MS);
+                if self.blocked.len() < MAX_WAITING_COUNT {
+                    self.blocked.push((item, context.now_ms));
+                }
+                return;
+            }
+        };
+        // A forwarder could cut the runs' checkpoints and surveys, or make a head that fits no frame.
+        let is_malformed = item.bytes.len() > context.load.get_max_payload()
+            && bundle.runs().len() > 1
+            || !bundle.runs().iter().all(|run| run.updates[0].opens_run());
+        if let Some(sender) = item
+            .sender
+            .filter(|_| is_malformed && context.get_slot_age_ms(bundle.slot()) < LIVE_MS)
+        {
+            return context.reject_data(sender, item.is_signed);
+        }
+        let is_useful = has_useful_run(context, &bundle);
+        if bundle.slot() > context.time.slot + 1
+            || item.sender.is_some() && self.pending.len() >= MAX_WAITING_COUNT
+            || is_useful && !is_requested && !pay_for_bundle(context, &item, &bundle)
+        {
+            return;
+        }
+        context.store.insert(context.now_ms, item.id, &item.bytes);
+        // A rogue can send overheard uplinks ahead of their collector, and every member would forward both.
+        let delay_ms = SMALL_BUNDLE_AGE_MS - context.get_slot_age_ms(bundle.slot());
+        let round = context.timing.to_round(bundle.slot());
+        if is_useful
+            && !is_requested
+            && delay_ms > 0
+            && bundle.runs().len() < SMALL_MEMBER_COUNT
+            && context.is_congested()
+            && self.deferred.len() < MAX_WAITING_COUNT
+            && item
+                .sender
+                .is_some_and(|unit| !context.planner.is_member(unit, round))
+        {
+            self.deferred.push((item, context.now_ms + delay_ms));
+        } else if is_useful {
+            if self.pending.is_empty() {
+                self.pending_since_ms = context.now_ms;
+            }
+            // A unit whose last run was missed is close to its deadline.
+            let is_urgent = bundle.runs().iter().any(|run| {
+                context
+                    .ledger
+                    .get_head(run.certificate.key.unit)
+                    .is_some_and(|head| {
+                        (URGENT_AGE_MS..SILENCE_MS)
+                            .contains(&context.get_slot_age_ms(head.slot + 1))
+                    })
+            });
+            self.pending.push((item, bundle));
+            self.is_complete = is_urgent || self.holds_expected_runs(context);
+        }
+    }
+
+    /// Call it when a certificate may have arrived.
+    pub fn retry_blocked(&mut self, context: &mut Context) {
+        for (item, received_ms) in std::mem::take(&mut self.blocked) {
+            match context.decode_bundle(&item.bytes[1..]) {
+                Err(CodecError::UnknownKey(_)) => self.blocked.push((item, received_ms)),
+                _ => self.add_bundle(context, item, true),
+            }
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        let due = self
+            .deferred
+            .extract_if(.., |(_, due_ms)| context.is_due(*due_ms));
+        for (item, _) in Vec::from_iter(due) {
+            self.add_bundle(context, item, true);
+        }
+        let Some((_, first)) = self.pending.first().filter(|_| self.verifying.is_empty()) else {
+            return;
+        };
+        let wait_ms = if context.is_member() || self.is_complete {
+            0
+        } else if context.is_advertising() {
+            SHORT_VERIFY_BATCH_MS
+        } else {
+            let age_ms =
+                context.get_slot_age_ms(first.slot()) - (context.now_ms - self.pending_since_ms);
+            VERIFY_DEADLINE_MS
+                .saturating_sub(age_ms)
+                .clamp(SHORT_VERIFY_BATCH_MS, VERIFY_BATCH_MS)
+        };
+        if context.is_due(self.pending_since_ms + wait_ms) {
+            let mut member_count = 0;
+            let fits_job = |(_, bundle): &mut (Received, Bundle)| {
+                member_count += bundle.runs().len();
+                member_count <= MAX_JOB_MEMBER_COUNT
+            };
+            let bundles;
+            (self.verifying, bundles) = self.pending.extract_if(.., fits_job).unzip();
+            context.start_verification(Verifier::Intake, bundles);
+        }
+    }
+
+    pub fn handle_verdicts(
+        &mut self,
+        context: &mut Context,
+        acceptance: &mut Acceptance,
+        verdicts: Vec<Verdict>,
+    ) {
+        for (item, verdict) in std::mem::take(&mut self.verifying)
+            .into_iter()
+            .zip(verdicts)
+        {
+            match (verdict, item.sender) {
+                (Ok(bundle), Some(_)) => {
+                    acceptance.accept_bundle(context, &bundle, &item, Source::Neighbour)
+                }
+                (Ok(bundle), None) => {
+                    acceptance.accept_bundle(context, &bundle, &item, Source::Disk)
+                }
+                (Err(_), sender) => {
+                    context.store.remove(item.id);
+                    sender
+                        .into_iter()
+                        .for_each(|unit| context.reject_data(unit, item.is_signed));
+                    self.pending.retain(|(other, _)| {
+                        let is_kept = sender.is_none()
+                            || other.sender != sender
+                            || other.is_signed && !item.is_signed;
+                        is_kept || {
+                            context.store.remove(other.id);
+                            false
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    fn holds_expected_runs(&self, context: &Context) -> bool {
+        let slot = self.pending[0].1.slot();
+        let heads = context.ledger.iter_heads();
+        let expected_count = heads
+            .filter(|head| head.slot + u64::from(head.run_length) == slot)
+            .count();
+        let pending_count: usize = self
+            .pending
+            .iter()
+            .map(|(_, bundle)| bundle.runs().len())
+            .sum();
+        pending_count * 100 >= expected_count * 95 && pending_count >= SMALL_MEMBER_COUNT
+    }
+}
+
+/// A bundle that adds nothing is not verified, however many ways a rogue sums the same runs.
+fn has_useful_run(context: &Context, bundle: &Bundle) -> bool {
+    bundle
+        .runs()
+        .iter()
+        .any(|run| match context.ledger.compare_run(run) {
+            Comparison::Known => false,
+            Comparison::New => true,
+            Comparison::Rival => context
+                .replica
+                .directory
+                .get_proof(run.certificate.key)
+                .is_none(),
+        })
+}
+
+/// A rogue could send each overheard uplink as a bundle, which members would have to forward, or
+/// bundles that the ledger has forgotten, which would fill the history.
+fn pay_for_bundle(context: &mut Context, item: &Received, bundle: &Bundle) -> bool {
+    let Some(sender) = item.sender else {
+        return true;
+    };
+    let is_superseded = |run: &Run| {
+        context
+            .ledger
+            .get_head(run.certificate.key.unit)
+            .is_some_and(|head| head.slot > bundle.slot())
+    };
+    let cost = if context.get_slot_age_ms(bundle.slot()) > LIVE_MS
+        && bundle.runs().iter().all(is_superseded)
+    {
+        OLD_BUNDLE_COST
+    } else if bundle.runs().len() >= SMALL_MEMBER_COUNT {
+        return true;
+    } else if context.planner.is_planned(sender, context.get_round()) {
+        1.0
+    } else {
+        UNPLANNED_COST
+    };
+    (context.peers.get_mut(sender))
+        .is_some_and(|peer| peer.small_bundle_budget.try_spend(context.time.now, cost))
+}

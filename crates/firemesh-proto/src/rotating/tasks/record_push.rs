@@ -1,0 +1,90 @@
+//! Pushes each new record and silent head through the plan once. Reconciliation repairs the rest.
+//!
+//! Many certificates can arrive at once, each near its own unit. The members start their pushes
+//! at a rate that every member can forward, so that none is dropped and pulled from many holders.
+
+use std::collections::BTreeSet;
+
+use firemesh_types::UnitId;
+
+use super::records::{URGENT_RANK, get_rank, push_record, queue_head};
+use crate::rotating::context::Context;
+use crate::rotating::parameters::*;
+
+#[derive(Default)]
+pub struct RecordPush {
+    /// The records that are not urgent, and that no broadcast has carried past this node yet.
+    waiting_ids: BTreeSet<u64>,
+    /// When a record was last new.
+    record_ms: Ms,
+    next_start_ms: Ms,
+    /// True if an operator has handed this node a record since the last poll.
+    pub has_own_record: bool,
+}
+
+impl RecordPush {
+    /// Returns whether the record waits in a backlog that is moving, so that an answer would only
+    /// jump the queue.
+    pub fn is_backlogged(&self, now_ms: Ms, id: u64) -> bool {
+        self.waiting_ids.len() > MIN_BACKLOG_COUNT
+            && now_ms - self.record_ms < ROUND_MS
+            && self.waiting_ids.contains(&id)
+    }
+
+    pub fn push_head(context: &mut Context, unit: UnitId) {
+        if is_pushing(context) {
+            queue_head(context, unit);
+        }
+    }
+
+    /// `heard_ids` are the records that broadcasts have carried. Returns whether any record was new.
+    pub fn poll(&mut self, context: &mut Context, heard_ids: Vec<u64>) -> bool {
+        let records = std::mem::take(&mut context.replica.new_records);
+        let is_source = std::mem::take(&mut self.has_own_record);
+        for record in &records {
+            self.record_ms = context.now_ms;
+            // Most nodes that are near make the same proof, so a large one is sent on request.
+            let is_redundant = record.bytes.len() > MAX_PUSHED_PROOF_BYTES
+                && context.replica.unshared_proof_ids.contains(&record.id);
+            if get_rank(record) > URGENT_RANK {
+                self.waiting_ids.insert(record.id);
+            } else if (is_source || is_pushing(context)) && !is_redundant {
+                push_record(context, record);
+            }
+        }
+        for id in heard_ids {
+            if self.waiting_ids.remove(&id) && is_pushing(context) {
+                push_waiting(context, id);
+            }
+        }
+        if context.now_ms - self.record_ms > RECORD_BACKLOG_TIMEOUT_MS {
+            self.waiting_ids.clear();
+        }
+        if !self.waiting_ids.is_empty()
+            && context.planner.is_on_duty(context.time.slot)
+            && is_pushing(context)
+            && context.is_due(self.next_start_ms)
+            && let Some(id) = self.waiting_ids.pop_first()
+        {
+            // Every member starts pushes, and every member forwards each.
+            let rate = context.load.get_member_rate(BACKLOG_SHARE)
+                / context.load.plan_size
+                / (1.0 + context.load.get_pressure());
+            self.next_start_ms =
+                context.now_ms + (1000.0 * push_waiting(context, id) as f64 / rate) as Ms;
+            context.is_due(self.next_start_ms);
+        }
+        !records.is_empty()
+    }
+}
+
+/// Returns the bytes that it queued.
+fn push_waiting(context: &mut Context, id: u64) -> usize {
+    let record = context.replica.records.get(id).cloned();
+    record.map_or(0, |record| push_record(context, &record))
+}
+
+/// What a node that has just started receives is new to no other node.
+fn is_pushing(context: &Context) -> bool {
+    context.is_member() && context.may_relay && context.get_uptime_ms() >= CATCH_UP_MS
+}

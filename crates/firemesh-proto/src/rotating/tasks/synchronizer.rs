@@ -1,0 +1,432 @@
+//! Compares neighbours' digests with what the node holds. It asks for the records and silent heads
+//! that it lacks, and volunteers a digest of its own when a neighbour lacks something.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use firemesh_types::{KeyId, Slot, UnitId};
+use rand::Rng;
+
+use super::puller::send_request;
+use super::records::push_record;
+use super::surveyor::Surveyor;
+use crate::common::budget::Budget;
+use crate::rotating::context::Context;
+use crate::rotating::parameters::*;
+use crate::rotating::wire::broadcast::{Digest, MAX_DIGEST_ITEM_COUNT};
+use crate::rotating::wire::request::{RecordFilter, Request};
+
+/// An attempt that makes every node act.
+const CERTAIN_ATTEMPT: u32 = 16;
+
+pub struct Synchronizer {
+    /// How each recent sender's last digest compared, and when it came.
+    comparisons: BTreeMap<UnitId, (Comparison, Ms)>,
+    request: Contention,
+    proof_push: Contention,
+    unshared_count: usize,
+    /// For a neighbour that lacks a record or a silent head, and for one that lacks live items.
+    record_volunteer: Contention,
+    live_volunteer: Contention,
+    /// When a record or a silent head was last new.
+    progress_ms: Ms,
+    /// For how long they have kept coming, up to a round. A pause as long does not end the run.
+    progress_run_ms: Ms,
+    /// The unanswered requests of the holder that was asked last.
+    last_unanswered_count: u8,
+    /// Set while the node may be the only one that holds a record.
+    holds_own_record: bool,
+    /// When a digest last had the same records as this node.
+    agreement_ms: Ms,
+    /// True if the last digest showed that the node lacks a few new keys, for which bundles wait.
+    lacks_few_keys: bool,
+}
+
+/// A digest can be ahead in records and behind in heads, or the reverse.
+#[derive(Clone, Copy)]
+struct Comparison {
+    is_ahead: bool,
+    is_behind: bool,
+}
+
+/// Of the many nodes that see one difference, few act at first, and more in each interval in which
+/// nothing happens.
+struct Contention {
+    attempt: u32,
+    /// What an interval adds to `attempt`. Each 1 doubles the number of nodes that act.
+    step: u32,
+    last_ms: Ms,
+    budget: Budget,
+}
+
+impl Contention {
+    fn new(step: u32) -> Self {
+        Self {
+            attempt: 0,
+            step,
+            last_ms: NEVER,
+            budget: Budget::default(),
+        }
+    }
+
+    fn is_won(&mut self, context: &mut Context, min_attempt: u32) -> bool {
+        let elapsed_ms = context.now_ms - self.last_ms;
+        if elapsed_ms < SYNC_INTERVAL_MS {
+            return false;
+        }
+        self.attempt = if elapsed_ms > CONTENTION_TIMEOUT_MS {
+            0
+        } else {
+            (self.attempt + self.step * (elapsed_ms / SYNC_INTERVAL_MS).min(2) as u32)
+                .min(CERTAIN_ATTEMPT)
+        };
+        self.last_ms = context.now_ms;
+        context.draw_contention(self.attempt.max(min_attempt))
+    }
+
+    fn volunteer(&mut self, context: &mut Context) {
+        if !context.is_advertising()
+            && context.load.congestion < MAX_VOLUNTEER_CONGESTION
+            && self.is_won(context, 0)
+            && context.try_spend_share(
+                &mut self.budget,
+                VOLUNTEER_SHARE,
+                VOLUNTEER_SHARE.frame_bytes,
+            )
+        {
+            context.advertise_for(VOLUNTEER_MS);
+        }
+    }
+}
+
+impl Default for Synchronizer {
+    fn default() -> Self {
+        Self {
+            comparisons: BTreeMap::new(),
+            request: Contention::new(2),
+            proof_push: Contention::new(3),
+            unshared_count: 0,
+            record_volunteer: Contention::new(1),
+            live_volunteer: Contention::new(1),
+            progress_ms: NEVER,
+            progress_run_ms: 0,
+            last_unanswered_count: 0,
+            holds_own_record: false,
+            agreement_ms: NEVER,
+            lacks_few_keys: false,
+        }
+    }
+}
+
+impl Synchronizer {
+    /// Takes note of a record that an operator has handed to this node.
+    pub fn note_own_record(&mut self) {
+        self.holds_own_record = true;
+    }
+
+    /// Takes a neighbour's request for records, whose answer serves this node too.
+    /// Nothing authenticates it, so it counts only for a while.
+    pub fn observe_request(&mut self, now_ms: Ms) {
+        if now_ms - self.agreement_ms < MAX_SYNC_DEFERRAL_MS {
+            self.request.attempt = self.request.attempt.min(1);
+        }
+    }
+
+    /// Takes a new, verified record or silent head from `sender`.
+    pub fn observe_progress(&mut self, context: &mut Context, sender: UnitId) {
+        let gap_ms = context.now_ms - self.progress_ms;
+        self.progress_run_ms = match gap_ms < ROUND_MS {
+            true => ROUND_MS.min(self.progress_run_ms + gap_ms),
+            false => 0,
+        };
+        (self.request.attempt, self.progress_ms) = (0, context.now_ms);
+        if let Some(peer) = context.peers.get_mut(sender) {
+            peer.unanswered_sync_count = 0;
+        }
+    }
+
+    /// `slot` is the digest's. Returns how its silent heads compare with this node's.
+    pub fn observe_digest(
+        &mut self,
+        context: &mut Context,
+        sender: UnitId,
+        slot: Slot,
+        digest: &Digest,
+    ) -> Ordering {
+        let (now_ms, cutoff) = (context.now_ms, context.timing.get_silence_cutoff(slot));
+        let silent_lag = context
+            .ledger
+            .compute_silent_lag(cutoff, &context.replica.directory);
+        let ordering = silent_lag.cmp(&digest.silent_lag);
+        let records = context.replica.records.get_digest();
+        // Under congestion, late units look silent.
+        let is_settled = !context.convergence.is_active(now_ms)
+            && context.load.congestion
+                < if context.is_member() {
+                    MAX_MEMBER_HEAD_CONGESTION
+                } else {
+                    MAX_HEAD_CONGESTION
+                };
+        let urgent_counts = std::iter::zip(
+            digest.urgent_counts,
+            context.replica.records.get_urgent_counts(),
+        );
+        let lacks_urgent = urgent_counts.clone().any(|(other, own)| other > own);
+        let has_urgent = urgent_counts.clone().any(|(other, own)| other < own);
+        self.lacks_few_keys = (1..=FEW_KEY_COUNT).contains(
+            &digest.urgent_counts[1].saturating_sub(context.replica.records.get_urgent_counts()[1]),
+        ) && context.peers.get(sender).is_some_and(|peer| {
+            peer.unknown_key
+                .is_some_and(|key| context.replica.directory.get_certificate(key).is_none())
+        });
+        // Only a member has the airtime for many records, or for any on a full channel.
+        let is_standby = context.planner.is_planned(sender, context.get_round())
+            && !context.planner.is_member(sender, context.get_round());
+        let is_many = digest.records.count > records.count + MIN_BACKLOG_COUNT as u32;
+        let lacks_records = lacks_urgent || digest.records.is_ahead_of(&records);
+        let is_slow_holder = lacks_records && is_standby && (is_many || context.is_congested());
+        let lacks_heads = ordering.is_gt() && is_settled;
+        // A certificate that is in no record set is in the sender's roster, which is newer.
+        let unknown_key = (context.peers.get_mut(sender))
+            .filter(|_| digest.records == records)
+            .and_then(|peer| peer.unknown_key.take())
+            .filter(|key| context.replica.directory.get_certificate(*key).is_none());
+        let comparison = Comparison {
+            is_ahead: lacks_records || lacks_heads || unknown_key.is_some(),
+            is_behind: has_urgent
+                || records.is_ahead_of(&digest.records)
+                || ordering.is_lt() && is_settled && digest.records == records,
+        };
+        self.comparisons.insert(sender, (comparison, now_ms));
+        if records == digest.records {
+            (self.holds_own_record, self.agreement_ms) = (false, now_ms);
+            context.replica.unshared_proof_ids.clear();
+        }
+        // What has just arrived is likely to be followed by more, and is on its way to the sender.
+        let is_idle = now_ms - self.progress_ms >= SYNC_INTERVAL_MS;
+        let is_due = match lacks_urgent || lacks_heads {
+            true => is_idle || now_ms - self.request.last_ms >= MAX_SYNC_INTERVAL_MS,
+            false => is_idle && now_ms - self.progress_ms >= self.progress_run_ms,
+        };
+        if comparison.is_ahead
+            && is_due
+            && !is_slow_holder
+            && !context.peers.is_liar(sender)
+            && (context.is_member()
+                || unknown_key.is_some()
+                || self.get_fraction(context, |other| other.is_ahead) >= COMMON_DIFFERENCE_FRACTION)
+        {
+            self.request_difference(
+                context,
+                sender,
+                lacks_records.then_some(lacks_urgent),
+                lacks_heads.then_some(cutoff),
+                unknown_key,
+            );
+        }
+        self.push_unshared_proofs(context);
+        if comparison.is_behind && (is_idle || self.holds_own_record) {
+            self.offer_difference(context);
+        }
+        if !context.planner.is_planned(sender, context.get_round()) {
+            // Another volunteer is at work.
+            self.live_volunteer.attempt = 0;
+        }
+        if lacks_live_item(context, digest) {
+            self.live_volunteer.volunteer(context);
+        }
+        ordering
+    }
+
+    pub fn offer_live_items(&mut self, context: &mut Context) {
+        self.live_volunteer.volunteer(context);
+    }
+
+    /// A neighbour that is overheard and not in the picture has no path to this node's part of the mesh.
+    pub fn look_for_unconnected(&mut self, context: &mut Context, surveyor: &Surveyor) {
+        let (directory, oldest_slot) = (
+            &context.replica.directory,
+            context
+                .time
+                .slot
+                .saturating_sub(context.timing.count_slots(LIVE_MS)),
+        );
+        let is_unconnected = |unit: UnitId| {
+            context.now_ms - surveyor.get_overheard_ms(unit) < context.timing.slot_ms
+                && context.ledger.get_head_slot(unit, directory) < oldest_slot
+        };
+        // The digest of a node that hears no member shows its neighbours what it lacks.
+        let is_uncovered =
+            (UNCOVERED_MS..LIVE_MS).contains(&(context.now_ms - context.peers.heard_ms));
+        if context.planner.neighbour_count > 0
+            && (is_uncovered || directory.iter_current().any(is_unconnected))
+        {
+            self.live_volunteer.volunteer(context);
+        }
+    }
+
+    /// Returns the share of the recent senders that differ in that way.
+    fn get_fraction(
+        &mut self,
+        context: &Context,
+        is_different: impl Fn(&Comparison) -> bool,
+    ) -> f64 {
+        (self.comparisons).retain(|_, (_, heard_ms)| context.now_ms - *heard_ms < ROUND_MS);
+        let voters = context.select_voters(&self.comparisons);
+        voters.clone().filter(|other| is_different(other)).count() as f64
+            / voters.count().max(1) as f64
+    }
+
+    /// A proof that no neighbour has sent may exist nowhere else, so it is pushed until one does.
+    fn push_unshared_proofs(&mut self, context: &mut Context) {
+        let ids = context.replica.unshared_proof_ids.iter();
+        let proofs = (ids.filter_map(|id| context.replica.records.get(*id)))
+            .filter(|proof| proof.bytes.len() <= MAX_PUSHED_PROOF_BYTES);
+        let proofs = Vec::from_iter(proofs.cloned());
+        // The members push theirs first.
+        if std::mem::replace(&mut self.unshared_count, proofs.len()) < proofs.len() {
+            (self.proof_push.attempt, self.proof_push.last_ms) = (0, context.now_ms);
+        }
+        if !proofs.is_empty() && self.proof_push.is_won(context, 0) {
+            for proof in &proofs {
+                push_record(context, proof);
+            }
+        }
+    }
+
+    /// A node with which no sender agrees may be the only holder. It needs no budget while it
+    /// hears no other volunteer.
+    fn offer_difference(&mut self, context: &mut Context) {
+        let fraction = self.get_fraction(context, |other| other.is_behind);
+        let min_attempt = if self.holds_own_record {
+            CERTAIN_ATTEMPT
+        } else {
+            1
+        };
+        let is_volunteer = |unit: &UnitId| !context.planner.is_planned(*unit, context.get_round());
+        let is_alone = fraction == 1.0 && !self.comparisons.keys().any(is_volunteer);
+        if !is_alone && !self.holds_own_record {
+            if fraction >= COMMON_DIFFERENCE_FRACTION {
+                self.record_volunteer.volunteer(context);
+            }
+        } else if !context.is_advertising() && self.record_volunteer.is_won(context, min_attempt) {
+            context.advertise_for(VOLUNTEER_MS);
+        }
+    }
+
+    /// `is_urgent` is `Some` if the request is for records.
+    fn request_difference(
+        &mut self,
+        context: &mut Context,
+        holder: UnitId,
+        is_urgent: Option<bool>,
+        cutoff: Option<Slot>,
+        certificate: Option<KeyId>,
+    ) {
+        let (lacks_records, lacks_urgent) = (is_urgent.is_some(), is_urgent == Some(true));
+        let peer = context.peers.get(holder);
+        let unanswered_count = peer.map_or(u8::MAX, |peer| peer.unanswered_sync_count);
+        if unanswered_count >= MAX_UNANSWERED_SYNC_COUNT {
+            return;
+        }
+        // A request that a liar is unlikely to answer delays no other.
+        if unanswered_count + 1 < self.last_unanswered_count {
+            self.request.last_ms = self.request.last_ms.min(context.now_ms - SYNC_INTERVAL_MS);
+        }
+        // No holder can check the tag of a unit whose certificate it lacks.
+        let is_unknown = context.replica.is_own_certificate_new()
+            && context.ledger.get_head(context.get_own_unit()).is_none()
+            && context.get_uptime_ms() < MAX_CATCH_UP_MS;
+        let heard_member_count = (self.comparisons.iter())
+            .filter(|(unit, (_, heard_ms))| {
+                context.now_ms - heard_ms < ROUND_MS
+                    && context.planner.is_member(**unit, context.get_round())
+            })
+            .count();
+        // Others wait for the members, and the more so the less room the channel has.
+        let (min_attempt, skip_probability) = match context.is_member() {
+            // One answer serves all members that hear it, and they push it on.
+            true => (
+                CERTAIN_ATTEMPT,
+                1.0 - (SYNC_REQUESTER_COUNT / (1 + heard_member_count) as f64).min(1.0),
+            ),
+            false if lacks_urgent && self.lacks_few_keys => (FEW_KEYS_ATTEMPT, 0.0),
+            false if lacks_urgent => (2, 0.0),
+            false => (1, MAX_SYNC_SKIP_PROBABILITY * context.load.get_pressure()),
+        };
+        if is_unknown
+            || !self.request.is_won(context, min_attempt)
+            || context.replica.rng.random_bool(skip_probability)
+        {
+            return;
+        }
+        self.last_unanswered_count = unanswered_count;
+        let ids = Vec::from_iter(context.replica.records.iter().map(|record| record.id));
+        let request = Request {
+            records: lacks_records.then(|| RecordFilter::new(&ids, context.replica.rng.random())),
+            heads: cutoff.map_or_else(Vec::new, |cutoff| list_silent_heads(context, cutoff)),
+            certificate,
+            ..Request::default()
+        };
+        // Contention keeps long requests few, and a node that alone is behind must afford several.
+        let length = (SYNC_SHARE.frame_bytes / 3
+            + request.heads.len()
+            + usize::from(lacks_records) * ids.len())
+        .min(SYNC_SHARE.frame_bytes);
+        if context.try_spend_share(
+            &mut self.request.budget,
+            if lacks_urgent {
+                URGENT_SYNC_SHARE
+            } else {
+                SYNC_SHARE
+            },
+            length,
+        ) {
+            if let Some(peer) = context.peers.get_mut(holder) {
+                peer.unanswered_sync_count += 1;
+            }
+            tracing::debug!(%holder, lacks_records, head_count = request.heads.len(), "difference requested");
+            send_request(context, holder, request);
+        }
+    }
+}
+
+fn lacks_live_item(context: &Context, digest: &Digest) -> bool {
+    let grace_ms = ITEM_GRACE_MS + 3 * context.peers.delay_ms;
+    let is_settled = |received_ms: Ms, expiry_ms: Ms| {
+        (received_ms + grace_ms..expiry_ms - ITEM_GRACE_MS).contains(&context.now_ms)
+    };
+    // A digest with an item that this node lacks may have superseded the others.
+    digest.items.len() < MAX_DIGEST_ITEM_COUNT
+        && digest.items.iter().all(|(id, _)| {
+            context
+                .store
+                .get(*id)
+                .is_some_and(|item| item.live.is_some())
+        })
+        && (context.store.iter_live()).any(|(item, live)| {
+            !live.units.is_empty()
+                && is_settled(item.received_ms, live.expiry_ms)
+                && digest.items.iter().all(|(id, _)| *id != item.id)
+        })
+}
+
+/// Returns the silent heads that fit a request. If some do not, it is a random range of them.
+fn list_silent_heads(context: &mut Context, cutoff: Slot) -> Vec<(UnitId, Slot)> {
+    let directory = &context.replica.directory;
+    let heads = directory
+        .iter_current()
+        .map(|unit| (unit, context.ledger.get_head_slot(unit, directory)));
+    let heads = Vec::from_iter(heads.filter(|(_, slot)| *slot < cutoff));
+    let max_count = context.load.get_max_payload() / 4;
+    let start = context
+        .replica
+        .rng
+        .random_range(0..heads.len().max(1))
+        .saturating_sub(max_count / 2);
+    heads[start.min(heads.len().saturating_sub(max_count))..]
+        .iter()
+        .copied()
+        .take(max_count)
+        .collect()
+}

@@ -1,0 +1,400 @@
+//! Every frame and item survives a round trip, is bound to its key, and parses without a panic.
+
+use std::sync::LazyLock;
+
+use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
+use firemesh_proto::common::records::RecordDigest;
+use firemesh_proto::rotating::wire::acknowledgement::{
+    decode_acknowledgement, encode_acknowledgement,
+};
+use firemesh_proto::rotating::wire::broadcast::{Broadcast, Digest, OVERHEAD_BYTES, ReceiverTags};
+use firemesh_proto::rotating::wire::coverage::Coverage;
+use firemesh_proto::rotating::wire::item::{
+    Item, NoticeKind, Tips, compute_item_id, encode_bundle_item, encode_fragments, encode_notice,
+};
+use firemesh_proto::rotating::wire::parity::{Parity, SYMBOL_BYTES};
+use firemesh_proto::rotating::wire::poll::Poll;
+use firemesh_proto::rotating::wire::request::{Envelope, RecordFilter, Request};
+use firemesh_proto::rotating::wire::uplink::Uplink;
+use firemesh_proto::rotating::wire::{HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp};
+use firemesh_types::{KeyId, MAX_UNIT_COUNT, Report, Slot, UnitId, UnitKind, UnixMs};
+use proptest::collection::{btree_map, btree_set, vec};
+use proptest::option;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::get_property_config;
+
+const SLOT: Slot = 3_600_000_000;
+const NOW_MS: UnixMs = SLOT as UnixMs * 500;
+const KEYS: [[u8; 16]; 3] = [[1; 16], [2; 16], [3; 16]];
+const OTHER_KEY: [u8; 16] = [4; 16];
+const STAMP: Stamp = Stamp {
+    time: NOW_MS as u16,
+    sequence: 77,
+    token: [9; 6],
+};
+
+static IDENTITIES: LazyLock<[Identity; 2]> = LazyLock::new(|| {
+    let mut authority = Authority::new(&[0; 32], 500);
+    [1, 2].map(|number| {
+        (authority.enroll(&format!("Unit {number}"), UnitKind::Crew, &[number; 32])).unwrap()
+    })
+});
+
+fn generate_unit() -> impl Strategy<Value = UnitId> {
+    (0..MAX_UNIT_COUNT as u16).prop_map(UnitId)
+}
+
+fn generate_recent_slot() -> impl Strategy<Value = Slot> {
+    SLOT - 20..=SLOT + 1
+}
+
+fn generate_bytes(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
+    vec(any::<u8>(), 1..=max_length)
+}
+
+prop_compose! {
+    fn generate_poll()(
+        slot in generate_recent_slot(),
+        received in btree_set(generate_unit(), 0..100),
+    ) -> Poll {
+        Poll { slot, received: Vec::from_iter(received) }
+    }
+}
+
+prop_compose! {
+    fn generate_digest()(
+        items in vec(any::<(u32, bool)>(), 0..20),
+        [hop_key_epoch, perimeter_version, count] in [0..1000u32, 0..1000u32, 1..20_000u32],
+        queued_count in 0..=64u8,
+        checksum: u32,
+        silent_lag in 0..1u64 << 40,
+        range_codes: [u8; 3],
+        first_unknown_unit in generate_unit(),
+        urgent_counts in [0..256u16, 0..256u16],
+    ) -> Digest {
+        let records = RecordDigest { hop_key_epoch, perimeter_version, count, checksum };
+        Digest {
+            items, queued_count, records, silent_lag, range_codes, first_unknown_unit, urgent_counts
+        }
+    }
+}
+
+prop_compose! {
+    fn generate_parity()(
+        slot in generate_recent_slot(),
+        is_live: bool,
+        window in vec((any::<u32>(), 1..1200usize), 1..10),
+        symbols in vec(any::<[u8; SYMBOL_BYTES]>(), 1..5),
+    ) -> Parity {
+        Parity { slot, is_live, window, seed: STAMP.sequence, symbols: symbols.concat() }
+    }
+}
+
+prop_compose! {
+    fn generate_broadcast()(
+        duty_mask in 0..16u8,
+        cadence in 1..=8u8,
+        [is_busy, is_flooded] in any::<[bool; 2]>(),
+        sensor_reports in 0..1u32 << 16,
+        acknowledgers: Option<[u8; 4]>,
+        digest in option::of(generate_digest()),
+        parity in option::of(generate_parity()),
+    ) -> Broadcast<'static> {
+        Broadcast {
+            time_ms: NOW_MS,
+            duty_mask,
+            cadence,
+            is_busy,
+            is_flooded,
+            sensor_reports,
+            acknowledgers,
+            digest,
+            parity,
+            ..Broadcast::default()
+        }
+    }
+}
+
+prop_compose! {
+    fn generate_request()(
+        is_flooded: bool,
+        items in vec(any::<u32>(), 0..20),
+        symbol_counts in vec((generate_recent_slot(), 0..200usize), 0..4),
+        record_ids in option::of(vec(any::<u64>(), 0..400)),
+        heads in btree_map(generate_unit(), prop_oneof![Just(0), 1..SLOT], 0..20),
+    ) -> Request {
+        Request {
+            is_signed: false,
+            is_flooded,
+            items,
+            symbol_counts,
+            records: record_ids.map(|ids| RecordFilter::new(&ids, 5)),
+            certificate: heads.keys().next().map(|&unit| KeyId { unit, epoch: 3 }),
+            heads: Vec::from_iter(heads),
+            ..Request::default()
+        }
+    }
+}
+
+prop_compose! {
+    fn generate_tips()(
+        salt: u32,
+        tips in btree_map(generate_unit(), (0..4u16, 0..SLOT, any::<[u8; 16]>()), 0..30),
+    ) -> Tips {
+        let tips = tips.into_iter().map(|(unit, (epoch, slot, hash))| {
+            (KeyId { unit, epoch }, slot, Tips::compute_fingerprint(salt, &hash))
+        });
+        Tips { salt, tips: tips.collect() }
+    }
+}
+
+fn sign_bundle(slot: Slot) -> Bundle {
+    let certificate = IDENTITIES[0].certificate.clone();
+    let update = HashedUpdate::open_run(&certificate, slot, Report::default(), None);
+    let seal = IDENTITIES[0].sign_update(Scheme::Aggregate, &update);
+    let run = Run {
+        certificate,
+        updates: [update].into_iter().collect(),
+        preamble: None,
+    };
+    Bundle::new(slot, vec![run], seal).unwrap()
+}
+
+fn decode_poll(frame: &[u8]) -> Option<Poll> {
+    Poll::decode(Stamp::decode(frame.get(HEADER_BYTES..)?)?.1, SLOT)
+}
+
+fn decode_broadcast(frame: &[u8]) -> Option<(Broadcast<'_>, ReceiverTags<'_>)> {
+    let (message, _) = frame.split_last_chunk::<SIGNATURE_BYTES>()?;
+    let (stamp, body) = Stamp::decode(message.get(HEADER_BYTES..)?)?;
+    let (tags, body) = ReceiverTags::decode(body)?;
+    Some((Broadcast::decode(stamp, body, SLOT)?, tags))
+}
+
+fn run_every_parser(bytes: &[u8]) {
+    Header::decode(bytes);
+    Item::decode(bytes);
+    Tips::decode(bytes);
+    Coverage::decode(bytes);
+    decode_poll(bytes);
+    Broadcast::decode_unsigned(STAMP, &[&[u8::MAX], bytes].concat(), NOW_MS, SLOT);
+    if let Some((_, tags)) = decode_broadcast(bytes) {
+        (0..3000).for_each(|unit| _ = tags.get_tag(UnitId(unit)));
+    }
+    if let Some(uplink) = Uplink::decode(bytes, SLOT) {
+        uplink.find_tag(&OTHER_KEY);
+        uplink.read_bundle(IDENTITIES[0].certificate.clone());
+    }
+    let request = Envelope::decode(bytes, NOW_MS).and_then(|envelope| envelope.read_request(SLOT));
+    if let Some(filter) = request.and_then(|request| request.records) {
+        filter.is_missing(1);
+    }
+}
+
+fn flip_bit(bytes: &[u8], bit: Index) -> Vec<u8> {
+    let (mut bytes, bit) = (bytes.to_vec(), bit.index(bytes.len() * 8));
+    bytes[bit / 8] ^= 1 << (bit % 8);
+    bytes
+}
+
+proptest! {
+    #![proptest_config(get_property_config(128))]
+
+    #[test]
+    fn uplink_round_trips_and_tells_each_collector_its_rank(
+        slot in generate_recent_slot(),
+        is_flooded: bool,
+        key_count in 1..=KEYS.len(),
+    ) {
+        let bundle = sign_bundle(slot);
+        let frame = Uplink::encode(&bundle, is_flooded, &KEYS[..key_count]);
+        let uplink = Uplink::decode(&frame, SLOT).unwrap();
+        prop_assert_eq!(uplink.is_flooded, is_flooded);
+        prop_assert_eq!(uplink.read_bundle(IDENTITIES[0].certificate.clone()), Some(bundle));
+        for (index, key) in KEYS.iter().enumerate() {
+            prop_assert_eq!(uplink.find_tag(key), (index < key_count).then_some(index));
+        }
+    }
+
+    #[test]
+    fn altered_or_late_uplink_has_no_valid_tag(bit: Index) {
+        let frame = Uplink::encode(&sign_bundle(SLOT), false, &KEYS[..1]);
+        let find_tag = |frame, slot| Uplink::decode(frame, slot)?.find_tag(&KEYS[0]);
+        let altered = flip_bit(&frame, bit);
+        prop_assert_eq!(find_tag(&altered, SLOT), None);
+        prop_assert_eq!(find_tag(&frame, SLOT + (1 << SLOT_BITS)), None);
+    }
+
+    #[test]
+    fn acknowledgement_round_trips(code: [u8; 3], sender in generate_unit()) {
+        let frame = encode_acknowledgement(sender, code);
+        let (header, body) = Header::decode(&frame).unwrap();
+        prop_assert_eq!(header.sender, sender);
+        prop_assert_eq!(decode_acknowledgement(body), Some(code));
+        prop_assert_eq!(decode_acknowledgement(&body[1..]), None);
+    }
+
+    #[test]
+    fn poll_round_trips(poll in generate_poll(), sender in generate_unit()) {
+        let frame = poll.encode(sender, STAMP);
+        prop_assert_eq!(Header::decode(&frame).unwrap().0.sender, sender);
+        prop_assert_eq!(decode_poll(&frame), Some(poll));
+    }
+
+    #[test]
+    fn broadcast_round_trips_within_its_estimated_length(
+        broadcast in generate_broadcast(),
+        items in vec(generate_bytes(300), 0..4),
+        tags in btree_map((500..1500u16).prop_map(UnitId), any::<u8>(), 0..50),
+    ) {
+        let broadcast = Broadcast { items: items.iter().map(Vec::as_slice).collect(), ..broadcast };
+        let encoded_tags = ReceiverTags::encode(&Vec::from_iter(tags.clone()));
+        let frame = broadcast.encode(&IDENTITIES[0], STAMP, &encoded_tags);
+        let (decoded, decoded_tags) = decode_broadcast(&frame).unwrap();
+        prop_assert_eq!(&decoded, &broadcast);
+        for unit in (0..2000).map(UnitId) {
+            prop_assert_eq!(decoded_tags.get_tag(unit), tags.get(&unit).copied());
+        }
+        // The transmitter fills frames by these estimates, and a radio refuses a longer frame.
+        let estimate = OVERHEAD_BYTES
+            + encoded_tags.len()
+            + items.iter().map(|item| item.len() + 2).sum::<usize>()
+            + broadcast.digest.as_ref().map_or(0, Digest::estimate_length)
+            + broadcast.parity.as_ref().map_or(0, |parity| {
+                parity.symbols.len() + Parity::estimate_window_length(parity.window.len())
+            });
+        prop_assert!(frame.len() <= estimate, "{} > {estimate}", frame.len());
+    }
+
+    #[test]
+    fn request_round_trips(request in generate_request(), target in generate_unit()) {
+        let frame = request.encode(UnitId(1), target, NOW_MS, &KEYS[0]);
+        let envelope = Envelope::decode(&frame, NOW_MS + 900).unwrap();
+        prop_assert_eq!((envelope.target, envelope.time_ms), (target, NOW_MS));
+        prop_assert_eq!(envelope.read_request(SLOT), Some(request));
+        prop_assert!(envelope.is_authentic(&KEYS[0]) && !envelope.is_authentic(&OTHER_KEY));
+    }
+
+    #[test]
+    fn signed_request_round_trips(request in generate_request(), target in generate_unit()) {
+        let request = Request { is_signed: true, ..request };
+        let message = request.encode(UnitId(1), target, NOW_MS, &KEYS[0]);
+        let signature = IDENTITIES[0].sign_frame(&message);
+        let frame = [&message[..], &signature].concat();
+        let envelope = Envelope::decode(&frame, NOW_MS).unwrap();
+        prop_assert_eq!(envelope.signed, Some((&message[..], &signature)));
+        prop_assert!(envelope.target == target && envelope.is_authentic(&KEYS[0]));
+        prop_assert_eq!(envelope.read_request(SLOT), Some(request));
+    }
+
+    #[test]
+    fn unsigned_broadcast_has_the_data_and_no_claim(
+        broadcast in generate_broadcast(),
+        items in vec(generate_bytes(300), 0..4),
+    ) {
+        let broadcast = Broadcast { items: items.iter().map(Vec::as_slice).collect(), ..broadcast };
+        let frame = broadcast.encode_unsigned(UnitId(1), STAMP);
+        let body = &frame[HEADER_BYTES + Stamp::BYTES..];
+        let decoded = Broadcast::decode_unsigned(STAMP, body, NOW_MS, SLOT).unwrap();
+        prop_assert_eq!((decoded.items, decoded.parity), (broadcast.items, broadcast.parity));
+        prop_assert_eq!((decoded.duty_mask, decoded.digest), (0, None));
+    }
+
+    #[test]
+    fn altered_or_late_request_is_not_authentic(request in generate_request(), bit: Index) {
+        let frame = request.encode(UnitId(1), UnitId(2), NOW_MS, &KEYS[0]);
+        for (frame, now_ms) in [(&flip_bit(&frame, bit), NOW_MS), (&frame, NOW_MS + (1 << 16))] {
+            let envelope = Envelope::decode(frame, now_ms);
+            prop_assert!(envelope.is_none_or(|envelope| !envelope.is_authentic(&KEYS[0])));
+        }
+    }
+
+    #[test]
+    fn record_filter_misses_no_held_id_and_finds_a_new_id_under_some_salt(
+        ids in vec(any::<u64>(), 0..700),
+        new_id: u64,
+    ) {
+        let filters = Vec::from_iter((0..12).map(|salt| RecordFilter::new(&ids, salt)));
+        prop_assert!(filters.iter().all(|filter| ids.iter().all(|id| !filter.is_missing(*id))));
+        prop_assert!(filters.iter().any(|filter| filter.is_missing(new_id)));
+    }
+
+    #[test]
+    fn fragments_fit_and_reassemble(
+        is_proof: bool,
+        bytes in generate_bytes(5000),
+        max_length in 128..1200usize,
+    ) {
+        let (items, mut joined) = (encode_fragments(is_proof, &bytes, max_length), Vec::new());
+        for (index, item) in items.iter().enumerate() {
+            let Some(Item::Fragment(fragment)) = Item::decode(item) else {
+                panic!("item {index} is not a fragment");
+            };
+            prop_assert!(item.len() <= max_length);
+            prop_assert_eq!(
+                (fragment.is_proof, fragment.checksum, fragment.index, fragment.count),
+                (is_proof, compute_item_id(&bytes), index as u8, items.len() as u8)
+            );
+            joined.extend_from_slice(fragment.data);
+        }
+        prop_assert_eq!(joined, bytes);
+    }
+
+    #[test]
+    fn bundle_item_round_trips(bytes in generate_bytes(100)) {
+        let item = encode_bundle_item(&bytes);
+        prop_assert_eq!(Item::decode(&item), Some(Item::Bundle(&bytes)));
+    }
+
+    #[test]
+    fn coverage_round_trips(bounds in vec(btree_set(SLOT..=SLOT + 40, 0..8), 0..30)) {
+        let to_intervals = |bounds| {
+            let bounds = Vec::from_iter(bounds);
+            bounds.chunks_exact(2).map(|pair| pair[0]..pair[1]).collect()
+        };
+        let coverage = Coverage {
+            slots: SLOT..SLOT + 40,
+            intervals: bounds.into_iter().map(to_intervals).collect(),
+        };
+        prop_assert_eq!(Coverage::decode(&coverage.encode()), Some(coverage));
+    }
+
+    #[test]
+    fn notice_round_trips_and_is_bound_to_its_author(tips in generate_tips(), bit: Index) {
+        let item = encode_notice(&IDENTITIES[0], SLOT, NoticeKind::Tips, &tips.encode());
+        let read_tips = |item: &[u8], author: &Identity| match Item::decode(item)? {
+            Item::Notice(notice) if notice.is_signed_by(&author.certificate) => {
+                Some(Tips::decode(notice.content))
+            }
+            _ => None,
+        };
+        prop_assert_eq!(read_tips(&item, &IDENTITIES[0]), Some(Some(tips)));
+        prop_assert_eq!(read_tips(&item, &IDENTITIES[1]), None);
+        prop_assert_eq!(read_tips(&flip_bit(&item, bit), &IDENTITIES[0]), None);
+    }
+
+    #[test]
+    fn no_parser_panics_on_random_damaged_or_truncated_bytes(
+        random_bytes in generate_bytes(200),
+        (poll, broadcast) in (generate_poll(), generate_broadcast()),
+        (request, tips) in (generate_request(), generate_tips()),
+        indexes in vec(any::<Index>(), 20),
+    ) {
+        let tags = ReceiverTags::encode(&[(UnitId(70), 1), (UnitId(99), 2)]);
+        for bytes in [
+            random_bytes,
+            Uplink::encode(&sign_bundle(SLOT), false, &KEYS),
+            poll.encode(UnitId(1), STAMP),
+            broadcast.encode(&IDENTITIES[0], STAMP, &tags),
+            request.encode(UnitId(1), UnitId(2), NOW_MS, &KEYS[0]),
+            tips.encode(),
+        ] {
+            for index in &indexes {
+                run_every_parser(&flip_bit(&bytes, *index));
+                run_every_parser(&bytes[..index.index(bytes.len())]);
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! `firemesh history`: exports a unit's positions, or the alert log, from a state directory.
+
+mod formats;
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use firemesh_interop::time::{format_time, parse_time};
+use firemesh_log::Roster;
+use firemesh_node::alerts::AlertTransition;
+use firemesh_node::clock::read_wall_clock_ms;
+use firemesh_node::config::NodeConfig;
+use firemesh_node::history::{HistoryReader, PositionQuery, read_alert_log};
+use firemesh_types::{UnitProfile, UnixMs};
+use jiff::SignedDuration;
+
+use self::formats::{AlertRow, Format, PositionRow};
+use crate::io::ignore_broken_pipe;
+use crate::unit_name::find_unit;
+
+#[derive(clap::Args)]
+pub struct HistoryArguments {
+    /// The unit's callsign or id.
+    #[arg(required_unless_present = "alerts")]
+    unit: Option<String>,
+    /// Export the alerts that were raised and cleared, instead of positions.
+    #[arg(long)]
+    alerts: bool,
+    /// An RFC 3339 time, or a duration before now such as 2h30m [default: the oldest held].
+    #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
+    from: Option<UnixMs>,
+    /// As --from [default: the newest held].
+    #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
+    to: Option<UnixMs>,
+    /// [default: by the extension of --output, or csv]
+    #[arg(long)]
+    format: Option<Format>,
+    /// The file to create [default: standard output].
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// The node's configuration, which names its roster and state directory.
+    #[arg(long, value_name = "FILE", default_value = "node.toml")]
+    config: PathBuf,
+}
+
+pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> {
+    let times_ms = arguments.from.unwrap_or(UnixMs::MIN)..=arguments.to.unwrap_or(UnixMs::MAX);
+    ensure!(!times_ms.is_empty(), "--from is later than --to");
+    let config = NodeConfig::load(&arguments.config)?;
+    let describe_roster_error = || format!("cannot read {}", config.roster_file.display());
+    let roster = fs::read(&config.roster_file).with_context(describe_roster_error)?;
+    let roster = Roster::decode(&roster).with_context(describe_roster_error)?;
+    let describe_state_error = || format!("cannot read {}", config.state_directory.display());
+    let reader =
+        HistoryReader::open(&config.state_directory, &roster).with_context(describe_state_error)?;
+    let units = reader.list_units();
+    let find_profile = |name| {
+        find_unit(
+            units.iter().map(|unit| (unit.unit, &*unit.callsign, unit)),
+            name,
+        )
+    };
+    let unit = arguments.unit.as_deref().map(find_profile).transpose()?;
+
+    if let Some(unit) = unit.filter(|_| !arguments.alerts) {
+        let query = PositionQuery {
+            unit: unit.unit,
+            times_ms,
+            is_low_cost: false,
+        };
+        let positions = (reader.read_positions(&query)).with_context(describe_state_error)?;
+        let rows = (positions.points.iter()).map(|point| PositionRow::new(unit, point));
+        write_output(arguments, |format, output| {
+            formats::write_positions(format, &Vec::from_iter(rows), output)
+        })?;
+        match positions.points.first().zip(positions.points.last()) {
+            Some((first, last)) => eprintln!(
+                "{} verified positions, from {} to {}",
+                positions.points.len(),
+                format_time(first.fix.time_ms),
+                format_time(last.fix.time_ms)
+            ),
+            None => eprintln!("this node holds no position of the unit in that time"),
+        }
+        print_omission(positions.unreadable_count, "unreadable bundles");
+        print_omission(positions.invalid_count, "bundles with an invalid signature");
+        return Ok(ExitCode::from(u8::from(positions.invalid_count > 0)));
+    }
+    let is_selected = |transition: &_| is_alert_selected(transition, unit, &times_ms);
+    let (transitions, unreadable_count) =
+        read_alert_log(&config.state_directory, is_selected).with_context(describe_state_error)?;
+    let rows = Vec::from_iter(transitions.iter().map(AlertRow::new));
+    write_output(arguments, |format, output| {
+        formats::write_alerts(format, &rows, output)
+    })?;
+    print_omission(unreadable_count, "unreadable lines of the alert log");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A transition from a time when the node had no clock may lie in any range.
+fn is_alert_selected(
+    transition: &AlertTransition,
+    unit: Option<&UnitProfile>,
+    times_ms: &RangeInclusive<UnixMs>,
+) -> bool {
+    (transition.time_ms).is_none_or(|time_ms| times_ms.contains(&time_ms))
+        && unit.is_none_or(|unit| transition.alert.unit_ids.contains(&unit.unit))
+}
+
+fn write_output(
+    arguments: &HistoryArguments,
+    write: impl FnOnce(Format, &mut dyn Write) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    let format = (arguments.format)
+        .or_else(|| Format::from_extension(arguments.output.as_ref()?))
+        .unwrap_or(Format::Csv);
+    let write_buffered = |output: &mut dyn Write| {
+        let mut output = BufWriter::new(output);
+        write(format, &mut output).and_then(|()| output.flush())
+    };
+    match &arguments.output {
+        Some(path) => (File::create_new(path).and_then(|mut file| write_buffered(&mut file)))
+            .with_context(|| format!("cannot create {}", path.display())),
+        None => Ok(ignore_broken_pipe(write_buffered(
+            &mut io::stdout().lock(),
+        ))?),
+    }
+}
+
+fn print_omission(count: usize, description: &str) {
+    if count > 0 {
+        eprintln!("warning: {description} were left out: {count}");
+    }
+}
+
+fn parse_time_argument(text: &str) -> Result<UnixMs, &'static str> {
+    let parse_duration = || {
+        let duration_ms = text.parse::<SignedDuration>().ok()?.as_millis().abs();
+        read_wall_clock_ms().checked_sub(duration_ms.try_into().ok()?)
+    };
+    (parse_time(text).ok().or_else(parse_duration)).ok_or(
+        "expected a time with its offset, such as 2027-08-11T14:30-07:00, or a duration such as 2h30m",
+    )
+}

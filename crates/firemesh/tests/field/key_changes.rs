@@ -1,0 +1,97 @@
+//! Scheduled keys, and what a lost device can still read.
+
+use std::fs;
+use std::time::Duration;
+
+use firemesh_node::api::Condition;
+use jiff::Timestamp;
+
+use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
+use crate::receiver::Receiver;
+
+const UNIT_DIRECTORIES: [&str; 3] = ["units/0000-alpha", "units/0001-bravo", "units/0002-charlie"];
+
+fn start_fleet() -> (Fleet, [Receiver; 3], [Node; 3]) {
+    let fleet = Fleet::enroll();
+    let receivers = [4.0, 4.1, 4.2].map(Receiver::start_stationary);
+    let nodes = [0, 1, 2].map(|index| fleet.start_node(UNIT_DIRECTORIES[index], &receivers[index]));
+    for node in &nodes {
+        for callsign in ["Alpha", "Bravo", "Charlie"] {
+            node.wait_until_live(callsign);
+        }
+    }
+    (fleet, receivers, nodes)
+}
+
+#[test]
+fn old_key_works_until_a_scheduled_rotation_even_across_a_restart() {
+    let (fleet, receivers, [alpha, bravo, _charlie]) = start_fleet();
+    let first_time = Timestamp::now() + Duration::from_secs(30);
+    fleet.run_command(&format!(
+        "authority rotate authority Alpha --at {first_time} --output new"
+    ));
+    bravo.submit_records(&fleet.get_path("new/records.bin"));
+    alpha.install_identity(&fleet.get_path("new/0000-alpha/identity.key"));
+    check_repeatedly(Duration::from_secs(8), || {
+        let unit = bravo.find_unit("Alpha").unwrap();
+        assert_eq!((unit.key_epoch, unit.condition), (0, Condition::Live));
+    });
+    let status = fleet.run_command(&format!("status --api {}", bravo.format_url("")));
+    let expected = format!(
+        "Hop key epoch   0; changes to 1 at {}",
+        first_time.strftime("%FT%T")
+    );
+    assert!(status.contains(&expected), "{status}");
+
+    drop(alpha);
+    let sequence = bravo
+        .wait_for_unit("Alpha", STARTUP_TIMEOUT, |unit| unit.age_ms > Some(2000))
+        .sequence;
+    let _alpha = fleet.start_node(UNIT_DIRECTORIES[0], &receivers[0]);
+    let unit = bravo.wait_for_unit("Alpha", STARTUP_TIMEOUT, |unit| unit.sequence > sequence);
+    assert_eq!(unit.key_epoch, 0);
+    bravo.wait_for_unit("Alpha", Duration::from_secs(30), |unit| unit.key_epoch == 1);
+    assert!(Timestamp::now() + Duration::from_secs(1) > first_time);
+}
+
+#[test]
+fn revoked_device_reads_nothing_after_20_s_even_of_a_unit_that_lost_its_state() {
+    lock_out_alpha("revoke");
+}
+
+#[test]
+fn replaced_device_reads_nothing_after_20_s_even_of_a_unit_that_lost_its_state() {
+    lock_out_alpha("rotate");
+}
+
+fn lock_out_alpha(command: &str) {
+    let (fleet, receivers, [alpha, bravo, charlie]) = start_fleet();
+    fleet.run_command(&format!(
+        "authority {command} authority Alpha --output change"
+    ));
+    bravo.submit_records(&fleet.get_path("change/records.bin"));
+    wait_until("the new hop key is in use", Duration::from_secs(20), || {
+        [&bravo, &charlie]
+            .iter()
+            .all(|node| node.get_mesh_status("hop_key_epoch") == 1)
+            .then_some(())
+    });
+    let changed_time = Timestamp::now();
+
+    drop(charlie);
+    fs::remove_dir_all(fleet.get_path(UNIT_DIRECTORIES[2]).join("state")).unwrap();
+    let sequence = bravo
+        .wait_for_unit("Charlie", STARTUP_TIMEOUT, |unit| unit.age_ms > Some(2000))
+        .sequence;
+    let _charlie = fleet.start_node(UNIT_DIRECTORIES[2], &receivers[2]);
+    bravo.wait_for_unit("Charlie", STARTUP_TIMEOUT, |unit| unit.sequence > sequence);
+    check_repeatedly(Duration::from_secs(5), || {
+        for callsign in ["Bravo", "Charlie"] {
+            let fix_time = alpha.find_unit(callsign).unwrap().fix_time.unwrap();
+            assert!(
+                fix_time.parse::<Timestamp>().unwrap() <= changed_time,
+                "{callsign} at {fix_time}"
+            );
+        }
+    });
+}

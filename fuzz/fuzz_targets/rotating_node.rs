@@ -1,0 +1,10 @@
+//! Whole nodes of `rotating`, fed frames, records and damaged state files.
+#![no_main]
+
+use firemesh_alternatives::ProtocolKind;
+use firemesh_fuzz::mesh::{Action, Mesh};
+use firemesh_fuzz::rotating::{RotatingAction, RotatingRogue};
+
+libfuzzer_sys::fuzz_target!(|actions: Vec<Action<RotatingAction>>| {
+    Mesh::<RotatingRogue>::run(ProtocolKind::Rotating, &actions);
+});
