@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use firemesh_alternatives::ProtocolKind;
 use serde::Deserialize;
 
@@ -40,6 +40,13 @@ impl NodeConfig {
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
         let mut config: Self = toml::from_str(&text).with_context(|| path.display().to_string())?;
+        ensure!(
+            config.protocol == ProtocolKind::default()
+                || matches!(config.radio, RadioConfig::StandIn(_)),
+            "{}: protocol \"{}\" is only for `sim` and `run`, because it has known faults; remove the key `protocol`",
+            path.display(),
+            config.protocol
+        );
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
     }

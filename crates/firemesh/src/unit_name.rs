@@ -1,23 +1,38 @@
 //! A unit as the command line names it.
 
-use anyhow::bail;
+use anyhow::Context;
 use firemesh_log::fold_callsign;
 use firemesh_types::UnitId;
 
-/// Returns the value of the one unit whose id is `name`, or whose callsign is, in any case.
+/// Returns the value of the unit whose callsign is `name`, in any case, or else whose id is.
+/// Callsigns are unique, so every unit can be named even if they are numbers.
 pub fn find_unit<'a, T>(
     units: impl Iterator<Item = (UnitId, &'a str, T)>,
     name: &str,
 ) -> anyhow::Result<T> {
     let folded_name = fold_callsign(name);
-    let mut matches = units.filter(|(id, callsign, _)| {
-        fold_callsign(callsign) == folded_name || id.to_string() == name
-    });
-    match (matches.next(), matches.next()) {
-        (Some((.., value)), None) => Ok(value),
-        (Some((first, ..)), Some((second, ..))) => bail!(
-            "{name:?} matches the units with ids {first} and {second}; give the other of callsign and id"
-        ),
-        (None, _) => bail!("no unit has the callsign or id {name:?}"),
+    let mut id_match = None;
+    for (id, callsign, value) in units {
+        if fold_callsign(callsign) == folded_name {
+            return Ok(value);
+        } else if id.to_string() == name {
+            id_match = Some(value);
+        }
+    }
+    id_match.with_context(|| format!("no unit has the callsign or id {name:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_numeric_callsign_takes_precedence_over_an_id() {
+        let find_index = |name| {
+            let units = (0..).zip(["2", "0", "1", "Alpha"]);
+            find_unit(units.map(|(id, callsign)| (UnitId(id), callsign, id)), name).ok()
+        };
+        let indexes = ["2", "0", "1", "3", "alpha", "4"].map(find_index);
+        assert_eq!(indexes, [Some(0), Some(1), Some(2), Some(3), Some(3), None]);
     }
 }

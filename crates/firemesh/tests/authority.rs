@@ -3,9 +3,10 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use firemesh_log::{Identity, Record, Roster, decode_record_file};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
 
 /// Files written by the first release, which every later one must open. The keys are test keys.
@@ -32,13 +33,25 @@ impl Workspace {
         fs::read(self.get_path(name)).unwrap()
     }
 
+    fn list_directory(&self, name: &str) -> Vec<String> {
+        let mut names: Vec<_> = (fs::read_dir(self.get_path(name)).unwrap())
+            .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+            .collect();
+        names.sort();
+        names
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_firemesh"));
+        command
+            .args(arguments.split(' '))
+            .current_dir(self.0.path());
+        command
+    }
+
     /// Returns standard output followed by standard error.
     fn run_command(&self, expected_status: i32, arguments: &str) -> String {
-        let output = Command::new(env!("CARGO_BIN_EXE_firemesh"))
-            .args(arguments.split(' '))
-            .current_dir(self.0.path())
-            .output()
-            .unwrap();
+        let output = self.build_command(arguments).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert_eq!(output.status.code(), Some(expected_status), "{text}");
         text
@@ -124,7 +137,8 @@ fn refused_command_changes_nothing() {
     workspace.write_file("first.csv", "A,crew\n");
     workspace.write_file("repeat.csv", "callsign,kind\nB,crew\na,drone\n");
     workspace.write_file("bad.toml", "radio = 1\n");
-    workspace.run_command(0, "authority enroll ca first.csv --output first");
+    workspace.write_file("flood.toml", "protocol = \"flood\"\n[radio.udp]\n");
+    workspace.run_command(0, "authority enroll ca first.csv --output first/");
     let read_state =
         || ["ca/authority.key", "first/0000-a/identity.key"].map(|name| workspace.read_file(name));
     let before = read_state();
@@ -141,6 +155,10 @@ fn refused_command_changes_nothing() {
         ),
         ("rotate ca A --output ca/a/b", "--output must be outside ca"),
         ("rotate ca A --config bad.toml --output new", "bad.toml"),
+        (
+            "rotate ca A --config flood.toml --output new",
+            "only for `sim` and `run`",
+        ),
         ("revoke ca A Z --output new", "no unit has callsign \"Z\""),
         ("list missing", "cannot read missing/authority.key"),
     ] {
@@ -149,6 +167,72 @@ fn refused_command_changes_nothing() {
         assert_eq!(read_state(), before);
         assert!(!workspace.get_path("new").exists());
     }
+}
+
+/// The file size limit kills the command after it has written its output, while it saves the authority.
+#[test]
+fn killed_command_leaves_no_usable_output_and_no_copy_of_the_secret() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "A,crew\nB,crew\n");
+    workspace.run_command(0, "authority enroll ca units.csv --output initial");
+    let before = workspace.read_file("ca/authority.key");
+    workspace.run_command(0, "authority revoke ca A --output trial");
+    let limit = Some(workspace.read_file("ca/authority.key").len() as u64 - 16);
+    workspace.write_file("ca/authority.key", &before);
+
+    // The lock holds the command back until its limits are set.
+    let lock = fs::File::open(workspace.get_path("ca")).unwrap();
+    lock.lock().unwrap();
+    let mut command = workspace.build_command("authority revoke ca A --output killed");
+    let mut child = command.spawn().unwrap();
+    for (resource, current) in [(Resource::Fsize, limit), (Resource::Core, Some(0))] {
+        let maximum = current;
+        prlimit(
+            Some(Pid::from_child(&child)),
+            resource,
+            Rlimit { current, maximum },
+        )
+        .unwrap();
+    }
+    lock.unlock().unwrap();
+    assert_eq!(child.wait().unwrap().code(), None);
+
+    let text = workspace.run_command(0, "authority list ca");
+    assert_eq!(
+        workspace.list_directory("."),
+        ["ca", "initial", "trial", "units.csv"]
+    );
+    assert_eq!(workspace.list_directory("ca"), ["authority.key"]);
+    assert_eq!(workspace.read_file("ca/authority.key"), before);
+    assert!(text.contains("killed changed nothing; repeat it"), "{text}");
+}
+
+#[test]
+fn change_reaches_the_target_of_a_linked_authority_file() {
+    let workspace = Workspace::with_authority();
+    fs::create_dir(workspace.get_path("linked")).unwrap();
+    let link = workspace.get_path("linked/authority.key");
+    std::os::unix::fs::symlink("../ca/authority.key", &link).unwrap();
+    workspace.write_file("units.csv", "Alpha,crew\n");
+    workspace.run_command(0, "authority enroll linked units.csv");
+    assert!(link.is_symlink());
+    assert!(
+        workspace
+            .run_command(0, "authority list ca")
+            .contains("Alpha")
+    );
+}
+
+#[test]
+fn saved_change_exits_0_even_if_standard_output_is_full() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "Alpha,crew\n");
+    workspace.run_command(0, "authority enroll ca units.csv");
+    let full_device = fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut command = workspace.build_command("authority rotate ca Alpha");
+    let output = command.stdout(Stdio::from(full_device)).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("records.bin"));
 }
 
 #[test]

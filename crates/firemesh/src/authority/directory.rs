@@ -2,22 +2,26 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use firemesh_log::Authority;
 use firemesh_node::credentials::check_secret_file_mode;
-use tempfile::NamedTempFile;
+
+use super::pending_output::PendingOutput;
 
 pub struct AuthorityDirectory {
     pub authority: Authority,
     path: PathBuf,
-    /// Holds the exclusive lock, without which two commands could issue one unit id.
-    directory: File,
+    /// With links resolved, so that a change replaces a link's target and not the link.
+    pub(super) key_file: PathBuf,
+    /// The exclusive lock, without which two commands could issue one unit id.
+    _lock: File,
 }
 
 const AUTHORITY_FILE_NAME: &str = "authority.key";
+pub(super) const SECRET_MODE: u32 = 0o600;
 
 impl AuthorityDirectory {
     /// Refuses a directory that already holds an authority.
@@ -26,14 +30,17 @@ impl AuthorityDirectory {
         create_private_directory(path).with_context(describe_error)?;
         let directory = lock_directory(path).with_context(describe_error)?;
         let file = path.join(AUTHORITY_FILE_NAME);
-        ensure!(!file.try_exists()?, "{} already exists", file.display());
+        let is_absent = fs::symlink_metadata(&file).is_err();
+        ensure!(is_absent, "{} already exists", file.display());
         let created = Self {
             authority,
             path: path.to_owned(),
-            directory,
+            key_file: path.canonicalize()?.join(AUTHORITY_FILE_NAME),
+            _lock: directory,
         };
-        created.replace_file()?;
-        created.sync_directory()?;
+        remove_unsaved_copy(&created.key_file)?;
+        created.replace_file(&created.authority.encode())?;
+        sync_parent(&created.key_file)?;
         File::open(path.join(".."))?.sync_all()?;
         Ok(created)
     }
@@ -42,13 +49,19 @@ impl AuthorityDirectory {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let file = path.join(AUTHORITY_FILE_NAME);
         let describe_error = || format!("cannot read {}", file.display());
-        let directory = lock_directory(path).with_context(describe_error)?;
+        let key_file = file.canonicalize().with_context(describe_error)?;
+        let directory =
+            lock_directory(&key_file.with_file_name("")).with_context(describe_error)?;
         check_secret_file_mode(&file)?;
-        let bytes = fs::read(&file).with_context(describe_error)?;
+        let bytes = fs::read(&key_file).with_context(describe_error)?;
+        let authority = Authority::decode(&bytes).with_context(describe_error)?;
+        remove_unsaved_copy(&key_file)?;
+        PendingOutput::recover(&key_file, &bytes)?;
         Ok(Self {
-            authority: Authority::decode(&bytes).with_context(describe_error)?,
+            authority,
             path: path.to_owned(),
-            directory,
+            key_file,
+            _lock: directory,
         })
     }
 
@@ -80,23 +93,39 @@ impl AuthorityDirectory {
         Ok(parent.join((u64::from(last_number) + 1).to_string()))
     }
 
-    /// Replaces the file atomically. The change is durable after `sync_directory`.
-    pub(super) fn replace_file(&self) -> anyhow::Result<()> {
-        let path = self.path.join(AUTHORITY_FILE_NAME);
-        let replace = || -> io::Result<()> {
-            // The file's mode is 0600.
-            let mut file = NamedTempFile::new_in(&self.path)?;
-            file.write_all(&self.authority.encode())?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            Ok(())
-        };
-        replace().with_context(|| format!("cannot write {}", path.display()))
+    /// Replaces the file atomically. The change is durable once its directory is synced.
+    pub(super) fn replace_file(&self, bytes: &[u8]) -> anyhow::Result<()> {
+        let unsaved_file = get_unsaved_file(&self.key_file);
+        write_file(&unsaved_file, bytes, SECRET_MODE)
+            .and_then(|()| fs::rename(&unsaved_file, &self.key_file))
+            .inspect_err(|_| drop(remove_unsaved_copy(&self.key_file)))
+            .with_context(|| format!("cannot write {}", self.key_file.display()))
     }
+}
 
-    pub(super) fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync_all()
+/// The name is fixed, so that the next command finds a copy of the secret that a crash left.
+fn get_unsaved_file(key_file: &Path) -> PathBuf {
+    key_file.with_added_extension("uncommitted")
+}
+
+fn remove_unsaved_copy(key_file: &Path) -> anyhow::Result<()> {
+    let path = get_unsaved_file(key_file);
+    if path.try_exists()? {
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
+    Ok(())
+}
+
+pub(super) fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let mut options = File::options();
+    let mut file = options.write(true).create_new(true).mode(mode).open(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
+}
+
+/// Makes the creation, renaming or removal of the absolute `path` durable.
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name(""))?.sync_all()
 }
 
 /// Creates `path` and its missing parents with mode 0700. An existing directory is no error.

@@ -1,14 +1,15 @@
 //! The files that one authority command issues.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use firemesh_log::{Certificate, Identity, Record, encode_record_file};
 
-use super::directory::{AuthorityDirectory, create_private_directory};
+use super::directory::{AuthorityDirectory, SECRET_MODE, create_private_directory, write_file};
+use super::pending_output::PendingOutput;
 
 pub struct Issue {
     pub(super) identities: Vec<Identity>,
@@ -18,7 +19,6 @@ pub struct Issue {
 
 pub(super) const RECORD_FILE_NAME: &str = "records.bin";
 const ROSTER_FILE_NAME: &str = "roster.bin";
-const SECRET_MODE: u32 = 0o600;
 const PUBLIC_MODE: u32 = 0o644;
 
 impl Issue {
@@ -47,8 +47,6 @@ impl Issue {
     }
 
     /// Stages the files, saves the authority, and only then gives the files their final name.
-    /// Keys that the saved authority does not know must never be handed out, because it would
-    /// issue their unit ids again.
     pub(super) fn publish(
         &self,
         directory: &AuthorityDirectory,
@@ -62,30 +60,33 @@ impl Issue {
         let describe_error = || format!("cannot write {output_name}");
         let absolute_path = std::path::absolute(output_directory)?;
         let parent = absolute_path.parent().with_context(describe_error)?;
-        let staging_directory = absolute_path.with_added_extension("partial");
-        let staging_name = staging_directory.display();
+        let authority_bytes = directory.authority.encode();
+        // Collecting the components drops a trailing slash.
+        let final_path = absolute_path.components().collect();
+        let pending = PendingOutput::new(&directory.key_file, &authority_bytes, final_path);
+        let staging_directory = pending.get_staging_directory();
+        ensure!(
+            fs::symlink_metadata(&staging_directory).is_err(),
+            "{} already exists; delete it or choose another --output",
+            staging_directory.display()
+        );
         create_private_directory(parent).with_context(describe_error)?;
-        DirBuilder::new()
-            .mode(0o700)
-            .create(&staging_directory)
-            .with_context(|| format!("cannot create {staging_name}"))?;
 
         let roster = directory.authority.build_roster().encode();
-        let result = self
-            .write_files(&staging_directory, &roster)
+        let result = (pending.write_intent())
+            .and_then(|()| DirBuilder::new().mode(0o700).create(&staging_directory))
+            .and_then(|()| self.write_files(&staging_directory, &roster))
             .and_then(|()| sync_directory(parent))
             .with_context(describe_error)
-            .and_then(|()| directory.replace_file());
+            .and_then(|()| directory.replace_file(&authority_bytes));
         if result.is_err() {
-            // The first error is the one to report.
-            let _ = fs::remove_dir_all(&staging_directory);
+            // The first error is the one to report, and the next command repeats a failed abort.
+            let _ = pending.abort();
             return result;
         }
-        directory
-            .sync_directory()
-            .and_then(|()| fs::rename(&staging_directory, output_directory))
-            .and_then(|()| sync_directory(parent))
-            .with_context(|| format!("the authority has changed; its output is in {staging_name}"))
+        pending.commit().with_context(|| {
+            format!("the authority has changed; `firemesh authority list` completes {output_name}")
+        })
     }
 
     fn write_files(&self, directory: &Path, roster: &[u8]) -> io::Result<()> {
@@ -122,13 +123,6 @@ fn format_directory_name(certificate: &Certificate) -> String {
     let mut parts = vec![unit.as_str()];
     parts.extend(words.filter(|word| !word.is_empty()));
     parts.join("-").to_ascii_lowercase()
-}
-
-fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
-    let mut options = File::options();
-    let mut file = options.write(true).create_new(true).mode(mode).open(path)?;
-    file.write_all(bytes)?;
-    file.sync_all()
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod directory;
 mod issue;
+mod pending_output;
 mod perimeter;
 mod unit_kind;
 mod unit_list;
@@ -110,14 +111,14 @@ impl Target {
             self.directory.display()
         );
         issue.publish(&directory, &output_directory)?;
-        let mut stdout = io::stdout();
         if has_secrets {
             let (count, path) = (issue.identities.len(), output_directory.display());
-            writeln!(stdout, "Unit directories in {path}: {count}")?;
+            report_change(&format!("Unit directories in {path}: {count}"));
         }
         let record_file = output_directory.join(issue::RECORD_FILE_NAME);
         let path = record_file.display();
-        Ok(writeln!(stdout, "Submit {path} to any one running node.")?)
+        report_change(&format!("Submit {path} to any one running node."));
+        Ok(())
     }
 }
 
@@ -160,9 +161,11 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
                 Ok(Issue::from_identities(identities, node_config).with_records(chunks))
             })?;
             if let Some(first_time) = at {
-                writeln!(io::stdout(), "The new keys sign from {first_time:.0}.")?;
+                report_change(&format!("The new keys sign from {first_time:.0}."));
             }
-            hop_key_time.map_or(Ok(()), print_hop_key_time)?;
+            if let Some(activation_time) = hop_key_time {
+                print_hop_key_time(activation_time);
+            }
         }
         AuthorityCommand::Revoke {
             target,
@@ -173,7 +176,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             target.apply_change(|authority| {
                 revoke_units(authority, &callsigns, activation_time).map(Issue::from_records)
             })?;
-            print_hop_key_time(activation_time)?;
+            print_hop_key_time(activation_time);
         }
         AuthorityCommand::Perimeter {
             target,
@@ -199,8 +202,18 @@ fn choose_hop_key_time(at: Option<Timestamp>) -> Timestamp {
     at.unwrap_or_else(|| Timestamp::now() + HOP_KEY_DELAY)
 }
 
-fn print_hop_key_time(activation_time: Timestamp) -> io::Result<()> {
-    writeln!(io::stdout(), "The hop key changes at {activation_time:.0}.")
+fn print_hop_key_time(activation_time: Timestamp) {
+    report_change(&format!("The hop key changes at {activation_time:.0}."));
+}
+
+/// A saved change must not end in exit status 2, which says that nothing changed.
+fn report_change(line: &str) {
+    if let Err(error) = writeln!(io::stdout(), "{line}") {
+        let _ = writeln!(
+            io::stderr(),
+            "{line} (cannot write to standard output: {error})"
+        );
+    }
 }
 
 /// Without `first_time` the keys have no first slot, so this computer's clock cannot delay them.

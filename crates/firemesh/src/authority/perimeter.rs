@@ -1,13 +1,11 @@
 //! `firemesh authority perimeter`.
 
-use std::io::{self, Write};
-
 use anyhow::{Context, anyhow};
 use firemesh_interop::perimeter::check_replacement;
 use firemesh_log::{Authority, Record};
 use firemesh_types::Perimeter;
 
-use super::{Issue, Target};
+use super::{Issue, Target, report_change};
 use crate::perimeter_input::PerimeterInput;
 
 pub(super) fn sign_perimeter(
@@ -26,10 +24,10 @@ pub(super) fn sign_perimeter(
     })?;
     let (name, growth_m) = (simplified.perimeter.name, simplified.max_growth_m.ceil());
     let acres = file.compute_burned_area().compute_acres();
-    Ok(writeln!(
-        io::stdout(),
+    report_change(&format!(
         "The outline of {name:?}, {acres:.0} acres, grew by at most {growth_m} m."
-    )?)
+    ));
+    Ok(())
 }
 
 fn check_against_current(authority: &Authority, new: &Perimeter) -> anyhow::Result<()> {

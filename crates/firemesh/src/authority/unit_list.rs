@@ -54,19 +54,39 @@ const KIND_HEADINGS: [&str; 6] = [
 struct Row {
     line: usize,
     fields: Vec<String>,
+    /// The text in the file, if a quote makes it span several lines.
+    multiline_text: Option<String>,
 }
 
 struct Table {
+    header: Option<Row>,
     rows: Vec<Row>,
     callsign_column: usize,
     kind_column: usize,
 }
 
 fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<UnitRow>> {
-    let table = [b',', b';', b'\t']
+    let (table, delimiter) = [b',', b';', b'\t']
         .into_iter()
-        .find_map(|delimiter| find_table(split_rows(text, delimiter)))
-        .with_context(|| format!("{name}:1: expected a header with columns callsign and kind"))?;
+        .find_map(|delimiter| Some((find_table(split_rows(text, delimiter))?, delimiter)))
+        .with_context(|| {
+            format!(
+                "{name}:1: expected a header with columns callsign and kind; a list without one \
+                 must have only those two columns, and no title"
+            )
+        })?;
+    for row in table.header.iter().chain(&table.rows) {
+        ensure!(
+            !has_runaway_quote(row, &table, delimiter),
+            "{name}:{}: a quote (\") is not closed on this line, and hides the rows below it",
+            row.line
+        );
+    }
+    if let Some(line) = find_second_list(&table) {
+        bail!(
+            "{name}:{line}: there is a second list beside the first; put all units below each other"
+        );
+    }
     ensure!(!table.rows.is_empty(), "{name} lists no unit");
     ensure!(
         table.rows.len() <= MAX_UNIT_COUNT,
@@ -74,7 +94,7 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<UnitRow>> {
     );
     let mut lines_by_callsign = HashMap::new();
     let mut units = Vec::new();
-    for Row { line, fields } in table.rows {
+    for Row { line, fields, .. } in table.rows {
         let get_field = |column: usize| fields.get(column).map_or("", String::as_str);
         let (callsign, kind) = (
             get_field(table.callsign_column),
@@ -95,6 +115,45 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<UnitRow>> {
     Ok(units)
 }
 
+/// A note may span lines, but not if its quote stays open or if several of its lines are units.
+fn has_runaway_quote(row: &Row, table: &Table, delimiter: u8) -> bool {
+    let Some(text) = &row.multiline_text else {
+        return false;
+    };
+    let is_unit = |line: &&str| {
+        let fields: Vec<_> = line.split(char::from(delimiter)).collect();
+        fields.len() > table.callsign_column
+            && (fields.get(table.kind_column)).is_some_and(|kind| parse_kind(kind).is_some())
+    };
+    let is_header = (table.header.as_ref()).is_some_and(|header| header.line == row.line);
+    let unit_count = text.split(['\r', '\n']).filter(is_unit).count();
+    text.matches('"').count() % 2 == 1 || unit_count > usize::from(!is_header)
+}
+
+/// Returns the line that shows a second pair of callsign and kind columns.
+fn find_second_list(table: &Table) -> Option<usize> {
+    if let Some(header) = &table.header {
+        let count_columns = |column: usize| {
+            let strip_number = |field| normalize_heading(field).replace(char::is_numeric, "");
+            let heading = strip_number(&header.fields[column]);
+            (header.fields.iter())
+                .filter(|field| strip_number(field) == heading)
+                .count()
+        };
+        let is_repeated =
+            count_columns(table.callsign_column) > 1 && count_columns(table.kind_column) > 1;
+        return is_repeated.then_some(header.line);
+    }
+    let is_unit = |pair: &[String]| !pair[0].is_empty() && parse_kind(&pair[1]).is_some();
+    (table.rows.iter())
+        .find(|row| row.fields.windows(2).skip(2).any(is_unit))
+        .map(|row| row.line)
+}
+
+fn normalize_heading(field: &str) -> String {
+    (field.to_lowercase()).replace(|character: char| !character.is_alphanumeric(), "")
+}
+
 fn split_rows(text: &str, delimiter: u8) -> Vec<Row> {
     let line_ends: Vec<usize> = text.match_indices('\n').map(|(offset, _)| offset).collect();
     let mut builder = csv::ReaderBuilder::new();
@@ -102,22 +161,26 @@ fn split_rows(text: &str, delimiter: u8) -> Vec<Row> {
         .delimiter(delimiter)
         .has_headers(false)
         .flexible(true);
-    let records = builder.from_reader(text.as_bytes()).into_records();
-    // A flexible reader of valid UTF-8 in memory has no errors.
-    let rows = records.flatten().map(|record| {
+    let mut records = builder.from_reader(text.as_bytes()).into_records();
+    let rows = std::iter::from_fn(|| {
+        // A flexible reader of valid UTF-8 in memory has no errors.
+        let record = records.next()?.ok()?;
+        let end = records.reader().position().byte() as usize;
         // A record's position includes the line ends that precede it.
         let offset = record.position().map_or(0, |position| position.byte());
         let start = text.len()
             - text[offset as usize..]
                 .trim_start_matches(['\r', '\n'])
                 .len();
-        Row {
+        let source = text[start..end].trim_end_matches(['\r', '\n']);
+        Some(Row {
+            multiline_text: source.contains(['\r', '\n']).then(|| source.to_owned()),
             line: 1 + line_ends.partition_point(|&line_end| line_end < start),
             fields: record
                 .iter()
                 .map(|field| field.trim().replace('\u{a0}', " "))
                 .collect(),
-        }
+        })
     });
     rows.filter(|row| row.fields.iter().any(|field| !field.is_empty()))
         .collect()
@@ -127,11 +190,7 @@ fn split_rows(text: &str, delimiter: u8) -> Vec<Row> {
 fn find_table(mut rows: Vec<Row>) -> Option<Table> {
     let find_column = |row: &Row, names: &[&str]| {
         let headings: Vec<_> = (row.fields.iter())
-            .map(|field| {
-                field
-                    .to_lowercase()
-                    .replace(|character: char| !character.is_alphanumeric(), "")
-            })
+            .map(|field| normalize_heading(field))
             .collect();
         (names.iter()).find_map(|name| headings.iter().position(|heading| heading == name))
     };
@@ -141,6 +200,7 @@ fn find_table(mut rows: Vec<Row>) -> Option<Table> {
         {
             return Some(Table {
                 rows: rows.split_off(index + 1),
+                header: rows.pop(),
                 callsign_column,
                 kind_column,
             });
@@ -151,9 +211,10 @@ fn find_table(mut rows: Vec<Row>) -> Option<Table> {
             break;
         }
     }
-    let is_headerless =
-        matches!(&rows.first()?.fields[..], [_, kind] if parse_kind(kind).is_some());
+    let is_headerless = matches!(&rows.first()?.fields[..], [_, kind, rest @ ..]
+        if parse_kind(kind).is_some() && rest.iter().all(String::is_empty));
     is_headerless.then_some(Table {
+        header: None,
         rows,
         callsign_column: 0,
         kind_column: 1,
@@ -169,6 +230,9 @@ mod tests {
         for text in [
             "callsign,kind\nEngine 7,crew\n007,drone",
             "Engine 7,crew\n007,drone\n",
+            "Engine 7,crew,\n007,drone,\n",
+            "callsign,kind,notes\nEngine 7,crew,\"3\"\" hose,\r\nno pump\"\n007,drone,2\" lens",
+            "notes,callsign,kind\n\"two\nlines\",Engine 7,crew\n,007,drone",
             "Strike Team 4,\nCall Sign,Type\nEngine 7,Engine\n007,UAS\n",
             "Type,Kind,Radio call-sign:\n3,Type 3 Engine,Engine 7\n4,sUAS,007\n",
             "sep=;\r\nDivision A;\r\n\r\nKind;Call Sign;Notes\r\nCREW; Engine 7 ;a,b\r\n;;\r\nDrone;007",
@@ -195,6 +259,22 @@ mod tests {
             ("Pe\u{f1}a,crew\nPen\u{303}a,crew", "is also on line 1"),
             ("A,crew\ncallsign,kind\nB,crew", ":2: kind is \"kind\""),
             ("name,type\nA,crew", ":1: expected a header"),
+            (
+                "callsign,kind,notes\nA,crew,\"Big Red\nB,truck,\n",
+                ":2: a quote",
+            ),
+            (
+                "callsign,kind,base\nA,crew,\"\nB,crew,\"\nC,crew,",
+                ":2: a quote",
+            ),
+            ("base,callsign,kind\n\",A,crew\n\",B,crew", ":2: a quote"),
+            ("callsign,kind,\"\nA,crew,\"\nB,crew,", ":1: a quote"),
+            (
+                "callsign,kind,,Callsign 2,Kind 2\nA,crew,,B,crew",
+                ":1: there is a second list",
+            ),
+            ("A,crew,,\nB,crew,C,drone", ":2: there is a second list"),
+            ("Division A\nA,crew", "and no title"),
             ("callsign,kind\n", "lists no unit"),
         ] {
             let error = parse_unit_list("units.csv", text).unwrap_err().to_string();
