@@ -228,10 +228,7 @@ impl RotatingRogue {
             heads: (plan.heads.iter())
                 .map(|(&unit, &head)| (UnitId(unit.into()), move_near(head.into(), slot)))
                 .collect(),
-            certificate: (plan.heads.keys().next()).map(|&unit| KeyId {
-                unit: UnitId(unit.into()),
-                epoch: 0,
-            }),
+            certificate_bounds: (plan.heads.keys().map(|&unit| UnitId(unit.into()))).collect(),
         };
         let (target, key) = self.derive_send_key(plan.target);
         let time_ms = scene.now_ms + i64::from(plan.time_offset_ms);
@@ -372,6 +369,7 @@ impl DigestPlan {
                 count,
                 checksum,
             },
+            head_count: self.urgent_counts[0],
             silent_lag: self.silent_lag.into(),
             range_codes: self.range_codes,
             urgent_counts: self.urgent_counts,

@@ -61,7 +61,7 @@ impl LinkedLogs for Replica {
                     .filter(|_| self.directory.get_proof(key).is_none())
                     && let Some(proof) = Proof::new(key, &rival, bundle)
                 {
-                    self.insert_proof(time.now, proof, outputs);
+                    self.insert_proof(time.now, proof);
                     self.unshared_proof_ids.insert(compute_proof_id(key));
                 }
                 new_count += usize::from(insertion.is_new);

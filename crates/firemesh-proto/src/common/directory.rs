@@ -32,16 +32,6 @@ impl Directory {
         self.current_epochs.len()
     }
 
-    /// Returns the lowest unit without a certificate.
-    pub fn find_first_unknown_unit(&self) -> UnitId {
-        UnitId(
-            self.certificates
-                .iter()
-                .take_while(|held| !held.is_empty())
-                .count() as u16,
-        )
-    }
-
     pub fn get_certificate(&self, key: KeyId) -> Option<&Arc<Certificate>> {
         self.certificates
             .get(key.unit.to_index())?

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_log::HopKeyChunk;
-use firemesh_types::{KeyId, UnitId, UnixMs};
+use firemesh_types::{KeyId, MAX_UNIT_COUNT, UnitId, UnixMs};
+use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
 pub const BUCKET_COUNT: usize = 64;
@@ -43,6 +44,9 @@ pub struct HeldRecord {
     /// True for a certificate that retires an earlier key.
     #[serde(skip)]
     pub replaces_key: bool,
+    /// The unit, if this is its first certificate.
+    #[serde(skip)]
+    pub enrolled_unit: Option<UnitId>,
 }
 
 impl HeldRecord {
@@ -52,6 +56,7 @@ impl HeldRecord {
             id: compute_record_id(bytes),
             bytes: bytes.into(),
             replaces_key: false,
+            enrolled_unit: None,
         }
     }
 
@@ -61,6 +66,7 @@ impl HeldRecord {
             id: compute_proof_id(key),
             bytes: bytes.into(),
             replaces_key: false,
+            enrolled_unit: None,
         }
     }
 }
@@ -108,9 +114,14 @@ pub(super) enum Version<'a> {
 }
 
 /// Only the authority and equivocators can add to the set, so the roster bounds its size.
+///
+/// The digest counts the first certificates of the roster too, whose bytes stay in the directory.
+/// So nodes that hold the same records have the same digest, whichever roster each started with.
 #[derive(Default)]
 pub struct RecordSet {
     records: BTreeMap<u64, HeldRecord>,
+    /// The units whose first certificate is held, in `records` or in the roster.
+    enrolled_units: FixedBitSet,
     digest: RecordDigest,
     urgent_counts: [u16; 2],
     /// Each chunk and its record id, by epoch and chunk index.
@@ -126,6 +137,25 @@ impl RecordSet {
     /// Returns the number of proofs, and of records that retire a key or bring a short hop key.
     pub fn get_urgent_counts(&self) -> [u16; 2] {
         self.urgent_counts
+    }
+
+    /// Returns the lowest unit whose first certificate is not held.
+    pub fn find_first_unknown_unit(&self) -> UnitId {
+        let index = self.enrolled_units.zeroes().next();
+        UnitId(index.unwrap_or(self.enrolled_units.len()) as u16)
+    }
+
+    /// Returns the bounds of the ranges of units from `first_unit` on whose first certificate is not
+    /// held: a start, an exclusive end, and so on. The last range has no end.
+    pub fn list_unknown_bounds(&self, first_unit: UnitId) -> Vec<UnitId> {
+        let last_index = self.enrolled_units.len().max(first_unit.to_index());
+        let mut is_enrolled = true;
+        (first_unit.to_index()..=last_index.min(MAX_UNIT_COUNT - 1))
+            .filter(|index| {
+                std::mem::replace(&mut is_enrolled, self.enrolled_units[*index]) != is_enrolled
+            })
+            .map(|index| UnitId(index as u16))
+            .collect()
     }
 
     pub fn get(&self, id: u64) -> Option<&HeldRecord> {
@@ -196,6 +226,11 @@ impl RecordSet {
         }
     }
 
+    pub(super) fn add_roster_units(&mut self, units: impl Iterator<Item = UnitId>) {
+        units.for_each(|unit| self.enrolled_units.grow_and_insert(unit.to_index()));
+        self.refresh_digest();
+    }
+
     /// Returns whether the set changed.
     pub(super) fn insert(&mut self, record: &HeldRecord, version: Version) -> bool {
         if self.records.contains_key(&record.id) {
@@ -218,6 +253,9 @@ impl RecordSet {
             }
             Version::Permanent => {}
         }
+        if let Some(unit) = record.enrolled_unit {
+            self.enrolled_units.grow_and_insert(unit.to_index());
+        }
         self.records.insert(record.id, record.clone());
         self.refresh_digest();
         true
@@ -233,7 +271,6 @@ impl RecordSet {
     }
 
     fn refresh_digest(&mut self) {
-        self.digest.count = self.records.len() as u32;
         let count = |is_counted: fn(&HeldRecord) -> bool| {
             self.records
                 .values()
@@ -244,10 +281,16 @@ impl RecordSet {
             count(|record| record.kind == RecordKind::Proof),
             count(|record| record.kind == RecordKind::Revocation || record.replaces_key),
         ];
-        self.digest.checksum = self
-            .records
-            .keys()
-            .fold(0, |checksum, id| checksum ^ (id >> 32) as u32);
+        // The count implies the units before the first unknown one, so they need no checksum.
+        let prefix_count = self.find_first_unknown_unit().to_index();
+        let units = self.enrolled_units.ones().skip(prefix_count);
+        let ids = (self.iter().filter(|record| record.enrolled_unit.is_none()))
+            .map(|record| record.id)
+            .chain(units.map(|index| compute_record_id(&(index as u16).to_be_bytes())));
+        (self.digest.count, self.digest.checksum) = ids
+            .fold((prefix_count as u32, 0), |(count, checksum), id| {
+                (count + 1, checksum ^ (id >> 32) as u32)
+            });
     }
 }
 

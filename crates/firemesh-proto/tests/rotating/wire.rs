@@ -69,14 +69,16 @@ prop_compose! {
         [hop_key_epoch, perimeter_version, count] in [0..1000u32, 0..1000u32, 1..20_000u32],
         queued_count in 0..=64u8,
         checksum: u32,
-        silent_lag in 0..1u64 << 40,
+        (head_count, silent_lag) in (0..=8192u16, 0..1u64 << 40),
         range_codes: [u8; 3],
         first_unknown_unit in generate_unit(),
         urgent_counts in [0..256u16, 0..256u16],
     ) -> Digest {
+        let count = count + u32::from(first_unknown_unit.0);
         let records = RecordDigest { hop_key_epoch, perimeter_version, count, checksum };
         Digest {
-            items, queued_count, records, silent_lag, range_codes, first_unknown_unit, urgent_counts
+            items, queued_count, records, head_count, silent_lag, range_codes, first_unknown_unit,
+            urgent_counts
         }
     }
 }
@@ -131,7 +133,7 @@ prop_compose! {
             items,
             symbol_counts,
             records: record_ids.map(|ids| RecordFilter::new(&ids, 5)),
-            certificate: heads.keys().next().map(|&unit| KeyId { unit, epoch: 3 }),
+            certificate_bounds: heads.keys().copied().collect(),
             heads: Vec::from_iter(heads),
             ..Request::default()
         }

@@ -80,6 +80,7 @@ pub fn claim_to_be_sending(broadcast: &mut Broadcast) {
             .for_each(|(_, is_pushed)| *is_pushed = true);
         digest.queued_count = digest.items.len() as u8;
         digest.silent_lag = 0;
+        digest.head_count = digest.head_count.max(digest.first_unknown_unit.0);
     }
 }
 

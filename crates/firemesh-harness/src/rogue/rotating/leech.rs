@@ -136,6 +136,7 @@ pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
             count,
             checksum: context.rng.random_range(0..=count),
         },
+        head_count: count as u16,
         silent_lag: if is_ahead { 0 } else { 1 << 30 },
         urgent_counts: [count as u16; 2],
         // Makes the neighbours send their certificates.
@@ -181,7 +182,7 @@ pub fn encode_greedy_request(
         request.heads = listed
             .map(|certificate| (certificate.key.unit, 0))
             .collect();
-        request.certificate = Some(certificates[first_index].key);
+        request.certificate_bounds = vec![certificates[first_index].key.unit];
         request.records = Some(RecordFilter::new(&[], context.rng.random()));
     }
     let key = transmitter.get_send_key(context, sender, target)?;

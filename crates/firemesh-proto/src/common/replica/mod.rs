@@ -3,6 +3,7 @@
 mod chain_store;
 mod key_changes;
 mod record_handling;
+mod record_store;
 mod runs;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use rand_chacha::ChaCha12Rng;
 
 pub use self::chain_store::ChainStore;
 pub use self::record_handling::RecordError;
+use self::record_store::RecordStore;
 use super::clock::{GnssClock, JUMP_LIMIT_MICROS};
 use super::directory::Directory;
 use super::drops::DropCounters;
@@ -26,7 +28,7 @@ use super::mesh_clock::{MeshClock, TimeSource};
 use super::own_log::OwnLog;
 use super::peer_time::PeerTimeCheck;
 use super::picture::Picture;
-use super::record_file::{decode_records, encode_records};
+use super::record_file::decode_records;
 use super::records::{HeldRecord, RecordKind, RecordSet};
 use crate::{Boot, Input, Output, StateFile};
 
@@ -38,7 +40,6 @@ const MAX_HISTORY_MS: UnixMs = 1 << 48;
 const BOOT_TIME_MARGIN: Duration = Duration::from_millis(400);
 /// A peer's signed time, or the end of its update's slot, that is this close confirms the node's time.
 pub const PEER_AGREEMENT_MS: u64 = 500;
-const RECORD_STORE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One instant on all of a node's time scales.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,13 +75,15 @@ pub struct Replica<Chains = ()> {
     pub peer_time_check: PeerTimeCheck,
     /// Set when time is corrected backwards. The protocol clears it and restarts its schedules.
     pub has_time_stepped_back: bool,
+    /// Set when a store of the silent heads fails. The protocol clears it and repeats the store.
+    pub has_heads_store_failed: bool,
     clock: GnssClock,
     mesh_clock: MeshClock,
     started_at: Monotonic,
     is_own_certificate_new: bool,
     /// New keys whose first slot has not begun, or else the keys that they replaced.
     standby_identity: Option<Arc<Identity>>,
-    records_store_due: Option<Monotonic>,
+    record_store: RecordStore,
     /// What happened during construction, for the first call that has an output list.
     boot_outputs: Vec<Output>,
 }
@@ -105,18 +108,17 @@ impl<Chains: ChainStore> Replica<Chains> {
             unshared_proof_ids: BTreeSet::new(),
             peer_time_check: PeerTimeCheck::default(),
             has_time_stepped_back: false,
+            has_heads_store_failed: false,
             clock: GnssClock::default(),
             mesh_clock: MeshClock::new(boot.now, boot.wall_clock_ms.max(history_ms)),
             started_at: boot.now,
             is_own_certificate_new: false,
             standby_identity: None,
-            records_store_due: None,
+            record_store: RecordStore::default(),
             boot_outputs: Vec::new(),
         };
         let mut outputs = vec![Output::LoadHopKey(boot.identity.hop_key)];
-        for certificate in &boot.roster.certificates {
-            replica.apply_record(&Record::Certificate(certificate.clone()), &mut outputs);
-        }
+        replica.insert_roster_certificates(boot.now, &boot.roster, &mut outputs);
         replica.is_own_certificate_new = replica
             .directory
             .get_certificate(replica.get_own_key())
@@ -125,11 +127,14 @@ impl<Chains: ChainStore> Replica<Chains> {
             let is_proof = record.kind == RecordKind::Proof;
             let _ = replica.add_held_record(boot.now, is_proof, &record.bytes, &mut outputs);
         }
-        replica.records_store_due = None;
-        for record in &boot.roster.records {
+        replica.record_store.cancel_store();
+        // A roster has the perimeter that was signed last, which the operator may have discarded.
+        let is_perimeter = |record: &&Record| matches!(record, Record::Perimeter(_));
+        for record in (boot.roster.records.iter()).filter(|record| !is_perimeter(record)) {
             replica.insert_record(boot.now, record, &mut outputs);
         }
         replica.insert_identity_records(boot.now, &mut outputs);
+        replica.show_boot_flags(&mut outputs);
         for entry in &boot.stored.picture {
             let trust = replica.directory.get_trust(entry.key);
             replica.picture.restore_entry(*entry, trust, &mut outputs);
@@ -255,13 +260,17 @@ impl<Chains: ChainStore> Replica<Chains> {
             } => self.own_log.confirm_reservation(*is_durable),
             Input::Stored {
                 file: StateFile::Records,
-                is_durable: false,
-            } => {
-                self.records_store_due = Some(now + RECORD_STORE_INTERVAL);
-            }
+                is_durable,
+            } => self.record_store.handle_reply(now, *is_durable),
+            Input::Stored {
+                file: StateFile::Heads,
+                is_durable,
+            } => self.has_heads_store_failed = !is_durable,
             Input::Record(bytes) => {
                 // The driver has verified the file and told the operator of any fault.
                 let _ = self.add_held_record(now, false, bytes, outputs);
+                self.adopt_certificate(now, bytes);
+                self.record_store.schedule_store(now);
             }
             Input::Identity(identity) if identity.certificate.key > self.get_own_key() => {
                 self.add_identity(now, identity, outputs);
@@ -275,15 +284,9 @@ impl<Chains: ChainStore> Replica<Chains> {
         outputs.append(&mut self.boot_outputs);
         self.apply_key_changes(now, outputs);
         self.chains.poll(now);
-        if self.records_store_due.take_if(|due| *due <= now).is_some() {
-            let bytes = encode_records(&self.records);
-            outputs.push(Output::Store {
-                file: StateFile::Records,
-                bytes,
-            });
-        }
+        self.store_records(now, outputs);
         let Some(time) = self.get_time(now) else {
-            return self.started_at + WALL_CLOCK_DELAY;
+            return (self.record_store).limit_deadline(self.started_at + WALL_CLOCK_DELAY);
         };
         if self.get_time_source() != TimeSource::WallClock {
             self.records.remove_expired_hop_keys(time.unix_ms);
@@ -299,9 +302,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         if self.clock.get_time_base().is_some() {
             deadline_ms = deadline_ms.min(self.advance_own_log(time, outputs));
         }
-        let deadline = time.to_monotonic(deadline_ms);
-        self.records_store_due
-            .map_or(deadline, |due| due.min(deadline))
+        (self.record_store).limit_deadline(time.to_monotonic(deadline_ms))
     }
 
     /// Returns the status fields that do not depend on the protocol.
@@ -390,13 +391,9 @@ impl<Chains: ChainStore> Replica<Chains> {
             return due_ms;
         }
         if let Some(update) = self.own_log.make_update(time.slot, outputs) {
-            self.picture.show(
-                key,
-                &update,
-                self.directory.get_trust(key),
-                time.unix_ms,
-                outputs,
-            );
+            let trust = self.get_shown_trust(key);
+            self.picture
+                .show(key, &update, trust, time.unix_ms, outputs);
         }
         next_slot_ms
     }

@@ -1,10 +1,11 @@
 //! Verifies records and proofs, adds them to the replica and applies them.
 
-use firemesh_log::{Proof, ProofError, Record};
-use firemesh_types::{FeedEvent, Monotonic, UnitId};
+use firemesh_log::{Proof, ProofError, Record, Roster};
+use firemesh_types::{FeedEvent, KeyId, Monotonic, UnitId};
 use rand::Rng;
 
-use super::{ChainStore, RECORD_STORE_INTERVAL, Replica};
+use super::record_store::{Flag, RECORD_STORE_INTERVAL};
+use super::{ChainStore, Replica};
 use crate::Output;
 use crate::common::records::{
     HeldRecord, RecordKind, Version, compute_proof_id, compute_record_id,
@@ -39,7 +40,7 @@ impl<Chains: ChainStore> Replica<Chains> {
                         ProofError::UnknownKey(_) => RecordError::UnknownKey,
                         _ => RecordError::Invalid,
                     })?;
-                self.insert_proof(now, proof, outputs);
+                self.insert_proof(now, proof);
             }
         } else if self.records.get(compute_record_id(bytes)).is_none() {
             let record =
@@ -52,18 +53,38 @@ impl<Chains: ChainStore> Replica<Chains> {
         Ok(())
     }
 
-    /// Adds a certificate from this node's roster to the record set. Call it only if a neighbour's
-    /// set holds it, because its roster did not; the two digests would differ for good otherwise.
+    /// Holds the bytes of a first certificate from this node's roster, so that they are pushed on.
+    /// Call it when an operator or a neighbour sends it, because other rosters may lack it.
     pub fn adopt_certificate(&mut self, now: Monotonic, bytes: &[u8]) {
         if self.records.get(compute_record_id(bytes)).is_none()
-            && Record::decode(bytes, self.get_incident())
-                .is_ok_and(|record| self.is_certified(&record))
+            && let Ok(record) = Record::decode(bytes, self.get_incident())
+            && self.is_certified(&record)
         {
-            self.insert_into_set(
-                now,
-                HeldRecord::new(RecordKind::RosterCertificate, bytes),
-                Version::Permanent,
-            );
+            let held = HeldRecord {
+                enrolled_unit: get_enrolled_unit(&record),
+                ..HeldRecord::new(RecordKind::RosterCertificate, bytes)
+            };
+            self.insert_into_set(now, held, Version::Permanent);
+        }
+    }
+
+    pub(super) fn insert_roster_certificates(
+        &mut self,
+        now: Monotonic,
+        roster: &Roster,
+        outputs: &mut Vec<Output>,
+    ) {
+        let keys = roster
+            .certificates
+            .iter()
+            .map(|certificate| certificate.key);
+        (self.records).add_roster_units(keys.filter(|key| key.epoch == 0).map(|key| key.unit));
+        for certificate in &roster.certificates {
+            let record = Record::Certificate(certificate.clone());
+            match certificate.key.epoch {
+                0 => self.apply_record(now, &record, outputs),
+                _ => self.insert_record(now, &record, outputs),
+            }
         }
     }
 
@@ -83,7 +104,9 @@ impl<Chains: ChainStore> Replica<Chains> {
     }
 
     fn is_certified(&self, record: &Record) -> bool {
-        matches!(record, Record::Certificate(certificate) if self.directory.get_certificate(certificate.key).is_some())
+        get_enrolled_unit(record).is_some_and(|unit| {
+            (self.directory.get_certificate(KeyId { unit, epoch: 0 })).is_some()
+        })
     }
 
     pub(super) fn insert_record(
@@ -102,14 +125,15 @@ impl<Chains: ChainStore> Replica<Chains> {
         };
         let held = HeldRecord {
             replaces_key: matches!(record, Record::Certificate(certificate) if certificate.key.epoch > 0),
+            enrolled_unit: get_enrolled_unit(record),
             ..HeldRecord::new(kind, &record.encode())
         };
         if self.insert_into_set(now, held, version) {
-            self.apply_record(record, outputs);
+            self.apply_record(now, record, outputs);
         }
     }
 
-    pub(super) fn apply_record(&mut self, record: &Record, outputs: &mut Vec<Output>) {
+    fn apply_record(&mut self, now: Monotonic, record: &Record, outputs: &mut Vec<Output>) {
         match record {
             Record::Certificate(certificate) => {
                 if self.directory.add_certificate(certificate.clone()) {
@@ -119,8 +143,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             }
             Record::Revocation(revocation) => {
                 self.directory.revoke(revocation.key);
-                outputs.push(Output::Feed(FeedEvent::KeyRevoked(revocation.key)));
-                self.refresh_trust(revocation.key.unit, outputs);
+                (self.record_store).defer_flag(now, Flag::Revoked(revocation.key));
             }
             Record::Perimeter(perimeter) => {
                 let payload = perimeter.payload.clone();
@@ -133,7 +156,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         }
     }
 
-    pub fn insert_proof(&mut self, now: Monotonic, proof: Proof, outputs: &mut Vec<Output>) {
+    pub fn insert_proof(&mut self, now: Monotonic, proof: Proof) {
         let key = proof.key();
         tracing::debug!(unit = %key.unit, key.epoch, "key marked");
         self.insert_into_set(
@@ -142,8 +165,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             Version::Permanent,
         );
         self.directory.add_proof(proof);
-        outputs.push(Output::Feed(FeedEvent::KeyMarked(key)));
-        self.refresh_trust(key.unit, outputs);
+        self.record_store.defer_flag(now, Flag::Marked(key));
     }
 
     fn insert_into_set(&mut self, now: Monotonic, record: HeldRecord, version: Version) -> bool {
@@ -156,16 +178,17 @@ impl<Chains: ChainStore> Replica<Chains> {
         } else {
             now
         };
-        self.records_store_due = Some(
-            self.records_store_due
-                .map_or(due, |earlier| earlier.min(due)),
-        );
+        self.record_store.schedule_store(due);
         self.new_records.push(record);
         true
     }
+}
 
-    fn refresh_trust(&mut self, unit: UnitId, outputs: &mut Vec<Output>) {
-        self.picture
-            .refresh_trust(unit, |key| self.directory.get_trust(key), outputs);
+fn get_enrolled_unit(record: &Record) -> Option<UnitId> {
+    match record {
+        Record::Certificate(certificate) if certificate.key.epoch == 0 => {
+            Some(certificate.key.unit)
+        }
+        _ => None,
     }
 }

@@ -27,7 +27,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         if key != self.get_own_key() && time.unix_ms - slot_end_ms <= PEER_AGREEMENT_MS as i64 {
             self.peer_time_check.note_agreement();
         }
-        let trust = self.directory.get_trust(key);
+        let trust = self.get_shown_trust(key);
         for update in &run.updates {
             if !self.picture.show(key, update, trust, time.unix_ms, outputs) {
                 outputs.push(Output::Feed(FeedEvent::Received {
@@ -50,7 +50,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         self.get_showable_run(time, bundle, run_index)
             .is_some_and(|run| {
                 let (key, update) = (run.certificate.key, &run.updates[update_index]);
-                let trust = self.directory.get_trust(key);
+                let trust = self.get_shown_trust(key);
                 self.picture.show(key, update, trust, time.unix_ms, outputs)
             })
     }
@@ -67,13 +67,8 @@ impl<Chains: ChainStore> Replica<Chains> {
         if let Some(run) = self.get_showable_run(time, bundle, run_index) {
             let key = run.certificate.key;
             self.picture.remove_held_back(key.unit);
-            (self.picture).set_entry(
-                key,
-                run.head(),
-                self.directory.get_trust(key),
-                time.unix_ms,
-                outputs,
-            );
+            let trust = self.get_shown_trust(key);
+            (self.picture).set_entry(key, run.head(), trust, time.unix_ms, outputs);
         }
     }
 
@@ -87,7 +82,8 @@ impl<Chains: ChainStore> Replica<Chains> {
     ) {
         if let Some(run) = self.get_showable_run(time, bundle, run_index) {
             let key = run.certificate.key;
-            (self.picture).restore_update(key, run.head(), self.directory.get_trust(key), outputs);
+            let trust = self.get_shown_trust(key);
+            (self.picture).restore_update(key, run.head(), trust, outputs);
         }
     }
 

@@ -12,7 +12,7 @@ use crate::rotating::wire::mix_pair;
 
 /// A whole span, its checkpoint, and the runs that can overtake a late one.
 const DEPTH: usize = MAX_SPAN_RUN_COUNT + 4;
-/// The lag of a unit without a head, in slots.
+/// The greatest lag that counts, in slots.
 const MAX_LAG: u64 = 1 << 24;
 
 /// A unit's newest run under its current key.
@@ -96,15 +96,20 @@ impl Ledger {
             .for_each(|runs| runs.retain(|run| run.slot <= slot));
     }
 
-    /// Returns the sum that a digest holds. Its weights change with `cutoff`, so that of two nodes
-    /// that are each ahead in one unit, either is the lower at times.
-    pub fn compute_silent_lag(&self, cutoff: Slot, directory: &Directory) -> u64 {
-        let get_lag =
-            |unit: UnitId| match cutoff.saturating_sub(self.get_head_slot(unit, directory)) {
-                0 => 0,
-                lag => lag.min(MAX_LAG) * (1 + mix_pair(cutoff, unit.0.into()) % 32),
-            };
-        directory.iter_current().map(get_lag).sum()
+    /// Returns the number of units with a head, and the weighted sum of the silent heads' ages. The
+    /// weights change with `cutoff`, so that of two nodes that are each ahead in one unit, either
+    /// sum is the lower at times. A unit without a head adds to neither, so rosters do not matter.
+    pub fn summarize_heads(&self, cutoff: Slot, directory: &Directory) -> (u16, u64) {
+        let get_lag = |head: &Head| match cutoff.saturating_sub(head.slot) {
+            0 => 0,
+            lag => lag.min(MAX_LAG) * (1 + mix_pair(cutoff, head.key.unit.0.into()) % 32),
+        };
+        (self
+            .iter_heads()
+            .filter(|head| directory.is_current(head.key)))
+        .fold((0, 0), |(count, sum), head| {
+            (count + 1, sum + get_lag(head))
+        })
     }
 
     pub fn compare_run(&self, run: &Run) -> Comparison {

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use firemesh_log::Record;
-use firemesh_types::{UnitId, UnixMs};
+use firemesh_types::{KeyId, UnitId, UnixMs};
 use rand::seq::SliceRandom;
 
 use super::admission::check_time;
 use super::allowances::Allowances;
-use super::key_spread::send_tagged_record;
 use super::puller::Puller;
 use super::record_push::RecordPush;
 use super::records::{
@@ -27,6 +26,8 @@ use crate::rotating::wire::request::{Envelope, Request};
 
 /// An honest node asks one holder no more often.
 const MIN_REQUEST_INTERVAL_MS: Ms = 20;
+/// The airtime of the roster's certificates that a holder may send at once, in bytes.
+const CERTIFICATE_BURST_BYTES: f64 = 4000.0;
 
 #[derive(Default)]
 pub struct Answers {
@@ -191,7 +192,7 @@ impl Requester {
         byte_count
     }
 
-    /// Answers the request's records, silent heads and certificate. Returns the bytes that it adds.
+    /// Answers the request's records, silent heads and certificates. Returns the bytes that it adds.
     fn answer_sync(
         &mut self,
         context: &mut Context,
@@ -206,7 +207,7 @@ impl Requester {
                 && !context
                     .planner
                     .is_planned(ranking.requester, context.get_round());
-        if request.records.is_none() && request.heads.is_empty() && request.certificate.is_none()
+        if request.records.is_none() && request.heads.is_empty()
             || is_restricted && !context.is_member() && !ranking.is_fallback
             || !self.record_budget.has_balance(context.time.now)
         {
@@ -216,14 +217,9 @@ impl Requester {
         if !ranking.is_rationed || byte_count == 0 {
             byte_count += answer_heads(context, request, ranking);
         }
-        let mut copy_count = byte_count as f64 / count_sync_bytes(context) as f64;
-        if request.records.is_none()
-            && ranking.cost < MAX_ANSWER_COST
-            && answer_certificate(context, certificate_budget, ranking.requester, request)
-        {
-            // A certificate's frame bypasses the scheduler, so it costs a whole copy.
-            copy_count += 1.0;
-            byte_count += MIN_RECORD_BYTES;
+        let copy_count = byte_count as f64 / count_sync_bytes(context) as f64;
+        if ranking.cost < MAX_ANSWER_COST && (!ranking.is_rationed || byte_count == 0) {
+            byte_count += answer_roster_certificates(context, certificate_budget, request, ranking);
         }
         let is_far = ranking.get_burst_cost(context) >= MAX_ANSWER_COST;
         (self.record_budget).charge(copy_count * if is_far { FAR_SYNC_ANSWER_COST } else { 1.0 });
@@ -429,31 +425,38 @@ fn answer_items(
     byte_count
 }
 
-/// Returns whether it sent one. As a fragment, a certificate of the roster would enter every
-/// listener's record set.
-fn answer_certificate(
+/// Returns the bytes that it adds. Anyone can ask for the whole roster, so all holders together
+/// stay within a share of the channel.
+fn answer_roster_certificates(
     context: &mut Context,
     budget: &mut Budget,
-    unit: UnitId,
     request: &Request,
-) -> bool {
-    let directory = &context.replica.directory;
-    let Some(certificate) = request
-        .certificate
-        .and_then(|key| directory.get_certificate(key))
-    else {
-        return false;
-    };
-    let record = Record::Certificate(certificate.clone()).encode();
-    // All holders together stay within the share, whoever asks.
-    let cost = context.load.get_cost(record.len());
+    ranking: &Ranking,
+) -> usize {
     let rate = context.load.get_member_rate(CERTIFICATE_ANSWER_SHARE) / CLASS_COUNT as f64;
-    budget.set_rate(rate, cost);
-    let is_allowed = budget.try_spend(context.time.now, cost);
-    if is_allowed {
-        send_tagged_record(context, unit, &record);
+    budget.set_rate(rate, CERTIFICATE_BURST_BYTES);
+    let units = (0..context.replica.directory.get_unit_count() as u16).map(UnitId);
+    let mut byte_count = 0;
+    for unit in units.filter(|unit| request.lacks_certificate(*unit)) {
+        if !budget.has_balance(context.time.now) || ranking.is_rationed && byte_count > 0 {
+            break;
+        }
+        let key = KeyId { unit, epoch: 0 };
+        let Some(certificate) = context.replica.directory.get_certificate(key) else {
+            continue;
+        };
+        let bytes = Record::Certificate(certificate.clone()).encode();
+        let record = HeldRecord::new(RecordKind::Certificate, &bytes);
+        if context.replica.records.get(record.id).is_none() {
+            let length = queue_record(context, &record);
+            if length == 0 {
+                break;
+            }
+            budget.charge(context.load.get_cost(length));
+            byte_count += length;
+        }
     }
-    is_allowed
+    byte_count
 }
 
 fn answer_records(
@@ -471,8 +474,10 @@ fn answer_records(
             .records
             .iter()
             .filter(|record| {
-                filter.is_missing(record.id)
-                    && !record_push.is_backlogged(context.now_ms, record.id)
+                (record.enrolled_unit).map_or_else(
+                    || filter.is_missing(record.id),
+                    |unit| request.lacks_certificate(unit),
+                ) && !record_push.is_backlogged(context.now_ms, record.id)
             })
             .filter(|record| {
                 !ranking.is_redundant(context, compute_last_item_id(context, record), false)

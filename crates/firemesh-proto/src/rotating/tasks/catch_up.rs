@@ -8,13 +8,14 @@ use firemesh_log::{VerifiedBundle, archive, decode_bundle_header};
 use firemesh_types::{Slot, UnitId};
 
 use super::surveyor::Surveyor;
+use crate::common::mesh_clock::TimeSource;
 use crate::rotating::context::{Context, Received};
 use crate::rotating::parameters::*;
 use crate::rotating::wire::item::{ItemId, compute_item_id, encode_bundle_item};
 use crate::{Output, StateFile};
 
 pub struct CatchUp {
-    /// The file of the last boot, until the node knows the time.
+    /// The file of the last boot, until GNSS or a neighbour has given the time.
     heads_file: Vec<u8>,
     has_read_history: bool,
     /// Each unit's bundle, the index of its run, and when it arrived.
@@ -59,13 +60,18 @@ impl CatchUp {
     /// Returns bundles of earlier boots to verify: first the silent heads that were stored, and
     /// later the newest in the history for each unit that has not been heard since.
     pub fn take_stored_heads(&mut self, context: &Context) -> Vec<Received> {
-        let file = std::mem::take(&mut self.heads_file);
+        // Bundles from the future are dropped, so all are offered again while the time is a guess.
+        let has_mesh_time = context.replica.get_time_source() != TimeSource::WallClock;
+        let file = self.heads_file.clone();
+        if has_mesh_time && !file.is_empty() {
+            (self.heads_file, self.stored_ms) = (Vec::new(), context.now_ms);
+        }
         let mut bundles = BTreeSet::from_iter(archive::read_entries(&file).into_iter().flatten());
         if !self.has_read_history
             && context.history.is_loaded()
             && context.get_uptime_ms() >= LIVE_MS
         {
-            self.has_read_history = true;
+            self.has_read_history = has_mesh_time;
             for (unit, slot) in context.history.coverage.iter_last_slots() {
                 let has_unit = |bytes: &&[u8]| {
                     decode_bundle_header(bytes)
@@ -127,7 +133,10 @@ impl CatchUp {
             self.unstable_ms = now_ms;
         }
         // The file of the last boot stays until its heads are verified.
-        if uptime_ms >= CATCH_UP_MS && context.now_ms - self.stored_ms >= HEADS_STORE_INTERVAL_MS {
+        if uptime_ms >= CATCH_UP_MS
+            && self.heads_file.is_empty()
+            && context.now_ms - self.stored_ms >= HEADS_STORE_INTERVAL_MS
+        {
             self.stored_ms = context.now_ms;
             self.store_silent_heads(context);
         }
@@ -235,7 +244,9 @@ impl CatchUp {
             .iter_heads()
             .filter(|head| head.slot < cutoff);
         let items = BTreeMap::from_iter(silent.map(|head| (head.item.id, &head.item.bytes)));
-        if !items.keys().eq(&self.stored_ids) {
+        if std::mem::take(&mut context.replica.has_heads_store_failed)
+            || !items.keys().eq(&self.stored_ids)
+        {
             let mut bytes = archive::FILE_HEADER.to_vec();
             items
                 .values()

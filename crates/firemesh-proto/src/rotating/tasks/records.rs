@@ -4,14 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_log::{compress_record, decode_bundle_slot, expand_record};
-use firemesh_types::UnitId;
+use firemesh_types::{FrameType, UnitId};
+use rand::seq::IteratorRandom;
 
+use crate::common::budget::Budget;
 use crate::common::records::{HeldRecord, RecordKind, compute_record_id};
 use crate::common::replica::RecordError;
 use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
 use crate::rotating::state::outbox::{GenerationId, Outgoing};
+use crate::rotating::state::radio::Ticket;
+use crate::rotating::wire::broadcast::Digest;
 use crate::rotating::wire::item::{Fragment, Item, ItemId, compute_item_id, encode_fragments};
+use crate::rotating::wire::record::encode_record_frame;
 
 /// Ranks among the items that are not bundles. Notices have the lowest.
 pub const URGENT_RANK: u32 = 100;
@@ -131,6 +136,29 @@ pub fn push_record(context: &mut Context, record: &HeldRecord) -> usize {
         outbox.push_credit += cost;
     }
     byte_count
+}
+
+/// Neighbours drop the broadcasts of a retired or marked key, but take the authority's records in
+/// frames of their own from anyone. Sends one that `digest` may lack.
+pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &mut Budget) {
+    let records = &context.replica.records;
+    let (own, other) = (records.get_digest(), digest.records);
+    let is_missing = |record: &&HeldRecord| match (record.kind, record.enrolled_unit) {
+        (_, Some(unit)) => unit >= digest.first_unknown_unit,
+        (RecordKind::Proof, _) => false,
+        (RecordKind::Perimeter, _) => own.perimeter_version > other.perimeter_version,
+        _ => true,
+    };
+    let fitting = (records.iter().filter(is_missing))
+        .filter(|record| record.bytes.len() <= context.load.get_max_payload());
+    if own != other
+        && budget.has_balance(context.time.now)
+        && let Some(record) = fitting.choose(&mut context.replica.rng)
+    {
+        budget.charge(1.0);
+        let frame = encode_record_frame(context.get_own_unit(), &record.bytes, 0);
+        context.transmit(frame, FrameType::Record, Ticket::None);
+    }
 }
 
 /// Returns the bytes that it queued.

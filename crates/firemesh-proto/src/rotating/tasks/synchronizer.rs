@@ -4,11 +4,11 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use firemesh_types::{KeyId, Slot, UnitId};
+use firemesh_types::{Slot, UnitId};
 use rand::Rng;
 
 use super::puller::send_request;
-use super::records::push_record;
+use super::records::{offer_records_in_frames, push_record};
 use super::surveyor::Surveyor;
 use crate::common::budget::Budget;
 use crate::rotating::context::Context;
@@ -18,12 +18,19 @@ use crate::rotating::wire::request::{RecordFilter, Request};
 
 /// An attempt that makes every node act.
 const CERTAIN_ATTEMPT: u32 = 16;
+const RECORD_FRAME_RATE_HZ: f64 = 5.0;
+/// After this long without an equal digest, an operator's records go in frames of their own too.
+const MAX_OWN_RECORD_WAIT_MS: Ms = 3000;
+/// More ranges of missing certificates than one answer can fill.
+const MAX_CERTIFICATE_RANGE_COUNT: usize = 64;
 
 pub struct Synchronizer {
     /// How each recent sender's last digest compared, and when it came.
     comparisons: BTreeMap<UnitId, (Comparison, Ms)>,
     request: Contention,
     proof_push: Contention,
+    /// For the records that a node sends once its own key is retired or marked.
+    record_frame_budget: Budget,
     unshared_count: usize,
     /// For a neighbour that lacks a record or a silent head, and for one that lacks live items.
     record_volunteer: Contention,
@@ -105,6 +112,7 @@ impl Default for Synchronizer {
             comparisons: BTreeMap::new(),
             request: Contention::new(2),
             proof_push: Contention::new(3),
+            record_frame_budget: Budget::new(RECORD_FRAME_RATE_HZ, RECORD_FRAME_RATE_HZ),
             unshared_count: 0,
             record_volunteer: Contention::new(1),
             live_volunteer: Contention::new(1),
@@ -154,10 +162,10 @@ impl Synchronizer {
         digest: &Digest,
     ) -> Ordering {
         let (now_ms, cutoff) = (context.now_ms, context.timing.get_silence_cutoff(slot));
-        let silent_lag = context
-            .ledger
-            .compute_silent_lag(cutoff, &context.replica.directory);
-        let ordering = silent_lag.cmp(&digest.silent_lag);
+        let (head_count, silent_lag) =
+            (context.ledger).summarize_heads(cutoff, &context.replica.directory);
+        let ordering =
+            (digest.head_count.cmp(&head_count)).then(silent_lag.cmp(&digest.silent_lag));
         let records = context.replica.records.get_digest();
         // Under congestion, late units look silent.
         let is_settled = !context.convergence.is_active(now_ms)
@@ -186,13 +194,8 @@ impl Synchronizer {
         let lacks_records = lacks_urgent || digest.records.is_ahead_of(&records);
         let is_slow_holder = lacks_records && is_standby && (is_many || context.is_congested());
         let lacks_heads = ordering.is_gt() && is_settled;
-        // A certificate that is in no record set is in the sender's roster, which is newer.
-        let unknown_key = (context.peers.get_mut(sender))
-            .filter(|_| digest.records == records)
-            .and_then(|peer| peer.unknown_key.take())
-            .filter(|key| context.replica.directory.get_certificate(*key).is_none());
         let comparison = Comparison {
-            is_ahead: lacks_records || lacks_heads || unknown_key.is_some(),
+            is_ahead: lacks_records || lacks_heads,
             is_behind: has_urgent
                 || records.is_ahead_of(&digest.records)
                 || ordering.is_lt() && is_settled && digest.records == records,
@@ -213,7 +216,6 @@ impl Synchronizer {
             && !is_slow_holder
             && !context.peers.is_liar(sender)
             && (context.is_member()
-                || unknown_key.is_some()
                 || self.get_fraction(context, |other| other.is_ahead) >= COMMON_DIFFERENCE_FRACTION)
         {
             self.request_difference(
@@ -221,10 +223,17 @@ impl Synchronizer {
                 sender,
                 lacks_records.then_some(lacks_urgent),
                 lacks_heads.then_some(cutoff),
-                unknown_key,
             );
         }
         self.push_unshared_proofs(context);
+        // A node whose key was retired while it was away sees only that its records are not taken.
+        let directory = &context.replica.directory;
+        if !directory.is_current(context.replica.get_own_key())
+            || directory.get_trusted_kind(context.get_own_unit()).is_none()
+            || self.holds_own_record && now_ms - self.agreement_ms > MAX_OWN_RECORD_WAIT_MS
+        {
+            offer_records_in_frames(context, digest, &mut self.record_frame_budget);
+        }
         if comparison.is_behind && (is_idle || self.holds_own_record) {
             self.offer_difference(context);
         }
@@ -321,7 +330,6 @@ impl Synchronizer {
         holder: UnitId,
         is_urgent: Option<bool>,
         cutoff: Option<Slot>,
-        certificate: Option<KeyId>,
     ) {
         let (lacks_records, lacks_urgent) = (is_urgent.is_some(), is_urgent == Some(true));
         let peer = context.peers.get(holder);
@@ -361,16 +369,23 @@ impl Synchronizer {
             return;
         }
         self.last_unanswered_count = unanswered_count;
-        let ids = Vec::from_iter(context.replica.records.iter().map(|record| record.id));
+        // However many certificates the node holds, they take no room from the other records.
+        let others =
+            (context.replica.records.iter()).filter(|record| record.enrolled_unit.is_none());
+        let ids = Vec::from_iter(others.map(|record| record.id));
         let request = Request {
             records: lacks_records.then(|| RecordFilter::new(&ids, context.replica.rng.random())),
             heads: cutoff.map_or_else(Vec::new, |cutoff| list_silent_heads(context, cutoff)),
-            certificate,
+            certificate_bounds: match lacks_records {
+                true => list_certificate_bounds(context, holder),
+                false => Vec::new(),
+            },
             ..Request::default()
         };
         // Contention keeps long requests few, and a node that alone is behind must afford several.
         let length = (SYNC_SHARE.frame_bytes / 3
             + request.heads.len()
+            + request.certificate_bounds.len()
             + usize::from(lacks_records) * ids.len())
         .min(SYNC_SHARE.frame_bytes);
         if context.try_spend_share(
@@ -409,6 +424,24 @@ fn lacks_live_item(context: &Context, digest: &Digest) -> bool {
                 && is_settled(item.received_ms, live.expiry_ms)
                 && digest.items.iter().all(|(id, _)| *id != item.id)
         })
+}
+
+/// Returns the ranges of missing certificates that fit a request. They start at one for which a
+/// bundle of `holder` waits, or else at random if some do not fit.
+fn list_certificate_bounds(context: &mut Context, holder: UnitId) -> Vec<UnitId> {
+    let directory = &context.replica.directory;
+    let awaited_key = (context.peers.get_mut(holder))
+        .and_then(|peer| peer.unknown_key.take_if(|key| key.epoch == 0))
+        .filter(|key| directory.get_certificate(*key).is_none());
+    let first_unit = awaited_key.map_or(UnitId(0), |key| key.unit);
+    let mut bounds = context.replica.records.list_unknown_bounds(first_unit);
+    let max_count = 2 * MAX_CERTIFICATE_RANGE_COUNT;
+    if awaited_key.is_none() && bounds.len() > max_count {
+        let range_index = (context.replica.rng).random_range(0..bounds.len().div_ceil(2));
+        bounds.drain(..2 * range_index);
+    }
+    bounds.truncate(max_count);
+    bounds
 }
 
 /// Returns the silent heads that fit a request. If some do not, it is a random range of them.

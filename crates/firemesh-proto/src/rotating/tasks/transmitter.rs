@@ -558,16 +558,17 @@ fn make_digest(context: &Context, room: usize) -> Digest {
         .take(max_count);
     let (queued, others): (Vec<_>, Vec<_>) =
         listed.partition(|(id, is_pushed)| *is_pushed && context.outbox.is_pending(*id));
+    let (head_count, silent_lag) =
+        (context.ledger).summarize_heads(cutoff, &context.replica.directory);
     Digest {
         queued_count: queued.len() as u8,
         items: [queued, others].concat(),
         records: context.replica.records.get_digest(),
         range_codes: context.planner.surveyed_codes,
         urgent_counts: context.replica.records.get_urgent_counts(),
-        first_unknown_unit: context.replica.directory.find_first_unknown_unit(),
-        silent_lag: context
-            .ledger
-            .compute_silent_lag(cutoff, &context.replica.directory),
+        first_unknown_unit: context.replica.records.find_first_unknown_unit(),
+        head_count,
+        silent_lag,
     }
 }
 

@@ -4,7 +4,7 @@
 //! a signature, and signed ones are counted apart.
 
 use firemesh_log::bits::{BitReader, BitWriter};
-use firemesh_types::{KeyId, Slot, UnitId, UnixMs};
+use firemesh_types::{Slot, UnitId, UnixMs};
 
 use super::broadcast::MAX_DIGEST_ITEM_COUNT;
 use super::item::ItemId;
@@ -29,12 +29,13 @@ pub struct Request {
     pub items: Vec<ItemId>,
     /// For a slot, the holder's parity symbols that the requester has and cannot solve yet.
     pub symbol_counts: Vec<(Slot, usize)>,
-    /// Asks for the records that are not in this set.
+    /// Asks for the records that are not in this set, other than first certificates.
     pub records: Option<RecordFilter>,
     /// Asks for newer heads of these silent units, by increasing unit. Slot 0 stands for no head.
     pub heads: Vec<(UnitId, Slot)>,
-    /// Asks for the certificate of this key, even if it is in the roster.
-    pub certificate: Option<KeyId>,
+    /// Asks for the first certificates of ranges of units: a start, an exclusive end, and so on, by
+    /// increasing unit. The last range may have no end.
+    pub certificate_bounds: Vec<UnitId>,
 }
 
 /// A salted Golomb-coded set. It contains one in 128 of the ids that were not put in.
@@ -112,6 +113,10 @@ impl RecordFilter {
 }
 
 impl Request {
+    pub fn lacks_certificate(&self, unit: UnitId) -> bool {
+        (self.certificate_bounds).partition_point(|bound| *bound <= unit) % 2 == 1
+    }
+
     pub fn encode(
         &self,
         sender: UnitId,
@@ -148,10 +153,7 @@ impl Request {
                 writer.write_signed(1, slot - std::mem::replace(&mut previous, slot));
             });
         }
-        writer.write_optional(self.certificate, |writer, key| {
-            writer.write_bits(16, key.unit.0.into());
-            writer.write_bits(16, key.epoch.into());
-        });
+        writer.write_units(&self.certificate_bounds);
         let mut frame = writer.finish();
         frame.extend(&compute_mac(key, time_ms as u64, &frame)[..TAG_BYTES]);
         frame
@@ -208,12 +210,7 @@ impl<'a> Envelope<'a> {
                 Some((unit, slot.unwrap_or(0)))
             })
             .collect::<Option<_>>()?;
-        let certificate = reader.read_optional(|reader| {
-            Some(KeyId {
-                unit: UnitId(reader.read_bits(16)? as u16),
-                epoch: reader.read_bits(16)? as u16,
-            })
-        })?;
+        let certificate_bounds = reader.read_units()?;
         Some(Request {
             is_signed: self.signed.is_some(),
             is_flooded,
@@ -223,7 +220,7 @@ impl<'a> Envelope<'a> {
             symbol_counts,
             records,
             heads,
-            certificate,
+            certificate_bounds,
         })
     }
 }

@@ -1,0 +1,105 @@
+//! Connected nodes end with the same records and last positions.
+
+use firemesh_types::{FeedEvent, Trust};
+
+use crate::mesh::{Mesh, Node};
+
+fn has_replaced_key(node: &Node, index: usize) -> bool {
+    node.has_event(
+        |event| matches!(event, FeedEvent::KeyReplaced(key) if key.unit.to_index() == index),
+    )
+}
+
+#[test]
+fn rotation_spreads_from_a_node_whose_roster_has_it() {
+    for is_submitted in [true, false] {
+        let mut mesh = Mesh::start(4);
+        let rotation = mesh.rotate_key(3);
+        let enrollment = mesh.enroll_units(1);
+        mesh.submit_records(0, &enrollment);
+        mesh.start_node(4);
+        if is_submitted {
+            mesh.submit_records(4, &[rotation]);
+        }
+        let is_known = |nodes: &[Node]| nodes.iter().all(|node| has_replaced_key(node, 3));
+        assert!(mesh.run_until(10, is_known), "is_submitted: {is_submitted}");
+    }
+}
+
+#[test]
+fn enrollment_spreads_from_one_of_its_units() {
+    for is_submitted in [true, false] {
+        let mut mesh = Mesh::start(4);
+        let enrollment = mesh.enroll_units(12);
+        mesh.start_node(9);
+        mesh.run_for(3);
+        if is_submitted {
+            mesh.submit_records(9, &enrollment);
+        }
+        let is_known = |nodes: &[Node]| nodes[..4].iter().all(|node| node.count_units() == 16);
+        assert!(mesh.run_until(10, is_known), "is_submitted: {is_submitted}");
+    }
+}
+
+#[test]
+fn discarded_perimeter_in_a_roster_is_not_put_in_force() {
+    let mut mesh = Mesh::start(3);
+    let perimeter = mesh.authority.sign_perimeter(vec![1; 200]).unwrap();
+    mesh.submit_records(0, &[perimeter]);
+    mesh.authority.sign_perimeter(vec![2; 200]).unwrap();
+    mesh.enroll_units(1);
+    mesh.start_node(3);
+    mesh.run_for(10);
+    let versions = Vec::from_iter(mesh.nodes.iter().map(Node::get_perimeter_version));
+    assert_eq!(versions, [Some(1); 4]);
+}
+
+#[test]
+fn silent_unit_is_shown_behind_a_node_with_a_much_larger_roster() {
+    let mut mesh = Mesh::start(4);
+    mesh.kill_node(1);
+    mesh.run_for(2);
+    mesh.enroll_units(300);
+    mesh.start_node(4);
+    assert!(mesh.run_until(13, |nodes| nodes[4].get_entry(1).is_some()));
+
+    mesh.kill_node(0);
+    mesh.run_for(2);
+    (2..4).for_each(|index| mesh.kill_node(index));
+    mesh.run_for(6);
+    mesh.start_node(0);
+    let expected = mesh.nodes[4].get_entry(2);
+    assert!(mesh.run_until(13, |nodes| nodes[0].get_entry(2) == expected));
+}
+
+#[test]
+fn revocation_does_not_wait_for_many_certificates() {
+    let mut mesh = Mesh::start(5);
+    mesh.kill_node(3);
+    mesh.kill_node(4);
+    let mut records = mesh.enroll_units(590);
+    records.extend(mesh.revoke_unit(4));
+    mesh.submit_records(0, &records);
+    let is_revoked =
+        |node: &Node| node.has_event(|event| matches!(event, FeedEvent::KeyRevoked(_)));
+    assert!(mesh.run_until(3, |nodes| nodes[..3].iter().all(is_revoked)));
+    mesh.start_node(3);
+    assert!(mesh.run_until(5, |nodes| is_revoked(&nodes[3])));
+    assert!(mesh.run_until(120, |nodes| nodes[3].count_units() == 595));
+}
+
+#[test]
+fn records_spread_from_a_node_that_is_revoked_before_it_has_a_neighbour() {
+    let mut mesh = Mesh::start(4);
+    mesh.nodes[0].partition = 1;
+    let revocation = mesh.revoke_unit(0);
+    mesh.submit_records(1, &revocation);
+    let rotation = mesh.rotate_key(3);
+    mesh.submit_records(0, &[rotation]);
+    mesh.run_for(3);
+    assert_eq!(mesh.nodes[1].get_entry(0).unwrap().trust, Trust::Revoked);
+    mesh.nodes[0].partition = 0;
+    assert!(mesh.run_until(10, |nodes| {
+        nodes.iter().all(|node| has_replaced_key(node, 3))
+    }));
+}

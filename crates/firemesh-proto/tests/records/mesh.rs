@@ -1,0 +1,279 @@
+//! Nodes with the rosters that the authority issues, on a lossless channel in virtual time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use firemesh_log::{Authority, Identity, Record, Roster};
+use firemesh_proto::rotating::RotatingNode;
+use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
+use firemesh_types::{
+    FeedEvent, GnssEpoch, GnssFix, Monotonic, PictureEntry, RadioProfile, UnitId, UnitKind, UnixMs,
+};
+
+const START_MS: UnixMs = 1_800_000_000_000;
+const STEP_MS: u64 = 5;
+
+pub struct Mesh {
+    pub authority: Authority,
+    pub nodes: Vec<Node>,
+    elapsed_ms: u64,
+    seed_count: u32,
+}
+
+pub struct Node {
+    pub identity: Arc<Identity>,
+    pub roster: Arc<Roster>,
+    /// Only the nodes of one partition hear each other.
+    pub partition: u8,
+    pub wall_clock_error_ms: i64,
+    pub has_gnss: bool,
+    /// For the stores of every file but the counter.
+    pub store_delay_ms: u64,
+    pub is_disk_full: bool,
+    pub files: BTreeMap<StateFile, Vec<u8>>,
+    /// The events of the current boot.
+    pub feed: Vec<FeedEvent>,
+    protocol: Option<RotatingNode>,
+    stores: VecDeque<(u64, StateFile, Vec<u8>)>,
+    outputs: Vec<Output>,
+}
+
+impl Mesh {
+    /// Enrols and starts `unit_count` units, and runs until all show each other.
+    pub fn start(unit_count: usize) -> Self {
+        let mut mesh = Self {
+            authority: Authority::new(&[1; 32], 500),
+            nodes: Vec::new(),
+            elapsed_ms: 0,
+            seed_count: 0,
+        };
+        mesh.enroll_units(unit_count);
+        (0..unit_count).for_each(|index| mesh.start_node(index));
+        mesh.run_for(8);
+        let is_complete =
+            |node: &Node| (0..unit_count).all(|index| node.get_entry(index).is_some());
+        assert!(mesh.nodes.iter().all(is_complete));
+        mesh
+    }
+
+    /// Adds a stopped node for each new unit, and returns their certificates.
+    pub fn enroll_units(&mut self, unit_count: usize) -> Vec<Record> {
+        let first_index = self.nodes.len();
+        let units = Vec::from_iter(
+            (first_index..first_index + unit_count)
+                .map(|index| (format!("Crew {index}"), UnitKind::Crew, self.make_seed())),
+        );
+        let identities = self.authority.enroll_all(&units).unwrap();
+        let roster = Arc::new(self.authority.build_roster());
+        let records = (identities.iter())
+            .map(|identity| Record::Certificate(identity.certificate.clone()))
+            .collect();
+        self.nodes
+            .extend(identities.into_iter().map(|identity| Node {
+                identity: Arc::new(identity),
+                roster: roster.clone(),
+                partition: 0,
+                wall_clock_error_ms: 0,
+                has_gnss: true,
+                store_delay_ms: 0,
+                is_disk_full: false,
+                files: BTreeMap::new(),
+                feed: Vec::new(),
+                protocol: None,
+                stores: VecDeque::new(),
+                outputs: Vec::new(),
+            }));
+        records
+    }
+
+    /// Returns the new certificate. The unit's node keeps its old keys.
+    pub fn rotate_key(&mut self, index: usize) -> Record {
+        let seed = self.make_seed();
+        let identity = self.authority.rotate(UnitId(index as u16), 0, &seed);
+        Record::Certificate(identity.unwrap().certificate)
+    }
+
+    /// Returns the revocation, and a hop key for 15 s later.
+    pub fn revoke_unit(&mut self, index: usize) -> Vec<Record> {
+        let (activation_ms, seed) = (self.get_unix_ms() + 15_000, self.make_seed());
+        (self
+            .authority
+            .revoke(&[UnitId(index as u16)], activation_ms, &seed))
+        .unwrap()
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        let (now, unix_ms, seed) = (self.get_now(), self.get_unix_ms(), self.make_seed());
+        let node = &mut self.nodes[index];
+        let read_file = |file| node.files.get(&file).cloned().unwrap_or_default();
+        let boot = Boot {
+            identity: node.identity.clone(),
+            roster: node.roster.clone(),
+            radio: RadioProfile {
+                has_send_reports: false,
+                ..RadioProfile::default()
+            },
+            may_relay: true,
+            seed,
+            now,
+            wall_clock_ms: unix_ms + node.wall_clock_error_ms,
+            stored: StoredState {
+                counter: read_file(StateFile::Counter),
+                records: read_file(StateFile::Records),
+                heads: read_file(StateFile::Heads),
+                ..StoredState::default()
+            },
+        };
+        node.protocol = Some(RotatingNode::new(&boot));
+        node.feed.clear();
+    }
+
+    pub fn kill_node(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.protocol = None;
+        node.stores.clear();
+        node.outputs.clear();
+    }
+
+    pub fn submit_records(&mut self, index: usize, records: &[Record]) {
+        let now = self.get_now();
+        for record in records {
+            self.nodes[index].handle_input(now, Input::Record(&record.encode()));
+        }
+    }
+
+    pub fn run_for(&mut self, duration_s: u64) {
+        self.run_until(duration_s, |_| false);
+    }
+
+    /// Returns whether `is_done` became true in time.
+    pub fn run_until(&mut self, timeout_s: u64, is_done: impl Fn(&[Node]) -> bool) -> bool {
+        (0..timeout_s * 1000 / STEP_MS).any(|step_index| {
+            self.run_step();
+            step_index % 10 == 0 && is_done(&self.nodes)
+        })
+    }
+
+    fn run_step(&mut self) {
+        self.elapsed_ms += STEP_MS;
+        let (now, unix_ms) = (self.get_now(), self.get_unix_ms());
+        for index in 0..self.nodes.len() {
+            let node = &mut self.nodes[index];
+            if node.has_gnss && self.elapsed_ms.is_multiple_of(100) {
+                node.feed_position(now, unix_ms, index);
+            }
+            let partition = node.partition;
+            for frame in node.run_step(now, self.elapsed_ms) {
+                for (other_index, other) in self.nodes.iter_mut().enumerate() {
+                    if other_index != index && other.partition == partition {
+                        other.handle_input(now, Input::Frame(&frame));
+                    }
+                }
+            }
+        }
+    }
+
+    fn get_now(&self) -> Monotonic {
+        Monotonic::from_micros(self.elapsed_ms * 1000)
+    }
+
+    fn get_unix_ms(&self) -> UnixMs {
+        START_MS + self.elapsed_ms as UnixMs
+    }
+
+    fn make_seed(&mut self) -> [u8; 32] {
+        self.seed_count += 1;
+        blake3::hash(&self.seed_count.to_be_bytes()).into()
+    }
+}
+
+impl Node {
+    /// Returns what the API would serve for the unit.
+    pub fn get_entry(&self, index: usize) -> Option<PictureEntry> {
+        self.feed.iter().rev().find_map(|event| match event {
+            FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
+                (entry.key.unit.to_index() == index).then_some(*entry)
+            }
+            _ => None,
+        })
+    }
+
+    pub fn has_event(&self, is_expected: impl Fn(&FeedEvent) -> bool) -> bool {
+        self.feed.iter().any(is_expected)
+    }
+
+    pub fn count_units(&self) -> usize {
+        let units = self.feed.iter().filter_map(|event| match event {
+            FeedEvent::Enrolled(profile) => Some(profile.unit),
+            _ => None,
+        });
+        std::collections::BTreeSet::from_iter(units).len()
+    }
+
+    pub fn get_perimeter_version(&self) -> Option<u32> {
+        self.feed.iter().rev().find_map(|event| match event {
+            FeedEvent::PerimeterSet { version, .. } => Some(*version),
+            _ => None,
+        })
+    }
+
+    fn handle_input(&mut self, now: Monotonic, input: Input<'_>) {
+        if let Some(protocol) = &mut self.protocol {
+            protocol.handle_input(now, input, &mut self.outputs);
+        }
+    }
+
+    fn feed_position(&mut self, now: Monotonic, time_ms: UnixMs, index: usize) {
+        let fix = Some(GnssFix {
+            latitude_deg: 40.0 + 1e-5 * index as f64,
+            longitude_deg: -120.0,
+            altitude_hae_m: None,
+            ground_velocity_mps: None,
+            climb_mps: None,
+        });
+        let (epoch, queue_delay) = (GnssEpoch { time_ms, fix }, Duration::ZERO);
+        self.handle_input(now, Input::Gnss { epoch, queue_delay });
+    }
+
+    /// Returns the frames that the node sends.
+    fn run_step(&mut self, now: Monotonic, elapsed_ms: u64) -> Vec<Vec<u8>> {
+        let Some(protocol) = &mut self.protocol else {
+            return Vec::new();
+        };
+        protocol.poll(now, &mut self.outputs);
+        let mut frames = Vec::new();
+        for output in std::mem::take(&mut self.outputs) {
+            match output {
+                Output::Transmit { frame, .. } => {
+                    frames.push(frame);
+                    self.handle_input(now, Input::FramesSent(1));
+                }
+                Output::Store {
+                    file: file @ StateFile::Counter,
+                    bytes,
+                } => self.finish_store(now, file, Some(bytes)),
+                Output::Store { file, bytes } => {
+                    (self.stores).push_back((elapsed_ms + self.store_delay_ms, file, bytes))
+                }
+                Output::Verify { job_id, job, .. } => {
+                    let verdicts = job.run();
+                    self.handle_input(now, Input::Verified { job_id, verdicts });
+                }
+                Output::Feed(event) => self.feed.push(event),
+                _ => {}
+            }
+        }
+        while let Some((_, file, bytes)) = self.stores.pop_front_if(|store| store.0 <= elapsed_ms) {
+            self.finish_store(now, file, (!self.is_disk_full).then_some(bytes));
+        }
+        frames
+    }
+
+    /// `bytes` is `None` for a store that fails.
+    fn finish_store(&mut self, now: Monotonic, file: StateFile, bytes: Option<Vec<u8>>) {
+        let is_durable = bytes.is_some();
+        self.files.extend(bytes.map(|bytes| (file, bytes)));
+        self.handle_input(now, Input::Stored { file, is_durable });
+    }
+}

@@ -1,0 +1,9 @@
+# Different rosters hid silent units
+
+Found by a model that did not write the code, on real processes. A node beside a unit with another roster never showed a silent crew, and so raised no alert for it.
+
+**Cause.** The digest's sum of the silent heads' ages charged every enrolled unit without a head, so the larger roster always looked behind.
+
+**Fix.** The digest has the number of units with a head, and sums only those. **Cost.** One bit in a digest while all units are heard.
+
+**Test.** `silent_unit_is_shown_behind_a_node_with_a_much_larger_roster`.
