@@ -3,6 +3,9 @@
 use firemesh_types::Fix;
 use serde::{Deserialize, Serialize};
 
+/// The number of steps in a look-ahead window, when the closest approach is searched stepwise.
+const SEARCH_STEP_COUNT: u32 = 100;
+
 /// A position and its age.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct AgedFix {
@@ -19,8 +22,10 @@ pub struct Separation {
     pub look_ahead_s: f64,
     /// The error of each drone's position, horizontal and vertical.
     pub position_error_m: f64,
-    /// The speed assumed for a drone that reports no velocity.
+    /// A unit that reports no velocity may move this fast in any direction.
     pub unknown_speed_mps: f64,
+    /// A drone that reports no climb rate may climb or descend this fast.
+    pub unknown_climb_mps: f64,
     /// An older position says too little about where the drone is to predict a conflict.
     pub max_age_s: f64,
 }
@@ -33,6 +38,7 @@ impl Default for Separation {
             look_ahead_s: 20.0,
             position_error_m: 5.0,
             unknown_speed_mps: 20.0,
+            unknown_climb_mps: 6.0,
             max_age_s: 10.0,
         }
     }
@@ -41,6 +47,7 @@ impl Default for Separation {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Approach {
     /// From now until the distance in three dimensions is least, which may be past the look-ahead.
+    /// A drone of unknown velocity or climb is assumed to head for the other.
     pub time_s: f64,
     pub horizontal_m: f64,
     /// `None` if an altitude is unknown, which counts as the same level.
@@ -54,7 +61,8 @@ pub struct Approach {
 /// Finds where two drones are closest, and whether they lose both separations at once.
 ///
 /// Each is moved on from its fix to now. Each separation is widened by both position errors and by
-/// the distance that each drone can have flown unseen: its age times its speed.
+/// the distance that each drone can have flown unseen: its age times its speed. An unknown velocity
+/// or climb widens it further with each second of the look-ahead.
 pub fn compute_closest_approach(
     first: &AgedFix,
     second: &AgedFix,
@@ -71,8 +79,11 @@ pub(crate) struct Motion {
     /// North and east.
     velocity_mps: [f64; 2],
     climb_mps: f64,
-    horizontal_error_m: f64,
-    vertical_error_m: f64,
+    /// Horizontal and vertical.
+    error_m: f64,
+    /// How fast the drone can leave its predicted path. Zero for a reported velocity or climb.
+    horizontal_drift_mps: f64,
+    vertical_drift_mps: f64,
 }
 
 impl Motion {
@@ -81,26 +92,28 @@ impl Motion {
         let age_s = drone.age_ms as f64 / 1000.0;
         let velocity_mps = position.ground_velocity_mps.unwrap_or_default();
         let climb_mps = position.climb_mps.unwrap_or_default();
-        let speed_mps = position
-            .ground_velocity_mps
-            .map_or(separation.unknown_speed_mps, |[north, east]| {
-                north.hypot(east)
-            });
+        let horizontal_drift_mps =
+            (position.ground_velocity_mps).map_or(separation.unknown_speed_mps, |_| 0.0);
+        let vertical_drift_mps = (position.climb_mps).map_or(separation.unknown_climb_mps, |_| 0.0);
+        let speed_mps = (velocity_mps[0].hypot(velocity_mps[1]) + horizontal_drift_mps)
+            .hypot(climb_mps.abs() + vertical_drift_mps);
         Self {
             fix: drone.fix,
             age_s,
             velocity_mps,
             climb_mps,
-            horizontal_error_m: separation.position_error_m + age_s * speed_mps,
-            vertical_error_m: separation.position_error_m + age_s * climb_mps.abs(),
+            error_m: separation.position_error_m + age_s * speed_mps,
+            horizontal_drift_mps,
+            vertical_drift_mps,
         }
     }
 
     /// Two drones conflict only if their fixes are closer than the sum of their reaches.
     pub fn compute_reach_m(&self, separation: &Separation, scale: f64) -> f64 {
         let speed_mps = self.velocity_mps[0].hypot(self.velocity_mps[1]);
-        speed_mps * (self.age_s + separation.look_ahead_s * scale)
-            + (separation.horizontal_m / 2.0 + self.horizontal_error_m) * scale
+        speed_mps * self.age_s
+            + (speed_mps + self.horizontal_drift_mps) * separation.look_ahead_s * scale
+            + (separation.horizontal_m / 2.0 + self.error_m) * scale
     }
 }
 
@@ -125,14 +138,19 @@ pub(crate) fn compute_approach(
         .map(|(second, first)| second - first);
     let climb_mps = second.climb_mps - first.climb_mps;
 
-    let horizontal_limit_m =
-        (separation.horizontal_m + first.horizontal_error_m + second.horizontal_error_m) * scale;
-    let vertical_limit_m =
-        (separation.vertical_m + first.vertical_error_m + second.vertical_error_m) * scale;
+    let error_m = first.error_m + second.error_m;
+    let horizontal_limit = Limit {
+        initial_m: (separation.horizontal_m + error_m) * scale,
+        growth_mps: first.horizontal_drift_mps + second.horizontal_drift_mps,
+    };
+    let vertical_limit = Limit {
+        initial_m: (separation.vertical_m + error_m) * scale,
+        growth_mps: first.vertical_drift_mps + second.vertical_drift_mps,
+    };
     let look_ahead_s = separation.look_ahead_s * scale;
     let same_level_interval = match height_m {
         Some(height_m) => {
-            find_same_level_interval(height_m, climb_mps, vertical_limit_m, look_ahead_s)
+            find_same_level_interval(height_m, climb_mps, vertical_limit, look_ahead_s)
         }
         None => Some((0.0, look_ahead_s)),
     };
@@ -143,47 +161,104 @@ pub(crate) fn compute_approach(
         let vertical_m = height_m.map(|height_m| (height_m + climb_mps * time_s).abs());
         ((north_m * north_m + east_m * east_m).sqrt(), vertical_m)
     };
-    // `vertical` is the relative height and climb rate to take into account.
-    let compute_closest_time_s = |vertical: [f64; 2]| {
-        let speed_squared = velocity_mps[0].powi(2) + velocity_mps[1].powi(2) + vertical[1].powi(2);
-        let closing = -(offset_m[0] * velocity_mps[0]
-            + offset_m[1] * velocity_mps[1]
-            + vertical[0] * vertical[1]);
-        if closing > 0.0 {
-            closing / speed_squared
-        } else {
-            0.0
+    let compute_horizontal_ratio =
+        |time_s: f64| compute_distances_m(time_s).0 / horizontal_limit.compute_m(time_s);
+    let closing = -compute_dot_product(offset_m, velocity_mps);
+    let speed_squared = compute_dot_product(velocity_mps, velocity_mps);
+    // The ratio has one stationary point, so its minimum is there or at an end of the interval.
+    let stationary_time_s = (horizontal_limit.growth_mps * compute_dot_product(offset_m, offset_m)
+        + horizontal_limit.initial_m * closing)
+        / (horizontal_limit.initial_m * speed_squared + horizontal_limit.growth_mps * closing);
+    let (horizontal_ratio, worst_time_s) = [stationary_time_s.max(start_s).min(end_s), end_s]
+        .map(|time_s| (compute_horizontal_ratio(time_s), time_s))
+        .into_iter()
+        .fold(
+            (compute_horizontal_ratio(start_s), start_s),
+            |least, other| if other.0 < least.0 { other } else { least },
+        );
+    let vertical_ratio = match same_level_interval {
+        Some(_) => 0.0,
+        None => {
+            let vertical_m = compute_distances_m(worst_time_s).1.unwrap_or_default();
+            vertical_m / vertical_limit.compute_m(worst_time_s)
         }
     };
 
-    let worst_time_s = compute_closest_time_s([0.0; 2]).max(start_s).min(end_s);
-    let (worst_horizontal_m, worst_vertical_m) = compute_distances_m(worst_time_s);
-    let vertical_ratio = match same_level_interval {
-        Some(_) => 0.0,
-        None => worst_vertical_m.unwrap_or_default() / vertical_limit_m,
+    let compute_least_distances_m = |time_s: f64| {
+        let (horizontal_m, vertical_m) = compute_distances_m(time_s);
+        let subtract_drift =
+            |distance_m: f64, limit: Limit| (distance_m - limit.growth_mps * time_s).max(0.0);
+        (
+            subtract_drift(horizontal_m, horizontal_limit),
+            vertical_m.map(|vertical_m| subtract_drift(vertical_m, vertical_limit)),
+        )
     };
-    let time_s = compute_closest_time_s(height_m.map_or([0.0; 2], |height| [height, climb_mps]));
-    let (horizontal_m, vertical_m) = compute_distances_m(time_s);
+    let has_drift =
+        horizontal_limit.growth_mps > 0.0 || height_m.is_some() && vertical_limit.growth_mps > 0.0;
+    let time_s = if has_drift {
+        find_first_minimum_s(look_ahead_s, |time_s| {
+            let (horizontal_m, vertical_m) = compute_least_distances_m(time_s);
+            horizontal_m.powi(2) + vertical_m.unwrap_or_default().powi(2)
+        })
+    } else {
+        let [height_m, climb_mps] = height_m.map_or([0.0; 2], |height_m| [height_m, climb_mps]);
+        // Without relative motion the quotient is NaN, for which `max` gives zero.
+        ((closing - height_m * climb_mps) / (speed_squared + climb_mps.powi(2))).max(0.0)
+    };
+    let (horizontal_m, vertical_m) = compute_least_distances_m(time_s);
     Approach {
         time_s,
         horizontal_m,
         vertical_m,
-        separation_ratio: (worst_horizontal_m / horizontal_limit_m).max(vertical_ratio),
+        separation_ratio: horizontal_ratio.max(vertical_ratio),
     }
 }
 
-/// Returns the part of the look-ahead window in which the height difference is under `limit_m`.
+/// A separation that grows through the look-ahead window.
+#[derive(Clone, Copy)]
+struct Limit {
+    initial_m: f64,
+    growth_mps: f64,
+}
+
+impl Limit {
+    fn compute_m(self, time_s: f64) -> f64 {
+        self.initial_m + self.growth_mps * time_s
+    }
+}
+
+fn compute_dot_product(first: [f64; 2], second: [f64; 2]) -> f64 {
+    first[0] * second[0] + first[1] * second[1]
+}
+
+/// Returns when the convex `compute_value` stops falling, at most two look-ahead windows from now.
+fn find_first_minimum_s(look_ahead_s: f64, compute_value: impl Fn(f64) -> f64) -> f64 {
+    let step_s = look_ahead_s / f64::from(SEARCH_STEP_COUNT);
+    (0..2 * SEARCH_STEP_COUNT)
+        .map(|step| f64::from(step) * step_s)
+        .find(|&time_s| compute_value(time_s + step_s) >= compute_value(time_s))
+        .unwrap_or(2.0 * look_ahead_s)
+}
+
+/// Returns the part of the look-ahead window in which the height difference is under `limit`.
 fn find_same_level_interval(
     height_m: f64,
     climb_mps: f64,
-    limit_m: f64,
+    limit: Limit,
     look_ahead_s: f64,
 ) -> Option<(f64, f64)> {
-    if climb_mps == 0.0 {
-        return (height_m.abs() < limit_m).then_some((0.0, look_ahead_s));
+    let (mut start_s, mut end_s) = (0.0_f64, look_ahead_s);
+    for sign in [-1.0, 1.0] {
+        // The excess over the limit on this side must be negative.
+        let excess_m = sign * height_m - limit.initial_m;
+        let excess_rate_mps = sign * climb_mps - limit.growth_mps;
+        if excess_rate_mps > 0.0 {
+            end_s = end_s.min(-excess_m / excess_rate_mps);
+        } else if excess_rate_mps < 0.0 {
+            start_s = start_s.max(-excess_m / excess_rate_mps);
+        } else if excess_m >= 0.0 {
+            return None;
+        }
     }
-    let [first_s, second_s] = [-limit_m, limit_m].map(|bound_m| (bound_m - height_m) / climb_mps);
-    let start_s = first_s.min(second_s).max(0.0);
-    let end_s = first_s.max(second_s).min(look_ahead_s);
     (start_s < end_s).then_some((start_s, end_s))
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use firemesh_types::{Fix, Perimeter, PerimeterVertex};
+use firemesh_types::{EARTH_RADIUS_M, Fix, Perimeter, PerimeterVertex};
 use rstar::primitives::{GeomWithData, Line};
 use rstar::{AABB, RTree};
 
-/// Metres north and east of [`BurnedGround::origin`].
+/// Metres north and east of [`BurnedGround::origin`]. The east axis is true only at the origin's
+/// latitude, so every distance and bearing goes through [`BurnedGround::compute_east_scale`].
 pub(crate) type Point = [f64; 2];
 
 /// An edge is an exit if the ground this far beyond it is not burned.
@@ -23,17 +24,12 @@ pub struct Edge {
 }
 
 impl Edge {
-    fn from_points(from: Point, to: Point) -> Self {
-        let bearing_rad = (to[1] - from[1]).atan2(to[0] - from[0]);
+    fn from_offset([north_m, east_m]: [f64; 2]) -> Self {
         Self {
-            distance_m: compute_distance_m(from, to),
-            bearing_deg: bearing_rad.to_degrees().rem_euclid(360.0),
+            distance_m: north_m.hypot(east_m),
+            bearing_deg: east_m.atan2(north_m).to_degrees().rem_euclid(360.0),
         }
     }
-}
-
-pub(crate) fn compute_distance_m(from: Point, to: Point) -> f64 {
-    ((to[0] - from[0]).powi(2) + (to[1] - from[1]).powi(2)).sqrt()
 }
 
 pub struct BurnedGround {
@@ -82,6 +78,24 @@ impl BurnedGround {
         self.origin.compute_offset_m(fix)
     }
 
+    /// Returns the metres that one unit of the east axis spans at `point`.
+    fn compute_east_scale(&self, point: Point) -> f64 {
+        let origin_latitude_rad = self.origin.to_gnss_fix().latitude_deg.to_radians();
+        (origin_latitude_rad + point[0] / EARTH_RADIUS_M).cos() / origin_latitude_rad.cos()
+    }
+
+    pub(crate) fn compute_distance_m(&self, from: Point, to: Point) -> f64 {
+        (to[0] - from[0]).hypot((to[1] - from[1]) * self.compute_east_scale(from))
+    }
+
+    /// Returns the point that lies `offset_m` north and east of `start`.
+    fn move_point(&self, start: Point, [north_m, east_m]: [f64; 2]) -> Point {
+        [
+            start[0] + north_m,
+            start[1] + east_m / self.compute_east_scale(start),
+        ]
+    }
+
     pub(crate) fn contains_point(&self, [north_m, east_m]: Point) -> bool {
         let eastward_ray = AABB::from_corners([north_m, east_m], [north_m, f64::MAX]);
         let mut winding_numbers = BTreeMap::<usize, i32>::new();
@@ -101,7 +115,7 @@ impl BurnedGround {
 
     /// Whether the straight path from `start`, of `path_m` north and east, crosses an edge.
     pub(crate) fn is_crossed_by_path(&self, start: Point, path_m: [f64; 2]) -> bool {
-        let path = Line::new(start, [start[0] + path_m[0], start[1] + path_m[1]]);
+        let path = Line::new(start, self.move_point(start, path_m));
         (self.edges)
             .locate_in_envelope_intersecting(AABB::from_corners(path.from, path.to))
             .any(|edge| separates_ends(&path, edge.geom()) && separates_ends(edge.geom(), &path))
@@ -109,23 +123,44 @@ impl BurnedGround {
 
     /// Returns `None` for an empty perimeter.
     pub(crate) fn find_nearest_edge(&self, point: Point) -> Option<Edge> {
-        let line = self.edges.nearest_neighbor(point)?.geom();
-        Some(Edge::from_points(point, line.nearest_point(&point)))
+        self.find_nearest_match(point, usize::MAX, |_| true)
     }
 
     /// As `find_nearest_edge` from burned ground, but skips edges that lie inside another polygon.
     pub(crate) fn find_nearest_exit(&self, point: Point) -> Option<Edge> {
-        let is_exit = |edge_point: &Point| {
-            let scale = 1.0 + EXIT_PROBE_M / compute_distance_m(point, *edge_point);
-            let probe = [0, 1].map(|axis| point[axis] + (edge_point[axis] - point[axis]) * scale);
+        let is_exit = |offset_m: [f64; 2]| {
+            let scale = 1.0 + EXIT_PROBE_M / offset_m[0].hypot(offset_m[1]);
+            let probe = self.move_point(point, offset_m.map(|axis_m| axis_m * scale));
             scale.is_infinite() || !self.contains_point(probe)
         };
-        (self.edges.nearest_neighbor_iter(point))
-            .take(MAX_EXIT_CANDIDATE_COUNT)
-            .map(|edge| edge.geom().nearest_point(&point))
-            .find(is_exit)
-            .map(|edge_point| Edge::from_points(point, edge_point))
+        self.find_nearest_match(point, MAX_EXIT_CANDIDATE_COUNT, is_exit)
             .or_else(|| self.find_nearest_edge(point))
+    }
+
+    /// `is_match` takes the metres north and east to an edge's nearest point.
+    fn find_nearest_match(
+        &self,
+        point: Point,
+        max_candidate_count: usize,
+        is_match: impl Fn([f64; 2]) -> bool,
+    ) -> Option<Edge> {
+        let east_scale = self.compute_east_scale(point);
+        let to_offset_m = |to: Point| [to[0] - point[0], (to[1] - point[1]) * east_scale];
+        let mut nearest: Option<Edge> = None;
+        let candidates = self.edges.nearest_neighbor_iter_with_distance_2(point);
+        for (candidate, indexed_distance_squared) in candidates.take(max_candidate_count) {
+            let is_nearer = |distance_m| nearest.is_none_or(|edge| distance_m < edge.distance_m);
+            // The index orders by unscaled distance, which bounds that of every later edge.
+            if !is_nearer(indexed_distance_squared.sqrt() * east_scale.min(1.0)) {
+                break;
+            }
+            let Line { from, to } = *candidate.geom();
+            let offset_m = Line::new(to_offset_m(from), to_offset_m(to)).nearest_point(&[0.0; 2]);
+            if is_nearer(offset_m[0].hypot(offset_m[1])) && is_match(offset_m) {
+                nearest = Some(Edge::from_offset(offset_m));
+            }
+        }
+        nearest
     }
 }
 

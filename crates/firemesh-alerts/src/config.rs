@@ -60,6 +60,11 @@ impl AlertConfig {
                 separation.unknown_speed_mps,
                 0.0,
             ),
+            (
+                "separation.unknown_climb_mps",
+                separation.unknown_climb_mps,
+                0.0,
+            ),
             ("separation.max_age_s", separation.max_age_s, 1.0),
             ("burned_ground_margin_m", self.burned_ground_margin_m, 0.0),
             (

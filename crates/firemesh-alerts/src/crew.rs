@@ -2,13 +2,15 @@
 
 use firemesh_types::UnitId;
 
-use crate::burned_ground::{Point, compute_distance_m};
+use crate::burned_ground::Point;
 use crate::{AgedFix, AlertConfig, BurnedGround, CLEAR_THRESHOLD_FACTOR, Cause, Edge};
 
 /// A crew that was inside burned ground counts as inside until it is this far out.
 const EXIT_DISTANCE_M: f64 = 10.0;
 /// An older velocity says nothing about where a crew went.
 const MAX_DRIFT_S: f64 = 30.0;
+/// Within this distance the east-west scale of a clearance's center holds to 0.5%.
+const MAX_CLEARANCE_M: f64 = 10_000.0;
 
 pub(crate) struct CrewMonitor {
     burned_ground: BurnedGround,
@@ -40,8 +42,9 @@ impl CrewMonitor {
         raised_cause: Option<Cause>,
     ) -> Option<Cause> {
         let scale = raised_cause.map_or(1.0, |_| CLEAR_THRESHOLD_FACTOR);
-        let velocity_mps = (crew.fix.to_gnss_fix().ground_velocity_mps).unwrap_or_default();
-        let speed_mps = velocity_mps[0].hypot(velocity_mps[1]);
+        let velocity_mps = crew.fix.to_gnss_fix().ground_velocity_mps;
+        let unknown_speed_mps = self.config.separation.unknown_speed_mps;
+        let speed_mps = velocity_mps.map_or(unknown_speed_mps, |[north, east]| north.hypot(east));
         let drift_s = (crew.age_ms as f64 / 1000.0).min(MAX_DRIFT_S);
         let travel_s = (drift_s + self.config.burned_ground_look_ahead_s) * scale;
         let margin_m = (self.config.burned_ground_margin_m + speed_mps * drift_s) * scale;
@@ -52,7 +55,8 @@ impl CrewMonitor {
         }
         let clearance = &mut self.clearances[unit.to_index()];
         let point = self.burned_ground.project_fix(&crew.fix);
-        let min_distance_m = clearance.radius_m - compute_distance_m(clearance.center, point);
+        let min_distance_m =
+            clearance.radius_m - (self.burned_ground).compute_distance_m(clearance.center, point);
         if min_distance_m > margin_m.max(travel_m).max(EXIT_DISTANCE_M) {
             return None;
         }
@@ -62,7 +66,7 @@ impl CrewMonitor {
         let edge = self.burned_ground.find_nearest_edge(point)?;
         *clearance = Clearance {
             center: point,
-            radius_m: edge.distance_m,
+            radius_m: edge.distance_m.min(MAX_CLEARANCE_M),
         };
         let was_inside = matches!(raised_cause, Some(Cause::InsideBurnedGround(_)));
         if was_inside && edge.distance_m < EXIT_DISTANCE_M {
@@ -72,9 +76,14 @@ impl CrewMonitor {
                 bearing_deg: (edge.bearing_deg + 180.0) % 360.0,
             }));
         }
-        let path_m = velocity_mps.map(|axis_mps| axis_mps * travel_s);
-        let is_near = edge.distance_m < margin_m
-            || edge.distance_m < travel_m && self.burned_ground.is_crossed_by_path(point, path_m);
+        // A crew of unknown velocity may be heading for the nearest edge.
+        let is_heading_in = || {
+            velocity_mps.is_none_or(|velocity_mps| {
+                let path_m = velocity_mps.map(|axis_mps| axis_mps * travel_s);
+                self.burned_ground.is_crossed_by_path(point, path_m)
+            })
+        };
+        let is_near = edge.distance_m < margin_m || edge.distance_m < travel_m && is_heading_in();
         is_near.then_some(Cause::NearBurnedGround(edge))
     }
 }

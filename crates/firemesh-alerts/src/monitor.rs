@@ -94,7 +94,9 @@ impl AlertMonitor {
             alert.is_clearing = true;
         }
         let separation = self.config.separation;
-        let max_drone_age_ms = (separation.max_age_s * 1000.0) as u64;
+        // A drone leaves the search for conflicts only once it is overdue.
+        let max_drone_age_s = separation.max_age_s.max(self.config.drone_overdue_s);
+        let max_drone_age_ms = (max_drone_age_s * 1000.0) as u64;
         let mut drones = Vec::new();
         for monitored in units {
             let unit = monitored.unit;
@@ -109,8 +111,11 @@ impl AlertMonitor {
             if let Some(cause) = self.assess_age(monitored.kind, entry, age_ms) {
                 self.confirm_alert(unit, cause);
             }
-            // A position of unknown age still alerts, with wide margins.
-            let age_ms = age_ms.unwrap_or(max_drone_age_ms);
+            // A position of unknown age still alerts, with the widest margins.
+            let age_ms = age_ms.unwrap_or(match monitored.kind {
+                UnitKind::Drone => max_drone_age_ms,
+                UnitKind::Crew => u64::MAX,
+            });
             let aged_fix = entry.report.fix.map(|fix| AgedFix { fix, age_ms });
             match monitored.kind {
                 UnitKind::Drone if time.gnss_ms.is_some() && age_ms <= max_drone_age_ms => {

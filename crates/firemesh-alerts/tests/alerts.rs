@@ -460,3 +460,117 @@ fn impossible_threshold_is_refused_by_name() {
         );
     }
 }
+
+fn remove_velocity(entry: &mut PictureEntry) {
+    entry.report.fix.as_mut().unwrap().ground_velocity = None;
+}
+
+#[test]
+fn drones_of_unknown_velocity_are_assumed_to_head_for_each_other() {
+    let find_causes_at = |east_m| {
+        let mut pair = make_pair(0, [0.0, east_m, 100.0], [0.0; 3]);
+        pair.iter_mut().for_each(remove_velocity);
+        find_causes(UnitKind::Drone, &pair)
+    };
+    let causes = find_causes_at(700.0);
+    let [Cause::DroneConflict { approach, .. }] = causes[..] else {
+        panic!("expected one conflict, got {causes:?}");
+    };
+    assert!((approach.time_s - 17.5).abs() < 0.3, "{approach:?}");
+    assert_eq!(approach.horizontal_m, 0.0);
+    assert_eq!(find_causes_at(880.0), []);
+}
+
+#[test]
+fn drone_of_unknown_climb_may_descend_within_the_look_ahead() {
+    let has_conflict_at = |altitude_m| {
+        let mut pair = make_pair(0, [0.0, 0.0, altitude_m], [0.0, 20.0, 0.0]);
+        pair[1].report.fix.as_mut().unwrap().climb = None;
+        has_conflict(pair)
+    };
+    assert_eq!([240.0, 260.0].map(has_conflict_at), [true, false]);
+}
+
+#[test]
+fn withheld_velocity_or_climb_never_hides_a_conflict() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut conflict_count = 0;
+    for _ in 0..20_000 {
+        let [north_m, east_m, up_m] =
+            [300.0, 700.0, 150.0].map(|limit| random.random_range(-limit..limit));
+        let velocity_mps = [14.0, 14.0, 6.0].map(|limit| random.random_range(-limit..limit));
+        let pair = make_pair(0, [north_m, east_m, 100.0 + up_m], velocity_mps);
+        if has_conflict(pair) {
+            conflict_count += 1;
+            for (has_velocity, has_climb) in [(false, true), (true, false), (false, false)] {
+                let mut pair = pair;
+                let fix = pair[1].report.fix.as_mut().unwrap();
+                fix.ground_velocity = fix.ground_velocity.filter(|_| has_velocity);
+                fix.climb = fix.climb.filter(|_| has_climb);
+                assert!(has_conflict(pair), "{pair:?}");
+            }
+        }
+    }
+    assert!(conflict_count > 100);
+}
+
+#[test]
+fn vertical_separation_grows_with_age_times_speed() {
+    // At 8 s and 15 m/s the separation is 150 m.
+    let has_conflict_at =
+        |altitude_m| has_conflict(make_pair(8000, [0.0, 400.0, altitude_m], [0.0, -15.0, 0.0]));
+    assert_eq!([245.0, 255.0].map(has_conflict_at), [true, false]);
+}
+
+#[test]
+fn old_drone_conflicts_until_it_is_overdue() {
+    let config = AlertConfig {
+        drone_overdue_s: 60.0,
+        ..AlertConfig::default()
+    };
+    let pair = make_pair(30_000, [0.0, 30.0, 100.0], [0.0; 3]);
+    let mut monitor = AlertMonitor::new(config, SLOT_MS);
+    let alerts = run_pass(&mut monitor, UnitKind::Drone, &pair, NOW_MS);
+    assert_eq!(alerts.len(), 1);
+}
+
+#[test]
+fn crew_of_unknown_velocity_or_age_has_a_wider_margin() {
+    let count_alerts_without_velocity = |east_m| {
+        let mut crew = make_entry(0, NOW_MS, [500.0, east_m, 0.0], [0.0; 3]);
+        remove_velocity(&mut crew);
+        find_causes(UnitKind::Crew, &[crew]).len()
+    };
+    assert_eq!([-550.0, -650.0].map(count_alerts_without_velocity), [1, 0]);
+    // A fix from the future has no known age, so the crew may have walked for 30 s.
+    let count_alerts_without_age = |east_m| {
+        let crew = make_entry(0, NOW_MS + 60_000, [500.0, east_m, 0.0], [2.0, 0.0, 0.0]);
+        find_causes(UnitKind::Crew, &[crew]).len()
+    };
+    assert_eq!([-150.0, -170.0].map(count_alerts_without_age), [1, 0]);
+}
+
+#[test]
+fn distances_hold_at_each_of_two_distant_fires() {
+    // At 60 degrees north a degree of longitude is half as long as on the equator.
+    let to_northern =
+        |[north_m, east_m]: [f64; 2]| [60.0 * METRES_PER_DEGREE + north_m, 2.0 * east_m];
+    let northern_m = Vec::from_iter(SQUARE_M.iter().copied().map(to_northern));
+    for polygons_m in [[SQUARE_M, &northern_m], [&northern_m, SQUARE_M]] {
+        for (position_m, east_mps, expected) in [
+            ([500.0, -90.0], 0.0, (false, 90.0, 90.0)),
+            ([500.0, -300.0], 12.0, (false, 300.0, 90.0)),
+            ([300.0, 200.0], 0.0, (true, 200.0, 270.0)),
+            ([200.0, 300.0], 0.0, (true, 200.0, 180.0)),
+        ] {
+            for [north_m, east_m] in [position_m, to_northern(position_m)] {
+                let mut monitor = create_monitor();
+                monitor.set_burned_ground(Some(BurnedGround::new(&make_perimeter(&polygons_m))));
+                let crew = make_entry(0, NOW_MS, [north_m, east_m, 0.0], [0.0, east_mps, 0.0]);
+                let alerts = run_pass(&mut monitor, UnitKind::Crew, &[crew], NOW_MS);
+                let causes = Vec::from_iter(alerts.iter().map(|alert| alert.cause));
+                assert_eq!(describe_edge(&causes), expected);
+            }
+        }
+    }
+}
