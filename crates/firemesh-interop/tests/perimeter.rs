@@ -25,11 +25,32 @@ const SQUARE_GEOJSON: &str =
     r#"{"type":"Polygon","coordinates":[[[-120,37],[-119.99,37],[-119.99,37.01],[-120,37.01]]]}"#;
 
 fn make_archive(member_name: &str, content: &[u8]) -> Vec<u8> {
+    make_archive_of(&[(member_name, content)])
+}
+
+fn make_archive_of(members: &[(&str, &[u8])]) -> Vec<u8> {
     let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
     let options = zip::write::SimpleFileOptions::default();
-    writer.start_file(member_name, options).unwrap();
-    writer.write_all(content).unwrap();
+    for (name, content) in members {
+        writer.start_file(name, options).unwrap();
+        writer.write_all(content).unwrap();
+    }
     writer.finish().unwrap().into_inner()
+}
+
+/// Tests the signed integer coordinates, on which the predicate is exact.
+fn assert_no_edges_cross(perimeter: &Perimeter) {
+    let edges = perimeter.polygons.iter().flat_map(|polygon| {
+        let vertices = (polygon.iter().chain(&polygon[..1]))
+            .map(|vertex| [vertex.longitude, vertex.latitude].map(f64::from));
+        Vec::from_iter(LineString::from_iter(vertices).lines())
+    });
+    let mut intersections = geo::sweep::Intersections::from_iter(edges);
+    let crossing = intersections.find(|(.., intersection)| match intersection {
+        geo::LineIntersection::SinglePoint { is_proper, .. } => *is_proper,
+        geo::LineIntersection::Collinear { .. } => true,
+    });
+    assert_eq!(crossing, None);
 }
 
 /// Returns the decoded payload, after checking that it contains every ring of `file`.
@@ -42,6 +63,7 @@ fn simplify_and_check_containment(file: &PerimeterFile, name: &str) -> (MultiPol
             Polygon::new(vertices.collect(), Vec::new())
         })
         .collect();
+    assert_no_edges_cross(&simplified.perimeter);
     let indexed_outline = geo::indexed::IntervalTreeMultiPolygon::new(&outline);
     for ring in file.features.iter().flat_map(|feature| &feature.rings) {
         let outside = Polygon::new(ring.clone(), Vec::new()).difference(&outline);
@@ -103,6 +125,7 @@ fn name_and_mapping_time_are_read_from_kml_data_and_geojson_properties() {
         ("Fri, 01 Jul 2022 10:00:00 GMT", Some(1_656_669_600_000)),
         ("2022-07-01 10:00:00", None),
         ("20220701", None),
+        ("202207011000", None),
     ] {
         let data = format!(
             "<ExtendedData><Data name='poly_IncidentName'><value>Elm</value></Data><SchemaData>\
@@ -335,6 +358,156 @@ fn replacement_must_be_no_older_and_keep_the_burned_ground() {
         check(0.0, Some(999)),
         Err(ReplacementError::Older { .. })
     ));
+}
+
+#[test]
+fn geojson_is_refused_if_any_object_declares_another_datum() {
+    let parse_with = |crs: serde_json::Value| {
+        ["", "/features/0", "/features/0/geometry"].map(|pointer| {
+            let features = [make_feature(json!({}), 0.0)];
+            let mut file = json!({"type": "FeatureCollection", "features": features});
+            file.pointer_mut(pointer).unwrap()["crs"] = crs.clone();
+            count_squares(file.to_string().as_bytes(), &[])
+        })
+    };
+    let make_crs = |name| json!({"type": "name", "properties": {"name": name}});
+    for crs in [
+        json!(null),
+        make_crs("urn:ogc:def:crs:OGC:1.3:CRS84"),
+        make_crs("http://www.opengis.net/def/crs/EPSG/0/4326"),
+        make_crs("epsg:4269"),
+        json!({"type": "EPSG", "properties": {"code": 4326}}),
+    ] {
+        assert_eq!(parse_with(crs), [Ok(1.0), Ok(1.0), Ok(1.0)]);
+    }
+    for (crs, expected_text) in [
+        (make_crs("urn:ogc:def:crs:EPSG::4267"), "4267"),
+        (make_crs("EPSG:14326"), "14326"),
+        (
+            json!({"type": "EPSG", "properties": {"code": 3906}}),
+            "3906",
+        ),
+        (
+            json!({"type": "link", "properties": {"href": "fire.prj"}}),
+            "fire.prj",
+        ),
+    ] {
+        for result in parse_with(crs) {
+            let error = result.unwrap_err();
+            assert!(
+                error.contains(expected_text) && error.contains("WGS84"),
+                "{error}"
+            );
+        }
+    }
+}
+
+#[test]
+fn archive_is_refused_unless_it_holds_every_linked_file() {
+    let parse_with = |address: &str| {
+        let root =
+            format!("<kml><NetworkLink><Link><href>{address}</href></Link></NetworkLink></kml>");
+        let members = [
+            ("fire/doc.kml", root.as_bytes()),
+            ("fire/files/spot fire.kml", SQUARE_KML.as_bytes()),
+        ];
+        count_squares(&make_archive_of(&members), &[])
+    };
+    for address in [
+        "files/spot fire.kml",
+        " ./files/Spot%20Fire.kml ",
+        "../fire/files\\spot fire.kml",
+    ] {
+        assert_eq!(parse_with(address), Ok(1.0), "{address}");
+    }
+    for address in [
+        "https://maps.example/files/spot fire.kml",
+        "files/main.kml",
+        "/files/spot fire.kml",
+        "../../fire/files/spot fire.kml",
+    ] {
+        assert!(parse_with(address).unwrap_err().contains(address));
+    }
+    let nested = make_archive_of(&[("spot.kml", SQUARE_KML.as_bytes()), ("main.kmz", b"")]);
+    assert!(
+        count_squares(&nested, &[])
+            .unwrap_err()
+            .contains("main.kmz")
+    );
+}
+
+#[test]
+fn fire_is_selected_whole_whatever_the_letter_case_of_its_name() {
+    for names in [
+        ["Тара", "ТАРА"],
+        ["Straße", "STRASSE"],
+        ["Kızıl İz", "KIZIL  İZ"],
+        ["Εύβοια", "ΕΥΒΟΙΑ"],
+    ] {
+        let file = encode_collection(&[
+            make_feature(json!({"name": names[0]}), 0.0),
+            make_feature(json!({"name": names[1]}), 0.1),
+            make_feature(json!({"name": "Oak"}), 0.2),
+        ]);
+        assert_eq!(count_squares(&file, &names[..1]), Ok(2.0), "{names:?}");
+    }
+}
+
+#[test]
+fn kml_with_undeclared_prefixes_is_read() {
+    let text = SQUARE_KML.replace(
+        "<Folder>",
+        "<Folder xsi:schemaLocation='a b'><atom:author/>",
+    );
+    assert_eq!(count_squares(text.as_bytes(), &[]), Ok(1.0));
+}
+
+#[test]
+fn overlapping_footprints_give_a_tight_outline() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let features = (0..10_000).map(|_| {
+        let [x, y] = [-120.0, 37.0].map(|degrees| degrees + rng.random_range(0.0..0.2));
+        let corners = [
+            [0.0, 0.0],
+            [0.004, 0.0],
+            [0.004, 0.004],
+            [0.0, 0.004],
+            [0.0, 0.0],
+        ];
+        Feature {
+            rings: vec![LineString::from_iter(
+                corners.map(|[east, north]| [x + east, y + north]),
+            )],
+            ..Feature::default()
+        }
+    });
+    let file = PerimeterFile {
+        features: features.collect(),
+        ..PerimeterFile::default()
+    };
+    let simplified = file.simplify_outward("", None, 0).unwrap();
+    assert!(
+        simplified.max_growth_m < 20.0,
+        "{}",
+        simplified.max_growth_m
+    );
+    let mut corners = file.features.iter().flat_map(|feature| &feature.rings[0]);
+    assert!(corners.all(|corner| simplified.contains_point(corner.y, corner.x)));
+    // The squares cover their region four times over, which leaves under 2% of it open.
+    let square_count = file.compute_burned_area().compute_acres() / 244.1;
+    assert!((392.0..416.0).contains(&square_count), "{square_count}");
+}
+
+#[test]
+fn feature_whose_rings_cross_too_often_is_refused() {
+    let polygons = (0..800).map(|index| {
+        let offset_deg = f64::from(index) * 1e-5;
+        [[[0.0, 0.0], [0.01, 0.0], [0.01, 0.01], [0.0, 0.01]]
+            .map(|corner| corner.map(|degrees| degrees + offset_deg))]
+    });
+    let file = json!({"type": "MultiPolygon", "coordinates": Vec::from_iter(polygons)});
+    let error = PerimeterFile::parse(file.to_string().as_bytes()).err();
+    assert!(error.unwrap().to_string().contains("500000 times"));
 }
 
 /// Returns a ring that may be a point, a line, spiky or self-intersecting, in either direction.

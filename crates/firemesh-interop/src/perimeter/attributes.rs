@@ -87,8 +87,8 @@ fn contains_phrase(label: &str, phrases: &[&str]) -> bool {
 
 /// Reads Unix milliseconds, RFC 3339, RFC 2822 and GDAL's `2022/07/01 10:00:00+00`.
 fn parse_mapped_time(text: &str) -> Option<UnixMs> {
-    // A shorter integer is more likely a date such as 20220701, or seconds.
-    let unix_time_ms = text.parse().ok().filter(|_| text.len() >= 12);
+    // An integer of another length is more likely a date such as 202207011000, or seconds.
+    let unix_time_ms = text.parse().ok().filter(|_| text.len() == 13);
     unix_time_ms
         .or_else(|| parse_time(&text.replace('/', "-")).ok())
         .or_else(|| {

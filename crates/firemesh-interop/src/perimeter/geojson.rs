@@ -4,11 +4,15 @@ use geo::LineString;
 use geojson::{GeoJson, Geometry, GeometryValue, JsonValue, Position};
 use serde::Deserialize;
 
+use super::datum::check_datum;
 use super::{ImportError, PerimeterFile};
 
 pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
     let features = match serde_json::from_str(text)? {
-        GeoJson::FeatureCollection(collection) => collection.features,
+        GeoJson::FeatureCollection(collection) => {
+            check_datum(collection.foreign_members.as_ref())?;
+            collection.features
+        }
         GeoJson::Feature(feature) => vec![feature],
         GeoJson::Geometry(geometry) => vec![geometry.into()],
     };
@@ -17,6 +21,7 @@ pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
     }
     let mut file = PerimeterFile::default();
     for feature in features {
+        check_datum(feature.foreign_members.as_ref())?;
         let properties = feature.properties.unwrap_or_default();
         let mut rings = Vec::new();
         if let Some(geometry) = &feature.geometry {
@@ -52,6 +57,7 @@ fn collect_rings(
     rings: &mut Vec<LineString>,
     ignored_count: &mut usize,
 ) -> Result<(), ImportError> {
+    check_datum(geometry.foreign_members.as_ref())?;
     let polygons = match &geometry.value {
         GeometryValue::Polygon { coordinates } => std::slice::from_ref(coordinates),
         GeometryValue::MultiPolygon { coordinates } => coordinates,

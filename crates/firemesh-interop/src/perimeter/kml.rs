@@ -1,8 +1,11 @@
 //! KML, and KMZ archives of it.
 
+use std::borrow::Cow;
+use std::collections::HashSet;
 use std::io::{Cursor, Read};
 
 use geo::{BoundingRect, LineString};
+use percent_encoding::percent_decode_str;
 use roxmltree::{Document, Node};
 use zip::ZipArchive;
 use zip::result::ZipError;
@@ -10,12 +13,15 @@ use zip::result::ZipError;
 use super::attributes::FOLDER_KEY;
 use super::{ImportError, MAX_FILE_BYTES, PerimeterFile, decode_text};
 
+/// Exports use prefixes such as `xsi`, `gx` and `atom` without declaring them.
+const MAX_UNDECLARED_PREFIX_COUNT: usize = 4;
+
 pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
     let mut file = PerimeterFile::default();
-    if append_features(text, &mut file)? {
-        return Err(ImportError::NetworkLink);
+    match append_features(text, &mut file)?.into_iter().next() {
+        Some(link) => Err(ImportError::NetworkLink(link)),
+        None => Ok(file),
     }
-    Ok(file)
 }
 
 /// Reads every KML file of the archive, because the root file may only link to the others.
@@ -23,12 +29,17 @@ pub fn parse_archive(bytes: &[u8]) -> Result<PerimeterFile, ImportError> {
     let mut archive = ZipArchive::new(Cursor::new(bytes))?;
     let mut file = PerimeterFile::default();
     let mut remaining_bytes = MAX_FILE_BYTES;
-    let mut document_count = 0;
-    let mut has_network_link = false;
+    let mut document_paths = HashSet::new();
+    let mut links = Vec::new();
     for index in 0..archive.len() {
         let member = archive.by_index(index)?;
-        let name = member.name_raw().to_ascii_lowercase();
-        if !name.ends_with(b".kml") || name.starts_with(b"__macosx/") {
+        let name = String::from_utf8_lossy(member.name_raw()).into_owned();
+        let path = normalize_path(&name);
+        if path.starts_with("__macosx/") {
+            continue;
+        } else if path.ends_with(".kmz") {
+            return Err(ImportError::NestedArchive(name));
+        } else if !path.ends_with(".kml") {
             continue;
         }
         let mut content = Vec::new();
@@ -37,31 +48,68 @@ pub fn parse_archive(bytes: &[u8]) -> Result<PerimeterFile, ImportError> {
             .map_err(ZipError::Io)?;
         remaining_bytes =
             (remaining_bytes.checked_sub(content.len())).ok_or(ImportError::FileTooLarge)?;
-        has_network_link |= append_features(&decode_text(&content), &mut file)?;
-        document_count += 1;
+        for link in append_features(&decode_text(&content), &mut file)? {
+            let target = percent_decode_str(&link).decode_utf8_lossy();
+            links.push((normalize_path(&format!("{path}/../{target}")), link));
+        }
+        document_paths.insert(path);
     }
-    match document_count {
-        0 => Err(ImportError::NoKmlInArchive),
-        1 if has_network_link => Err(ImportError::NetworkLink),
-        _ => Ok(file),
+    match links
+        .into_iter()
+        .find(|(path, _)| !document_paths.contains(path))
+    {
+        Some((_, link)) => Err(ImportError::NetworkLink(link)),
+        None if document_paths.is_empty() => Err(ImportError::NoKmlInArchive),
+        None => Ok(file),
     }
 }
 
-/// Returns whether the document links to another.
-fn append_features(text: &str, file: &mut PerimeterFile) -> Result<bool, ImportError> {
-    let document = Document::parse(text.trim_start())?;
+/// Resolves `.` and `..`. A path that leaves the archive keeps its `..`, and so names no member.
+fn normalize_path(path: &str) -> String {
+    let mut segments = Vec::new();
+    for segment in path.split(['/', '\\']) {
+        match segment {
+            "." => {}
+            ".." if segments.last().is_some_and(|&last| last != "..") => drop(segments.pop()),
+            _ => segments.push(segment),
+        }
+    }
+    segments.join("/").to_lowercase()
+}
+
+/// Returns the address of each document that this one links to.
+fn append_features(text: &str, file: &mut PerimeterFile) -> Result<Vec<String>, ImportError> {
+    let mut text = Cow::from(text.trim_start());
+    for _ in 0..MAX_UNDECLARED_PREFIX_COUNT {
+        let prefix = match Document::parse(&text) {
+            Err(roxmltree::Error::UnknownNamespace(prefix, _)) => prefix,
+            document => return append_placemarks(&document?, file),
+        };
+        let root_start = format!("<kml xmlns:{prefix}='urn:undeclared:{prefix}'");
+        text = text.replacen("<kml", &root_start, 1).into();
+    }
+    append_placemarks(&Document::parse(&text)?, file)
+}
+
+fn append_placemarks(
+    document: &Document,
+    file: &mut PerimeterFile,
+) -> Result<Vec<String>, ImportError> {
     for placemark in find_elements(document.root(), "Placemark") {
         let rings = find_elements(placemark, "LinearRing")
             .flat_map(|ring| find_elements(ring, "coordinates"))
             .map(parse_coordinates)
             .collect::<Result<_, _>>()?;
         file.push_feature(&list_attributes(placemark), rings);
-        file.ignored_geometry_count += find_elements(placemark, "LineString").count();
-        file.ignored_geometry_count += find_elements(placemark, "Point").count();
+        for name in ["LineString", "Point", "Track", "Model"] {
+            file.ignored_geometry_count += find_elements(placemark, name).count();
+        }
     }
-    Ok(find_elements(document.root(), "NetworkLink")
-        .next()
-        .is_some())
+    let links = find_elements(document.root(), "NetworkLink").map(|link| {
+        let address = find_elements(link, "href").find_map(|node| node.text());
+        address.unwrap_or_default().trim().to_owned()
+    });
+    Ok(links.collect())
 }
 
 /// Returns the placemark's name, its folder's name, and its extended data in both of KML's forms.

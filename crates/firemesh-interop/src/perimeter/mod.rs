@@ -1,11 +1,14 @@
 //! Fire perimeters as agencies publish them: GeoJSON, KML and KMZ.
 
 mod attributes;
+mod crossings;
+mod datum;
 mod geojson;
 mod kml;
 mod outline;
 mod replacement;
 mod selection;
+mod union;
 
 use firemesh_types::{Perimeter, UnixMs};
 use geo::orient::Direction;
@@ -21,6 +24,8 @@ pub use self::selection::{CandidateList, Selection};
 pub const MAX_FILE_BYTES: usize = 256 << 20;
 /// Upper bound of the selected features.
 pub const MAX_VERTEX_COUNT: usize = 500_000;
+/// Upper bound of the crossings within each selected feature, summed.
+const MAX_CROSSING_COUNT: usize = 500_000;
 
 const SQUARE_METRES_PER_ACRE: f64 = 4_046.856_422_4;
 
@@ -70,6 +75,11 @@ pub enum ImportError {
     FileTooLarge,
     #[error("the selected fire has {0} vertices, over the limit of {MAX_VERTEX_COUNT}")]
     TooManyVertices(usize),
+    #[error(
+        "rings within one feature cross each other over {MAX_CROSSING_COUNT} times; \
+         dissolve them, or make each polygon a feature, as with `ogr2ogr -explodecollections`"
+    )]
+    TooManyCrossings,
     #[error("expected GeoJSON, KML or KMZ")]
     UnknownFormat,
     #[error("invalid GeoJSON")]
@@ -80,8 +90,13 @@ pub enum ImportError {
     Xml(#[from] roxmltree::Error),
     #[error("line {line}: coordinate {tuple:?} is not longitude,latitude[,altitude]")]
     KmlCoordinate { line: u32, tuple: String },
-    #[error("the KML has a NetworkLink, so its content is elsewhere; download the linked file")]
-    NetworkLink,
+    #[error(
+        "the KML has a NetworkLink to {0:?}, so part of its content is elsewhere; \
+         download the linked file"
+    )]
+    NetworkLink(String),
+    #[error("the archive holds another archive, {0:?}; extract that file and read it")]
+    NestedArchive(String),
     #[error("invalid KMZ")]
     Zip(#[from] zip::result::ZipError),
     #[error("the archive holds no .kml file; convert a shapefile to GeoJSON first")]
@@ -93,6 +108,11 @@ pub enum ImportError {
          reproject the file to WGS84 (EPSG:4326) with longitude first"
     )]
     NotDegrees(f64, f64),
+    #[error(
+        "the file's crs is {0:?}, whose datum or projection is not WGS84; \
+         reproject it, as with `ogr2ogr -t_srs EPSG:4326 NEW.geojson OLD.geojson`"
+    )]
+    OtherDatum(String),
     #[error("a ring spans over 180 degrees of longitude; split it at the antimeridian")]
     CrossesAntimeridian,
     #[error(
@@ -162,14 +182,20 @@ impl PerimeterFile {
 
     /// Applies the even-odd rule to each feature's rings, and unites the features.
     pub fn compute_burned_area(&self) -> BurnedArea {
-        let areas: Vec<_> = (self.features.iter())
+        let mut areas: Vec<_> = (self.features.iter())
             .map(|feature| {
                 let rings = feature.rings.iter();
                 MultiPolygon::from_iter(rings.map(|ring| Polygon::new(ring.clone(), Vec::new())))
                     .union(&MultiPolygon::empty())
             })
+            .filter(|area| !area.0.is_empty())
             .collect();
-        BurnedArea(unary_union(&areas))
+        BurnedArea(union::unite_shapes(
+            &mut areas,
+            |area| area.0[0].exterior()[0],
+            &|batch| unary_union(batch),
+            std::convert::identity,
+        ))
     }
 
     /// Returns the finest outline that encloses every ring and fits the signed payload.
@@ -209,6 +235,12 @@ impl PerimeterFile {
             {
                 return Err(ImportError::CrossesAntimeridian);
             }
+        }
+        let mut remaining_count = MAX_CROSSING_COUNT;
+        for feature in &self.features {
+            let count = crossings::count_crossings(&feature.rings, remaining_count + 1);
+            remaining_count =
+                (remaining_count.checked_sub(count)).ok_or(ImportError::TooManyCrossings)?;
         }
         Ok(())
     }

@@ -115,10 +115,14 @@ fn unite_bounds(first: Rect, second: Rect) -> Rect {
     corners.bounding_rect().unwrap_or(first)
 }
 
-/// IRWIN identifiers are published with and without braces.
+/// Ignores letter case, spacing and accents, which upper case often omits, and the braces that
+/// IRWIN identifiers are published with and without.
 fn normalize_selector(text: &str) -> String {
-    let text = text.trim().trim_matches(['{', '}']);
-    text.to_lowercase().nfc().collect()
+    let words = Vec::from_iter(text.trim().trim_matches(['{', '}']).split_whitespace());
+    // Lower case alone keeps "ß" apart from "SS", and the dotless "ı" from "I".
+    let text = words.join(" ").to_lowercase().to_uppercase();
+    let is_accent = |character: &char| ('\u{300}'..='\u{36f}').contains(character);
+    text.nfd().filter(|other| !is_accent(other)).collect()
 }
 
 fn list_candidates<'a>(candidates: impl IntoIterator<Item = &'a Candidate>) -> CandidateList {
