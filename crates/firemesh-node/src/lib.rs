@@ -22,4 +22,4 @@ pub mod submission;
 pub mod tracks;
 mod udp_socket;
 mod verifier;
-mod warning;
+pub mod warning;

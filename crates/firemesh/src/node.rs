@@ -1,6 +1,5 @@
 //! `firemesh node`.
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -11,6 +10,7 @@ use firemesh_node::config::NodeConfig;
 use firemesh_node::daemon::Daemon;
 use firemesh_node::radio::RadioConfig;
 use firemesh_node::storage::DiskObserver;
+use firemesh_node::warning::{flush_messages, print_message};
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -20,6 +20,10 @@ pub struct NodeArguments {
 }
 
 pub fn run_node(arguments: NodeArguments) -> anyhow::Result<ExitCode> {
+    run_daemon(&arguments).inspect_err(|_| flush_messages())
+}
+
+fn run_daemon(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
     let config = NodeConfig::load(&arguments.config)?;
     let protocol = config.protocol;
     let start_protocol = move |boot| protocol.start(boot);
@@ -35,11 +39,9 @@ pub fn run_node(arguments: NodeArguments) -> anyhow::Result<ExitCode> {
     } else {
         Daemon::start(&config, None, start_protocol)?
     };
-    // A log on a full disk must not stop the node.
-    let _ = writeln!(
-        io::stderr(),
+    print_message(format_args!(
         "the node is up, and its map is at http://{}/",
         daemon.get_api_address()
-    );
+    ));
     match daemon.run()? {}
 }

@@ -93,9 +93,22 @@ impl CotStyle {
     }
 }
 
-/// Returns whether `bytes` from a client hold a ping.
-pub fn contains_ping(bytes: &[u8]) -> bool {
-    (bytes.windows(PING_TYPE.len())).any(|window| window == PING_TYPE)
+/// Finds the pings in a client's stream, however reads divide it.
+#[derive(Debug, Default)]
+pub struct PingCounter {
+    /// The end of the earlier bytes, which is too short to hold a ping.
+    tail: Vec<u8>,
+}
+
+impl PingCounter {
+    /// Returns the number of pings that the stream's next `bytes` complete.
+    pub fn count_pings(&mut self, bytes: &[u8]) -> usize {
+        self.tail.extend_from_slice(bytes);
+        let windows = self.tail.windows(PING_TYPE.len());
+        let ping_count = windows.filter(|&window| window == PING_TYPE).count();
+        (self.tail).drain(..self.tail.len().saturating_sub(PING_TYPE.len() - 1));
+        ping_count
+    }
 }
 
 /// Returns the answer to a ping. Without it ATAK disconnects from an idle stream after 25 s.

@@ -21,13 +21,23 @@ pub(super) async fn authorize_request(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let headers = request.headers();
-    match &context.token {
-        Some(token) => check_token(headers, token)?,
-        None => check_loopback_host(headers)?,
+    if let Some(token) = &context.token {
+        check_token(request.headers(), token)?;
     }
-    check_same_origin(headers)?;
     connection.mark_authorized();
+    Ok(next.run(request).await)
+}
+
+/// Guards every path, also those that need no token.
+pub(super) async fn refuse_other_sites(
+    State(context): State<Arc<Context>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    if context.token.is_none() {
+        check_loopback_host(request.headers())?;
+    }
+    check_same_origin(request.headers())?;
     Ok(next.run(request).await)
 }
 

@@ -9,6 +9,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::basemap::Basemap;
+use super::disk_reader::DiskReader;
 use super::error::ApiError;
 use super::snapshot::Snapshot;
 use super::{ApiConfig, Picture, Status, read_token_file};
@@ -23,6 +24,7 @@ pub(super) struct Context {
     pub alerts: AlertEvaluator,
     pub token: Option<String>,
     pub basemap: Option<Basemap>,
+    pub tile_reader: DiskReader,
     /// Has one permit, so that the node holds one uploaded file at a time.
     pub upload_limit: Semaphore,
     stale_after_ms: u32,
@@ -53,6 +55,7 @@ impl Context {
             alerts,
             token,
             basemap: config.basemap.as_ref().map(Basemap::open).transpose()?,
+            tile_reader: DiskReader::default(),
             upload_limit: Semaphore::new(1),
             stale_after_ms: config.stale_after_ms,
         })

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -15,6 +16,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::context::Context;
 use super::error::ApiError;
+use super::send_queue::SendQueue;
 
 const DEFAULT_INTERVAL_MS: u64 = 1000;
 const INTERVAL_RANGE_MS: RangeInclusive<u64> = 250..=60_000;
@@ -25,9 +27,10 @@ pub(super) struct Parameters {
     interval_ms: Option<u64>,
 }
 
-/// Each event is built when the socket can take it, so a slow client skips states and none queue.
+/// A picture is built only once the earlier events have left, so a slow client skips states and none queue.
 pub(super) async fn stream_events(
     State(context): State<Arc<Context>>,
+    Extension(send_queue): Extension<SendQueue>,
     parameters: Result<Query<Parameters>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let interval_ms = parameters?.interval_ms.unwrap_or(DEFAULT_INTERVAL_MS);
@@ -39,11 +42,14 @@ pub(super) async fn stream_events(
     let mut interval = tokio::time::interval(Duration::from_millis(interval_ms));
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let events = stream::unfold(
-        (context, interval, 0),
-        async |(context, mut interval, index)| {
+        (context, send_queue, interval, 0),
+        async |(context, send_queue, mut interval, index)| {
             let event = match index {
                 0 => {
                     interval.tick().await;
+                    if send_queue.wait_until_drained().await {
+                        interval.reset();
+                    }
                     Event::default()
                         .event("picture")
                         .json_data(context.build_picture())
@@ -55,7 +61,7 @@ pub(super) async fn stream_events(
                     .event("status")
                     .json_data(context.build_status()),
             };
-            Some((event, (context, interval, (index + 1) % 3)))
+            Some((event, (context, send_queue, interval, (index + 1) % 3)))
         },
     );
     Ok(Sse::new(events))

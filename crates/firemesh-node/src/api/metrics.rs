@@ -13,11 +13,18 @@ pub(super) fn encode_metrics(status: &Status, report: &AlertReport) -> prometheu
     let from_flag = |flag: bool| Some(f64::from(flag));
     let to_seconds = |milliseconds: u64| milliseconds as f64 / 1000.0;
     let perimeter = status.perimeter.as_ref();
+    let is_evaluated = |kind| {
+        let needs_perimeter = matches!(
+            kind,
+            AlertKind::InsideBurnedGround | AlertKind::NearBurnedGround
+        );
+        report.incomplete_reasons.is_empty() && (report.has_perimeter || !needs_perimeter)
+    };
     #[rustfmt::skip]
     let gauges = [
         ("time_known", "1 if the node knows GNSS time.", from_flag(status.time.is_some())),
         ("time_conflict", "1 while the receiver's time contradicts the node's.", from_flag(protocol.has_time_conflict)),
-        ("alerts_complete", "1 while the node can evaluate every kind of alert.", from_flag(report.incomplete_reasons.is_empty())),
+        ("alerts_complete", "1 while the node can evaluate every kind of alert.", from_flag(AlertKind::ALL.into_iter().all(is_evaluated))),
         ("signing", "1 while the node signs its own updates.", from_flag(protocol.signing == SigningState::Signing)),
         ("relay", "1 while the node is a relay.", from_flag(protocol.is_relay)),
         ("congested", "1 while the channel cannot carry every update.", from_flag(protocol.is_congested)),
@@ -57,7 +64,7 @@ pub(super) fn encode_metrics(status: &Status, report: &AlertReport) -> prometheu
         let gauges = GaugeVec::new(Opts::new("alerts", "Listed alerts, by kind."), &["kind"])?;
         for kind in AlertKind::ALL {
             let count = alerts.iter().filter(|alert| alert.kind == kind).count();
-            if count > 0 || report.incomplete_reasons.is_empty() {
+            if count > 0 || is_evaluated(kind) {
                 (gauges.with_label_values(&[to_variant_name(&kind)])).set(count as f64);
             }
         }

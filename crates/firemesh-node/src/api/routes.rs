@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::{HeaderValue, StatusCode, Uri, header};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
@@ -35,13 +35,18 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/basemap", get(get_basemap))
         .route("/v1/basemap/{zoom}/{x}/{y}", get(get_tile))
         .route("/metrics", get(get_metrics))
+        .method_not_allowed_fallback(refuse_method)
         .route_layer(middleware::from_fn_with_state(
             context.clone(),
             access::authorize_request,
         ))
-        .with_state(context)
-        .merge(assets::build_asset_router())
+        .with_state(context.clone())
+        .merge(assets::build_asset_router().method_not_allowed_fallback(refuse_method))
         .fallback(refuse_unknown_path)
+        .layer(middleware::from_fn_with_state(
+            context,
+            access::refuse_other_sites,
+        ))
         .layer(middleware::map_response(add_common_headers))
 }
 
@@ -93,10 +98,16 @@ async fn get_tile(
     coordinates: Result<Path<(u8, u32, u32)>, PathRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Path((zoom, x, y)) = coordinates?;
-    let (content_type, bytes) = (context.basemap.as_ref())
-        .and_then(|basemap| basemap.read_tile(zoom, x, y))
+    let basemap = context.basemap.clone();
+    let read_tile = move || basemap?.read_tile(zoom, x, y);
+    let (content_type, bytes) = (context.tile_reader.run_read(read_tile).await?)
         .ok_or_else(|| ApiError(StatusCode::NOT_FOUND, format!("no tile {zoom}/{x}/{y}")))?;
     Ok(([(header::CONTENT_TYPE, content_type)], bytes))
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> ApiError {
+    let message = format!("{} does not take the method {method}", uri.path());
+    ApiError(StatusCode::METHOD_NOT_ALLOWED, message)
 }
 
 async fn refuse_unknown_path(uri: Uri) -> ApiError {

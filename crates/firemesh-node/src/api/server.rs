@@ -19,12 +19,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
 use super::connections::{Connection, ConnectionTable};
+use super::send_queue::SendQueue;
 
 /// Also ends an idle keep-alive connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel ends a connection whose client takes no data for this long.
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
-/// Small buffers keep old events from queueing for a slow client.
+/// Bounds the memory of a connection.
 const BUFFER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -87,14 +88,15 @@ async fn serve_connection(
     connection: Connection,
 ) -> anyhow::Result<()> {
     let router = TowerToHyperService::new(router);
+    let send_queue = SendQueue::new(&stream)?;
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
+        request.extensions_mut().insert(send_queue.clone());
         router.call(request)
     });
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
-    socket.set_tcp_notsent_lowat(BUFFER_BYTES as u32)?;
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)

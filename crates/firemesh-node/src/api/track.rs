@@ -1,6 +1,7 @@
 //! `GET /v1/units/{id}/track`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
@@ -11,12 +12,16 @@ use firemesh_types::{COORDINATE_STEPS_PER_DEGREE, Trust, UnitId};
 use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::context::Context;
 use super::error::ApiError;
 use super::snapshot::Snapshot;
 use crate::handle::NodeHandle;
 use crate::tracks::TrackPoint;
+
+/// After this time a request gets the points in memory, so that a hung disk cannot hold it.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize)]
 pub(super) struct Track {
@@ -55,8 +60,11 @@ pub(super) async fn get_track(
         unit.ok_or_else(|| ApiError(StatusCode::NOT_FOUND, format!("unit {id} is not enrolled")))?;
     // One read at a time bounds the memory. A failed one leaves the track short, and is repeated.
     static RESTORE_LOCK: Mutex<()> = Mutex::const_new(());
-    let (guard, node) = (RESTORE_LOCK.lock().await, context.node.clone());
-    let _ = spawn_blocking(move || (restore_track(&node, id), drop(guard))).await;
+    let restore = async {
+        let (guard, node) = (RESTORE_LOCK.lock().await, context.node.clone());
+        spawn_blocking(move || (restore_track(&node, id), drop(guard))).await
+    };
+    let _ = timeout(RESTORE_TIMEOUT, restore).await;
     let points = context.node.read_state(|state| state.tracks.get_points(id));
     Ok(Json(Track {
         id,

@@ -2,7 +2,9 @@
 
 mod access;
 mod incident;
+mod refusals;
 mod responses;
+mod stalls;
 
 use std::net::SocketAddr;
 

@@ -13,6 +13,8 @@ use ureq::http::{Request, header, request};
 
 /// Longer than the node's own timeout for a reply from its protocol thread.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A proxy that ignores `Expect` gets the body after this time.
+const CONTINUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct NodeClient {
@@ -40,6 +42,8 @@ impl NodeClient {
     pub fn post_records(&self, records: &[u8]) -> anyhow::Result<Vec<u8>> {
         let request = Request::builder()
             .method("POST")
+            // A node that refuses closes the connection, and a failed upload would hide its answer.
+            .header(header::EXPECT, "100-continue")
             .header(header::CONTENT_TYPE, RECORD_FILE_CONTENT_TYPE);
         self.send_request(request, "/v1/records", records)
     }
@@ -68,6 +72,7 @@ impl NodeClient {
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
+            .timeout_await_100(Some(CONTINUE_TIMEOUT))
             .timeout_global(Some(REQUEST_TIMEOUT));
         let mut response = (config.build().new_agent().run(request))
             .with_context(|| format!("no node answers at {api} (set its address with --api)"))?;

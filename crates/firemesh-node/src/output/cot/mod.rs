@@ -12,11 +12,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use firemesh_interop::cot::{CotStyle, contains_ping, encode_pong};
+use firemesh_interop::cot::{CotStyle, PingCounter, encode_pong};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 
 use self::alerts::AlertStream;
 use self::perimeter::PerimeterStream;
@@ -36,6 +36,8 @@ const BATCH_EXTRA_BYTES: usize = 16 * 1024;
 /// With `STALL_TIMEOUT`, this bounds how old an event can be when it leaves the node.
 const SEND_BUFFER_BYTES: usize = 32 * 1024;
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Only a write shows that a client has gone, so an idle connection is probed this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `[output.cot]` table.
 #[derive(Debug, Deserialize)]
@@ -207,16 +209,24 @@ fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
     // Closing then discards the unsent events, instead of delivering them late.
     socket.set_linger(Some(Duration::ZERO))?;
+    let keepalive = TcpKeepalive::new().with_time(PROBE_INTERVAL);
+    socket.set_tcp_keepalive(&keepalive.with_interval(PROBE_INTERVAL))?;
     let mut request = [0; 4096];
+    let (mut ping_counter, mut written_at) = (PingCounter::default(), Instant::now());
     events.send_batches(|mut batch| {
-        match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
-            Ok((length, _)) if contains_ping(&request[..length]) => {
-                batch.push(encode_pong(read_wall_clock_ms()));
-            }
-            // A client may close its sending side and keep reading.
-            Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
+        let pong_count = match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
+            // A client may close its sending side and keep reading. One that has closed both
+            // acknowledges keepalives for a minute, but answers data with a reset.
+            Ok((0, _)) => usize::from(batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL),
+            Ok((length, _)) => ping_counter.count_pings(&request[..length]),
+            Err(Errno::AGAIN | Errno::INTR) => 0,
             Err(error) => return Err(error.into()),
+        };
+        batch.extend((0..pong_count).map(|_| encode_pong(read_wall_clock_ms())));
+        if !batch.is_empty() {
+            written_at = Instant::now();
         }
-        stream.write_all(batch.concat().as_bytes())
+        stream.write_all(batch.concat().as_bytes())?;
+        stream.take_error()?.map_or(Ok(()), Err)
     })
 }
