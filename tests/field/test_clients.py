@@ -55,7 +55,7 @@ def test_one_of_two_gpsfake_receivers_is_read(fleet):
     filler = format_sentence("GPTXT,01,01,02,idle") * 2
     for index, log_file in enumerate(log_files):
         epochs = (
-            filler if second % 4 == 2 * index else format_epoch(start_s + second, 3 + 3 * index)
+            filler if second % 4 == 2 * index else format_epoch(start_s + second, 3 + 0.03 * index)
             for second in range(120)
         )
         log_file.write_text("".join(epochs))
@@ -67,7 +67,7 @@ def test_one_of_two_gpsfake_receivers_is_read(fleet):
     for _ in range(30):
         latitudes_deg.add(alpha.wait_until_live("Alpha")["latitude_deg"])
         time.sleep(0.2)
-    assert latitudes_deg in ({44.05}, {44.1})
+    assert latitudes_deg in ({44.05}, {44.0505})
 
 
 class Autopilot:

@@ -1,13 +1,21 @@
 //! Assembles one epoch from the several messages in which a receiver reports it.
+//!
+//! The height and the velocity are parts that arrive at their own rates. An epoch waits only for a
+//! part that is due in it, and takes any other from the latest message, until that expires.
 
 use firemesh_types::{GnssEpoch, GnssFix, UnixMs};
+use geo::{Distance, Haversine, Point};
 
 use crate::climb::ClimbEstimator;
 use crate::geoid::Geoid;
 use crate::time::{DAY_MS, TimeFilter};
 
-/// A part that was absent from this many consecutive epochs is no longer waited for.
-const ABSENT_EPOCH_LIMIT: u8 = 3;
+/// An older height or velocity is unknown.
+const MAX_PART_AGE_MS: i64 = 2000;
+/// Two positions of one epoch that are further apart contradict each other.
+const MAX_POSITION_SPREAD_M: f64 = 50.0;
+/// Where the geoid is further from the ellipsoid, a reported separation of zero is a placeholder.
+const MAX_ZERO_SEPARATION_ERROR_M: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ReceiverEpoch {
@@ -23,6 +31,8 @@ pub(crate) struct Observation {
     pub midnight_ms: Option<UnixMs>,
     /// True if the receiver says that the position is not a measured one.
     pub is_invalid: bool,
+    /// True if the height is assumed. It would pass for vertical separation.
+    pub is_2d: bool,
     /// Latitude and longitude.
     pub position_deg: Option<[f64; 2]>,
     pub altitude_msl_m: Option<f64>,
@@ -43,11 +53,25 @@ impl Observation {
         }
     }
 
+    /// Returns whether a part of this observation still holds at `time_of_day_ms`.
+    fn is_fresh_at(&self, time_of_day_ms: i64) -> bool {
+        self.compute_age_ms(time_of_day_ms) <= MAX_PART_AGE_MS
+    }
+
+    fn compute_age_ms(&self, time_of_day_ms: i64) -> i64 {
+        (time_of_day_ms - self.time_of_day_ms).rem_euclid(DAY_MS)
+    }
+
     fn merge(&mut self, later: Self) {
+        let is_contradictory =
+            (self.position_deg.zip(later.position_deg)).is_some_and(|(first, second)| {
+                compute_distance_m(first, second) > MAX_POSITION_SPREAD_M
+            });
         *self = Self {
             time_of_day_ms: self.time_of_day_ms,
             midnight_ms: later.midnight_ms.or(self.midnight_ms),
-            is_invalid: self.is_invalid || later.is_invalid,
+            is_invalid: self.is_invalid || later.is_invalid || is_contradictory,
+            is_2d: later.is_2d,
             position_deg: later.position_deg.or(self.position_deg),
             altitude_msl_m: later.altitude_msl_m.or(self.altitude_msl_m),
             altitude_hae_m: later.altitude_hae_m.or(self.altitude_hae_m),
@@ -58,11 +82,36 @@ impl Observation {
     }
 }
 
+/// The messages that carry the height, or those that carry the velocity.
+#[derive(Debug, Default)]
+struct Part {
+    latest: Option<Observation>,
+    /// Epochs without this part since the latest one with it.
+    skipped_count: u32,
+    /// Epochs without this part between the latest two with it.
+    expected_skipped_count: u32,
+}
+
+impl Part {
+    fn is_due(&self) -> bool {
+        self.skipped_count == self.expected_skipped_count
+    }
+
+    fn count_epoch(&mut self, is_present: bool) {
+        if is_present {
+            self.expected_skipped_count = std::mem::take(&mut self.skipped_count);
+        } else {
+            self.skipped_count = self.skipped_count.saturating_add(1);
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct EpochAssembler {
     current: Option<Observation>,
     is_current_emitted: bool,
-    absent_epoch_counts: [u8; 2],
+    /// In the order of [`Observation::parts`].
+    parts: [Part; 2],
     time_filter: TimeFilter,
     geoid: Geoid,
     climb_estimator: ClimbEstimator,
@@ -70,86 +119,144 @@ pub(crate) struct EpochAssembler {
 
 impl EpochAssembler {
     /// Appends the previous epoch if it was still incomplete, and this one if it is now complete.
-    pub fn push(&mut self, observation: Observation, epochs: &mut Vec<ReceiverEpoch>) {
-        let current = match &mut self.current {
+    pub fn push(&mut self, mut observation: Observation, epochs: &mut Vec<ReceiverEpoch>) {
+        match &mut self.current {
             Some(current) if current.time_of_day_ms == observation.time_of_day_ms => {
                 current.merge(observation);
-                *current
+                observation = *current;
             }
+            // A part that lags behind the other serves the current epoch, and starts no older one.
+            Some(current)
+                if observation.is_fresh_at(current.time_of_day_ms)
+                    && current.parts == observation.parts.map(|is_present| !is_present) => {}
             _ => {
                 epochs.extend(self.finish());
-                *self.current.insert(observation)
+                self.current = Some(observation);
+                for part in &mut self.parts {
+                    (part.latest).take_if(|latest| !latest.is_fresh_at(observation.time_of_day_ms));
+                }
             }
-        };
-        let has_all_parts = (current.parts.iter().zip(self.absent_epoch_counts))
-            .all(|(&is_present, absent_count)| is_present || absent_count >= ABSENT_EPOCH_LIMIT);
-        if current.is_invalid || (has_all_parts && current.position_deg.is_some()) {
-            epochs.extend(self.emit(&current));
         }
+        for (part, is_present) in self.parts.iter_mut().zip(observation.parts) {
+            if is_present {
+                part.latest = Some(observation);
+            }
+        }
+        match observation.midnight_ms {
+            Some(midnight_ms) => self.push_date(midnight_ms + observation.time_of_day_ms, epochs),
+            None => epochs.extend(self.emit_if_complete()),
+        }
+    }
+
+    /// Takes a date and time that need not be an epoch's. It dates the epochs around it.
+    pub fn push_date(&mut self, time_ms: UnixMs, epochs: &mut Vec<ReceiverEpoch>) {
+        // A receiver without a fix may report an arbitrary date.
+        if !self.current.is_some_and(|current| current.is_invalid) {
+            self.time_filter.set_reference(time_ms);
+        }
+        epochs.extend(self.emit_if_complete());
     }
 
     /// Ends the current epoch, and returns it unless it was already emitted.
     pub fn finish(&mut self) -> Option<ReceiverEpoch> {
-        // A message with only a time, sent between two epochs, does not say that the fix is lost.
-        let current = (self.current.take())
-            .filter(|current| current.is_invalid || current.position_deg.is_some())?;
+        let current = self.current.take()?;
         let epoch = self.emit(&current);
         self.is_current_emitted = false;
-        if !current.is_invalid {
-            for (count, is_present) in self.absent_epoch_counts.iter_mut().zip(current.parts) {
-                *count = if is_present {
-                    0
-                } else {
-                    count.saturating_add(1)
-                };
+        for (part, is_present) in self.parts.iter_mut().zip(current.parts) {
+            // Without a fix, a receiver may omit a part that it otherwise sends.
+            if is_present || !current.is_invalid {
+                part.count_epoch(is_present);
             }
         }
         epoch
     }
 
+    fn emit_if_complete(&mut self) -> Option<ReceiverEpoch> {
+        let current = self.current?;
+        let has_due_parts = (self.parts.iter().zip(current.parts))
+            .all(|(part, is_present)| is_present || !part.is_due());
+        (current.is_invalid || has_due_parts).then(|| self.emit(&current))?
+    }
+
     fn emit(&mut self, observation: &Observation) -> Option<ReceiverEpoch> {
-        if self.is_current_emitted {
+        // A message without a position does not say that the fix is lost.
+        if self.is_current_emitted
+            || (!observation.is_invalid && observation.position_deg.is_none())
+        {
             return None;
         }
         let time_ms = match observation.midnight_ms {
             Some(midnight_ms) => midnight_ms + observation.time_of_day_ms,
             None => self.time_filter.infer_time_ms(observation.time_of_day_ms)?,
         };
+        let [height_part, velocity_part] = self.parts.each_ref().map(|part| part.latest);
+        let is_invalid = [Some(*observation), height_part, velocity_part]
+            .iter()
+            .flatten()
+            .any(|part| part.is_invalid);
         let position_deg = observation
             .position_deg
-            .filter(|&position_deg| !observation.is_invalid && is_plausible(position_deg));
+            .filter(|&position_deg| !is_invalid && is_plausible(position_deg));
         if !self.time_filter.accept(time_ms, position_deg.is_some()) {
             return None;
         }
         self.is_current_emitted = true;
         let mut geoid_separation_m = None;
-        let fix = position_deg.map(|[latitude_deg, longitude_deg]| {
-            let altitude_hae_m = observation.altitude_hae_m.or_else(|| {
-                let altitude_msl_m = observation.altitude_msl_m?;
-                Some(altitude_msl_m + self.geoid.compute_separation_m(latitude_deg, longitude_deg))
-            });
-            geoid_separation_m = (altitude_hae_m.zip(observation.altitude_msl_m))
-                .map(|(hae_m, msl_m)| hae_m - msl_m)
-                .filter(|separation_m| separation_m.is_finite());
-            GnssFix {
-                latitude_deg,
-                longitude_deg,
-                altitude_hae_m,
-                ground_velocity_mps: observation.ground_velocity_mps,
-                climb_mps: (observation.climb_mps).or_else(|| {
-                    (self.climb_estimator).estimate_climb_mps(time_ms, altitude_hae_m?)
-                }),
+        let fix = position_deg.map(|position_deg| {
+            let mut fix = GnssFix {
+                latitude_deg: position_deg[0],
+                longitude_deg: position_deg[1],
+                altitude_hae_m: None,
+                ground_velocity_mps: velocity_part.and_then(|part| part.ground_velocity_mps),
+                climb_mps: None,
+            };
+            if let Some(part) = height_part.filter(|part| !part.is_2d && !observation.is_2d)
+                && let Some(altitude_hae_m) = self.compute_altitude_hae_m(&part, position_deg)
+            {
+                let age_ms = part.compute_age_ms(observation.time_of_day_ms);
+                fix.climb_mps = (part.climb_mps).or_else(|| {
+                    (self.climb_estimator).estimate_climb_mps(time_ms - age_ms, altitude_hae_m)
+                });
+                let gain_m = fix.climb_mps.unwrap_or(0.0) * age_ms as f64 / 1000.0;
+                fix.altitude_hae_m = Some(altitude_hae_m + gain_m);
+                geoid_separation_m = (part.altitude_msl_m.map(|msl_m| altitude_hae_m - msl_m))
+                    .filter(|separation_m| separation_m.is_finite());
             }
+            fix
         });
         Some(ReceiverEpoch {
             epoch: GnssEpoch { time_ms, fix },
             geoid_separation_m,
         })
     }
+
+    fn compute_altitude_hae_m(
+        &mut self,
+        part: &Observation,
+        [latitude_deg, longitude_deg]: [f64; 2],
+    ) -> Option<f64> {
+        let mut compute_separation_m =
+            || self.geoid.compute_separation_m(latitude_deg, longitude_deg);
+        match (part.altitude_hae_m, part.altitude_msl_m) {
+            (None, msl_m) => Some(msl_m? + compute_separation_m()),
+            // One height is reported as both, and nothing says which of the two it is.
+            (Some(hae_m), Some(msl_m)) if hae_m == msl_m => {
+                (compute_separation_m().abs() <= MAX_ZERO_SEPARATION_ERROR_M).then_some(hae_m)
+            }
+            (hae_m, _) => hae_m,
+        }
+    }
+}
+
+/// Takes two pairs of latitude and longitude.
+pub(crate) fn compute_distance_m(first_deg: [f64; 2], second_deg: [f64; 2]) -> f64 {
+    let to_point =
+        |[latitude_deg, longitude_deg]: [f64; 2]| Point::new(longitude_deg, latitude_deg);
+    Haversine.distance(to_point(first_deg), to_point(second_deg))
 }
 
 /// Exact zeros are what receivers and autopilots send before they have a position.
-fn is_plausible([latitude_deg, longitude_deg]: [f64; 2]) -> bool {
+pub(crate) fn is_plausible([latitude_deg, longitude_deg]: [f64; 2]) -> bool {
     latitude_deg.abs() < 90.0
         && longitude_deg.abs() <= 180.0
         && [latitude_deg, longitude_deg] != [0.0; 2]

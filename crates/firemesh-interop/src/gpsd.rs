@@ -2,9 +2,9 @@
 
 use firemesh_types::UnixMs;
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
+use crate::gpsd_selection::DeviceSelector;
 use crate::time::parse_time;
 use crate::velocity::to_ground_velocity_mps;
 
@@ -13,91 +13,103 @@ pub const WATCH_REQUEST: &[u8] = b"?WATCH={\"enable\":true,\"json\":true};\n";
 
 /// gpsd's manual says that time may be wrong until this many consecutive 3D fixes.
 const SETTLING_FIX_COUNT: u8 = 3;
+const MODE_UNKNOWN: u8 = 0;
 const MODE_2D: u8 = 2;
 const MODE_3D: u8 = 3;
 /// Dead reckoning, surveyed or entered by hand, and simulated.
 const UNMEASURED_STATUSES: [u8; 3] = [5, 7, 8];
+/// gpsd names a receiver's datum and does not convert it. PZ-90 is within a metre of WGS 84.
+const WGS84_DATUM_NAMES: [&str; 4] = ["WGS84", "WGS 84", "W84", "PE90"];
 
 /// Reads one of gpsd's devices, because the reports of two would mix into one epoch.
 #[derive(Debug, Default)]
 pub struct GpsdDecoder {
-    configured_device: Option<String>,
-    /// The first device with a 3D fix, until gpsd closes it.
-    selected_device: Option<String>,
+    selector: DeviceSelector,
+    receiver: Receiver,
     warning: Option<String>,
+}
+
+/// The state of the device that is read.
+#[derive(Debug, Default)]
+struct Receiver {
+    device: String,
+    /// The latest that a report named, unless it is WGS 84.
+    other_datum: Option<String>,
     assembler: EpochAssembler,
     consecutive_fix_count: u8,
     last_counted_ms: UnixMs,
 }
 
 impl GpsdDecoder {
-    /// Reads only `device` if it is given, and otherwise the first device that has a 3D fix.
+    /// Reads only `device` if it is given, and otherwise a receiver that cannot be another unit's.
     pub fn new(device: Option<String>) -> Self {
         Self {
-            configured_device: device,
+            selector: DeviceSelector::new(device),
             ..Self::default()
         }
+    }
+
+    /// Starts a new connection. What is known of gpsd's devices stays.
+    pub fn reset_receiver(&mut self) {
+        self.receiver = Receiver::default();
     }
 
     /// Returns the epochs that `line` completes. Other classes and malformed lines are skipped.
     pub fn decode_line(&mut self, line: &[u8]) -> Vec<ReceiverEpoch> {
         let mut epochs = Vec::new();
         match serde_json::from_slice(line) {
-            Ok(Message::Tpv(report)) => {
-                if self.select_device(&report)
-                    && let Ok(time_ms) = parse_time(&report.time)
-                    && self.update_settling(time_ms, report.mode)
-                {
-                    self.assembler
-                        .push(report.to_observation(time_ms), &mut epochs);
+            Ok(Message::Tpv(report)) => self.handle_report(&report, &mut epochs),
+            Ok(Message::Devices { devices }) => {
+                if devices.is_empty() {
+                    self.warning = Some("gpsd has no receiver; check its list of devices".into());
+                }
+                for device in devices {
+                    self.selector.add_listed_device(&device.path);
                 }
             }
-            Ok(Message::Device { path, activated: 0 })
-                if self.selected_device.as_ref() == Some(&path) =>
-            {
-                *self = Self::new(self.configured_device.take());
-            }
-            Ok(Message::Devices { devices }) if devices.is_empty() => {
-                self.warning = Some("gpsd has no receiver; check its list of devices".into());
-            }
-            _ => {}
+            Err(_) => {}
         }
         epochs
     }
 
     /// Returns what the last line showed to be wrong with the setup.
     pub fn take_warning(&mut self) -> Option<String> {
-        self.warning.take()
+        self.warning.take().or(self.selector.warning.take())
     }
 
-    fn describe_ignored_fix(&self, ignored: &str) -> Option<String> {
-        match (&self.configured_device, &self.selected_device) {
-            (Some(configured), None) => Some(format!(
-                "gpsd has a fix from {ignored:?}, and none from device = {configured:?}"
-            )),
-            (None, Some(selected)) => Some(format!(
-                "gpsd serves several receivers: {selected:?} is read and {ignored:?} is ignored; \
-                 set device in [position.gpsd]"
-            )),
-            _ => None,
+    fn handle_report(&mut self, report: &TpvReport, epochs: &mut Vec<ReceiverEpoch>) {
+        let time_ms = parse_time(&report.time).ok();
+        let fix = (time_ms.zip(report.get_position_deg())).filter(|_| report.mode == MODE_3D);
+        if !self.selector.accept_report(&report.device, fix) {
+            return;
+        }
+        if self.receiver.device != report.device {
+            self.reset_receiver();
+            self.receiver.device.clone_from(&report.device);
+        }
+        let receiver = &mut self.receiver;
+        if let Some(datum) = &report.datum {
+            receiver.other_datum = (!WGS84_DATUM_NAMES.contains(&&**datum)).then(|| datum.clone());
+        }
+        if let Some(datum) = &receiver.other_datum {
+            self.warning = Some(format!(
+                "the receiver's positions are refused: gpsd names their datum {datum:?}; set the \
+                 receiver to WGS 84"
+            ));
+        }
+        // gpsd may split an epoch into several reports, and the first may not know the mode yet.
+        if report.mode != MODE_UNKNOWN
+            && let Some(time_ms) = time_ms
+            && receiver.update_settling(time_ms, report.mode)
+        {
+            let mut observation = report.to_observation(time_ms);
+            observation.is_invalid |= receiver.other_datum.is_some();
+            receiver.assembler.push(observation, epochs);
         }
     }
+}
 
-    /// Returns whether `report` is from the device that is read.
-    fn select_device(&mut self, report: &TpvReport) -> bool {
-        let expected_device = (self.selected_device.as_ref()).or(self.configured_device.as_ref());
-        if expected_device.is_some_and(|device| *device != report.device) {
-            if report.mode >= MODE_2D {
-                self.warning = self.describe_ignored_fix(&report.device);
-            }
-            return false;
-        }
-        if report.mode == MODE_3D && self.selected_device.is_none() {
-            self.selected_device = Some(report.device.clone());
-        }
-        self.selected_device.is_some()
-    }
-
+impl Receiver {
     /// Returns whether the receiver's time has settled.
     fn update_settling(&mut self, time_ms: UnixMs, mode: u8) -> bool {
         if self.consecutive_fix_count < SETTLING_FIX_COUNT {
@@ -117,12 +129,15 @@ impl GpsdDecoder {
 enum Message {
     #[serde(rename = "TPV")]
     Tpv(TpvReport),
-    /// `activated` is 0 when gpsd closes the device. Otherwise it is a time, and does not parse.
-    #[serde(rename = "DEVICE")]
-    Device { path: String, activated: u8 },
     /// Part of the answer to the watch request.
     #[serde(rename = "DEVICES")]
-    Devices { devices: Vec<IgnoredAny> },
+    Devices { devices: Vec<ListedDevice> },
+}
+
+#[derive(Deserialize)]
+struct ListedDevice {
+    #[serde(default)]
+    path: String,
 }
 
 /// The legacy `alt` field is not read, because its datum is undefined.
@@ -132,7 +147,9 @@ struct TpvReport {
     device: String,
     mode: u8,
     status: Option<u8>,
+    #[serde(default)]
     time: String,
+    datum: Option<String>,
     lat: Option<f64>,
     lon: Option<f64>,
     #[serde(rename = "altHAE")]
@@ -145,22 +162,29 @@ struct TpvReport {
 }
 
 impl TpvReport {
+    fn get_position_deg(&self) -> Option<[f64; 2]> {
+        self.lat.zip(self.lon).map(Into::into)
+    }
+
     fn to_observation(&self, time_ms: UnixMs) -> Observation {
         let keep_if_3d = |value: Option<f64>| value.filter(|_| self.mode == MODE_3D);
         let altitude_hae_m = keep_if_3d(self.altitude_hae_m);
         let altitude_msl_m = keep_if_3d(self.altitude_msl_m);
+        let ground_velocity_mps =
+            (self.speed).and_then(|speed_mps| to_ground_velocity_mps(speed_mps, self.track));
         Observation {
             is_invalid: self.mode < MODE_2D
                 || (self.status).is_some_and(|status| UNMEASURED_STATUSES.contains(&status)),
-            position_deg: self.lat.zip(self.lon).map(Into::into),
+            is_2d: self.mode == MODE_2D,
+            position_deg: self.get_position_deg(),
             altitude_msl_m,
             altitude_hae_m,
-            ground_velocity_mps: (self.speed)
-                .and_then(|speed_mps| to_ground_velocity_mps(speed_mps, self.track)),
+            ground_velocity_mps,
             climb_mps: keep_if_3d(self.climb),
             parts: [
                 altitude_hae_m.or(altitude_msl_m).is_some(),
-                self.speed.is_some(),
+                // Before RMC arrives, gpsd derives a speed without a track from the positions.
+                ground_velocity_mps.is_some(),
             ],
             ..Observation::from_time(time_ms)
         }

@@ -5,6 +5,7 @@ pub mod cot;
 mod epoch;
 pub mod geoid;
 pub mod gpsd;
+mod gpsd_selection;
 pub mod mavlink;
 pub mod nmea;
 pub mod perimeter;

@@ -1,11 +1,12 @@
-//! NMEA 0183 input: GGA, GNS, GSA, RMC and ZDA sentences from any talker.
+//! NMEA 0183 input: DTM, GGA, GNS, GSA, RMC and ZDA sentences from any talker.
 //!
 //! Only the fields in use are parsed, because receivers deviate from the standard in the others.
 //! `journal/specification-review.md` lists what a parser of whole sentences lost.
 
 use jiff::civil::{Date, Time};
 
-use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
+use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, is_plausible};
+use crate::time::DAY_MS;
 use crate::velocity::to_ground_velocity_mps;
 
 const MPS_PER_KNOT: f64 = 1852.0 / 3600.0;
@@ -13,12 +14,56 @@ const MPS_PER_KNOT: f64 = 1852.0 / 3600.0;
 const MEASURED_GNS_MODES: [char; 5] = ['A', 'D', 'P', 'R', 'F'];
 /// Estimated, manual, not valid and simulated.
 const UNMEASURED_RMC_MODES: [&str; 4] = ["E", "M", "N", "S"];
+/// WGS 84, and PZ-90, which is within a metre of it.
+const WGS84_DATUM_CODES: [&str; 2] = ["W84", "P90"];
+/// A receiver with a fix sends a position at least this often.
+const MAX_POSITION_INTERVAL_MS: i64 = 1000;
 
 #[derive(Debug, Default)]
 pub struct NmeaDecoder {
     assembler: EpochAssembler,
     /// What the latest GSA said. It has no time, and may follow the rest of its epoch.
-    is_fix_2d: bool,
+    is_fix_3d: Option<bool>,
+    datum: Datum,
+    /// In the order of [`Observation::parts`].
+    empty_sentence_filters: [EmptySentenceFilter; 2],
+}
+
+/// What the latest DTM said.
+#[derive(Debug, Default)]
+enum Datum {
+    #[default]
+    Wgs84,
+    /// The receiver's latitude and longitude minus those on WGS 84, in degrees.
+    Offset([f64; 2]),
+    /// The code of a datum that is given without offsets from WGS 84.
+    Unconvertible(String),
+}
+
+/// Drops the empty sentences of a second receiver that has no fix. They show by alternating with
+/// sentences of the same type that have a position.
+#[derive(Debug, Default)]
+struct EmptySentenceFilter {
+    /// The times of day of the first and the last empty sentence since the latest position.
+    empty_run_ms: Option<[i64; 2]>,
+    is_alternating: bool,
+}
+
+impl EmptySentenceFilter {
+    fn accept(&mut self, observation: &Observation) -> bool {
+        let is_short = |[first_ms, last_ms]: [i64; 2]| {
+            (last_ms - first_ms).rem_euclid(DAY_MS) < MAX_POSITION_INTERVAL_MS
+        };
+        if observation.is_invalid && !observation.position_deg.is_some_and(is_plausible) {
+            let run_ms = self
+                .empty_run_ms
+                .get_or_insert([observation.time_of_day_ms; 2]);
+            run_ms[1] = observation.time_of_day_ms;
+            return !(self.is_alternating && is_short(*run_ms));
+        }
+        self.is_alternating |= self.empty_run_ms.take().is_some_and(is_short);
+        true
+    }
 }
 
 impl NmeaDecoder {
@@ -30,17 +75,72 @@ impl NmeaDecoder {
             let Some(sentence) = Sentence::parse(text) else {
                 continue;
             };
-            if sentence.get_field(0).ends_with("GSA") {
-                self.is_fix_2d = sentence.get_field(2) == "2";
-            } else if let Some(mut observation) = sentence.to_observation() {
-                // The height of a 2D fix is assumed, and would pass for vertical separation.
-                if self.is_fix_2d || sentence.has_too_few_satellites() {
-                    (observation.altitude_msl_m, observation.altitude_hae_m) = (None, None);
+            match sentence.get_field(0).get(2..) {
+                Some("DTM") => self.datum = sentence.convert_dtm(),
+                Some("GSA") => {
+                    self.is_fix_3d = match sentence.get_field(2) {
+                        "3" => Some(true),
+                        "2" => Some(false),
+                        // It may speak for one constellation, or for a second receiver.
+                        "1" => self.is_fix_3d.or(Some(false)),
+                        _ => self.is_fix_3d,
+                    }
                 }
-                self.assembler.push(observation, &mut epochs);
+                Some("ZDA") => {
+                    if let Some(time_ms) = sentence.convert_zda() {
+                        self.assembler.push_date(time_ms, &mut epochs);
+                    }
+                }
+                _ => self.push_position(&sentence, &mut epochs),
             }
         }
         epochs
+    }
+
+    /// Returns why the receiver's positions are refused, if they are.
+    pub fn describe_refusal(&self) -> Option<String> {
+        let Datum::Unconvertible(code) = &self.datum else {
+            return None;
+        };
+        Some(format!(
+            "the receiver's positions are refused: its DTM sentence names the datum {code:?} \
+             without offsets from WGS 84; set the receiver to WGS 84"
+        ))
+    }
+
+    fn push_position(&mut self, sentence: &Sentence<'_>, epochs: &mut Vec<ReceiverEpoch>) {
+        let Some(mut observation) = sentence.to_observation() else {
+            return;
+        };
+        if !self.empty_sentence_filters[usize::from(observation.parts[1])].accept(&observation) {
+            return;
+        }
+        if observation.is_invalid {
+            // The next fix may be 2D, and its GSA may follow it.
+            self.is_fix_3d = self.is_fix_3d.and(Some(false));
+        }
+        observation.is_2d = self.is_fix_3d == Some(false);
+        if sentence.has_too_few_satellites() {
+            (observation.altitude_msl_m, observation.altitude_hae_m) = (None, None);
+        }
+        match self.datum {
+            Datum::Wgs84 => {}
+            Datum::Offset([north_deg, east_deg]) => {
+                let position_deg = observation
+                    .position_deg
+                    .filter(|&value| is_plausible(value));
+                observation.is_invalid |= position_deg != observation.position_deg;
+                observation.position_deg = position_deg.map(|[latitude_deg, longitude_deg]| {
+                    let longitude_deg =
+                        (longitude_deg - east_deg + 180.0).rem_euclid(360.0) - 180.0;
+                    [latitude_deg - north_deg, longitude_deg]
+                });
+                // The separation is from the other datum's ellipsoid.
+                observation.altitude_hae_m = None;
+            }
+            Datum::Unconvertible(_) => observation.is_invalid = true,
+        }
+        self.assembler.push(observation, epochs);
     }
 
     /// Returns the last epoch of a log, if it was incomplete.
@@ -62,21 +162,43 @@ impl<'a> Sentence<'a> {
     }
 
     fn to_observation(&self) -> Option<Observation> {
-        let time = Time::strptime("%H%M%S%.f", self.get_field(1)).ok()?;
         let observation = match self.get_field(0).get(2..)? {
             "GGA" => self.convert_gga()?,
             "GNS" => self.convert_gns()?,
             "RMC" => self.convert_rmc()?,
-            "ZDA" => Observation {
-                midnight_ms: parse_date("%d,%m,%Y", &self.0.get(2..5)?.join(",")),
-                ..Observation::default()
-            },
             _ => return None,
         };
         Some(Observation {
-            time_of_day_ms: time.duration_since(Time::midnight()).as_millis() as i64,
+            time_of_day_ms: self.parse_time_of_day_ms()?,
             ..observation
         })
+    }
+
+    fn parse_time_of_day_ms(&self) -> Option<i64> {
+        let time = Time::strptime("%H%M%S%.f", self.get_field(1)).ok()?;
+        Some(time.duration_since(Time::midnight()).as_millis() as i64)
+    }
+
+    /// Returns the Unix time.
+    fn convert_zda(&self) -> Option<i64> {
+        Some(parse_date("%d,%m,%Y", &self.0.get(2..5)?.join(","))? + self.parse_time_of_day_ms()?)
+    }
+
+    /// A position in the local datum is the one in the reference datum plus the offsets.
+    fn convert_dtm(&self) -> Datum {
+        let parse_offset_deg = |index, directions| {
+            let minutes = self.parse_number(index).filter(|&minutes| minutes >= 0.0)?;
+            Some(minutes / 60.0 * self.parse_sign(index + 1, directions)?)
+        };
+        let offset_deg = (parse_offset_deg(3, ["N", "S"]).zip(parse_offset_deg(5, ["E", "W"])))
+            .filter(|_| WGS84_DATUM_CODES.contains(&self.get_field(8)));
+        match (self.get_field(1), offset_deg) {
+            (code, _) if WGS84_DATUM_CODES.contains(&code) => Datum::Wgs84,
+            // The code is empty if unknown, as under RTK, and 999 if the offsets define the datum.
+            ("", None) | ("" | "999", Some((0.0, 0.0))) => Datum::Wgs84,
+            (code, None | Some((0.0, 0.0))) => Datum::Unconvertible(code.to_owned()),
+            (_, Some(offset_deg)) => Datum::Offset(offset_deg.into()),
+        }
     }
 
     /// A height needs four satellites. A count of zero beside a fix means that it is not reported.
@@ -144,21 +266,25 @@ impl<'a> Sentence<'a> {
 
     /// Reads four fields from `index`: `ddmm.mmmm`, N or S, `dddmm.mmmm`, and E or W.
     fn parse_position_deg(&self, index: usize) -> Option<[f64; 2]> {
-        let parse_coordinate = |index, [positive, negative]: [&str; 2]| {
+        let parse_coordinate = |index, hemispheres| {
             let value = self.parse_number(index).filter(|&value| value >= 0.0)?;
             // A receiver may round 59.99999 minutes up without a carry.
             let minutes = Some(value % 100.0).filter(|&minutes| minutes <= 60.0)?;
             let degrees = (value / 100.0).floor() + minutes / 60.0;
-            match self.get_field(index + 1) {
-                hemisphere if hemisphere == positive => Some(degrees),
-                hemisphere if hemisphere == negative => Some(-degrees),
-                _ => None,
-            }
+            Some(degrees * self.parse_sign(index + 1, hemispheres)?)
         };
         Some([
             parse_coordinate(index, ["N", "S"])?,
             parse_coordinate(index + 2, ["E", "W"])?,
         ])
+    }
+
+    fn parse_sign(&self, index: usize, [positive, negative]: [&str; 2]) -> Option<f64> {
+        match self.get_field(index) {
+            direction if direction == positive => Some(1.0),
+            direction if direction == negative => Some(-1.0),
+            _ => None,
+        }
     }
 
     fn parse_number(&self, index: usize) -> Option<f64> {

@@ -51,6 +51,8 @@ pub fn parse_time(text: &str) -> Result<UnixMs, jiff::Error> {
 #[derive(Debug, Default)]
 pub(crate) struct TimeFilter {
     last_accepted_ms: Option<UnixMs>,
+    /// The last accepted time, or a date that the receiver reported after it.
+    reference_ms: Option<UnixMs>,
 }
 
 impl TimeFilter {
@@ -62,15 +64,20 @@ impl TimeFilter {
         };
         if is_accepted {
             self.last_accepted_ms = Some(time_ms);
+            self.set_reference(time_ms);
         }
         is_accepted
     }
 
-    /// Dates a time of day that closely follows the last accepted time, also across midnight.
+    pub fn set_reference(&mut self, time_ms: UnixMs) {
+        self.reference_ms = Some(time_ms);
+    }
+
+    /// Dates a time of day that is close to the reference, also across midnight.
     pub fn infer_time_ms(&self, time_of_day_ms: i64) -> Option<UnixMs> {
-        let last_ms = self.last_accepted_ms?;
-        let gap_ms = (time_of_day_ms - last_ms).rem_euclid(DAY_MS);
-        (gap_ms <= MAX_EPOCH_GAP_MS).then_some(last_ms + gap_ms)
+        let earliest_ms = self.reference_ms? - MAX_EPOCH_GAP_MS;
+        let gap_ms = (time_of_day_ms - earliest_ms).rem_euclid(DAY_MS);
+        (gap_ms <= 2 * MAX_EPOCH_GAP_MS).then_some(earliest_ms + gap_ms)
     }
 }
 

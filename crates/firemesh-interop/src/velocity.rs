@@ -1,7 +1,7 @@
 //! Conversion between north-east velocity and course with speed.
 
-/// Receivers omit the course at rest. A speed below this rounds to zero in any direction.
-const RESTING_SPEED_MPS: f64 = 0.25;
+/// Receivers omit the course at rest. Below this speed, zero is within the promised accuracy.
+const RESTING_SPEED_MPS: f64 = 1.0;
 
 /// Returns north and east velocity, or `None` for a moving receiver that gives no course.
 pub fn to_ground_velocity_mps(speed_mps: f64, course_deg: Option<f64>) -> Option<[f64; 2]> {

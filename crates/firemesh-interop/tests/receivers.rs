@@ -7,6 +7,7 @@ use firemesh_interop::geoid::Geoid;
 use firemesh_interop::gpsd::GpsdDecoder;
 use firemesh_interop::nmea::NmeaDecoder;
 use firemesh_interop::time::{WEEK_ROLLOVER_MS, format_time, parse_time};
+use firemesh_types::GnssEpoch;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -164,6 +165,200 @@ fn zda_between_two_epochs_does_not_report_a_lost_fix() {
     assert_eq!(has_fixes, [true, true]);
 }
 
+const NOON_MS: i64 = 1_798_718_400_000;
+
+/// Returns `body` at `elapsed_ms` after noon, in a climb of 5 m/s.
+fn retime_sentence(body: &str, elapsed_ms: i64) -> String {
+    let time = format_time(NOON_MS + elapsed_ms)[11..22].replace(':', "");
+    let altitude_m = 1127.4 + elapsed_ms as f64 * 0.005;
+    (body.replace("235959.00", &time)).replace("1127.4", &format!("{altitude_m:.1}"))
+}
+
+/// Each sentence is given as its body, its interval, its phase and its timestamp's offset in ms.
+/// Feeds 20 s of epochs, and returns those of the last 10 s, each of which must come at once.
+fn decode_schedule(interval_ms: i64, sentences: &[(&str, i64, i64, i64)]) -> Vec<GnssEpoch> {
+    let (mut decoder, mut result) = (NmeaDecoder::default(), Vec::new());
+    for elapsed_ms in (0..20_000).step_by(interval_ms as usize) {
+        let epochs = Vec::from_iter(
+            (sentences.iter())
+                .filter(|(_, interval_ms, phase_ms, _)| elapsed_ms % interval_ms == *phase_ms)
+                .flat_map(|(body, _, _, offset_ms)| {
+                    decode_sentence(&mut decoder, &retime_sentence(body, elapsed_ms + offset_ms))
+                })
+                .map(|epoch| epoch.epoch),
+        );
+        if elapsed_ms >= 10_000 {
+            let times_ms = Vec::from_iter(epochs.iter().map(|epoch| epoch.time_ms - NOON_MS));
+            assert_eq!(times_ms, [elapsed_ms], "{sentences:?}");
+            result.extend(epochs);
+        }
+    }
+    result
+}
+
+#[test]
+fn sentences_at_different_rates_make_complete_fixes_without_delay() {
+    for (interval_ms, sentences) in [
+        (100, [(GGA, 100, 0, 0), (RMC, 1000, 0, 0)]),
+        (200, [(RMC, 1000, 0, 0), (GGA, 200, 0, 0)]),
+        (200, [(RMC, 200, 0, 0), (GGA, 1000, 0, 0)]),
+        (1000, [(RMC, 2000, 0, 0), (GGA, 2000, 1000, 0)]),
+        (1000, [(GGA, 1000, 0, 0), (RMC, 1000, 0, -1000)]),
+    ] {
+        for epoch in decode_schedule(interval_ms, &sentences) {
+            let fix = epoch.fix.unwrap();
+            let expected_m = 1107.8 + (epoch.time_ms - NOON_MS) as f64 * 0.005;
+            assert!(
+                (fix.altitude_hae_m.unwrap() - expected_m).abs() < 0.1,
+                "{sentences:?}"
+            );
+            assert!((fix.climb_mps.unwrap() - 5.0).abs() < 0.1, "{sentences:?}");
+            assert!((fix.ground_velocity_mps.unwrap()[1] - 5.144).abs() < 1e-3);
+        }
+    }
+}
+
+#[test]
+fn height_and_velocity_expire_after_two_seconds() {
+    let expected = [true, true, true, false, false].repeat(2);
+    let epochs = decode_schedule(1000, &[(RMC, 1000, 0, 0), (GGA, 5000, 0, 0)]);
+    assert!(
+        epochs
+            .iter()
+            .map(|epoch| epoch.fix.unwrap().altitude_hae_m.is_some())
+            .eq(expected.clone())
+    );
+    let epochs = decode_schedule(1000, &[(GGA, 1000, 0, 0), (RMC, 5000, 0, 0)]);
+    assert!(
+        epochs
+            .iter()
+            .map(|epoch| epoch.fix.unwrap().ground_velocity_mps.is_some())
+            .eq(expected)
+    );
+}
+
+#[test]
+fn receiver_that_contradicts_itself_has_no_fix() {
+    let void = "GNRMC,235959.00,V,,,,,,,311226,,,N";
+    for (rmc, interval_ms) in [
+        (void, 200),
+        (void, 1000),
+        (&RMC.replace("4404.1", "4404.2"), 200),
+    ] {
+        let mut decoder = NmeaDecoder::default();
+        for elapsed_ms in (0..5000).step_by(200) {
+            let is_consistent = elapsed_ms < 1000;
+            let mut epochs = decode_sentence(&mut decoder, &retime_sentence(GGA, elapsed_ms));
+            if elapsed_ms % interval_ms == 0 {
+                let body = if is_consistent { RMC } else { rmc };
+                epochs.extend(decode_sentence(
+                    &mut decoder,
+                    &retime_sentence(body, elapsed_ms),
+                ));
+            }
+            if elapsed_ms >= 2000 {
+                assert_eq!(epochs[0].epoch.fix, None, "{rmc} every {interval_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
+fn second_receiver_without_a_fix_does_not_hide_the_first() {
+    let (gga, rmc) = ((GGA, 1000, 0, 0), (RMC, 1000, 0, 0));
+    for offset_ms in [0, 300, 3000, -3_600_000] {
+        let empty_gga = ("GPGGA,235959.00,,,,,0,00,,,M,,M,,", 1000, 0, offset_ms);
+        let empty_rmc = ("GNRMC,235959.00,V,,,,,,,060180,,,N", 1000, 0, offset_ms);
+        let empty_gsa = ("GPGSA,A,1,,,,,,,,,,,,,,,", 1000, 0, 0);
+        let gsa = ("GPGSA,A,3,01,02,03,04,,,,,,,,,2.0,1.0,1.7", 1000, 0, 0);
+        for sentences in [
+            [empty_rmc, empty_gga, empty_gsa, gga, rmc, gsa],
+            [gga, empty_gga, gsa, empty_gsa, empty_rmc, rmc],
+        ] {
+            for epoch in decode_schedule(1000, &sentences) {
+                assert!(epoch.fix.unwrap().altitude_hae_m.is_some());
+            }
+        }
+    }
+}
+
+#[test]
+fn zda_dates_the_epochs_around_it_and_corrects_their_date() {
+    let zda = "GPZDA,235959.00,31,12,2026,,";
+    for offset_ms in [0, 20, 500] {
+        let mut decoder = NmeaDecoder::default();
+        let mut times_ms = Vec::new();
+        for elapsed_ms in (0..10_000).step_by(1000) {
+            let zda = zda.replace(",31,", if elapsed_ms < 6000 { ",30," } else { ",31," });
+            for body in [
+                retime_sentence(GGA, elapsed_ms),
+                retime_sentence(&zda, elapsed_ms + offset_ms),
+            ] {
+                let epochs = decode_sentence(&mut decoder, &body);
+                times_ms.extend(epochs.iter().map(|epoch| epoch.epoch.time_ms - NOON_MS));
+            }
+        }
+        assert!(
+            times_ms.ends_with(&[7000, 8000, 9000]),
+            "{offset_ms}: {times_ms:?}"
+        );
+    }
+}
+
+#[test]
+fn declared_datum_is_converted_or_refused() {
+    let wgs84_deg = [44.0 + 4.1305 / 60.0, -121.0 - 18.8515 / 60.0];
+    for (fields, expected_shift_minutes) in [
+        ("W84,C", Some([0.0, 0.0])),
+        (",,,,,,,", Some([0.0, 0.0])),
+        ("999,,0.0,N,0.0,E,0.0,W84", Some([0.0, 0.0])),
+        ("NAS,C,0.0090,N,0.0660,E,0.0,W84", Some([-0.009, -0.066])),
+        ("999,,0.08,S,0.07,W,-47.7,W84", Some([0.08, 0.07])),
+        ("NAS,C", None),
+        ("NAS,C,0.0,N,0.0,E,0.0,W84", None),
+        ("NAS,C,0.1,N,0.1,E,0.0,W72", None),
+    ] {
+        let log =
+            [&format!("GPDTM,{fields}"), GGA, RMC].map(|body| append_checksum(body.as_bytes()));
+        let fix = decode_log(&log.concat())
+            .iter()
+            .find_map(|epoch| epoch.epoch.fix);
+        let shift_minutes = fix.map(|fix| {
+            [
+                fix.latitude_deg - wgs84_deg[0],
+                fix.longitude_deg - wgs84_deg[1],
+            ]
+            .map(|degrees| (degrees * 60e4).round() / 1e4)
+        });
+        assert_eq!(shift_minutes, expected_shift_minutes, "{fields}");
+    }
+}
+
+#[test]
+fn first_fix_has_no_height_until_its_gsa_says_3d() {
+    let gsa = "GPGSA,A,MODE,,,,,,,,,,,,,,,";
+    let mut decoder = NmeaDecoder::default();
+    decode_sentence(&mut decoder, &gsa.replace("MODE", "1"));
+    for (elapsed_ms, mode, expected_has_height) in
+        [(0, "2", false), (1000, "3", false), (2000, "3", true)]
+    {
+        decode_sentence(&mut decoder, &retime_sentence(RMC, elapsed_ms));
+        let fix = decode_sentence(&mut decoder, &retime_sentence(GGA, elapsed_ms))[0]
+            .epoch
+            .fix;
+        assert_eq!(fix.unwrap().altitude_hae_m.is_some(), expected_has_height);
+        decode_sentence(&mut decoder, &gsa.replace("MODE", mode));
+    }
+}
+
+#[test]
+fn separation_of_zero_far_from_the_geoid_model_leaves_the_height_unknown() {
+    let mut decoder = NmeaDecoder::default();
+    decode_sentence(&mut decoder, RMC);
+    let epoch = decode_sentence(&mut decoder, &GGA.replace("-19.6", "0.0"))[0];
+    assert_eq!(epoch.epoch.fix.unwrap().altitude_hae_m, None);
+}
+
 #[test]
 fn missing_separation_comes_from_the_geoid_model() {
     let mut decoder = NmeaDecoder::default();
@@ -275,24 +470,71 @@ fn gpsd_time_settles_and_partial_reports_merge() {
     );
 }
 
-/// Feeds five seconds of reports from each device, given as name, mode and latitude. Returns the
-/// latitudes that were read, and the last warning.
+fn decode_tpv(decoder: &mut GpsdDecoder, second: u8, fields: &str) -> Vec<ReceiverEpoch> {
+    let time = format!("2027-01-01T00:00:{second:02}.000Z");
+    decoder
+        .decode_line(format!(r#"{{"class":"TPV","time":"{time}","lon":-121,{fields}}}"#).as_bytes())
+}
+
+#[test]
+fn gpsd_epoch_that_is_split_into_two_reports_is_complete() {
+    const COMPLETE: &str = r#""mode":3,"lat":44,"altHAE":80,"speed":15,"track":0"#;
+    // What gpsd 3.22 sends after GGA and after GNS, once it has lost the rest of one epoch.
+    for partial in [
+        r#""mode":3,"lat":44,"altHAE":80,"speed":15"#,
+        r#""mode":0,"lat":44"#,
+    ] {
+        let mut decoder = GpsdDecoder::default();
+        for second in 0..10 {
+            assert_eq!(decode_tpv(&mut decoder, second, partial), []);
+            let epochs = decode_tpv(&mut decoder, second, COMPLETE);
+            if second >= 2 {
+                assert_eq!(
+                    epochs[0].epoch.fix.unwrap().ground_velocity_mps,
+                    Some([15.0, 0.0])
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn gpsd_positions_in_another_datum_are_refused() {
+    for (datum, expected_has_fix) in [("WGS84", true), ("NAS", false)] {
+        let mut decoder = GpsdDecoder::default();
+        decode_tpv(
+            &mut decoder,
+            0,
+            &format!(r#""mode":3,"lat":44,"datum":"{datum}""#),
+        );
+        let mut epochs =
+            (1..9).flat_map(|second| decode_tpv(&mut decoder, second, r#""mode":3,"lat":44"#));
+        assert_eq!(
+            epochs.any(|epoch| epoch.epoch.fix.is_some()),
+            expected_has_fix
+        );
+        assert_eq!(decoder.take_warning().is_none(), expected_has_fix);
+    }
+}
+
+/// Feeds reports from each device, given as name, mode and latitude. Returns the latitudes that
+/// were read, and the last warning.
 fn decode_devices(
     decoder: &mut GpsdDecoder,
-    devices: &[(&str, u8, u8)],
+    seconds: std::ops::Range<u8>,
+    devices: &[(&str, u8, f64)],
 ) -> (Vec<f64>, Option<String>) {
     let (mut latitudes_deg, mut warning) = (Vec::new(), None);
-    for second in 0..5 {
+    for second in seconds {
         for (device, mode, latitude_deg) in devices {
-            let report = serde_json::json!({
-                "class": "TPV", "device": device, "mode": mode, "lat": latitude_deg, "lon": -121,
-                "time": format!("2027-01-01T00:00:0{second}.000Z"), "altHAE": 80, "speed": 0,
-            });
-            let epochs = decoder.decode_line(report.to_string().as_bytes());
+            let fields = format!(
+                r#""device":"{device}","mode":{mode},"lat":{latitude_deg},"altHAE":80,"speed":0"#
+            );
+            let epochs = decode_tpv(decoder, second, &fields);
             latitudes_deg.extend(
                 epochs
                     .iter()
-                    .map(|epoch| epoch.epoch.fix.unwrap().latitude_deg),
+                    .filter_map(|epoch| Some(epoch.epoch.fix?.latitude_deg)),
             );
             warning = decoder.take_warning().or(warning);
         }
@@ -302,28 +544,63 @@ fn decode_devices(
 
 #[test]
 fn gpsd_devices_are_not_mixed() {
-    let devices = [("/dev/cold", 1, 89), ("/dev/a", 3, 44), ("/dev/b", 3, 45)];
+    let devices = [
+        ("/dev/cold", 1, 89.0),
+        ("/dev/a", 3, 44.0),
+        ("/dev/b", 3, 44.0001),
+    ];
     let mut decoder = GpsdDecoder::default();
     decoder.decode_line(br#"{"class":"DEVICES","devices":[]}"#);
     assert!(decoder.take_warning().unwrap().contains("no receiver"));
-    let (latitudes_deg, warning) = decode_devices(&mut decoder, &devices);
-    assert_eq!(latitudes_deg, [44.0; 3]);
-    assert!(
-        warning
-            .unwrap()
-            .contains(r#""/dev/a" is read and "/dev/b" is ignored"#)
-    );
-    decoder.decode_line(br#"{"class":"DEVICE","path":"/dev/a","activated":0}"#);
-    assert_eq!(
-        decode_devices(&mut decoder, &devices[2..]),
-        (vec![45.0; 3], None)
-    );
+    assert_eq!(decode_devices(&mut decoder, 0..5, &devices).0, [44.0; 3]);
 
     let decode_configured =
-        |device: &str| decode_devices(&mut GpsdDecoder::new(Some(device.into())), &devices);
-    assert_eq!(decode_configured("/dev/b").0, [45.0; 3]);
+        |device: &str| decode_devices(&mut GpsdDecoder::new(Some(device.into())), 0..5, &devices);
+    assert_eq!(decode_configured("/dev/b").0, [44.0001; 3]);
     let (latitudes_deg, warning) = decode_configured("/dev/misspelled");
     assert!(latitudes_deg.is_empty() && warning.unwrap().contains("none from device"));
+}
+
+#[test]
+fn gpsd_receiver_that_returns_under_another_name_is_read() {
+    let mut decoder = GpsdDecoder::default();
+    decode_devices(&mut decoder, 0..5, &[("/dev/ttyACM0", 3, 44.0)]);
+    let (latitudes_deg, _) = decode_devices(&mut decoder, 10..18, &[("/dev/ttyACM1", 3, 44.01)]);
+    assert_eq!(latitudes_deg, [44.01; 3]);
+}
+
+#[test]
+fn gpsd_receiver_that_may_be_another_units_is_not_read() {
+    let remote = ("tcp://engine-7:4001", 3, 45.0);
+    let decode = |devices: &[_]| decode_devices(&mut GpsdDecoder::default(), 0..5, devices);
+    assert_eq!(decode(&[remote]), (vec![45.0; 3], None));
+    assert_eq!(decode(&[remote, ("/dev/a", 3, 44.0)]).0, [44.0; 3]);
+    for other in [("/dev/cold", 1, 44.0), ("udp://0.0.0.0:5000", 3, 44.0)] {
+        let (latitudes_deg, warning) = decode(&[remote, other]);
+        assert!(latitudes_deg.is_empty() && warning.unwrap().contains("set device"));
+    }
+    for (listed_device, expected_count) in
+        [("/dev/silent", 0), ("/dev/pps0", 3), ("ntrip://caster", 3)]
+    {
+        let mut decoder = GpsdDecoder::default();
+        let list = format!(r#"{{"class":"DEVICES","devices":[{{"path":"{listed_device}"}}]}}"#);
+        decoder.decode_line(list.as_bytes());
+        assert_eq!(
+            decode_devices(&mut decoder, 0..5, &[remote]).0.len(),
+            expected_count
+        );
+    }
+
+    let (mut decoder, devices) = (
+        GpsdDecoder::default(),
+        [("/dev/a", 3, 44.0), ("/dev/b", 3, 45.0)],
+    );
+    let (latitudes_deg, warning) = decode_devices(&mut decoder, 0..5, &devices);
+    assert!(latitudes_deg.is_empty() && warning.unwrap().contains("disagree"));
+    assert_eq!(
+        decode_devices(&mut decoder, 5..20, &devices[1..]).0,
+        [0.0; 0]
+    );
 }
 
 proptest! {

@@ -1,0 +1,11 @@
+# The assumed height of a first 2D fix was shown as measured
+
+Found by a model that read the code.
+
+- **Symptom:** Where GSA follows GGA, as on u-blox receivers, the first fix after a start or an outage had a height even
+  if it was 2D.
+- **Cause:** The height was dropped only after a GSA that said 2D.
+- **Fix:** After an epoch without a fix, a receiver that sends GSA has no height until one says 3D.
+- **Cost:** The first fixes lack a height until the next GSA. At a change from 3D to 2D, a GSA that follows its epoch is
+  still one epoch late, unless GGA counts under four satellites.
+- **Tests:** `first_fix_has_no_height_until_its_gsa_says_3d`, `assumed_height_of_a_2d_fix_is_dropped`.

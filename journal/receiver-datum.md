@@ -1,0 +1,11 @@
+# A receiver's declared datum was ignored
+
+Found by models that did not write the code, with mock sources against unchanged nodes.
+
+- **Symptom:** A receiver set to NAD27 was `live` and 83 m off.
+- **Cause:** Neither DTM nor gpsd's `datum` was read.
+- **Fix:** DTM's offsets from WGS 84 are subtracted, with the sign that Simrad's and Navis's manuals give. Another datum
+  without offsets is no fix, with a warning. gpsd drops the offsets, so any other datum is refused there.
+- **Cost:** Such a unit has no position until its receiver is set to WGS 84. A receiver that does not declare its datum
+  cannot be detected.
+- **Tests:** `declared_datum_is_converted_or_refused`, `gpsd_positions_in_another_datum_are_refused`.
