@@ -1,12 +1,12 @@
-//! A byte stream to a receiver or an autopilot, reopened whenever it fails.
+//! A byte stream to a receiver or an autopilot, reopened whenever it fails or falls silent.
 
 use std::fmt;
 use std::io::{self, BufReader, Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpStream, ToSocketAddrs, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Deserialize;
 use serial2::SerialPort;
@@ -17,10 +17,11 @@ use crate::warning::ThrottledWarning;
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_TIMEOUT: Duration = Duration::from_millis(200);
-/// Detects a TCP peer that lost power. A peer that is only silent stays connected.
+/// Detects a TCP peer that lost power.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(6);
-const SERIAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often a silent connection is examined.
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_DATAGRAM_BYTES: usize = 65_536;
 
 /// Where a device is, in the notation of MAVLink tools.
@@ -81,7 +82,7 @@ impl fmt::Display for LinkAddress {
     }
 }
 
-pub(crate) type LinkReader<'a> = BufReader<&'a Connection>;
+pub(crate) type LinkReader<'a> = BufReader<ConnectionReader<'a>>;
 
 /// The sending side of a link, whose own thread connects and reads.
 #[derive(Clone)]
@@ -92,8 +93,11 @@ pub(crate) struct Link {
 
 impl Link {
     /// Calls `read_connection` on a new thread for each connection. It returns when the stream ends.
+    ///
+    /// A read fails after `silence_timeout` without data. Without one, the peer need not send.
     pub fn start(
         address: LinkAddress,
+        silence_timeout: Option<Duration>,
         mut read_connection: impl FnMut(&Self, LinkReader<'_>) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let link = Self {
@@ -104,16 +108,20 @@ impl Link {
         thread::Builder::new().name("link".into()).spawn(move || {
             let mut warning = ThrottledWarning::default();
             loop {
+                let started_at = Instant::now();
                 let result = Connection::open(&link.address).and_then(|connection| {
                     let connection = Arc::new(connection);
                     link.set_connection(Some(Arc::clone(&connection)));
-                    let reader = BufReader::with_capacity(MAX_DATAGRAM_BYTES, &*connection);
-                    read_connection(&link, reader)
+                    let reader = ConnectionReader {
+                        connection: &connection,
+                        silence_timeout,
+                    };
+                    read_connection(&link, BufReader::with_capacity(MAX_DATAGRAM_BYTES, reader))
                 });
                 link.set_connection(None);
                 let error = result.err().unwrap_or(io::ErrorKind::UnexpectedEof.into());
                 warning.print(format_args!("{}: {error}; reconnecting", link.address));
-                thread::sleep(RECONNECT_DELAY);
+                thread::sleep(RECONNECT_DELAY.saturating_sub(started_at.elapsed()));
             }
         })?;
         Ok(sender)
@@ -138,7 +146,7 @@ impl Link {
     }
 }
 
-pub(crate) enum Connection {
+enum Connection {
     Serial(SerialPort),
     Tcp(TcpStream),
     UdpIn(UdpSocket, Mutex<Option<SocketAddr>>),
@@ -152,22 +160,13 @@ impl Connection {
                 let mut port = SerialPort::open(device, *baud_rate)?;
                 // Whatever waited in the driver's buffer is old, and would set the clock back.
                 port.discard_buffers()?;
-                port.set_read_timeout(SERIAL_SILENCE_TIMEOUT)?;
+                port.set_read_timeout(READ_TIMEOUT)?;
                 port.set_write_timeout(WRITE_TIMEOUT)?;
                 Ok(Self::Serial(port))
             }
             LinkAddress::Tcp(address) => connect_tcp(address).map(Self::Tcp),
-            LinkAddress::UdpIn(address) => {
-                Ok(Self::UdpIn(UdpSocket::bind(address)?, Mutex::default()))
-            }
-            LinkAddress::UdpOut(address) => {
-                let socket = match address {
-                    SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?,
-                    SocketAddr::V6(_) => UdpSocket::bind((std::net::Ipv6Addr::UNSPECIFIED, 0))?,
-                };
-                socket.connect(address)?;
-                Ok(Self::UdpOut(socket))
-            }
+            LinkAddress::UdpIn(address) => Ok(Self::UdpIn(bind_udp(*address)?, Mutex::default())),
+            LinkAddress::UdpOut(address) => connect_udp(*address).map(Self::UdpOut),
         }
     }
 
@@ -182,27 +181,81 @@ impl Connection {
             Self::UdpOut(socket) => socket.send(bytes).map(drop),
         }
     }
+
+    fn receive_bytes(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = match self {
+            Self::Serial(port) => return port.read(buffer),
+            Self::Tcp(stream) => return (&*stream).read(buffer),
+            Self::UdpIn(socket, peer) => {
+                let (length, sender) = socket.recv_from(buffer)?;
+                *peer.lock().unwrap_or_else(PoisonError::into_inner) = Some(sender);
+                length
+            }
+            Self::UdpOut(socket) => socket.recv(buffer)?,
+        };
+        // An empty datagram is not the end of the stream.
+        (length > 0)
+            .then_some(length)
+            .ok_or(io::ErrorKind::WouldBlock.into())
+    }
+
+    /// A connected UDP socket keeps its source address when the route to its peer changes.
+    fn check_route(&self) -> io::Result<()> {
+        let Self::UdpOut(socket) = self else {
+            return Ok(());
+        };
+        let current_ip = connect_udp(socket.peer_addr()?)?.local_addr()?.ip();
+        if current_ip != socket.local_addr()?.ip() {
+            return Err(io::Error::other(format!(
+                "the source address changed to {current_ip}"
+            )));
+        }
+        Ok(())
+    }
 }
 
-impl Read for &Connection {
+pub(crate) struct ConnectionReader<'a> {
+    connection: &'a Connection,
+    silence_timeout: Option<Duration>,
+}
+
+impl Read for ConnectionReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let started_at = Instant::now();
         loop {
-            let length = match self {
-                Connection::Serial(port) => return port.read(buffer),
-                Connection::Tcp(stream) => return (&*stream).read(buffer),
-                Connection::UdpIn(socket, peer) => {
-                    let (length, sender) = socket.recv_from(buffer)?;
-                    *peer.lock().unwrap_or_else(PoisonError::into_inner) = Some(sender);
-                    length
-                }
-                Connection::UdpOut(socket) => socket.recv(buffer)?,
-            };
-            // An empty datagram is not the end of the stream.
-            if length > 0 {
-                return Ok(length);
+            match self.connection.receive_bytes(buffer) {
+                Err(error) if is_transient(&error) => self.connection.check_route()?,
+                result => return result,
+            }
+            if let Some(timeout) = self.silence_timeout
+                && started_at.elapsed() >= timeout
+            {
+                return Err(io::Error::other(format!("no data for {timeout:?}")));
             }
         }
     }
+}
+
+/// A TCP connection that timed out is dead, and its next read ends the stream.
+fn is_transient(error: &io::Error) -> bool {
+    use io::ErrorKind::{Interrupted, TimedOut, WouldBlock};
+    matches!(error.kind(), Interrupted | TimedOut | WouldBlock)
+}
+
+fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address)?;
+    socket.set_read_timeout(Some(READ_TIMEOUT))?;
+    socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+    Ok(socket)
+}
+
+fn connect_udp(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = bind_udp(match address {
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+    })?;
+    socket.connect(address)?;
+    Ok(socket)
 }
 
 fn connect_tcp(address: &str) -> io::Result<TcpStream> {
@@ -212,6 +265,7 @@ fn connect_tcp(address: &str) -> io::Result<TcpStream> {
     }
     let stream = result?;
     stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(READ_TIMEOUT))?;
     stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
     let socket = SockRef::from(&stream);
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL);
@@ -222,7 +276,47 @@ fn connect_tcp(address: &str) -> io::Result<TcpStream> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+    use std::sync::mpsc;
+
     use super::*;
+
+    #[test]
+    fn silent_connection_is_reopened() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = LinkAddress::Tcp(listener.local_addr().unwrap().to_string());
+        let (sender, errors) = mpsc::channel();
+        Link::start(address, Some(READ_TIMEOUT), move |_, mut reader| {
+            let error = reader.read(&mut [0]).unwrap_err();
+            let _ = sender.send(error.to_string());
+            Err(error)
+        })
+        .unwrap();
+        for _ in 0..2 {
+            let error = errors.recv_timeout(Duration::from_secs(60)).unwrap();
+            assert_eq!(error, "no data for 500ms");
+        }
+    }
+
+    #[test]
+    fn udpout_fails_once_its_source_address_is_not_the_routes() {
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for (source_ip, expected_error) in [
+            ([127, 0, 0, 1], "no data for 500ms"),
+            ([127, 0, 0, 2], "the source address changed to 127.0.0.1"),
+        ] {
+            let socket = bind_udp((source_ip, 0).into()).unwrap();
+            socket.connect(peer.local_addr().unwrap()).unwrap();
+            let mut reader = ConnectionReader {
+                connection: &Connection::UdpOut(socket),
+                silence_timeout: Some(READ_TIMEOUT),
+            };
+            assert_eq!(
+                reader.read(&mut [0]).unwrap_err().to_string(),
+                expected_error
+            );
+        }
+    }
 
     #[test]
     fn addresses_parse_and_print_alike() {

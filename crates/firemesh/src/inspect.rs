@@ -10,7 +10,7 @@ use clap::Subcommand;
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::nmea::NmeaDecoder;
 use firemesh_interop::time::{correct_week_rollover, format_time};
-use firemesh_node::position::read_lines;
+use firemesh_node::position::read_sentences;
 use firemesh_types::{GnssFix, UnixMs};
 use serde_json::json;
 
@@ -55,7 +55,7 @@ fn inspect_nmea(path: &Path) -> anyhow::Result<()> {
         }
     };
     let mut decoder = NmeaDecoder::default();
-    read_lines(BufReader::new(file), |line| {
+    read_sentences(BufReader::new(file), |line| {
         decoder
             .decode_line(line)
             .into_iter()
@@ -63,6 +63,9 @@ fn inspect_nmea(path: &Path) -> anyhow::Result<()> {
     })
     .with_context(describe_error)?;
     decoder.finish().into_iter().for_each(print_epoch);
+    if let Some(message) = decoder.describe_refusal() {
+        anyhow::bail!("{}: {message}", path.display());
+    }
     ensure!(
         previous_time_ms.is_some(),
         "{} holds no valid fix; expected ASCII sentences with checksums: RMC, or ZDA with GGA or GNS",

@@ -1,6 +1,7 @@
 //! MAVLink: an autopilot's position in, and traffic reports out.
 
 mod position;
+mod streams;
 mod traffic;
 
 use mavlink::dialects::common::{HEARTBEAT_DATA, MavAutopilot, MavState, MavType};
@@ -9,11 +10,13 @@ use mavlink::{MAVLinkV2MessageRaw, MavHeader};
 pub use mavlink::MavlinkReader;
 pub use mavlink::dialects::common::MavMessage;
 pub use mavlink::error::MessageReadError;
-pub use position::{MavlinkDecoder, make_stream_requests};
+pub use position::MavlinkDecoder;
+pub use streams::StreamRequester;
 pub use traffic::{make_adsb_vehicle, make_traffic_warning};
 
 /// `MAV_COMP_ID_ADSB`: the node is a traffic receiver on board the vehicle.
 const OWN_COMPONENT_ID: u8 = 156;
+const AUTOPILOT_COMPONENT_ID: u8 = 1;
 
 /// Numbers and serializes the MAVLink 2 frames of one link.
 #[derive(Debug)]
@@ -50,4 +53,8 @@ pub fn make_heartbeat() -> MavMessage {
         mavlink_version: 3,
         ..HEARTBEAT_DATA::default()
     })
+}
+
+fn is_from_autopilot(header: MavHeader, system_id: u8) -> bool {
+    (header.system_id, header.component_id) == (system_id.into(), AUTOPILOT_COMPONENT_ID)
 }

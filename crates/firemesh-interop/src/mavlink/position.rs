@@ -1,4 +1,4 @@
-//! An autopilot's position: GLOBAL_POSITION_INT, gated by GPS_RAW_INT.
+//! An autopilot's position: GLOBAL_POSITION_INT, if GPS_RAW_INT or GPS2_RAW has a fix that agrees.
 //!
 //! It is dated by the receiver's time in GPS_RAW_INT. SYSTEM_TIME is the autopilot's own clock, which
 //! PX4 lets drift by 5 s, so it serves only where GPS_RAW_INT carries an uptime, as on ArduPilot.
@@ -7,19 +7,28 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_types::{Monotonic, UnixMs};
+use mavlink::MavHeader;
 use mavlink::dialects::common::{
-    COMMAND_LONG_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType, MavAutopilot,
-    MavCmd, MavMessage, SYSTEM_TIME_DATA,
+    GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GPS2_RAW_DATA, GpsFixType, MavAutopilot,
+    MavMessage, SYSTEM_TIME_DATA,
 };
-use mavlink::{MavHeader, MessageData};
 
-use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
+use super::is_from_autopilot;
+use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_m, is_plausible};
 
-const AUTOPILOT_COMPONENT_ID: u8 = 1;
 /// GLOBAL_POSITION_INT has no validity flag, and the estimator keeps sending it without GNSS.
 const GNSS_STATUS_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The least delayed of this many GPS_RAW_INT messages dates the positions.
 const RECEIVER_SAMPLE_COUNT: usize = 10;
+/// A sample that is this far ahead of all others is a wrong time, not a shorter delay.
+const MAX_SAMPLE_LEAD_MS: i64 = 500;
+/// An uptime that falls this far behind the monotonic clock may have restarted.
+const MAX_UPTIME_LAG_MS: i64 = 2000;
+/// How far the estimate may be from a receiver's fix, horizontally or vertically, beyond the
+/// vehicle's movement since that fix.
+const MAX_ESTIMATE_ERROR_M: f64 = 25.0;
+/// The age of a fix when the autopilot reports it, at most.
+const RECEIVER_LATENCY: Duration = Duration::from_millis(500);
 /// The years 1980 to 2200. A smaller timestamp is an uptime.
 const UNIX_TIME_RANGE_MS: std::ops::Range<u64> = 315_532_800_000..7_258_118_400_000;
 
@@ -29,12 +38,14 @@ pub struct MavlinkDecoder {
     /// Known from its heartbeat.
     autopilot: Option<MavAutopilot>,
     assembler: EpochAssembler,
-    gnss_status: Option<GnssStatus>,
+    /// Of the first and the second receiver.
+    gnss_statuses: [Option<GnssStatus>; 2],
     /// Unix time of the autopilot's boot, according to SYSTEM_TIME.
     boot_time_ms: Option<UnixMs>,
     /// The same according to the receiver, oldest first. A delay can only make a sample too early.
     receiver_boot_times_ms: VecDeque<UnixMs>,
     last_uptime_ms: u32,
+    last_uptime_at: Monotonic,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +55,40 @@ struct GnssStatus {
     /// `None` once it has been sampled.
     time_ms: Option<UnixMs>,
     geoid_separation_m: Option<f64>,
+    /// `None` once it has been compared with the estimate.
+    measurement: Option<Measurement>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Measurement {
+    position_deg: [f64; 2],
+    altitude_msl_m: f64,
+    speed_mps: Option<f64>,
+}
+
+impl GnssStatus {
+    /// Lowers `dimension_count` to the dimensions in which the next `estimate` agrees with the fix.
+    fn compare_estimate(&mut self, now: Monotonic, estimate: &GLOBAL_POSITION_INT_DATA) {
+        let Some(measurement) = self.measurement.take() else {
+            return;
+        };
+        let age_s = (now - self.received_at + RECEIVER_LATENCY).as_secs_f64();
+        let is_within_tolerance = |error_m: f64, speed_mps: f64| {
+            error_m.abs() <= MAX_ESTIMATE_ERROR_M + speed_mps.abs() * age_s
+        };
+        let distance_m = compute_distance_m(
+            measurement.position_deg,
+            to_position_deg(estimate.lat, estimate.lon),
+        );
+        let speed_mps =
+            (measurement.speed_mps).unwrap_or(to_mps(estimate.vx).hypot(to_mps(estimate.vy)));
+        let height_error_m = to_metres(estimate.alt) - measurement.altitude_msl_m;
+        if !is_within_tolerance(distance_m, speed_mps) {
+            self.dimension_count = 0;
+        } else if !is_within_tolerance(height_error_m, to_mps(estimate.vz)) {
+            self.dimension_count = self.dimension_count.min(2);
+        }
+    }
 }
 
 impl MavlinkDecoder {
@@ -53,10 +98,11 @@ impl MavlinkDecoder {
             system_id,
             autopilot: None,
             assembler: EpochAssembler::default(),
-            gnss_status: None,
+            gnss_statuses: [None; 2],
             boot_time_ms: None,
             receiver_boot_times_ms: VecDeque::new(),
             last_uptime_ms: 0,
+            last_uptime_at: Monotonic::default(),
         }
     }
 
@@ -68,23 +114,29 @@ impl MavlinkDecoder {
         message: &MavMessage,
     ) -> Vec<ReceiverEpoch> {
         let mut epochs = Vec::new();
-        if (header.system_id, header.component_id)
-            != (self.system_id.into(), AUTOPILOT_COMPONENT_ID)
-        {
+        if !is_from_autopilot(header, self.system_id) {
             return epochs;
         }
-        self.gnss_status
-            .take_if(|status| now - status.received_at > GNSS_STATUS_TIMEOUT);
+        for status in &mut self.gnss_statuses {
+            status.take_if(|status| now - status.received_at > GNSS_STATUS_TIMEOUT);
+        }
         match message {
             MavMessage::HEARTBEAT(heartbeat) => self.autopilot = Some(heartbeat.autopilot),
             MavMessage::GPS_RAW_INT(raw) => {
-                self.gnss_status = Some(convert_gps_raw(now, raw, self.autopilot));
+                self.gnss_statuses[0] = Some(convert_gps_raw(now, raw, self.autopilot));
             }
-            MavMessage::SYSTEM_TIME(time) => self.handle_system_time(time),
+            MavMessage::GPS2_RAW(raw) => {
+                self.gnss_statuses[1] =
+                    Some(convert_gps_raw(now, &to_gps_raw(raw), self.autopilot));
+            }
+            MavMessage::SYSTEM_TIME(time) => self.handle_system_time(now, time),
             MavMessage::GLOBAL_POSITION_INT(position) => {
                 let interval_ms = position.time_boot_ms.saturating_sub(self.last_uptime_ms);
-                self.observe_uptime(position.time_boot_ms);
+                self.observe_uptime(now, position.time_boot_ms);
                 self.sample_receiver_time(now, interval_ms);
+                for status in self.gnss_statuses.iter_mut().flatten() {
+                    status.compare_estimate(now, position);
+                }
                 if let Some(observation) = self.convert_position(position) {
                     self.assembler.push(observation, &mut epochs);
                 }
@@ -94,8 +146,8 @@ impl MavlinkDecoder {
         epochs
     }
 
-    fn handle_system_time(&mut self, time: &SYSTEM_TIME_DATA) {
-        self.observe_uptime(time.time_boot_ms);
+    fn handle_system_time(&mut self, now: Monotonic, time: &SYSTEM_TIME_DATA) {
+        self.observe_uptime(now, time.time_boot_ms);
         // Without a fix, the autopilot's clock may come from a ground station or a battery.
         if self.get_dimension_count() > 0
             && let Some(time_ms) = to_unix_ms(time.time_unix_usec)
@@ -104,19 +156,21 @@ impl MavlinkDecoder {
         }
     }
 
-    fn observe_uptime(&mut self, uptime_ms: u32) {
-        // The two messages are stamped by different tasks, so a small step back is not a reboot.
-        if uptime_ms.saturating_add(1000) < self.last_uptime_ms {
+    fn observe_uptime(&mut self, now: Monotonic, uptime_ms: u32) {
+        // After a reboot during an outage of the link, the uptime can be higher than before.
+        let elapsed_ms = (now - self.last_uptime_at).as_millis() as i64;
+        if i64::from(self.last_uptime_ms) + elapsed_ms - i64::from(uptime_ms) > MAX_UPTIME_LAG_MS {
             self.boot_time_ms = None;
             self.receiver_boot_times_ms.clear();
         }
-        self.last_uptime_ms = uptime_ms;
+        (self.last_uptime_ms, self.last_uptime_at) = (uptime_ms, now);
     }
 
     /// Pairs a new receiver time with the uptime that has just arrived, `interval_ms` after the last.
     fn sample_receiver_time(&mut self, now: Monotonic, interval_ms: u32) {
-        let Some(status) = (self.gnss_status.as_mut()).filter(|status| status.dimension_count > 0)
-        else {
+        // The first receiver with a fix.
+        let mut statuses = self.gnss_statuses.iter_mut().flatten();
+        let Some(status) = statuses.find(|status| status.dimension_count > 0) else {
             return;
         };
         if let Some(time_ms) = status.time_ms.take() {
@@ -131,23 +185,38 @@ impl MavlinkDecoder {
         }
     }
 
+    /// Returns the first of the receivers whose fix has the most dimensions.
+    fn get_best_status(&self) -> Option<&GnssStatus> {
+        (self.gnss_statuses.iter().flatten().rev()).max_by_key(|status| status.dimension_count)
+    }
+
     fn get_dimension_count(&self) -> u8 {
-        self.gnss_status.map_or(0, |status| status.dimension_count)
+        self.get_best_status()
+            .map_or(0, |status| status.dimension_count)
+    }
+
+    fn get_receiver_boot_time_ms(&self) -> Option<UnixMs> {
+        let mut samples_ms = Vec::from(self.receiver_boot_times_ms.clone());
+        samples_ms.sort_unstable();
+        match samples_ms[..] {
+            [.., second_ms, latest_ms] if latest_ms - second_ms > MAX_SAMPLE_LEAD_MS => {
+                Some(second_ms)
+            }
+            _ => samples_ms.pop(),
+        }
     }
 
     fn convert_position(&self, position: &GLOBAL_POSITION_INT_DATA) -> Option<Observation> {
-        let receiver_boot_time_ms = self.receiver_boot_times_ms.iter().max().copied();
-        let time_ms =
-            receiver_boot_time_ms.or(self.boot_time_ms)? + i64::from(position.time_boot_ms);
+        let boot_time_ms = self.get_receiver_boot_time_ms().or(self.boot_time_ms)?;
+        let time_ms = boot_time_ms + i64::from(position.time_boot_ms);
         let is_3d = self.get_dimension_count() == 3;
-        let altitude_msl_m = is_3d.then(|| f64::from(position.alt) / 1000.0);
+        let altitude_msl_m = is_3d.then(|| to_metres(position.alt));
         let separation_m = self
-            .gnss_status
+            .get_best_status()
             .and_then(|status| status.geoid_separation_m);
-        let to_mps = |cm_per_s: i16| f64::from(cm_per_s) / 100.0;
         Some(Observation {
             is_invalid: self.get_dimension_count() == 0,
-            position_deg: Some([position.lat, position.lon].map(|steps| f64::from(steps) / 1e7)),
+            position_deg: Some(to_position_deg(position.lat, position.lon)),
             altitude_msl_m,
             altitude_hae_m: (altitude_msl_m.zip(separation_m))
                 .map(|(msl_m, separation_m)| msl_m + separation_m),
@@ -159,23 +228,17 @@ impl MavlinkDecoder {
     }
 }
 
-/// Returns the commands that make the autopilot of `system_id` send what the decoder needs.
-pub fn make_stream_requests(system_id: u8) -> [MavMessage; 3] {
-    [
-        (GLOBAL_POSITION_INT_DATA::ID, 200_000.0),
-        (GPS_RAW_INT_DATA::ID, 500_000.0),
-        (SYSTEM_TIME_DATA::ID, 1_000_000.0),
-    ]
-    .map(|(message_id, interval_micros)| {
-        MavMessage::COMMAND_LONG(COMMAND_LONG_DATA {
-            command: MavCmd::MAV_CMD_SET_MESSAGE_INTERVAL,
-            param1: message_id as f32,
-            param2: interval_micros,
-            target_system: system_id,
-            target_component: AUTOPILOT_COMPONENT_ID,
-            ..COMMAND_LONG_DATA::default()
-        })
-    })
+fn to_gps_raw(raw: &GPS2_RAW_DATA) -> GPS_RAW_INT_DATA {
+    GPS_RAW_INT_DATA {
+        time_usec: raw.time_usec,
+        fix_type: raw.fix_type,
+        lat: raw.lat,
+        lon: raw.lon,
+        alt: raw.alt,
+        alt_ellipsoid: raw.alt_ellipsoid,
+        vel: raw.vel,
+        ..GPS_RAW_INT_DATA::default()
+    }
 }
 
 fn convert_gps_raw(
@@ -183,6 +246,8 @@ fn convert_gps_raw(
     raw: &GPS_RAW_INT_DATA,
     autopilot: Option<MavAutopilot>,
 ) -> GnssStatus {
+    let may_be_px4 = autopilot.is_none_or(|kind| kind == MavAutopilot::MAV_AUTOPILOT_PX4);
+    let position_deg = to_position_deg(raw.lat, raw.lon);
     GnssStatus {
         received_at: now,
         dimension_count: match raw.fix_type {
@@ -190,15 +255,32 @@ fn convert_gps_raw(
             | GpsFixType::GPS_FIX_TYPE_NO_FIX
             | GpsFixType::GPS_FIX_TYPE_STATIC => 0,
             // PX4 uses this value for "extrapolated".
-            GpsFixType::GPS_FIX_TYPE_PPP if autopilot == Some(MavAutopilot::MAV_AUTOPILOT_PX4) => 0,
+            GpsFixType::GPS_FIX_TYPE_PPP if may_be_px4 => 0,
             GpsFixType::GPS_FIX_TYPE_2D_FIX => 2,
             _ => 3,
         },
         time_ms: to_unix_ms(raw.time_usec),
-        // An absent extension field reads as zero.
-        geoid_separation_m: (raw.alt_ellipsoid != 0)
-            .then(|| (f64::from(raw.alt_ellipsoid) - f64::from(raw.alt)) / 1000.0),
+        // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
+        geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
+            .then(|| to_metres(raw.alt_ellipsoid) - to_metres(raw.alt)),
+        measurement: is_plausible(position_deg).then(|| Measurement {
+            position_deg,
+            altitude_msl_m: to_metres(raw.alt),
+            speed_mps: (raw.vel != u16::MAX).then(|| to_mps(raw.vel)),
+        }),
     }
+}
+
+fn to_position_deg(latitude: i32, longitude: i32) -> [f64; 2] {
+    [latitude, longitude].map(|steps| f64::from(steps) / 1e7)
+}
+
+fn to_metres(millimetres: i32) -> f64 {
+    f64::from(millimetres) / 1000.0
+}
+
+fn to_mps(cm_per_s: impl Into<f64>) -> f64 {
+    cm_per_s.into() / 100.0
 }
 
 fn to_unix_ms(time_micros: u64) -> Option<UnixMs> {

@@ -2,23 +2,21 @@
 
 use std::io;
 use std::num::NonZeroU8;
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
 use firemesh_interop::mavlink::{
-    MavMessage, MavlinkDecoder, MavlinkEncoder, MavlinkReader, MessageReadError, make_heartbeat,
-    make_stream_requests,
+    MavMessage, MavlinkDecoder, MavlinkEncoder, MavlinkReader, MessageReadError, StreamRequester,
+    make_heartbeat,
 };
 
+use super::SOURCE_SILENCE_TIMEOUT;
 use super::sink::EpochSink;
 use crate::clock::read_monotonic_clock;
 use crate::link::{Link, LinkAddress, LinkReader};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// Seconds without a fix after which the streams are requested again, as after a reboot.
-const REQUEST_INTERVAL_S: u32 = 3;
 
 #[derive(Clone)]
 pub(crate) struct Autopilot {
@@ -33,13 +31,17 @@ impl Autopilot {
         system_id: NonZeroU8,
         mut sink: Option<EpochSink>,
     ) -> io::Result<Self> {
-        let is_position_source = sink.is_some();
-        let seconds_without_fix = Arc::new(AtomicU32::new(0));
-        let reader_seconds = Arc::clone(&seconds_without_fix);
-        let link = Link::start(address, move |_, mut reader| match &mut sink {
-            Some(sink) => read_positions(reader, system_id, sink, &reader_seconds),
-            None => io::copy(&mut reader, &mut io::sink()).map(drop),
-        })?;
+        let silence_timeout = sink.as_ref().map(|_| SOURCE_SILENCE_TIMEOUT);
+        let requester = Arc::new(Mutex::new(None));
+        let reader_requester = Arc::clone(&requester);
+        let link = Link::start(
+            address,
+            silence_timeout,
+            move |_, mut reader| match &mut sink {
+                Some(sink) => read_positions(reader, system_id, sink, &reader_requester),
+                None => io::copy(&mut reader, &mut io::sink()).map(drop),
+            },
+        )?;
         let autopilot = Self {
             link,
             encoder: Arc::new(Mutex::new(MavlinkEncoder::new(system_id.get()))),
@@ -51,11 +53,10 @@ impl Autopilot {
                 loop {
                     thread::sleep(HEARTBEAT_INTERVAL);
                     sender.send_message(&make_heartbeat());
-                    let elapsed_s = seconds_without_fix.fetch_add(1, Ordering::Relaxed) + 1;
-                    if is_position_source && elapsed_s.is_multiple_of(REQUEST_INTERVAL_S) {
-                        for request in make_stream_requests(system_id.get()) {
-                            sender.send_message(&request);
-                        }
+                    let requests = (lock_requester(&requester).as_mut())
+                        .map(|requester| requester.poll_requests(read_monotonic_clock()));
+                    for request in requests.iter().flatten() {
+                        sender.send_message(request);
                     }
                 }
             })?;
@@ -69,12 +70,20 @@ impl Autopilot {
     }
 }
 
+/// It is `None` until a position source connects.
+fn lock_requester(
+    requester: &Mutex<Option<StreamRequester>>,
+) -> MutexGuard<'_, Option<StreamRequester>> {
+    requester.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 fn read_positions(
     reader: LinkReader<'_>,
     system_id: NonZeroU8,
     sink: &mut EpochSink,
-    seconds_without_fix: &AtomicU32,
+    requester: &Mutex<Option<StreamRequester>>,
 ) -> io::Result<()> {
+    *lock_requester(requester) = Some(StreamRequester::new(system_id.get()));
     let mut reader = MavlinkReader::new(reader);
     let mut decoder = MavlinkDecoder::new(system_id.get());
     loop {
@@ -85,8 +94,9 @@ fn read_positions(
             Err(_) => continue,
         };
         let epochs = decoder.decode_message(read_monotonic_clock(), header, &message);
-        if epochs.iter().any(|epoch| epoch.epoch.fix.is_some()) {
-            seconds_without_fix.store(0, Ordering::Relaxed);
+        if let Some(requester) = &mut *lock_requester(requester) {
+            let has_fix = epochs.iter().any(|epoch| epoch.epoch.fix.is_some());
+            requester.count_message(header, &message, has_fix);
         }
         sink.send_epochs(epochs);
     }

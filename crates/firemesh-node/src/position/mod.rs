@@ -8,6 +8,7 @@ mod sink;
 use std::io::{self, BufRead, Read};
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use firemesh_interop::gpsd::{GpsdDecoder, WATCH_REQUEST};
 use firemesh_interop::nmea::NmeaDecoder;
@@ -23,6 +24,8 @@ pub(crate) use sink::GeoidSeparation;
 
 /// gpsd's longest line is 10,240 bytes. A longer one is read in pieces, which do not parse.
 const MAX_LINE_BYTES: u64 = 16_384;
+/// A source that sends nothing for this long is reconnected, which repeats the node's requests.
+const SOURCE_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The `[position.KIND]` table of the configuration.
 #[derive(Debug, Deserialize)]
@@ -91,26 +94,45 @@ pub(crate) fn start_source(
     match config {
         None => {}
         Some(PositionConfig::Nmea { link }) => {
-            Link::start(link.clone(), move |_, reader| {
-                let mut decoder = NmeaDecoder::default();
-                read_lines(reader, |line| sink.send_epochs(decoder.decode_line(line)))
-            })?;
+            let mut warning = ThrottledWarning::default();
+            Link::start(
+                link.clone(),
+                Some(SOURCE_SILENCE_TIMEOUT),
+                move |link, reader| {
+                    // A UDP server learns the node's address from a datagram.
+                    if matches!(link.address, LinkAddress::UdpOut(_)) {
+                        link.send_bytes(b"\r\n");
+                    }
+                    let mut decoder = NmeaDecoder::default();
+                    read_sentences(reader, |sentence| {
+                        sink.send_epochs(decoder.decode_line(sentence));
+                        if let Some(message) = decoder.describe_refusal() {
+                            warning.print(message);
+                        }
+                    })
+                },
+            )?;
         }
         Some(PositionConfig::NmeaFile { path, shift_to_now }) => {
             replay::start_playback(path, *shift_to_now, sink)?;
         }
         Some(PositionConfig::Gpsd { link, device }) => {
-            let (device, mut warning) = (device.clone(), ThrottledWarning::default());
-            Link::start(link.clone(), move |link, reader| {
-                link.send_bytes(WATCH_REQUEST);
-                let mut decoder = GpsdDecoder::new(device.clone());
-                read_lines(reader, |line| {
-                    sink.send_epochs(decoder.decode_line(line));
-                    if let Some(message) = decoder.take_warning() {
-                        warning.print(message);
-                    }
-                })
-            })?;
+            let mut decoder = GpsdDecoder::new(device.clone());
+            let mut warning = ThrottledWarning::default();
+            Link::start(
+                link.clone(),
+                Some(SOURCE_SILENCE_TIMEOUT),
+                move |link, reader| {
+                    link.send_bytes(WATCH_REQUEST);
+                    decoder.reset_receiver();
+                    read_lines(reader, |line| {
+                        sink.send_epochs(decoder.decode_line(line));
+                        if let Some(message) = decoder.take_warning() {
+                            warning.print(message);
+                        }
+                    })
+                },
+            )?;
         }
         Some(PositionConfig::Mavlink { link, system_id }) => {
             source.autopilot = Some(Autopilot::start(link.clone(), *system_id, Some(sink))?);
@@ -120,7 +142,7 @@ pub(crate) fn start_source(
 }
 
 /// Calls `handle_line` with each line of `reader` until its end, in bounded memory.
-pub fn read_lines(mut reader: impl BufRead, mut handle_line: impl FnMut(&[u8])) -> io::Result<()> {
+fn read_lines(mut reader: impl BufRead, mut handle_line: impl FnMut(&[u8])) -> io::Result<()> {
     let mut line = Vec::new();
     while (&mut reader)
         .take(MAX_LINE_BYTES)
@@ -129,6 +151,28 @@ pub fn read_lines(mut reader: impl BufRead, mut handle_line: impl FnMut(&[u8])) 
     {
         handle_line(&line);
         line.clear();
+    }
+    Ok(())
+}
+
+/// Calls `handle_sentence` with each NMEA sentence of `reader` until its end, in bounded memory.
+///
+/// A sentence ends with its checksum, because a datagram, or a line that ends in a carriage return,
+/// has no line feed to wait for.
+pub fn read_sentences(
+    reader: impl BufRead,
+    mut handle_sentence: impl FnMut(&[u8]),
+) -> io::Result<()> {
+    let mut sentence = Vec::new();
+    for byte in reader.bytes() {
+        sentence.push(byte?);
+        if matches!(sentence[..], [.., b'*', high, low] if high.is_ascii_hexdigit() && low.is_ascii_hexdigit())
+            || sentence.ends_with(b"\n")
+            || sentence.len() as u64 == MAX_LINE_BYTES
+        {
+            handle_sentence(&sentence);
+            sentence.clear();
+        }
     }
     Ok(())
 }

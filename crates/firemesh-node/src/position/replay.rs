@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::nmea::NmeaDecoder;
 
-use super::read_lines;
+use super::read_sentences;
 use super::sink::EpochSink;
 use crate::clock::read_wall_clock_ms;
 use crate::warning::print_warning;
@@ -49,13 +49,16 @@ pub(super) fn start_playback(
                 }
             };
             let mut decoder = NmeaDecoder::default();
-            let result = read_lines(BufReader::new(file), |line| {
+            let result = read_sentences(BufReader::new(file), |line| {
                 decoder
                     .decode_line(line)
                     .into_iter()
                     .for_each(&mut replay_epoch);
             });
             decoder.finish().into_iter().for_each(replay_epoch);
+            if let Some(message) = decoder.describe_refusal() {
+                print_warning(format_args!("{name}: {message}"));
+            }
             let cause = result.map_or_else(|error| error.to_string(), |()| "end of file".into());
             print_warning(format_args!(
                 "{name}: {cause} after {sent_count} epochs, and {skipped_count} that were skipped \

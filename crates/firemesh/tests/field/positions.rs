@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use firemesh_interop::time::parse_time;
@@ -10,7 +11,7 @@ use firemesh_node::clock::read_wall_clock_ms;
 
 use crate::clients::{CotClient, TrafficListener};
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
-use crate::receiver::{Receiver, format_epoch};
+use crate::receiver::{Receiver, format_epoch, sleep_until_next_epoch};
 use crate::samples::read_sample;
 
 /// Alpha has a silent receiver, for the test to drive. Bravo observes it.
@@ -182,6 +183,29 @@ fn node_reconnects_to_its_receiver() {
         .wait_for_unit("Alpha", Duration::from_secs(6), |unit| {
             get_fix_time_ms(unit) > closed_ms
         });
+}
+
+#[test]
+fn udp_server_that_sends_sentences_without_line_feeds_is_read() {
+    let (fleet, server) = (Fleet::enroll(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let config = format!(
+        "position.nmea.link = 'udpout:{}'",
+        server.local_addr().unwrap()
+    );
+    let alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    server.set_read_timeout(Some(STARTUP_TIMEOUT)).unwrap();
+    let (_, mut client) = server.recv_from(&mut [0; 16]).unwrap();
+    server.set_nonblocking(true).unwrap();
+    wait_until("Alpha has a position", STARTUP_TIMEOUT, || {
+        let sentences = format_epoch(sleep_until_next_epoch(1000), 4.1);
+        client = server
+            .recv_from(&mut [0; 16])
+            .map_or(client, |(_, sender)| sender);
+        for sentence in sentences.lines() {
+            server.send_to(sentence.as_bytes(), client).unwrap();
+        }
+        alpha.find_unit("Alpha")
+    });
 }
 
 #[test]

@@ -1,0 +1,200 @@
+//! An autopilot whose receivers, estimator or streams misbehave.
+
+use firemesh_interop::mavlink::{MavMessage, MavlinkDecoder, StreamRequester};
+use firemesh_types::{GnssEpoch, GnssFix, Monotonic, UnixMs};
+use mavlink::MavHeader;
+use mavlink::dialects::common::{
+    GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GPS2_RAW_DATA, GpsFixType, SYSTEM_TIME_DATA,
+};
+
+const START_MS: UnixMs = 1_800_000_000_000;
+const HEADER: MavHeader = MavHeader {
+    system_id: 1,
+    component_id: 1,
+    sequence: 0,
+};
+/// In southern California, where EGM96's separation is -33.5 m.
+const LATITUDE: i32 = 342_000_000;
+const LONGITUDE: i32 = -1_181_000_000;
+const LATITUDE_STEPS_PER_M: i32 = 90;
+
+fn to_monotonic(elapsed_ms: u32) -> Monotonic {
+    Monotonic::from_micros(u64::from(elapsed_ms) * 1000)
+}
+
+fn to_unix_micros(elapsed_ms: u32) -> u64 {
+    (START_MS as u64 + u64::from(elapsed_ms)) * 1000
+}
+
+fn make_raw(elapsed_ms: u32) -> GPS_RAW_INT_DATA {
+    GPS_RAW_INT_DATA {
+        time_usec: to_unix_micros(elapsed_ms),
+        fix_type: GpsFixType::GPS_FIX_TYPE_3D_FIX,
+        lat: LATITUDE,
+        lon: LONGITUDE,
+        alt: 1_000_000,
+        alt_ellipsoid: 967_000,
+        vel: 0,
+        ..GPS_RAW_INT_DATA::default()
+    }
+}
+
+fn make_estimate(uptime_ms: u32) -> MavMessage {
+    MavMessage::GLOBAL_POSITION_INT(GLOBAL_POSITION_INT_DATA {
+        time_boot_ms: uptime_ms,
+        lat: LATITUDE,
+        lon: LONGITUDE,
+        alt: 1_000_000,
+        ..GLOBAL_POSITION_INT_DATA::default()
+    })
+}
+
+fn decode_messages(
+    decoder: &mut MavlinkDecoder,
+    elapsed_ms: u32,
+    messages: &[MavMessage],
+) -> Option<GnssEpoch> {
+    (messages.iter())
+        .flat_map(|message| decoder.decode_message(to_monotonic(elapsed_ms), HEADER, message))
+        .last()
+        .map(|epoch| epoch.epoch)
+}
+
+/// Returns the fix of the second estimate after `raw` and `others`, which follow a good fix.
+fn decode_fix(raw: GPS_RAW_INT_DATA, others: &[MavMessage]) -> Option<GnssFix> {
+    let mut decoder = MavlinkDecoder::new(1);
+    decode_messages(
+        &mut decoder,
+        0,
+        &[MavMessage::GPS_RAW_INT(make_raw(0)), make_estimate(0)],
+    );
+    decode_messages(&mut decoder, 200, others);
+    decode_messages(
+        &mut decoder,
+        200,
+        &[MavMessage::GPS_RAW_INT(raw), make_estimate(200)],
+    );
+    decode_messages(&mut decoder, 400, &[make_estimate(400)])
+        .unwrap()
+        .fix
+}
+
+#[test]
+fn ellipsoid_height_that_copies_the_sea_level_height_is_ignored() {
+    let raw = GPS_RAW_INT_DATA {
+        alt_ellipsoid: 1_000_000,
+        ..make_raw(200)
+    };
+    let altitude_m = decode_fix(raw, &[]).unwrap().altitude_hae_m.unwrap();
+    assert!((altitude_m - 966.5).abs() < 1.0, "{altitude_m}");
+}
+
+#[test]
+fn estimate_counts_only_in_the_dimensions_in_which_it_agrees_with_the_receiver() {
+    for (north_m, up_m, speed_mps, expected_has_height) in [
+        (20, 20, 0, Some(true)),
+        (40, 0, 40, Some(true)),
+        (40, 0, 0, None),
+        (280, 0, 15, None),
+        (0, 40, 0, Some(false)),
+    ] {
+        let mut raw = make_raw(200);
+        raw.lat += north_m * LATITUDE_STEPS_PER_M;
+        raw.alt += up_m * 1000;
+        raw.vel = speed_mps * 100;
+        let has_height = decode_fix(raw, &[]).map(|fix| fix.altitude_hae_m.is_some());
+        assert_eq!(
+            has_height, expected_has_height,
+            "{north_m} m north, {up_m} m up"
+        );
+    }
+}
+
+#[test]
+fn second_receiver_confirms_the_estimate_when_the_first_fails() {
+    for (north_m, expected_has_fix) in [(0, true), (280, false)] {
+        let second = MavMessage::GPS2_RAW(GPS2_RAW_DATA {
+            fix_type: GpsFixType::GPS_FIX_TYPE_3D_FIX,
+            lat: LATITUDE + north_m * LATITUDE_STEPS_PER_M,
+            lon: LONGITUDE,
+            alt: 1_000_000,
+            ..GPS2_RAW_DATA::default()
+        });
+        let failed = GPS_RAW_INT_DATA {
+            fix_type: GpsFixType::GPS_FIX_TYPE_NO_GPS,
+            ..GPS_RAW_INT_DATA::default()
+        };
+        assert_eq!(decode_fix(failed, &[second]).is_some(), expected_has_fix);
+    }
+}
+
+#[test]
+fn fix_type_8_is_no_fix_before_the_first_heartbeat() {
+    let raw = GPS_RAW_INT_DATA {
+        fix_type: GpsFixType::GPS_FIX_TYPE_PPP,
+        ..make_raw(200)
+    };
+    assert_eq!(decode_fix(raw, &[]), None);
+}
+
+#[test]
+fn one_early_receiver_time_dates_no_position() {
+    let mut decoder = MavlinkDecoder::new(1);
+    for elapsed_ms in (0..4000).step_by(200) {
+        let raw = make_raw(elapsed_ms + if elapsed_ms == 1000 { 1000 } else { 0 });
+        let messages = [MavMessage::GPS_RAW_INT(raw), make_estimate(elapsed_ms)];
+        let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+        assert_eq!(epoch.time_ms, START_MS + i64::from(elapsed_ms));
+    }
+}
+
+#[test]
+fn reboot_during_a_link_outage_discards_the_boot_time() {
+    let raw = MavMessage::GPS_RAW_INT(GPS_RAW_INT_DATA {
+        time_usec: 0,
+        ..make_raw(0)
+    });
+    let clock = MavMessage::SYSTEM_TIME(SYSTEM_TIME_DATA {
+        time_unix_usec: to_unix_micros(10_000),
+        time_boot_ms: 10_000,
+    });
+    let mut decoder = MavlinkDecoder::new(1);
+    assert!(
+        decode_messages(
+            &mut decoder,
+            10_000,
+            &[raw.clone(), clock, make_estimate(10_000)]
+        )
+        .is_some()
+    );
+    assert_eq!(
+        decode_messages(&mut decoder, 30_000, &[raw, make_estimate(15_000)]),
+        None
+    );
+}
+
+#[test]
+fn streams_are_requested_on_connecting_and_when_they_are_slow() {
+    let mut requester = StreamRequester::new(1);
+    let mut poll_ids = |elapsed_ms, counts: [usize; 3], has_fix| {
+        let messages = [
+            make_estimate(0),
+            MavMessage::GPS_RAW_INT(make_raw(0)),
+            MavMessage::SYSTEM_TIME(SYSTEM_TIME_DATA::default()),
+        ];
+        for (message, count) in messages.iter().zip(counts) {
+            (0..count).for_each(|_| requester.count_message(HEADER, message, has_fix));
+        }
+        let requests = requester.poll_requests(to_monotonic(elapsed_ms));
+        Vec::from_iter(requests.iter().map(|request| match request {
+            MavMessage::COMMAND_LONG(command) => command.param1 as u32,
+            other => panic!("{other:?} is no command"),
+        }))
+    };
+    assert_eq!(poll_ids(1000, [5, 2, 1], true), [33, 24, 2, 124]);
+    assert_eq!(poll_ids(2000, [0, 0, 0], true), [0; 0]);
+    assert_eq!(poll_ids(4000, [14, 5, 2], true), [0; 0]);
+    assert_eq!(poll_ids(7000, [15, 2, 0], true), [24, 2]);
+    assert_eq!(poll_ids(10_000, [2, 6, 3], true), [33]);
+    assert_eq!(poll_ids(13_000, [15, 6, 3], false), [124]);
+}

@@ -1,0 +1,11 @@
+# After gpsd's receiver reset or was replugged, there was no fix until a restart
+
+Found by models that did not write the code, with mock sources against unchanged nodes, and with gpsd 3.22.
+
+- **Symptom:** gpsd stayed silent after a reset, or served the receiver under a new name, which the node ignored.
+- **Cause:** The link had no timeout, so the watch request was sent once. The selected device was released only by a
+  message that gpsd does not always send.
+- **Fix:** Every position link is reopened after 10 s of silence. Another attached receiver takes over after 3 s of
+  fixes while the selected one has none.
+- **Cost:** A silent source causes a warning each minute.
+- **Tests:** `silent_connection_is_reopened`, `gpsd_receiver_that_returns_under_another_name_is_read`.

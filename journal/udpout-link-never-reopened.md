@@ -1,0 +1,12 @@
+# A `udpout` link never recovered, and never started for NMEA
+
+Found by models that did not write the code, with mock sources against unchanged nodes.
+
+- **Symptom:** After an address change, or an interface that came up late, nothing arrived until a restart. An NMEA
+  server never learned the node's address.
+- **Cause:** A connected socket keeps its source address, and its reader had no timeout. The NMEA input sent nothing.
+- **Fix:** A silent `udpout` link compares its source address with the route's twice a second, and reopens if they
+  differ. The NMEA input sends an empty line on each opening.
+- **Cost:** None known.
+- **Tests:** `udpout_fails_once_its_source_address_is_not_the_routes`,
+  `udp_server_that_sends_sentences_without_line_feeds_is_read`.
