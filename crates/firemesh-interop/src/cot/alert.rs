@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use firemesh_types::{PictureEntry, UnitProfile, UnixMs};
+use firemesh_types::{Fix, Trust, UnitProfile, UnixMs};
 
 use super::{CotStyle, UNKNOWN_M, append_point, escape_text, format_event_start};
 
@@ -23,22 +23,23 @@ pub struct CotAlert {
 }
 
 impl CotStyle {
-    /// Returns the event for an alert at a unit, or `None` if that has never had a position.
+    /// Returns the event for an alert at a unit's last `fix`.
     pub fn encode_alert(
         &self,
         alert: &CotAlert,
         profile: &UnitProfile,
-        entry: &PictureEntry,
+        trust: Trust,
+        fix: Option<Fix>,
         [now_ms, stale_ms]: [UnixMs; 2],
-    ) -> Option<String> {
+    ) -> String {
         let event_type = match alert.is_geofence_breach {
             true => GEOFENCE_BREACH_TYPE,
             false => CUSTOM_ALARM_TYPE,
         };
-        let mut event = self.format_alert_start(alert, event_type, entry, [now_ms, stale_ms])?;
+        let mut event = self.format_alert_start(alert, event_type, fix, [now_ms, stale_ms]);
         let [unit_uid, unit_type, title, subject, details] = [
             &self.format_uid(profile.unit),
-            &self.format_unit_type(profile.kind, entry.trust),
+            &self.format_unit_type(profile.kind, trust),
             alert.title,
             &alert.subject,
             &alert.details,
@@ -52,40 +53,40 @@ impl CotStyle {
              <emergency type=\"{title}\">{subject}</emergency>\
              <remarks>{details}</remarks></detail></event>"
         );
-        Some(event)
+        event
     }
 
     /// ATAK lists an alert until it gets this, even after the alert's event is stale.
     pub fn encode_cancellation(
         &self,
         alert: &CotAlert,
-        entry: &PictureEntry,
+        fix: Option<Fix>,
         times_ms: [UnixMs; 2],
-    ) -> Option<String> {
-        let event = self.format_alert_start(alert, CANCELLATION_TYPE, entry, times_ms)?;
+    ) -> String {
+        let event = self.format_alert_start(alert, CANCELLATION_TYPE, fix, times_ms);
         let text = escape_text(&format!("{}: {}", alert.title, alert.subject));
-        Some(format!(
-            "{event}<detail><emergency cancel=\"true\">{text}</emergency></detail></event>"
-        ))
+        format!("{event}<detail><emergency cancel=\"true\">{text}</emergency></detail></event>")
     }
 
     fn format_alert_start(
         &self,
         alert: &CotAlert,
         event_type: &str,
-        entry: &PictureEntry,
+        fix: Option<Fix>,
         [now_ms, stale_ms]: [UnixMs; 2],
-    ) -> Option<String> {
-        let position = entry.report.fix?.to_gnss_fix();
+    ) -> String {
         let uid = self.format_uid(&alert.id);
         let mut event = format_event_start(&uid, event_type, [now_ms, now_ms, stale_ms]);
-        let altitude_m = position.altitude_hae_m.unwrap_or(UNKNOWN_M);
-        append_point(
-            &mut event,
-            position.latitude_deg,
-            position.longitude_deg,
-            altitude_m,
-        );
-        Some(event)
+        match fix.map(|fix| fix.to_gnss_fix()) {
+            Some(position) => append_point(
+                &mut event,
+                position.latitude_deg,
+                position.longitude_deg,
+                position.altitude_hae_m.unwrap_or(UNKNOWN_M),
+            ),
+            // The schema requires a point, and this one stands for none, as in a pong.
+            None => append_point(&mut event, 0.0, 0.0, UNKNOWN_M),
+        }
+        event
     }
 }

@@ -9,7 +9,7 @@ use firemesh_types::UnitId;
 use super::source::EventSource;
 use crate::alerts::{Alert, AlertKind, IncompleteReason};
 use crate::api::to_variant_name;
-use crate::output::copy_tracks;
+use crate::output::read_output_time_ms;
 
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A lost datagram would otherwise leave the alert in the client's list.
@@ -30,7 +30,7 @@ struct SentAlert {
 }
 
 impl AlertStream {
-    /// Call it once in each interval.
+    /// Call it about once a second.
     pub fn encode_due_events(&mut self, source: &EventSource) -> Vec<String> {
         let now = Instant::now();
         let mut active_alerts: BTreeMap<_, _> = (list_alerts(source).into_iter())
@@ -68,21 +68,25 @@ impl SentAlert {
     }
 
     fn encode_event(&mut self, source: &EventSource, now: Instant) -> Option<String> {
-        let index = self.unit.to_index();
-        let track = (source
-            .handle
-            .read_state(|state| copy_tracks(state, [index])))
-        .pop()?;
+        let (unit, trust, now_ms) = source.handle.read_state(|state| {
+            let unit = state.units.get(self.unit.to_index())?.as_ref()?;
+            Some((
+                unit.clone(),
+                state.get_trust(unit),
+                read_output_time_ms(state),
+            ))
+        })?;
+        let fix = unit.entry.and_then(|entry| entry.report.fix);
         self.next_send_time = now + REPEAT_INTERVAL;
         let style = &source.style;
-        // An interval is at most half of `stale_after_s`, so the next repeat precedes this.
+        // The next repeat precedes this.
         let validity_ms =
             REPEAT_INTERVAL.as_millis() as i64 + i64::from(style.stale_after_s) * 1000;
-        let times_ms = [track.now_ms, track.now_ms + validity_ms];
-        match self.cancellation_count {
-            0 => style.encode_alert(&self.alert, &track.profile, &track.entry, times_ms),
-            _ => style.encode_cancellation(&self.alert, &track.entry, times_ms),
-        }
+        let times_ms = [now_ms, now_ms + validity_ms];
+        Some(match self.cancellation_count {
+            0 => style.encode_alert(&self.alert, &unit.profile, trust, fix, times_ms),
+            _ => style.encode_cancellation(&self.alert, fix, times_ms),
+        })
     }
 }
 

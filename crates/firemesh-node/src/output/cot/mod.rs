@@ -29,8 +29,11 @@ use crate::udp_socket::create_udp_socket;
 use crate::warning::ThrottledWarning;
 
 const MAX_CLIENT_COUNT: usize = 16;
-/// An interval's events go out in this many batches, so that they do not arrive as one burst.
-const BATCH_COUNT: u32 = 20;
+/// An interval's events go out in at least this many batches, so that they do not arrive as one
+/// burst. Alerts and the perimeter are looked up once in this many batches.
+const MIN_BATCH_COUNT: u32 = 20;
+/// Keeps a long `interval_ms` from delaying alerts by more than a second.
+const MAX_BATCH_INTERVAL_MS: u32 = 50;
 /// A batch takes alerts, and then shapes of the perimeter, until each have passed this size.
 const BATCH_EXTRA_BYTES: usize = 16 * 1024;
 /// With `STALL_TIMEOUT`, this bounds how old an event can be when it leaves the node.
@@ -83,13 +86,15 @@ pub(super) fn start_output(
         "interval_ms is {}; expected at least 200 and at most half of style.stale_after_s",
         config.interval_ms
     );
+    let batch_count = MIN_BATCH_COUNT.max(config.interval_ms.div_ceil(MAX_BATCH_INTERVAL_MS));
     let events = EventSource {
         handle: handle.clone(),
         alerts: alerts.clone(),
         alert_kinds: config.alert_kinds.clone(),
         send_perimeter: config.send_perimeter,
         style: config.style.clone(),
-        batch_interval: Duration::from_millis(config.interval_ms.into()) / BATCH_COUNT,
+        batch_interval: Duration::from_millis(config.interval_ms.into()) / batch_count,
+        batch_count: batch_count as usize,
     };
     if let Some(destination) = config.udp_destination {
         let is_unicast = !destination.ip().is_multicast() && !destination.ip().is_broadcast();
@@ -123,17 +128,18 @@ impl EventSource {
         let mut deadline = Instant::now();
         let (mut alert_stream, mut perimeter_stream) = <(AlertStream, PerimeterStream)>::default();
         let [mut alert_events, mut shape_events] = [VecDeque::new(), VecDeque::new()];
-        for batch_index in (0..BATCH_COUNT as usize).cycle() {
-            if batch_index == 0 && alert_events.is_empty() {
+        for batch_index in (0..self.batch_count).cycle() {
+            let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
+            if is_lookup_due && alert_events.is_empty() {
                 alert_events = alert_stream.encode_due_events(self).into();
             }
-            if batch_index == 0 && shape_events.is_empty() && self.send_perimeter {
+            if is_lookup_due && shape_events.is_empty() && self.send_perimeter {
                 shape_events = perimeter_stream.encode_due_events(self).into();
             }
             let tracks = self.handle.read_state(|state| {
                 copy_tracks(
                     state,
-                    (batch_index..state.units.len()).step_by(BATCH_COUNT as usize),
+                    (batch_index..state.units.len()).step_by(self.batch_count),
                 )
             });
             let events = tracks.iter().filter_map(|track| {

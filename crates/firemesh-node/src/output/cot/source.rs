@@ -14,5 +14,6 @@ pub(super) struct EventSource {
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
     pub style: CotStyle,
+    pub batch_count: usize,
     pub batch_interval: Duration,
 }
