@@ -1,5 +1,6 @@
 //! MAVLink: an autopilot's position in, and traffic reports out.
 
+mod estimate;
 mod position;
 mod streams;
 mod traffic;
@@ -7,6 +8,7 @@ mod traffic;
 use mavlink::dialects::common::{HEARTBEAT_DATA, MavAutopilot, MavState, MavType};
 use mavlink::{MAVLinkV2MessageRaw, MavHeader};
 
+pub use estimate::{Estimate, decode_estimate};
 pub use mavlink::MavlinkReader;
 pub use mavlink::dialects::common::MavMessage;
 pub use mavlink::error::MessageReadError;

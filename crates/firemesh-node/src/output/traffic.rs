@@ -8,19 +8,22 @@ use anyhow::ensure;
 use firemesh_alerts::{AgedFix, Separation, compute_closest_approach};
 use firemesh_interop::geoid::Geoid;
 use firemesh_interop::mavlink::{make_adsb_vehicle, make_traffic_warning};
-use firemesh_types::{Trust, UnitKind};
+use firemesh_types::{GnssFix, Trust, UnitKind};
 use serde::Deserialize;
 
 use super::{Track, copy_tracks};
+use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
 use crate::link::LinkAddress;
-use crate::position::{Autopilot, GeoidSeparation, PositionSource, get_default_system_id};
+use crate::position::{
+    Autopilot, GeoidSeparation, OwnPosition, PositionSource, get_default_system_id,
+};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// ArduPilot drops a report over 5 s old. PX4 ignores the age, so older ones must not be sent.
 const MAX_AGE_MS: u64 = 4000;
 /// One warning is sent in this many report intervals.
-const WARNING_PERIOD: u32 = 10;
+const WARNING_PERIOD: usize = 10;
 const WARNING_RADIUS_M: f64 = 1000.0;
 /// After this time a last position says nothing about where a drone is.
 const MAX_WARNING_AGE_MS: u64 = 60_000;
@@ -66,26 +69,39 @@ pub(super) fn start_output(
     }
     let autopilot = match source.autopilot {
         Some(autopilot) if autopilot.link.address == config.link => autopilot,
-        _ => Autopilot::start(config.link.clone(), config.system_id, None)?,
+        _ => Autopilot::start(
+            config.link.clone(),
+            config.system_id,
+            source.own_position.clone(),
+            None,
+        )?,
     };
     let mut sender = TrafficSender {
         handle: handle.clone(),
         autopilot,
+        own_position: source.own_position,
         receiver_separation: source.geoid_separation,
         geoid: Geoid::default(),
     };
     thread::Builder::new()
         .name("traffic".into())
         .spawn(move || {
-            for phase in (0..WARNING_PERIOD).cycle() {
-                if phase == 0 {
-                    sender.send_warning();
+            for round in 0.. {
+                let own_fix = sender.get_own_fix();
+                if round % WARNING_PERIOD == 0 {
+                    sender.send_warning(own_fix);
                 }
-                let threat_indexes = rank_threats(&sender.handle, &separation);
+                let threat_indexes = select_threats(
+                    &sender.handle,
+                    own_fix,
+                    &separation,
+                    vehicle_count.into(),
+                    round,
+                );
                 // Even pacing keeps a serial link's and the autopilot's queues short.
                 for rank in 0..usize::from(vehicle_count) {
                     if let Some(&unit_index) = threat_indexes.get(rank) {
-                        sender.send_report(unit_index);
+                        sender.send_report(unit_index, own_fix);
                     }
                     thread::sleep(REPORT_INTERVAL / vehicle_count.into());
                 }
@@ -97,43 +113,56 @@ pub(super) fn start_output(
 struct TrafficSender {
     handle: NodeHandle,
     autopilot: Autopilot,
+    own_position: OwnPosition,
     receiver_separation: GeoidSeparation,
     geoid: Geoid,
 }
 
 impl TrafficSender {
-    fn send_report(&mut self, unit_index: usize) -> Option<()> {
-        let own_fix = get_own_fix(&self.handle)?.fix;
+    /// The signed position stops moving when the node loses its fix or cannot sign. It serves only
+    /// a node that has read none since its start.
+    fn get_own_fix(&mut self) -> Option<AgedFix> {
+        let (own_position, now) = (self.own_position.clone(), read_monotonic_clock());
+        (own_position.get_newest(now, |position| self.get_separation_m(position)))
+            .or_else(|| get_signed_fix(&self.handle))
+    }
+
+    /// The autopilot compares with its own sea-level height, so its receiver's geoid is the one
+    /// that keeps the vertical spacing right. Receivers' geoids differ by metres.
+    fn get_separation_m(&mut self, position: &GnssFix) -> f64 {
+        self.receiver_separation.get_metres().unwrap_or_else(|| {
+            (self.geoid).compute_separation_m(position.latitude_deg, position.longitude_deg)
+        })
+    }
+
+    fn send_report(&mut self, unit_index: usize, own_fix: Option<AgedFix>) -> Option<()> {
         let track = (self
             .handle
             .read_state(|state| copy_tracks(state, [unit_index])))
         .pop()?;
         let AgedFix { fix, age_ms } = get_reportable_fix(&track)?;
-        // The autopilot compares with its own sea-level height, so its receiver's geoid is the one
-        // that keeps the vertical spacing right. Receivers' geoids differ by metres.
-        let separation_m = self.receiver_separation.get_metres().unwrap_or_else(|| {
-            let position = own_fix.to_gnss_fix();
-            (self.geoid).compute_separation_m(position.latitude_deg, position.longitude_deg)
-        });
+        let own_fix = own_fix.map_or(fix, |own| own.fix);
+        let separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
         let report = make_adsb_vehicle(&track.profile, &fix, &own_fix, separation_m, age_ms);
         self.autopilot.send_message(&report);
         Some(())
     }
 
     /// ADSB_VEHICLE cannot express doubt, so the pilot is told of the nearest doubtful drone.
-    fn send_warning(&self) -> Option<()> {
-        let own_fix = get_own_fix(&self.handle)?.fix;
+    fn send_warning(&self, own_fix: Option<AgedFix>) -> Option<()> {
+        let own_fix = own_fix?.fix;
         let tracks = copy_other_drones(&self.handle);
         let warnings = tracks.iter().filter_map(|track| {
             let fix = track.entry.report.fix?;
-            let age_ms = track
-                .age_ms
-                .filter(|&age_ms| age_ms <= MAX_WARNING_AGE_MS)?;
-            let cause = match track.entry.trust {
-                _ if age_ms > MAX_AGE_MS => format!("lost {}s", age_ms.div_ceil(1000)),
-                Trust::Untrusted => "untrusted".to_owned(),
-                Trust::Revoked => "revoked".to_owned(),
-                Trust::Trusted => return None,
+            let cause = match (track.age_ms, track.entry.trust) {
+                (None, _) => "age unknown".to_owned(),
+                (Some(age_ms), _) if age_ms > MAX_WARNING_AGE_MS => return None,
+                (Some(age_ms), _) if age_ms > MAX_AGE_MS => {
+                    format!("lost {}s", age_ms.div_ceil(1000))
+                }
+                (_, Trust::Untrusted) => "untrusted".to_owned(),
+                (_, Trust::Revoked) => "revoked".to_owned(),
+                (_, Trust::Trusted) => return None,
             };
             let warning = make_traffic_warning(&track.profile, &fix, &own_fix, &cause);
             Some((own_fix.compute_distance_m(&fix), warning))
@@ -146,22 +175,40 @@ impl TrafficSender {
     }
 }
 
-/// Returns the indexes of the reportable drones, the most threatening first.
+/// Returns the indexes of up to `vehicle_count` reportable drones, the most threatening first.
 ///
 /// A liar can claim any position, so it never displaces a trusted drone that is in conflict.
-fn rank_threats(handle: &NodeHandle, separation: &Separation) -> Vec<usize> {
-    let Some(own_fix) = get_own_fix(handle) else {
-        return Vec::new();
-    };
+/// Without a current `own_fix`, the drones that may be in conflict take turns from round to round.
+fn select_threats(
+    handle: &NodeHandle,
+    mut own_fix: Option<AgedFix>,
+    separation: &Separation,
+    vehicle_count: usize,
+    round: usize,
+) -> Vec<usize> {
+    let is_current = own_fix.is_some_and(|own| own.age_ms <= MAX_AGE_MS);
+    if let Some(own) = own_fix.as_mut().filter(|_| !is_current) {
+        (own.fix.ground_velocity, own.fix.climb) = (None, None);
+    }
     let mut threats: Vec<_> = (copy_other_drones(handle).iter())
         .filter_map(|track| {
             let fix = get_reportable_fix(track)?;
             let min_ratio = f64::from(track.entry.trust != Trust::Trusted);
-            let ratio = compute_closest_approach(&own_fix, &fix, separation).separation_ratio;
+            let ratio = own_fix.map_or(0.0, |own| {
+                compute_closest_approach(&own, &fix, separation).separation_ratio
+            });
             Some((ratio.max(min_ratio), track.profile.unit.to_index()))
         })
         .collect();
     threats.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let conflict_count = threats.partition_point(|&(ratio, _)| ratio <= 1.0);
+    if !is_current && conflict_count > vehicle_count {
+        // The order of the ratios changes between rounds, and would skip some drones.
+        threats[..conflict_count].sort_by_key(|&(_, index)| index);
+        threats[..conflict_count]
+            .rotate_left(round % conflict_count * vehicle_count % conflict_count);
+    }
+    threats.truncate(vehicle_count);
     threats.into_iter().map(|(_, index)| index).collect()
 }
 
@@ -174,13 +221,12 @@ fn copy_other_drones(handle: &NodeHandle) -> Vec<Track> {
     })
 }
 
-/// An old own position still says which drones are near, but is not extrapolated far.
-fn get_own_fix(handle: &NodeHandle) -> Option<AgedFix> {
+fn get_signed_fix(handle: &NodeHandle) -> Option<AgedFix> {
     let mut tracks = handle.read_state(|state| copy_tracks(state, [state.own_unit.to_index()]));
     let track = tracks.pop()?;
     Some(AgedFix {
         fix: track.entry.report.fix?,
-        age_ms: track.age_ms.unwrap_or(MAX_AGE_MS).min(MAX_AGE_MS),
+        age_ms: track.age_ms?,
     })
 }
 
@@ -199,11 +245,9 @@ mod tests {
     };
 
     use super::*;
-    use crate::clock::read_monotonic_clock;
     use crate::shared::NodeState;
 
-    #[test]
-    fn trusted_conflicts_rank_ahead_of_untrusted_drones_and_old_positions_are_left_out() {
+    fn create_node() -> NodeHandle {
         let time_base = TimeBase {
             offset_micros: 1_800_000_000_000_000,
         };
@@ -248,7 +292,27 @@ mod tests {
                 is_from_before_restart: false,
             }));
         }
-        let indexes = rank_threats(&NodeHandle::new(state, drop), &Separation::default());
+        NodeHandle::new(state, drop)
+    }
+
+    #[test]
+    fn trusted_conflicts_rank_ahead_of_untrusted_drones_and_old_positions_are_left_out() {
+        let node = create_node();
+        let indexes = select_threats(&node, get_signed_fix(&node), &Separation::default(), 10, 1);
         assert_eq!(indexes, [2, 6, 7, 1, 5, 3]);
+    }
+
+    #[test]
+    fn drones_take_turns_while_the_own_position_is_old_or_unknown() {
+        let node = create_node();
+        let old_fix = get_signed_fix(&node).map(|own| AgedFix {
+            age_ms: 200_000,
+            ..own
+        });
+        for own_fix in [old_fix, None] {
+            let rounds = [0, 1, 2]
+                .map(|round| select_threats(&node, own_fix, &Separation::default(), 2, round));
+            assert_eq!(rounds, [[1, 2], [3, 5], [6, 7]]);
+        }
     }
 }

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use firemesh_interop::mavlink::{
     MavMessage, MavlinkDecoder, MavlinkEncoder, MavlinkReader, MessageReadError, StreamRequester,
-    make_heartbeat,
+    decode_estimate, make_heartbeat,
 };
 
-use super::SOURCE_SILENCE_TIMEOUT;
 use super::sink::EpochSink;
+use super::{OwnPosition, SOURCE_SILENCE_TIMEOUT};
 use crate::clock::read_monotonic_clock;
 use crate::link::{Link, LinkAddress, LinkReader};
 
@@ -25,23 +25,26 @@ pub(crate) struct Autopilot {
 }
 
 impl Autopilot {
-    /// Connects and sends heartbeats. With `sink`, also requests and reads the vehicle's position.
+    /// Connects, sends heartbeats and passes the vehicle's estimates to `own_position`. With `sink`,
+    /// also requests and reads its fixes.
     pub fn start(
         address: LinkAddress,
         system_id: NonZeroU8,
+        own_position: OwnPosition,
         mut sink: Option<EpochSink>,
     ) -> io::Result<Self> {
         let silence_timeout = sink.as_ref().map(|_| SOURCE_SILENCE_TIMEOUT);
         let requester = Arc::new(Mutex::new(None));
         let reader_requester = Arc::clone(&requester);
-        let link = Link::start(
-            address,
-            silence_timeout,
-            move |_, mut reader| match &mut sink {
-                Some(sink) => read_positions(reader, system_id, sink, &reader_requester),
-                None => io::copy(&mut reader, &mut io::sink()).map(drop),
-            },
-        )?;
+        let link = Link::start(address, silence_timeout, move |_, reader| {
+            read_positions(
+                reader,
+                system_id,
+                &own_position,
+                sink.as_mut(),
+                &reader_requester,
+            )
+        })?;
         let autopilot = Self {
             link,
             encoder: Arc::new(Mutex::new(MavlinkEncoder::new(system_id.get()))),
@@ -80,10 +83,13 @@ fn lock_requester(
 fn read_positions(
     reader: LinkReader<'_>,
     system_id: NonZeroU8,
-    sink: &mut EpochSink,
+    own_position: &OwnPosition,
+    mut sink: Option<&mut EpochSink>,
     requester: &Mutex<Option<StreamRequester>>,
 ) -> io::Result<()> {
-    *lock_requester(requester) = Some(StreamRequester::new(system_id.get()));
+    *lock_requester(requester) = sink
+        .is_some()
+        .then(|| StreamRequester::new(system_id.get()));
     let mut reader = MavlinkReader::new(reader);
     let mut decoder = MavlinkDecoder::new(system_id.get());
     loop {
@@ -92,6 +98,12 @@ fn read_positions(
             Err(MessageReadError::Io(error)) => return Err(error),
             // Another dialect's message or enumeration value.
             Err(_) => continue,
+        };
+        if let Some(estimate) = decode_estimate(header, system_id.get(), &message) {
+            own_position.set_estimate(read_monotonic_clock(), estimate);
+        }
+        let Some(sink) = &mut sink else {
+            continue;
         };
         let epochs = decoder.decode_message(read_monotonic_clock(), header, &message);
         if let Some(requester) = &mut *lock_requester(requester) {

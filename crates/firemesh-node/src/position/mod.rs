@@ -2,6 +2,7 @@
 
 mod autopilot;
 mod health;
+mod own_position;
 mod replay;
 mod sink;
 
@@ -19,6 +20,7 @@ use crate::link::{Link, LinkAddress};
 use crate::warning::ThrottledWarning;
 pub(crate) use autopilot::Autopilot;
 pub use health::{SourceHealth, SourceState, SourceStatus};
+pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
 
@@ -76,6 +78,7 @@ impl PositionConfig {
 #[derive(Default)]
 pub struct PositionSource {
     pub(crate) geoid_separation: GeoidSeparation,
+    pub(crate) own_position: OwnPosition,
     pub(crate) autopilot: Option<Autopilot>,
 }
 
@@ -90,7 +93,7 @@ pub(crate) fn start_source(
             ..SourceHealth::default()
         });
     });
-    let mut sink = EpochSink::new(handle.clone(), source.geoid_separation.clone());
+    let mut sink = EpochSink::new(handle.clone(), &source);
     match config {
         None => {}
         Some(PositionConfig::Nmea { link }) => {
@@ -135,7 +138,12 @@ pub(crate) fn start_source(
             )?;
         }
         Some(PositionConfig::Mavlink { link, system_id }) => {
-            source.autopilot = Some(Autopilot::start(link.clone(), *system_id, Some(sink))?);
+            source.autopilot = Some(Autopilot::start(
+                link.clone(),
+                *system_id,
+                source.own_position.clone(),
+                Some(sink),
+            )?);
         }
     }
     Ok(source)

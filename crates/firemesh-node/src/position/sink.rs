@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, format_time};
 
+use super::{OwnPosition, PositionSource};
 use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::handle::{Command, NodeHandle};
 use crate::warning::ThrottledWarning;
@@ -29,15 +30,17 @@ impl GeoidSeparation {
 pub(crate) struct EpochSink {
     handle: NodeHandle,
     geoid_separation: GeoidSeparation,
+    own_position: OwnPosition,
     last_epoch_at: Instant,
     warning: ThrottledWarning,
 }
 
 impl EpochSink {
-    pub(super) fn new(handle: NodeHandle, geoid_separation: GeoidSeparation) -> Self {
+    pub(super) fn new(handle: NodeHandle, source: &PositionSource) -> Self {
         Self {
             handle,
-            geoid_separation,
+            geoid_separation: source.geoid_separation.clone(),
+            own_position: source.own_position.clone(),
             last_epoch_at: Instant::now(),
             warning: ThrottledWarning::default(),
         }
@@ -71,6 +74,9 @@ impl EpochSink {
             }
             if let Some(separation_m) = geoid_separation_m {
                 self.geoid_separation.set_metres(separation_m);
+            }
+            if let Some(fix) = epoch.fix {
+                self.own_position.set_fix(read_at, fix);
             }
             has_fix = Some(epoch.fix.is_some());
             self.handle.send_command(Command::Gnss { epoch, read_at });

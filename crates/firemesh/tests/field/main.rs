@@ -15,4 +15,5 @@ mod receiver;
 mod restarts;
 #[path = "../../../firemesh-interop/tests/samples/mod.rs"]
 mod samples;
+mod traffic;
 mod upgrade;
