@@ -15,8 +15,8 @@ use crate::identity::Secrets;
 use crate::incident::Signed;
 use crate::record::RecordData;
 use crate::{
-    Certificate, DecodeError, Identity, Incident, MAX_CALLSIGN_BYTES, MAX_PERIMETER_BYTES,
-    MAX_PREVIOUS_HOP_KEY_COUNT, Record, Roster, ScheduledHopKey, aggsig, fold_callsign,
+    Certificate, DecodeError, Identity, Incident, MAX_CALLSIGN_BYTES, MAX_PERIMETER_BYTES, Record,
+    Roster, ScheduledHopKey, aggsig, fold_callsign,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -391,10 +391,8 @@ impl Authority {
         .map(|data| RecordData::SubtreeChunk(Box::new(self.sign(Domain::SubtreeChunk, data))))
         .map(|data| self.to_record(data))
         .collect();
+        // Any earlier key may be in use when the next identity starts.
         self.previous_hop_keys.push(self.hop_key);
-        if self.previous_hop_keys.len() > MAX_PREVIOUS_HOP_KEY_COUNT {
-            self.previous_hop_keys.remove(0);
-        }
         self.hop_key = ScheduledHopKey {
             epoch,
             key: hop_key_seed.derive_hop_key(),

@@ -132,6 +132,7 @@ impl EventLoop {
     }
 
     fn receive_radio_events(&mut self) -> io::Result<()> {
+        let undecryptable_count = self.radio.get_undecryptable_count();
         self.radio.receive(&mut |event| {
             // Read for each event, because this thread can lose the CPU at any point.
             let now = read_monotonic_clock();
@@ -153,7 +154,11 @@ impl EventLoop {
                 RadioEvent::Harness(message) => Input::Harness(message),
             };
             self.protocol.handle_input(now, input, &mut self.outputs);
-        })
+        })?;
+        if self.radio.get_undecryptable_count() > undecryptable_count {
+            self.handle_input(Input::UndecryptableFrames);
+        }
+        Ok(())
     }
 
     fn handle_message(&mut self, message: Message) {

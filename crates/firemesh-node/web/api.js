@@ -74,6 +74,7 @@
  * @property {number} fixes_per_signature
  * @property {boolean} is_congested
  * @property {boolean} has_time_conflict
+ * @property {boolean} has_unreadable_traffic
  * @property {number} hop_key_epoch
  * @property {{epoch: number} | null} pending_hop_key
  * @property {Record<string, number>} dropped_frames

@@ -102,6 +102,8 @@ export function showBanner(snapshot, isConnected) {
 /** @type {(status: Status) => Banner | null} */
 function findFault({ time, mesh, perimeter_error }) {
   const signingFault = SIGNING_FAULTS[mesh.signing];
+  if (mesh.has_unreadable_traffic && !signingFault)
+    return ["Cut off from the mesh", "The node hears radio traffic, and lacks the keys to read it.", "danger"];
   if (!time) return ["No GNSS time", "Every age is unknown, so there are no conflict or overdue alerts.", "danger"];
   if (signingFault) return ["This unit is not reporting", signingFault, "danger"];
   if (perimeter_error) return ["No perimeter", `The node ${perimeter_error}.`, "danger"];

@@ -97,6 +97,8 @@ pub enum StateFile {
 #[derive(Debug)]
 pub enum Input<'a> {
     Frame(&'a [u8]),
+    /// The radio has dropped frames that none of its hop keys decrypts.
+    UndecryptableFrames,
     /// This many more of the node's own frames have left the radio's queue, sent or refused.
     FramesSent(usize),
     /// The dwell index in which the following `Frame` and `FramesSent` inputs started on air. Only
@@ -137,7 +139,8 @@ pub enum Output {
         frame_type: FrameType,
     },
     LoadHopKey(HopKey),
-    /// As `LoadHopKey`, for the key that revoked units hold too. It must not protect positions.
+    /// As `LoadHopKey`, for the key that revoked units hold too. It must not protect positions. A radio
+    /// that receives on several keys at once sends every `FrameType::Record` under it from then on.
     LoadFallbackHopKey(HopKey),
     /// The next key loads with their times, for a radio that can change keys by its own clock. It
     /// replaces the previous schedule. Each load is still output when it is due.

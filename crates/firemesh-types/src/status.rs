@@ -44,6 +44,9 @@ pub struct ProtocolStatus {
     pub is_congested: bool,
     /// True while the receiver's time contradicts the time that the node carries forward.
     pub has_time_conflict: bool,
+    /// True while the node hears traffic, and can read none: it lacks the hop key or the certificates.
+    #[serde(default)]
+    pub has_unreadable_traffic: bool,
     pub hop_key_epoch: u32,
     pub pending_hop_key: Option<HopKeyChange>,
     /// Received frames that were dropped, by reason.

@@ -18,7 +18,7 @@ use super::wire::uplink::Uplink;
 use firemesh_proto::common::budget::Budget;
 use firemesh_proto::common::drops::DropReason;
 use firemesh_proto::common::records::compute_record_id;
-use firemesh_proto::common::work_stamp::is_valid_stamp;
+use firemesh_proto::common::work_stamp::find_stamp_level;
 
 /// How far an announce's or pull's time may be from the receiver's.
 const FRESHNESS_MS: u64 = 1500;
@@ -394,7 +394,7 @@ impl AggregateNode {
             return Err(DropReason::Duplicate);
         }
         let is_stamped = has_stamp
-            && is_valid_stamp(id, time.unix_ms, suffix)
+            && find_stamp_level(id, time.unix_ms, suffix).is_some()
             && !admission.stamped_ids.contains(&id);
         let is_answer = has_tag
             && self.key_recovery.has_asked(header.sender)

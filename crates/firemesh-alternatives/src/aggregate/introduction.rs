@@ -104,7 +104,7 @@ impl Introduction {
             let stamp = (is_new_key && (is_flooded || interval > FIRST_INTERVAL * 3))
                 .then(|| {
                     self.stamp_search
-                        .advance(compute_record_id(&record), context.time.unix_ms)
+                        .advance(compute_record_id(&record), context.time.unix_ms, 0)
                 })
                 .flatten();
             let is_in_window = context.replica.hop_schedule.is_in_fallback_window();

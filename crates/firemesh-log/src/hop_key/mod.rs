@@ -13,9 +13,6 @@ use crate::Certificate;
 use crate::format::truncate_hash;
 use crate::incident::Signed;
 
-/// An identity holds this many keys before the newest, any of which may still be in use.
-pub const MAX_PREVIOUS_HOP_KEY_COUNT: usize = 3;
-
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScheduledHopKey {
     pub epoch: u32,

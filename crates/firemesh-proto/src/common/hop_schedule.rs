@@ -9,6 +9,9 @@
 //! proves nothing, since that device may be the peer. So the key counts as unchecked until the node
 //! has had one whole fallback window in which to ask for a newer one. It asks in further windows if
 //! that one was silent, or if the mesh is not clearly on its key.
+//!
+//! A node without the mesh's time knows neither the windows nor which of its keys is in use. It
+//! searches: it stays on the fallback key, and tries each of its keys in turn in the probe windows.
 
 use std::collections::BTreeMap;
 
@@ -26,7 +29,8 @@ const MIN_FRAME_COUNTS: [f32; 2] = [8.0, 5.0];
 /// A wrong key shares a dwell now and then, but not this many in one window.
 const MIN_PROBE_COUNT: u8 = 3;
 const PROBE_SPACING_MS: i64 = 15;
-const MAX_PENDING_KEY_COUNT: usize = 16;
+/// How long a node without the mesh's time stays on the key that its wall clock selects.
+const SEARCH_DELAY_MS: i64 = 1500;
 /// Time for a key that arrives late to reach the other nodes on the old one, so that all change together.
 const HANDOVER_MS: i64 = 1500;
 /// Time for an answer that was sent at the end of a window to arrive.
@@ -55,14 +59,21 @@ enum Phase {
     Other,
 }
 
+#[derive(Clone, Copy)]
+struct PendingKey {
+    key: ScheduledHopKey,
+    /// Its activation time, or the end of its handover if that is later.
+    due_ms: UnixMs,
+}
+
 pub struct HopSchedule {
     fallback_key: HopKey,
     key: HopKey,
     epoch: u32,
     /// The keys that are not in use yet, by epoch. Each is used in its turn, as at every other node.
-    pending: BTreeMap<u32, ScheduledHopKey>,
-    /// The keys that have been in use since a peer was last heard, oldest first and the current one
-    /// last. A change that only this node made, under a time that was ahead, can be undone.
+    pending: BTreeMap<u32, PendingKey>,
+    /// The keys that have been in use since a peer last confirmed the time, oldest first and the current
+    /// one last. A change that only this node made, under a time that was ahead, can be undone.
     undo_keys: Vec<ScheduledHopKey>,
     /// The last poll's time.
     now_ms: UnixMs,
@@ -73,6 +84,12 @@ pub struct HopSchedule {
     key_check: KeyCheck,
     /// As `frame_counts`, since the key check began and without decay.
     check_counts: [FrameCounts; 2],
+    /// True if frames have arrived on a key that the node lacks, since the key check began.
+    has_heard_other_key: bool,
+    /// The first poll's time.
+    start_ms: Option<UnixMs>,
+    /// The probe windows so far.
+    probe_index: usize,
     phase: Phase,
     phase_end_ms: UnixMs,
     period_index: i64,
@@ -109,6 +126,21 @@ impl HopSchedule {
         self.phase == Phase::FallbackWindow
     }
 
+    pub fn is_on_fallback_key(&self) -> bool {
+        self.loaded_key == Some(self.fallback_key)
+    }
+
+    /// Returns whether the node has waited in vain for the mesh's time.
+    pub fn is_searching(&self) -> bool {
+        self.key_check == KeyCheck::WaitingForTime
+            && (self.start_ms).is_some_and(|start_ms| self.now_ms - start_ms >= SEARCH_DELAY_MS)
+    }
+
+    /// Each period has one fallback window.
+    pub fn get_period_index(&self) -> i64 {
+        self.period_index
+    }
+
     pub fn is_on_wrong_key(&self) -> bool {
         self.is_on_wrong_key
     }
@@ -121,10 +153,10 @@ impl HopSchedule {
 
     /// Returns the next key change.
     pub fn get_pending_change(&self) -> Option<HopKeyChange> {
-        let key = self.pending.values().min_by_key(|key| key.activation_ms)?;
+        let pending = self.pending.values().min_by_key(|pending| pending.due_ms)?;
         Some(HopKeyChange {
-            epoch: key.epoch,
-            activation_ms: key.activation_ms,
+            epoch: pending.key.epoch,
+            activation_ms: pending.due_ms,
         })
     }
 
@@ -152,11 +184,19 @@ impl HopSchedule {
         }
     }
 
+    /// Takes a time that a peer has signed, and that agrees with the node's. A key that was replaced by
+    /// then never comes back, because a revoked device may hold it.
+    pub fn confirm_time(&mut self, time_ms: UnixMs) {
+        let index = (self.undo_keys.iter()).rposition(|key| key.activation_ms <= time_ms);
+        self.undo_keys.drain(..index.unwrap_or(0));
+    }
+
+    pub fn observe_other_key(&mut self) {
+        self.has_heard_other_key = true;
+    }
+
     pub fn count_authenticated_frame(&mut self) {
         self.add_to_count(1);
-        if self.loaded_key == Some(self.key) {
-            self.undo_keys.drain(..self.undo_keys.len() - 1);
-        }
         if self.is_on_wrong_key
             && self.phase == Phase::ProbeWindow
             && self.now_ms >= self.probe_heard_ms + PROBE_SPACING_MS
@@ -189,6 +229,9 @@ impl HopSchedule {
             is_on_wrong_key: false,
             key_check: KeyCheck::WaitingForTime,
             check_counts: Default::default(),
+            has_heard_other_key: false,
+            start_ms: None,
+            probe_index: 0,
             phase: Phase::Other,
             phase_end_ms: 0,
             period_index: 0,
@@ -204,18 +247,17 @@ impl HopSchedule {
         identity.iter_hop_keys().for_each(|key| self.add_key(key));
     }
 
-    fn add_key(&mut self, mut key: ScheduledHopKey) {
+    fn add_key(&mut self, key: ScheduledHopKey) {
         if self.has_key(key.epoch) {
             return;
         }
         // No neighbour waits for a node that has just started.
-        if !self.is_on_wrong_key && !self.is_key_unchecked() {
-            key.activation_ms = key.activation_ms.max(self.now_ms + HANDOVER_MS);
-        }
-        self.pending.insert(key.epoch, key);
-        if self.pending.len() > MAX_PENDING_KEY_COUNT {
-            self.pending.pop_first();
-        }
+        let due_ms = match self.is_on_wrong_key || self.is_key_unchecked() {
+            true => key.activation_ms,
+            false => key.activation_ms.max(self.now_ms + HANDOVER_MS),
+        };
+        self.pending.insert(key.epoch, PendingKey { key, due_ms });
+        self.probe_index = 0;
     }
 
     pub(super) fn count_frame(&mut self) {
@@ -225,7 +267,7 @@ impl HopSchedule {
     /// Call it when the node gets the mesh's time, and when that time jumps.
     pub(super) fn start_key_check(&mut self, now_ms: UnixMs) {
         if self.is_key_unchecked() {
-            self.check_counts = Default::default();
+            (self.check_counts, self.has_heard_other_key) = Default::default();
             self.key_check = KeyCheck::Asking {
                 end_ms: self.find_check_end_ms(now_ms),
                 max_end_ms: now_ms + MAX_CHECK_MS,
@@ -235,11 +277,15 @@ impl HopSchedule {
 
     /// Call it when time steps back. The keys whose time has not come become pending again.
     pub(super) fn undo_early_changes(&mut self, now_ms: UnixMs) {
+        for pending in self.pending.values_mut() {
+            pending.due_ms = pending.key.activation_ms;
+        }
         while let [.., previous, early] = self.undo_keys[..]
             && early.activation_ms > now_ms
         {
             self.undo_keys.pop();
-            self.pending.insert(early.epoch, early);
+            let (key, due_ms) = (early, early.activation_ms);
+            self.pending.insert(key.epoch, PendingKey { key, due_ms });
             (self.epoch, self.key) = (previous.epoch, previous.key);
         }
     }
@@ -247,16 +293,19 @@ impl HopSchedule {
     /// Loads the key for `now_ms`, and returns when that may change.
     pub(super) fn poll(&mut self, now_ms: UnixMs, outputs: &mut Vec<Output>) -> UnixMs {
         self.now_ms = now_ms;
-        if let Some(&ScheduledHopKey { epoch, key, .. }) = self
-            .pending
-            .values()
-            .rfind(|key| key.activation_ms <= now_ms)
-        {
+        if self.start_ms.is_none() {
+            self.start_ms = Some(now_ms);
+            outputs.push(Output::LoadFallbackHopKey(self.fallback_key));
+        }
+        if let Some(pending) = (self.pending.values()).rfind(|pending| pending.due_ms <= now_ms) {
+            let ScheduledHopKey { epoch, key, .. } = pending.key;
             let due_keys = self.pending.extract_if(..=epoch, |_, _| true);
-            self.undo_keys.extend(due_keys.map(|(_, key)| key));
+            self.undo_keys
+                .extend(due_keys.map(|(_, pending)| pending.key));
             (self.epoch, self.key, self.is_on_wrong_key) = (epoch, key, false);
             // The records that brought the key have settled the check.
             (self.frame_counts, self.check_counts[1]) = Default::default();
+            self.has_heard_other_key = false;
             tracing::debug!(epoch, "hop key adopted");
             outputs.push(Output::Feed(FeedEvent::HopKeyAdopted { epoch }));
         }
@@ -269,11 +318,14 @@ impl HopSchedule {
         if now_ms >= self.phase_end_ms {
             (self.phase, self.phase_end_ms) = self.find_phase(now_ms);
             self.probe_count = 0;
+            self.probe_index += usize::from(self.phase == Phase::ProbeWindow);
         }
         let uses_fallback = self.phase == Phase::FallbackWindow
-            || self.is_on_wrong_key && self.phase == Phase::Other;
+            || (self.is_on_wrong_key || self.is_searching()) && self.phase == Phase::Other;
         let key = if uses_fallback {
             self.fallback_key
+        } else if self.is_searching() {
+            self.select_probe_key()
         } else {
             self.key
         };
@@ -289,7 +341,7 @@ impl HopSchedule {
         if let KeyCheck::Asking { end_ms, .. } = self.key_check {
             deadline_ms = deadline_ms.min(end_ms);
         }
-        (self.pending.values().map(|key| key.activation_ms)).fold(deadline_ms, UnixMs::min)
+        (self.pending.values().map(|pending| pending.due_ms)).fold(deadline_ms, UnixMs::min)
     }
 
     /// Returns the key loads that are left in this period and the next, if they have changed since
@@ -298,8 +350,8 @@ impl HopSchedule {
         let inputs = ScheduleInputs {
             period_index: self.period_index,
             key: self.key,
-            end_ms: (self.pending.values().map(|key| key.activation_ms))
-                .chain(self.is_on_wrong_key.then_some(UnixMs::MIN))
+            end_ms: (self.pending.values().map(|pending| pending.due_ms))
+                .chain((self.is_on_wrong_key || self.is_searching()).then_some(UnixMs::MIN))
                 .fold(UnixMs::MAX, UnixMs::min),
         };
         (self.scheduled.replace(inputs) != Some(inputs)).then(|| {
@@ -316,6 +368,14 @@ impl HopSchedule {
                 .filter(|(time_ms, _)| *time_ms > self.now_ms)
                 .collect()
         })
+    }
+
+    /// Starts with the newest key.
+    fn select_probe_key(&self) -> HopKey {
+        let pending_keys = self.pending.values().map(|pending| &pending.key);
+        let mut keys = self.undo_keys.iter().chain(pending_keys).rev().cycle();
+        let key_count = self.undo_keys.len() + self.pending.len();
+        (keys.nth(self.probe_index.saturating_sub(1) % key_count)).map_or(self.key, |key| key.key)
     }
 
     fn add_to_count(&mut self, index: usize) {
@@ -347,7 +407,8 @@ impl HopSchedule {
         // Nodes that start together hear only each other's requests, which nothing authenticates.
         let [all, authentic] = self.check_counts;
         let is_settled = authentic.own_key >= 3.0 * authentic.fallback
-            && (all.fallback > 0.0 || authentic.own_key >= MIN_FRAME_COUNTS[0]);
+            && (all.fallback > 0.0 && !self.has_heard_other_key
+                || authentic.own_key >= MIN_FRAME_COUNTS[0]);
         let end_ms = self.find_check_end_ms(now_ms);
         self.key_check = match is_settled || end_ms > max_end_ms {
             true => KeyCheck::Done,
@@ -424,7 +485,7 @@ mod tests {
             });
             schedule.poll(9999, &mut Vec::new());
             if has_heard_peer {
-                schedule.count_authenticated_frame();
+                schedule.confirm_time(9999);
             }
             schedule.undo_early_changes(1000);
             assert_eq!(schedule.get_epoch(), expected_epoch);
@@ -499,6 +560,7 @@ mod tests {
             key: HopKey([3; 32]),
             activation_ms: ACTIVATION_MS,
         });
+        schedule.start_key_check(0);
         let (mut loads, mut applied_count) = (Vec::new(), 0);
         for now_ms in 0..10 * PERIOD_MS {
             let previous_key = schedule.loaded_key;

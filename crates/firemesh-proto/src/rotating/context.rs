@@ -72,8 +72,8 @@ pub struct Context {
     /// Secret, for the ids of items that collide.
     pub id_salt: [u8; 8],
     pair_keys: PairKeyCache,
-    /// By unit: until when its frames are dropped.
-    ignored_until_ms: Vec<Ms>,
+    /// By unit: until when its frames are dropped, and under which key. A replacement is not to blame.
+    ignored_until_ms: Vec<(Ms, Option<KeyId>)>,
 }
 
 impl Context {
@@ -392,9 +392,11 @@ impl Context {
     pub fn blame_sender(&mut self, unit: UnitId) {
         tracing::debug!(%unit, "sender ignored");
         if self.ignored_until_ms.len() <= unit.to_index() {
-            self.ignored_until_ms.resize(unit.to_index() + 1, NEVER);
+            self.ignored_until_ms
+                .resize(unit.to_index() + 1, (NEVER, None));
         }
-        self.ignored_until_ms[unit.to_index()] = self.now_ms + BLAME_MS;
+        let key = (self.replica.directory.get_current(unit)).map(|certificate| certificate.key);
+        self.ignored_until_ms[unit.to_index()] = (self.now_ms + BLAME_MS, key);
         self.peers.remove(unit);
     }
 
@@ -429,8 +431,10 @@ impl Context {
     pub fn is_credible(&self, unit: UnitId) -> bool {
         unit != self.get_own_unit()
             && self.replica.directory.get_trusted_kind(unit).is_some()
-            && (self.ignored_until_ms.get(unit.to_index()))
-                .is_none_or(|until_ms| self.now_ms >= *until_ms)
+            && (self.ignored_until_ms.get(unit.to_index())).is_none_or(|(until_ms, key)| {
+                self.now_ms >= *until_ms
+                    || !key.is_some_and(|key| self.replica.directory.is_current(key))
+            })
     }
 }
 

@@ -8,6 +8,7 @@ use firemesh_types::{KeyId, Monotonic, ProtocolStatus, Slot, UnitId};
 
 use super::context::{Context, Received, Verifier};
 use super::parameters::*;
+use super::state::contact::Contact;
 use super::state::load::estimate_plan_size;
 use super::state::peers::Peer;
 use super::state::radio::Ticket;
@@ -20,6 +21,7 @@ use super::tasks::decoder::Decoder;
 use super::tasks::fork_search::ForkSearch;
 use super::tasks::intake::Intake;
 use super::tasks::introduction::Introduction;
+use super::tasks::key_requester::KeyRequester;
 use super::tasks::key_spread::KeySpread;
 use super::tasks::near_units::NearUnits;
 use super::tasks::origin::Origin;
@@ -32,6 +34,7 @@ use super::tasks::transmitter::Transmitter;
 use super::wire::acknowledgement::{decode_acknowledgement, get_code};
 use super::wire::broadcast::{Broadcast, is_unsigned};
 use super::wire::item::{Fragment, Item, compute_item_id};
+use super::wire::key_request::KeyRequest;
 use super::wire::{FrameKind, Header, Stamp};
 use crate::common::drops::DropReason;
 use crate::{Boot, Input, Output, Protocol, StateFile, WireFormat};
@@ -53,6 +56,8 @@ pub struct RotatingNode {
     answers: Answers,
     synchronizer: Synchronizer,
     surveyor: Surveyor,
+    contact: Contact,
+    key_requester: KeyRequester,
     key_spread: KeySpread,
     introduction: Introduction,
     transmitter: Transmitter,
@@ -82,7 +87,9 @@ impl RotatingNode {
             answers: Answers::default(),
             synchronizer: Synchronizer::default(),
             surveyor: Surveyor::default(),
-            key_spread: KeySpread::default(),
+            contact: Contact::new((boot.now.micros / 1000) as Ms),
+            key_requester: KeyRequester::default(),
+            key_spread: KeySpread::new(boot.identity.clone()),
             introduction: Introduction::new(boot.roster.clone()),
             transmitter: Transmitter::default(),
             slot: 0,
@@ -104,9 +111,12 @@ impl RotatingNode {
         let context = &mut self.context;
         let (Header { kind, sender }, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
         if kind == FrameKind::Record {
-            self.key_spread.handle_record(context, sender, body)?;
+            (self.key_spread).handle_record(context, &self.contact, sender, body)?;
             self.replica_due = context.time.now;
-            return Ok(true);
+            return Ok(false);
+        }
+        if kind == FrameKind::KeyRequest {
+            return self.handle_key_request(sender, body).map(|()| false);
         }
         if !context.replica.directory.has_current(sender) || sender == context.get_own_unit() {
             return Err(DropReason::UnknownSender);
@@ -117,10 +127,6 @@ impl RotatingNode {
                 let code = decode_acknowledgement(body).ok_or(DropReason::Malformed)?;
                 self.acknowledger.observe_acknowledgement(code);
                 context.radio.observe_acknowledgement(code);
-                return Ok(false);
-            }
-            FrameKind::KeyRequest => {
-                self.key_spread.handle_request(context, sender, body)?;
                 return Ok(false);
             }
             // A marked unit's position is still shown, as untrusted.
@@ -163,16 +169,65 @@ impl RotatingNode {
                 }
                 self.handle_broadcast(sender, stamp, broadcast, is_signed);
             }
-            FrameKind::Request | FrameKind::Record => self.answers.handle_request(
-                context,
-                &mut self.synchronizer,
-                &mut self.puller,
-                &self.record_push,
-                sender,
-                frame,
-            )?,
+            FrameKind::Request | FrameKind::Record | FrameKind::KeyRequest => {
+                self.answers.handle_request(
+                    context,
+                    &mut self.synchronizer,
+                    &mut self.puller,
+                    &self.record_push,
+                    sender,
+                    frame,
+                )?
+            }
         }
         Ok(true)
+    }
+
+    /// The sender may be a unit whose certificate this node lacks.
+    fn handle_key_request(&mut self, sender: UnitId, body: &[u8]) -> Result<(), DropReason> {
+        let request = KeyRequest::decode(body).ok_or(DropReason::Malformed)?;
+        if sender == self.context.get_own_unit() {
+            return Err(DropReason::UnknownSender);
+        }
+        match self.context.replica.directory.has_current(sender) {
+            true => self.surveyor.observe_sender(self.context.now_ms, sender),
+            false => self.observe_unverified_sender(sender),
+        }
+        let context = &mut self.context;
+        (self.key_requester).observe_request(context, sender, &request);
+        let is_addressed = self.introduction.observe_request(context, &request.keys);
+        let result = (self.key_spread).handle_request(context, sender, request.hop_key_epoch);
+        if is_addressed { Ok(()) } else { result }
+    }
+
+    fn observe_unverified_sender(&mut self, sender: UnitId) {
+        let due_ms = (self.key_requester).observe_unverified_sender(&self.context, sender);
+        self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
+    }
+
+    /// Notes what a frame's `result` says about the keys that this node holds.
+    fn update_contact(&mut self, frame: &[u8], result: Result<bool, DropReason>) {
+        let (now_ms, schedule) = (self.context.now_ms, &self.context.replica.hop_schedule);
+        if schedule.is_on_wrong_key() {
+            self.contact.observe_unreadable_frame(now_ms);
+        } else if !schedule.is_on_fallback_key() {
+            self.contact.observe_own_key_frame(now_ms);
+        }
+        match result {
+            Ok(true) if !schedule.is_on_fallback_key() => {
+                self.contact.observe_authentic_frame(now_ms);
+            }
+            Err(DropReason::UnknownSender | DropReason::BadSignature) => {
+                self.contact.observe_unreadable_frame(now_ms);
+                if let Some((Header { kind, sender }, _)) = Header::decode(frame)
+                    && kind != FrameKind::Record
+                    && sender != self.context.get_own_unit()
+                {
+                    self.observe_unverified_sender(sender);
+                }
+            }
+            _ => {}
+        }
     }
 
     fn handle_broadcast(
@@ -483,8 +538,11 @@ impl RotatingNode {
             self.intake.retry_blocked(context);
         }
         self.acknowledger.poll(context);
-        self.key_spread.poll(context, &self.surveyor);
-        (self.introduction).poll(context, &self.surveyor, self.origin.is_known(context));
+        self.key_requester.poll(context, &self.contact);
+        self.key_spread.poll(context, &self.contact, &self.surveyor);
+        let is_known = self.origin.is_known(context);
+        let stamp_level = self.key_spread.get_stamp_level(context.now_ms);
+        (self.introduction).poll(context, &self.surveyor, is_known, stamp_level);
         if !self
             .introduction
             .is_pending(context, self.origin.is_known(context))
@@ -563,6 +621,7 @@ impl Protocol for RotatingNode {
             Input::Frame(_) if !has_time => {}
             Input::Frame(frame) => {
                 let result = self.handle_frame(frame);
+                self.update_contact(frame, result);
                 let (context, is_authentic) = (&mut self.context, result == Ok(true));
                 let header = Header::decode(frame).filter(|_| is_authentic);
                 let is_witness = header.is_some_and(|(header, _)| check_witness(context, header));
@@ -582,6 +641,10 @@ impl Protocol for RotatingNode {
                     self.replica_due = now;
                 }
             }
+            Input::UndecryptableFrames => {
+                self.contact.observe_undecryptable_frame(context.now_ms);
+                context.replica.hop_schedule.observe_other_key();
+            }
             Input::FramesSent(count) => {
                 context.radio.count_departures(
                     context.now_ms,
@@ -599,6 +662,7 @@ impl Protocol for RotatingNode {
                         file: StateFile::History(_),
                         bytes,
                     } => context.history.add_segment(bytes),
+                    Input::Identity(identity) => self.key_spread.set_identity(identity),
                     Input::Record(_) => {
                         self.synchronizer.note_own_record();
                         self.record_push.has_own_record = true;
@@ -655,6 +719,8 @@ impl Protocol for RotatingNode {
                 .filter(|_| is_heard(context.peers.heard_ms)),
             fixes_per_signature: context.load.cadence as u8,
             is_congested: context.load.is_past_capacity,
+            has_unreadable_traffic: (self.contact)
+                .has_only_unreadable_traffic((now.micros / 1000) as Ms),
             ..context.replica.get_status(now)
         }
     }

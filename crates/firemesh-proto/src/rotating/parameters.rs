@@ -585,6 +585,29 @@ pub const MAX_USELESS_RECORD_COUNT: usize = 4096;
 /// A frame is sent this far into the fallback window at most, so that it leaves within it.
 pub const WINDOW_SPREAD_MS: Ms = 60;
 pub const KEY_REQUEST_INTERVAL_MS: Ms = 25;
+/// The interval of a node that does not know its neighbours' fallback window. It is shorter than that.
+pub const SEARCH_REQUEST_INTERVAL_MS: Ms = 80;
+/// A node answers at most this many requests for the hop key in a second.
+pub const KEY_ANSWER_RATE_HZ: f64 = 5.0;
+/// A node that has had no authentic frame for this long suspects its keys. After a start it waits
+/// longer, because it has just asked for them.
+pub const ISOLATION_MS: Ms = 3000;
+pub const FIRST_CONTACT_MS: Ms = 5000;
+/// The failed checks a second of such a node, which has nothing else to verify, for records without
+/// a credential.
+pub const ISOLATED_CHECK_RATE_HZ: f64 = 1000.0;
+/// How long the senders of unverifiable frames have to introduce themselves before they are asked.
+pub const CERTIFICATE_REQUEST_INTERVAL_MS: Ms = 200;
+/// The requested introductions: of all units that a node hears, and of each unit.
+pub const REQUESTED_INTRODUCTION_RATE_HZ: f64 = 10.0;
+pub const REQUESTED_INTRODUCTION_SHARE: Share = define_share(0.1, 8.0, 600, 4.0);
+/// The probability to send a key request or its answer doubles this many times in each such interval
+/// in which no other node's is overheard.
+pub const SUPPRESSION_STEP: u32 = 3;
+pub const SUPPRESSION_INTERVAL_MS: Ms = 400;
+/// The senders of such frames that count as neighbours: for how long, and how many.
+pub const SUPPRESSION_MEMORY_MS: Ms = 10_000;
+pub const MAX_SUPPRESSION_SENDER_COUNT: usize = 128;
 
 // Admission and verification.
 

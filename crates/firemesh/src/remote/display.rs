@@ -82,6 +82,9 @@ pub fn format_status(status: &Status) -> String {
         let time = try_format_time(change.activation_ms).unwrap_or(UNKNOWN.to_owned());
         hop_key += &format!("; changes to {} at {time}", change.epoch);
     }
+    if protocol.has_unreadable_traffic {
+        hop_key += "; the node hears traffic, and lacks the keys to read it";
+    }
     let rows = [
         (
             "Node",

@@ -30,7 +30,6 @@ pub(super) struct DatagramCipher {
     current_key: Option<HopKey>,
     replaced_key: Option<(HopKey, Monotonic)>,
     fallback_key: Option<HopKey>,
-    is_on_fallback: bool,
     plaintext: Vec<u8>,
 }
 
@@ -42,7 +41,6 @@ impl DatagramCipher {
             current_key: None,
             replaced_key: None,
             fallback_key: None,
-            is_on_fallback: false,
             plaintext: Vec::new(),
         })
     }
@@ -56,19 +54,18 @@ impl DatagramCipher {
         {
             self.replaced_key = Some((previous, now + REPLACED_KEY_LIFETIME));
         }
-        self.is_on_fallback = false;
     }
 
     pub fn load_fallback_key(&mut self, hop_key: HopKey) {
         self.fallback_key = Some(derive_key(hop_key));
-        self.is_on_fallback = true;
     }
 
     /// Returns `None` while there is no key. Revoked units hold the fallback key, so it protects
-    /// only records, and everything with a position stays under the current key.
+    /// only records, and everything with a position stays under the current key. Every node
+    /// hears the fallback key at all times, so records reach it whatever its hop key and its clock.
     pub fn select_key(&self, frame_type: FrameType) -> Option<HopKey> {
         match frame_type {
-            FrameType::Record if self.is_on_fallback => self.fallback_key,
+            FrameType::Record => self.fallback_key.or(self.current_key),
             _ => self.current_key,
         }
     }
@@ -182,11 +179,8 @@ mod tests {
     }
 
     #[test]
-    fn revoked_unit_reads_only_records_of_the_fallback_window() {
+    fn revoked_unit_reads_only_records() {
         let (mut sender, mut revoked) = (make_cipher(NEW_KEY), make_cipher(OLD_KEY));
-        let record = encrypt_frame(&mut sender, FrameType::Record);
-        assert_eq!(revoked.decrypt(&record, START), None);
-        sender.load_fallback_key(FALLBACK_KEY);
         for frame_type in [FrameType::Uplink, FrameType::Relay, FrameType::Record] {
             let datagram = encrypt_frame(&mut sender, frame_type);
             let is_readable = revoked.decrypt(&datagram, START).is_some();

@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use firemesh_types::{FrameType, HopKey, Monotonic, RadioProfile};
 use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
-use socket2::InterfaceIndexOrAddress;
+use socket2::{InterfaceIndexOrAddress, Socket};
 
 use super::pacer::Pacer;
 use super::{BroadcastRepeater, FlushOutcome, Radio, RadioEvent};
@@ -81,7 +81,11 @@ impl Default for UdpConfig {
 }
 
 pub struct UdpRadio {
+    /// It receives, and sends to the first destination.
     socket: UdpSocket,
+    /// One for each further destination. Datagrams for a host that is off wait for its link address
+    /// in their socket's send buffer, which must not be that of a running host.
+    send_sockets: Vec<UdpSocket>,
     /// Set from a failed send until the socket is known to match the interface.
     reopen_at: Option<Monotonic>,
     config: UdpConfig,
@@ -131,6 +135,7 @@ impl UdpRadio {
         }
         Ok(Self {
             socket: open_socket(&config).context("[radio.udp]")?,
+            send_sockets: open_send_sockets(&config).context("[radio.udp]")?,
             reopen_at: None,
             interface_repeater: config.interface.as_deref().and_then(find_repeater),
             duplicate_detector: DuplicateDetector::default(),
@@ -149,9 +154,11 @@ impl UdpRadio {
     /// multicast memberships name the old one.
     fn reopen_socket(&mut self, now: Monotonic) {
         self.reopen_at = None;
-        match open_socket(&self.config) {
-            Ok(socket) => {
-                self.socket = socket;
+        let sockets = open_socket(&self.config)
+            .and_then(|socket| Ok((socket, open_send_sockets(&self.config)?)));
+        match sockets {
+            Ok(sockets) => {
+                (self.socket, self.send_sockets) = sockets;
                 self.interface_repeater = self.config.interface.as_deref().and_then(find_repeater);
             }
             // The current socket holds the address, so it is still bound to the right interface.
@@ -162,9 +169,10 @@ impl UdpRadio {
     }
 
     fn send_datagram(&mut self, now: Monotonic, datagram: &[u8]) {
-        for destination in &self.config.destinations {
+        let sockets = std::iter::once(&self.socket).chain(&self.send_sockets);
+        for (socket, destination) in sockets.zip(&self.config.destinations) {
             // A frame that the interface refuses is lost like a jammed one.
-            if let Err(error) = self.socket.send_to(datagram, destination) {
+            if let Err(error) = socket.send_to(datagram, destination) {
                 (self.warning).print(format_args!("cannot send to {destination}: {error}"));
                 if error.kind() != io::ErrorKind::WouldBlock {
                     self.reopen_at.get_or_insert(now + REOPEN_INTERVAL);
@@ -267,11 +275,32 @@ impl Radio for UdpRadio {
     }
 }
 
-fn open_socket(config: &UdpConfig) -> anyhow::Result<UdpSocket> {
+fn create_socket(config: &UdpConfig) -> anyhow::Result<Socket> {
     let socket = create_udp_socket(config.interface.as_deref())?;
     socket.set_nonblocking(true)?;
-    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     socket.set_multicast_ttl_v4(config.multicast_ttl.get().into())?;
+    Ok(socket)
+}
+
+/// They send from the address of `listen`, and from any free port.
+fn open_send_sockets(config: &UdpConfig) -> anyhow::Result<Vec<UdpSocket>> {
+    let address = (config.listen).map_or(Ipv4Addr::UNSPECIFIED, |listen| *listen.ip());
+    let open_send_socket = |_| {
+        let socket = create_socket(config)?;
+        // Nothing reads it.
+        socket.set_recv_buffer_size(0)?;
+        socket.bind(&SocketAddrV4::new(address, 0).into())?;
+        Ok(socket.into())
+    };
+    config.destinations[1..]
+        .iter()
+        .map(open_send_socket)
+        .collect()
+}
+
+fn open_socket(config: &UdpConfig) -> anyhow::Result<UdpSocket> {
+    let socket = create_socket(config)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     let interface_index = socket.device_index_v4()?.map_or(0, NonZeroU32::get);
     let addresses = config.destinations.iter().map(SocketAddrV4::ip);
     for group in addresses.filter(|address| address.is_multicast()) {

@@ -1,6 +1,7 @@
 //! The state that the node's tasks share. Nothing here sends a frame on its own.
 
 pub mod backlog;
+pub mod contact;
 pub mod convergence;
 pub mod coverage;
 pub mod history;

@@ -136,6 +136,9 @@ impl Admission {
             );
         }
         check_time(context, broadcast.time_ms)?;
+        if broadcast.time_source == TimeSource::Gnss {
+            context.replica.hop_schedule.confirm_time(broadcast.time_ms);
+        }
         let sender = self.get_sender(unit);
         sender.time_ms = broadcast.time_ms;
         sender.anchor = Some(TokenAnchor {

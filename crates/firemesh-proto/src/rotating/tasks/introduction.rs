@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use firemesh_log::{Record, Roster};
-use firemesh_types::{FrameType, UnitId};
+use firemesh_types::{FrameType, KeyId, UnitId};
 use rand::Rng;
 
 use super::surveyor::Surveyor;
@@ -32,6 +32,10 @@ pub struct Introduction {
     is_searching: bool,
     /// True once the certificate has been in the members' pushes, or a backlog has ended without it.
     was_pushed: bool,
+    /// True if a neighbour has asked for the certificate, and has not been answered.
+    is_requested: bool,
+    /// Anyone can ask. The first counts the requests to all units, and the second the own answers.
+    request_budgets: [Budget; 2],
 }
 
 impl Introduction {
@@ -46,6 +50,14 @@ impl Introduction {
             stamp_search: StampSearch::default(),
             is_searching: false,
             was_pushed: false,
+            is_requested: false,
+            request_budgets: [
+                Budget::new(
+                    REQUESTED_INTRODUCTION_RATE_HZ,
+                    REQUESTED_INTRODUCTION_RATE_HZ,
+                ),
+                Budget::default(),
+            ],
         }
     }
 
@@ -92,13 +104,45 @@ impl Introduction {
         }
     }
 
-    /// `is_known` is true while collectors acknowledge or bundle this node's runs.
-    pub fn poll(&mut self, context: &mut Context, surveyor: &Surveyor, is_known: bool) {
+    /// Takes the keys of a request. Returns whether this node will answer it.
+    pub fn observe_request(&mut self, context: &Context, keys: &[KeyId]) -> bool {
+        let [shared_budget, own_budget] = &mut self.request_budgets;
+        let share = REQUESTED_INTRODUCTION_SHARE;
+        for key in keys {
+            let certificate = context.replica.directory.get_current(key.unit);
+            if certificate.is_some_and(|certificate| certificate.key >= *key)
+                && shared_budget.try_spend(context.time.now, 1.0)
+                && key.unit == context.get_own_unit()
+                && !self.is_requested
+            {
+                self.is_requested = context.try_spend_share(own_budget, share, share.frame_bytes);
+            }
+        }
+        self.is_requested
+    }
+
+    /// `is_known` is true while collectors acknowledge or bundle this node's runs. `stamp_level` is
+    /// what a work stamp needs.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        surveyor: &Surveyor,
+        is_known: bool,
+        stamp_level: usize,
+    ) {
         let (key, now_ms) = (context.replica.get_own_key(), context.now_ms);
         self.was_pushed |=
             context.get_uptime_ms() >= CATCH_UP_MS && self.get_record_load(now_ms) < 0.1;
         let is_new = context.replica.is_own_certificate_new()
             && (!is_known || self.sent_epoch != Some(key.epoch));
+        // A new certificate is repeated anyway, in turns with those of other units.
+        self.is_requested &= !is_new;
+        if self.is_requested
+            && let Some(frame) = self.encode_frame(context, false, stamp_level)
+        {
+            self.is_requested = false;
+            context.transmit(frame, FrameType::Record, Ticket::None);
+        }
         // A neighbour that knows none of the units around it sends no digest.
         let is_ignored = || {
             context.ledger.get_head(key.unit).is_none()
@@ -151,16 +195,10 @@ impl Introduction {
             context.is_due(now_ms + INTRODUCTION_MS);
             return;
         }
-        let record = Record::Certificate(context.replica.identity.certificate.clone()).encode();
         // The neighbours of a node that gets no answer may be flooded although it is not.
-        let credential = if backoff_count >= 2 || context.radio.is_flooded(now_ms) {
-            (self.stamp_search).advance(compute_record_id(&record), context.time.unix_ms)
-        } else {
-            Some(0)
-        };
-        self.is_searching = credential.is_none();
-        let Some(credential) = credential else {
-            context.is_due(now_ms + STAMP_STEP_INTERVAL_MS);
+        let frame = self.encode_frame(context, backoff_count >= 2, stamp_level);
+        self.is_searching = frame.is_none();
+        let Some(frame) = frame else {
             return;
         };
         let wait_ms = MAX_INTRODUCTION_MS.min(INTRODUCTION_MS << backoff_count.min(8));
@@ -173,9 +211,32 @@ impl Introduction {
         context.is_due(due_ms);
         if is_new || self.budget.try_spend(context.time.now, 1.0) {
             self.sent_epoch = Some(key.epoch);
-            let frame = encode_record_frame(key.unit, &record, credential);
             context.transmit(frame, FrameType::Record, Ticket::None);
         }
+    }
+
+    /// Returns `None` while the search for a work stamp goes on.
+    fn encode_frame(
+        &mut self,
+        context: &mut Context,
+        needs_stamp: bool,
+        stamp_level: usize,
+    ) -> Option<Vec<u8>> {
+        let record = Record::Certificate(context.replica.identity.certificate.clone()).encode();
+        let (id, time_ms) = (compute_record_id(&record), context.time.unix_ms);
+        let credential =
+            match needs_stamp || stamp_level > 0 || context.radio.is_flooded(context.now_ms) {
+                true => self.stamp_search.advance(id, time_ms, stamp_level),
+                false => Some(0),
+            };
+        if credential.is_none() {
+            context.is_due(context.now_ms + STAMP_STEP_INTERVAL_MS);
+        }
+        Some(encode_record_frame(
+            context.get_own_unit(),
+            &record,
+            credential?,
+        ))
     }
 
     fn get_record_load(&self, now_ms: Ms) -> f64 {

@@ -2,40 +2,88 @@
 //! missed it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use firemesh_log::{Identity, Record};
 use firemesh_types::{FrameType, UnitId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::suppression::Suppression;
 use super::surveyor::Surveyor;
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
+use crate::common::mesh_clock::TimeSource;
 use crate::common::records::compute_record_id;
-use crate::common::work_stamp::is_valid_stamp;
+use crate::common::work_stamp::{STAMP_LEVEL_COUNT, find_stamp_level};
 use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
+use crate::rotating::state::contact::Contact;
 use crate::rotating::state::radio::Ticket;
 use crate::rotating::wire::record::{compute_record_tag, decode_record_body, encode_record_frame};
-use crate::rotating::wire::{FrameKind, Header};
 
-#[derive(Default)]
 pub struct KeySpread {
+    /// Hop keys are wrapped for it, even before its first slot.
+    newest_identity: Arc<Identity>,
     /// When this fallback window's chance to send comes. `None` outside a window.
     window_due_ms: Option<Ms>,
-    /// When this node may next ask for the hop key, and next answer such a request.
-    request_ms: Ms,
+    /// When this node may next answer a request for the hop key.
     answer_ms: Ms,
-    /// Failed signature checks of record frames: without a credential, and with one.
-    check_budgets: [Budget; 2],
+    answer_budget: Budget,
+    answer_suppression: Suppression,
+    /// The unit and the records of the last answer, sent or not.
+    answered: (UnitId, Vec<u64>),
+    /// True if another unit's request has been refused since.
+    has_refused_request: bool,
+    /// Such requests get the chunks in turn, so that forged ones cannot keep any chunk back.
+    next_chunk_index: usize,
+    /// Failed signature checks of record frames: without a credential, with a tag, and with each
+    /// level of stamp.
+    plain_budget: Budget,
+    tag_budget: Budget,
+    stamp_budgets: [Budget; STAMP_LEVEL_COUNT],
+    /// When each level's budget last refused a stamp.
+    stamp_refusals_ms: [Ms; STAMP_LEVEL_COUNT],
     /// The records with a credential that added nothing, so that a copy costs no second check.
     useless_ids: BTreeSet<u64>,
 }
 
 impl KeySpread {
+    pub fn new(identity: Arc<Identity>) -> Self {
+        let check_budget = Budget::new(CHECK_RATE_HZ, CHECK_RATE_HZ);
+        Self {
+            newest_identity: identity,
+            window_due_ms: None,
+            answer_ms: NEVER,
+            answer_budget: Budget::new(KEY_ANSWER_RATE_HZ, KEY_ANSWER_RATE_HZ),
+            answer_suppression: Suppression::default(),
+            answered: (UnitId(0), Vec::new()),
+            has_refused_request: false,
+            next_chunk_index: 0,
+            plain_budget: check_budget,
+            tag_budget: check_budget,
+            stamp_budgets: [check_budget; STAMP_LEVEL_COUNT],
+            stamp_refusals_ms: [NEVER; STAMP_LEVEL_COUNT],
+            useless_ids: BTreeSet::new(),
+        }
+    }
+
+    pub fn set_identity(&mut self, identity: Arc<Identity>) {
+        self.newest_identity = identity;
+    }
+
+    /// Returns the level of stamp that is above the junk which this node hears, as its neighbours do.
+    pub fn get_stamp_level(&self, now_ms: Ms) -> usize {
+        let refused_level = (self.stamp_refusals_ms.iter())
+            .rposition(|refused_ms| now_ms - refused_ms < FLOOD_MEMORY_MS);
+        refused_level.map_or(0, |level| (level + 1).min(STAMP_LEVEL_COUNT - 1))
+    }
+
     /// Verifies and adds a record from a frame of its own. Only a useless one costs budget.
     pub fn handle_record(
         &mut self,
         context: &mut Context,
+        contact: &Contact,
         sender: UnitId,
         body: &[u8],
     ) -> Result<(), DropReason> {
@@ -43,21 +91,32 @@ impl KeySpread {
             .filter(|(bytes, _)| bytes.len() >= MIN_RECORD_BYTES)
             .ok_or(DropReason::Malformed)?;
         let id = compute_record_id(bytes);
+        if self.answered.1.contains(&id) {
+            (self.answer_suppression).observe_sender(context.now_ms, sender);
+        }
         if context.replica.records.get(id).is_some() || self.useless_ids.contains(&id) {
             return Err(DropReason::Duplicate);
         }
         let is_tagged = context.is_credible(sender)
             && (context.get_receive_key(sender))
                 .is_some_and(|key| compute_record_tag(&key, id) == credential);
-        let has_credential = is_tagged || is_valid_stamp(id, context.time.unix_ms, credential);
-        let budget = &mut self.check_budgets[usize::from(has_credential)];
-        let rate_hz = if has_credential {
-            CHECK_RATE_HZ
-        } else {
-            FAILED_CHECK_RATE_HZ
+        let stamp_level = find_stamp_level(id, context.time.unix_ms, credential);
+        let budget = match stamp_level {
+            _ if is_tagged => &mut self.tag_budget,
+            Some(level) => &mut self.stamp_budgets[level],
+            None => {
+                let rate_hz = match contact.is_isolated(context.now_ms) {
+                    true => ISOLATED_CHECK_RATE_HZ,
+                    false => FAILED_CHECK_RATE_HZ,
+                };
+                self.plain_budget.set_rate(rate_hz, CHECK_RATE_HZ);
+                &mut self.plain_budget
+            }
         };
-        budget.set_rate(rate_hz, CHECK_RATE_HZ);
         if !budget.has_balance(context.time.now) {
+            if let Some(level) = stamp_level {
+                self.stamp_refusals_ms[level] = context.now_ms;
+            }
             return Err(DropReason::OverBudget);
         }
         let result = context.add_record(false, bytes);
@@ -66,67 +125,89 @@ impl KeySpread {
             if self.useless_ids.len() == MAX_USELESS_RECORD_COUNT {
                 self.useless_ids.clear();
             }
-            self.useless_ids.extend(has_credential.then_some(id));
+            (self.useless_ids).extend((is_tagged || stamp_level.is_some()).then_some(id));
             if is_tagged && result.is_err() {
                 context.blame_sender(sender);
             }
             return Err(result.map_or(DropReason::BadSignature, |()| DropReason::Duplicate));
         }
-        // The sender uses that key, so its other chunks can follow once this node does too.
-        let (replica, now_ms) = (&mut context.replica, context.time.unix_ms);
-        let active = replica
-            .records
-            .iter_hop_chunks()
-            .filter(|chunk| chunk.activation_ms <= now_ms);
-        replica.hop_schedule.add_chunks(&replica.identity, active);
+        self.schedule_active_chunks(context);
         Ok(())
     }
 
-    /// Anyone can ask, so a node answers a few times in each window at most.
+    /// Anyone can ask, so a node answers a few times a second at most. It answers at once, because
+    /// the request has reached it on a key that both radios have loaded.
     pub fn handle_request(
         &mut self,
         context: &mut Context,
         unit: UnitId,
-        body: &[u8],
+        hop_key_epoch: u32,
     ) -> Result<(), DropReason> {
-        let epoch = u32::from_be_bytes(body.try_into().map_err(|_| DropReason::Malformed)?);
-        if epoch >= context.replica.records.get_active_hop_epoch() {
+        if hop_key_epoch >= context.replica.records.get_active_hop_epoch() {
             return Err(DropReason::NotAddressed);
         }
-        if context.now_ms < self.answer_ms || !context.replica.hop_schedule.is_in_fallback_window()
-        {
+        if context.now_ms < self.answer_ms || !self.answer_budget.try_spend(context.time.now, 1.0) {
+            self.has_refused_request |= unit != self.answered.0;
             return Err(DropReason::OverBudget);
         }
         self.answer_ms = context.now_ms + KEY_REQUEST_INTERVAL_MS;
-        if context.is_member() || context.draw_contention(0) {
-            send_hop_records(context, unit);
+        let records = context.replica.records.list_active_hop_records(unit);
+        let mut records = Vec::from_iter(records.into_iter().map(|record| record.bytes));
+        if std::mem::take(&mut self.has_refused_request) {
+            records.extend((self.take_next_chunk(context)).filter(|next| !records.contains(next)));
+        }
+        let ids = records.iter().map(|bytes| compute_record_id(bytes));
+        self.answered = (unit, ids.collect());
+        if context.is_member() || self.answer_suppression.draw_selection(context) {
+            for bytes in records {
+                send_tagged_record(context, unit, &bytes);
+            }
         }
         Ok(())
     }
 
-    pub fn poll(&mut self, context: &mut Context, surveyor: &Surveyor) {
+    pub fn poll(&mut self, context: &mut Context, contact: &Contact, surveyor: &Surveyor) {
         if !context.replica.hop_schedule.is_in_fallback_window() {
             self.window_due_ms = None;
-        } else if !context.replica.may_send_positions() {
-            if context.is_due(self.request_ms) {
-                self.request_ms = context.now_ms
-                    + KEY_REQUEST_INTERVAL_MS
-                    + context.replica.rng.random_range(0..10);
-                context.is_due(self.request_ms);
-                let epoch = context.replica.hop_schedule.get_epoch();
-                let (kind, sender) = (FrameKind::KeyRequest, context.get_own_unit());
-                let frame = [&Header { kind, sender }.encode()[..], &epoch.to_be_bytes()].concat();
-                context.transmit(frame, FrameType::Record, Ticket::None);
-            }
-        } else if context.replica.records.get_active_hop_epoch() > 0 {
-            let due_ms = self.window_due_ms.get_or_insert_with(|| {
-                context.now_ms + context.replica.rng.random_range(5..WINDOW_SPREAD_MS)
-            });
-            if context.is_due(*due_ms) {
-                *due_ms = Ms::MAX;
-                offer_hop_key(context, surveyor);
-            }
+            return;
         }
+        let may_offer = context.replica.may_send_positions()
+            && context.replica.records.get_active_hop_epoch() > 0;
+        // The chunk may have been stored, or have come before its time.
+        if self.window_due_ms.is_none()
+            && (!context.replica.may_send_positions() || contact.may_lack_hop_key(context.now_ms))
+        {
+            self.schedule_active_chunks(context);
+        }
+        let due_ms = self.window_due_ms.get_or_insert_with(|| match may_offer {
+            true => context.now_ms + context.replica.rng.random_range(5..WINDOW_SPREAD_MS),
+            false => Ms::MAX,
+        });
+        if context.is_due(*due_ms) {
+            *due_ms = Ms::MAX;
+            offer_hop_key(context, surveyor);
+        }
+    }
+
+    /// Uses a key of which chunks are missing. The mesh uses it, so those follow once this node does.
+    fn schedule_active_chunks(&self, context: &mut Context) {
+        let (replica, now_ms) = (&mut context.replica, context.time.unix_ms);
+        let has_time = replica.get_time_source() != TimeSource::WallClock;
+        for identity in [&replica.identity, &self.newest_identity] {
+            let active = (replica.records.iter_hop_chunks())
+                .filter(|chunk| chunk.activation_ms <= now_ms || !has_time);
+            replica.hop_schedule.add_chunks(identity, active);
+        }
+    }
+
+    fn take_next_chunk(&mut self, context: &Context) -> Option<Arc<[u8]>> {
+        let records = &context.replica.records;
+        let chunks = (records.iter_hop_chunks())
+            .filter(|chunk| chunk.epoch == records.get_active_hop_epoch());
+        let chunks = Vec::from_iter(chunks);
+        self.next_chunk_index = (self.next_chunk_index + 1).checked_rem(chunks.len())?;
+        let chunk = chunks[self.next_chunk_index].clone();
+        Some(Record::HopKey(chunk).encode().into())
     }
 }
 
@@ -169,13 +250,9 @@ fn offer_hop_key(context: &mut Context, surveyor: &Surveyor) {
     };
     let unit = if near.is_empty() { &silent } else { &near }.choose(&mut context.replica.rng);
     if let Some(unit) = unit.filter(|_| is_chosen) {
-        send_hop_records(context, *unit);
-    }
-}
-
-fn send_hop_records(context: &mut Context, unit: UnitId) {
-    for record in context.replica.records.list_active_hop_records(unit) {
-        send_tagged_record(context, unit, &record.bytes);
+        for record in context.replica.records.list_active_hop_records(*unit) {
+            send_tagged_record(context, *unit, &record.bytes);
+        }
     }
 }
 
@@ -189,9 +266,7 @@ pub fn send_tagged_record(context: &mut Context, unit: UnitId, record: &[u8]) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use firemesh_log::{Authority, Record};
+    use firemesh_log::Authority;
     use firemesh_types::UnitKind;
 
     use super::*;
@@ -223,12 +298,17 @@ mod tests {
             compute_record_id(&tagged),
         );
         let mut search = StampSearch::default();
-        let stamps = std::iter::repeat_with(|| search.advance(compute_record_id(&stamped), 0));
+        let stamps = std::iter::repeat_with(|| search.advance(compute_record_id(&stamped), 0, 0));
         let stamp = stamps.flatten().next().unwrap();
-        let mut key_spread = KeySpread::default();
+        let mut key_spread = KeySpread::new(context.replica.identity.clone());
         let mut receive_record = |record: &[u8], credential| {
             let frame = encode_record_frame(sender, record, credential);
-            key_spread.handle_record(&mut context, sender, &frame[HEADER_BYTES..])
+            key_spread.handle_record(
+                &mut context,
+                &Contact::new(0),
+                sender,
+                &frame[HEADER_BYTES..],
+            )
         };
         for _ in 0..CHECK_RATE_HZ as usize {
             assert_eq!(receive_record(&[7; 500], 0), Err(DropReason::BadSignature));

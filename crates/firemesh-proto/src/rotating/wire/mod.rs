@@ -4,6 +4,7 @@ pub mod acknowledgement;
 pub mod broadcast;
 pub mod coverage;
 pub mod item;
+pub mod key_request;
 pub mod parity;
 pub mod poll;
 pub mod record;
@@ -34,7 +35,7 @@ pub enum FrameKind {
     Request,
     /// See [`record`].
     Record,
-    /// The rest of the frame is the sender's hop key epoch. Nothing authenticates it.
+    /// See [`key_request`].
     KeyRequest,
 }
 
