@@ -9,3 +9,6 @@ Found by a model that read the code.
 - **Cost:** The first fixes lack a height until the next GSA. At a change from 3D to 2D, a GSA that follows its epoch is
   still one epoch late, unless GGA counts under four satellites.
 - **Tests:** `first_fix_has_no_height_until_its_gsa_says_3d`, `assumed_height_of_a_2d_fix_is_dropped`.
+
+A model that tested the nodes also found that a second constellation's GSA of mode 1 made a 2D fix count as 3D. Mode 1 now
+never does (`gsa_of_a_constellation_without_a_fix_does_not_make_a_fix_3d`).

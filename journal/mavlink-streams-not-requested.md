@@ -7,8 +7,7 @@ Found by models that did not write the code, with mock sources against unchanged
 - **Cause:** Streams were requested only after 3 s without any fix. A reboot was recognized only by an uptime that
   stepped back.
 - **Fix:** All streams are requested on connecting, and each again when under 60% of its messages arrive in 3 s. An
-  uptime that falls 2 s behind the monotonic clock discards the boot time. One receiver time that is 0.5 s ahead of the
-  others dates no position.
+  uptime that falls 2 s behind the monotonic clock discards the boot time.
 - **Cost:** An autopilot that cannot keep a rate is asked every 3 s.
 - **Tests:** `streams_are_requested_on_connecting_and_when_they_are_slow`,
-  `reboot_during_a_link_outage_discards_the_boot_time`, `one_early_receiver_time_dates_no_position`.
+  `reboot_during_a_link_outage_discards_the_boot_time`.

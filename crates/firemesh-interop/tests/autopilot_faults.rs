@@ -138,13 +138,59 @@ fn fix_type_8_is_no_fix_before_the_first_heartbeat() {
 }
 
 #[test]
-fn one_early_receiver_time_dates_no_position() {
-    let mut decoder = MavlinkDecoder::new(1);
-    for elapsed_ms in (0..4000).step_by(200) {
-        let raw = make_raw(elapsed_ms + if elapsed_ms == 1000 { 1000 } else { 0 });
-        let messages = [MavMessage::GPS_RAW_INT(raw), make_estimate(elapsed_ms)];
-        let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
-        assert_eq!(epoch.time_ms, START_MS + i64::from(elapsed_ms));
+fn a_few_wrong_receiver_times_date_no_position() {
+    for (faulty_range_ms, error_ms) in [(1000..1200, 1000), (2000..2600, 18_000)] {
+        let mut decoder = MavlinkDecoder::new(1);
+        for elapsed_ms in (0..6000).step_by(200) {
+            let raw =
+                make_raw(elapsed_ms + error_ms * u32::from(faulty_range_ms.contains(&elapsed_ms)));
+            let messages = [MavMessage::GPS_RAW_INT(raw), make_estimate(elapsed_ms)];
+            let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+            assert_eq!(epoch.time_ms, START_MS + i64::from(elapsed_ms));
+        }
+    }
+}
+
+#[test]
+fn stall_of_the_link_dates_no_position_wrongly() {
+    // GPS_RAW_INT is sent every 500 ms, SYSTEM_TIME every 300 ms, and the estimate every 200 ms.
+    for (start_ms, duration_ms) in (2950..6000)
+        .step_by(50)
+        .flat_map(|ms| [(ms, 200), (ms, 1500), (ms, 2300), (ms, 8000)])
+    {
+        let mut decoder = MavlinkDecoder::new(1);
+        for sent_ms in (0..20_000).step_by(100) {
+            let stall_ms = start_ms..start_ms + duration_ms;
+            let received_ms = if stall_ms.contains(&sent_ms) {
+                stall_ms.end
+            } else {
+                sent_ms
+            };
+            if sent_ms % 500 == 0 {
+                decode_messages(
+                    &mut decoder,
+                    received_ms,
+                    &[MavMessage::GPS_RAW_INT(make_raw(sent_ms))],
+                );
+            }
+            if sent_ms % 300 == 0 {
+                let drifted_clock = MavMessage::SYSTEM_TIME(SYSTEM_TIME_DATA {
+                    time_unix_usec: to_unix_micros(sent_ms + 1200),
+                    time_boot_ms: sent_ms,
+                });
+                decode_messages(&mut decoder, received_ms, &[drifted_clock]);
+            }
+            if sent_ms % 200 == 0
+                && let Some(epoch) =
+                    decode_messages(&mut decoder, received_ms, &[make_estimate(sent_ms)])
+            {
+                let error_ms = epoch.time_ms - START_MS - i64::from(sent_ms);
+                assert!(
+                    (-100..=0).contains(&error_ms),
+                    "{stall_ms:?}: {error_ms} ms at {sent_ms}"
+                );
+            }
+        }
     }
 }
 

@@ -352,6 +352,18 @@ fn first_fix_has_no_height_until_its_gsa_says_3d() {
 }
 
 #[test]
+fn gsa_of_a_constellation_without_a_fix_does_not_make_a_fix_3d() {
+    let log = [
+        "GPGSA,A,2,,,,,,,,,,,,,,,",
+        "GLGSA,A,1,,,,,,,,,,,,,,,",
+        GGA,
+        RMC,
+    ];
+    let epochs = decode_log(&log.map(|body| append_checksum(body.as_bytes())).concat());
+    assert_eq!(epochs[0].epoch.fix.unwrap().altitude_hae_m, None);
+}
+
+#[test]
 fn separation_of_zero_far_from_the_geoid_model_leaves_the_height_unknown() {
     let mut decoder = NmeaDecoder::default();
     decode_sentence(&mut decoder, RMC);

@@ -20,7 +20,7 @@ use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_
 const GNSS_STATUS_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The least delayed of this many GPS_RAW_INT messages dates the positions.
 const RECEIVER_SAMPLE_COUNT: usize = 10;
-/// A sample that is this far ahead of all others is a wrong time, not a shorter delay.
+/// A sample that is this far ahead of the median is a wrong time, not a shorter delay.
 const MAX_SAMPLE_LEAD_MS: i64 = 500;
 /// An uptime that falls this far behind the monotonic clock may have restarted.
 const MAX_UPTIME_LAG_MS: i64 = 2000;
@@ -44,16 +44,18 @@ pub struct MavlinkDecoder {
     boot_time_ms: Option<UnixMs>,
     /// The same according to the receiver, oldest first. A delay can only make a sample too early.
     receiver_boot_times_ms: VecDeque<UnixMs>,
-    last_uptime_ms: u32,
-    last_uptime_at: Monotonic,
+    /// When the latest uptime arrived, and its value in milliseconds.
+    last_uptime: Option<(Monotonic, u32)>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct GnssStatus {
     received_at: Monotonic,
+    /// The uptime at `received_at`, according to the message before.
+    uptime_ms: Option<i64>,
     dimension_count: u8,
-    /// `None` once it has been sampled.
     time_ms: Option<UnixMs>,
+    is_time_sampled: bool,
     geoid_separation_m: Option<f64>,
     /// `None` once it has been compared with the estimate.
     measurement: Option<Measurement>,
@@ -101,8 +103,7 @@ impl MavlinkDecoder {
             gnss_statuses: [None; 2],
             boot_time_ms: None,
             receiver_boot_times_ms: VecDeque::new(),
-            last_uptime_ms: 0,
-            last_uptime_at: Monotonic::default(),
+            last_uptime: None,
         }
     }
 
@@ -122,18 +123,12 @@ impl MavlinkDecoder {
         }
         match message {
             MavMessage::HEARTBEAT(heartbeat) => self.autopilot = Some(heartbeat.autopilot),
-            MavMessage::GPS_RAW_INT(raw) => {
-                self.gnss_statuses[0] = Some(convert_gps_raw(now, raw, self.autopilot));
-            }
-            MavMessage::GPS2_RAW(raw) => {
-                self.gnss_statuses[1] =
-                    Some(convert_gps_raw(now, &to_gps_raw(raw), self.autopilot));
-            }
+            MavMessage::GPS_RAW_INT(raw) => self.handle_gps_raw(now, 0, raw),
+            MavMessage::GPS2_RAW(raw) => self.handle_gps_raw(now, 1, &to_gps_raw(raw)),
             MavMessage::SYSTEM_TIME(time) => self.handle_system_time(now, time),
             MavMessage::GLOBAL_POSITION_INT(position) => {
-                let interval_ms = position.time_boot_ms.saturating_sub(self.last_uptime_ms);
                 self.observe_uptime(now, position.time_boot_ms);
-                self.sample_receiver_time(now, interval_ms);
+                self.sample_receiver_time(now, position.time_boot_ms.into());
                 for status in self.gnss_statuses.iter_mut().flatten() {
                     status.compare_estimate(now, position);
                 }
@@ -146,10 +141,23 @@ impl MavlinkDecoder {
         epochs
     }
 
+    fn handle_gps_raw(&mut self, now: Monotonic, receiver_index: usize, raw: &GPS_RAW_INT_DATA) {
+        self.gnss_statuses[receiver_index] = Some(GnssStatus {
+            uptime_ms: self.extrapolate_uptime_ms(now),
+            ..convert_gps_raw(now, raw, self.autopilot)
+        });
+    }
+
+    fn extrapolate_uptime_ms(&self, now: Monotonic) -> Option<i64> {
+        let (received_at, uptime_ms) = self.last_uptime?;
+        Some(i64::from(uptime_ms) + (now - received_at).as_millis() as i64)
+    }
+
     fn handle_system_time(&mut self, now: Monotonic, time: &SYSTEM_TIME_DATA) {
         self.observe_uptime(now, time.time_boot_ms);
         // Without a fix, the autopilot's clock may come from a ground station or a battery.
-        if self.get_dimension_count() > 0
+        if (self.get_best_status())
+            .is_some_and(|status| status.dimension_count > 0 && status.time_ms.is_none())
             && let Some(time_ms) = to_unix_ms(time.time_unix_usec)
         {
             self.boot_time_ms = Some(time_ms - i64::from(time.time_boot_ms));
@@ -158,30 +166,35 @@ impl MavlinkDecoder {
 
     fn observe_uptime(&mut self, now: Monotonic, uptime_ms: u32) {
         // After a reboot during an outage of the link, the uptime can be higher than before.
-        let elapsed_ms = (now - self.last_uptime_at).as_millis() as i64;
-        if i64::from(self.last_uptime_ms) + elapsed_ms - i64::from(uptime_ms) > MAX_UPTIME_LAG_MS {
+        if (self.extrapolate_uptime_ms(now))
+            .is_some_and(|expected_ms| expected_ms - i64::from(uptime_ms) > MAX_UPTIME_LAG_MS)
+        {
             self.boot_time_ms = None;
             self.receiver_boot_times_ms.clear();
         }
-        (self.last_uptime_ms, self.last_uptime_at) = (uptime_ms, now);
+        self.last_uptime = Some((now, uptime_ms));
     }
 
-    /// Pairs a new receiver time with the uptime that has just arrived, `interval_ms` after the last.
-    fn sample_receiver_time(&mut self, now: Monotonic, interval_ms: u32) {
+    /// Pairs a new receiver time with the uptime at its arrival. `next_uptime_ms` has just arrived.
+    fn sample_receiver_time(&mut self, now: Monotonic, next_uptime_ms: i64) {
         // The first receiver with a fix.
         let mut statuses = self.gnss_statuses.iter_mut().flatten();
         let Some(status) = statuses.find(|status| status.dimension_count > 0) else {
             return;
         };
-        if let Some(time_ms) = status.time_ms.take() {
-            // A longer wait was this process's, and says nothing about the autopilot.
-            let elapsed_ms =
-                ((now - status.received_at).as_millis() as i64).min(interval_ms.into());
+        if let Some(time_ms) = status.time_ms
+            && !status.is_time_sampled
+        {
+            status.is_time_sampled = true;
+            // A delay of the message before or after makes its estimate too low, and the sample too
+            // late, so the higher estimate counts.
+            let lowest_ms = next_uptime_ms - (now - status.received_at).as_millis() as i64;
+            let uptime_ms =
+                (status.uptime_ms.unwrap_or(next_uptime_ms)).clamp(lowest_ms, next_uptime_ms);
             if self.receiver_boot_times_ms.len() == RECEIVER_SAMPLE_COUNT {
                 self.receiver_boot_times_ms.pop_front();
             }
-            (self.receiver_boot_times_ms)
-                .push_back(time_ms + elapsed_ms - i64::from(self.last_uptime_ms));
+            self.receiver_boot_times_ms.push_back(time_ms - uptime_ms);
         }
     }
 
@@ -198,12 +211,8 @@ impl MavlinkDecoder {
     fn get_receiver_boot_time_ms(&self) -> Option<UnixMs> {
         let mut samples_ms = Vec::from(self.receiver_boot_times_ms.clone());
         samples_ms.sort_unstable();
-        match samples_ms[..] {
-            [.., second_ms, latest_ms] if latest_ms - second_ms > MAX_SAMPLE_LEAD_MS => {
-                Some(second_ms)
-            }
-            _ => samples_ms.pop(),
-        }
+        let median_ms = *samples_ms.get(samples_ms.len().checked_sub(1)? / 2)?;
+        (samples_ms.into_iter()).rfind(|sample_ms| sample_ms - median_ms <= MAX_SAMPLE_LEAD_MS)
     }
 
     fn convert_position(&self, position: &GLOBAL_POSITION_INT_DATA) -> Option<Observation> {
@@ -250,6 +259,7 @@ fn convert_gps_raw(
     let position_deg = to_position_deg(raw.lat, raw.lon);
     GnssStatus {
         received_at: now,
+        uptime_ms: None,
         dimension_count: match raw.fix_type {
             GpsFixType::GPS_FIX_TYPE_NO_GPS
             | GpsFixType::GPS_FIX_TYPE_NO_FIX
@@ -260,6 +270,7 @@ fn convert_gps_raw(
             _ => 3,
         },
         time_ms: to_unix_ms(raw.time_usec),
+        is_time_sampled: false,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
             .then(|| to_metres(raw.alt_ellipsoid) - to_metres(raw.alt)),
