@@ -7,3 +7,6 @@ Found by a model that did not write the code, on real processes. A node beside a
 **Fix.** The digest has the number of units with a head, and sums only those. **Cost.** One bit in a digest while all units are heard.
 
 **Test.** `silent_unit_is_shown_behind_a_node_with_a_much_larger_roster`.
+
+**Follow-up.** The new format changed the run of `a_majority_does_not_overrule_an_objector_past_capacity`, which then showed an older flaw: a sender with
+fewer but newer heads counted as behind, so a restarted node released old ones. Under congestion such a digest now counts as an objection.

@@ -164,8 +164,15 @@ impl Synchronizer {
         let (now_ms, cutoff) = (context.now_ms, context.timing.get_silence_cutoff(slot));
         let (head_count, silent_lag) =
             (context.ledger).summarize_heads(cutoff, &context.replica.directory);
-        let ordering =
-            (digest.head_count.cmp(&head_count)).then(silent_lag.cmp(&digest.silent_lag));
+        let ordering = match digest.head_count.cmp(&head_count) {
+            // Under congestion a sender can lack some units for long, and have newer heads of others.
+            Ordering::Less
+                if digest.silent_lag < silent_lag && context.load.get_peak_congestion() > 1.0 =>
+            {
+                Ordering::Greater
+            }
+            ordering => ordering.then(silent_lag.cmp(&digest.silent_lag)),
+        };
         let records = context.replica.records.get_digest();
         // Under congestion, late units look silent.
         let is_settled = !context.convergence.is_active(now_ms)
