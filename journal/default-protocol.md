@@ -8,7 +8,7 @@ The default was chosen by harm: safety first, then the worst late share. The UDP
 | --- | --- | --- |
 | 600 daemons on the UDP radio, 2.5 Mbit/s, 71 bytes of overhead | 90 and 91% late, ages to 170 s. Marks and revocations miss 10 s. | 8.8% late, ages to 40 s. Marks and revocations hold, but silent units' last updates are late. |
 | `run incident-600` | No late pair | No late pair, p99 1,179 ms |
-| Seven regression scenarios with a fork or a lost mark | A mark is missing in each | Every mark is on time |
+| Eight regression scenarios with a fork or a lost mark | A mark is missing in each | Every mark is on time |
 | `jam-surge-600` | 12 to 33% late | No late pair |
 | `hard-heal-600` | 54 to 58% late | 250 to 22,956 late pairs |
 | `rogues-600` in `sim` | No late pair | 17,426 to 174,618 late pairs |

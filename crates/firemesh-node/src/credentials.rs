@@ -14,6 +14,8 @@ pub(crate) struct Credentials {
     identity_file: PathBuf,
     /// The key of the identity in the state directory.
     stored_key: Option<KeyId>,
+    /// Precedes that identity. A copy of the directory must not sign with it, because the original may.
+    state_instance_id: Option<[u8; 32]>,
 }
 
 /// Any access by other users, and writes by the group.
@@ -24,14 +26,20 @@ impl Credentials {
         Ok(Self {
             identity: Arc::new(read_identity(identity_file)?),
             stored_key: None,
+            state_instance_id: None,
             identity_file: identity_file.to_owned(),
         })
     }
 
     /// Takes the state directory's copy of the identity that signed last. Returns it if the node must
     /// boot with it, because the identity file has been replaced by one that may not sign yet.
-    pub fn restore_previous_identity(&mut self, stored: &[u8]) -> Option<Arc<Identity>> {
-        let stored = Identity::decode(stored)
+    pub fn restore_previous_identity(
+        &mut self,
+        stored: &[u8],
+        state_instance_id: Option<[u8; 32]>,
+    ) -> Option<Arc<Identity>> {
+        self.state_instance_id = state_instance_id;
+        let stored = Identity::decode(stored.strip_prefix(&state_instance_id?)?)
             .ok()
             .filter(|stored| stored.incident == self.identity.incident)?;
         let (key, certificate) = (stored.certificate.key, &self.identity.certificate);
@@ -42,8 +50,9 @@ impl Credentials {
 
     /// Takes the key of an own update. Returns its identity if the state directory lacks it.
     pub fn take_identity_to_store(&mut self, key: KeyId) -> Option<Vec<u8>> {
+        let state_instance_id = self.state_instance_id?;
         (key == self.identity.certificate.key && self.stored_key.replace(key) != Some(key))
-            .then(|| self.identity.encode())
+            .then(|| [&state_instance_id[..], &self.identity.encode()].concat())
     }
 
     /// A roster names its own authority, so it counts only if that is the identity's.

@@ -46,14 +46,19 @@ impl Daemon {
         )?;
         let mut credentials = Credentials::load(&config.identity_file)?;
         let roster = Arc::new(credentials.load_roster(&config.roster_file)?);
-        let mut state = StateDirectory::open(&config.state_directory, disk_observer)?;
+        let mut state = StateDirectory::open_for_incident(
+            &config.state_directory,
+            &roster.incident.authority_public_key,
+            disk_observer,
+        )?;
         let picture_file;
         (picture_file, state.stored.picture) = (state.directory).open_picture(
             &roster.incident.authority_public_key,
             roster.certificates.len(),
         )?;
         let stored_identity = (state.directory.load_file(StateFile::Identity)).unwrap_or_default();
-        let previous_identity = credentials.restore_previous_identity(&stored_identity);
+        let previous_identity = credentials
+            .restore_previous_identity(&stored_identity, state.directory.read_instance_id());
         // Left to the first check, this would delay it just when the node has to catch up.
         roster.prepare_verification();
         let mut radio = open_radio(&config.radio)?;

@@ -11,15 +11,18 @@ pub fn find_unit<'a, T>(
     name: &str,
 ) -> anyhow::Result<T> {
     let folded_name = fold_callsign(name);
-    let mut id_match = None;
-    for (id, callsign, value) in units {
-        if fold_callsign(callsign) == folded_name {
-            return Ok(value);
-        } else if id.to_string() == name {
-            id_match = Some(value);
-        }
-    }
-    id_match.with_context(|| format!("no unit has the callsign or id {name:?}"))
+    // An earlier release could enrol two callsigns that differ only in the encoding of an accent.
+    let ranked_matches = units.filter_map(|(id, callsign, value)| {
+        let tests = [
+            callsign == name,
+            fold_callsign(callsign) == folded_name,
+            id.to_string() == name,
+        ];
+        Some((tests.iter().position(|&is_match| is_match)?, value))
+    });
+    (ranked_matches.min_by_key(|&(rank, _)| rank))
+        .map(|(_, value)| value)
+        .with_context(|| format!("no unit has the callsign or id {name:?}"))
 }
 
 #[cfg(test)]

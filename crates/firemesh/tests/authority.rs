@@ -120,6 +120,26 @@ fn rotation_keeps_the_configuration_and_locks_the_old_identity_out_of_the_new_ho
 }
 
 #[test]
+fn rotation_cannot_be_scheduled_behind_a_pending_one() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "A,crew\nB,crew\n");
+    workspace.run_command(0, "authority enroll ca units.csv");
+    workspace.run_command(0, "authority rotate ca A --at 2100-01-02T00:00:00Z");
+    let text = workspace.run_command(2, "authority rotate ca A B --at 2100-01-03T00:00:00Z");
+    assert!(
+        text.contains("\"A\" already changes its keys at 2100-01-02"),
+        "{text}"
+    );
+    for arguments in [
+        "B --at 2100-01-03T00:00:00Z",
+        "A --at 2100-01-01T00:00:00Z",
+        "A",
+    ] {
+        workspace.run_command(0, &format!("authority rotate ca {arguments}"));
+    }
+}
+
+#[test]
 fn authority_file_that_other_users_can_read_is_refused() {
     let workspace = Workspace::with_authority();
     let path = workspace.get_path("ca/authority.key");
@@ -332,4 +352,19 @@ fn unit_of_an_agency_spreadsheet_is_found_whatever_the_encoding_of_its_accents()
     workspace.run_command(0, "authority revoke ca Pe\u{f1}a");
     let list = workspace.run_command(0, "authority list ca");
     assert!(list.contains("crew       0  revoked"), "{list}");
+}
+
+#[test]
+fn exact_callsign_selects_among_two_that_the_last_release_kept_apart() {
+    for (callsign, expected) in [
+        ("Pe\u{f1}a", "0  crew       0  revoked"),
+        ("Pen\u{303}a", "1  crew       0  revoked"),
+    ] {
+        let workspace = Workspace::with_authority();
+        let file = include_bytes!("fixtures/937a18a/authority-with-equivalent-callsigns.key");
+        workspace.write_file("ca/authority.key", file);
+        workspace.run_command(0, &format!("authority revoke ca {callsign}"));
+        let list = workspace.run_command(0, "authority list ca");
+        assert!(list.contains(expected), "{list}");
+    }
 }

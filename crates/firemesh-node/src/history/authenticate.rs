@@ -27,7 +27,9 @@ pub(super) fn authenticate_runs(
         let runs = unchecked.iter().map(|(run, _)| run).chain(&signed_runs);
         let committed = collect_committed_hashes(&Vec::from_iter(runs));
         let (runs, bundles): (Vec<_>, Vec<_>) = unchecked
-            .extract_if(.., |(run, _)| !committed.contains(run.head().hash()))
+            .extract_if(.., |(run, _)| {
+                !committed.contains(&(run.certificate.key, *run.head().hash()))
+            })
             .unzip();
         if runs.is_empty() {
             signed_runs.extend(unchecked.into_iter().map(|(run, _)| run));
@@ -47,15 +49,17 @@ pub(super) fn authenticate_runs(
 }
 
 /// Returns the hashes that `runs` commit to. Each is of an earlier slot, so there is no cycle.
-fn collect_committed_hashes(runs: &[&Run]) -> HashSet<UpdateHash> {
+/// A key vouches only for its own runs, or a stolen one could forge those of its successor.
+fn collect_committed_hashes(runs: &[&Run]) -> HashSet<(KeyId, UpdateHash)> {
     let by_start: HashMap<(KeyId, Slot), &Run> = (runs.iter())
         .map(|&run| ((run.certificate.key, run.updates[0].slot()), run))
         .collect();
     let mut hashes = HashSet::new();
     for run in runs {
         let links = (run.updates.iter()).filter_map(|update| update.update().previous);
-        hashes.extend(links.map(|link| link.hash));
-        hashes.extend(list_checkpoint_hashes(run, &by_start).into_iter().flatten());
+        let covered = list_checkpoint_hashes(run, &by_start).into_iter().flatten();
+        let committed = links.map(|link| link.hash).chain(covered);
+        hashes.extend(committed.map(|hash| (run.certificate.key, hash)));
     }
     hashes
 }

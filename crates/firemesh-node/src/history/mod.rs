@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::{fs, io};
 
-use firemesh_log::{Incident, MAX_RUN_LENGTH, Roster, Run};
+use firemesh_log::{Bundle, Incident, MAX_RUN_LENGTH, Roster, Run};
 use firemesh_proto::StateFile;
 use firemesh_proto::common::directory::Directory;
 use firemesh_proto::common::record_file::load_directory;
@@ -19,13 +19,14 @@ use serde::Serialize;
 pub use self::alert_log::read_alert_log;
 pub(crate) use self::alert_log::start_alert_log;
 use self::authenticate::authenticate_runs;
-use self::segment::{Segment, list_segments, select_bundles};
-use crate::storage::{format_file_name, ignore_not_found};
+use self::segment::{Segment, find_last_slot, list_segments, select_bundles};
+use crate::storage::{format_file_name, ignore_not_found, read_authority_key};
 
 pub struct HistoryReader<'a> {
     state_directory: &'a Path,
     incident: &'a Incident,
     directory: Directory,
+    last_slot: Option<Slot>,
     weight_seed: [u8; 32],
 }
 
@@ -64,7 +65,7 @@ pub enum PointTrust {
     Trusted,
     Untrusted,
     Revoked,
-    /// The unit has a later key, perhaps because this one was stolen.
+    /// A later key of the unit is in force, perhaps because this one was stolen.
     Replaced,
 }
 
@@ -76,6 +77,13 @@ const ARRIVAL_MS: UnixMs = 20_000;
 
 impl<'a> HistoryReader<'a> {
     pub fn open(state_directory: &'a Path, roster: &'a Roster) -> io::Result<Self> {
+        if read_authority_key(state_directory)
+            .is_some_and(|key| key != roster.incident.authority_public_key)
+        {
+            return Err(io::Error::other(
+                "it holds another incident than the roster's",
+            ));
+        }
         let record_path = state_directory.join(format_file_name(StateFile::Records));
         let mut weight_seed = [0; 32];
         getrandom::fill(&mut weight_seed)?;
@@ -84,8 +92,14 @@ impl<'a> HistoryReader<'a> {
             state_directory,
             incident: &roster.incident,
             directory: load_directory(roster, &records, &weight_seed),
+            last_slot: find_last_slot(state_directory)?,
             weight_seed,
         })
+    }
+
+    /// Returns the GNSS time at which the history ends. The system clock may be wrong.
+    pub fn get_end_time_ms(&self) -> Option<UnixMs> {
+        (self.last_slot).map(|slot| self.incident.to_start_ms(slot))
     }
 
     /// Includes revoked units.
@@ -99,7 +113,11 @@ impl<'a> HistoryReader<'a> {
     pub fn read_positions(&self, query: &PositionQuery) -> io::Result<Positions> {
         let to_slot = |time_ms| self.incident.to_slot(time_ms);
         let (from_ms, to_ms) = query.times_ms.clone().into_inner();
-        let slots = to_slot(from_ms)..=to_slot(to_ms).saturating_add(2 * MAX_RUN_LENGTH as Slot);
+        // A unit without a fix repeats its last one, so any later update may be its first carrier.
+        let slots = match query.is_low_cost {
+            true => to_slot(from_ms)..=to_slot(to_ms).saturating_add(2 * MAX_RUN_LENGTH as Slot),
+            false => to_slot(from_ms)..=Slot::MAX,
+        };
         let mut segments = list_segments(self.state_directory)?;
         // A node accepts an update one slot early, into the segment that was open then.
         let first_slot = (segments.iter().map(|segment| segment.first_slot))
@@ -140,10 +158,21 @@ impl<'a> HistoryReader<'a> {
         query: &PositionQuery,
         slots: &RangeInclusive<Slot>,
     ) -> io::Result<Positions> {
+        // Runs without such a fix are needed only where they complete a checkpoint.
+        let last_slot = self.incident.to_slot(*query.times_ms.end());
+        let is_relevant = |bundle: &Bundle| {
+            let runs = (bundle.runs().iter()).filter(|run| run.certificate.key.unit == query.unit);
+            bundle.slot() <= last_slot
+                || (runs.flat_map(|run| self.iter_points(run)))
+                    .any(|point| query.times_ms.contains(&point.fix.time_ms))
+        };
         let mut bundles = Vec::new();
         for segment in segments {
             let file = segment.read_bytes(self.state_directory)?;
-            bundles.extend(select_bundles(&file, &self.directory, query.unit, slots));
+            let selected = select_bundles(&file, &self.directory, query.unit, slots);
+            bundles.extend(
+                (selected.into_iter()).filter(|bundle| bundle.as_ref().is_none_or(is_relevant)),
+            );
         }
         let unreadable_count = bundles.iter().filter(|bundle| bundle.is_none()).count();
         let bundles = bundles.into_iter().flatten().collect();
@@ -159,11 +188,12 @@ impl<'a> HistoryReader<'a> {
 
     fn iter_points(&self, run: &Run) -> impl Iterator<Item = HistoryPoint> {
         let key = run.certificate.key;
-        let newest = self.directory.get_certificates(key.unit).last();
+        let is_replaced = (self.directory.get_certificates(key.unit).iter())
+            .any(|later| later.key > key && Some(later.first_slot) <= self.last_slot);
         let trust = match self.directory.get_trust(key) {
             Trust::Untrusted => PointTrust::Untrusted,
             Trust::Revoked => PointTrust::Revoked,
-            Trust::Trusted if newest.is_some_and(|newest| newest.key > key) => PointTrust::Replaced,
+            Trust::Trusted if is_replaced => PointTrust::Replaced,
             Trust::Trusted => PointTrust::Trusted,
         };
         run.updates.iter().filter_map(move |update| {

@@ -42,6 +42,19 @@ pub(super) fn list_segments(state_directory: &Path) -> io::Result<Vec<Segment>> 
     Ok(segments)
 }
 
+/// Returns the slot of the newest stored bundle, which is the present if the node is running.
+pub(super) fn find_last_slot(state_directory: &Path) -> io::Result<Option<Slot>> {
+    let Some(segment) = list_segments(state_directory)?.pop() else {
+        return Ok(None);
+    };
+    let file = segment.read_bytes(state_directory)?;
+    let entries = archive::read_entries(&file).into_iter().flatten();
+    Ok((entries
+        .filter_map(decode_bundle_slot)
+        .chain([segment.first_slot]))
+    .max())
+}
+
 impl Segment {
     /// Follows a file that has moved to the archive since the listing. A removed file is empty.
     pub fn read_bytes(&self, state_directory: &Path) -> io::Result<Vec<u8>> {

@@ -48,7 +48,7 @@ struct Index {
     warning: ThrottledWarning,
 }
 
-const PREFIX: &str = "archive-";
+pub(super) const PREFIX: &str = "archive-";
 const ALERT_SUFFIX: &str = "alerts";
 const BLOCK_BYTES: u64 = 4096;
 /// With less free space the archive stops growing, so that keys and proofs can still be stored.

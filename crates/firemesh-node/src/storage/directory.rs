@@ -2,9 +2,10 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail};
 use firemesh_proto::{StateFile, StoredState};
@@ -13,6 +14,7 @@ use firemesh_types::PictureEntry;
 use super::archive::{Archive, HistoryConfig};
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::disk::{Disk, DiskObserver, ignore_not_found, list_files};
+use super::incident::select_incident;
 use super::picture::{PICTURE_FILE_NAME, PictureFile};
 use crate::warning::print_warning;
 
@@ -31,7 +33,7 @@ pub struct OpenedState {
 
 const VERSION_FILE_NAME: &str = "version";
 const VERSION_TEXT: &str = "firemesh state 1\n";
-const HISTORY_PREFIX: &str = "history-";
+pub(super) const HISTORY_PREFIX: &str = "history-";
 
 impl StateDirectory {
     /// Creates `path` if needed, locks it and reads the files that a protocol boots from.
@@ -42,6 +44,39 @@ impl StateDirectory {
     ) -> anyhow::Result<OpenedState> {
         Self::lock_and_read(path, observer)
             .with_context(|| format!("cannot open state directory {}", path.display()))
+    }
+
+    /// As `open`, after it has set aside the files of any incident with another authority.
+    pub fn open_for_incident(
+        path: &Path,
+        authority_public_key: &[u8; 32],
+        observer: Option<Arc<dyn DiskObserver>>,
+    ) -> anyhow::Result<OpenedState> {
+        let state = Self::open(path, observer.clone())?;
+        let has_moved = select_incident(&state.directory.disk, authority_public_key)
+            .with_context(|| format!("cannot set another incident aside in {}", path.display()))?;
+        if !has_moved {
+            return Ok(state);
+        }
+        drop(state);
+        Self::open(path, observer)
+    }
+
+    /// Returns a value that no copy of the directory shares: the inode and birth time of a file
+    /// that is written once.
+    pub(crate) fn read_instance_id(&self) -> Option<[u8; 32]> {
+        let metadata = fs::metadata(self.disk.path.join(VERSION_FILE_NAME)).ok()?;
+        let birth_time =
+            (metadata.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let birth_ns = birth_time.unwrap_or_default().as_nanos();
+        Some(
+            blake3::hash(
+                &[metadata.ino().into(), birth_ns]
+                    .map(u128::to_le_bytes)
+                    .concat(),
+            )
+            .into(),
+        )
     }
 
     /// Returns the picture file, with room for `unit_count` units, and its entries of the incident.

@@ -4,6 +4,7 @@ mod archive;
 mod counter;
 mod directory;
 mod disk;
+mod incident;
 mod picture;
 mod queue;
 
@@ -14,5 +15,6 @@ pub use directory::{OpenedState, StateDirectory};
 pub(crate) use directory::{format_file_name, list_history_segments};
 pub(crate) use disk::ignore_not_found;
 pub use disk::{DiskObserver, DiskStep};
+pub(crate) use incident::read_authority_key;
 pub use picture::PictureFile;
 pub(crate) use queue::{DiskQueue, DiskReply, DiskRequest};

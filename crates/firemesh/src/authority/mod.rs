@@ -13,6 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
+use firemesh_interop::time::format_time;
 use firemesh_log::{Authority, Identity, Record};
 use firemesh_node::config::NodeConfig;
 use firemesh_types::{UnitId, UnitKind};
@@ -226,7 +227,19 @@ fn rotate_units(
     let first_slot = first_time.map_or(0, |time| {
         authority.incident().to_slot(time.as_millisecond())
     });
-    let units = (find_units(authority, callsigns)?.into_iter())
+    let units = find_units(authority, callsigns)?;
+    // A device holds one waiting key, so it would have none between the two times.
+    let now_slot = (authority.incident()).to_slot(Timestamp::now().as_millisecond());
+    for certificate in authority.iter_certificates() {
+        ensure!(
+            !units.contains(&certificate.key.unit)
+                || !(now_slot + 1..first_slot).contains(&certificate.first_slot),
+            "{:?} already changes its keys at {}; give an earlier --at, or repeat this command after that time",
+            certificate.callsign,
+            format_time(authority.incident().to_start_ms(certificate.first_slot))
+        );
+    }
+    let units = (units.into_iter())
         .map(|unit| Ok((unit, generate_seed()?)))
         .collect::<anyhow::Result<Vec<_>>>()?;
     let activation_ms = activation_time.as_millisecond();
@@ -245,7 +258,12 @@ fn revoke_units(
 fn find_units(authority: &Authority, callsigns: &[String]) -> anyhow::Result<Vec<UnitId>> {
     let mut units = Vec::new();
     for callsign in callsigns {
-        let unit = authority.find_unit(callsign.trim());
+        // An earlier release could enrol two callsigns that differ only in the encoding of an accent.
+        let unit = (authority.iter_certificates())
+            .find_map(|certificate| {
+                (certificate.callsign == callsign.trim()).then_some(certificate.key.unit)
+            })
+            .or_else(|| authority.find_unit(callsign.trim()));
         units.push(unit.with_context(|| format!("no unit has callsign {callsign:?}"))?);
     }
     units.sort();

@@ -12,7 +12,6 @@ use anyhow::{Context, ensure};
 use firemesh_interop::time::{format_time, parse_time};
 use firemesh_log::Roster;
 use firemesh_node::alerts::AlertTransition;
-use firemesh_node::clock::read_wall_clock_ms;
 use firemesh_node::config::NodeConfig;
 use firemesh_node::history::{HistoryReader, PositionQuery, read_alert_log};
 use firemesh_types::{UnitProfile, UnixMs};
@@ -30,12 +29,12 @@ pub struct HistoryArguments {
     /// Export the alerts that were raised and cleared, instead of positions.
     #[arg(long)]
     alerts: bool,
-    /// An RFC 3339 time, or a duration before now such as 2h30m [default: the oldest held].
+    /// An RFC 3339 time, or a duration such as 2h30m before the end of the history [default: the oldest held].
     #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
-    from: Option<UnixMs>,
+    from: Option<TimeArgument>,
     /// As --from [default: the newest held].
     #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
-    to: Option<UnixMs>,
+    to: Option<TimeArgument>,
     /// [default: by the extension of --output, or csv]
     #[arg(long)]
     format: Option<Format>,
@@ -47,9 +46,13 @@ pub struct HistoryArguments {
     config: PathBuf,
 }
 
+#[derive(Clone, Copy)]
+enum TimeArgument {
+    Absolute(UnixMs),
+    BeforeEnd { duration_ms: i64 },
+}
+
 pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> {
-    let times_ms = arguments.from.unwrap_or(UnixMs::MIN)..=arguments.to.unwrap_or(UnixMs::MAX);
-    ensure!(!times_ms.is_empty(), "--from is later than --to");
     let config = NodeConfig::load(&arguments.config)?;
     let describe_roster_error = || format!("cannot read {}", config.roster_file.display());
     let roster = fs::read(&config.roster_file).with_context(describe_roster_error)?;
@@ -57,6 +60,16 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     let describe_state_error = || format!("cannot read {}", config.state_directory.display());
     let reader =
         HistoryReader::open(&config.state_directory, &roster).with_context(describe_state_error)?;
+    let resolve_time = |argument, default_ms| match argument {
+        None => Ok(default_ms),
+        Some(TimeArgument::Absolute(time_ms)) => Ok(time_ms),
+        Some(TimeArgument::BeforeEnd { duration_ms }) => (reader.get_end_time_ms())
+            .map(|end_ms| end_ms.saturating_sub(duration_ms))
+            .context("a duration counts from the newest stored position, and this node has none"),
+    };
+    let times_ms =
+        resolve_time(arguments.from, UnixMs::MIN)?..=resolve_time(arguments.to, UnixMs::MAX)?;
+    ensure!(!times_ms.is_empty(), "--from is later than --to");
     let units = reader.list_units();
     let find_profile = |name| {
         find_unit(
@@ -137,12 +150,14 @@ fn print_omission(count: usize, description: &str) {
     }
 }
 
-fn parse_time_argument(text: &str) -> Result<UnixMs, &'static str> {
+fn parse_time_argument(text: &str) -> Result<TimeArgument, &'static str> {
     let parse_duration = || {
         let duration_ms = text.parse::<SignedDuration>().ok()?.as_millis().abs();
-        read_wall_clock_ms().checked_sub(duration_ms.try_into().ok()?)
+        Some(TimeArgument::BeforeEnd {
+            duration_ms: duration_ms.try_into().ok()?,
+        })
     };
-    (parse_time(text).ok().or_else(parse_duration)).ok_or(
+    (parse_time(text).ok().map(TimeArgument::Absolute).or_else(parse_duration)).ok_or(
         "expected a time with its offset, such as 2027-08-11T14:30-07:00, or a duration such as 2h30m",
     )
 }

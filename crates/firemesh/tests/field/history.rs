@@ -31,6 +31,40 @@ fn export_rows(fleet: &Fleet, arguments: &str) -> Vec<Value> {
 }
 
 #[test]
+fn unit_that_nobody_hears_records_its_own_positions() {
+    let fleet = Fleet::enroll();
+    let receiver = Receiver::start_stationary(4.0);
+    let _alpha = fleet.start_node("units/0000-alpha", &receiver);
+    wait_until("the history grows", STARTUP_TIMEOUT, || {
+        (export_rows(&fleet, "Alpha").len() >= 6).then_some(())
+    });
+}
+
+#[test]
+fn state_of_another_incident_is_set_aside_and_comes_back() {
+    let [first, second] = [(); 2].map(|()| Fleet::enroll());
+    let [first_state, second_state] =
+        [&first, &second].map(|fleet| fleet.get_path("units/0000-alpha/state"));
+    let receiver = Receiver::start_stationary(4.0);
+    let alpha = first.start_node("units/0000-alpha", &receiver);
+    wait_until("the history grows", STARTUP_TIMEOUT, || {
+        export_rows(&first, "Alpha").pop()
+    });
+    drop(alpha);
+    let rows = export_rows(&first, "Alpha");
+
+    fs::rename(&first_state, &second_state).unwrap();
+    drop(second.start_configured_node("units/0000-alpha", ""));
+    assert!(export_rows(&second, "Alpha").is_empty());
+
+    fs::rename(&second_state, &first_state).unwrap();
+    let (status, text) = first.try_command("history Alpha --config units/0000-alpha/node.toml");
+    assert!(status == 2 && text.contains("another incident"), "{text}");
+    drop(first.start_configured_node("units/0000-alpha", ""));
+    assert_eq!(export_rows(&first, "Alpha"), rows);
+}
+
+#[test]
 fn track_export_and_alert_log_survive_a_key_rotation_and_a_restart() {
     let fleet = Fleet::enroll();
     let receivers = [4.0, 4.2, 4.21].map(Receiver::start_stationary);

@@ -1,6 +1,7 @@
 //! Scheduled keys, and what a lost device can still read.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use firemesh_node::api::Condition;
@@ -52,6 +53,66 @@ fn old_key_works_until_a_scheduled_rotation_even_across_a_restart() {
     assert_eq!(unit.key_epoch, 0);
     bravo.wait_for_unit("Alpha", Duration::from_secs(30), |unit| unit.key_epoch == 1);
     assert!(Timestamp::now() + Duration::from_secs(1) > first_time);
+}
+
+/// Starts Alpha, and schedules its rotation for the next day. The new keys are in `new/0000-alpha`.
+fn schedule_rotation(receiver: &Receiver) -> (Fleet, Node) {
+    let fleet = Fleet::enroll();
+    let alpha = fleet.start_node(UNIT_DIRECTORIES[0], receiver);
+    wait_until("the identity is stored", STARTUP_TIMEOUT, || {
+        fs::metadata(fleet.get_path("units/0000-alpha/state/identity")).ok()
+    });
+    let first_time = Timestamp::now() + Duration::from_secs(86_400);
+    fleet.run_command(&format!(
+        "authority rotate authority Alpha --at {first_time} --output new"
+    ));
+    (fleet, alpha)
+}
+
+/// Returns whether the node signs within 10 s of getting GNSS time.
+fn observe_signing(node: &Node) -> bool {
+    wait_until("the node has time", STARTUP_TIMEOUT, || {
+        node.get_json("/v1/status")["time"].as_str().map(drop)
+    });
+    let mut has_signed = false;
+    check_repeatedly(Duration::from_secs(10), || {
+        has_signed |= node.get_mesh_status("signing") == "signing";
+    });
+    has_signed
+}
+
+#[test]
+fn replacement_with_a_restored_state_directory_does_not_sign_with_the_old_key() {
+    let receiver = Receiver::start_stationary(4.0);
+    let (fleet, alpha) = schedule_rotation(&receiver);
+    drop(alpha);
+    let paths = ["units/0000-alpha/state", "new/0000-alpha"].map(|path| fleet.get_path(path));
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args(paths)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let replacement = fleet.start_node("new/0000-alpha", &receiver);
+    assert!(!observe_signing(&replacement));
+}
+
+/// An expected failure of the README's known issue "State lost before a scheduled rotation".
+#[test]
+#[should_panic(expected = "the unit is silent until the rotation")]
+fn unit_that_loses_its_state_signs_until_its_scheduled_rotation() {
+    let receiver = Receiver::start_stationary(4.0);
+    let (fleet, alpha) = schedule_rotation(&receiver);
+    alpha.install_identity(&fleet.get_path("new/0000-alpha/identity.key"));
+    drop(alpha);
+    fs::remove_dir_all(fleet.get_path("units/0000-alpha/state")).unwrap();
+    let alpha = fleet.start_node(UNIT_DIRECTORIES[0], &receiver);
+    assert!(
+        observe_signing(&alpha),
+        "the unit is silent until the rotation"
+    );
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `firemesh history` on stored files.
 
+mod keys;
 mod synthetic;
 
 use std::collections::BTreeSet;
@@ -101,6 +102,14 @@ fn update_that_arrived_minutes_late_is_found() {
     let directory = create_history(|seconds| seconds.swap(5, DURATION_S - 1));
     let output = run_history(directory.path(), "0 --to 2027-08-11T16:00:09.5Z");
     assert_eq!(list_exported_seconds(&output), Vec::from_iter(0..10));
+}
+
+/// The history lies in 2027-08, whatever the system clock says.
+#[test]
+fn duration_counts_from_the_end_of_the_history() {
+    let directory = create_history(|_| {});
+    let output = run_history(directory.path(), "0 --from 19.5s --to 10s");
+    assert_eq!(list_exported_seconds(&output), Vec::from_iter(280..290));
 }
 
 #[test]

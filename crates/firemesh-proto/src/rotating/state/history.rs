@@ -89,6 +89,17 @@ impl History {
         item: &Arc<[u8]>,
         outputs: &mut Vec<Output>,
     ) {
+        self.append_to_segment(current_slot, &item[1..], outputs);
+        self.insert_item(slot, item.clone());
+    }
+
+    /// Writes a bundle to disk only, so that it does not count as one that the mesh has carried.
+    pub fn append_to_segment(
+        &mut self,
+        current_slot: Slot,
+        encoded_bundle: &[u8],
+        outputs: &mut Vec<Output>,
+    ) {
         let mut bytes = Vec::new();
         let segment_slot_count = self.timing.count_slots(HISTORY_SEGMENT_MS);
         let is_open = |first: &Slot| first.abs_diff(current_slot) < segment_slot_count;
@@ -99,10 +110,9 @@ impl History {
             segment.expect("the range has no end")
         });
         self.open_segment = Some(segment);
-        archive::append_entry(&mut bytes, &item[1..]);
+        archive::append_entry(&mut bytes, encoded_bundle);
         let file = StateFile::History(segment);
         outputs.push(Output::Append { file, bytes });
-        self.insert_item(slot, item.clone());
     }
 
     /// Reads the files of earlier boots one at a time, newest first.

@@ -3,7 +3,7 @@
 //! A run that was lost is not sent in a later slot, where it would need a bundle of its own. The
 //! origin signs a new one.
 
-use firemesh_log::VerifiedBundle;
+use firemesh_log::{VerifiedBundle, encode_bundle};
 use firemesh_types::{FrameType, Slot, UnitId, UnitKind};
 use rand::Rng;
 
@@ -309,6 +309,8 @@ impl Origin {
             return;
         };
         self.decided_slot = slot;
+        // Out of range, no bundle returns the run, and no other node records the unit's path.
+        (context.history).append_to_segment(slot, &encode_bundle(&bundle), &mut context.outputs);
         let last = self.run.take();
         self.was_last_bundled = last
             .as_ref()

@@ -1,0 +1,86 @@
+//! Keeps the state of different incidents apart, on a device that is reused with its directory.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use firemesh_proto::StateFile;
+
+use super::archive::PREFIX as ARCHIVE_PREFIX;
+use super::directory::{HISTORY_PREFIX, format_file_name};
+use super::disk::{Disk, list_files};
+use crate::warning::print_warning;
+
+/// Holds the authority's public key and its hash. A directory without it belongs to the first node that uses it.
+const INCIDENT_FILE_NAME: &str = "incident";
+
+/// Moves another incident's files to a subdirectory, and brings back any of this one. Returns
+/// whether a file moved. Each step can be repeated after a crash.
+pub(super) fn select_incident(disk: &Disk, authority_public_key: &[u8; 32]) -> io::Result<bool> {
+    let stored_key = read_authority_key(&disk.path);
+    let contents = [
+        *authority_public_key,
+        blake3::hash(authority_public_key).into(),
+    ]
+    .concat();
+    let mut has_moved = false;
+    if let Some(other_key) = stored_key.filter(|key| key != authority_public_key) {
+        let subdirectory = get_subdirectory(&disk.path, &other_key);
+        (DirBuilder::new().recursive(true).mode(0o700)).create(&subdirectory)?;
+        has_moved = move_files(&disk.path, &subdirectory)?;
+        disk.replace_file(INCIDENT_FILE_NAME, &contents)?;
+        let path = subdirectory.display();
+        print_warning(format_args!(
+            "the state of another incident has moved to {path}"
+        ));
+    } else if stored_key.is_none() {
+        // A full or read-only disk must not stop the node, and the next start tries again.
+        let _ = disk.replace_file(INCIDENT_FILE_NAME, &contents);
+    }
+    let subdirectory = get_subdirectory(&disk.path, authority_public_key);
+    if subdirectory.exists() {
+        has_moved |= move_files(&subdirectory, &disk.path)?;
+        fs::remove_dir(subdirectory)?;
+    }
+    Ok(has_moved)
+}
+
+/// Returns the authority of the incident whose files `state_directory` holds, if that is known.
+pub(crate) fn read_authority_key(state_directory: &Path) -> Option<[u8; 32]> {
+    let bytes = fs::read(state_directory.join(INCIDENT_FILE_NAME)).ok()?;
+    (bytes.split_first_chunk()).and_then(|(key, hash)| (blake3::hash(key) == *hash).then_some(*key))
+}
+
+fn get_subdirectory(state_directory: &Path, authority_public_key: &[u8; 32]) -> PathBuf {
+    state_directory.join(format!(
+        "incident-{}",
+        hex::encode(&authority_public_key[..8])
+    ))
+}
+
+fn move_files(from: &Path, to: &Path) -> io::Result<bool> {
+    let names = list_files(from, |name| is_incident_file(name).then(|| name.to_owned()))?;
+    for name in &names {
+        fs::rename(from.join(name), to.join(name))?;
+    }
+    for directory in [to, from] {
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(!names.is_empty())
+}
+
+/// Any other file may be the user's, because the state directory may hold `node.toml` too.
+fn is_incident_file(name: &str) -> bool {
+    let files = [
+        StateFile::Counter,
+        StateFile::Records,
+        StateFile::Heads,
+        StateFile::Identity,
+        StateFile::Picture,
+    ];
+    files.into_iter().any(|file| format_file_name(file) == name)
+        || [HISTORY_PREFIX, ARCHIVE_PREFIX]
+            .iter()
+            .any(|prefix| name.starts_with(prefix))
+}

@@ -1,0 +1,15 @@
+# A reused device mixed two incidents' history
+
+**Found** by a model that did not write the code, on running nodes.
+
+**Symptom.** With keys of a new authority and the old state directory, `history --alerts` gave a unit the alerts of whoever had its id before. An export of
+positions exited 1 for invalid signatures.
+
+**Cause.** Only the picture file named its incident.
+
+**Fix.** `state/incident` names the authority. A node with another one moves the files to a subdirectory, and moves them back if the first keys return, so
+that installing the wrong keys by mistake loses nothing.
+
+**Cost.** The subdirectory is outside the disk limit. A directory of an earlier release has no such file, and is taken for the current incident's.
+
+**Test.** `state_of_another_incident_is_set_aside_and_comes_back`.
