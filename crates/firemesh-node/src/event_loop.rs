@@ -19,7 +19,9 @@ use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
 use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
-use crate::submission::{SubmitReceipt, assess_records};
+use crate::submission::{
+    STORE_TIMEOUT, SubmitReceipt, assess_records, check_own_key, describe_store_error,
+};
 use crate::verifier::Verifier;
 use crate::warning::print_warning;
 
@@ -72,6 +74,7 @@ impl EventLoop {
         }
         self.counter_queue.submit_batch(is_status_due);
         self.disk_queue.submit_batch(is_status_due);
+        self.disk_queue.expire_waiters(now);
 
         let mut deadline = next_poll.min(outcome.next_flush.unwrap_or(next_poll));
         if outcome.sent_frame_count > 0 {
@@ -165,11 +168,11 @@ impl EventLoop {
         match message {
             Message::Command(command) => self.handle_command(command),
             Message::CounterReplies(replies) => {
-                self.counter_queue.finish_batch();
+                self.counter_queue.finish_batch(&replies);
                 self.handle_disk_replies(&replies);
             }
             Message::DiskReplies(replies) => {
-                self.disk_queue.finish_batch();
+                self.disk_queue.finish_batch(&replies);
                 self.handle_disk_replies(&replies);
             }
             Message::Verified { job_id, verdicts } => {
@@ -203,9 +206,20 @@ impl EventLoop {
                 };
                 self.protocol.handle_input(now, input, &mut self.outputs);
             }
-            Command::SubmitRecords { file, reply } => {
-                let _ = reply.try_send(self.submit_records(&file));
-            }
+            Command::SubmitRecords { file, reply } => match self.submit_records(&file) {
+                Ok(receipt) if receipt.record_count > 0 => {
+                    let deadline = read_monotonic_clock() + STORE_TIMEOUT;
+                    (self.disk_queue).await_next_store(
+                        StateFile::Records,
+                        deadline,
+                        move |result| {
+                            let _ = reply
+                                .try_send(result.map(|()| receipt).map_err(describe_store_error));
+                        },
+                    );
+                }
+                result => _ = reply.try_send(result),
+            },
             Command::ExportProof { key, reply } => {
                 let _ = reply.try_send(self.protocol.export_proof(key));
             }
@@ -215,7 +229,11 @@ impl EventLoop {
     fn submit_records(&mut self, file: &[u8]) -> Result<SubmitReceipt, String> {
         let records = decode_record_file(file, &self.credentials.identity.incident)
             .map_err(|error| error.to_string())?;
-        let receipt = (self.handle).read_state(|state| assess_records(&records, state))?;
+        let signing = self.protocol.get_status(read_monotonic_clock()).signing;
+        let receipt = self.handle.read_state(|state| {
+            check_own_key(&self.credentials.identity.certificate, signing, state)?;
+            assess_records(&records, state)
+        })?;
         for record in &records {
             self.handle_input(Input::Record(&record.encode()));
         }
@@ -301,6 +319,7 @@ impl EventLoop {
 
     fn publish_status(&mut self, now: Monotonic) {
         let mut status = self.protocol.get_status(now);
+        status.has_unsaved_state = self.disk_queue.has_unsaved_state();
         (status.dropped_frames)
             .insert("undecryptable".into(), self.radio.get_undecryptable_count());
         self.handle.update_state(|state| {

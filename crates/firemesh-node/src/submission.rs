@@ -1,6 +1,10 @@
 //! What the records that a client submits would change.
 
-use firemesh_log::Record;
+use std::io;
+use std::time::Duration;
+
+use firemesh_log::{Certificate, Record};
+use firemesh_types::SigningState;
 use serde::{Deserialize, Serialize};
 
 use crate::shared::NodeState;
@@ -10,6 +14,41 @@ pub struct SubmitReceipt {
     pub record_count: usize,
     /// Records that were not in effect on this node before.
     pub new_record_count: usize,
+}
+
+/// Under the API's timeout, so that the client learns the cause.
+pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub(crate) fn describe_store_error(error: io::Error) -> String {
+    format!(
+        "cannot save the records in the node's state directory: {error}; the node spreads them \
+         only while it runs, so submit them to another node too"
+    )
+}
+
+/// Refuses a node whose broadcasts its neighbours drop. `certificate` is its newest.
+pub(crate) fn check_own_key(
+    certificate: &Certificate,
+    signing: SigningState,
+    state: &NodeState,
+) -> Result<(), String> {
+    // The previous key signs until the first slot of a scheduled one.
+    let own_entry =
+        (state.units.get(state.own_unit.to_index())).and_then(|unit| unit.as_ref()?.entry);
+    let key = (own_entry.filter(|_| certificate.first_slot > 0))
+        .map_or(certificate.key, |entry| entry.key);
+    let cause = if state.revoked_epochs.get(&key.unit) >= Some(&key.epoch) {
+        "revoked"
+    } else if state.marked_keys.contains(&key) {
+        "marked as untrusted"
+    } else if signing == SigningState::KeyRetired {
+        "replaced"
+    } else {
+        return Ok(());
+    };
+    Err(format!(
+        "this node's key is {cause}, so other nodes ignore it; submit the file to another node"
+    ))
 }
 
 /// Refuses a superseded perimeter, whose submitter expects it to replace the current one.

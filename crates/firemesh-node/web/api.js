@@ -75,6 +75,7 @@
  * @property {boolean} is_congested
  * @property {boolean} has_time_conflict
  * @property {boolean} has_unreadable_traffic
+ * @property {boolean} has_unsaved_state
  * @property {number} hop_key_epoch
  * @property {{epoch: number} | null} pending_hop_key
  * @property {Record<string, number>} dropped_frames

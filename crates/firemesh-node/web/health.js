@@ -109,6 +109,8 @@ function findFault({ time, mesh, perimeter_error }) {
   if (perimeter_error) return ["No perimeter", `The node ${perimeter_error}.`, "danger"];
   if (mesh.has_time_conflict)
     return ["Time conflict", "The receiver's time contradicts the node's. Ages may be wrong.", "caution"];
+  if (mesh.has_unsaved_state)
+    return ["Disk full or failed", "A restart would lose recent marks, key changes and perimeters.", "caution"];
   if (mesh.is_congested) return ["Channel congested", "Distant units are updated less often.", "caution"];
   return null;
 }

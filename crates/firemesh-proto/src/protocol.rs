@@ -124,7 +124,8 @@ pub enum Input<'a> {
         job_id: u64,
         verdicts: Vec<Verdict>,
     },
-    /// An encoded [`firemesh_log::Record`] that an operator hands to this node to spread.
+    /// An encoded [`firemesh_log::Record`] that an operator hands to this node to spread. The
+    /// next poll stores [`StateFile::Records`], which the driver awaits before it confirms.
     Record(&'a [u8]),
     /// The unit's new keys after a rotation. The driver has already saved them.
     Identity(Arc<Identity>),

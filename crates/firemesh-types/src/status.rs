@@ -47,6 +47,9 @@ pub struct ProtocolStatus {
     /// True while the node hears traffic, and can read none: it lacks the hop key or the certificates.
     #[serde(default)]
     pub has_unreadable_traffic: bool,
+    /// True while records or silent units' positions cannot be saved. The driver sets it.
+    #[serde(default)]
+    pub has_unsaved_state: bool,
     pub hop_key_epoch: u32,
     pub pending_hop_key: Option<HopKeyChange>,
     /// Received frames that were dropped, by reason.

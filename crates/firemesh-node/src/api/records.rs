@@ -14,7 +14,8 @@ use super::error::ApiError;
 use crate::handle::Command;
 use crate::submission::SubmitReceipt;
 
-pub const MAX_RECORD_FILE_BYTES: usize = 4 * 1024 * 1024;
+/// Holds the certificates of the largest enrolment, with the longest callsigns.
+pub const MAX_RECORD_FILE_BYTES: usize = 6 * 1024 * 1024;
 /// No HTML form can send this type, so another site cannot post without a CORS preflight.
 pub const RECORD_FILE_CONTENT_TYPE: &str = "application/octet-stream";
 

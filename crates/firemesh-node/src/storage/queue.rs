@@ -1,9 +1,11 @@
 //! A disk thread, and the requests that wait for it. The protocol thread never waits for either.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::mpsc::{self, Sender};
 
 use firemesh_proto::StateFile;
+use firemesh_types::Monotonic;
 
 use super::{CounterFile, StateDirectory};
 use crate::essential_thread::spawn_essential_thread;
@@ -30,6 +32,19 @@ pub(crate) struct DiskQueue {
     pending: Vec<Entry>,
     pending_append_bytes: usize,
     is_busy: bool,
+    /// By file: the stores that have no reply yet.
+    open_store_counts: BTreeMap<StateFile, usize>,
+    /// The files whose last store failed.
+    unsaved_files: BTreeSet<StateFile>,
+    waiters: Vec<StoreWaiter>,
+}
+
+struct StoreWaiter {
+    file: StateFile,
+    /// The replies up to that of the awaited store.
+    reply_count: usize,
+    deadline: Monotonic,
+    notify: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
 struct Entry {
@@ -72,6 +87,9 @@ impl DiskQueue {
     }
 
     pub fn push_request(&mut self, file: StateFile, request: DiskRequest) {
+        if let DiskRequest::Store(_) = request {
+            *self.open_store_counts.entry(file).or_default() += 1;
+        }
         if let DiskRequest::Append(bytes) = &request {
             if self.pending_append_bytes + bytes.len() > MAX_PENDING_APPEND_BYTES {
                 return;
@@ -105,8 +123,54 @@ impl DiskQueue {
         }
     }
 
-    pub fn finish_batch(&mut self) {
+    pub fn finish_batch(&mut self, replies: &[DiskReply]) {
         self.is_busy = false;
+        for reply in replies {
+            let DiskReply::Stored { file, is_durable } = *reply else {
+                continue;
+            };
+            *self.open_store_counts.entry(file).or_insert(1) -= 1;
+            self.unsaved_files.remove(&file);
+            self.unsaved_files.extend((!is_durable).then_some(file));
+            let is_answered = |waiter: &mut StoreWaiter| {
+                waiter.reply_count -= usize::from(waiter.file == file);
+                waiter.reply_count == 0
+            };
+            for waiter in self.waiters.extract_if(.., is_answered) {
+                (waiter.notify)(match is_durable {
+                    true => Ok(()),
+                    false => Err(io::Error::other("the write failed")),
+                });
+            }
+        }
+    }
+
+    /// Calls `notify` with the outcome of the next store of `file` that is pushed.
+    pub fn await_next_store(
+        &mut self,
+        file: StateFile,
+        deadline: Monotonic,
+        notify: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) {
+        self.waiters.push(StoreWaiter {
+            file,
+            reply_count: self.open_store_counts.get(&file).unwrap_or(&0) + 1,
+            deadline,
+            notify: Box::new(notify),
+        });
+    }
+
+    pub fn expire_waiters(&mut self, now: Monotonic) {
+        for waiter in self.waiters.extract_if(.., |waiter| waiter.deadline <= now) {
+            (waiter.notify)(Err(io::ErrorKind::TimedOut.into()));
+        }
+    }
+
+    /// Returns whether the last store of a file that the protocol stores again has failed.
+    pub fn has_unsaved_state(&self) -> bool {
+        [StateFile::Records, StateFile::Heads]
+            .iter()
+            .any(|file| self.unsaved_files.contains(file))
     }
 
     fn start(
@@ -136,6 +200,9 @@ impl DiskQueue {
             pending: Vec::new(),
             pending_append_bytes: 0,
             is_busy: false,
+            open_store_counts: BTreeMap::new(),
+            unsaved_files: BTreeSet::new(),
+            waiters: Vec::new(),
         })
     }
 }
@@ -176,6 +243,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn waiter_gets_the_outcome_of_the_first_store_after_it() {
+        let mut queue = DiskQueue::start("test", |_| {}, |_, _| Ok(Vec::new())).unwrap();
+        let (sender, outcomes) = mpsc::channel();
+        let (file, deadline) = (StateFile::Records, Monotonic::from_micros(1));
+        let add_waiter = |queue: &mut DiskQueue| {
+            let sender = sender.clone();
+            queue.await_next_store(file, deadline, move |outcome| {
+                sender.send(outcome.is_ok()).unwrap()
+            });
+            queue.push_request(file, DiskRequest::Store(Vec::new()));
+        };
+        queue.push_request(file, DiskRequest::Store(Vec::new()));
+        (0..3).for_each(|_| add_waiter(&mut queue));
+        let steps = [(true, None), (false, Some(false)), (true, Some(true))];
+        for (is_durable, expected) in steps {
+            queue.finish_batch(&[DiskReply::Stored { file, is_durable }]);
+            assert_eq!(outcomes.try_recv().ok(), expected);
+            assert_eq!(queue.has_unsaved_state(), !is_durable);
+        }
+        queue.expire_waiters(deadline);
+        assert_eq!(outcomes.try_recv(), Ok(false));
+    }
+
+    #[test]
     fn hung_disk_merges_requests_and_answers_each_in_order() {
         let (release, released) = mpsc::channel();
         let (reply_sender, replies) = mpsc::channel();
@@ -201,7 +292,7 @@ mod tests {
 
         let stored = |is_durable| DiskReply::Stored { file, is_durable };
         assert_eq!(replies.recv().unwrap(), [stored(false)]);
-        queue.finish_batch();
+        queue.finish_batch(&[stored(false)]);
         queue.submit_batch(false);
         assert_eq!(replies.recv().unwrap(), vec![stored(true); 99]);
         let expected = [(0, 1), (7, 1 << 20), (99, 1), (7, MAX_PENDING_APPEND_BYTES)];

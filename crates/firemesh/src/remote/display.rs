@@ -113,8 +113,12 @@ pub fn format_status(status: &Status) -> String {
             format_counts(protocol.dropped_frames.clone()),
         ),
     ];
-    rows.map(|(name, value)| format!("{name:<16}{value}"))
-        .join("\n")
+    let unsaved = "records or last positions are not saved; the disk is full or has failed";
+    let faults = protocol
+        .has_unsaved_state
+        .then(|| ("State", unsaved.to_owned()));
+    let lines = (rows.into_iter().chain(faults)).map(|(name, value)| format!("{name:<16}{value}"));
+    Vec::from_iter(lines).join("\n")
 }
 
 /// Lists first the units with alerts, then those that are not live, then the oldest positions.

@@ -15,5 +15,6 @@ mod receiver;
 mod restarts;
 #[path = "../../../firemesh-interop/tests/samples/mod.rs"]
 mod samples;
+mod submissions;
 mod traffic;
 mod upgrade;

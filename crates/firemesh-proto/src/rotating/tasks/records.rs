@@ -157,7 +157,12 @@ pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &
     {
         budget.charge(1.0);
         let frame = encode_record_frame(context.get_own_unit(), &record.bytes, 0);
-        context.transmit(frame, FrameType::Record, Ticket::None);
+        // Revoked devices can read frames of the type `Record`.
+        let frame_type = match record.kind {
+            RecordKind::Perimeter => FrameType::Relay,
+            _ => FrameType::Record,
+        };
+        context.transmit(frame, frame_type, Ticket::None);
     }
 }
 
