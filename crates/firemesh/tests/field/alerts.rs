@@ -196,7 +196,20 @@ fn descent_of_an_nmea_drone_onto_another_is_a_collision() {
     let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
     let _bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
     alpha.wait_until_live("Bravo");
-    assert_eq!(find_alert(&alpha, AlertKind::DroneConflict), None);
+    // The two may conflict until their sources have derived a climb rate.
+    wait_until(
+        "level drones 100 m apart have no conflict",
+        STARTUP_TIMEOUT,
+        || {
+            let is_level = |name| {
+                alpha
+                    .find_unit(name)
+                    .is_some_and(|unit| unit.climb_mps == Some(0.0))
+            };
+            let is_clear = find_alert(&alpha, AlertKind::DroneConflict).is_none();
+            (is_level("Alpha") && is_level("Bravo") && is_clear).then_some(())
+        },
+    );
 
     let start_ms = read_wall_clock_ms();
     receivers[1].set_script(move |time_ms| {
