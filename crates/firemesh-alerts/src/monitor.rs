@@ -15,6 +15,8 @@ pub struct MonitoredUnit {
     pub unit: UnitId,
     pub kind: UnitKind,
     pub trust: Trust,
+    /// There is a proof against its key. `trust` does not tell once the key is also revoked.
+    pub is_marked: bool,
     pub entry: Option<PictureEntry>,
 }
 
@@ -100,7 +102,7 @@ impl AlertMonitor {
         let mut drones = Vec::new();
         for monitored in units {
             let unit = monitored.unit;
-            if monitored.trust == Trust::Untrusted {
+            if monitored.is_marked {
                 self.confirm_alert(unit, Cause::Untrusted);
             }
             let Some(entry) = &monitored.entry else {

@@ -233,3 +233,35 @@ fn cot_event_looks_current_only_for_a_fresh_trusted_fix() {
         }
     }
 }
+
+#[test]
+fn cot_event_of_unknown_age_keeps_its_fix_time_and_any_untrusted_type_its_doubt() {
+    let entry = PictureEntry {
+        key: KeyId {
+            unit: make_profile().unit,
+            epoch: 0,
+        },
+        sequence: 0,
+        hash: [0; 16],
+        report: Report {
+            fix: Some(FIX),
+            has_fix: true,
+        },
+        trust: Trust::Untrusted,
+        suspicion: None,
+        is_from_before_restart: true,
+    };
+    let style = CotStyle {
+        drone_type: "a-n-A-C".into(),
+        ..CotStyle::default()
+    };
+    let text = (style.encode_event(&make_profile(), &entry, None, FIX.time_ms + 35_000)).unwrap();
+    let document = roxmltree::Document::parse(&text).unwrap();
+    let [time, event_type] =
+        ["time", "type"].map(|name| document.root_element().attribute(name).unwrap());
+    assert_eq!(
+        firemesh_interop::time::parse_time(time).unwrap(),
+        FIX.time_ms
+    );
+    assert_eq!(event_type, "a-u-A-C");
+}

@@ -454,6 +454,40 @@ fn fire_is_selected_whole_whatever_the_letter_case_of_its_name() {
 }
 
 #[test]
+fn heat_layers_hide_neither_other_shapes_nor_other_fires() {
+    let count_squares_of = |folders: &[(&str, &[&str])]| {
+        let placemark = SQUARE_KML
+            .replace("<kml><Folder>", "")
+            .replace("</Folder></kml>", "");
+        let folders = folders.iter().map(|(folder, names)| {
+            let placemarks = names.iter().map(|name| placemark.replace("Oak", name));
+            format!(
+                "<Folder><name>{folder}</name>{}</Folder>",
+                String::from_iter(placemarks)
+            )
+        });
+        count_squares(
+            format!("<kml>{}</kml>", String::from_iter(folders)).as_bytes(),
+            &[],
+        )
+    };
+    let heat = &["Heat Perimeter"][..];
+    assert_eq!(
+        count_squares_of(&[("Heat Perimeter", &["0", "1"]), ("Intense Heat", &["0"])]),
+        Ok(1.0)
+    );
+    assert_eq!(
+        count_squares_of(&[("Elm", &["Heat Perimeter", "Intense Heat"])]),
+        Ok(1.0)
+    );
+    let error =
+        count_squares_of(&[("Elm IR Heat Perimeter", &["Heat Perimeter", "TFR"])]).unwrap_err();
+    assert!(error.contains("#2 \"TFR\""), "{error}");
+    let error = count_squares_of(&[("Elm", heat), ("Pine", heat)]).unwrap_err();
+    assert!(error.contains("#2 \"Pine\""), "{error}");
+}
+
+#[test]
 fn kml_with_undeclared_prefixes_is_read() {
     let text = SQUARE_KML.replace(
         "<Folder>",

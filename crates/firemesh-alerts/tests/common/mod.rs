@@ -62,6 +62,7 @@ pub fn to_monitored_unit(kind: UnitKind, entry: &PictureEntry) -> MonitoredUnit 
         unit: entry.key.unit,
         kind,
         trust: entry.trust,
+        is_marked: entry.trust == Trust::Untrusted,
         entry: Some(*entry),
     }
 }

@@ -54,7 +54,9 @@ impl CotStyle {
         now_ms: UnixMs,
     ) -> Option<String> {
         let fix = entry.report.fix?;
-        let time_ms = now_ms.saturating_sub_unsigned(age_ms.unwrap_or(0));
+        let time_ms = age_ms.map_or(fix.time_ms.min(now_ms), |age_ms| {
+            now_ms.saturating_sub_unsigned(age_ms)
+        });
         let age = age_ms.map_or("?".into(), |age_ms| format!("{}s", age_ms / 1000));
         let expiry_ms = time_ms + i64::from(self.stale_after_s) * 1000;
         let warning = match entry.trust {
@@ -85,10 +87,10 @@ impl CotStyle {
             UnitKind::Crew => &self.crew_type,
             UnitKind::Drone => &self.drone_type,
         };
-        match trust {
-            Trust::Trusted => event_type.clone(),
+        match Vec::from_iter(event_type.splitn(3, '-'))[..] {
             // The affiliation "unknown" changes the symbol's shape as well as its colour.
-            _ => event_type.replacen("a-f-", "a-u-", 1),
+            ["a", _, dimension] if trust != Trust::Trusted => format!("a-u-{dimension}"),
+            _ => event_type.clone(),
         }
     }
 }

@@ -52,7 +52,11 @@ impl PerimeterFile {
             self.obscured_area_count += usize::from(!rings.is_empty());
             return;
         }
-        let fallback_name = own_name.or(folder).filter(|_| layer_name.is_none());
+        // Within a product, a layer's name or a serial number does not tell fires apart.
+        let fallback_name = [own_name, folder].into_iter().flatten().find(|label| {
+            layer_name.is_none()
+                || !contains_phrase(label, &HEAT_PHRASES) && label.contains(char::is_alphabetic)
+        });
         let is_other_category = |category: &&str| {
             layer_name.is_none() && !contains_phrase(category, &FIRE_CATEGORY_PHRASES)
         };

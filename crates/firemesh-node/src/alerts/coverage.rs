@@ -30,10 +30,10 @@ impl Coverage {
     }
 
     pub fn update(&mut self, units: &[MonitoredUnit], has_perimeter: bool, time: PassTime) {
-        let expected_units = units.iter().filter(|unit| unit.trust != Trust::Revoked);
-        self.never_heard_count =
-            (expected_units.clone().filter(|unit| unit.entry.is_none())).count();
-        let mut peers = expected_units.filter(|unit| unit.unit != self.own_unit);
+        // A revoked unit counts, because it may be a lost crew whose position only others hold.
+        self.never_heard_count = units.iter().filter(|unit| unit.entry.is_none()).count();
+        let mut peers = (units.iter())
+            .filter(|unit| unit.trust != Trust::Revoked && unit.unit != self.own_unit);
         let is_heard = |unit: &MonitoredUnit| {
             (unit
                 .entry

@@ -15,7 +15,7 @@ use firemesh_alerts::{
     AlertConfig, AlertMonitor, BurnedGround, MonitoredUnit, PassTime, Transition,
 };
 use firemesh_interop::time::try_format_time;
-use firemesh_types::UnixMs;
+use firemesh_types::{Trust, UnixMs};
 
 use self::coverage::Coverage;
 use self::perimeter::PerimeterCache;
@@ -130,6 +130,8 @@ impl EvaluatorState {
                 unit: unit.profile.unit,
                 kind: unit.profile.kind,
                 trust: state.get_trust(unit),
+                is_marked: state.get_trust(unit) == Trust::Untrusted
+                    || (unit.entry).is_some_and(|entry| state.marked_keys.contains(&entry.key)),
                 entry: unit.entry,
             });
             self.units.extend(units);

@@ -13,7 +13,7 @@ pub struct AlertReport {
     pub time: Option<String>,
     /// Without a perimeter there are no burned ground alerts.
     pub has_perimeter: bool,
-    /// Enrolled units, other than revoked ones, that the node has no update from.
+    /// Enrolled units that the node has no update from.
     pub never_heard_count: usize,
     /// Why alerts may be missing.
     pub incomplete_reasons: Vec<IncompleteReason>,

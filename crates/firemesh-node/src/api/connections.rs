@@ -8,6 +8,8 @@ use tokio::sync::oneshot;
 /// Connections that have not yet carried an authorized request.
 const MAX_ANONYMOUS_COUNT: usize = 128;
 const MAX_AUTHORIZED_COUNT: usize = 64;
+/// Up to this many event streams outlast the other connections, which are idle most of the time.
+const MAX_PROTECTED_STREAM_COUNT: usize = MAX_AUTHORIZED_COUNT / 2;
 
 /// A full queue closes its oldest connection. An anonymous one never displaces an authorized one.
 #[derive(Clone, Default)]
@@ -31,6 +33,7 @@ struct Queues {
 
 struct Entry {
     id: u64,
+    is_stream: bool,
     /// Dropping it closes the connection.
     close_sender: oneshot::Sender<()>,
 }
@@ -42,7 +45,11 @@ impl ConnectionTable {
         let (close_sender, close_receiver) = oneshot::channel();
         let id = queues.next_id;
         queues.next_id += 1;
-        let entry = Entry { id, close_sender };
+        let entry = Entry {
+            id,
+            is_stream: false,
+            close_sender,
+        };
         push_entry(&mut queues.anonymous, entry, MAX_ANONYMOUS_COUNT);
         let table = self.clone();
         (Connection { table, id }, close_receiver)
@@ -61,12 +68,22 @@ impl Connection {
             push_entry(&mut queues.authorized, entry, MAX_AUTHORIZED_COUNT);
         }
     }
+
+    pub fn mark_stream(&self) {
+        let mut queues = self.table.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(entry) = (queues.authorized.iter_mut()).find(|entry| entry.id == self.id) {
+            entry.is_stream = true;
+        }
+    }
 }
 
 fn push_entry(queue: &mut VecDeque<Entry>, entry: Entry, max_count: usize) {
     queue.retain(|entry| !entry.close_sender.is_closed());
     if queue.len() == max_count {
-        queue.pop_front();
+        let stream_count = queue.iter().filter(|entry| entry.is_stream).count();
+        let can_close =
+            |entry: &Entry| !entry.is_stream || stream_count > MAX_PROTECTED_STREAM_COUNT;
+        queue.remove(queue.iter().position(can_close).unwrap_or(0));
     }
     queue.push_back(entry);
 }

@@ -14,6 +14,7 @@ use futures_util::stream;
 use serde::Deserialize;
 use tokio::time::MissedTickBehavior;
 
+use super::connections::Connection;
 use super::context::Context;
 use super::error::ApiError;
 use super::send_queue::SendQueue;
@@ -30,6 +31,7 @@ pub(super) struct Parameters {
 /// A picture is built only once the earlier events have left, so a slow client skips states and none queue.
 pub(super) async fn stream_events(
     State(context): State<Arc<Context>>,
+    Extension(connection): Extension<Connection>,
     Extension(send_queue): Extension<SendQueue>,
     parameters: Result<Query<Parameters>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
@@ -39,6 +41,7 @@ pub(super) async fn stream_events(
         let message = format!("interval_ms is {interval_ms}; expected {minimum} to {maximum}");
         return Err(ApiError(StatusCode::BAD_REQUEST, message));
     }
+    connection.mark_stream();
     let mut interval = tokio::time::interval(Duration::from_millis(interval_ms));
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let events = stream::unfold(

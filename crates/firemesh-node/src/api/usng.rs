@@ -52,6 +52,7 @@ fn format_usng(latitude_deg: f64, longitude_deg: f64) -> Option<String> {
     };
     // The library panics on the equator, and gives other band boundaries to the southern band.
     let latitude_deg = match latitude_deg {
+        _ if latitude_deg.abs() < 2.0 * BOUNDARY_OFFSET_DEG => BOUNDARY_OFFSET_DEG,
         -80.0..84.0 => latitude_deg + BOUNDARY_OFFSET_DEG,
         _ => latitude_deg,
     };
@@ -83,8 +84,9 @@ mod tests {
     #[test]
     fn every_zone_boundary_converts_and_other_values_are_refused() {
         let list_angles = |limit: i32| {
-            let angles = (-limit..=limit)
-                .flat_map(|degrees| [-1e-5, 0.0, 1e-5].map(|offset| f64::from(degrees) + offset));
+            let angles = (-limit..=limit).flat_map(|degrees| {
+                [-1e-5, -BOUNDARY_OFFSET_DEG, 0.0, 1e-5].map(|offset| f64::from(degrees) + offset)
+            });
             angles.filter(move |angle| angle.abs() <= limit.into())
         };
         for latitude_deg in list_angles(90) {

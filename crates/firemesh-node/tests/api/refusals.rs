@@ -3,7 +3,10 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use firemesh_types::{FeedEvent, KeyId, Trust, UnitId};
+
 use crate::Server;
+use crate::incident::{NOT_HEARD_UNIT, UNTRUSTED_UNIT};
 
 #[test]
 fn wrong_method_gets_a_json_error() {
@@ -50,4 +53,20 @@ fn metrics_count_no_burned_ground_alerts_without_a_perimeter() {
     };
     assert!(!metrics.contains("burned_ground"), "{metrics}");
     assert!(metrics.contains("firemesh_alerts_complete 0\n"));
+}
+
+#[test]
+fn revocation_hides_neither_a_mark_nor_an_unchecked_unit() {
+    let server = Server::start(20, "").unwrap();
+    server.node.update_state(|state| {
+        for unit in [NOT_HEARD_UNIT, UNTRUSTED_UNIT].map(UnitId) {
+            state.apply_event(&FeedEvent::KeyRevoked(KeyId { unit, epoch: 0 }));
+        }
+        let marked_unit = state.units[usize::from(UNTRUSTED_UNIT)].as_mut().unwrap();
+        marked_unit.entry.as_mut().unwrap().trust = Trust::Revoked;
+    });
+    let report = server.get_json("/v1/alerts");
+    assert_eq!(report["never_heard_count"], 1);
+    let mut alerts = report["alerts"].as_array().unwrap().iter();
+    assert!(alerts.any(|alert| alert["kind"] == "untrusted" && alert["trust"] == "revoked"));
 }

@@ -20,6 +20,16 @@ fn send_get_request(mut stream: TcpStream, path: &str) -> BufReader<TcpStream> {
     BufReader::new(stream)
 }
 
+fn rename_own_unit(server: &Server, callsign: &str) {
+    server.node.update_state(|state| {
+        state.apply_event(&FeedEvent::Enrolled(UnitProfile {
+            unit: UnitId(0),
+            callsign: callsign.into(),
+            kind: UnitKind::Crew,
+        }));
+    });
+}
+
 #[test]
 fn blocked_tile_read_fails_alone() {
     let directory = tempfile::tempdir().unwrap();
@@ -45,13 +55,7 @@ fn pictures_do_not_queue_for_a_reader_that_pauses() {
     let reader = send_get_request(socket.into(), "/v1/events?interval_ms=250");
     // Eight intervals, and less than the server's send timeout.
     thread::sleep(Duration::from_secs(2));
-    server.node.update_state(|state| {
-        state.apply_event(&FeedEvent::Enrolled(UnitProfile {
-            unit: UnitId(0),
-            callsign: "After the pause".into(),
-            kind: UnitKind::Crew,
-        }));
-    });
+    rename_own_unit(&server, "After the pause");
     // The send timeout may end the stream if this thread was delayed.
     let picture_count = (reader.lines().map_while(Result::ok))
         .take_while(|line| !line.contains("After the pause"))
@@ -59,4 +63,18 @@ fn pictures_do_not_queue_for_a_reader_that_pauses() {
         .count();
     // The count includes the first new picture.
     assert!(picture_count <= 3, "picture_count is {picture_count}");
+}
+
+#[test]
+fn event_stream_outlasts_idle_connections() {
+    let server = Server::start(10, "").unwrap();
+    let connect = |path| {
+        let mut lines = send_get_request(TcpStream::connect(server.address).unwrap(), path).lines();
+        assert_eq!(lines.next().unwrap().unwrap(), "HTTP/1.1 200 OK");
+        lines
+    };
+    let events = connect("/v1/events?interval_ms=250");
+    let _idle_connections = [(); 64].map(|()| connect("/v1/basemap"));
+    rename_own_unit(&server, "After the others");
+    assert!((events.map_while(Result::ok)).any(|line| line.contains("After the others")));
 }
