@@ -165,6 +165,13 @@ impl HopSchedule {
         epoch <= self.epoch || self.pending.contains_key(&epoch)
     }
 
+    /// Returns the epoch up to which the node lacks no key that it may need.
+    pub fn find_gapless_epoch(&self) -> u32 {
+        let first_epoch = self.undo_keys[0].epoch;
+        let epochs = (first_epoch..=u32::MAX).take_while(|epoch| !self.lacks_key(*epoch));
+        epochs.last().unwrap_or(first_epoch)
+    }
+
     /// Schedules the keys that `chunks` wrap for `identity`.
     pub fn add_chunks<'a>(
         &mut self,
@@ -172,7 +179,7 @@ impl HopSchedule {
         chunks: impl Iterator<Item = &'a HopKeyChunk>,
     ) {
         for chunk in chunks {
-            if !self.has_key(chunk.epoch)
+            if self.lacks_key(chunk.epoch)
                 && let Some(key) = identity.unwrap_hop_key(chunk)
             {
                 self.add_key(ScheduledHopKey {
@@ -247,9 +254,20 @@ impl HopSchedule {
         identity.iter_hop_keys().for_each(|key| self.add_key(key));
     }
 
+    /// A key before the one in use is still needed while the change can be undone.
+    fn lacks_key(&self, epoch: u32) -> bool {
+        let position = self.undo_keys.binary_search_by_key(&epoch, |key| key.epoch);
+        position.is_err_and(|index| index > 0) && !self.pending.contains_key(&epoch)
+    }
+
     fn add_key(&mut self, key: ScheduledHopKey) {
-        if self.has_key(key.epoch) {
+        if !self.lacks_key(key.epoch) {
             return;
+        }
+        self.probe_index = 0;
+        if key.epoch < self.epoch {
+            let index = (self.undo_keys).partition_point(|held| held.epoch < key.epoch);
+            return self.undo_keys.insert(index, key);
         }
         // No neighbour waits for a node that has just started.
         let due_ms = match self.is_on_wrong_key || self.is_key_unchecked() {
@@ -257,7 +275,6 @@ impl HopSchedule {
             false => key.activation_ms.max(self.now_ms + HANDOVER_MS),
         };
         self.pending.insert(key.epoch, PendingKey { key, due_ms });
-        self.probe_index = 0;
     }
 
     pub(super) fn count_frame(&mut self) {

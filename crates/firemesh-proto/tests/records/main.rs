@@ -1,5 +1,8 @@
-//! The spread of records between nodes whose rosters differ, and what a node's disk keeps.
+//! The spread of records between nodes whose rosters differ, what a node's disk keeps, and how a
+//! node rejoins.
 
 mod convergence;
 mod durability;
 mod mesh;
+mod radio;
+mod rejoin;

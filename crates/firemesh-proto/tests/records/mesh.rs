@@ -1,6 +1,6 @@
-//! Nodes with the rosters that the authority issues, on a lossless channel in virtual time.
+//! Nodes with the rosters that the authority issues, on a channel in virtual time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +8,14 @@ use firemesh_log::{Authority, Identity, Record, Roster};
 use firemesh_proto::rotating::RotatingNode;
 use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
 use firemesh_types::{
-    FeedEvent, GnssEpoch, GnssFix, Monotonic, PictureEntry, RadioProfile, UnitId, UnitKind, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, Monotonic, PictureEntry, ProtocolStatus,
+    RadioProfile, UnitId, UnitKind, UnixMs,
 };
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use crate::radio::{Radio, RadioKind};
 
 const START_MS: UnixMs = 1_800_000_000_000;
 const STEP_MS: u64 = 5;
@@ -17,6 +23,11 @@ const STEP_MS: u64 = 5;
 pub struct Mesh {
     pub authority: Authority,
     pub nodes: Vec<Node>,
+    pub radio_kind: RadioKind,
+    pub frame_loss: f64,
+    /// The pairs of nodes that hear each other although their partitions differ.
+    pub links: Vec<[usize; 2]>,
+    rng: ChaCha12Rng,
     elapsed_ms: u64,
     seed_count: u32,
 }
@@ -28,6 +39,10 @@ pub struct Node {
     pub partition: u8,
     pub wall_clock_error_ms: i64,
     pub has_gnss: bool,
+    pub gnss_error_ms: i64,
+    /// The bytes of all frames of `FrameType::Record` that the node has sent.
+    pub record_byte_count: usize,
+    radio: Radio,
     /// For the stores of every file but the counter.
     pub store_delay_ms: u64,
     pub is_disk_full: bool,
@@ -42,9 +57,17 @@ pub struct Node {
 impl Mesh {
     /// Enrols and starts `unit_count` units, and runs until all show each other.
     pub fn start(unit_count: usize) -> Self {
+        Self::start_on_radio(unit_count, RadioKind::Udp)
+    }
+
+    pub fn start_on_radio(unit_count: usize, radio_kind: RadioKind) -> Self {
         let mut mesh = Self {
             authority: Authority::new(&[1; 32], 500),
             nodes: Vec::new(),
+            radio_kind,
+            frame_loss: 0.0,
+            links: Vec::new(),
+            rng: ChaCha12Rng::from_seed([0; 32]),
             elapsed_ms: 0,
             seed_count: 0,
         };
@@ -76,6 +99,9 @@ impl Mesh {
                 partition: 0,
                 wall_clock_error_ms: 0,
                 has_gnss: true,
+                gnss_error_ms: 0,
+                record_byte_count: 0,
+                radio: Radio::new(self.radio_kind),
                 store_delay_ms: 0,
                 is_disk_full: false,
                 files: BTreeMap::new(),
@@ -143,6 +169,26 @@ impl Mesh {
         }
     }
 
+    /// Hands a running node its new keys.
+    pub fn reload_identity(&mut self, index: usize, identity: Identity) {
+        let (now, node) = (self.get_now(), &mut self.nodes[index]);
+        node.identity = Arc::new(identity);
+        node.handle_input(now, Input::Identity(node.identity.clone()));
+    }
+
+    /// Sends `frame` to every node as a holder of the fallback key can.
+    pub fn inject_frame(&mut self, frame: &[u8]) {
+        let now = self.get_now();
+        for node in &mut self.nodes {
+            node.receive_frame(now, node.identity.fallback_hop_key, frame);
+        }
+    }
+
+    pub fn get_status(&self, index: usize) -> ProtocolStatus {
+        let protocol = self.nodes[index].protocol.as_ref();
+        protocol.unwrap().get_status(self.get_now())
+    }
+
     pub fn run_for(&mut self, duration_s: u64) {
         self.run_until(duration_s, |_| false);
     }
@@ -155,19 +201,24 @@ impl Mesh {
         })
     }
 
-    fn run_step(&mut self) {
+    pub fn run_step(&mut self) {
         self.elapsed_ms += STEP_MS;
         let (now, unix_ms) = (self.get_now(), self.get_unix_ms());
         for index in 0..self.nodes.len() {
             let node = &mut self.nodes[index];
             if node.has_gnss && self.elapsed_ms.is_multiple_of(100) {
-                node.feed_position(now, unix_ms, index);
+                node.feed_position(now, unix_ms + node.gnss_error_ms, index);
             }
             let partition = node.partition;
-            for frame in node.run_step(now, self.elapsed_ms) {
+            for (key, frame) in node.run_step(now, self.elapsed_ms) {
                 for (other_index, other) in self.nodes.iter_mut().enumerate() {
-                    if other_index != index && other.partition == partition {
-                        other.handle_input(now, Input::Frame(&frame));
+                    let pair = [index.min(other_index), index.max(other_index)];
+                    if other_index != index
+                        && (other.partition == partition || self.links.contains(&pair))
+                        && other.protocol.is_some()
+                        && !self.rng.random_bool(self.frame_loss)
+                    {
+                        other.receive_frame(now, key, &frame);
                     }
                 }
             }
@@ -178,11 +229,11 @@ impl Mesh {
         Monotonic::from_micros(self.elapsed_ms * 1000)
     }
 
-    fn get_unix_ms(&self) -> UnixMs {
+    pub fn get_unix_ms(&self) -> UnixMs {
         START_MS + self.elapsed_ms as UnixMs
     }
 
-    fn make_seed(&mut self) -> [u8; 32] {
+    pub fn make_seed(&mut self) -> [u8; 32] {
         self.seed_count += 1;
         blake3::hash(&self.seed_count.to_be_bytes()).into()
     }
@@ -208,7 +259,7 @@ impl Node {
             FeedEvent::Enrolled(profile) => Some(profile.unit),
             _ => None,
         });
-        std::collections::BTreeSet::from_iter(units).len()
+        BTreeSet::from_iter(units).len()
     }
 
     pub fn get_perimeter_version(&self) -> Option<u32> {
@@ -224,6 +275,12 @@ impl Node {
         }
     }
 
+    fn receive_frame(&mut self, now: Monotonic, key: HopKey, frame: &[u8]) {
+        if let Some(input) = self.radio.receive_frame(key, frame) {
+            self.handle_input(now, input);
+        }
+    }
+
     fn feed_position(&mut self, now: Monotonic, time_ms: UnixMs, index: usize) {
         let fix = Some(GnssFix {
             latitude_deg: 40.0 + 1e-5 * index as f64,
@@ -236,8 +293,8 @@ impl Node {
         self.handle_input(now, Input::Gnss { epoch, queue_delay });
     }
 
-    /// Returns the frames that the node sends.
-    fn run_step(&mut self, now: Monotonic, elapsed_ms: u64) -> Vec<Vec<u8>> {
+    /// Returns the frames that the node sends, each with its hop key.
+    fn run_step(&mut self, now: Monotonic, elapsed_ms: u64) -> Vec<(HopKey, Vec<u8>)> {
         let Some(protocol) = &mut self.protocol else {
             return Vec::new();
         };
@@ -245,8 +302,13 @@ impl Node {
         let mut frames = Vec::new();
         for output in std::mem::take(&mut self.outputs) {
             match output {
-                Output::Transmit { frame, .. } => {
-                    frames.push(frame);
+                Output::LoadHopKey(key) => self.radio.load_key(key, false),
+                Output::LoadFallbackHopKey(key) => self.radio.load_key(key, true),
+                Output::Transmit { frame, frame_type } => {
+                    if frame_type == FrameType::Record {
+                        self.record_byte_count += frame.len();
+                    }
+                    frames.push((self.radio.select_key(frame_type), frame));
                     self.handle_input(now, Input::FramesSent(1));
                 }
                 Output::Store {

@@ -16,6 +16,8 @@ pub struct KeyRequester {
     /// The hop key period of the last draw, and whether the node asks in it.
     selection: Option<(i64, bool)>,
     hop_key_due_ms: Ms,
+    /// When a request last claimed a hop key that this node lacks.
+    later_key_ms: Option<Ms>,
     certificate_suppression: Suppression,
     /// The least keys that the senders of unverifiable frames may have, and when to ask for them.
     unknown_keys: Vec<KeyId>,
@@ -39,6 +41,9 @@ impl KeyRequester {
     }
 
     pub fn observe_request(&mut self, context: &Context, sender: UnitId, request: &KeyRequest) {
+        if !context.replica.hop_schedule.has_key(request.hop_key_epoch) {
+            self.later_key_ms = Some(context.now_ms);
+        }
         if !request.keys.is_empty() {
             (self.certificate_suppression).observe_sender(context.now_ms, sender);
         } else if request.hop_key_epoch == get_known_epoch(context) {
@@ -68,7 +73,9 @@ impl KeyRequester {
             false => (schedule.is_in_fallback_window(), KEY_REQUEST_INTERVAL_MS),
         };
         let is_required = !context.replica.may_send_positions() && !schedule.is_searching();
-        let is_useful = schedule.is_searching() || contact.may_lack_hop_key(context.now_ms);
+        let is_useful = schedule.is_searching()
+            || contact.may_lack_hop_key(context.now_ms)
+            || (self.later_key_ms).is_some_and(|heard_ms| context.now_ms - heard_ms < ISOLATION_MS);
         if !is_open || !is_required && !is_useful {
             return;
         }
@@ -87,9 +94,14 @@ impl KeyRequester {
     }
 }
 
-/// A node that cannot unwrap the key in use has no use for its chunks again.
+/// Returns the epoch up to which no answer is of use. That includes a key in use which the node
+/// cannot unwrap.
 fn get_known_epoch(context: &Context) -> u32 {
-    (context.replica.hop_schedule.get_epoch()).max(context.replica.records.get_active_hop_epoch())
+    let schedule = &context.replica.hop_schedule;
+    match schedule.is_searching() {
+        true => schedule.find_gapless_epoch(),
+        false => (schedule.get_epoch()).max(context.replica.records.get_active_hop_epoch()),
+    }
 }
 
 fn send_request(context: &mut Context, keys: Vec<KeyId>) {
