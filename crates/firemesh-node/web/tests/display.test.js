@@ -253,6 +253,16 @@ test("the northern position of a proof has the upper label, however close the tw
   assert.ok(south && north && north.y < south.y, JSON.stringify({ south, north }));
 });
 
+test("a node that cannot read its neighbours says so", async () => {
+  const { page } = await openIncident(60);
+  await page.route("**/v1/status", async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, mesh: { ...status.mesh, has_unreadable_traffic: true } } });
+  });
+  await waitForText(page, "#banner", "lacks the keys to read it");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("a hung or ended node leaves nothing looking live, until it answers again", async () => {
   const { page, child } = await openIncident(60);
   child.kill("SIGSTOP");

@@ -25,6 +25,12 @@ pub struct Mesh {
     pub nodes: Vec<Node>,
     pub radio_kind: RadioKind,
     pub frame_loss: f64,
+    /// Each frame arrives after a random delay of up to this, and again this much later.
+    pub max_delay_ms: u64,
+    pub copy_delay_ms: Option<u64>,
+    pub is_fallback_key_jammed: bool,
+    /// By arrival time: the receiver, the hop key and the frame.
+    arrivals: BTreeMap<u64, Vec<(usize, HopKey, Vec<u8>)>>,
     /// The pairs of nodes that hear each other although their partitions differ.
     pub links: Vec<[usize; 2]>,
     rng: ChaCha12Rng,
@@ -66,6 +72,10 @@ impl Mesh {
             nodes: Vec::new(),
             radio_kind,
             frame_loss: 0.0,
+            max_delay_ms: 0,
+            copy_delay_ms: None,
+            is_fallback_key_jammed: false,
+            arrivals: BTreeMap::new(),
             links: Vec::new(),
             rng: ChaCha12Rng::from_seed([0; 32]),
             elapsed_ms: 0,
@@ -209,17 +219,35 @@ impl Mesh {
             if node.has_gnss && self.elapsed_ms.is_multiple_of(100) {
                 node.feed_position(now, unix_ms + node.gnss_error_ms, index);
             }
-            let partition = node.partition;
             for (key, frame) in node.run_step(now, self.elapsed_ms) {
-                for (other_index, other) in self.nodes.iter_mut().enumerate() {
-                    let pair = [index.min(other_index), index.max(other_index)];
-                    if other_index != index
-                        && (other.partition == partition || self.links.contains(&pair))
-                        && other.protocol.is_some()
-                        && !self.rng.random_bool(self.frame_loss)
-                    {
-                        other.receive_frame(now, key, &frame);
-                    }
+                self.broadcast_frame(index, key, &frame);
+            }
+            while let Some(entry) = self.arrivals.first_entry()
+                && *entry.key() <= self.elapsed_ms
+            {
+                for (index, key, frame) in entry.remove() {
+                    self.nodes[index].receive_frame(now, key, &frame);
+                }
+            }
+        }
+    }
+
+    fn broadcast_frame(&mut self, sender_index: usize, key: HopKey, frame: &[u8]) {
+        let sender = &self.nodes[sender_index];
+        if self.is_fallback_key_jammed && key == sender.identity.fallback_hop_key {
+            return;
+        }
+        for (index, node) in self.nodes.iter().enumerate() {
+            let pair = [index.min(sender_index), index.max(sender_index)];
+            let is_in_range = node.partition == sender.partition || self.links.contains(&pair);
+            if index == sender_index || !is_in_range || node.protocol.is_none() {
+                continue;
+            }
+            for copy_delay_ms in std::iter::once(0).chain(self.copy_delay_ms) {
+                let delay_ms = copy_delay_ms + self.rng.random_range(0..=self.max_delay_ms);
+                if !self.rng.random_bool(self.frame_loss) {
+                    let arrivals = self.arrivals.entry(self.elapsed_ms + delay_ms).or_default();
+                    arrivals.push((index, key, frame.to_vec()));
                 }
             }
         }

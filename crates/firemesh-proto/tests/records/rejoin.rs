@@ -290,3 +290,34 @@ fn revoked_device_learns_no_position_and_reports_unreadable_traffic() {
     mesh.run_for(4);
     assert!(!mesh.get_status(3).has_unreadable_traffic);
 }
+
+#[test]
+fn reordered_and_repeated_frames_get_no_sender_ignored() {
+    for (max_delay_ms, copy_delay_ms, frame_loss) in [(150, None, 0.0), (0, Some(100), 0.3)] {
+        let mut mesh = Mesh::start(4);
+        (mesh.max_delay_ms, mesh.copy_delay_ms) = (max_delay_ms, copy_delay_ms);
+        mesh.frame_loss = frame_loss;
+        mesh.run_for(40);
+        assert_rejoin(&mut mesh, 3);
+        for index in 0..4 {
+            assert_eq!(mesh.get_status(index).dropped_frames["unknown_sender"], 0);
+        }
+    }
+}
+
+/// The known issue "A revoked device can jam the fallback key".
+#[test]
+#[should_panic(expected = "the hop key is not recovered while the fallback key is jammed")]
+fn missed_hop_key_is_recovered_while_the_fallback_key_is_jammed() {
+    let mut mesh = Mesh::start_on_radio(5, RadioKind::Hopping);
+    mesh.kill_node(4);
+    change_hop_key(&mut mesh, 3);
+    mesh.is_fallback_key_jammed = true;
+    mesh.start_node(4);
+    assert_rejoin(&mut mesh, 1);
+    mesh.run_for(10);
+    assert!(
+        mesh.get_status(4).hop_key_epoch == 1,
+        "the hop key is not recovered while the fallback key is jammed"
+    );
+}

@@ -7,6 +7,7 @@
 use std::io;
 use std::time::Duration;
 
+use firemesh_proto::rotating::wire::record::requires_hop_key;
 use firemesh_types::{FrameType, HopKey, Monotonic};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
@@ -92,6 +93,7 @@ impl DatagramCipher {
     }
 
     /// Returns `None` for an echo, another version, and a datagram that no key in use verifies.
+    /// The fallback key is in use only for records and key requests.
     pub fn decrypt(&mut self, datagram: &[u8], now: Monotonic) -> Option<&[u8]> {
         let body = datagram.strip_prefix(&[FORMAT_VERSION])?;
         let (nonce, ciphertext) = body.split_first_chunk::<NONCE_BYTES>()?;
@@ -111,7 +113,8 @@ impl DatagramCipher {
                 Aad::from([FORMAT_VERSION]),
             );
             let frame = load_key(key).open_in_place(nonce, aad, &mut self.plaintext);
-            Some(frame.ok()?.len())
+            let frame = frame.ok()?;
+            (Some(key) != self.fallback_key || !requires_hop_key(frame)).then_some(frame.len())
         })?;
         let has_report = u32::from_le_bytes(*nonce.last_chunk()?) & REPORT_FLAG != 0;
         let report_length = if has_report { REPORT_BYTES } else { 0 };
@@ -187,6 +190,22 @@ mod tests {
             assert_eq!(is_readable, frame_type == FrameType::Record);
             assert!(make_cipher(NEW_KEY).decrypt(&datagram, START).is_some());
         }
+    }
+
+    #[test]
+    fn revoked_unit_can_send_only_records_and_key_requests() {
+        use firemesh_proto::rotating::wire::{FrameKind, Header};
+        let (mut revoked, mut receiver) = (make_cipher(OLD_KEY), make_cipher(NEW_KEY));
+        let kinds = (0..8).filter_map(FrameKind::from_repr).filter(|&kind| {
+            let sender = firemesh_types::UnitId(1);
+            let frame = Header { kind, sender }.encode();
+            let datagram = revoked.encrypt(derive_key(FALLBACK_KEY), &frame).unwrap();
+            receiver.decrypt(&datagram, START).is_some()
+        });
+        assert_eq!(
+            Vec::from_iter(kinds),
+            [FrameKind::Record, FrameKind::KeyRequest]
+        );
     }
 
     #[test]

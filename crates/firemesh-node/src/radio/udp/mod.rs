@@ -381,6 +381,26 @@ mod tests {
         );
     }
 
+    /// Loopback resolves no link address, so only the separation of the send buffers can be shown.
+    #[test]
+    fn each_destination_has_a_socket_of_its_own() {
+        let peers = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let to_address = |port| SocketAddrV4::new(Ipv4Addr::LOCALHOST, port);
+        let ports = peers.iter().map(|peer| peer.local_addr().unwrap().port());
+        let mut radio = UdpRadio::open(&UdpConfig {
+            destinations: ports.map(to_address).collect(),
+            listen: Some(to_address(0)),
+            ..UdpConfig::default()
+        })
+        .unwrap();
+        radio.load_hop_key(HopKey([1; 32]));
+        radio.transmit(vec![0; 100], FrameType::Relay);
+        radio.flush(read_monotonic_clock()).unwrap();
+        let sources = peers.map(|peer| peer.recv_from(&mut [0; 2048]).unwrap().1);
+        assert_eq!(sources[0], radio.socket.local_addr().unwrap());
+        assert_eq!(std::collections::BTreeSet::from(sources).len(), 3);
+    }
+
     #[test]
     fn late_datagrams_under_the_fallback_key_delay_no_frame() {
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();

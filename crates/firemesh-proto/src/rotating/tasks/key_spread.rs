@@ -274,42 +274,72 @@ mod tests {
     use crate::common::work_stamp::StampSearch;
     use crate::rotating::wire::HEADER_BYTES;
 
+    /// A node whose clock stands still, so that no budget refills, with one neighbour in its roster.
+    struct Listener {
+        authority: Authority,
+        context: Context,
+        key_spread: KeySpread,
+        contact: Contact,
+    }
+
+    const SENDER: UnitId = UnitId(1);
+
+    impl Listener {
+        fn new() -> Self {
+            let mut authority = Authority::new(&[1; 32], 500);
+            let [own, _] = [2, 3].map(|seed| {
+                (authority.enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32])).unwrap()
+            });
+            let identity = Arc::new(own);
+            let context = Context::new(&Boot {
+                identity: identity.clone(),
+                roster: Arc::new(authority.build_roster()),
+                radio: Default::default(),
+                may_relay: true,
+                seed: [6; 32],
+                now: Default::default(),
+                wall_clock_ms: 0,
+                stored: Default::default(),
+            });
+            Self {
+                authority,
+                context,
+                key_spread: KeySpread::new(identity),
+                contact: Contact::new(0),
+            }
+        }
+
+        fn issue_certificate(&mut self, seed: u8) -> Vec<u8> {
+            let identity =
+                (self.authority).enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32]);
+            Record::Certificate(identity.unwrap().certificate).encode()
+        }
+
+        fn compute_tag(&mut self, record: &[u8]) -> u32 {
+            let key = self.context.get_receive_key(SENDER).unwrap();
+            compute_record_tag(&key, compute_record_id(record))
+        }
+
+        fn receive_record(&mut self, record: &[u8], credential: u32) -> Result<(), DropReason> {
+            let frame = encode_record_frame(SENDER, record, credential);
+            let body = &frame[HEADER_BYTES..];
+            (self.key_spread).handle_record(&mut self.context, &self.contact, SENDER, body)
+        }
+    }
+
+    fn find_stamp(record: &[u8], level: usize) -> u32 {
+        let (mut search, id) = (StampSearch::default(), compute_record_id(record));
+        let stamps = std::iter::repeat_with(|| search.advance(id, 0, level));
+        stamps.flatten().next().unwrap()
+    }
+
     #[test]
     fn only_a_stamp_or_a_tag_gets_a_record_checked_during_a_flood() {
-        let mut authority = Authority::new(&[1; 32], 500);
-        let [own, neighbour, late @ ..] = [2, 3, 4, 5].map(|seed| {
-            (authority.enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32])).unwrap()
-        });
-        let [stamped, tagged] =
-            late.map(|identity| Record::Certificate(identity.certificate).encode());
-        let sender = neighbour.certificate.key.unit;
-        let mut context = Context::new(&Boot {
-            identity: Arc::new(own),
-            roster: Arc::new(authority.build_partial_roster(|unit| unit <= sender)),
-            radio: Default::default(),
-            may_relay: true,
-            seed: [6; 32],
-            now: Default::default(),
-            wall_clock_ms: 0,
-            stored: Default::default(),
-        });
-        let tag = compute_record_tag(
-            &context.get_receive_key(sender).unwrap(),
-            compute_record_id(&tagged),
-        );
-        let mut search = StampSearch::default();
-        let stamps = std::iter::repeat_with(|| search.advance(compute_record_id(&stamped), 0, 0));
-        let stamp = stamps.flatten().next().unwrap();
-        let mut key_spread = KeySpread::new(context.replica.identity.clone());
-        let mut receive_record = |record: &[u8], credential| {
-            let frame = encode_record_frame(sender, record, credential);
-            key_spread.handle_record(
-                &mut context,
-                &Contact::new(0),
-                sender,
-                &frame[HEADER_BYTES..],
-            )
-        };
+        let mut listener = Listener::new();
+        let [stamped, tagged] = [4, 5].map(|seed| listener.issue_certificate(seed));
+        let (tag, stamp) = (listener.compute_tag(&tagged), find_stamp(&stamped, 0));
+        let mut receive_record =
+            |record: &[u8], credential| listener.receive_record(record, credential);
         for _ in 0..CHECK_RATE_HZ as usize {
             assert_eq!(receive_record(&[7; 500], 0), Err(DropReason::BadSignature));
         }
@@ -317,5 +347,34 @@ mod tests {
         assert_eq!(receive_record(&stamped, tag), Err(DropReason::OverBudget));
         assert_eq!(receive_record(&stamped, stamp), Ok(()));
         assert_eq!(receive_record(&tagged, tag), Ok(()));
+    }
+
+    #[test]
+    fn a_flood_of_stamps_is_outbid_and_blocks_no_tag() {
+        let mut listener = Listener::new();
+        let [stamped, tagged] = [4, 5].map(|seed| listener.issue_certificate(seed));
+        let junk = (0..=u8::MAX).map(|byte| ([byte; 500], find_stamp(&[byte; 500], 0)));
+        let mut results = junk.map(|(record, stamp)| listener.receive_record(&record, stamp));
+        assert!(results.any(|result| result == Err(DropReason::OverBudget)));
+        let level = listener.key_spread.get_stamp_level(0);
+        assert_eq!(level, 1);
+        assert_eq!(
+            listener.receive_record(&stamped, find_stamp(&stamped, level)),
+            Ok(())
+        );
+        let tag = listener.compute_tag(&tagged);
+        assert_eq!(listener.receive_record(&tagged, tag), Ok(()));
+    }
+
+    #[test]
+    fn a_replacement_is_not_ignored_for_the_junk_of_the_old_key() {
+        let mut listener = Listener::new();
+        let tag = listener.compute_tag(&[7; 500]);
+        assert!(listener.receive_record(&[7; 500], tag).is_err());
+        assert!(!listener.context.is_credible(SENDER));
+        let identity = listener.authority.rotate(SENDER, 0, &[8; 32]).unwrap();
+        let record = Record::Certificate(identity.certificate).encode();
+        assert_eq!(listener.receive_record(&record, 0), Ok(()));
+        assert!(listener.context.is_credible(SENDER));
     }
 }

@@ -22,6 +22,13 @@ pub fn decode_record_body(body: &[u8]) -> Option<(&[u8], u32)> {
     Some((record, u32::from_be_bytes(*credential)))
 }
 
+/// Returns whether `frame` is of a kind that only a holder of the hop key in use has a reason to send.
+pub fn requires_hop_key(frame: &[u8]) -> bool {
+    Header::decode(frame).is_some_and(|(header, _)| {
+        !matches!(header.kind, FrameKind::Record | FrameKind::KeyRequest)
+    })
+}
+
 /// `key` is the sender's pairwise key for the receiver.
 pub fn compute_record_tag(key: &[u8; 16], record_id: u64) -> u32 {
     let [a, b, c, d, ..] = compute_mac(key, record_id, &[(FrameKind::Record as u8) << 5]);
