@@ -55,7 +55,7 @@ impl Daemon {
         (picture_file, state.stored.picture) = (state.directory).open_picture(
             &roster.incident.authority_public_key,
             roster.certificates.len(),
-        )?;
+        );
         let stored_identity = (state.directory.load_file(StateFile::Identity)).unwrap_or_default();
         let previous_identity = credentials
             .restore_previous_identity(&stored_identity, state.directory.read_instance_id());

@@ -15,7 +15,7 @@ fn open_archive(path: &Path, max_disk_mib: u32) -> (StateDirectory, Arc<Archive>
     (directory, archive)
 }
 
-fn expire_segments(directory: &StateDirectory, slots: &[u64], length: usize) {
+fn expire_segments(directory: &mut StateDirectory, slots: &[u64], length: usize) {
     for file in slots.iter().copied().map(StateFile::History) {
         directory.append_to_file(file, &vec![2; length]).unwrap();
         directory.remove_file(file).unwrap();
@@ -37,17 +37,17 @@ fn list_archive(path: &Path) -> Vec<String> {
 fn files_past_the_limit_are_removed_in_the_order_of_arrival_across_restarts() {
     let path = tempfile::tempdir().unwrap();
     let path = path.path();
-    let (directory, archive) = open_archive(path, 1);
+    let (mut directory, archive) = open_archive(path, 1);
     // A wrong clock names the first segment, and a later boot reuses the second's name.
-    expire_segments(&directory, &[9000, 20, 20], SEGMENT_BYTES);
+    expire_segments(&mut directory, &[9000, 20, 20], SEGMENT_BYTES);
     directory.remove_file(StateFile::History(77)).unwrap();
     archive.append_alerts(b"first\n").unwrap();
     assert_eq!(list_archive(path), ["0-9000", "1-20", "2-20", "3-alerts"]);
     drop((directory, archive));
 
-    let (directory, archive) = open_archive(path, 1);
+    let (mut directory, archive) = open_archive(path, 1);
     archive.append_alerts(b"second\n").unwrap();
-    expire_segments(&directory, &[40], SEGMENT_BYTES);
+    expire_segments(&mut directory, &[40], SEGMENT_BYTES);
     archive.append_alerts(b"third\n").unwrap();
     let expected = ["1-20", "2-20", "3-alerts", "4-alerts", "5-40"];
     assert_eq!(list_archive(path), expected);
@@ -55,8 +55,8 @@ fn files_past_the_limit_are_removed_in_the_order_of_arrival_across_restarts() {
     assert_eq!(alerts, b"second\nthird\n");
     drop((directory, archive));
 
-    let (directory, archive) = open_archive(path, 0);
-    expire_segments(&directory, &[60], SEGMENT_BYTES);
+    let (mut directory, archive) = open_archive(path, 0);
+    expire_segments(&mut directory, &[60], SEGMENT_BYTES);
     archive.append_alerts(b"fourth\n").unwrap();
     assert_eq!(list_archive(path), [""; 0]);
 }
@@ -64,11 +64,11 @@ fn files_past_the_limit_are_removed_in_the_order_of_arrival_across_restarts() {
 #[test]
 fn recent_alert_does_not_expire_with_an_old_one() {
     let path = tempfile::tempdir().unwrap();
-    let (directory, archive) = open_archive(path.path(), 1);
+    let (mut directory, archive) = open_archive(path.path(), 1);
     archive.append_alerts(b"old\n").unwrap();
-    expire_segments(&directory, &Vec::from_iter(0..200), 1);
+    expire_segments(&mut directory, &Vec::from_iter(0..200), 1);
     archive.append_alerts(b"recent\n").unwrap();
-    expire_segments(&directory, &Vec::from_iter(200..400), 1);
+    expire_segments(&mut directory, &Vec::from_iter(200..400), 1);
     let mut names = list_archive(path.path());
     assert_eq!(names.len(), 256, "each file takes a block of 4 KiB");
     names.retain(|name| name.ends_with("alerts"));

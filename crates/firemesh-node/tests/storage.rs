@@ -20,6 +20,15 @@ impl DiskObserver for FailingStep {
     }
 }
 
+struct StepLog(Mutex<Vec<String>>);
+
+impl DiskObserver for StepLog {
+    fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+        self.0.lock().unwrap().push(format!("{step:?}"));
+        Ok(())
+    }
+}
+
 fn open_state(path: &Path) -> OpenedState {
     StateDirectory::open(path, None).unwrap()
 }
@@ -88,13 +97,6 @@ fn torn_counter_write_keeps_the_previous_or_the_new_contents() {
 
 #[test]
 fn newest_counter_copy_is_written_again_before_it_is_synced_at_start() {
-    struct StepLog(Mutex<Vec<String>>);
-    impl DiskObserver for StepLog {
-        fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
-            self.0.lock().unwrap().push(format!("{step:?}"));
-            Ok(())
-        }
-    }
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("counter");
     open_state(directory.path()).counter.store(b"one").unwrap();
@@ -184,7 +186,7 @@ fn later_version_is_refused_and_left_unchanged() {
 #[test]
 fn history_segments_are_appended_listed_and_removed() {
     let directory = tempfile::tempdir().unwrap();
-    let state = open_state(directory.path());
+    let mut state = open_state(directory.path());
     for (segment, bytes) in [(10, b"a"), (9, b"b"), (10, b"c"), (8, b"d")] {
         state
             .directory
@@ -203,4 +205,98 @@ fn history_segments_are_appended_listed_and_removed() {
         state.directory.load_file(StateFile::History(8)).unwrap(),
         b""
     );
+}
+
+#[test]
+fn counter_recovers_from_a_failed_sync_on_a_full_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    open_state(directory.path()).counter.store(b"one").unwrap();
+    // The start takes three steps, and the fifth is the sync of the next store.
+    let mut state = open_with_failing_step(directory.path(), 4);
+    std::os::unix::fs::symlink("/dev/full", directory.path().join("counter.tmp")).unwrap();
+    assert!(state.counter.store(b"two").is_err());
+    state.counter.store(b"three").unwrap();
+    drop(state);
+    assert_eq!(open_state(directory.path()).stored.counter, b"three");
+}
+
+#[test]
+fn records_are_stored_on_a_disk_that_has_filled_since_the_start() {
+    /// Has no space but that of the reserve.
+    struct FullDisk(std::path::PathBuf);
+    impl DiskObserver for FullDisk {
+        fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+            match step {
+                DiskStep::Written("records.tmp") if self.0.exists() => {
+                    Err(io::ErrorKind::StorageFull.into())
+                }
+                _ => Ok(()),
+            }
+        }
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let reserve_path = directory.path().join("reserve");
+    let observer = Arc::new(FullDisk(reserve_path.clone()));
+    let mut state = StateDirectory::open(directory.path(), Some(observer)).unwrap();
+    state.directory.open_picture(&[1; 32], 2);
+    state.directory.sync_file(StateFile::Picture).unwrap();
+    for bytes in [vec![1; 100_000], vec![2; 200_000]] {
+        assert!(fs::metadata(&reserve_path).unwrap().len() >= bytes.len() as u64);
+        (state.directory.store_file(StateFile::Records, &bytes)).unwrap();
+        assert_eq!(
+            state.directory.load_file(StateFile::Records).unwrap(),
+            bytes
+        );
+    }
+}
+
+#[test]
+fn history_is_synced_with_the_picture() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = Arc::new(StepLog(Mutex::default()));
+    let mut state = StateDirectory::open(directory.path(), Some(log.clone())).unwrap();
+    state.directory.open_picture(&[1; 32], 2);
+    (state.directory.append_to_file(StateFile::History(7), b"a")).unwrap();
+    log.0.lock().unwrap().clear();
+    state.directory.sync_file(StateFile::Picture).unwrap();
+    let expected_steps = [
+        r#"FileSynced("history-7")"#,
+        "DirectorySynced",
+        r#"FileSynced("picture")"#,
+    ];
+    assert_eq!(*log.0.lock().unwrap(), expected_steps);
+}
+
+#[test]
+fn damaged_version_file_is_written_again() {
+    for bytes in [
+        &b"firemesh stale 1\n"[..],
+        &[0; 17],
+        b"firemesh state \xb1\n",
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("version");
+        fs::write(&path, bytes).unwrap();
+        open_state(directory.path());
+        assert_eq!(fs::read_to_string(path).unwrap(), "firemesh state 1\n");
+    }
+}
+
+#[test]
+fn unreadable_files_are_renamed_and_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let names = ["version", "counter", "records", "heads", "picture"];
+    for name in names {
+        fs::create_dir(directory.path().join(name)).unwrap();
+    }
+    let mut state = open_state(directory.path());
+    state.directory.open_picture(&[1; 32], 2);
+    state.counter.store(b"counter").unwrap();
+    for file in [StateFile::Records, StateFile::Heads] {
+        state.directory.store_file(file, b"new").unwrap();
+    }
+    for name in names {
+        assert!(directory.path().join(name).is_file(), "{name}");
+        assert!(directory.path().join(format!("{name}.unreadable")).is_dir());
+    }
 }

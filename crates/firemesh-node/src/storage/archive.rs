@@ -90,6 +90,10 @@ impl Archive {
             index.files[file_index].1 = new_length;
             index.used_bytes += round_to_blocks(new_length) - round_to_blocks(length);
             self.disk.append_to_file(&file.to_string(), lines)?;
+            self.disk.sync_file(&file.to_string())?;
+            if length == 0 {
+                self.disk.sync_directory()?;
+            }
             index.open_alert_file = Some(file);
             Ok(())
         })

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
-use super::disk::Disk;
+use super::disk::{Disk, is_disk_full};
 
 pub struct CounterFile {
     disk: Arc<Disk>,
@@ -15,6 +15,7 @@ pub struct CounterFile {
     file: Option<File>,
     /// Of the newest valid copy, which is in block `generation % 2`.
     generation: u64,
+    contents: Vec<u8>,
 }
 
 pub(super) const COUNTER_FILE_NAME: &str = "counter";
@@ -23,8 +24,8 @@ const BLOCK_BYTES: usize = 4096;
 
 impl CounterFile {
     /// Returns the file and the newest valid contents, which are empty if no copy is valid.
-    pub(super) fn open(disk: Arc<Disk>) -> io::Result<(Self, Vec<u8>)> {
-        let file_bytes = disk.read_file(COUNTER_FILE_NAME)?;
+    pub(super) fn open(disk: Arc<Disk>) -> (Self, Vec<u8>) {
+        let file_bytes = disk.read_boot_file(COUNTER_FILE_NAME);
         let newest = file_bytes.chunks(BLOCK_BYTES).filter_map(decode_copy).max();
         let file = newest
             .and_then(|(generation, contents)| open_and_rewrite(&disk, generation, contents).ok());
@@ -33,8 +34,9 @@ impl CounterFile {
             disk,
             file,
             generation,
+            contents: contents.to_vec(),
         };
-        Ok((counter_file, contents.to_vec()))
+        (counter_file, contents.to_vec())
     }
 
     /// Returns once `contents` is durable. After an error or a crash, the file holds `contents`
@@ -42,24 +44,34 @@ impl CounterFile {
     pub fn store(&mut self, contents: &[u8]) -> io::Result<()> {
         let generation = self.generation.wrapping_add(1);
         let block = encode_copy(generation, contents)?;
-        let offset = compute_offset(generation);
         // A failed sync leaves the state of the file unknown, so the next store replaces the file.
-        self.file = Some(match self.file.take() {
-            Some(file) => {
-                self.disk
-                    .write_durably(COUNTER_FILE_NAME, &file, &block, offset as u64)?;
-                file
-            }
-            None => {
-                let mut file_bytes = vec![0; 2 * BLOCK_BYTES];
-                file_bytes[offset..][..BLOCK_BYTES].copy_from_slice(&block);
-                self.disk.replace_file(COUNTER_FILE_NAME, &file_bytes)?;
-                self.disk
-                    .open_file(COUNTER_FILE_NAME, &mut File::options())?
-            }
-        });
+        let file = match self.file.take() {
+            Some(file) => self.overwrite_copy(file, generation, &block)?,
+            None => match self.replace_file(generation, &block) {
+                // The blocks of the existing file need no free space.
+                Err(error) if is_disk_full(&error) && !self.contents.is_empty() => {
+                    let file = open_and_rewrite(&self.disk, self.generation, &self.contents)?;
+                    self.overwrite_copy(file, generation, &block)?
+                }
+                result => result?,
+            },
+        };
+        (self.file, self.contents) = (Some(file), contents.to_vec());
         self.generation = generation;
         Ok(())
+    }
+
+    fn overwrite_copy(&self, file: File, generation: u64, block: &[u8]) -> io::Result<File> {
+        let offset = compute_offset(generation) as u64;
+        (self.disk).write_durably(COUNTER_FILE_NAME, &file, block, offset)?;
+        Ok(file)
+    }
+
+    fn replace_file(&self, generation: u64, block: &[u8]) -> io::Result<File> {
+        let mut file_bytes = vec![0; 2 * BLOCK_BYTES];
+        file_bytes[compute_offset(generation)..][..BLOCK_BYTES].copy_from_slice(block);
+        self.disk.replace_file(COUNTER_FILE_NAME, &file_bytes)?;
+        self.disk.open_file(COUNTER_FILE_NAME, &mut File::options())
     }
 }
 

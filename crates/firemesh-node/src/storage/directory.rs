@@ -1,5 +1,6 @@
 //! The layout, version and lock of a state directory.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -16,12 +17,16 @@ use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::disk::{Disk, DiskObserver, ignore_not_found, list_files};
 use super::incident::select_incident;
 use super::picture::{PICTURE_FILE_NAME, PictureFile};
+use super::reserve::{fill_reserve, replace_with_reserve};
 use crate::warning::print_warning;
 
 /// Every state file but the counter, which has a thread of its own.
 pub struct StateDirectory {
     disk: Arc<Disk>,
     archive: Option<Arc<Archive>>,
+    appended_files: BTreeSet<StateFile>,
+    /// Of the records or the heads at the start, whichever is longer.
+    boot_file_length: usize,
 }
 
 /// The directory stays locked until `directory` and `counter` are both dropped.
@@ -32,7 +37,8 @@ pub struct OpenedState {
 }
 
 const VERSION_FILE_NAME: &str = "version";
-const VERSION_TEXT: &str = "firemesh state 1\n";
+const VERSION_PREFIX: &str = "firemesh state ";
+const VERSION: u32 = 1;
 pub(super) const HISTORY_PREFIX: &str = "history-";
 
 impl StateDirectory {
@@ -84,27 +90,30 @@ impl StateDirectory {
         &self,
         authority_public_key: &[u8; 32],
         unit_count: usize,
-    ) -> anyhow::Result<(PictureFile, Vec<PictureEntry>)> {
-        PictureFile::open(Arc::clone(&self.disk), authority_public_key, unit_count).with_context(
-            || {
-                format!(
-                    "cannot read {}",
-                    self.disk.path.join(PICTURE_FILE_NAME).display()
-                )
-            },
-        )
+    ) -> (PictureFile, Vec<PictureEntry>) {
+        PictureFile::open(Arc::clone(&self.disk), authority_public_key, unit_count)
     }
 
-    pub fn sync_file(&self, file: StateFile) -> io::Result<()> {
+    /// Syncs `file`, and the files that were appended to since the last call.
+    pub fn sync_file(&mut self, file: StateFile) -> io::Result<()> {
+        fill_reserve(&self.disk, self.boot_file_length);
+        let appended_files = std::mem::take(&mut self.appended_files);
+        for appended_file in &appended_files {
+            ignore_not_found(self.disk.sync_file(&format_file_name(*appended_file)))?;
+        }
+        if !appended_files.is_empty() {
+            self.disk.sync_directory()?;
+        }
         self.disk.sync_file(&format_file_name(file))
     }
 
     /// Replaces `file` atomically and durably.
     pub fn store_file(&self, file: StateFile, bytes: &[u8]) -> io::Result<()> {
-        self.disk.replace_file(&format_file_name(file), bytes)
+        replace_with_reserve(&self.disk, &format_file_name(file), bytes)
     }
 
-    pub fn append_to_file(&self, file: StateFile, bytes: &[u8]) -> io::Result<()> {
+    pub fn append_to_file(&mut self, file: StateFile, bytes: &[u8]) -> io::Result<()> {
+        self.appended_files.insert(file);
         self.disk.append_to_file(&format_file_name(file), bytes)
     }
 
@@ -152,23 +161,20 @@ impl StateDirectory {
             observer,
         });
         check_version(&disk)?;
-        let (counter, counter_bytes) =
-            CounterFile::open(Arc::clone(&disk)).context(COUNTER_FILE_NAME)?;
+        let (counter, counter_bytes) = CounterFile::open(Arc::clone(&disk));
+        let load_file = |file| disk.read_boot_file(&format_file_name(file));
+        let stored = StoredState {
+            counter: counter_bytes,
+            records: load_file(StateFile::Records),
+            heads: load_file(StateFile::Heads),
+            history_segments: list_history_segments(path)?,
+            picture: Vec::new(),
+        };
         let directory = Self {
             disk,
             archive: None,
-        };
-        let load_file = |file| {
-            directory
-                .load_file(file)
-                .with_context(|| format_file_name(file))
-        };
-        let stored = StoredState {
-            counter: counter_bytes,
-            records: load_file(StateFile::Records)?,
-            heads: load_file(StateFile::Heads)?,
-            history_segments: list_history_segments(path)?,
-            picture: Vec::new(),
+            appended_files: BTreeSet::new(),
+            boot_file_length: stored.records.len().max(stored.heads.len()),
         };
         Ok(OpenedState {
             directory,
@@ -179,23 +185,26 @@ impl StateDirectory {
 }
 
 fn check_version(disk: &Disk) -> anyhow::Result<()> {
-    let version = disk
-        .read_file(VERSION_FILE_NAME)
-        .context(VERSION_FILE_NAME)?;
-    if version.is_empty() {
-        // A directory without the file is version 1, so a failure here loses nothing.
-        if let Err(error) = disk.replace_file(VERSION_FILE_NAME, VERSION_TEXT.as_bytes()) {
+    let version = disk.read_boot_file(VERSION_FILE_NAME);
+    let number = (str::from_utf8(&version).ok()).and_then(|text| {
+        text.trim_end()
+            .strip_prefix(VERSION_PREFIX)?
+            .parse::<u32>()
+            .ok()
+    });
+    if let Some(number) = number.filter(|number| *number > VERSION) {
+        bail!(
+            "its version is \"{VERSION_PREFIX}{number}\", and this release reads \"{VERSION_PREFIX}{VERSION}\""
+        );
+    } else if number != Some(VERSION) {
+        // A missing or damaged file counts as version 1, because each other file has a version too.
+        let text = format!("{VERSION_PREFIX}{VERSION}\n");
+        if let Err(error) = disk.replace_file(VERSION_FILE_NAME, text.as_bytes()) {
             print_warning(format_args!(
                 "cannot write to {}: {error}",
                 disk.path.display()
             ));
         }
-    } else if version != VERSION_TEXT.as_bytes() {
-        bail!(
-            "its version is {:?}, and this release reads {:?}",
-            String::from_utf8_lossy(&version).trim_end(),
-            VERSION_TEXT.trim_end()
-        );
     }
     Ok(())
 }

@@ -6,6 +6,8 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::warning::print_warning;
+
 /// A completed operation on the named file of the state directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskStep<'a> {
@@ -36,6 +38,23 @@ impl Disk {
     /// A missing file is empty.
     pub fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         ignore_not_found(fs::read(self.path.join(name)))
+    }
+
+    /// The mesh can replace every file, so one that cannot be read counts as missing. It is
+    /// renamed, so that no store overwrites it.
+    pub fn read_boot_file(&self, name: &str) -> Vec<u8> {
+        self.read_file(name).unwrap_or_else(|error| {
+            let path = self.path.join(name);
+            let outcome = match fs::rename(&path, path.with_added_extension("unreadable")) {
+                Ok(()) => format!("it is renamed to {name}.unreadable"),
+                Err(error) => format!("cannot rename it: {error}"),
+            };
+            let path = path.display();
+            print_warning(format_args!(
+                "the node starts without {path}: {error}; {outcome}"
+            ));
+            Vec::new()
+        })
     }
 
     /// After a crash, `name` holds either its previous contents or `bytes`.
@@ -93,6 +112,13 @@ impl Disk {
             .as_ref()
             .map_or(Ok(()), |observer| observer.observe_step(step))
     }
+}
+
+pub(super) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
 }
 
 /// Turns a missing file into the default value.

@@ -7,6 +7,7 @@ mod disk;
 mod incident;
 mod picture;
 mod queue;
+mod reserve;
 
 pub(crate) use archive::list_archive_files;
 pub use archive::{Archive, HistoryConfig};

@@ -42,9 +42,9 @@ impl PictureFile {
         disk: Arc<Disk>,
         authority_public_key: &[u8; 32],
         unit_count: usize,
-    ) -> io::Result<(Self, Vec<PictureEntry>)> {
+    ) -> (Self, Vec<PictureEntry>) {
         let checksum_seed = xxh3_64(authority_public_key);
-        let entries = (disk.read_file(PICTURE_FILE_NAME)?.chunks(UNIT_BYTES))
+        let entries = (disk.read_boot_file(PICTURE_FILE_NAME).chunks(UNIT_BYTES))
             .filter_map(|copies| {
                 (copies.chunks(COPY_BYTES)).find_map(|copy| decode_copy(copy, checksum_seed))
             })
@@ -56,7 +56,7 @@ impl PictureFile {
             warning: ThrottledWarning::default(),
         };
         file.grow_map(unit_count);
-        Ok((file, entries))
+        (file, entries)
     }
 
     pub fn write_entry(&mut self, entry: &PictureEntry) {
@@ -153,7 +153,7 @@ mod tests {
 
     fn open_picture(path: &Path, key_byte: u8) -> (PictureFile, Vec<PictureEntry>) {
         let state = StateDirectory::open(path, None).unwrap();
-        state.directory.open_picture(&[key_byte; 32], 2).unwrap()
+        state.directory.open_picture(&[key_byte; 32], 2)
     }
 
     #[test]

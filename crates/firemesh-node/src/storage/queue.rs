@@ -71,7 +71,7 @@ impl DiskQueue {
 
     /// As `start_for_counter`, for all other files.
     pub fn start_for_directory(
-        directory: StateDirectory,
+        mut directory: StateDirectory,
         deliver: impl Fn(Vec<DiskReply>) + Send + 'static,
     ) -> io::Result<Self> {
         Self::start("disk", deliver, move |file, request| {
