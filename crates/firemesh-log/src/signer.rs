@@ -38,6 +38,8 @@ pub struct Signer {
     /// No update, and no link, may use a lower slot.
     min_slot: Slot,
     last_signed: Option<HashedUpdate>,
+    /// The highest slot of `reserved` that was signed, under any key.
+    max_signed_slot: Option<Slot>,
 }
 
 impl Signer {
@@ -52,6 +54,7 @@ impl Signer {
             last_request_slot: None,
             min_slot: 0,
             last_signed: None,
+            max_signed_slot: None,
         }
     }
 
@@ -80,11 +83,20 @@ impl Signer {
         };
         if let Some(range) = self.reserved.take_if(has_clock_jumped) {
             // A bound from the abandoned time would block every slot up to it.
-            let last_slot = (*range.end()).max(self.min_slot.saturating_sub(1));
+            let skipped_slot = self.min_slot.checked_sub(1);
             if current_slot < *range.start() {
                 self.min_slot = 0;
             }
-            self.retired.insert(*range.start()..=last_slot);
+            // Slots that were reserved and not signed stay free for when their time comes.
+            let signed_slot = (self.max_signed_slot.take())
+                .map(|slot| add_ms(slot, RESERVATION_MS).min(*range.end()));
+            if let Some(last_slot) = signed_slot
+                .max(skipped_slot)
+                .filter(|slot| slot >= range.start())
+            {
+                self.retired
+                    .insert(*range.start()..=last_slot, current_slot);
+            }
             self.last_signed = None;
         }
         // At least one slot ahead, however long slots are.
@@ -97,7 +109,7 @@ impl Signer {
             None => current_slot,
         };
         let mut counter = self.retired.clone();
-        counter.insert(first_slot..=last_slot);
+        counter.insert(first_slot..=last_slot, current_slot);
         self.in_flight = Some(first_slot..=last_slot);
         self.last_request_slot = Some(current_slot);
         Some(COUNTER_FORMAT.encode(&counter))
@@ -156,7 +168,8 @@ impl Signer {
             }
         }
         let head = *run.head();
-        self.last_signed = Some(head);
+        (self.last_signed, self.max_signed_slot) =
+            (Some(head), self.max_signed_slot.max(Some(slot)));
         let seal = self.identity.sign_update(self.scheme, &head);
         let bundle = Bundle::new(slot, vec![run], seal)?;
         Ok(VerifiedBundle::from_authentic(bundle))

@@ -8,9 +8,10 @@ use firemesh_types::{
     UnitProfile, UnixMs,
 };
 
+use crate::clock::read_monotonic_clock;
 use crate::position::SourceHealth;
 use crate::radio::BroadcastRepeater;
-use crate::tracks::Tracks;
+use crate::tracks::{TRACK_INTERVAL_MS, Tracks};
 
 /// One unit as this node knows it.
 #[derive(Clone, Debug)]
@@ -91,7 +92,22 @@ impl NodeState {
 
     pub fn apply_event(&mut self, event: &FeedEvent) {
         match event {
-            FeedEvent::TimeSet(time_base) => self.time_base = Some(*time_base),
+            FeedEvent::TimeSet(time_base) => {
+                let has_stepped_back = |previous: TimeBase| {
+                    previous
+                        .offset_micros
+                        .saturating_sub(time_base.offset_micros)
+                        > TRACK_INTERVAL_MS * 1000
+                };
+                if self
+                    .time_base
+                    .replace(*time_base)
+                    .is_none_or(has_stepped_back)
+                {
+                    let now_ms = time_base.to_unix_ms(read_monotonic_clock());
+                    self.tracks.remove_points_after(now_ms + TRACK_INTERVAL_MS);
+                }
+            }
             FeedEvent::Enrolled(profile) => {
                 let index = profile.unit.to_index();
                 if self.units.len() <= index {

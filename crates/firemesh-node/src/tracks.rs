@@ -85,6 +85,21 @@ impl Tracks {
         self.tracks[index].add_point(TrackPoint::new(fix, entry.key.epoch));
     }
 
+    /// Removes the points that a time which was ahead has left after `time_ms`.
+    pub fn remove_points_after(&mut self, time_ms: UnixMs) {
+        for track in &mut self.tracks {
+            let count = track
+                .points
+                .partition_point(|point| point.time_ms <= time_ms);
+            if count < track.points.len() {
+                track.points.truncate(count);
+                track.next_time_ms =
+                    (track.points.back()).map_or(0, |point| point.time_ms + TRACK_INTERVAL_MS);
+                track.has_read_history = false;
+            }
+        }
+    }
+
     /// Returns the oldest point first.
     pub fn get_points(&self, unit: UnitId) -> Vec<TrackPoint> {
         let track = self.tracks.get(unit.to_index());

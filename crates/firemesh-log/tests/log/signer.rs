@@ -115,6 +115,40 @@ fn counter_stays_small_and_forgets_no_slot() {
 }
 
 #[test]
+fn full_counter_keeps_the_slots_before_a_future_range_free() {
+    let unit = &Fleet::new(1).units[0];
+    let present = 1 << 32;
+    let earlier_slots = (1..20)
+        .rev()
+        .map(|day_count| present - day_count * 24 * HOUR_SLOTS);
+    for future_boot_count in [1, 20] {
+        let future_slots = (0..future_boot_count).map(|index| present + HOUR_SLOTS + index * 100);
+        let mut counter = Vec::new();
+        for slot in earlier_slots.clone().chain([present]).chain(future_slots) {
+            counter = boot_signer(unit, &counter, slot).1;
+        }
+        for slot in (present + 20..present + HOUR_SLOTS - 20).step_by(200) {
+            let signer;
+            (signer, counter) = boot_signer(unit, &counter, slot);
+            assert!(
+                signer.can_sign(slot),
+                "{future_boot_count}: {}",
+                slot - present
+            );
+        }
+    }
+}
+
+#[test]
+fn slots_that_a_wrong_clock_reserved_and_did_not_sign_stay_free() {
+    let (mut signer, _) = boot_signer(&Fleet::new(1).units[0], &[], 200);
+    for slot in (201..230).chain(100..240) {
+        renew_reservation(&mut signer, slot);
+        assert!(signer.can_sign(slot));
+    }
+}
+
+#[test]
 fn fork_of_the_signed_chain_is_refused() {
     let unit = &Fleet::new(1).units[0];
     let (mut signer, _) = boot_signer(unit, &[], 100);

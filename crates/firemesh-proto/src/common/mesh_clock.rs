@@ -7,8 +7,13 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, TimeBase, UnitId, UnixMs};
 use strum::FromRepr;
 
+use super::time_votes::MAX_DELAY_MICROS;
+
 const MAX_VOTE_COUNT: usize = 64;
 const VOTE_LIFETIME: Duration = Duration::from_secs(30);
+/// From this age a vote yields to a slightly lower one, so that a live neighbour's never expires.
+const VOTE_RENEWAL_AGE: Duration = Duration::from_secs(15);
+const WITNESS_LIFETIME: Duration = Duration::from_secs(10);
 /// Offsets this close describe one time.
 const AGREEMENT_MICROS: i64 = 400_000;
 /// Smaller corrections only reflect queueing delays.
@@ -24,6 +29,8 @@ pub enum TimeSource {
     Neighbours,
     #[default]
     Gnss,
+    /// GNSS time that the node's receiver now contradicts. It counts as `Neighbours`.
+    Disputed,
 }
 
 pub struct MeshClock {
@@ -35,6 +42,8 @@ pub struct MeshClock {
     time_base: Option<TimeBase>,
     /// When the first vote and the last one arrived.
     vote_span: Option<(Monotonic, Monotonic)>,
+    /// The last two units that have shown a time to have come, newest first, with its offset.
+    witnesses: [Option<(UnitId, i64, Monotonic)>; 2],
 }
 
 impl MeshClock {
@@ -47,6 +56,7 @@ impl MeshClock {
             vote_source: TimeSource::Neighbours,
             time_base: None,
             vote_span: None,
+            witnesses: [None; 2],
         }
     }
 
@@ -67,19 +77,54 @@ impl MeshClock {
             .filter(|_| last_at - first_at >= MIN_LIVE_SPAN)
     }
 
+    /// Takes a time that `unit` has signed in any form. Votes from before the time of two witnesses
+    /// are replays, however many units they name.
+    pub fn add_witness(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
+        let offset_micros = compute_offset_micros(now, time_ms);
+        if offset_micros < self.get_min_offset_micros(now) {
+            return;
+        }
+        if self.witnesses[0].is_none_or(|(other, ..)| other != unit) {
+            self.witnesses[1] = self.witnesses[0];
+        }
+        self.witnesses[0] = Some((unit, offset_micros, now));
+    }
+
+    fn get_min_offset_micros(&self, now: Monotonic) -> i64 {
+        let [first, second] = self.witnesses.map(|witness| match witness {
+            Some((_, offset_micros, at)) if now - at < WITNESS_LIFETIME => offset_micros,
+            _ => i64::MIN,
+        });
+        first.min(second).saturating_sub(MAX_DELAY_MICROS)
+    }
+
     /// Takes the time in a frame that `unit` has signed.
     pub fn add_vote(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs, source: TimeSource) {
+        let offset_micros = compute_offset_micros(now, time_ms);
+        let (min_micros, vote_count) = (self.get_min_offset_micros(now), self.votes.len());
+        if offset_micros < min_micros {
+            return;
+        }
+        self.votes.retain(|_, (offset, _)| *offset >= min_micros);
+        if vote_count > 0 && self.votes.is_empty() {
+            self.vote_source = TimeSource::Neighbours;
+        }
         self.votes.retain(|_, (_, at)| now - *at < VOTE_LIFETIME);
+        let source = match source {
+            TimeSource::Disputed => TimeSource::Neighbours,
+            source => source,
+        };
         if source > self.vote_source {
             self.votes.clear();
             self.vote_source = source;
         } else if source < self.vote_source {
             return;
         }
-        let offset_micros = compute_offset_micros(now, time_ms);
         self.vote_span.get_or_insert((now, now)).1 = now;
         let vote = self.votes.entry(unit).or_insert((offset_micros, now));
-        if offset_micros >= vote.0 {
+        let is_renewal = now - vote.1 >= VOTE_RENEWAL_AGE
+            && offset_micros.abs_diff(vote.0) <= MIN_CORRECTION_MICROS;
+        if offset_micros >= vote.0 || is_renewal {
             *vote = (offset_micros, now);
         }
         if self.votes.len() > MAX_VOTE_COUNT
@@ -112,7 +157,7 @@ impl MeshClock {
     }
 }
 
-fn compute_offset_micros(now: Monotonic, time_ms: UnixMs) -> i64 {
+pub(super) fn compute_offset_micros(now: Monotonic, time_ms: UnixMs) -> i64 {
     time_ms
         .saturating_mul(1000)
         .saturating_sub(now.micros as i64)

@@ -5,18 +5,23 @@ use std::sync::Arc;
 use firemesh_log::{
     HashedUpdate, Identity, MAX_RUN_LENGTH, Scheme, Signer, Update, VerifiedBundle,
 };
-use firemesh_types::{FeedEvent, Fix, GnssEpoch, Report, SigningState, Slot, UnixMs};
+use firemesh_types::{FeedEvent, Fix, GnssEpoch, Report, SigningState, Slot, UnixMs, UpdateHash};
 
 use super::checkpoints::CheckpointChain;
+use super::clock::{JITTER_MICROS, JUMP_LIMIT_MICROS};
 use crate::{Output, StateFile};
 
-/// A position older than this is reported as "no fix". It spans a 1 Hz receiver's interval.
+/// A position that arrived this long ago is reported as "no fix". It spans a 1 Hz receiver's interval.
 const FIX_TIMEOUT_MS: i64 = 1500;
 
 pub struct OwnLog {
     identity: Arc<Identity>,
     signer: Signer,
     report: Report,
+    /// Serves while the fix of `report` lies after the slot.
+    previous_report: Report,
+    /// How late the last epoch arrived, up to `JUMP_LIMIT_MICROS`.
+    delay_ms: i64,
     last_epoch_ms: UnixMs,
     epoch_interval_ms: i64,
     /// The newest updates of the current segment. Their slots are consecutive.
@@ -35,6 +40,8 @@ impl OwnLog {
             signer: Signer::new(identity.clone(), stored_counter, scheme),
             identity,
             report: Report::default(),
+            previous_report: Report::default(),
+            delay_ms: 0,
             last_epoch_ms: 0,
             epoch_interval_ms: 0,
             segment: Vec::new(),
@@ -113,8 +120,31 @@ impl OwnLog {
         self.signer.skip_through(slot);
     }
 
-    /// Takes an epoch that agrees with the node's clock.
-    pub(super) fn observe_epoch(&mut self, epoch: &GnssEpoch) {
+    /// Forgets the segment and the fix, whose times were ahead.
+    pub(super) fn abandon_future(&mut self) {
+        self.end_segment();
+        (self.report, self.previous_report) = Default::default();
+        self.last_epoch_ms = 0;
+    }
+
+    /// Returns whether `hash` is of the update that was signed last.
+    pub fn is_last_signed(&self, hash: &UpdateHash) -> bool {
+        (self.signed.as_ref()).is_some_and(|bundle| bundle.runs()[0].head().hash() == hash)
+    }
+
+    /// Takes an epoch that arrived at `now_ms`. One from the future would understate ages, and is
+    /// ignored. One that is very late counts only if it is the newest.
+    pub(super) fn observe_epoch(&mut self, now_ms: UnixMs, epoch: &GnssEpoch) {
+        let (delay_ms, max_delay_ms) = (
+            now_ms.saturating_sub(epoch.time_ms),
+            JUMP_LIMIT_MICROS / 1000,
+        );
+        if delay_ms < -JITTER_MICROS / 1000
+            || delay_ms > max_delay_ms && epoch.time_ms <= self.last_epoch_ms
+        {
+            return;
+        }
+        (self.previous_report, self.delay_ms) = (self.report, delay_ms.clamp(0, max_delay_ms));
         self.epoch_interval_ms = epoch.time_ms - self.last_epoch_ms;
         self.last_epoch_ms = epoch.time_ms;
         let fix = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix));
@@ -137,9 +167,12 @@ impl OwnLog {
     pub(super) fn get_due_time_ms(&self, slot: Slot) -> UnixMs {
         let incident = &self.identity.incident;
         let (start_ms, slot_ms) = (incident.to_start_ms(slot), i64::from(incident.slot_ms));
-        let next_epoch_ms = self.last_epoch_ms + self.epoch_interval_ms.min(FIX_TIMEOUT_MS);
-        let is_epoch_expected = self.last_epoch_ms < start_ms
-            && (start_ms..start_ms + slot_ms).contains(&next_epoch_ms);
+        // An epoch that is less late than this still arrives in the slot of its time.
+        let delay_ms = Some(self.delay_ms).filter(|delay_ms| *delay_ms >= slot_ms * 9 / 10);
+        let last_epoch_ms = self.last_epoch_ms + delay_ms.unwrap_or(0);
+        let next_epoch_ms = last_epoch_ms + self.epoch_interval_ms.min(FIX_TIMEOUT_MS);
+        let is_epoch_expected =
+            last_epoch_ms < start_ms && (start_ms..start_ms + slot_ms).contains(&next_epoch_ms);
         if is_epoch_expected {
             start_ms + slot_ms * 9 / 10
         } else {
@@ -154,7 +187,7 @@ impl OwnLog {
         outputs: &mut Vec<Output>,
     ) -> Option<HashedUpdate> {
         let head = self.segment.last();
-        if head.is_some_and(|head| head.slot() == slot) || !self.signer.can_sign(slot) {
+        if head.is_some_and(|head| head.slot() >= slot) || !self.signer.can_sign(slot) {
             return None;
         }
         // A skipped slot starts a segment, so that runs on air need no slot numbers.
@@ -179,16 +212,14 @@ impl OwnLog {
         }
         let incident = &self.identity.incident;
         // After time was corrected backwards, the last fix is in the future and must not be sent.
-        let fix = self
-            .report
-            .fix
-            .filter(|fix| fix.time_ms < incident.to_start_ms(slot + 1));
-        let is_recent =
-            fix.is_some_and(|fix| incident.to_start_ms(slot) - fix.time_ms < FIX_TIMEOUT_MS);
-        let report = Report {
-            fix,
-            has_fix: self.report.has_fix && is_recent,
+        let is_past = |report: &Report| {
+            (report.fix).is_none_or(|fix| fix.time_ms < incident.to_start_ms(slot + 1))
         };
+        let reports = [self.report, self.previous_report];
+        let mut report = reports.into_iter().find(is_past).unwrap_or_default();
+        report.has_fix &= report.fix.is_some_and(|fix| {
+            incident.to_start_ms(slot) - fix.time_ms < FIX_TIMEOUT_MS + self.delay_ms
+        });
         let certificate = &self.identity.certificate;
         let update = match &self.checkpoints {
             Some(chain) if previous.is_none() => {

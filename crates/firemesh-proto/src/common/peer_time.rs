@@ -19,8 +19,16 @@ pub struct PeerTimeCheck {
 }
 
 impl PeerTimeCheck {
-    /// Takes a frame whose time is too far from the node's, in either direction.
+    /// Takes a frame whose time is too far from the node's, in either direction. Once a peer has
+    /// confirmed the node's time, such a frame has only waited for the air, or is a replay.
     pub fn note_stale_frame(&mut self, now: Monotonic) {
+        if !self.has_any_peer_agreed {
+            self.note_other_time(now);
+        }
+    }
+
+    /// Takes an authenticated time that no delay explains.
+    pub(super) fn note_other_time(&mut self, now: Monotonic) {
         let first_at = self
             .get_recent_span(now)
             .map_or(now, |(first_at, _)| first_at);
@@ -71,6 +79,19 @@ mod tests {
         check.note_agreement();
         check.note_stale_frame(at_ms(3500));
         assert!(!check.has_conflict(at_ms(3500)));
+    }
+
+    #[test]
+    fn late_frames_do_not_contradict_a_confirmed_time() {
+        let mut check = PeerTimeCheck::default();
+        check.note_agreement();
+        for elapsed_ms in (0..20_000).step_by(500) {
+            check.note_stale_frame(at_ms(elapsed_ms));
+            assert!(!check.has_conflict(at_ms(elapsed_ms)));
+        }
+        check.note_other_time(at_ms(20_000));
+        check.note_other_time(at_ms(23_000));
+        assert!(check.has_conflict(at_ms(23_000)));
     }
 
     #[test]

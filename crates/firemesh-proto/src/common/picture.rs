@@ -2,6 +2,10 @@
 //!
 //! After a restart, each unit's stored entry is a lower bound. It is exact on an intact disk. A
 //! disk can be old without a sign of it, so updates from before the boot are held back as well.
+//!
+//! When time steps back, the entries of the abandoned time move with it, so that their ages stay
+//! true. They are flagged like stored ones. Their signed slots remain the lower bound until the new
+//! time is confirmed, or a spoofed receiver would let replays move them backwards.
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
@@ -38,6 +42,40 @@ struct ShownUnit {
     restart_count: u8,
     /// When `restart_count` and the suspicion expire.
     expiry_ms: UnixMs,
+    /// `Some` for an entry of this boot that has moved with the time: by how many slots it precedes
+    /// its signed one.
+    shift: Option<Slot>,
+    /// The lowest slot that may replace a moved entry.
+    min_slot: Slot,
+}
+
+impl ShownUnit {
+    fn new(entry: PictureEntry) -> Self {
+        Self {
+            entry,
+            restart_count: 0,
+            expiry_ms: 0,
+            shift: None,
+            min_slot: 0,
+        }
+    }
+
+    /// Returns whether `update` is too old to replace the entry. A stored entry's own update confirms it.
+    fn supersedes(&self, update: &HashedUpdate) -> bool {
+        let min_slot = self.entry.sequence + u64::from(!self.entry.is_from_before_restart);
+        update.slot() < min_slot.max(self.min_slot)
+            || self.shift > Some(0) && *update.hash() == self.entry.hash
+    }
+
+    fn set_shift(&mut self, shift: Slot, slot_ms: u32, outputs: &mut Vec<Output>) {
+        let change = self.shift.replace(shift).unwrap_or(0) as i64 - shift as i64;
+        self.entry.sequence = self.entry.sequence.saturating_add_signed(change);
+        if let Some(fix) = &mut self.entry.report.fix {
+            fix.time_ms = fix.time_ms.saturating_add(change * i64::from(slot_ms));
+        }
+        (self.entry.is_from_before_restart, self.expiry_ms) = (true, 0);
+        outputs.push(Output::Feed(FeedEvent::Restored(self.entry)));
+    }
 }
 
 impl Default for Picture {
@@ -92,11 +130,7 @@ impl Picture {
         if trust != Trust::Trusted {
             entry.trust = trust;
         }
-        *self.get_unit_mut(entry.key.unit) = Some(ShownUnit {
-            entry,
-            restart_count: 0,
-            expiry_ms: 0,
-        });
+        *self.get_unit_mut(entry.key.unit) = Some(ShownUnit::new(entry));
         outputs.push(Output::Feed(FeedEvent::Restored(entry)));
     }
 
@@ -108,9 +142,13 @@ impl Picture {
         trust: Trust,
         outputs: &mut Vec<Output>,
     ) {
-        let before = self.get_lower_bound(key.unit).map(|shown| shown.entry);
-        if before.is_none_or(|entry| entry.is_from_before_restart && entry.sequence < update.slot())
-        {
+        let before = self.get_lower_bound(key.unit);
+        if before.is_none_or(|shown| {
+            shown.entry.is_from_before_restart
+                && shown.entry.sequence < update.slot()
+                && !shown.supersedes(update)
+        }) {
+            let before = before.map(|shown| shown.entry);
             self.restore_entry(build_entry(key, update, trust, before), trust, outputs);
         }
     }
@@ -153,18 +191,16 @@ impl Picture {
         outputs: &mut Vec<Output>,
     ) -> bool {
         let before = self.get_lower_bound(key.unit);
-        // A stored entry's own update confirms it.
-        if before.is_some_and(|ShownUnit { entry, .. }| {
-            update.slot() < entry.sequence + u64::from(!entry.is_from_before_restart)
-        }) {
+        if before.is_some_and(|shown| shown.supersedes(update)) {
             return false;
         }
         let report = update.update().report;
-        let mut shown = ShownUnit {
-            entry: build_entry(key, update, trust, before.map(|shown| shown.entry)),
-            restart_count: 0,
-            expiry_ms: 0,
-        };
+        let mut shown = ShownUnit::new(build_entry(
+            key,
+            update,
+            trust,
+            before.map(|shown| shown.entry),
+        ));
         // A thief may have signed the entry of a replaced key, so nothing carries over from it.
         if let Some(before) = before.filter(|before| before.entry.key == key) {
             if now_ms < before.expiry_ms {
@@ -189,11 +225,53 @@ impl Picture {
         true
     }
 
-    /// Lets any update of `unit` be shown next.
-    pub(super) fn remove_unit(&mut self, unit: UnitId) {
-        if let Some(shown) = self.units.get_mut(unit.to_index()) {
-            *shown = None;
+    /// Moves this boot's entries from `first_slot` on back by `slot_count`.
+    pub(super) fn shift_back(
+        &mut self,
+        first_slot: Slot,
+        slot_count: Slot,
+        slot_ms: u32,
+        outputs: &mut Vec<Output>,
+    ) {
+        for shown in self.units.iter_mut().flatten() {
+            let is_of_this_boot = shown.shift.is_some() || !shown.entry.is_from_before_restart;
+            if is_of_this_boot && shown.entry.sequence >= first_slot {
+                shown.min_slot = shown.min_slot.max(shown.entry.sequence);
+                let shift = shown.shift.unwrap_or(0) + slot_count.min(shown.entry.sequence);
+                shown.set_shift(shift, slot_ms, outputs);
+            }
         }
+    }
+
+    /// Undoes up to `slot_count` of `shift_back`.
+    pub(super) fn shift_forward(
+        &mut self,
+        slot_count: Slot,
+        slot_ms: u32,
+        outputs: &mut Vec<Output>,
+    ) {
+        for shown in self.units.iter_mut().flatten() {
+            if let Some(shift) = shown.shift.filter(|_| shown.min_slot > 0) {
+                shown.set_shift(shift.saturating_sub(slot_count), slot_ms, outputs);
+            }
+        }
+    }
+
+    /// Lets updates of the corrected time replace the moved entries.
+    pub(super) fn confirm_shift(&mut self) {
+        (self.units.iter_mut().flatten()).for_each(|shown| shown.min_slot = 0);
+    }
+
+    /// Shows the node's own update flagged, while its time may have been set back.
+    pub(super) fn show_unconfirmed(
+        &mut self,
+        key: KeyId,
+        update: &HashedUpdate,
+        trust: Trust,
+        outputs: &mut Vec<Output>,
+    ) {
+        let before = self.get_lower_bound(key.unit).map(|shown| shown.entry);
+        self.restore_entry(build_entry(key, update, trust, before), trust, outputs);
     }
 
     pub(super) fn refresh_trust(
@@ -216,7 +294,9 @@ impl Picture {
     /// Returns the entry that no older update may replace.
     fn get_lower_bound(&self, unit: UnitId) -> Option<ShownUnit> {
         self.units.get(unit.to_index())?.filter(|shown| {
-            !shown.entry.is_from_before_restart || shown.entry.sequence <= self.max_stored_slot
+            !shown.entry.is_from_before_restart
+                || shown.shift.is_some()
+                || shown.entry.sequence <= self.max_stored_slot
         })
     }
 

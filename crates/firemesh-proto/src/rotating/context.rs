@@ -140,6 +140,22 @@ impl Context {
         (self.time.unix_ms).saturating_sub(self.replica.get_incident().to_start_ms(slot))
     }
 
+    /// Returns the last slot that a peer may have reached, if this node's source is late.
+    pub fn get_max_peer_slot(&self) -> u64 {
+        let lead_ms = if self.replica.may_be_late() {
+            FRAME_AGE_MS
+        } else {
+            0
+        };
+        let slot = (self.replica.get_incident()).to_slot(self.time.unix_ms + lead_ms);
+        slot.max(self.time.slot + 1)
+    }
+
+    /// Returns when a run of `slot` is no longer too far ahead to be shown.
+    pub fn get_acceptance_ms(&self, slot: u64) -> Ms {
+        self.now_ms - self.get_slot_age_ms(slot - 1) + 1
+    }
+
     /// Returns whether the node pushes the bundles of this round, or may still push the last one's.
     pub fn is_member(&self) -> bool {
         self.planner.is_on_duty(self.time.slot)

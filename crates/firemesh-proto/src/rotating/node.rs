@@ -37,6 +37,7 @@ use super::wire::item::{Fragment, Item, compute_item_id};
 use super::wire::key_request::KeyRequest;
 use super::wire::{FrameKind, Header, Stamp};
 use crate::common::drops::DropReason;
+use crate::common::replica::TimeCorrection;
 use crate::{Boot, Input, Output, Protocol, StateFile, WireFormat};
 
 pub struct RotatingNode {
@@ -278,6 +279,13 @@ impl RotatingNode {
             - RECEIPT_MARGIN_MS;
         let own_unit = context.get_own_unit();
         (context.radio).observe_receipts(own_unit, covered_ms, &broadcast.receipts);
+        if !context.radio.profile.has_send_reports
+            && is_signed
+            && let Some(departed_ms) =
+                (context.radio).find_departure_ms(own_unit, &broadcast.receipts)
+        {
+            (context.peers).observe_round_trip(now_ms, sender, departed_ms);
+        }
         audit_pushes(context, sender, &broadcast);
         for bytes in broadcast.items {
             self.handle_item(sender, bytes.into(), is_signed);
@@ -321,6 +329,13 @@ impl RotatingNode {
         }
         if let Some(digest) = broadcast.digest {
             let context = &mut self.context;
+            if context.replica.has_unconfirmed_step()
+                && let Some(head) = context.ledger.get_head(context.get_own_unit())
+                && context.replica.own_log.is_last_signed(&head.hash)
+                && digest.items.iter().any(|(id, _)| *id == head.item.id)
+            {
+                context.replica.confirm_step();
+            }
             self.puller.observe_digest(context, sender, &digest);
             if is_reliable {
                 let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
@@ -414,7 +429,41 @@ impl RotatingNode {
         context.retire_items();
     }
 
+    /// Makes sure that no update of a time that was ahead is passed on when its slot comes.
+    fn apply_time_corrections(&mut self) {
+        let (context, catch_up) = (&mut self.context, &mut self.acceptance.catch_up);
+        for correction in std::mem::take(&mut context.replica.time_corrections) {
+            match correction {
+                TimeCorrection::SteppedBack(first_slot) => {
+                    catch_up.suspend_heads(context, first_slot);
+                    (context.ledger).remove_heads_after(first_slot.saturating_sub(1));
+                    context.history.close_segment();
+                    self.collector.remove_runs();
+                    self.near_units.remove_runs();
+                }
+                TimeCorrection::Confirmed(first_slot) => {
+                    drop(catch_up.take_suspended_heads());
+                    context
+                        .history
+                        .remove_from(first_slot, &mut context.outputs);
+                }
+                TimeCorrection::Undone => {
+                    for item in catch_up.take_suspended_heads() {
+                        self.intake.add_bundle(context, item, true);
+                    }
+                }
+            }
+        }
+        // Neighbours with the same time would otherwise never learn of each other.
+        if context.replica.is_outvoted(context.time.now)
+            && context.now_ms - context.advertised_ms >= 2 * ROUND_MS
+        {
+            context.advertise_for(ROUND_MS / 4);
+        }
+    }
+
     fn start_slot(&mut self) {
+        self.apply_time_corrections();
         let context = &mut self.context;
         if context.time.slot.abs_diff(self.slot) > context.timing.count_slots(2 * ROUND_MS) {
             context.joined_ms = context.now_ms;
@@ -467,6 +516,10 @@ impl RotatingNode {
                 context
                     .history
                     .remove_expired(self.slot, &mut context.outputs);
+            }
+            if context.replica.is_time_confirmed() {
+                let future_slot = self.slot + 2 + context.timing.count_slots(LIVE_MS);
+                (context.history).remove_from(future_slot, &mut context.outputs);
             }
             tracing::debug!(
                 is_member = context.planner.is_on_duty(self.slot),

@@ -5,26 +5,28 @@ mod key_changes;
 mod record_handling;
 mod record_store;
 mod runs;
+mod time_changes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_log::{Identity, Incident, Proof, Record, Scheme};
-use firemesh_types::{
-    FeedEvent, KeyId, Monotonic, ProtocolStatus, SigningState, Slot, TimeBase, UnitId, UnixMs,
-};
+use firemesh_types::{KeyId, Monotonic, ProtocolStatus, SigningState, Slot, TimeBase, UnixMs};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 pub use self::chain_store::ChainStore;
 pub use self::record_handling::RecordError;
 use self::record_store::RecordStore;
-use super::clock::{GnssClock, JUMP_LIMIT_MICROS};
+use self::time_changes::AbandonedTime;
+pub use self::time_changes::TimeCorrection;
+use super::clock::JUMP_LIMIT_MICROS;
 use super::directory::Directory;
 use super::drops::DropCounters;
 use super::hop_schedule::HopSchedule;
 use super::mesh_clock::{MeshClock, TimeSource};
+use super::node_clock::NodeClock;
 use super::own_log::OwnLog;
 use super::peer_time::PeerTimeCheck;
 use super::picture::Picture;
@@ -36,8 +38,9 @@ use crate::{Boot, Input, Output, StateFile};
 const WALL_CLOCK_DELAY: Duration = Duration::from_millis(2000);
 /// Far enough from `i64::MAX` that a damaged file name cannot overflow a time in microseconds.
 const MAX_HISTORY_MS: UnixMs = 1 << 48;
-/// How far the GNSS times of two boots may differ, through the delay of the position source.
-const BOOT_TIME_MARGIN: Duration = Duration::from_millis(400);
+/// How far the GNSS times of two boots may differ, through the delay of the position source and
+/// the part of it that the earlier boot had corrected.
+const BOOT_TIME_MARGIN: Duration = Duration::from_micros(400_000 + JUMP_LIMIT_MICROS as u64);
 /// A peer's signed time, or the end of its update's slot, that is this close confirms the node's time.
 pub const PEER_AGREEMENT_MS: u64 = 500;
 
@@ -77,7 +80,12 @@ pub struct Replica<Chains = ()> {
     pub has_time_stepped_back: bool,
     /// Set when a store of the silent heads fails. The protocol clears it and repeats the store.
     pub has_heads_store_failed: bool,
-    clock: GnssClock,
+    /// The protocol takes them, and applies them to what it holds.
+    pub time_corrections: Vec<TimeCorrection>,
+    clock: NodeClock,
+    /// The first slot of which an update may have been accepted since time last jumped.
+    time_start_slot: Slot,
+    abandoned_time: Option<AbandonedTime>,
     mesh_clock: MeshClock,
     started_at: Monotonic,
     is_own_certificate_new: bool,
@@ -109,7 +117,10 @@ impl<Chains: ChainStore> Replica<Chains> {
             peer_time_check: PeerTimeCheck::default(),
             has_time_stepped_back: false,
             has_heads_store_failed: false,
-            clock: GnssClock::default(),
+            time_corrections: Vec::new(),
+            clock: NodeClock::new(boot.now, boot.wall_clock_ms),
+            time_start_slot: Slot::MAX,
+            abandoned_time: None,
             mesh_clock: MeshClock::new(boot.now, boot.wall_clock_ms.max(history_ms)),
             started_at: boot.now,
             is_own_certificate_new: false,
@@ -187,30 +198,6 @@ impl<Chains: ChainStore> Replica<Chains> {
         }
     }
 
-    /// Takes the time in a frame that `unit` has signed, which a node without GNSS time follows.
-    pub fn observe_peer_time(
-        &mut self,
-        now: Monotonic,
-        unit: UnitId,
-        time_ms: UnixMs,
-        source: TimeSource,
-    ) {
-        if let Some(time_base) = self.clock.get_time_base() {
-            match time_base.to_unix_ms(now).abs_diff(time_ms) {
-                _ if unit == self.get_own_key().unit || source != TimeSource::Gnss => {}
-                ..=PEER_AGREEMENT_MS => self.peer_time_check.note_agreement(),
-                _ => self.peer_time_check.note_stale_frame(now),
-            }
-        } else {
-            let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
-            let previous_base = self.get_time_base(now);
-            self.mesh_clock.add_vote(now, unit, time_ms, source);
-            if self.get_time_source() == TimeSource::Neighbours {
-                self.apply_time_change(now, previous_base, had_mesh_time);
-            }
-        }
-    }
-
     /// Returns `None` for a moment after boot. A node without GNSS time then falls back to its
     /// neighbours' time, which lets it receive, but neither sign nor state an age.
     pub fn get_time(&self, now: Monotonic) -> Option<Time> {
@@ -230,29 +217,8 @@ impl<Chains: ChainStore> Replica<Chains> {
         match input {
             Input::Frame(_) => self.hop_schedule.count_frame(),
             Input::Gnss { epoch, queue_delay } => {
-                let (time_base, previous_base) =
-                    (self.clock.get_time_base(), self.get_time_base(now));
-                let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
-                self.clock
-                    .set_independent_time(self.mesh_clock.get_live_time_base());
                 // A clock that counted the wait for this thread would understate every age.
-                let delay_micros = queue_delay.as_micros() as u64;
-                let read_at = Monotonic::from_micros(now.micros.saturating_sub(delay_micros));
-                if self.clock.observe_epoch(read_at, epoch.time_ms) {
-                    self.own_log.observe_epoch(epoch);
-                }
-                if let Some(new_base) = self
-                    .clock
-                    .get_time_base()
-                    .filter(|new_base| Some(*new_base) != time_base)
-                {
-                    outputs.push(Output::Feed(FeedEvent::TimeSet(new_base)));
-                    if self.apply_time_change(now, previous_base, had_mesh_time)
-                        && time_base.is_some()
-                    {
-                        self.abandon_own_future();
-                    }
-                }
+                self.observe_epoch(now, now.saturating_sub(*queue_delay), epoch, outputs);
             }
             Input::Stored {
                 file: StateFile::Counter,
@@ -292,7 +258,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.records.remove_expired_hop_keys(time.unix_ms);
         }
         let mut deadline_ms = self.hop_schedule.poll(time.unix_ms, outputs);
-        self.own_log.is_withheld = !self.may_send_positions();
+        self.own_log.is_withheld = !self.may_send_positions() || self.is_outvoted(now);
         if let Some(loads) = self.hop_schedule.take_schedule() {
             let to_monotonic = |(time_ms, key)| (time.to_monotonic(time_ms), key);
             outputs.push(Output::ScheduleHopKeys(
@@ -316,11 +282,14 @@ impl<Chains: ChainStore> Replica<Chains> {
         };
         ProtocolStatus {
             signing: match signing {
+                SigningState::Signing if self.is_outvoted(now) => SigningState::WaitingForTime,
                 SigningState::Signing if self.own_log.is_withheld => SigningState::WaitingForHopKey,
                 _ => signing,
             },
             fixes_per_signature: 1,
-            has_time_conflict: self.clock.has_conflict() || self.peer_time_check.has_conflict(now),
+            has_time_conflict: self.clock.has_conflict(now)
+                || self.is_outvoted(now)
+                || self.peer_time_check.has_conflict(now),
             hop_key_epoch: self.hop_schedule.get_epoch(),
             pending_hop_key: self.hop_schedule.get_pending_change(),
             dropped_frames: self.drops.to_map(),
@@ -337,38 +306,6 @@ impl<Chains: ChainStore> Replica<Chains> {
         mesh_base.or_else(|| {
             (self.get_uptime(now) >= WALL_CLOCK_DELAY).then(|| self.mesh_clock.get_time_base())
         })
-    }
-
-    /// Call it after GNSS or a neighbour has given the time. Returns whether time stepped back.
-    fn apply_time_change(
-        &mut self,
-        now: Monotonic,
-        previous_base: Option<TimeBase>,
-        had_mesh_time: bool,
-    ) -> bool {
-        let Some(base) = self.get_time_base(now) else {
-            return false;
-        };
-        let boot_ms = base.to_unix_ms(self.started_at).max(0);
-        self.picture
-            .set_boot_slot(self.get_incident().to_slot(boot_ms), self.has_gnss_time());
-        let step_micros = previous_base.map_or(0, |previous| {
-            base.offset_micros.saturating_sub(previous.offset_micros)
-        });
-        let has_jumped = step_micros.unsigned_abs() > JUMP_LIMIT_MICROS as u64;
-        if has_jumped {
-            self.peer_time_check.note_jump();
-        }
-        if has_jumped || !had_mesh_time {
-            self.hop_schedule
-                .start_key_check(base.to_unix_ms(now).max(0));
-        }
-        let has_stepped_back = has_jumped && step_micros < 0;
-        if has_stepped_back {
-            self.hop_schedule.undo_early_changes(base.to_unix_ms(now));
-        }
-        self.has_time_stepped_back |= has_stepped_back;
-        has_stepped_back
     }
 
     /// Returns when to call it again.
@@ -392,19 +329,12 @@ impl<Chains: ChainStore> Replica<Chains> {
         }
         if let Some(update) = self.own_log.make_update(time.slot, outputs) {
             let trust = self.get_shown_trust(key);
-            self.picture
-                .show(key, &update, trust, time.unix_ms, outputs);
+            if self.has_unconfirmed_step() {
+                self.picture.show_unconfirmed(key, &update, trust, outputs);
+            } else {
+                (self.picture).show(key, &update, trust, time.unix_ms, outputs);
+            }
         }
         next_slot_ms
-    }
-
-    /// Forgets the updates made under a time that was ahead, which peers with the right time
-    /// refused. The signer still never reuses their slots. Other units' entries stay, or a spoofed
-    /// receiver would let replays move them backwards.
-    fn abandon_own_future(&mut self) {
-        let unit = self.get_own_key().unit;
-        self.own_log.end_segment();
-        self.chains.remove_unit(unit);
-        self.picture.remove_unit(unit);
     }
 }

@@ -3,7 +3,7 @@
 use firemesh_log::{Run, VerifiedBundle};
 use firemesh_types::FeedEvent;
 
-use super::{ChainStore, PEER_AGREEMENT_MS, Replica, Time};
+use super::{ChainStore, Replica, Time};
 use crate::Output;
 
 impl<Chains: ChainStore> Replica<Chains> {
@@ -22,10 +22,8 @@ impl<Chains: ChainStore> Replica<Chains> {
         if key == self.get_own_key() && self.own_log.get_segment().is_empty() {
             self.own_log.skip_through(bundle.slot());
         }
-        // A node that is its mesh's only forwarder hears no signed time, only updates.
-        let slot_end_ms = self.get_incident().to_start_ms(bundle.slot() + 1);
-        if key != self.get_own_key() && time.unix_ms - slot_end_ms <= PEER_AGREEMENT_MS as i64 {
-            self.peer_time_check.note_agreement();
+        if key != self.get_own_key() {
+            self.observe_run_time(time, run);
         }
         let trust = self.get_shown_trust(key);
         for update in &run.updates {

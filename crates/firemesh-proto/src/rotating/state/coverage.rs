@@ -79,6 +79,15 @@ impl CoverageIndex {
         }
     }
 
+    pub fn remove_from(&mut self, slot: Slot) {
+        for intervals in &mut self.intervals {
+            intervals.retain_mut(|held| {
+                held.slots.end = held.slots.end.min(slot);
+                !held.slots.is_empty()
+            });
+        }
+    }
+
     /// Returns the gaps that have closed since the last call. A unit's first interval closes a gap
     /// from the start of the history. One side's coverage suffices, so the larger omits the gap.
     pub fn take_gaps(&mut self) -> Vec<Range<Slot>> {

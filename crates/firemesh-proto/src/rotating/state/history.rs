@@ -161,6 +161,24 @@ impl History {
         }
     }
 
+    /// Removes the bundles and files from `first_slot` on, which are of a time that was ahead. A later
+    /// boot would offer them once their slots have come.
+    pub fn remove_from(&mut self, first_slot: Slot, outputs: &mut Vec<Output>) {
+        self.coverage.remove_from(first_slot);
+        let items = self.items.split_off(&first_slot).into_values().flatten();
+        self.byte_count -= items.map(|item| item.len()).sum::<usize>();
+        self.unread.retain(|segment| *segment < first_slot);
+        self.open_segment.take_if(|segment| *segment >= first_slot);
+        for segment in self.segments.split_off(&first_slot) {
+            outputs.push(Output::Remove(StateFile::History(segment)));
+        }
+    }
+
+    /// Makes the next bundle begin a file, so that none holds bundles of two times.
+    pub fn close_segment(&mut self) {
+        self.open_segment = None;
+    }
+
     fn insert_item(&mut self, slot: Slot, item: Arc<[u8]>) {
         self.byte_count += item.len();
         self.items.entry(slot).or_default().push(item);

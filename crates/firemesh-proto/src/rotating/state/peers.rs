@@ -15,6 +15,8 @@ use crate::rotating::wire::broadcast::{Broadcast, REPORT_COUNT};
 const RETENTION_MS: Ms = 10_000;
 /// How far behind a sender's clock is taken to be at most, until its frames show otherwise.
 const INITIAL_OFFSET_MS: Ms = 10;
+/// A sender that is further ahead does not stay so.
+const MAX_LEAD_MS: Ms = 100;
 const MAX_DELAY_MS: Ms = 300;
 const MAX_PEER_COUNT: usize = 256;
 /// How long a peer's last frame counts towards the delay.
@@ -64,6 +66,8 @@ pub struct Peer {
     mean_ratios: [Option<f64>; 2],
 
     pub delay_ms: Ms,
+    /// When the last frame that it confirmed had left, and by how much `delay_ms` exceeded the round trip.
+    round_trip: (Ms, Ms),
 }
 
 pub struct Peers {
@@ -252,6 +256,7 @@ impl Peers {
                 mean_step_count: 1.0 / (1.0 - self.frame_loss.unwrap_or(0.3)),
                 sample_counts: Default::default(),
                 mean_ratios: [None; 2],
+                round_trip: (NEVER, 0),
 
                 delay_ms: 0,
             });
@@ -261,6 +266,10 @@ impl Peers {
                 .resize(unit.to_index() + 1, INITIAL_OFFSET_MS);
         }
         let min_offset_ms = &mut self.min_offsets_ms[unit.to_index()];
+        // The sender was ahead, and one of the two clocks has been corrected.
+        if *min_offset_ms < -MAX_LEAD_MS && offset_ms >= 0 {
+            *min_offset_ms = INITIAL_OFFSET_MS;
+        }
         *min_offset_ms = offset_ms.min(*min_offset_ms);
         let delay_ms = offset_ms - *min_offset_ms;
         let peer = self.get_mut(unit).expect("the peer was added above");
@@ -302,6 +311,23 @@ impl Peers {
             self.delay_samples.0 + self.delay_ms,
             self.delay_samples.1 + 1,
         );
+    }
+
+    /// Call it when the last broadcast of `unit` has a receipt for a frame of `departed_ms`. It cannot
+    /// have waited longer than that round trip, so the rest of its delay is its clock, which a late
+    /// position source has set back. That takes two frames, because receipts can collide.
+    pub fn observe_round_trip(&mut self, now_ms: Ms, unit: UnitId, departed_ms: Ms) {
+        let Some(peer) = self
+            .get_mut(unit)
+            .filter(|peer| peer.round_trip.0 != departed_ms)
+        else {
+            return;
+        };
+        let excess_ms = (peer.delay_ms - (now_ms - departed_ms)).max(0);
+        let confirmed_ms = excess_ms.min(peer.round_trip.1);
+        peer.round_trip = (departed_ms, excess_ms - confirmed_ms);
+        peer.delay_ms -= confirmed_ms;
+        self.min_offsets_ms[unit.to_index()] += confirmed_ms;
     }
 
     /// Returns how long a frame of `unit` has waited, if this node's time is `offset_ms` past the frame's.

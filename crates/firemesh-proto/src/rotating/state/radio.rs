@@ -245,6 +245,12 @@ impl Radio {
         }
     }
 
+    /// Returns when the newest own frame that `receipts` name was handed to the radio.
+    pub fn find_departure_ms(&self, own_unit: UnitId, receipts: &[u16]) -> Option<Ms> {
+        let is_named = |departure: &&Departure| matches!(departure.ticket, Ticket::Data(sequence) if receipts.contains(&compute_receipt(own_unit, sequence)));
+        Some(self.departed.iter().rfind(is_named)?.departed_ms)
+    }
+
     pub fn count_arrival(&mut self, now_ms: Ms, length: usize, is_witness: bool) {
         if now_ms - self.window_started_ms >= RATE_WINDOW_MS {
             (self.window_started_ms, self.window_byte_count) = (now_ms, 0);

@@ -42,6 +42,10 @@ impl Acceptance {
         source: Source,
     ) {
         let slot = bundle.slot();
+        // Time has stepped back during the verification.
+        if slot > context.time.slot + 1 {
+            return;
+        }
         let head_item = Arc::new(HeadItem {
             id: item.id,
             member_count: bundle.runs().len(),

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use firemesh_types::{UnitId, UnixMs};
 
+use super::time_evidence::TimeEvidence;
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 use crate::common::mesh_clock::TimeSource;
@@ -31,6 +32,7 @@ pub struct Admission {
     shared_budget: Budget,
     /// The tokens of the frames that a tag has admitted. A copy with any body gets no second check.
     tagged_tokens: VecDeque<Token>,
+    time_evidence: TimeEvidence,
 }
 
 struct Sender {
@@ -56,6 +58,7 @@ impl Default for Admission {
             senders: Vec::new(),
             shared_budget: create_check_budget(),
             tagged_tokens: VecDeque::new(),
+            time_evidence: TimeEvidence::default(),
         }
     }
 }
@@ -70,7 +73,7 @@ impl Admission {
     ) -> Result<(Poll, UnixMs, bool), DropReason> {
         let (stamp, body) = Stamp::decode(body).ok_or(DropReason::Malformed)?;
         let time_ms = expand_time(stamp.time, context.time.unix_ms);
-        check_time(context, time_ms)?;
+        check_time(context, unit, time_ms)?;
         let has_token = self.get_sender(unit).advance_anchor(stamp)?;
         if has_token && let Some(peer) = context.peers.get_mut(unit) {
             peer.count_frame(stamp.sequence);
@@ -105,7 +108,8 @@ impl Admission {
             (message.get(HEADER_BYTES..).and_then(Stamp::decode)).ok_or(DropReason::Malformed)?;
         // A node without GNSS time takes its time from these frames.
         if context.replica.has_gnss_time() {
-            check_time(context, expand_time(stamp.time, context.time.unix_ms))?;
+            check_time(context, unit, expand_time(stamp.time, context.time.unix_ms))
+                .inspect_err(|_| self.time_evidence.observe_stale_frame(context, unit, frame))?;
         }
         let (tags, body) = ReceiverTags::decode(body).ok_or(DropReason::Malformed)?;
         let credential = self.check_credential(context, unit, stamp, tags)?;
@@ -135,7 +139,10 @@ impl Admission {
                 broadcast.time_source,
             );
         }
-        check_time(context, broadcast.time_ms)?;
+        check_time(context, unit, broadcast.time_ms).inspect_err(|_| {
+            self.time_evidence
+                .observe_bundles(context, unit, &broadcast)
+        })?;
         if broadcast.time_source == TimeSource::Gnss {
             context.replica.hop_schedule.confirm_time(broadcast.time_ms);
         }
@@ -168,7 +175,7 @@ impl Admission {
         body: &'a [u8],
     ) -> Result<(Stamp, Broadcast<'a>), DropReason> {
         let (stamp, body) = Stamp::decode(body).ok_or(DropReason::Malformed)?;
-        check_time(context, expand_time(stamp.time, context.time.unix_ms))?;
+        check_time(context, unit, expand_time(stamp.time, context.time.unix_ms))?;
         let sender = self.get_sender(unit);
         if !sender.advance_anchor(stamp)? {
             return Err(DropReason::BadToken);
@@ -287,13 +294,16 @@ impl Sender {
     }
 }
 
-pub fn check_time(context: &mut Context, time_ms: UnixMs) -> Result<(), DropReason> {
+pub fn check_time(context: &mut Context, unit: UnitId, time_ms: UnixMs) -> Result<(), DropReason> {
     if time_ms.abs_diff(context.time.unix_ms) > FRAME_AGE_MS as u64 {
         context
             .replica
             .peer_time_check
             .note_stale_frame(context.time.now);
-        context.radio.backlog.observe_stale_frame(context.now_ms);
+        // A sender with another time says nothing of the radio's queue.
+        if context.replica.may_share_time(context.time.now, unit) {
+            context.radio.backlog.observe_stale_frame(context.now_ms);
+        }
         return Err(DropReason::Stale);
     }
     Ok(())

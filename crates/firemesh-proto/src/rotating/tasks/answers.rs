@@ -102,7 +102,7 @@ impl Answers {
             }
             return Err(DropReason::NotAddressed);
         }
-        check_time(context, envelope.time_ms)?;
+        check_time(context, unit, envelope.time_ms)?;
         if !context
             .get_receive_key(unit)
             .is_some_and(|key| envelope.is_authentic(&key))

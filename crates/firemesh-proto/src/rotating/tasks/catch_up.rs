@@ -3,6 +3,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use firemesh_log::{VerifiedBundle, archive, decode_bundle_header};
 use firemesh_types::{Slot, UnitId};
@@ -18,6 +19,8 @@ pub struct CatchUp {
     /// The file of the last boot, until GNSS or a neighbour has given the time.
     heads_file: Vec<u8>,
     has_read_history: bool,
+    /// The items of the heads that a jump back has removed. They stay on disk while it may be undone.
+    suspended_heads: BTreeMap<ItemId, Arc<[u8]>>,
     /// Each unit's bundle, the index of its run, and when it arrived.
     held_back: BTreeMap<UnitId, (VerifiedBundle, usize, Ms)>,
     /// For each sender: how the silent heads of its last digest compared, and when that came.
@@ -43,6 +46,7 @@ impl CatchUp {
         Self {
             heads_file: heads_file.to_vec(),
             has_read_history: false,
+            suspended_heads: BTreeMap::new(),
             held_back: BTreeMap::new(),
             objection_ms: NEVER,
             past_capacity_ms: NEVER,
@@ -81,6 +85,8 @@ impl CatchUp {
                     .ledger
                     .get_head(unit)
                     .is_none_or(|head| head.slot < slot)
+                    // No earlier boot can hold a later slot, unless its time was ahead.
+                    && context.get_slot_age_ms(slot) + FRAME_AGE_MS + context.timing.slot_ms >= context.get_uptime_ms()
                 {
                     bundles.extend(context.history.iter_bundles(slot..=slot).find(has_unit));
                 }
@@ -93,6 +99,23 @@ impl CatchUp {
             is_signed: true,
             sender: None,
         }))
+    }
+
+    /// Call it when time has stepped back, before the heads from `first_slot` on are removed.
+    pub fn suspend_heads(&mut self, context: &Context, first_slot: Slot) {
+        let heads = (context.ledger.iter_heads()).filter(|head| head.slot >= first_slot);
+        (self.suspended_heads).extend(heads.map(|head| (head.item.id, head.item.bytes.clone())));
+        (self.held_back).retain(|_, (bundle, ..)| bundle.slot() < first_slot);
+    }
+
+    pub fn take_suspended_heads(&mut self) -> impl Iterator<Item = Received> + use<> {
+        let items = std::mem::take(&mut self.suspended_heads).into_iter();
+        items.map(|(id, bytes)| Received {
+            id,
+            bytes,
+            is_signed: true,
+            sender: None,
+        })
     }
 
     pub fn observe_head(&mut self, context: &Context, bundle: &VerifiedBundle, run_index: usize) {
@@ -243,7 +266,8 @@ impl CatchUp {
             .ledger
             .iter_heads()
             .filter(|head| head.slot < cutoff);
-        let items = BTreeMap::from_iter(silent.map(|head| (head.item.id, &head.item.bytes)));
+        let mut items = BTreeMap::from_iter(silent.map(|head| (head.item.id, &head.item.bytes)));
+        items.extend(self.suspended_heads.iter().map(|(id, bytes)| (*id, bytes)));
         if std::mem::take(&mut context.replica.has_heads_store_failed)
             || !items.keys().eq(&self.stored_ids)
         {

@@ -22,9 +22,12 @@ use crate::rotating::wire::uplink::Uplink;
 
 /// Two runs of one origin and slot are a proof, and more add nothing.
 const MAX_VERSION_COUNT: usize = 2;
+const MAX_EARLY_FRAME_COUNT: usize = 1024;
 
 pub struct Collector {
     slots: BTreeMap<Slot, SlotState>,
+    /// The uplinks that are ahead of a late source, by slot and origin, until their slots are next.
+    early_frames: BTreeMap<(Slot, UnitId), Vec<u8>>,
     is_verifying: bool,
     poll_budget: Budget,
     roster: Arc<Roster>,
@@ -48,6 +51,7 @@ impl Collector {
     pub fn new(roster: Arc<Roster>) -> Self {
         Self {
             slots: BTreeMap::new(),
+            early_frames: BTreeMap::new(),
             is_verifying: false,
             poll_budget: Budget::default(),
             roster,
@@ -63,6 +67,12 @@ impl Collector {
         state.add_uplink(context, Bundle::clone(bundle), 0);
     }
 
+    /// Call it when time has stepped back.
+    pub fn remove_runs(&mut self) {
+        self.slots.clear();
+        self.early_frames.clear();
+    }
+
     /// Returns whether the uplink is new.
     pub fn handle_uplink(
         &mut self,
@@ -70,6 +80,18 @@ impl Collector {
         origin: UnitId,
         frame: &[u8],
     ) -> Result<bool, DropReason> {
+        if let Some(Uplink { slot, .. }) = Uplink::decode(frame, context.get_max_peer_slot() - 1)
+            .filter(|uplink| uplink.slot > context.time.slot + 1)
+            .filter(|uplink| {
+                (context.get_receive_key(origin)).is_some_and(|key| uplink.find_tag(&key).is_some())
+            })
+        {
+            return Ok(self.early_frames.len() < MAX_EARLY_FRAME_COUNT
+                && self
+                    .early_frames
+                    .insert((slot, origin), frame.to_vec())
+                    .is_none());
+        }
         let uplink = Uplink::decode(frame, context.time.slot).ok_or(DropReason::Malformed)?;
         if context.get_slot_age_ms(uplink.slot) > LIVE_MS {
             context
@@ -131,6 +153,12 @@ impl Collector {
     }
 
     pub fn poll(&mut self, context: &mut Context, transmitter: &mut Transmitter) {
+        let next_slot = context.time.slot + 1;
+        let due = (self.early_frames).extract_if(..(next_slot + 1, UnitId(0)), |_, _| true);
+        for ((_, origin), frame) in Vec::from_iter(due) {
+            // The frame has been counted.
+            let _ = self.handle_uplink(context, origin, &frame);
+        }
         while (self.slots.first_key_value())
             .is_some_and(|(slot, _)| context.get_slot_age_ms(*slot) > 2 * LIVE_MS)
         {

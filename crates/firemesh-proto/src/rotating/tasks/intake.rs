@@ -24,7 +24,8 @@ pub struct Intake {
     verifying: Vec<Received>,
     /// The bundles with a key whose certificate has not arrived.
     blocked: Vec<(Received, Ms)>,
-    /// Small bundles that wait for a collector's bundle to supersede them, each until its time.
+    /// Small bundles that wait for a collector's bundle to supersede them, and bundles that
+    /// are ahead of a late source, each until its time.
     deferred: Vec<(Received, Ms)>,
 }
 
@@ -63,13 +64,19 @@ impl Intake {
             return context.reject_data(sender, item.is_signed);
         }
         let is_useful = has_useful_run(context, &bundle);
-        if bundle.slot() > context.time.slot + 1
+        if bundle.slot() > context.get_max_peer_slot()
             || item.sender.is_some() && self.pending.len() >= MAX_WAITING_COUNT
             || is_useful && !is_requested && !pay_for_bundle(context, &item, &bundle)
         {
             return;
         }
         context.store.insert(context.now_ms, item.id, &item.bytes);
+        if bundle.slot() > context.time.slot + 1 {
+            if is_useful && self.deferred.len() < MAX_WAITING_COUNT {
+                (self.deferred).push((item, context.get_acceptance_ms(bundle.slot())));
+            }
+            return;
+        }
         // A rogue can send overheard uplinks ahead of their collector, and every member would forward both.
         let delay_ms = SMALL_BUNDLE_AGE_MS - context.get_slot_age_ms(bundle.slot());
         let round = context.timing.to_round(bundle.slot());

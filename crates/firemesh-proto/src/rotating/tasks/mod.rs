@@ -22,4 +22,5 @@ mod suppression;
 pub mod surveyor;
 pub mod synchronizer;
 mod tagger;
+pub mod time_evidence;
 pub mod transmitter;

@@ -77,6 +77,12 @@ impl NearUnits {
         Some(due_ms)
     }
 
+    /// Call it when time has stepped back.
+    pub fn remove_runs(&mut self) {
+        self.waiting.clear();
+        self.shown.clear();
+    }
+
     pub fn poll(
         &mut self,
         context: &mut Context,
@@ -124,10 +130,8 @@ impl NearUnits {
                 self.failure_budget.charge(1.0);
                 continue;
             };
-            if self
-                .shown
-                .iter()
-                .any(|(other, _)| other.id() == bundle.id())
+            if bundle.slot() > context.time.slot + 1
+                || (self.shown.iter()).any(|(other, _)| other.id() == bundle.id())
             {
                 continue;
             }

@@ -117,6 +117,7 @@ impl Surveyor {
         let units = context.replica.directory.iter_current();
         units
             .filter(|unit| is_plausible(*unit) && context.is_credible(*unit))
+            .filter(|unit| context.replica.may_share_time(context.time.now, *unit))
             .collect()
     }
 

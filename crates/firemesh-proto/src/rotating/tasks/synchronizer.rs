@@ -24,6 +24,9 @@ const MAX_OWN_RECORD_WAIT_MS: Ms = 3000;
 /// More ranges of missing certificates than one answer can fill.
 const MAX_CERTIFICATE_RANGE_COUNT: usize = 64;
 
+/// A node that has a position is in its own picture by this uptime.
+const UNLOCATED_MS: Ms = 4000;
+
 pub struct Synchronizer {
     /// How each recent sender's last digest compared, and when it came.
     comparisons: BTreeMap<UnitId, (Comparison, Ms)>,
@@ -274,8 +277,16 @@ impl Synchronizer {
         // The digest of a node that hears no member shows its neighbours what it lacks.
         let is_uncovered =
             (UNCOVERED_MS..LIVE_MS).contains(&(context.now_ms - context.peers.heard_ms));
+        if !is_uncovered && !directory.iter_current().any(is_unconnected) {
+            return;
+        }
+        // A node without a position has no neighbours in the picture, and is none to others. Its
+        // digests make it known as a collector, and theirs give it the time.
         if context.planner.neighbour_count > 0
-            && (is_uncovered || directory.iter_current().any(is_unconnected))
+            || context.get_uptime_ms() >= UNLOCATED_MS && {
+                let overheard_count = surveyor.list_overheard(context).len();
+                overheard_count > 0 && context.replica.rng.random_range(0..overheard_count) == 0
+            }
         {
             self.live_volunteer.volunteer(context);
         }

@@ -407,7 +407,7 @@ impl Transmitter {
         };
         let broadcast = Broadcast {
             time_ms: context.time.unix_ms,
-            time_source: context.replica.get_time_source(),
+            time_source: context.replica.get_advertised_time_source(context.time.now),
             duty_mask: (0..4).filter(is_member).map(|age| 1 << age).sum(),
             cadence: context.load.proposed_cadence as u8,
             is_busy: context.outbox.has_work_before(

@@ -1,0 +1,237 @@
+//! The node's GNSS time: its receiver's, checked against its peers'.
+//!
+//! Peers can refuse a step of the receiver, and can reveal its delay. Either takes a majority. The
+//! wall clock at boot is one more vote, and decides nothing alone.
+
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, TimeBase, UnitId, UnixMs};
+
+use super::clock::{
+    CONFLICT_MICROS, GnssClock, JUMP_LIMIT_MICROS, PRECISION_MICROS, compute_drift_micros,
+    is_current,
+};
+use super::mesh_clock::{TimeSource, compute_offset_micros};
+use super::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS, TimeVotes, is_near};
+
+/// The first neighbours that are heard need not be a majority of all.
+const VOTING_PERIOD: Duration = Duration::from_secs(2);
+/// Frames that wait for the air look behind too, so a correction is not given up at once.
+const RETRACTION_DELAY: Duration = Duration::from_secs(7);
+/// The wall clock supports one of two times if it is this many times closer to it.
+const WALL_CLOCK_RATIO: u64 = 4;
+
+pub struct NodeClock {
+    receiver: GnssClock,
+    votes: TimeVotes,
+    time_base: Option<TimeBase>,
+    /// The peers' offset, while it is ahead of the receiver's.
+    peer_offset_micros: Option<i64>,
+    /// Since when most neighbours have been behind `peer_offset_micros`.
+    behind_since: Option<Monotonic>,
+    first_vote_at: Option<Monotonic>,
+    /// When a peer last shared the time.
+    agreed_at: Option<Monotonic>,
+    last_epoch_at: Monotonic,
+    wall_clock_micros: i64,
+    first_offset_micros: Option<i64>,
+}
+
+impl NodeClock {
+    pub fn new(now: Monotonic, wall_clock_ms: UnixMs) -> Self {
+        Self {
+            receiver: GnssClock::default(),
+            votes: TimeVotes::default(),
+            time_base: None,
+            peer_offset_micros: None,
+            behind_since: None,
+            first_vote_at: None,
+            agreed_at: None,
+            last_epoch_at: now,
+            wall_clock_micros: compute_offset_micros(now, wall_clock_ms),
+            first_offset_micros: None,
+        }
+    }
+
+    pub fn get_time_base(&self) -> Option<TimeBase> {
+        self.time_base
+    }
+
+    /// Returns whether the receiver contradicts the time.
+    pub fn has_conflict(&self, now: Monotonic) -> bool {
+        self.receiver.has_conflict(now)
+    }
+
+    /// Returns what the node tells its peers of its time.
+    pub fn get_source(&self, now: Monotonic) -> TimeSource {
+        if self.has_conflict(now) {
+            TimeSource::Disputed
+        } else if self.get_delay_micros() > PRECISION_MICROS {
+            TimeSource::Neighbours
+        } else {
+            TimeSource::Gnss
+        }
+    }
+
+    /// Returns false if `unit` has signed a time that no wait for the air explains. While other
+    /// peers are on time, a short wait explains none.
+    pub fn may_share_time(&self, now: Monotonic, unit: UnitId) -> bool {
+        let is_on_time = self.agreed_at.is_some_and(|at| now - at < VOTING_PERIOD);
+        let max_delay_micros = if is_on_time {
+            MAX_DELAY_MICROS
+        } else {
+            MAX_QUEUE_DELAY_MICROS
+        };
+        (self.votes.find_frame_offset(unit).zip(self.time_base)).is_none_or(|(offset, base)| {
+            (-max_delay_micros..=JUMP_LIMIT_MICROS)
+                .contains(&offset.saturating_sub(base.offset_micros))
+        })
+    }
+
+    /// Returns whether a peer has shared the time since the last step.
+    pub fn is_confirmed(&self) -> bool {
+        self.agreed_at.is_some()
+    }
+
+    /// Returns whether no peer has shared the time, and those that are heard outnumber its sources.
+    pub fn is_outvoted(&self, now: Monotonic) -> bool {
+        let Some(base) = self.time_base.filter(|_| !self.is_confirmed()) else {
+            return false;
+        };
+        let base_micros = base.offset_micros;
+        (self.votes.find_common_offset(now)).is_some_and(|(offset_micros, count)| {
+            // A time that is behind may have been signed before, so the wall clock does not excuse it.
+            let wall_clock_count = match offset_micros > base_micros {
+                true => 0,
+                false => self.count_wall_clock(base_micros, offset_micros),
+            };
+            !is_near(offset_micros.saturating_sub(base_micros))
+                && count + self.count_wall_clock(offset_micros, base_micros) > 1 + wall_clock_count
+        })
+    }
+
+    /// Returns whether the source may have a delay that neither peers nor the wall clock have measured.
+    pub fn may_be_late(&self) -> bool {
+        self.time_base.is_none_or(|base| {
+            self.peer_offset_micros.is_none()
+                && base.offset_micros.abs_diff(self.wall_clock_micros) > PRECISION_MICROS as u64
+        })
+    }
+
+    /// Returns whether the wall clock or this boot's first time supports the time against `abandoned`.
+    pub fn is_corroborated(&self, abandoned: TimeBase) -> bool {
+        self.time_base.is_some_and(|TimeBase { offset_micros }| {
+            let is_first = |first: i64| first.abs_diff(offset_micros) <= JUMP_LIMIT_MICROS as u64;
+            self.count_wall_clock(offset_micros, abandoned.offset_micros) > 0
+                || self.first_offset_micros.is_some_and(is_first)
+        })
+    }
+
+    /// Takes the time in a frame that `unit` has signed. Returns false for a replay.
+    pub fn observe_frame(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        time_ms: UnixMs,
+        source: TimeSource,
+    ) -> bool {
+        let offset_micros = compute_offset_micros(now, time_ms);
+        let base_micros = self.time_base.map(|base| base.offset_micros);
+        self.first_vote_at.get_or_insert(now);
+        if source == TimeSource::Gnss
+            && base_micros.is_some_and(|base| is_near(offset_micros.saturating_sub(base)))
+        {
+            self.agreed_at = Some(now);
+        }
+        (self.votes).add_frame(now, unit, (offset_micros, source), base_micros)
+    }
+
+    /// Takes the time of a current fix in a verified run of another unit.
+    pub fn observe_fix(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
+        let offset_micros = compute_offset_micros(now, time_ms);
+        if let Some(base) = self.time_base
+            && is_near(offset_micros.saturating_sub(base.offset_micros))
+        {
+            self.agreed_at = Some(now);
+            self.votes.add_fix(now, unit, offset_micros);
+        }
+    }
+
+    /// `neighbours_base` spares the wait for a second epoch.
+    pub fn observe_epoch(
+        &mut self,
+        now: Monotonic,
+        time_ms: UnixMs,
+        neighbours_base: Option<TimeBase>,
+    ) {
+        let mut receiver = std::mem::take(&mut self.receiver);
+        receiver.set_independent_time(neighbours_base);
+        let has_stepped = receiver.observe_epoch(now, time_ms, |step| self.allows_step(now, step));
+        self.receiver = receiver;
+        let Some(receiver_micros) = self.receiver.get_offset_micros() else {
+            return;
+        };
+        let is_far =
+            |base: TimeBase| base.offset_micros.abs_diff(receiver_micros) > CONFLICT_MICROS as u64;
+        if has_stepped && self.time_base.is_some_and(is_far) {
+            self.votes = TimeVotes::default();
+            (self.peer_offset_micros, self.first_vote_at, self.agreed_at) = (None, None, None);
+        }
+        self.measure_delay(now, receiver_micros);
+        let offset_micros = receiver_micros + self.get_delay_micros();
+        if !self
+            .time_base
+            .is_some_and(|base| is_current(base, offset_micros))
+        {
+            self.time_base = Some(TimeBase { offset_micros });
+        }
+        self.first_offset_micros.get_or_insert(offset_micros);
+    }
+
+    fn get_delay_micros(&self) -> i64 {
+        let offsets = (self.peer_offset_micros).zip(self.receiver.get_offset_micros());
+        offsets.map_or(0, |(peer, receiver)| {
+            (peer - receiver).clamp(0, JUMP_LIMIT_MICROS)
+        })
+    }
+
+    /// Follows the majority of the neighbours while it is ahead of the receiver. The correction
+    /// outlasts them, because the delay does.
+    fn measure_delay(&mut self, now: Monotonic, receiver_micros: i64) {
+        let interval = now - std::mem::replace(&mut self.last_epoch_at, now);
+        let held = (self.peer_offset_micros).map(|offset| offset - compute_drift_micros(interval));
+        let is_behind = held.is_some_and(|offset| self.votes.is_majority_behind(now, offset));
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        let held = held.filter(|_| {
+            self.behind_since
+                .is_none_or(|at| now - at < RETRACTION_DELAY)
+        });
+        let majority = (self.first_vote_at)
+            .filter(|at| now - *at >= VOTING_PERIOD)
+            .and_then(|_| self.votes.find_majority_offset(now, receiver_micros))
+            .filter(|offset| *offset > receiver_micros + PRECISION_MICROS);
+        self.peer_offset_micros = held
+            .max(majority)
+            .filter(|offset| *offset > receiver_micros);
+    }
+
+    fn allows_step(&self, now: Monotonic, step_micros: i64) -> bool {
+        let Some(TimeBase { offset_micros }) = self.time_base else {
+            return true;
+        };
+        // A source that has become prompter than the peers' would otherwise lose every fix.
+        if (0..=CONFLICT_MICROS).contains(&step_micros.saturating_sub(offset_micros)) {
+            return true;
+        }
+        let tally = self.votes.count_step_votes(now, offset_micros, step_micros);
+        tally.objection_count == 0
+            || 1 + tally.support_count + self.count_wall_clock(step_micros, offset_micros)
+                > tally.objection_count + self.count_wall_clock(offset_micros, step_micros)
+    }
+
+    /// Returns 1 if the wall clock supports `offset_micros` against `other_micros`, or else 0.
+    fn count_wall_clock(&self, offset_micros: i64, other_micros: i64) -> usize {
+        let compute_error = |offset: i64| offset.abs_diff(self.wall_clock_micros);
+        usize::from(compute_error(offset_micros) < compute_error(other_micros) / WALL_CLOCK_RATIO)
+    }
+}

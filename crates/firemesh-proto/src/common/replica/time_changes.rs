@@ -1,0 +1,228 @@
+//! Feeds the clocks, and applies their jumps to what the replica holds.
+
+use firemesh_log::Run;
+use firemesh_types::{FeedEvent, GnssEpoch, Monotonic, Slot, TimeBase, UnitId, UnixMs};
+
+use super::{ChainStore, PEER_AGREEMENT_MS, Replica, Time};
+use crate::Output;
+use crate::common::clock::JUMP_LIMIT_MICROS;
+use crate::common::mesh_clock::TimeSource;
+use crate::common::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS};
+
+/// Each slot is the first of which the node may hold an update that was made under a wrong time.
+#[derive(Clone, Copy, Debug)]
+pub enum TimeCorrection {
+    /// Time has jumped back. Either time may be the wrong one, so nothing may be deleted yet.
+    SteppedBack(Slot),
+    /// The abandoned time was wrong. Its updates would look younger than they are.
+    Confirmed(Slot),
+    /// The abandoned time is the node's again.
+    Undone,
+}
+
+/// The time before a jump back, until that is confirmed or undone.
+#[derive(Clone, Copy)]
+pub(super) struct AbandonedTime {
+    base: TimeBase,
+    first_slot: Slot,
+}
+
+impl<Chains: ChainStore> Replica<Chains> {
+    /// Returns the source that the node's frames name.
+    pub fn get_advertised_time_source(&self, now: Monotonic) -> TimeSource {
+        match self.has_gnss_time() {
+            true => self.clock.get_source(now),
+            false => self.get_time_source(),
+        }
+    }
+
+    /// Returns whether the peers that are heard have another time. The node then signs nothing, since
+    /// nobody would accept it, and the slots would be lost or may have been signed before.
+    pub fn is_outvoted(&self, now: Monotonic) -> bool {
+        self.clock.is_outvoted(now)
+    }
+
+    /// Returns false if the stale frames of `unit` come from its clock, and not from a full channel.
+    pub fn may_share_time(&self, now: Monotonic, unit: UnitId) -> bool {
+        self.clock.may_share_time(now, unit)
+    }
+
+    /// Returns whether a run that arrives before its slot may be on time, and this node's source late.
+    pub fn may_be_late(&self) -> bool {
+        self.has_gnss_time() && self.clock.may_be_late()
+    }
+
+    /// Returns whether the node has GNSS time that a peer shares, and no jump back is in doubt.
+    pub fn is_time_confirmed(&self) -> bool {
+        self.clock.is_confirmed() && !self.has_unconfirmed_step()
+    }
+
+    pub fn has_unconfirmed_step(&self) -> bool {
+        self.abandoned_time.is_some()
+    }
+
+    /// Call it when a peer has answered a run that was signed after the jump, which no replay can.
+    pub fn confirm_step(&mut self) {
+        if let Some(abandoned) = self.abandoned_time.take() {
+            self.picture.confirm_shift();
+            (self.time_corrections).push(TimeCorrection::Confirmed(abandoned.first_slot));
+        }
+    }
+
+    /// Takes the time in a frame that `unit` has signed, which a node without GNSS time follows.
+    pub fn observe_peer_time(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        time_ms: UnixMs,
+        source: TimeSource,
+    ) {
+        let is_vote =
+            unit != self.get_own_key().unit && self.clock.observe_frame(now, unit, time_ms, source);
+        if let Some(time_base) = self.clock.get_time_base() {
+            match time_ms.saturating_sub(time_base.to_unix_ms(now)) {
+                _ if !is_vote || source != TimeSource::Gnss => {}
+                lead_ms if lead_ms.unsigned_abs() <= PEER_AGREEMENT_MS => {
+                    self.peer_time_check.note_agreement()
+                }
+                lead_ms if (-MAX_QUEUE_DELAY_MICROS / 1000..0).contains(&lead_ms) => {
+                    self.peer_time_check.note_stale_frame(now)
+                }
+                _ => self.peer_time_check.note_other_time(now),
+            }
+        } else {
+            let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
+            let previous_base = self.get_time_base(now);
+            self.mesh_clock.add_vote(now, unit, time_ms, source);
+            if self.get_time_source() == TimeSource::Neighbours {
+                let mut outputs = std::mem::take(&mut self.boot_outputs);
+                self.apply_time_change(now, previous_base, had_mesh_time, &mut outputs);
+                self.boot_outputs = outputs;
+            }
+        }
+    }
+
+    /// Takes a time that `unit` has signed, by which a node without GNSS time recognizes replays.
+    pub fn observe_time_witness(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
+        self.mesh_clock.add_witness(now, unit, time_ms);
+    }
+
+    /// Takes the times in a verified run of another unit.
+    pub(super) fn observe_run_time(&mut self, time: Time, run: &Run) {
+        let (unit, update) = (run.certificate.key.unit, run.head().update());
+        // A node that is its mesh's only forwarder hears no signed time, only updates.
+        let slot_end_ms = self.get_incident().to_start_ms(update.slot + 1);
+        if time.unix_ms - slot_end_ms <= PEER_AGREEMENT_MS as i64 {
+            self.peer_time_check.note_agreement();
+        }
+        if !self.has_gnss_time() {
+            self.observe_time_witness(time.now, unit, self.get_incident().to_start_ms(update.slot));
+        } else if let Some(fix) = update.report.fix.filter(|_| update.report.has_fix) {
+            self.clock.observe_fix(time.now, unit, fix.time_ms);
+        }
+    }
+
+    pub(super) fn observe_epoch(
+        &mut self,
+        now: Monotonic,
+        read_at: Monotonic,
+        epoch: &GnssEpoch,
+        outputs: &mut Vec<Output>,
+    ) {
+        let (time_base, previous_base) = (self.clock.get_time_base(), self.get_time_base(now));
+        let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
+        (self.clock).observe_epoch(read_at, epoch.time_ms, self.mesh_clock.get_live_time_base());
+        let Some(new_base) = self.clock.get_time_base() else {
+            return;
+        };
+        if Some(new_base) != time_base {
+            outputs.push(Output::Feed(FeedEvent::TimeSet(new_base)));
+            // The signer still never reuses the slots that it has signed.
+            if self.apply_time_change(now, previous_base, had_mesh_time, outputs)
+                && time_base.is_some()
+            {
+                self.own_log.abandon_future();
+                self.chains.remove_unit(self.get_own_key().unit);
+            }
+        }
+        (self.own_log).observe_epoch(new_base.to_unix_ms(read_at), epoch);
+    }
+
+    /// Call it after GNSS or a neighbour has given the time. Returns whether time stepped back.
+    fn apply_time_change(
+        &mut self,
+        now: Monotonic,
+        previous_base: Option<TimeBase>,
+        had_mesh_time: bool,
+        outputs: &mut Vec<Output>,
+    ) -> bool {
+        let Some(base) = self.get_time_base(now) else {
+            return false;
+        };
+        let boot_ms = base.to_unix_ms(self.started_at).max(0);
+        self.picture
+            .set_boot_slot(self.get_incident().to_slot(boot_ms), self.has_gnss_time());
+        let step_micros = previous_base.map_or(0, |previous| {
+            base.offset_micros.saturating_sub(previous.offset_micros)
+        });
+        let has_jumped = step_micros.unsigned_abs() > JUMP_LIMIT_MICROS as u64;
+        let now_ms = base.to_unix_ms(now).max(0);
+        if let Some(previous) = previous_base.filter(|_| has_jumped) {
+            self.peer_time_check.note_jump();
+            if had_mesh_time {
+                self.move_entries(now_ms, previous, base, outputs);
+            }
+        }
+        if (self.abandoned_time).is_some_and(|time| self.clock.is_corroborated(time.base)) {
+            self.confirm_step();
+        }
+        if has_jumped || !had_mesh_time {
+            self.hop_schedule.start_key_check(now_ms);
+            let start_ms = (now_ms - MAX_DELAY_MICROS / 1000).max(0);
+            self.time_start_slot = self.get_incident().to_slot(start_ms);
+        }
+        let has_stepped_back = has_jumped && step_micros < 0;
+        if has_stepped_back {
+            self.hop_schedule.undo_early_changes(base.to_unix_ms(now));
+        }
+        self.has_time_stepped_back |= has_stepped_back;
+        has_stepped_back
+    }
+
+    /// Keeps the ages of the entries true across a jump from `previous` to `base`.
+    fn move_entries(
+        &mut self,
+        now_ms: UnixMs,
+        previous: TimeBase,
+        base: TimeBase,
+        outputs: &mut Vec<Output>,
+    ) {
+        let (slot_ms, slot) = (
+            self.get_incident().slot_ms,
+            self.get_incident().to_slot(now_ms),
+        );
+        let step_ms = base.offset_micros.abs_diff(previous.offset_micros) / 1000;
+        if base.offset_micros < previous.offset_micros {
+            let first_slot = self.time_start_slot.min(slot + 2);
+            (self.picture).shift_back(
+                first_slot,
+                step_ms.div_ceil(slot_ms.into()),
+                slot_ms,
+                outputs,
+            );
+            let abandoned = (self.abandoned_time).get_or_insert(AbandonedTime {
+                base: previous,
+                first_slot,
+            });
+            abandoned.first_slot = abandoned.first_slot.min(first_slot);
+            (self.time_corrections).push(TimeCorrection::SteppedBack(first_slot));
+        } else if let Some(abandoned) = self.abandoned_time {
+            let mut slot_count = step_ms / u64::from(slot_ms);
+            if base.offset_micros >= abandoned.base.offset_micros - JUMP_LIMIT_MICROS {
+                (self.abandoned_time, slot_count) = (None, Slot::MAX);
+                self.time_corrections.push(TimeCorrection::Undone);
+            }
+            self.picture.shift_forward(slot_count, slot_ms, outputs);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Position sources whose epochs arrive late, or are off by about a second.
+
+use firemesh_types::UnitKind;
+
+use crate::mesh::{HOUR_MS, Mesh};
+
+#[test]
+fn late_source_takes_the_time_of_its_peers() {
+    for kind in [UnitKind::Crew, UnitKind::Drone] {
+        for (unit_count, slot_ms, delay_ms) in
+            [(5, 500, 850), (3, 500, 1300), (2, 500, 850), (3, 100, 300)]
+        {
+            let mut mesh = Mesh::new(&vec![kind; unit_count], slot_ms);
+            mesh.nodes[0].receiver_delay_ms = delay_ms;
+            mesh.start_nodes();
+            let units = Vec::from_iter(0..unit_count);
+            mesh.check_for(20, |mesh| {
+                mesh.assert_live(&units, 3000 + delay_ms);
+                for &unit in &units {
+                    mesh.assert_age_is_true(unit, 0, 50);
+                    mesh.assert_age_is_true(0, unit, 50);
+                    assert!(!mesh.get_status(unit).has_time_conflict);
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn late_majority_accepts_a_prompt_peer() {
+    for delay_ms in [400, 850, 1200] {
+        let mut mesh = Mesh::start(5, |nodes| {
+            (nodes[1..].iter_mut()).for_each(|node| node.receiver_delay_ms = delay_ms);
+        });
+        mesh.run_for(10);
+        mesh.check_for(20, |mesh| mesh.assert_live(&[0, 1, 2, 3, 4], 4000));
+    }
+}
+
+#[test]
+fn peer_that_is_ahead_moves_nobody() {
+    for kind in [UnitKind::Crew, UnitKind::Drone] {
+        for unit_count in [3, 5] {
+            let mut mesh = Mesh::new(&vec![kind; unit_count], 500);
+            mesh.nodes[0].receiver_error_ms = 1200;
+            mesh.start_nodes();
+            let units = Vec::from_iter(1..unit_count);
+            mesh.check_for(20, |mesh| {
+                mesh.assert_live(&units, 3000);
+                assert!(units.iter().all(|unit| mesh.get_clock_error_ms(*unit) == 0));
+            });
+        }
+    }
+}
+
+#[test]
+fn growing_delay_lowers_no_age() {
+    let mut mesh = Mesh::start(3, |_| {});
+    mesh.run_for(1);
+    mesh.check_for(60, |mesh| {
+        // At 200 ms after an epoch, a longer delay neither repeats nor skips one.
+        if mesh.now_ms % 1100 == 200 {
+            mesh.nodes[0].receiver_delay_ms += 100;
+        }
+        mesh.assert_age_is_true(0, 1, 50);
+        assert!(mesh.get_true_age_ms(0, 1).unwrap() < 3000);
+    });
+    assert!(mesh.nodes[0].receiver_delay_ms > 3000);
+    assert!(mesh.get_status(0).has_time_conflict);
+}
+
+#[test]
+fn one_early_epoch_costs_only_its_fix() {
+    let mut mesh = Mesh::start(3, |_| {});
+    mesh.nodes[0].receiver_error_ms = 1200;
+    mesh.run_for(1);
+    mesh.nodes[0].receiver_error_ms = 0;
+    mesh.check_for(20, |mesh| {
+        assert_eq!(mesh.get_clock_error_ms(0), 0);
+        assert!(mesh.get_true_age_ms(1, 0).unwrap() < 3500);
+    });
+}
+
+#[test]
+fn leap_second_keeps_every_unit_live() {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 4], 500);
+    for index in 0..4 {
+        mesh.start_node(index);
+        mesh.run_for(4);
+    }
+    (mesh.nodes.iter_mut()).for_each(|node| node.receiver_error_ms = -1000);
+    mesh.check_for(25, |mesh| mesh.assert_live(&[0, 1, 2, 3], 3500));
+    assert!((0..4).all(|index| mesh.get_clock_error_ms(index) == -1000));
+}
+
+#[test]
+fn restart_without_a_counter_signs_no_slot_of_a_corrected_delay_again() {
+    let mut mesh = Mesh::start(4, |nodes| {
+        (nodes[0].receiver_delay_ms, nodes[0].wall_clock_error_ms) = (1400, HOUR_MS);
+    });
+    for _ in 0..4 {
+        mesh.check_for(1, |mesh| assert!(mesh.get_clock_error_ms(0).abs() < 50));
+        let last_slot = mesh.nodes[0].entries[&0].sequence;
+        mesh.kill_node(0);
+        mesh.nodes[0].files.clear();
+        mesh.start_node(0);
+        mesh.check_for(10, |mesh| {
+            assert!((mesh.nodes[0].entries.get(&0)).is_none_or(|entry| entry.sequence > last_slot));
+        });
+    }
+}
+
+#[test]
+fn frames_that_wait_for_the_air_are_no_time_conflict() {
+    let mut mesh = Mesh::start(3, |_| {});
+    mesh.nodes[0].partition = 1;
+    mesh.check_for(20, |mesh| {
+        mesh.replay_frames(0, &[1, 2], 4000);
+        assert!(!mesh.get_status(0).has_time_conflict);
+    });
+}

@@ -1,0 +1,6 @@
+//! Wrong, late and missing time, on whole nodes in virtual time.
+
+mod delays;
+mod jumps;
+mod listeners;
+mod mesh;

@@ -1,0 +1,18 @@
+# A source's delay set the clock back
+
+Found by models that did not write the code, with gpsd at 9,600 baud. The node's ages read 0.85 s too low, and it dropped its peers' updates
+as from the future.
+
+**Cause.** The clock took an epoch's arrival as its time, and nothing compared it with the peers' signed times.
+
+**Fix.** `NodeClock` follows the majority of the neighbours' signed times, by up to 1.5 s ahead of the receiver. One neighbour needs a second
+unit's early fix, unless no second unit is heard. A follower names its time as its neighbours', so it cannot echo. Where most nodes are
+late, they hold an early run until its slot is next, unless their system clock confirms their receiver.
+
+That was not enough for the prompt node of a late majority: on an IP radio it took the others' lag for a queue, and sent two frames a
+second. A receipt now bounds a broadcast's wait by its round trip. Moving a quarter of the excess each time took 25 s; two receipts now move all of it.
+
+**Cost.** A boot signs no slot that began within 1.9 s of its start, not 0.4 s, because the earlier boot may have been 1.5 s ahead of the same receiver.
+A receiver that is up to 1.5 s ahead from its start looks like a prompt one among late ones, so nodes whose system clocks are off accept it.
+
+**Tests.** `firemesh-proto/tests/time/delays.rs`.
