@@ -1,6 +1,6 @@
 // The client of the node's API. /v1/openapi.json describes these types in full.
 
-/** @typedef {"live" | "suspect" | "stale" | "no_fix" | "not_heard" | "untrusted" | "revoked"} Condition */
+/** @typedef {"live" | "suspect" | "stale" | "no_fix" | "not_heard" | "untrusted" | "revoked" | "replaced"} Condition */
 /** @typedef {"crew" | "drone"} Kind */
 /** @typedef {{latitude_deg: number, longitude_deg: number}} Position */
 
@@ -46,7 +46,7 @@
  * @property {string[]} callsigns
  * @property {string | null} raised_time
  * @property {boolean} is_clearing
- * @property {"trusted" | "untrusted" | "revoked"} trust
+ * @property {"trusted" | "untrusted" | "revoked" | "replaced"} trust
  * @property {boolean} is_from_before_restart
  * @property {number | null} position_age_ms
  * @property {number} [time_to_closest_s]

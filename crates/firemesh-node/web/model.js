@@ -46,6 +46,11 @@ export const CONDITIONS = {
     tone: "danger",
     warning: "Untrusted. Its key signed two conflicting updates, so the position may be false.",
   },
+  replaced: {
+    label: "Key replaced",
+    tone: "danger",
+    warning: "The unit has a new key, and has not been heard with it. This is the old device's last position.",
+  },
   revoked: {
     label: "Revoked",
     tone: "danger",

@@ -23,6 +23,7 @@ const FRAMES = {
   no_fix: { path: new Path2D("M-10.5-4v-6.5h6.5M4-10.5h6.5v6.5M10.5 4v6.5h-6.5M-4 10.5h-6.5v-6.5") },
   suspect: { path: new Path2D("M0-13 13 0 0 13-13 0Z") },
   untrusted: { path: new Path2D("M-10-10h20v20h-20ZM-10-10 10 10M10-10-10 10") },
+  replaced: { path: new Path2D(`${CIRCLE}M-7.8 7.8 7.8-7.8`) },
   revoked: { path: new Path2D(`${CIRCLE}M-7.8 7.8 7.8-7.8`) },
 };
 

@@ -14,6 +14,8 @@ pub enum Trust {
     /// The node holds a proof that the key signed conflicting updates.
     Untrusted,
     Revoked,
+    /// The unit has a newer key, and the node has no update under it.
+    Replaced,
 }
 
 /// A local observation that is not a proof. It never changes [`Trust`].

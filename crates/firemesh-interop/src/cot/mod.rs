@@ -62,6 +62,7 @@ impl CotStyle {
         let warning = match entry.trust {
             Trust::Untrusted => Some("UNTRUSTED"),
             Trust::Revoked => Some("REVOKED"),
+            Trust::Replaced => Some("KEY REPLACED"),
             Trust::Trusted if entry.is_from_before_restart => Some("STALE"),
             Trust::Trusted if !entry.report.has_fix => Some("NO FIX"),
             Trust::Trusted if age_ms.is_none() || expiry_ms <= now_ms => Some("STALE"),

@@ -52,6 +52,7 @@ impl Alert {
         let flags = [
             (is_untrusted, ", untrusted"),
             (self.trust == Trust::Revoked, ", revoked"),
+            (self.trust == Trust::Replaced, ", key replaced"),
             (self.is_from_before_restart, ", from before the restart"),
             (self.is_clearing, ", clearing"),
         ];

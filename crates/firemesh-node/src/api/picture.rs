@@ -63,6 +63,7 @@ pub struct UnitWithoutPosition {
 pub enum Condition {
     Revoked,
     Untrusted,
+    Replaced,
     NotHeard,
     /// The unit is heard, and says that it has no fix.
     NoFix,
@@ -73,12 +74,13 @@ pub enum Condition {
 }
 
 impl Condition {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Live,
         Self::Suspect,
         Self::Stale,
         Self::NoFix,
         Self::NotHeard,
+        Self::Replaced,
         Self::Untrusted,
         Self::Revoked,
     ];
@@ -107,6 +109,7 @@ impl Picture {
             let condition = match (trust, entry) {
                 (Trust::Revoked, _) => Condition::Revoked,
                 (Trust::Untrusted, _) => Condition::Untrusted,
+                (Trust::Replaced, _) => Condition::Replaced,
                 (_, None) => Condition::NotHeard,
                 (_, Some(entry)) if entry.is_from_before_restart => Condition::Stale,
                 (_, Some(entry)) if !entry.report.has_fix && is_recent(last_heard_ms) => {

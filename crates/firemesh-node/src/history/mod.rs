@@ -193,8 +193,8 @@ impl<'a> HistoryReader<'a> {
         let trust = match self.directory.get_trust(key) {
             Trust::Untrusted => PointTrust::Untrusted,
             Trust::Revoked => PointTrust::Revoked,
-            Trust::Trusted if is_replaced => PointTrust::Replaced,
-            Trust::Trusted => PointTrust::Trusted,
+            _ if is_replaced => PointTrust::Replaced,
+            Trust::Trusted | Trust::Replaced => PointTrust::Trusted,
         };
         run.updates.iter().filter_map(move |update| {
             Some(HistoryPoint {

@@ -162,6 +162,7 @@ impl TrafficSender {
                 }
                 (_, Trust::Untrusted) => "untrusted".to_owned(),
                 (_, Trust::Revoked) => "revoked".to_owned(),
+                (_, Trust::Replaced) => "replaced".to_owned(),
                 (_, Trust::Trusted) => return None,
             };
             let warning = make_traffic_warning(&track.profile, &fix, &own_fix, &cause);

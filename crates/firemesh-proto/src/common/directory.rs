@@ -79,6 +79,8 @@ impl Directory {
             Trust::Revoked
         } else if self.proofs.contains_key(&key) {
             Trust::Untrusted
+        } else if !self.is_current(key) && self.find_effective_key(key.unit) > Some(key) {
+            Trust::Replaced
         } else {
             Trust::Trusted
         }

@@ -1,6 +1,6 @@
 //! Connected nodes end with the same records and last positions.
 
-use firemesh_types::{FeedEvent, Trust};
+use firemesh_types::{FeedEvent, PictureEntry, Trust};
 
 use crate::mesh::{Mesh, Node};
 
@@ -101,5 +101,22 @@ fn records_spread_from_a_node_that_is_revoked_before_it_has_a_neighbour() {
     mesh.nodes[0].partition = 0;
     assert!(mesh.run_until(10, |nodes| {
         nodes.iter().all(|node| has_replaced_key(node, 3))
+    }));
+}
+
+#[test]
+fn last_position_under_a_replaced_key_stays_and_is_flagged() {
+    let mut mesh = Mesh::start(3);
+    mesh.kill_node(2);
+    mesh.run_for(6);
+    let last_entry = mesh.nodes[0].get_entry(2).unwrap();
+    let rotation = mesh.rotate_key(2);
+    mesh.submit_records(1, &[rotation]);
+    let expected = Some(PictureEntry {
+        trust: Trust::Replaced,
+        ..last_entry
+    });
+    assert!(mesh.run_until(10, |nodes| {
+        nodes[..2].iter().all(|node| node.get_entry(2) == expected)
     }));
 }

@@ -156,3 +156,21 @@ fn lock_out_alpha(command: &str) {
         }
     });
 }
+
+#[test]
+fn last_position_under_a_replaced_key_is_flagged_and_survives_a_restart() {
+    let (fleet, receivers, [alpha, _bravo, charlie]) = start_fleet();
+    drop(charlie);
+    fleet.run_command("authority rotate authority Charlie --output new");
+    alpha.submit_records(&fleet.get_path("new/records.bin"));
+    let expected = alpha.wait_for_unit("Charlie", STARTUP_TIMEOUT, |unit| {
+        unit.condition == Condition::Replaced
+    });
+    drop(alpha);
+    let alpha = fleet.start_node(UNIT_DIRECTORIES[0], &receivers[0]);
+    let unit = alpha.find_unit("Charlie").unwrap();
+    assert_eq!(
+        (unit.condition, unit.fix_time),
+        (Condition::Replaced, expected.fix_time)
+    );
+}

@@ -30,7 +30,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             .map_or(0, |time| time.slot);
         if self.has_gnss_time() {
             for key in self.directory.set_slot(slot) {
-                self.replace_key(key, outputs);
+                self.replace_key(now, key, outputs);
             }
         }
         let own_key = self.get_own_key();
@@ -48,8 +48,11 @@ impl<Chains: ChainStore> Replica<Chains> {
     }
 
     /// Call it when `key` has become its unit's effective key.
-    pub(super) fn replace_key(&mut self, key: KeyId, outputs: &mut Vec<Output>) {
+    pub(super) fn replace_key(&mut self, now: Monotonic, key: KeyId, outputs: &mut Vec<Output>) {
         self.chains.clear_head(key.unit);
+        if self.directory.get_certificates(key.unit).len() > 1 {
+            self.record_store.defer_replacement(now, key.unit);
+        }
         if key.epoch > 0 {
             outputs.push(Output::Feed(FeedEvent::KeyReplaced(key)));
         }

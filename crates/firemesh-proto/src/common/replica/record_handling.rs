@@ -138,7 +138,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             Record::Certificate(certificate) => {
                 if self.directory.add_certificate(certificate.clone()) {
                     outputs.push(Output::Feed(FeedEvent::Enrolled(certificate.get_profile())));
-                    self.replace_key(certificate.key, outputs);
+                    self.replace_key(now, certificate.key, outputs);
                 }
             }
             Record::Revocation(revocation) => {

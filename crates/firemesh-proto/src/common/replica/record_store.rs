@@ -11,11 +11,14 @@ use crate::{Output, StateFile};
 pub(super) const RECORD_STORE_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait of a flag for a slow disk. The rest of its 10 s is for the mesh.
 const MAX_FLAG_DELAY: Duration = Duration::from_secs(3);
+/// In an ordinary rotation the new key's first update comes sooner, so that no flag is shown.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Flag {
     Marked(KeyId),
     Revoked(KeyId),
+    Replaced(UnitId),
 }
 
 struct DeferredFlag {
@@ -47,6 +50,14 @@ impl RecordStore {
             flag,
             store_count: self.requested_count + 1,
             deadline: now + MAX_FLAG_DELAY,
+        });
+    }
+
+    pub fn defer_replacement(&mut self, now: Monotonic, unit: UnitId) {
+        self.deferred_flags.push(DeferredFlag {
+            flag: Flag::Replaced(unit),
+            store_count: u64::MAX,
+            deadline: now + REPLACEMENT_DELAY,
         });
     }
 
@@ -103,12 +114,13 @@ impl<Chains: ChainStore> Replica<Chains> {
 
     fn show_flags(&mut self, flags: Vec<DeferredFlag>, outputs: &mut Vec<Output>) {
         for deferred in flags {
-            let (event, key) = match deferred.flag {
-                Flag::Marked(key) => (FeedEvent::KeyMarked(key), key),
-                Flag::Revoked(key) => (FeedEvent::KeyRevoked(key), key),
+            let (event, unit) = match deferred.flag {
+                Flag::Marked(key) => (Some(FeedEvent::KeyMarked(key)), key.unit),
+                Flag::Revoked(key) => (Some(FeedEvent::KeyRevoked(key)), key.unit),
+                Flag::Replaced(unit) => (None, unit),
             };
-            outputs.push(Output::Feed(event));
-            self.refresh_trust(key.unit, outputs);
+            outputs.extend(event.map(Output::Feed));
+            self.refresh_trust(unit, outputs);
         }
     }
 

@@ -1,0 +1,13 @@
+# A replaced key's last position read as trusted
+
+Found by a model that did not write the code, on real processes. After `rotate` of a silent crew, nodes showed its old position as `trusted`, although
+a thief may have signed it. A restarted node also lost that position, which the stored picture has since fixed.
+
+**Cause.** Trust had no value for a replaced key.
+
+**Fix.** Trust and condition have the value `replaced`. It is shown 5 s after the rotation unless the new key has been heard, so an ordinary
+rotation shows no flag. The position keeps its alerts.
+
+**Cost.** Clients must accept the new value. A node that never had the position does not fetch it, because no update is newly shown under a retired key.
+
+**Tests.** `last_position_under_a_replaced_key_stays_and_is_flagged`, and its twin with a restart in `tests/field`.
