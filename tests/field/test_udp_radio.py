@@ -123,6 +123,16 @@ def test_radio_that_is_plugged_in_again_is_used_again(namespaces, fleet, radio_c
     bravo.wait_until_live("Alpha")
 
 
+@for_each_addressing
+def test_radio_that_is_plugged_in_after_the_start_is_used(namespaces, fleet, radio_config):
+    run_command("ip link delete port0")
+    alpha, bravo, _ = start_nodes(fleet, namespaces, radio_config)
+    alpha.wait_until_live("Alpha")
+    add_radio_interface(0)
+    alpha.wait_until_live("Bravo")
+    bravo.wait_until_live("Alpha")
+
+
 def test_interface_may_be_omitted_only_on_a_host_with_one(namespaces, fleet):
     alpha, bravo = (
         fleet.start_node(index, fleet.start_serial_receiver(4), "", namespaces[index].split())

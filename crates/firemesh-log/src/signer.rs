@@ -35,6 +35,8 @@ pub struct Signer {
     reserved: Option<RangeInclusive<Slot>>,
     in_flight: Option<RangeInclusive<Slot>>,
     last_request_slot: Option<Slot>,
+    /// The slots that began during the last write of the counter.
+    write_slot_count: u64,
     /// No update, and no link, may use a lower slot.
     min_slot: Slot,
     last_signed: Option<HashedUpdate>,
@@ -52,6 +54,7 @@ impl Signer {
             reserved: None,
             in_flight: None,
             last_request_slot: None,
+            write_slot_count: 0,
             min_slot: 0,
             last_signed: None,
             max_signed_slot: None,
@@ -73,7 +76,11 @@ impl Signer {
     /// Returns a counter to store durably, when the reservation is about to run out. The caller
     /// reports the result to `confirm_reservation`. A failed write is retried in the next slot.
     pub fn request_reservation(&mut self, current_slot: Slot) -> Option<Vec<u8>> {
-        if self.in_flight.is_some() || self.last_request_slot == Some(current_slot) {
+        if self.in_flight.is_some() {
+            self.write_slot_count = current_slot.saturating_sub(self.last_request_slot?);
+            return None;
+        }
+        if self.last_request_slot == Some(current_slot) {
             return None;
         }
         let slot_ms = u64::from(self.identity.incident.slot_ms);
@@ -100,7 +107,13 @@ impl Signer {
             self.last_signed = None;
         }
         // At least one slot ahead, however long slots are.
-        let last_slot = add_ms(current_slot, RESERVATION_MS.max(slot_ms));
+        let mut duration_ms = RESERVATION_MS.max(slot_ms);
+        // On a slow disk, a reservation must outlast its own write and the next.
+        let write_ms = self.write_slot_count.saturating_mul(slot_ms);
+        if write_ms > RENEWAL_MS.max(slot_ms) {
+            duration_ms += 2 * write_ms.min(MAX_WRITE_MS);
+        }
+        let last_slot = add_ms(current_slot, duration_ms);
         let first_slot = match &self.reserved {
             Some(range) if add_ms(*range.end(), RENEWAL_MS.max(slot_ms)) > last_slot => {
                 return None;
@@ -111,7 +124,7 @@ impl Signer {
         let mut counter = self.retired.clone();
         counter.insert(first_slot..=last_slot, current_slot);
         self.in_flight = Some(first_slot..=last_slot);
-        self.last_request_slot = Some(current_slot);
+        (self.last_request_slot, self.write_slot_count) = (Some(current_slot), 0);
         Some(COUNTER_FORMAT.encode(&counter))
     }
 
@@ -196,9 +209,11 @@ impl Signer {
     }
 }
 
-/// How far ahead slots are reserved, which is also the longest silence after a restart.
+/// How far ahead slots are reserved, which is also the longest silence after a restart on a fast disk.
 const RESERVATION_MS: u64 = 2500;
 const RENEWAL_MS: u64 = 1000;
+/// The slowest write that lengthens a reservation further.
+const MAX_WRITE_MS: u64 = 10_000;
 /// A longer gap starts a new range, so that a clock which was wrong blocks few correct slots.
 const MAX_GAP_MS: u64 = 10_000;
 

@@ -259,3 +259,25 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn every_slot_can_be_signed_on_a_disk_whose_writes_take_seconds() {
+    let unit = &Fleet::new(1).units[0];
+    for write_slot_count in [4, 6, 20] {
+        let mut signer = Signer::new(unit.clone(), &[], Scheme::Ed25519);
+        let mut done_slot = 0;
+        for slot in 100..300 {
+            if slot == done_slot {
+                signer.confirm_reservation(true);
+            }
+            if signer.request_reservation(slot).is_some() {
+                done_slot = slot + write_slot_count;
+            }
+            let is_settled = slot >= 100 + 2 * write_slot_count;
+            assert!(
+                !is_settled || signer.can_sign(slot),
+                "{write_slot_count}, {slot}"
+            );
+        }
+    }
+}

@@ -111,6 +111,11 @@ impl Picture {
             .filter(|entry| !entry.is_from_before_restart)
     }
 
+    /// True for a stored entry too.
+    pub(super) fn has_entry(&self, unit: UnitId) -> bool {
+        self.get_lower_bound(unit).is_some()
+    }
+
     pub(super) fn set_boot_slot(&mut self, boot_slot: Slot, is_gnss_time: bool) {
         // The earlier boot accepted updates one slot ahead of its time.
         self.first_safe_slot = boot_slot + 2;

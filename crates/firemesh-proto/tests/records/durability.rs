@@ -85,3 +85,19 @@ fn stored_heads_outlast_a_slow_system_clock() {
     mesh.nodes[0].has_gnss = true;
     assert!(mesh.run_until(15, |nodes| nodes[0].get_entry(2).is_some()));
 }
+
+#[test]
+fn revoked_unit_keeps_its_last_position_without_a_stored_picture() {
+    let mut mesh = Mesh::start(3);
+    mesh.kill_node(2);
+    mesh.run_for(15);
+    let expected = (mesh.nodes[0].get_entry(2).unwrap().sequence, Trust::Revoked);
+    let revocation = mesh.revoke_unit(2);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(6);
+    mesh.kill_node(0);
+    mesh.start_node(0);
+    assert!(mesh.run_until(15, |nodes| nodes[0].get_entry(2).is_some()));
+    let entry = mesh.nodes[0].get_entry(2).unwrap();
+    assert_eq!((entry.sequence, entry.trust), expected);
+}

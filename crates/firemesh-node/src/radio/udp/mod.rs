@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use firemesh_types::{FrameType, HopKey, Monotonic, RadioProfile};
+use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
 use socket2::{InterfaceIndexOrAddress, Socket};
@@ -88,6 +89,8 @@ pub struct UdpRadio {
     send_sockets: Vec<UdpSocket>,
     /// Set from a failed send until the socket is known to match the interface.
     reopen_at: Option<Monotonic>,
+    /// False until the interface and its address have existed. `socket` is unbound until then.
+    is_open: bool,
     config: UdpConfig,
     profile: RadioProfile,
     interface_repeater: Option<BroadcastRepeater>,
@@ -127,16 +130,27 @@ impl UdpRadio {
             ..RadioProfile::default()
         };
         let mut config = config.clone();
-        // These name no network, so the kernel would send them by the default route.
-        let needs_interface = (config.destinations.iter().map(SocketAddrV4::ip))
-            .any(|address| address.is_multicast() || address.is_broadcast());
-        if needs_interface && config.interface.is_none() {
-            config.interface = find_only_interface().context("[radio.udp]")?;
-        }
+        let mut warning = ThrottledWarning::default();
+        let sockets = match open_sockets(&mut config) {
+            // A radio can be plugged in, or get its address, after the node has started.
+            Err(error) if is_interface_missing(&error) => {
+                warning.print(format_args!(
+                    "[radio.udp]: {error:#}; the node waits for the radio"
+                ));
+                None
+            }
+            result => Some(result.context("[radio.udp]")?),
+        };
+        let is_open = sockets.is_some();
+        let (socket, send_sockets) = match sockets {
+            Some(sockets) => sockets,
+            None => (create_socket(&UdpConfig::default())?.into(), Vec::new()),
+        };
         Ok(Self {
-            socket: open_socket(&config).context("[radio.udp]")?,
-            send_sockets: open_send_sockets(&config).context("[radio.udp]")?,
-            reopen_at: None,
+            socket,
+            send_sockets,
+            reopen_at: (!is_open).then(Monotonic::default),
+            is_open,
             interface_repeater: config.interface.as_deref().and_then(find_repeater),
             duplicate_detector: DuplicateDetector::default(),
             config,
@@ -146,7 +160,7 @@ impl UdpRadio {
             next_receive_time: Monotonic::default(),
             has_backlog: false,
             undecryptable_count: 0,
-            warning: ThrottledWarning::default(),
+            warning,
         })
     }
 
@@ -154,12 +168,17 @@ impl UdpRadio {
     /// multicast memberships name the old one.
     fn reopen_socket(&mut self, now: Monotonic) {
         self.reopen_at = None;
-        let sockets = open_socket(&self.config)
-            .and_then(|socket| Ok((socket, open_send_sockets(&self.config)?)));
-        match sockets {
+        match open_sockets(&mut self.config) {
             Ok(sockets) => {
                 (self.socket, self.send_sockets) = sockets;
+                self.is_open = true;
                 self.interface_repeater = self.config.interface.as_deref().and_then(find_repeater);
+            }
+            Err(error) if !self.is_open => {
+                (self.warning).print(format_args!(
+                    "[radio.udp]: {error:#}; the node waits for the radio"
+                ));
+                self.reopen_at = Some(now + REOPEN_INTERVAL);
             }
             // The current socket holds the address, so it is still bound to the right interface.
             Err(error)
@@ -264,15 +283,31 @@ impl Radio for UdpRadio {
         if self.reopen_at.is_some_and(|time| time <= now) {
             self.reopen_socket(now);
         }
-        let mut datagrams = Vec::new();
+        let (mut datagrams, is_open) = (Vec::new(), self.is_open);
         let outcome = self.pacer.release_frames(now, |frame, key| {
             datagrams.extend(self.cipher.encrypt(key, &frame))
         });
-        for datagram in datagrams {
+        for datagram in datagrams.into_iter().filter(|_| is_open) {
             self.send_datagram(now, &datagram);
         }
         Ok(outcome)
     }
+}
+
+/// Sets `config.interface` if it is needed and the host has only one.
+fn open_sockets(config: &mut UdpConfig) -> anyhow::Result<(UdpSocket, Vec<UdpSocket>)> {
+    // These name no network, so the kernel would send them by the default route.
+    let needs_interface = (config.destinations.iter().map(SocketAddrV4::ip))
+        .any(|address| address.is_multicast() || address.is_broadcast());
+    if needs_interface && config.interface.is_none() {
+        config.interface = find_only_interface()?;
+    }
+    Ok((open_socket(config)?, open_send_sockets(config)?))
+}
+
+fn is_interface_missing(error: &anyhow::Error) -> bool {
+    let errno = error.downcast_ref().and_then(Errno::from_io_error);
+    matches!(errno, Some(Errno::NODEV | Errno::ADDRNOTAVAIL))
 }
 
 fn create_socket(config: &UdpConfig) -> anyhow::Result<Socket> {
@@ -346,6 +381,33 @@ mod tests {
         assert!(radio.get_next_receive_time() >= start + RECEIVE_INTERVAL);
         radio.receive(&mut |event| panic!("{event:?}")).unwrap();
         assert!(radio.get_next_receive_time() <= read_monotonic_clock());
+    }
+
+    #[test]
+    fn radio_opens_without_its_interface_and_uses_it_once_it_exists() {
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        peer.set_read_timeout(Some(Duration::from_secs(20)))
+            .unwrap();
+        let mut radio = UdpRadio::open(&UdpConfig {
+            interface: Some("missing0".to_owned()),
+            destinations: vec![SocketAddrV4::new(
+                Ipv4Addr::LOCALHOST,
+                peer.local_addr().unwrap().port(),
+            )],
+            listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
+            ..UdpConfig::default()
+        })
+        .unwrap();
+        radio.load_hop_key(HopKey([1; 32]));
+        let start = read_monotonic_clock();
+        radio.transmit(vec![1], FrameType::Uplink);
+        radio.flush(start).unwrap();
+        radio.receive(&mut |event| panic!("{event:?}")).unwrap();
+
+        radio.config.interface = None;
+        radio.transmit(vec![2; 100], FrameType::Uplink);
+        radio.flush(start + REOPEN_INTERVAL).unwrap();
+        assert!(peer.recv(&mut [0; 200]).unwrap() > 100);
     }
 
     #[test]

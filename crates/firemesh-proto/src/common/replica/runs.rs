@@ -1,7 +1,7 @@
 //! Shows verified runs, for a protocol that compares them with each other itself.
 
 use firemesh_log::{Run, VerifiedBundle};
-use firemesh_types::FeedEvent;
+use firemesh_types::{FeedEvent, Trust};
 
 use super::{ChainStore, Replica, Time};
 use crate::Output;
@@ -67,6 +67,8 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.picture.remove_held_back(key.unit);
             let trust = self.get_shown_trust(key);
             (self.picture).set_entry(key, run.head(), trust, time.unix_ms, outputs);
+        } else {
+            self.restore_run(time, bundle, run_index, outputs);
         }
     }
 
@@ -78,8 +80,14 @@ impl<Chains: ChainStore> Replica<Chains> {
         run_index: usize,
         outputs: &mut Vec<Output>,
     ) {
-        if let Some(run) = self.get_showable_run(time, bundle, run_index) {
-            let key = run.certificate.key;
+        let run = &bundle.runs()[run_index];
+        let key = run.certificate.key;
+        // A retired key moves no entry, but its last position from before the boot is better than none.
+        let boot_ms = time.unix_ms - self.get_uptime(time.now).as_millis() as i64;
+        let is_last_position = self.directory.get_trust(key) != Trust::Trusted
+            && !self.picture.has_entry(key.unit)
+            && self.get_incident().to_start_ms(bundle.slot()) < boot_ms;
+        if is_last_position || self.get_showable_run(time, bundle, run_index).is_some() {
             let trust = self.get_shown_trust(key);
             (self.picture).restore_update(key, run.head(), trust, outputs);
         }
