@@ -5,4 +5,4 @@
 - **Fix:** The rounded outlines are united again on the integer grid that is signed. Perimeters that were signed earlier stay as
   they are.
 - **Cost:** The outline grows by 1.3 m more, which covers the rounding of the new vertices.
-- **Test:** `outline_contains_every_ring` now also requires that no edges cross.
+- **Test:** `outline_of_scattered_spots_is_valid_geometry`.

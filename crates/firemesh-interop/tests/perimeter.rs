@@ -580,6 +580,31 @@ fn outline_of_50_000_vertices_fits_the_payload_and_contains_the_original() {
     assert!(max_growth_m < 300.0, "{max_growth_m}");
 }
 
+#[test]
+fn outline_of_scattered_spots_is_valid_geometry() {
+    for seed in 0..20 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        // Spots a few metres apart leave necks and gaps that are narrower than the tolerance.
+        let rings = (0..300).map(|_| {
+            let spot = [-120.0, 37.0].map(|degrees| degrees + rng.random_range(0.0..0.0015));
+            LineString::from(vec![spot; 2])
+        });
+        let simplified = make_file(rings.collect()).simplify_outward("", None, 0);
+        let outline = MultiPolygon::from_iter(simplified.unwrap().perimeter.polygons.iter().map(
+            |polygon| {
+                let vertices = (polygon.iter())
+                    .map(|vertex| [vertex.longitude, vertex.latitude].map(f64::from));
+                Polygon::new(vertices.collect(), Vec::new())
+            },
+        ));
+        assert_eq!(
+            geo::Validation::check_validation(&outline),
+            Ok(()),
+            "seed {seed}"
+        );
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 96,
