@@ -52,6 +52,10 @@ pub struct ProtocolStatus {
     pub has_unsaved_state: bool,
     pub hop_key_epoch: u32,
     pub pending_hop_key: Option<HopKeyChange>,
+    /// The newest perimeter that a neighbour has announced lately, where 0 is none. It is `None`
+    /// without such an announcement. The alerts report it, so the API's status leaves it out.
+    #[serde(skip)]
+    pub announced_perimeter_version: Option<u32>,
     /// Received frames that were dropped, by reason.
     pub dropped_frames: BTreeMap<String, u64>,
 }

@@ -10,6 +10,14 @@ const CONTACT_TIMEOUT_MS: u64 = 5000;
 /// The mesh spreads a silent unit's last update within this time.
 const CATCH_UP_MS: u64 = 10_000;
 
+/// Version 0 is no perimeter.
+#[derive(Clone, Copy)]
+pub(super) struct PerimeterVersions {
+    pub held: u32,
+    /// The newest that a neighbour has announced lately.
+    pub announced: Option<u32>,
+}
+
 pub(super) struct Coverage {
     own_unit: UnitId,
     slot_ms: u32,
@@ -29,7 +37,12 @@ impl Coverage {
         }
     }
 
-    pub fn update(&mut self, units: &[MonitoredUnit], has_perimeter: bool, time: PassTime) {
+    pub fn update(
+        &mut self,
+        units: &[MonitoredUnit],
+        perimeter: PerimeterVersions,
+        time: PassTime,
+    ) {
         // A revoked unit counts, because it may be a lost crew whose position only others hold.
         self.never_heard_count = units.iter().filter(|unit| unit.entry.is_none()).count();
         let mut peers = (units.iter())
@@ -48,9 +61,58 @@ impl Coverage {
         self.incomplete_reason = match self.contact_start_ms {
             _ if time.gnss_ms.is_none() => Some(IncompleteReason::NoTime),
             None => Some(IncompleteReason::NoContact),
+            _ if perimeter.announced > Some(perimeter.held) => Some(IncompleteReason::CatchingUp),
+            // A stored perimeter may be superseded, until a neighbour announces its own.
             Some(start_ms) => (time.monotonic_ms < start_ms + CATCH_UP_MS
-                && !(has_perimeter && peers.all(is_heard)))
+                && !(perimeter.held > 0
+                    && peers.all(|unit| perimeter.announced.is_some() && is_heard(unit))))
             .then_some(IncompleteReason::CatchingUp),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::{KeyId, PictureEntry, UnitKind};
+
+    use super::*;
+
+    #[test]
+    fn stored_perimeter_gives_no_all_clear_before_it_is_confirmed_or_once_it_is_superseded() {
+        let mut coverage = Coverage::new(UnitId(0), 500);
+        for (time_ms, announced, is_complete) in [
+            (0, None, false),
+            (1000, Some(1), true),
+            (2000, Some(2), false),
+            (60_000, Some(2), false),
+            (61_000, None, true),
+        ] {
+            let unit = UnitId(1);
+            let peer = MonitoredUnit {
+                unit,
+                kind: UnitKind::Crew,
+                trust: Trust::Trusted,
+                is_marked: false,
+                entry: Some(PictureEntry {
+                    key: KeyId { unit, epoch: 0 },
+                    sequence: time_ms / 500,
+                    hash: [0; 16],
+                    report: Default::default(),
+                    trust: Trust::Trusted,
+                    suspicion: None,
+                    is_from_before_restart: false,
+                }),
+            };
+            let time = PassTime {
+                monotonic_ms: time_ms,
+                gnss_ms: Some(time_ms as i64),
+            };
+            coverage.update(&[peer], PerimeterVersions { held: 1, announced }, time);
+            assert_eq!(
+                coverage.incomplete_reason.is_none(),
+                is_complete,
+                "at {time_ms} ms"
+            );
+        }
     }
 }

@@ -17,7 +17,7 @@ use firemesh_alerts::{
 use firemesh_interop::time::try_format_time;
 use firemesh_types::{Trust, UnixMs};
 
-use self::coverage::Coverage;
+use self::coverage::{Coverage, PerimeterVersions};
 use self::perimeter::PerimeterCache;
 pub use self::perimeter::{LoadedPerimeter, PerimeterSummary};
 pub use self::report::*;
@@ -141,8 +141,12 @@ impl EvaluatorState {
                 gnss_ms: state.get_gnss_time_ms(now),
             }
         });
-        let has_perimeter = matches!(self.perimeter_cache.get_perimeter(), Ok(Some(_)));
-        self.coverage.update(&self.units, has_perimeter, time);
+        let loaded = self.perimeter_cache.get_perimeter().unwrap_or_default();
+        let perimeter = PerimeterVersions {
+            held: loaded.map_or(0, |loaded| loaded.version),
+            announced: node.read_state(|state| state.status.announced_perimeter_version),
+        };
+        self.coverage.update(&self.units, perimeter, time);
         for transition in self.monitor.update_alerts(&self.units, time) {
             let (change, alert) = match transition {
                 Transition::Raised(alert) => (AlertChange::Raised, alert),

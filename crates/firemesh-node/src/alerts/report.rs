@@ -29,7 +29,8 @@ pub enum IncompleteReason {
     NoTime,
     /// The node hears no other unit.
     NoContact,
-    /// The node has just gained contact, and lacks the perimeter or a unit's update.
+    /// The node has just gained contact, and lacks the perimeter or a unit's update. Or a
+    /// neighbour holds a newer perimeter.
     CatchingUp,
     UnreadablePerimeter,
 }

@@ -120,3 +120,15 @@ fn last_position_under_a_replaced_key_stays_and_is_flagged() {
         nodes[..2].iter().all(|node| node.get_entry(2) == expected)
     }));
 }
+
+#[test]
+fn neighbours_announce_their_perimeter_version() {
+    let mut mesh = Mesh::start(2);
+    let perimeter = mesh.authority.sign_perimeter(vec![1; 200]).unwrap();
+    mesh.submit_records(0, &[perimeter]);
+    mesh.run_for(10);
+    assert_eq!(mesh.get_status(1).announced_perimeter_version, Some(1));
+    mesh.kill_node(0);
+    mesh.run_for(6);
+    assert_eq!(mesh.get_status(1).announced_perimeter_version, None);
+}

@@ -1,5 +1,6 @@
 //! A node's verified state. A protocol moves bundles and records; the replica judges and shows them.
 
+mod announced_perimeter;
 mod chain_store;
 mod key_changes;
 mod record_handling;
@@ -67,6 +68,7 @@ pub struct Replica<Chains = ()> {
     /// Empty unless the protocol keeps linked logs.
     pub chains: Chains,
     pub records: RecordSet,
+    pub announced_perimeter: announced_perimeter::AnnouncedPerimeter,
     pub picture: Picture,
     pub hop_schedule: HopSchedule,
     pub drops: DropCounters,
@@ -108,6 +110,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             directory: Directory::default(),
             chains: Chains::new(boot.now),
             records: RecordSet::default(),
+            announced_perimeter: Default::default(),
             picture: Picture::default(),
             hop_schedule: HopSchedule::new(&boot.identity),
             drops: DropCounters::default(),
@@ -292,6 +295,7 @@ impl<Chains: ChainStore> Replica<Chains> {
                 || self.peer_time_check.has_conflict(now),
             hop_key_epoch: self.hop_schedule.get_epoch(),
             pending_hop_key: self.hop_schedule.get_pending_change(),
+            announced_perimeter_version: self.announced_perimeter.get_version(now),
             dropped_frames: self.drops.to_map(),
             ..ProtocolStatus::default()
         }

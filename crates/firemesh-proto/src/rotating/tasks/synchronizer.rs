@@ -164,6 +164,8 @@ impl Synchronizer {
         slot: Slot,
         digest: &Digest,
     ) -> Ordering {
+        (context.replica.announced_perimeter)
+            .observe_version(context.time.now, digest.records.perimeter_version);
         let (now_ms, cutoff) = (context.now_ms, context.timing.get_silence_cutoff(slot));
         let (head_count, silent_lag) =
             (context.ledger).summarize_heads(cutoff, &context.replica.directory);
