@@ -511,6 +511,32 @@ mod tests {
         }
     }
 
+    #[test]
+    fn key_before_the_one_that_a_wrong_clock_selected_is_still_needed() {
+        let identity = Authority::new(&[1; 32], 500)
+            .enroll("crew", UnitKind::Crew, &[2; 32])
+            .unwrap();
+        let make_key = |epoch: u8| ScheduledHopKey {
+            epoch: epoch.into(),
+            key: HopKey([epoch; 32]),
+            activation_ms: 5000 * UnixMs::from(epoch),
+        };
+        let mut schedule = HopSchedule::new(&identity);
+        schedule.add_key(make_key(2));
+        schedule.poll(20_000, &mut Vec::new());
+        assert_eq!(
+            (schedule.get_epoch(), schedule.find_gapless_epoch()),
+            (2, 0)
+        );
+        schedule.add_key(make_key(1));
+        assert_eq!(
+            (schedule.get_epoch(), schedule.find_gapless_epoch()),
+            (2, 2)
+        );
+        schedule.undo_early_changes(6000);
+        assert_eq!(schedule.get_epoch(), 1);
+    }
+
     /// Returns the whole fallback windows of a key check, and its duration. `hear_frames` is called
     /// in each millisecond.
     fn run_key_check(start_ms: UnixMs, hear_frames: impl Fn(&mut HopSchedule)) -> (usize, i64) {

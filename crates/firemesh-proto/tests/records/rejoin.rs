@@ -205,6 +205,7 @@ fn forged_requests_keep_no_chunk_back_and_cost_little() {
         let request = KeyRequest {
             hop_key_epoch: 0,
             keys: vec![KeyId { unit, epoch: 0 }],
+            is_announcement: false,
         };
         // Its entry is in the last chunk, and that of unit 4 in the first.
         mesh.inject_frame(&request.encode(UnitId(404)));
@@ -213,6 +214,31 @@ fn forged_requests_keep_no_chunk_back_and_cost_little() {
     assert_eq!(mesh.get_status(4).hop_key_epoch, 1);
     // That is 4% of the channel for those 10 s.
     assert!(mesh.nodes[2].record_byte_count - byte_count < 125_000);
+}
+
+#[test]
+fn request_of_an_unknown_unit_is_answered_at_any_time() {
+    let mut mesh = Mesh::start(4);
+    change_hop_key(&mut mesh, 3);
+    let request = KeyRequest {
+        hop_key_epoch: 0,
+        keys: Vec::new(),
+        is_announcement: false,
+    };
+    let count_bytes = |mesh: &Mesh| {
+        mesh.nodes
+            .iter()
+            .map(|node| node.record_byte_count)
+            .sum::<usize>()
+    };
+    mesh.kill_node(3);
+    for _ in 0..10 {
+        (0..90).for_each(|_| mesh.run_step());
+        let byte_count = count_bytes(&mesh);
+        mesh.inject_frame(&request.encode(UnitId(100)));
+        mesh.run_step();
+        assert!(count_bytes(&mesh) > byte_count + 100);
+    }
 }
 
 #[test]

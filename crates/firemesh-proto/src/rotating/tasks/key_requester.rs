@@ -46,7 +46,7 @@ impl KeyRequester {
         }
         if !request.keys.is_empty() {
             (self.certificate_suppression).observe_sender(context.now_ms, sender);
-        } else if request.hop_key_epoch == get_known_epoch(context) {
+        } else if !request.is_announcement && request.hop_key_epoch == get_known_epoch(context) {
             (self.hop_key_suppression).observe_sender(context.now_ms, sender);
         }
     }
@@ -108,6 +108,7 @@ fn send_request(context: &mut Context, keys: Vec<KeyId>) {
     let request = KeyRequest {
         hop_key_epoch: get_known_epoch(context),
         keys,
+        is_announcement: false,
     };
     let frame = request.encode(context.get_own_unit());
     context.transmit(frame, FrameType::Record, Ticket::None);

@@ -20,13 +20,23 @@ use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
 use crate::rotating::state::contact::Contact;
 use crate::rotating::state::radio::Ticket;
+use crate::rotating::wire::key_request::KeyRequest;
 use crate::rotating::wire::record::{compute_record_tag, decode_record_body, encode_record_frame};
+
+/// For the announcements of the hop key's epoch.
+const EPOCH_SHARE: Share = Share {
+    fraction: 0.005,
+    burst_count: 0.5,
+    frame_bytes: 7,
+    double_cost_congestion: 1.0,
+};
 
 pub struct KeySpread {
     /// Hop keys are wrapped for it, even before its first slot.
     newest_identity: Arc<Identity>,
     /// When this fallback window's chance to send comes. `None` outside a window.
     window_due_ms: Option<Ms>,
+    announcement_budget: Budget,
     /// When this node may next answer a request for the hop key.
     answer_ms: Ms,
     answer_budget: Budget,
@@ -54,6 +64,7 @@ impl KeySpread {
         Self {
             newest_identity: identity,
             window_due_ms: None,
+            announcement_budget: Budget::default(),
             answer_ms: NEVER,
             answer_budget: Budget::new(KEY_ANSWER_RATE_HZ, KEY_ANSWER_RATE_HZ),
             answer_suppression: Suppression::default(),
@@ -185,7 +196,7 @@ impl KeySpread {
         });
         if context.is_due(*due_ms) {
             *due_ms = Ms::MAX;
-            offer_hop_key(context, surveyor);
+            offer_hop_key(context, surveyor, &mut self.announcement_budget);
         }
     }
 
@@ -211,8 +222,9 @@ impl KeySpread {
     }
 }
 
-/// A unit that has missed the hop key hears nothing but the fallback window, and looks silent.
-fn offer_hop_key(context: &mut Context, surveyor: &Surveyor) {
+/// A unit that has missed the hop key hears nothing but the fallback window, and looks silent. It
+/// may be in a group that works, and so have no reason to ask until it is told the epoch.
+fn offer_hop_key(context: &mut Context, surveyor: &Surveyor, announcement_budget: &mut Budget) {
     let (directory, own_index) = (
         &context.replica.directory,
         context.get_own_unit().to_index(),
@@ -253,6 +265,16 @@ fn offer_hop_key(context: &mut Context, surveyor: &Surveyor) {
         for record in context.replica.records.list_active_hop_records(*unit) {
             send_tagged_record(context, *unit, &record.bytes);
         }
+    } else if unit.is_some()
+        && context.try_spend_share(announcement_budget, EPOCH_SHARE, EPOCH_SHARE.frame_bytes)
+    {
+        let announcement = KeyRequest {
+            hop_key_epoch: context.replica.records.get_active_hop_epoch(),
+            keys: Vec::new(),
+            is_announcement: true,
+        };
+        let frame = announcement.encode(context.get_own_unit());
+        context.transmit(frame, FrameType::Record, Ticket::None);
     }
 }
 

@@ -13,6 +13,8 @@ pub struct KeyRequest {
     pub hop_key_epoch: u32,
     /// Each of these units sends its certificate, if that has at least this key epoch.
     pub keys: Vec<KeyId>,
+    /// True if the sender has no reason to doubt its hop key, and only tells its epoch.
+    pub is_announcement: bool,
 }
 
 impl KeyRequest {
@@ -23,6 +25,7 @@ impl KeyRequest {
         for key in &self.keys {
             frame.extend([key.unit.0, key.epoch].map(u16::to_be_bytes).as_flattened());
         }
+        frame.extend(self.is_announcement.then_some(0));
         frame
     }
 
@@ -34,9 +37,10 @@ impl KeyRequest {
             unit: UnitId(u16::from_be_bytes([a, b])),
             epoch: u16::from_be_bytes([c, d]),
         };
-        (rest.is_empty() && keys.len() <= MAX_REQUESTED_KEY_COUNT).then(|| Self {
+        (matches!(rest, [] | [0]) && keys.len() <= MAX_REQUESTED_KEY_COUNT).then(|| Self {
             hop_key_epoch: u32::from_be_bytes(*epoch),
             keys: keys.iter().map(decode_key).collect(),
+            is_announcement: !rest.is_empty(),
         })
     }
 }
