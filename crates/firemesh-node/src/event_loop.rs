@@ -20,7 +20,8 @@ use crate::inbox::{Inbox, Message};
 use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
-    STORE_TIMEOUT, SubmitReceipt, assess_records, check_own_key, describe_store_error,
+    STORE_TIMEOUT, SubmitReceipt, assess_records, check_own_key, describe_conflict,
+    describe_store_error,
 };
 use crate::verifier::Verifier;
 use crate::warning::print_warning;
@@ -234,10 +235,19 @@ impl EventLoop {
             check_own_key(&self.credentials.identity.certificate, signing, state)?;
             assess_records(&records, state)
         })?;
+        let output_count = self.outputs.len();
         for record in &records {
             self.handle_input(Input::Record(&record.encode()));
         }
-        Ok(receipt)
+        let conflict = self.outputs[output_count..]
+            .iter()
+            .find_map(|output| match output {
+                Output::Feed(FeedEvent::RecordRefused(record)) => Some(describe_conflict(record)),
+                _ => None,
+            });
+        conflict.map_or(Ok(receipt), |conflict| {
+            Err(conflict + ", and has taken the file's other records")
+        })
     }
 
     fn handle_input(&mut self, input: Input<'_>) {

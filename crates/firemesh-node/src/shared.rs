@@ -41,6 +41,8 @@ pub struct NodeState {
     pub revoked_epochs: BTreeMap<UnitId, u16>,
     /// The version and the signed payload.
     pub perimeter: Option<(u32, Arc<[u8]>)>,
+    /// The last record that was refused because it contradicts a held one.
+    pub refused_record: Option<String>,
     pub status: ProtocolStatus,
     /// `None` if the configuration has no `[position]` table.
     pub position_source: Option<SourceHealth>,
@@ -62,6 +64,7 @@ impl NodeState {
             newest_epochs: BTreeMap::new(),
             revoked_epochs: BTreeMap::new(),
             perimeter: None,
+            refused_record: None,
             status: ProtocolStatus::default(),
             position_source: None,
             sent_airtime_fraction: 0.0,
@@ -128,6 +131,7 @@ impl NodeState {
             FeedEvent::KeyReplaced(key) => raise_epoch(&mut self.newest_epochs, key),
             FeedEvent::KeyRevoked(key) => raise_epoch(&mut self.revoked_epochs, key),
             FeedEvent::KeyMarked(key) => self.marked_keys.push(*key),
+            FeedEvent::RecordRefused(record) => self.refused_record = Some(record.clone()),
             FeedEvent::PerimeterSet { version, payload } => {
                 self.perimeter = Some((*version, payload.as_slice().into()));
             }

@@ -26,6 +26,14 @@ pub(crate) fn describe_store_error(error: io::Error) -> String {
     )
 }
 
+/// `record` is the description in a [`firemesh_types::FeedEvent::RecordRefused`].
+pub(crate) fn describe_conflict(record: &str) -> String {
+    format!(
+        "the authority has issued {record} twice, so an old or second copy of authority.key was \
+         used; the node keeps the first and refuses the second"
+    )
+}
+
 /// Refuses a node whose broadcasts its neighbours drop. `certificate` is its newest.
 pub(crate) fn check_own_key(
     certificate: &Certificate,

@@ -42,4 +42,7 @@ pub enum FeedEvent {
     /// The unit's stored entry from before the restart, which its first `Shown` replaces. The disk
     /// may be an old copy, so its sequence number does not count as shown.
     Restored(PictureEntry),
+    /// The node refused the described record, because it holds another that the authority issued
+    /// under the same number.
+    RecordRefused(String),
 }

@@ -12,6 +12,7 @@ use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
 use crate::position::SourceStatus;
 use crate::radio::BroadcastRepeater;
+use crate::submission::describe_conflict;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -31,6 +32,9 @@ pub struct Status {
     pub perimeter: Option<PerimeterSummary>,
     /// Set if the node holds a perimeter that it cannot read.
     pub perimeter_error: Option<String>,
+    /// Set once the node has refused a record that contradicts one that it holds.
+    #[serde(default)]
+    pub record_conflict: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,6 +101,8 @@ impl Status {
             marked_keys: snapshot.marked_keys.clone(),
             perimeter,
             perimeter_error,
+            record_conflict: node
+                .read_state(|state| state.refused_record.as_deref().map(describe_conflict)),
             time: picture.time,
         }
     }

@@ -231,6 +231,14 @@ impl RecordSet {
         self.refresh_digest();
     }
 
+    /// Returns whether the set has a chunk of another hop key with the epoch of `chunk`.
+    pub(super) fn has_other_hop_key(&self, chunk: &HopKeyChunk) -> bool {
+        self.iter_epoch(chunk.epoch).any(|(held, _)| {
+            (held.activation_ms, held.chunk_count) != (chunk.activation_ms, chunk.chunk_count)
+                || held.chunk_index == chunk.chunk_index && held != chunk
+        })
+    }
+
     /// Returns whether the set changed.
     pub(super) fn insert(&mut self, record: &HeldRecord, version: Version) -> bool {
         if self.records.contains_key(&record.id) {

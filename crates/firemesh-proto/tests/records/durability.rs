@@ -1,5 +1,6 @@
 //! What a node has shown survives a kill, on slow and failing disks too.
 
+use firemesh_log::Authority;
 use firemesh_proto::StateFile;
 use firemesh_types::{FeedEvent, Trust};
 
@@ -100,4 +101,22 @@ fn revoked_unit_keeps_its_last_position_without_a_stored_picture() {
     assert!(mesh.run_until(15, |nodes| nodes[0].get_entry(2).is_some()));
     let entry = mesh.nodes[0].get_entry(2).unwrap();
     assert_eq!((entry.sequence, entry.trust), expected);
+}
+
+#[test]
+fn second_perimeter_of_one_version_is_refused() {
+    let mut mesh = Mesh::start(2);
+    let mut copy = Authority::decode(&mesh.authority.encode()).unwrap();
+    let perimeters = [(&mut mesh.authority, 1), (&mut copy, 2)]
+        .map(|(authority, byte)| authority.sign_perimeter(vec![byte; 200]).unwrap());
+    for (index, perimeter) in perimeters.into_iter().enumerate() {
+        mesh.submit_records(index, &[perimeter]);
+    }
+    let has_refused =
+        |node: &Node| node.has_event(|event| matches!(event, FeedEvent::RecordRefused(_)));
+    assert!(mesh.run_until(20, |nodes| nodes.iter().all(has_refused)));
+    for node in &mesh.nodes {
+        let is_perimeter = |event: &&FeedEvent| matches!(event, FeedEvent::PerimeterSet { .. });
+        assert_eq!(node.feed.iter().filter(is_perimeter).count(), 1);
+    }
 }

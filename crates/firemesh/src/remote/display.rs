@@ -117,7 +117,9 @@ pub fn format_status(status: &Status) -> String {
     let faults = protocol
         .has_unsaved_state
         .then(|| ("State", unsaved.to_owned()));
-    let lines = (rows.into_iter().chain(faults)).map(|(name, value)| format!("{name:<16}{value}"));
+    let conflict = (status.record_conflict.clone()).map(|text| ("Records", text));
+    let lines = (rows.into_iter().chain(faults).chain(conflict))
+        .map(|(name, value)| format!("{name:<16}{value}"));
     Vec::from_iter(lines).join("\n")
 }
 

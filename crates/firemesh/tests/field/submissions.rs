@@ -59,3 +59,41 @@ fn node_with_a_retired_key_refuses_records() {
         assert_eq!(get_trust(&alpha, "Bravo"), Trust::Trusted);
     }
 }
+
+#[test]
+fn records_of_an_old_copy_of_the_authority_are_refused() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
+    let charlie = fleet.start_node("units/0002-charlie", &receiver);
+    fs::create_dir(fleet.get_path("copy")).unwrap();
+    fs::copy(
+        fleet.get_path("authority/authority.key"),
+        fleet.get_path("copy/authority.key"),
+    )
+    .unwrap();
+    for (authority, callsign) in [("authority", "Delta"), ("copy", "Echo")] {
+        let list_file = fleet.get_path(&format!("{authority}.csv"));
+        fs::write(list_file, format!("callsign,kind\n{callsign},crew\n")).unwrap();
+    }
+    let commands = [
+        ("enroll NAME NAME.csv", "key 0 of unit 3"),
+        ("revoke NAME Alpha", "hop key epoch 1"),
+        ("rotate NAME Alpha", "key 1 of unit 0"),
+    ];
+    for (index, (command, record)) in commands.into_iter().enumerate() {
+        let [first, second] = ["authority", "copy"].map(|authority| {
+            let (command, output) = (
+                command.replace("NAME", authority),
+                format!("{authority}-{index}"),
+            );
+            fleet.run_command(&format!("authority {command} --output {output}"));
+            fleet.run_node_command(&format!("submit {output}/records.bin"), &charlie)
+        });
+        assert_eq!(first.0, 0, "{first:?}");
+        assert!(second.0 == 2 && second.1.contains(record), "{second:?}");
+        wait_until("the status reports it", STARTUP_TIMEOUT, || {
+            let (_, text) = fleet.run_node_command("status", &charlie);
+            text.contains(record).then_some(())
+        });
+    }
+    assert_eq!(get_trust(&charlie, "Delta"), Trust::Trusted);
+}

@@ -104,9 +104,35 @@ impl<Chains: ChainStore> Replica<Chains> {
     }
 
     fn is_certified(&self, record: &Record) -> bool {
-        get_enrolled_unit(record).is_some_and(|unit| {
-            (self.directory.get_certificate(KeyId { unit, epoch: 0 })).is_some()
-        })
+        matches!(record, Record::Certificate(certificate) if certificate.key.epoch == 0
+            && self.directory.get_certificate(certificate.key) == Some(certificate))
+    }
+
+    /// Describes `record` if the node holds another with its number, which only an old or second
+    /// copy of the authority issues.
+    fn describe_conflict(&self, record: &Record) -> Option<String> {
+        match record {
+            Record::Certificate(certificate) => {
+                let KeyId { unit, epoch } = certificate.key;
+                let held = self.directory.get_certificate(certificate.key)?;
+                (held != certificate).then(|| {
+                    let (callsign, held_callsign) = (&certificate.callsign, &held.callsign);
+                    format!(
+                        "key {epoch} of unit {unit}, for {callsign:?} and for {held_callsign:?}"
+                    )
+                })
+            }
+            Record::HopKey(chunk) => (self.records.has_other_hop_key(chunk))
+                .then(|| format!("hop key epoch {}", chunk.epoch)),
+            Record::Perimeter(perimeter) => (perimeter.version
+                == self.records.get_digest().perimeter_version
+                && self
+                    .records
+                    .get(compute_record_id(&record.encode()))
+                    .is_none())
+            .then(|| format!("perimeter version {}", perimeter.version)),
+            Record::Revocation(_) => None,
+        }
     }
 
     pub(super) fn insert_record(
@@ -115,6 +141,9 @@ impl<Chains: ChainStore> Replica<Chains> {
         record: &Record,
         outputs: &mut Vec<Output>,
     ) {
+        if let Some(description) = self.describe_conflict(record) {
+            return outputs.push(Output::Feed(FeedEvent::RecordRefused(description)));
+        }
         let (kind, version) = match record {
             Record::Certificate(_) => (RecordKind::Certificate, Version::Permanent),
             Record::Revocation(_) => (RecordKind::Revocation, Version::Permanent),

@@ -1,0 +1,13 @@
+# Nodes took contradicting records silently
+
+Found by a model that read the code. An old or second copy of `authority.key` issues an id, a hop key epoch or a perimeter version again.
+`submit` confirmed such a record, and nodes then disagreed without a sign.
+
+**Cause.** Records were compared by their bytes only.
+
+**Fix.** A node refuses a record whose number it holds with other content, from an operator or a neighbour. `submit` exits 2, and the status has `record_conflict`.
+
+**Cost.** Nodes that took different ones first keep requesting each other's, within their budgets, until a later hop key or perimeter replaces both.
+Two first certificates of one id give equal digests, so only a node that is handed the second reports it.
+
+**Tests.** `records_of_an_old_copy_of_the_authority_are_refused` and `second_perimeter_of_one_version_is_refused`.
