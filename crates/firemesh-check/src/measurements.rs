@@ -11,6 +11,7 @@ use crate::world::World;
 
 const MAX_LAG_MS: u64 = 250;
 const MAX_RSS_MIB: f64 = 64.0;
+const MAX_STARTUP_MICROS: i64 = 10 * SECOND;
 const MAX_FAILURE_COUNT: usize = 20;
 const STALE_MICROS: i64 = 10 * SECOND;
 
@@ -148,6 +149,12 @@ pub fn assess_harness(world: &World, torn_feeds: Vec<(String, bool)>) -> Harness
             _ => {}
         }
     }
+    // These come first, because the damage may cause the other failures.
+    let damaged_files = (world.torn_file_names.iter()).map(|name| format!("{name} is damaged"));
+    let missing_files = list_missing_feeds(world).map(|name| format!("{name} is missing"));
+    harness
+        .failures
+        .splice(..0, damaged_files.chain(missing_files));
     for (name, was_killed) in torn_feeds {
         if !was_killed {
             harness
@@ -170,6 +177,17 @@ pub fn assess_harness(world: &World, torn_feeds: Vec<(String, bool)>) -> Harness
     }
     harness.failures.truncate(MAX_FAILURE_COUNT);
     harness
+}
+
+/// A feed is created at its process's first event, so a short-lived process may have none.
+fn list_missing_feeds(world: &World) -> impl Iterator<Item = String> {
+    (world.nodes.iter().enumerate()).flat_map(move |(index, node)| {
+        (node.boots.iter())
+            .filter(|boot| boot.end.min(world.end) - boot.start > MAX_STARTUP_MICROS)
+            .map(move |boot| world.open_feed(index, boot))
+            .filter(|feed| !feed.exists())
+            .map(|feed| feed.get_file_name())
+    })
 }
 
 pub fn list_rogues(world: &World) -> Vec<Rogue> {

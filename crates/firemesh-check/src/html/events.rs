@@ -1,4 +1,4 @@
-//! The scripted events of a run, for the charts and their table.
+//! The events of a run, for the charts and their table.
 
 use std::collections::BTreeMap;
 
@@ -90,6 +90,9 @@ fn describe_event(event: &TruthEvent) -> Option<(String, Vec<UnitId>)> {
             DiskMode::Empty => ("start with an empty disk", vec![*unit]),
         },
         TruthEvent::Killed { unit } => ("kill", vec![*unit]),
+        TruthEvent::UnscriptedOutage(description) => {
+            return Some((format!("unscripted outage ({description})"), Vec::new()));
+        }
         TruthEvent::Paused { unit } => ("pause", vec![*unit]),
         TruthEvent::Resumed { unit } => ("resume", vec![*unit]),
         TruthEvent::PartitionStarted { .. } => ("partition", Vec::new()),

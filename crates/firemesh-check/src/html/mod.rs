@@ -33,6 +33,7 @@ pub fn render_page(world: &World, report: &Report) -> String {
                 h1 { (report.format_title()) }
                 p.outcome.failed[!report.passed] { (report.get_outcome()) }
                 @for failure in &report.harness.failures { p.failed { (failure) } }
+                @for outage in &report.harness.unscripted_outages { p.failed { "Unscripted outage at " (outage) } }
                 h2 { "Channel" }
                 (channel::render_table(&world.header))
                 h2 { "Promises" }

@@ -96,6 +96,10 @@ impl FeedReader {
         })
     }
 
+    pub fn exists(&self) -> bool {
+        self.path.exists()
+    }
+
     pub fn get_file_name(&self) -> String {
         self.path
             .file_name()
@@ -108,7 +112,7 @@ impl FeedReader {
         &self,
         read: impl FnOnce(&mut ChunkReader) -> anyhow::Result<()>,
     ) -> anyhow::Result<bool> {
-        if !self.path.exists() {
+        if !self.exists() {
             return Ok(false);
         }
         ChunkReader::open(&self.path)

@@ -80,6 +80,36 @@ fn a_torn_feed_is_accepted_only_from_a_killed_process() {
 }
 
 #[test]
+fn a_torn_truth_file_invalidates_the_run() {
+    let directory = tempfile::tempdir().unwrap();
+    Run::new(2, 15.0).play().write(directory.path());
+    edit_file(directory.path(), "truth-test.bin", |bytes| bytes.push(9));
+    let report = check_record(directory.path()).unwrap();
+    assert_eq!(report.harness.failures, ["truth-test.bin is damaged"]);
+    assert_eq!(report.get_exit_status(), 2);
+}
+
+#[test]
+fn a_missing_feed_invalidates_the_run_unless_its_process_had_just_started() {
+    let run = Run::new(3, 30.0)
+        .with(|run| run.restart(1, 28.0..29.9, DiskMode::Intact))
+        .play();
+    for (name, is_expected) in [
+        ("feed-0-0.bin", true),
+        ("feed-1-0.bin", true),
+        ("feed-1-1.bin", false),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        run.write(directory.path());
+        fs::remove_file(directory.path().join("record").join(name)).unwrap();
+        let report = check_record(directory.path()).unwrap();
+        let expected_failures = Vec::from_iter(is_expected.then(|| format!("{name} is missing")));
+        assert_eq!(report.harness.failures, expected_failures);
+        assert_eq!(report.get_exit_status() == 2, is_expected, "{name}");
+    }
+}
+
+#[test]
 fn a_damaged_record_never_passes() {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let directory = tempfile::tempdir().unwrap();

@@ -172,6 +172,16 @@ fn markup_and_control_characters_stay_text() {
 }
 
 #[test]
+fn the_page_names_an_unscripted_outage_at_the_top_and_among_the_events() {
+    let mut run = Run::new(3, 20.0).play();
+    let outage = TruthEvent::UnscriptedOutage("node 0 was killed from outside".into());
+    run.truth.push((8.0, outage));
+    let (_, html) = write_reports(&run);
+    assert!(html.contains("Unscripted outage at 8.0 s: node 0 was killed from outside"));
+    assert!(html.contains("<td>unscripted outage (node 0 was killed from outside)"));
+}
+
+#[test]
 fn a_mesh_in_which_nobody_hears_anyone_is_not_tested() {
     let mut run = Run::new(3, 20.0);
     run.header.channel = Some(Channel {
