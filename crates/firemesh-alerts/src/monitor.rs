@@ -1,6 +1,7 @@
 //! The alert pass, and the state that gives it hysteresis.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 
 use firemesh_types::{PictureEntry, Trust, UnitId, UnitKind, UnixMs};
 
@@ -31,7 +32,7 @@ pub struct PassTime {
 pub struct Alert {
     pub unit: UnitId,
     pub cause: Cause,
-    /// The first pass with a known GNSS time that found the cause.
+    /// The first pass with a known GNSS time that found a cause of this kind.
     pub raised_ms: Option<UnixMs>,
     /// The latest pass did not find the cause.
     pub is_clearing: bool,
@@ -195,16 +196,16 @@ impl AlertMonitor {
             Cause::Overdue { .. } => AlertKey::Overdue(unit),
         };
         let previous = self.alerts.get(&key).copied();
+        let continued = previous.filter(|alert| discriminant(&alert.cause) == discriminant(&cause));
         let alert = Alert {
             unit,
             cause,
-            raised_ms: (previous.and_then(|alert| alert.raised_ms)).or(self.time.gnss_ms),
+            raised_ms: (continued.and_then(|alert| alert.raised_ms)).or(self.time.gnss_ms),
             is_clearing: false,
             confirmed_monotonic_ms: self.time.monotonic_ms,
         };
         self.alerts.insert(key, alert);
-        let get_kind = |alert: Alert| std::mem::discriminant(&alert.cause);
-        if previous.map(get_kind) != Some(get_kind(alert)) {
+        if continued.is_none() {
             self.transitions.extend(previous.map(Transition::Cleared));
             self.transitions.push(Transition::Raised(alert));
         }

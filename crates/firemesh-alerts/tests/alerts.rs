@@ -344,6 +344,18 @@ fn transitions_follow_a_crew_into_burned_ground_and_out() {
 }
 
 #[test]
+fn each_entry_into_burned_ground_has_its_own_raised_time() {
+    let mut monitor = create_monitor();
+    let raised_times_s = [(0, 50.0), (1, 60.0), (2, -50.0), (3, 50.0)].map(|(time_s, east_m)| {
+        let now_ms = NOW_MS + time_s * 1000;
+        let crew = make_entry(0, now_ms, [500.0, east_m, 0.0], [0.0; 3]);
+        let alerts = run_pass(&mut monitor, UnitKind::Crew, &[crew], now_ms);
+        (alerts[0].raised_ms.unwrap() - NOW_MS) / 1000
+    });
+    assert_eq!(raised_times_s, [0, 0, 2, 3]);
+}
+
+#[test]
 fn burned_ground_alert_outlasts_the_loss_of_the_position_and_of_the_perimeter() {
     let mut monitor = create_monitor();
     let is_inside_at = |monitor: &mut AlertMonitor, time_s: i64, east_m: Option<f64>| {

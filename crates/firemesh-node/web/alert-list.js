@@ -1,9 +1,18 @@
-// The list of alerts. Acknowledgements are stored in this browser.
+// The list of alerts.
 
+import {
+  computeSeverity,
+  expireAcknowledgements,
+  getOccurrenceKey,
+  loadAcknowledgedKeys,
+  toggleAcknowledgement,
+} from "./acknowledgements.js";
 import { describeAlert, describeCoverage, getAlertTitle, getAlertTone } from "./alert-text.js";
-import { createElement, getElement, setChildren, setText, setTone } from "./dom.js";
+import { createElement, getElement, keepClicksOnPressedButtons, setChildren, setText, setTone } from "./dom.js";
+import { startStopwatch } from "./model.js";
 
 /** @import { Alert, AlertReport } from "./api.js" */
+/** @typedef {{alert: Alert, isAcknowledged: boolean, pinnedUntilMs: number}} Entry */
 
 /** Acknowledged alerts move to the end only this long after the last tap, so that none moves under a finger. */
 const REORDER_DELAY_MS = 3000;
@@ -11,7 +20,10 @@ const REORDER_DELAY_MS = 3000;
 const TAP_LOCK_MS = 700;
 /** Under half of a check mark's height. */
 const MAX_SHIFT_PX = 20;
-const STORAGE_KEY = "firemesh-acknowledged-alerts";
+/** A new alert stays above the older ones for this long. Then the most urgent is first again. */
+const PIN_DURATION_MS = 10_000;
+/** An alert can end and be raised again in a longer gap between two answers. */
+const MAX_POLLING_GAP_MS = 3000;
 
 export class AlertList {
   /** @type {Map<string, HTMLElement>} */
@@ -21,6 +33,12 @@ export class AlertList {
   /** @type {Set<string>} The acknowledged alerts that have moved to the end. */
   #movedKeys = new Set();
   #reorderTimeMs = 0;
+  /** @type {Map<string, Entry>} The alerts as last shown. */
+  #entries = new Map();
+  #isFirstUpdate = true;
+  /** @type {string | undefined} The new alert to scroll to, once the list is displayed. */
+  #scrollTargetKey;
+  #getGapMs = () => Infinity;
   #onSelect;
   #onChange;
 
@@ -31,6 +49,7 @@ export class AlertList {
   constructor(onSelect, onChange) {
     this.#onSelect = onSelect;
     this.#onChange = onChange;
+    keepClicksOnPressedButtons(getElement("alert-list"));
   }
 
   /**
@@ -40,17 +59,25 @@ export class AlertList {
   update(report, isConnected) {
     const alerts = report.alerts ?? [];
     const isComplete = isConnected && report.incomplete_reasons.length === 0;
-    const storedKeys = loadAcknowledgedKeys();
-    const acknowledgedKeys = new Set(alerts.map(getKey).filter((key) => storedKeys.has(key)));
-    if (isConnected && acknowledgedKeys.size < storedKeys.size) storeAcknowledgedKeys(acknowledgedKeys);
+    // A device that sleeps has a gap without any update in which it is disconnected.
+    const hasPollingGap = this.#getGapMs() > MAX_POLLING_GAP_MS;
+    if (isConnected) expireAcknowledgements(alerts, hasPollingGap);
+    this.#getGapMs = isConnected ? startStopwatch() : () => Infinity;
+    const acknowledgedKeys = loadAcknowledgedKeys();
+    this.#recordArrivals(alerts, acknowledgedKeys);
     if (performance.now() >= this.#reorderTimeMs) this.#movedKeys = acknowledgedKeys;
-    const hasMoved = (/** @type {Alert} */ alert) => this.#movedKeys.has(getKey(alert));
-    const orderedAlerts = [...alerts.filter((alert) => !hasMoved(alert)), ...alerts.filter(hasMoved)];
+    const getRank = (/** @type {Alert} */ alert) => {
+      const key = getOccurrenceKey(alert);
+      if (this.#movedKeys.has(key) && acknowledgedKeys.has(key)) return 2;
+      if (performance.now() < Number(this.#entries.get(key)?.pinnedUntilMs)) return 0;
+      return this.#movedKeys.has(key) ? 2 : 1;
+    };
+    const orderedAlerts = [...alerts].sort((first, second) => getRank(first) - getRank(second));
 
     const previousTops = new Map([...this.#rows.values()].map((row) => [row, row.getBoundingClientRect().top]));
     const rows = new Map();
     for (const alert of orderedAlerts) {
-      const key = getKey(alert);
+      const key = getOccurrenceKey(alert);
       const row = this.#rows.get(key) ?? this.#createRow(alert);
       const [text, checkMark] = row.children;
       const suffix = alert.is_clearing ? " · clearing" : acknowledgedKeys.has(key) ? " · acknowledged" : "";
@@ -63,7 +90,7 @@ export class AlertList {
     this.#rows = rows;
     setChildren(getElement("alert-list"), [...rows.values()]);
 
-    const firstOpenAlert = alerts.find((alert) => !acknowledgedKeys.has(getKey(alert)));
+    const firstOpenAlert = alerts.find((alert) => !acknowledgedKeys.has(getOccurrenceKey(alert)));
     for (const count of [getElement("alert-count"), getElement("alert-tab-count")]) {
       setText(count, isConnected && report.alerts ? `${alerts.length}${isComplete ? "" : "+"}` : "?");
       setTone(count, firstOpenAlert ? getAlertTone(firstOpenAlert) : !isComplete && "caution");
@@ -71,11 +98,40 @@ export class AlertList {
     setText(getElement("alert-note"), describeCoverage(report, isConnected));
     setTone(getElement("alert-note"), !isComplete && "caution");
 
+    if (this.#scrollTargetKey && getElement("alert-list").clientWidth > 0) {
+      getElement("alert-scroller").scrollTop = 0;
+      rows.get(this.#scrollTargetKey)?.scrollIntoView({ block: "nearest" });
+      this.#scrollTargetKey = undefined;
+    }
+
     // A tap on a row that has just moved was aimed at another.
     for (const row of rows.values()) {
       const shiftPx = row.getBoundingClientRect().top - (previousTops.get(row) ?? Infinity);
       if (Math.abs(shiftPx) > MAX_SHIFT_PX) this.#lockRow(row);
     }
+  }
+
+  /**
+   * Pins the alerts that are new, or that have escalated past their acknowledgement.
+   * @type {(alerts: Alert[], acknowledgedKeys: Set<string>) => void}
+   */
+  #recordArrivals(alerts, acknowledgedKeys) {
+    const entries = new Map();
+    let firstNewKey;
+    for (const alert of alerts) {
+      const key = getOccurrenceKey(alert);
+      const [previous, row, isAcknowledged] = [this.#entries.get(key), this.#rows.get(key), acknowledgedKeys.has(key)];
+      const hasEscalated = previous && computeSeverity(alert) > computeSeverity(previous.alert);
+      // A tap in progress was aimed at the lower severity.
+      if (hasEscalated && row) this.#lockRow(row);
+      const isNew = !isAcknowledged && (previous ? hasEscalated && previous.isAcknowledged : !this.#isFirstUpdate);
+      if (isNew) firstNewKey ??= key;
+      const pinnedUntilMs = isNew ? performance.now() + PIN_DURATION_MS : (previous?.pinnedUntilMs ?? 0);
+      entries.set(key, { alert, isAcknowledged, pinnedUntilMs });
+    }
+    this.#entries = entries;
+    this.#isFirstUpdate = false;
+    this.#scrollTargetKey = firstNewKey ?? this.#scrollTargetKey;
   }
 
   /** @param {HTMLElement} row */
@@ -92,7 +148,7 @@ export class AlertList {
     const row = createElement("li", "", text, checkMark);
     checkMark.addEventListener("click", () => {
       const isLocked = performance.now() < (this.#unlockTimesMs.get(row) ?? 0);
-      if (!isLocked) this.#toggleAcknowledgement(row, getKey(alert));
+      if (!isLocked) this.#toggleAcknowledgement(row, getOccurrenceKey(alert));
     });
     setTone(row, getAlertTone(alert));
     return row;
@@ -100,28 +156,10 @@ export class AlertList {
 
   /** @type {(row: HTMLElement, key: string) => void} */
   #toggleAcknowledgement(row, key) {
-    const keys = loadAcknowledgedKeys();
-    if (!keys.delete(key)) keys.add(key);
-    storeAcknowledgedKeys(keys);
+    const entry = this.#entries.get(key);
+    if (entry) toggleAcknowledgement(entry.alert);
     this.#lockRow(row);
     this.#reorderTimeMs = performance.now() + REORDER_DELAY_MS;
     this.#onChange();
   }
-}
-
-function loadAcknowledgedKeys() {
-  return new Set(localStorage.getItem(STORAGE_KEY)?.match(/.+/g));
-}
-
-/** @param {Set<string>} keys */
-function storeAcknowledgedKeys(keys) {
-  localStorage.setItem(STORAGE_KEY, [...keys].join("\n"));
-}
-
-/**
- * An alert that escalates, loses its trust or is raised again needs a new acknowledgement.
- * @param {Alert} alert
- */
-function getKey(alert) {
-  return `${alert.id} ${alert.kind} ${alert.trust} ${alert.raised_time}`;
 }

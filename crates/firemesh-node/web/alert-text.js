@@ -6,6 +6,8 @@ import { formatAge, formatBearing, formatDistance } from "./format.js";
 
 /** An alert names an older position's age. */
 const FRESH_AGE_MS = 5000;
+/** A closest approach is called "now" for this long. */
+const MAX_PRESENT_AGE_S = 3;
 
 const TITLES = {
   inside_burned_ground: "Inside burned ground",
@@ -67,11 +69,26 @@ function listCaveats({ kind, trust, is_from_before_restart, position_age_ms }) {
   return position_age_ms > FRESH_AGE_MS ? [...caveats, `position ${formatAge(position_age_ms)} old`] : caveats;
 }
 
+/**
+ * Returns a conflict's least distance in three dimensions. An unknown height counts as the same level.
+ * @param {Alert} alert
+ */
+export function computeApproachDistanceM({ horizontal_m, vertical_m }) {
+  return Math.floor(Math.hypot(horizontal_m ?? 0, vertical_m ?? 0));
+}
+
+/** @param {number} remainingS Negative once the report is older than the time that it predicted. */
+function describeApproachTime(remainingS) {
+  if (remainingS > 0) return `in ${remainingS} s`;
+  return remainingS > -MAX_PRESENT_AGE_S ? "now" : `${formatAge(-remainingS * 1000)} ago`;
+}
+
 /** @param {Alert} alert */
-function describeMeasurements({ kind, horizontal_m, time_to_closest_s, distance_m, bearing_deg, age_ms }) {
+function describeMeasurements(alert) {
+  const { kind, time_to_closest_s, distance_m, bearing_deg, age_ms } = alert;
   if (kind === "untrusted") return "its key signed conflicting updates";
-  if (horizontal_m !== undefined)
-    return `${formatDistance(horizontal_m)} apart ${time_to_closest_s ? `in ${time_to_closest_s} s` : "now"}`;
+  if (time_to_closest_s !== undefined)
+    return `${formatDistance(computeApproachDistanceM(alert))} apart ${describeApproachTime(time_to_closest_s)}`;
   if (distance_m !== undefined && bearing_deg !== undefined)
     return `nearest edge ${formatDistance(distance_m)} at ${formatBearing(bearing_deg)}`;
   if (age_ms !== undefined) return `no position for ${formatAge(age_ms)}`;

@@ -51,6 +51,7 @@
  * @property {number | null} position_age_ms
  * @property {number} [time_to_closest_s]
  * @property {number} [horizontal_m]
+ * @property {number | null} [vertical_m]
  * @property {number} [distance_m]
  * @property {number} [bearing_deg]
  * @property {number} [age_ms]

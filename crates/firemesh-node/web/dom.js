@@ -3,6 +3,9 @@
 /** @import { Tone } from "./model.js" */
 /** @typedef {[name: string, value: string, tone?: Tone | false]} Field */
 
+/** A pointer that moves further between press and release was dragged. */
+const MAX_CLICK_TRAVEL_PX = 10;
+
 /** @param {string} id */
 export function getElement(id) {
   const element = document.getElementById(id);
@@ -73,6 +76,24 @@ export function setChildren(parent, children) {
       else parent.insertBefore(child, parent.children[index] ?? null);
     }
   });
+}
+
+/**
+ * Gives a click to the button that was pressed, even if the rows of `list` have moved since.
+ * @param {HTMLElement} list
+ */
+export function keepClicksOnPressedButtons(list) {
+  const findButton = (/** @type {Event} */ event) => /** @type {Element} */ (event.target).closest("button");
+  /** @type {{button: HTMLButtonElement | null, x: number, y: number} | undefined} */
+  let press;
+  list.addEventListener("pointerdown", (event) => (press = { button: findButton(event), x: event.x, y: event.y }));
+  const redirectClick = (/** @type {MouseEvent} */ event) => {
+    const isFromPointer = event.detail > 0;
+    if (!isFromPointer || !press?.button || press.button === findButton(event)) return;
+    event.stopPropagation();
+    if (Math.hypot(event.x - press.x, event.y - press.y) <= MAX_CLICK_TRAVEL_PX) press.button.click();
+  };
+  list.addEventListener("click", redirectClick, { capture: true });
 }
 
 /** @param {HTMLCanvasElement} canvas */

@@ -17,6 +17,13 @@ const SIGNING_FAULTS = {
   key_retired: "The node's key is replaced or revoked, so other units get no new position from it.",
 };
 
+/** @type {Record<string, string | undefined>} */
+const SIGNING_DELAYS = {
+  waiting_for_time: "its receiver's time",
+  waiting_for_counter: "its disk, or for the time at which its key may sign",
+  waiting_for_hop_key: "the current hop key",
+};
+
 /** @type {(snapshot: Snapshot, units: Map<number, Unit>, isConnected: boolean) => void} */
 export function showHealth({ status, getElapsedMs }, units, isConnected) {
   const { mesh, position_source: source } = status;
@@ -100,13 +107,22 @@ export function showBanner(snapshot, isConnected) {
 }
 
 /** @type {(status: Status) => Banner | null} */
-function findFault({ time, mesh, perimeter_error }) {
+function findFault({ time, mesh, perimeter_error, position_source }) {
   const signingFault = SIGNING_FAULTS[mesh.signing];
   if (mesh.has_unreadable_traffic && !signingFault)
     return ["Cut off from the mesh", "The node hears radio traffic, and lacks the keys to read it.", "danger"];
   if (!time) return ["No GNSS time", "Every age is unknown, so there are no conflict or overdue alerts.", "danger"];
   if (signingFault) return ["This unit is not reporting", signingFault, "danger"];
   if (perimeter_error) return ["No perimeter", `The node ${perimeter_error}.`, "danger"];
+  // A node without a position source only listens.
+  if (mesh.signing !== "signing" && position_source) {
+    const cause = SIGNING_DELAYS[mesh.signing] ?? "permission to sign";
+    return [
+      "This unit is not reporting",
+      `The node waits for ${cause}. Other units get no new position from it.`,
+      "danger",
+    ];
+  }
   if (mesh.has_time_conflict)
     return ["Time conflict", "The receiver's time contradicts the node's. Ages may be wrong.", "caution"];
   if (mesh.has_unsaved_state)

@@ -5,7 +5,7 @@ import { CONDITIONS } from "./model.js";
 import { getColor } from "./symbols.js";
 
 /** @import { Marker } from "./renderer.js" */
-/** @import { Viewport } from "./viewport.js" */
+/** @import { Point, Viewport } from "./viewport.js" */
 
 const LABEL_HEIGHT_PX = 16;
 const LABEL_CELL_PX = 8;
@@ -22,9 +22,12 @@ const ALL_DIRECTIONS = [...SIDEWAYS_DIRECTIONS, [0.7, -0.7], [-0.7, -0.7], [0.7,
 const MAX_LEADER_SEARCH_COUNT = 60;
 const PLAIN_LABEL_GAP_PX = 12;
 const MIN_LABEL_WIDTH_PX = 60;
+/** A leader line that passes closer to a symbol's centre seems to start there. */
+const SYMBOL_RADIUS_PX = 7;
 
 /**
- * Labels the markers in order while there is room. A label covers no other label and no symbol.
+ * Labels the markers in order while there is room. A label covers no other label and no symbol, and
+ * is left out if it would seem to name another symbol.
  * @type {(context: CanvasRenderingContext2D, viewport: Viewport, markers: Marker[], coveredAreas: DOMRect[]) => void}
  */
 export function drawLabels(context, viewport, markers, coveredAreas) {
@@ -38,7 +41,7 @@ export function drawLabels(context, viewport, markers, coveredAreas) {
     const isImportant = marker.priority > 0;
     const hasLeader = isImportant && index < MAX_LEADER_SEARCH_COUNT;
     // Measuring text costs more than this test, which most units in a crowd fail.
-    if (!findLabelArea(grid, marker, MIN_LABEL_WIDTH_PX, hasLeader)) continue;
+    if (!findLabelArea(grid, marker, MIN_LABEL_WIDTH_PX, hasLeader, [])) continue;
 
     const { unit } = marker;
     const { label, tone } = CONDITIONS[unit.condition];
@@ -47,7 +50,7 @@ export function drawLabels(context, viewport, markers, coveredAreas) {
     context.font = isImportant ? `600 ${LABEL_FONT}` : LABEL_FONT;
     const nameWidth = context.measureText(name).width + 2;
     const width = nameWidth + context.measureText(detail).width + 8;
-    const area = findLabelArea(grid, marker, width, hasLeader);
+    const area = findLabelArea(grid, marker, width, hasLeader, markers);
     if (!area) continue;
     const { left, top, anchorX } = area;
     const middle = top + LABEL_HEIGHT_PX / 2;
@@ -78,16 +81,36 @@ export function drawLabels(context, viewport, markers, coveredAreas) {
  * @param {Marker} marker
  * @param {number} width
  * @param {boolean} hasLeader
+ * @param {Marker[]} markers The symbols that the label must not seem to name, and its own.
  */
-function findLabelArea(grid, { x, y }, width, hasLeader) {
+function findLabelArea(grid, marker, width, hasLeader, markers) {
+  const { x, y } = marker;
   for (const distancePx of hasLeader ? LEADER_LENGTHS_PX : [PLAIN_LABEL_GAP_PX]) {
     for (const [east, south] of hasLeader ? ALL_DIRECTIONS : SIDEWAYS_DIRECTIONS) {
       const anchorX = x + east * distancePx;
       const [left, top] = [anchorX + (width * (Math.sign(east) - 1)) / 2, y + south * distancePx - LABEL_HEIGHT_PX / 2];
-      if (grid.isFree(left, top, width, LABEL_HEIGHT_PX)) return { left, top, anchorX };
+      if (!grid.isFree(left, top, width, LABEL_HEIGHT_PX)) continue;
+      const anchor = { x: anchorX, y: y + south * distancePx };
+      if (!markers.some((other) => isAmbiguous(marker, other, anchor, left, width))) return { left, top, anchorX };
     }
   }
   return null;
+}
+
+/**
+ * Returns whether `other` stands at an end of the label of `marker`, or on its leader line to `anchor`.
+ * @type {(marker: Marker, other: Marker, anchor: Point, left: number, width: number) => boolean}
+ */
+function isAmbiguous(marker, other, anchor, left, width) {
+  const [leaderX, leaderY] = [anchor.x - marker.x, anchor.y - marker.y];
+  const [offsetX, offsetY] = [other.x - marker.x, other.y - marker.y];
+  if (Math.abs(offsetY) > Math.abs(leaderY) + LEADER_LENGTHS_PX[0] || (offsetX === 0 && offsetY === 0)) return false;
+  const lengthPx = Math.hypot(leaderX, leaderY);
+  const endDistancePx = Math.min(...[left, left + width].map((x) => Math.hypot(other.x - x, other.y - anchor.y)));
+  if (endDistancePx < Math.min(lengthPx, LEADER_LENGTHS_PX[0])) return true;
+  const isNearer = Math.hypot(other.x - anchor.x, other.y - anchor.y) < lengthPx;
+  const sidewaysPx = Math.abs(offsetX * leaderY - offsetY * leaderX) / lengthPx;
+  return isNearer && sidewaysPx < SYMBOL_RADIUS_PX;
 }
 
 /** Which parts of the screen hold a label or a symbol. */

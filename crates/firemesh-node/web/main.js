@@ -7,8 +7,8 @@ import { createElement, getElement, setText } from "./dom.js";
 import { formatDistance, formatName } from "./format.js";
 import { attachGestures } from "./gestures.js";
 import { showBanner, showHealth } from "./health.js";
-import { CONDITIONS, computeUnits, fetchSnapshot } from "./model.js";
-import { createPerimeter, drawScene, roundToStep } from "./renderer.js";
+import { CONDITIONS, computeReport, computeUnits, fetchSnapshot } from "./model.js";
+import { createMarkers, createPerimeter, drawScene, roundToStep } from "./renderer.js";
 import { RollCall } from "./roll-call.js";
 import { clearThemeCache, showSymbol } from "./symbols.js";
 import { attachTabs } from "./tabs.js";
@@ -92,11 +92,12 @@ function updateDisplay() {
   const isConnected = !hasRequestFailed && (snapshot?.getElapsedMs() ?? Infinity) < CONNECTION_TIMEOUT_MS;
   if (!loginDialog.open || snapshot) showBanner(snapshot, isConnected);
   if (!snapshot) return;
-  scene.units = computeUnits(snapshot, isConnected);
-  scene.alerts = snapshot.report.alerts ?? [];
+  const report = computeReport(snapshot);
+  scene.alerts = report.alerts ?? [];
+  scene.units = computeUnits(snapshot, scene.alerts, isConnected);
   scene.selection = unitCard.selection;
   showHealth(snapshot, scene.units, isConnected);
-  alertList.update(snapshot.report, isConnected);
+  alertList.update(report, isConnected);
   rollCall.update(scene.units, scene.selection?.id);
   unitCard.update(scene.units, snapshot.status);
   moveViewport();
@@ -186,11 +187,10 @@ function transformView(from, to, factor) {
 function selectNearestUnit(pixel) {
   viewTarget = "selection";
   let [nearestId, nearestDistancePx] = [/** @type {number | undefined} */ (undefined), TAP_RADIUS_PX];
-  for (const [id, { point }] of scene.units) {
-    if (!point) continue;
-    const { x, y } = viewport.toScreen(point);
+  // Of coincident symbols, the last is drawn on top.
+  for (const { unit, x, y } of createMarkers(viewport, scene)) {
     const distancePx = Math.hypot(x - pixel.x, y - pixel.y);
-    if (distancePx < nearestDistancePx) [nearestId, nearestDistancePx] = [id, distancePx];
+    if (distancePx <= nearestDistancePx) [nearestId, nearestDistancePx] = [unit.data.id, distancePx];
   }
   unitCard.selectUnit(nearestId);
 }

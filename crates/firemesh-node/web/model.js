@@ -23,6 +23,7 @@ import { toWorldPoint } from "./viewport.js";
  * @property {Point | null} point
  * @property {Shape} shape
  * @property {Condition} condition
+ * @property {boolean} isFresh Its position is too young to be stale, whatever its condition.
  * @property {Alert[]} alerts The most urgent first.
  * @property {number | null} ageMs
  * @property {number | null} lastHeardMs
@@ -77,11 +78,29 @@ export function startStopwatch() {
 }
 
 /**
+ * Returns the report with its ages and times counted from the present.
  * @param {Snapshot} snapshot
+ * @returns {AlertReport}
+ */
+export function computeReport({ report, getElapsedMs }) {
+  const elapsedMs = getElapsedMs();
+  const alerts = report.alerts?.map((alert) => {
+    const agedAlert = { ...alert };
+    if (agedAlert.position_age_ms !== null) agedAlert.position_age_ms += elapsedMs;
+    if (agedAlert.age_ms !== undefined) agedAlert.age_ms += elapsedMs;
+    if (agedAlert.time_to_closest_s !== undefined) agedAlert.time_to_closest_s -= Math.floor(elapsedMs / 1000);
+    return agedAlert;
+  });
+  return { ...report, alerts: alerts ?? null };
+}
+
+/**
+ * @param {Snapshot} snapshot
+ * @param {Alert[]} alerts
  * @param {boolean} isConnected Without a connection, no unit is live.
  * @returns {Map<number, Unit>}
  */
-export function computeUnits({ picture, report, getElapsedMs }, isConnected) {
+export function computeUnits({ picture, getElapsedMs }, alerts, isConnected) {
   const elapsedMs = getElapsedMs();
   /** @param {number | null} ageMs */
   const addElapsed = (ageMs) => (ageMs === null ? null : ageMs + elapsedMs);
@@ -94,13 +113,13 @@ export function computeUnits({ picture, report, getElapsedMs }, isConnected) {
     const point = fix && toWorldPoint(fix);
     const shape = data.id === picture.own_id ? "own" : data.kind;
     const lastHeardMs = addElapsed(data.last_heard_ms);
-    return [data.id, { data, fix, point, shape, condition, alerts: [], ageMs, lastHeardMs }];
+    return [data.id, { data, fix, point, shape, condition, isFresh, alerts: [], ageMs, lastHeardMs }];
   };
   const units = new Map([
     ...picture.units.map((unit) => toEntry(unit, unit)),
     ...picture.units_without_position.map((unit) => toEntry(unit, null)),
   ]);
-  for (const alert of report.alerts ?? []) for (const id of alert.unit_ids) units.get(id)?.alerts.push(alert);
+  for (const alert of alerts) for (const id of alert.unit_ids) units.get(id)?.alerts.push(alert);
   return units;
 }
 

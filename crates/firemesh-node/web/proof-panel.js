@@ -13,6 +13,7 @@ export function showProof(proof) {
   setText(getElement("proof-title"), proof ? `Verified proof against key epoch ${proof.key_epoch}` : "Proof");
   setText(getElement("proof-reason"), proof ? explainConflict(proof) : "");
   getElement("proof-show").hidden = !updates.some(({ position }) => position);
+  getElement("proof-download").hidden = !proof;
   setFields(
     getElement("proof-fields"),
     updates.map(({ time, position }, index) => [
@@ -22,10 +23,10 @@ export function showProof(proof) {
   );
 }
 
-/** @param {number} id */
-export async function saveProof(id) {
+/** @type {(id: number, keyEpoch: number) => Promise<void>} */
+export async function saveProof(id, keyEpoch) {
   // A plain link could not carry the token.
-  const url = URL.createObjectURL(await (await fetchResponse(`units/${id}/proof`)).blob());
+  const url = URL.createObjectURL(await (await fetchResponse(`units/${id}/proof?key_epoch=${keyEpoch}`)).blob());
   Object.assign(createElement("a"), { href: url, download: `unit-${id}.proof` }).click();
   URL.revokeObjectURL(url);
 }

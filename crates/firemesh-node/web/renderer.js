@@ -87,7 +87,7 @@ export function drawScene(canvas, viewport, scene) {
  * Returns the visible units, the most important last.
  * @type {(viewport: Viewport, scene: Scene) => Marker[]}
  */
-function createMarkers(viewport, scene) {
+export function createMarkers(viewport, scene) {
   const markers = [];
   for (const [id, unit] of scene.units) {
     if (!unit.point) continue;

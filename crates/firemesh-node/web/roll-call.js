@@ -1,7 +1,7 @@
 // The searchable list of every enrolled unit. Only the rows near the view exist in the document.
 
 import { getAlertTitle, getAlertTone } from "./alert-text.js";
-import { createElement, getElement, setChildren, setText, setTone } from "./dom.js";
+import { createElement, getElement, keepClicksOnPressedButtons, setChildren, setText, setTone } from "./dom.js";
 import { formatAge } from "./format.js";
 import { CONDITIONS, describeUnit } from "./model.js";
 import { showSymbol } from "./symbols.js";
@@ -49,6 +49,7 @@ export class RollCall {
       if (event.key === "ArrowDown") this.#moveFocus(event);
     });
     this.#container.addEventListener("keydown", (event) => this.#moveFocus(event));
+    keepClicksOnPressedButtons(this.#container);
     this.#container.addEventListener("click", (event) => {
       const row = /** @type {Element} */ (event.target).closest("button");
       if (row) onSelect(Number(row.value));
@@ -156,13 +157,13 @@ function matchesQuery(unit, query) {
 }
 
 /**
- * Oldest first, with unknown ages before all others. Live units follow by callsign: their order by
- * age changes twice a second, and no row could be read or tapped.
+ * Oldest first, with unknown ages before all others. Units with a fresh position follow by callsign, the
+ * live ones last: their order by age changes twice a second, and no row could be read or tapped.
  * @type {(first: Unit, second: Unit) => number}
  */
 function compareUnits(first, second) {
   const getSortAgeMs = (/** @type {Unit} */ unit) =>
-    unit.condition === "live" ? -1 : (unit.ageMs ?? Number.MAX_VALUE);
+    unit.condition === "live" ? -1 : unit.isFresh ? 0 : (unit.ageMs ?? Number.MAX_VALUE);
   return (
     getSortAgeMs(second) - getSortAgeMs(first) || CALLSIGN_COLLATOR.compare(first.data.callsign, second.data.callsign)
   );

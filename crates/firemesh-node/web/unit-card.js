@@ -39,7 +39,7 @@ export class UnitCard {
     getElement("proof-show").addEventListener("click", () => this.#showProofPoints());
     const button = getElement("proof-download");
     button.addEventListener("click", () =>
-      saveProof(Number(this.selection?.id)).then(
+      saveProof(Number(this.selection?.id), Number(this.selection?.proof?.key_epoch)).then(
         () => setText(button, "Save the proof"),
         () => setText(button, "The node did not send it. Try again"),
       ),
@@ -63,9 +63,9 @@ export class UnitCard {
     const unit = selection && units.get(selection.id);
     getElement("unit-card").hidden = !unit;
     if (!selection || !unit) return;
-    const hasProof = status.marked_keys.some((key) => key.unit === selection.id);
+    const markedEpochs = status.marked_keys.filter((key) => key.unit === selection.id).map((key) => key.epoch);
     // A failed request is repeated at the next refresh, and the banner reports a lost node.
-    this.#refreshSelection(hasProof).catch(console.warn);
+    this.#refreshSelection(markedEpochs).catch(console.warn);
 
     const { tone, warning } = CONDITIONS[unit.condition];
     showSymbol(/** @type {HTMLCanvasElement} */ (getElement("unit-symbol")), unit.shape, unit.condition);
@@ -76,16 +76,16 @@ export class UnitCard {
     setFields(getElement("unit-directions"), listDirectionFields(unit, units.get(status.id)));
     this.#readout.update(unit);
     setFields(getElement("unit-fields"), listUnitFields(unit));
-    getElement("proof").hidden = !hasProof;
+    getElement("proof").hidden = markedEpochs.length === 0;
     showProof(selection.proof);
   }
 
-  /** @param {boolean} hasProof */
-  async #refreshSelection(hasProof) {
+  /** @param {number[]} markedEpochs The card shows the proof against the newest. */
+  async #refreshSelection(markedEpochs) {
     const selection = this.selection;
     if (!selection || performance.now() - selection.requestedMs < REFRESH_INTERVAL_MS) return;
     selection.requestedMs = performance.now();
-    if (hasProof && !selection.proof) {
+    if (markedEpochs.some((epoch) => epoch > (selection.proof?.key_epoch ?? -1))) {
       /** @type {ProofDescription} */
       const proof = await fetchJson(`units/${selection.id}/proof.json`);
       const proofPoints = proof.updates.map(({ position }) => position && toWorldPoint(position));

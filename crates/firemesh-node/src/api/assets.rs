@@ -30,6 +30,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ),
     embed!("icon.svg", "image/svg+xml"),
     embed!("style.css", "text/css; charset=utf-8"),
+    embed!("acknowledgements.js", SCRIPT_TYPE),
     embed!("alert-list.js", SCRIPT_TYPE),
     embed!("alert-text.js", SCRIPT_TYPE),
     embed!("api.js", SCRIPT_TYPE),

@@ -9,6 +9,7 @@ import {
   DEVICES,
   MARKUP_CALLSIGN,
   SELECTION_RADIUS_PX,
+  closePages,
   findOnMap,
   launchBrowser,
   openMap,
@@ -31,8 +32,8 @@ let faults = [];
 
 after(() => browser.close());
 afterEach(async () => {
+  await closePages(browser);
   stopServers();
-  await Promise.all(browser.contexts().map((context) => context.close()));
   assert.deepEqual(faults, []);
 });
 
@@ -266,7 +267,10 @@ test("a node that cannot read its neighbours says so", async () => {
 test("a hung or ended node leaves nothing looking live, until it answers again", async () => {
   const { page, child } = await openIncident(60);
   child.kill("SIGSTOP");
-  await waitForText(page, "#banner", /not answering.*updated for 3\.\d s/);
+  // This text lasts under a second, which a locator's polling can miss.
+  await page.waitForFunction(() =>
+    /not answering.*updated for 3\.\d s/.test(`${document.getElementById("banner")?.textContent}`),
+  );
   assert.match(await page.title(), /not answering/);
   assert.equal(await page.innerText("#alert-count"), "?");
   await page.fill("#search", "live");

@@ -26,6 +26,8 @@ import {
 /** @import { Page } from "playwright-core" */
 
 const TOKEN = "token-of-the-map-tests";
+/** The default `crew_overdue_s`. */
+const CREW_OVERDUE_MS = 30_000;
 const LONG_CALLSIGNS = [1, 2].map((number) => `Plumas Interagency Hotshot Crew Squad ${number}`);
 const UNIT_LIST = `callsign,kind\nBase,crew\n"${MARKUP_CALLSIGN.replaceAll('"', '""')}",crew\nHawk,drone\nCloned,crew\n${LONG_CALLSIGNS.join(",crew\n")},crew\n`;
 /** Holds the crew at 39° 55′ N. */
@@ -217,7 +219,10 @@ test("a node that restarts alone shows its stored units and alerts, and says tha
   await waitForText(page, "#alert-tab-count", /\d\+/);
   await waitForText(page, "#alert-list li", /Inside burned ground.*position [\d.]+\ss old/);
   await waitForText(page, "#alert-list li", "UntrustedCloned: its key signed conflicting updates");
-  await waitForText(page, "#alert-list li", /Overdue.*Base.*from before the restart/);
+  // Base reported until a moment ago, so the wait must outlast the threshold.
+  const overdueAlert = page.locator("#alert-list li", { hasText: /Overdue.*Base.*from before the restart/ });
+  await overdueAlert.waitFor({ timeout: 2 * CREW_OVERDUE_MS });
+  assert.match(await overdueAlert.innerText(), /no position for 3[0-5]\ss/);
   // By now the node has verified this crew's last update in its own history, which confirms nothing.
   await waitForText(page, "#alert-list li", /Inside burned ground.*from before the restart/);
   await saveScreenshot(page, "phone-restart");

@@ -74,6 +74,17 @@ export async function openMap(browser, url, options = {}) {
   return { page, faults };
 }
 
+/**
+ * Ignores the route handlers that still run, whose errors would otherwise fail the test.
+ * @param {Browser} browser
+ */
+export async function closePages(browser) {
+  for (const context of browser.contexts()) {
+    for (const page of context.pages()) await page.unrouteAll({ behavior: "ignoreErrors" });
+    await context.close();
+  }
+}
+
 /** @type {(page: Page, selector: string, hasText: string | RegExp) => Promise<void>} */
 export function waitForText(page, selector, hasText) {
   return page.locator(selector, { hasText }).first().waitFor();

@@ -1,0 +1,287 @@
+// An acknowledgement, a label, a click and a proof belong to what they appear to. Each test edits
+// the answers of the made-up incident.
+
+import assert from "node:assert/strict";
+import { after, afterEach, test } from "node:test";
+
+import {
+  closePages,
+  launchBrowser,
+  openMap,
+  searchUnits,
+  selectUnit,
+  startSyntheticMap,
+  stopServers,
+  waitForText,
+} from "./support.js";
+
+/** @import { Page } from "playwright-core" */
+
+const browser = await launchBrowser();
+/** @type {string[]} */
+let faults = [];
+
+after(() => browser.close());
+afterEach(async () => {
+  await closePages(browser);
+  stopServers();
+  assert.deepEqual(faults, []);
+});
+
+/**
+ * Opens the map, and lets each of `editors` change the answers of its endpoint.
+ * @param {Record<string, (answer: any) => unknown>} editors
+ */
+async function openIncident(editors) {
+  const { child, url } = await startSyntheticMap(60);
+  const map = await openMap(browser, url);
+  faults = map.faults;
+  for (const [path, editAnswer] of Object.entries(editors)) {
+    const answer = await (await fetch(`${url}v1/${path}`)).json();
+    await map.page.route(`**/v1/${path}`, (route) => {
+      const json = structuredClone(answer);
+      editAnswer(json);
+      return route.fulfill({ json });
+    });
+  }
+  await map.page.reload();
+  await waitForText(map.page, "#summary", "of 60");
+  return { page: map.page, child };
+}
+
+/** @param {object[]} alerts The test may change them. */
+function openAlerts(alerts) {
+  return openIncident({ alerts: (report) => (report.alerts = alerts) });
+}
+
+/** @type {(id: number, fields: object) => any} */
+function createAlert(id, fields) {
+  return {
+    id: `alert-${id}`,
+    unit_ids: [id],
+    callsigns: [`Unit ${id}.`],
+    raised_time: "2027-08-11T15:00:00.000Z",
+    is_clearing: false,
+    trust: "trusted",
+    is_from_before_restart: false,
+    position_age_ms: 500,
+    ...fields,
+  };
+}
+
+/** @param {object} fields */
+function createConflict(fields) {
+  return createAlert(1, { kind: "drone_conflict", time_to_closest_s: 0, horizontal_m: 55, vertical_m: 0, ...fields });
+}
+
+/** @type {(id: number, kind?: string) => any} */
+function createCrewAlert(id, kind = "near_burned_ground") {
+  return createAlert(id, { kind, distance_m: 60, bearing_deg: 90 });
+}
+
+/**
+ * Repeats the click, because a row that has just appeared or moved ignores it.
+ * @type {(page: Page, hasText: string) => Promise<void>}
+ */
+async function acknowledgeAlert(page, hasText) {
+  const checkMark = page.locator("#alert-list li", { hasText }).getByLabel("Acknowledge");
+  for (let attempt = 0; attempt < 100; attempt++) {
+    await checkMark.click();
+    if ((await checkMark.getAttribute("aria-pressed")) === "true") return;
+    await page.waitForTimeout(200);
+  }
+  assert.fail(`the alert of ${hasText} cannot be acknowledged`);
+}
+
+/** @type {(page: Page, text: string) => Promise<unknown>} */
+function waitForVisibleAlert(page, text) {
+  return page.waitForFunction((text) => {
+    const row = [...document.querySelectorAll("#alert-list li")].find((row) => row.textContent.includes(text));
+    const { x, y, width, height } = row?.getBoundingClientRect() ?? new DOMRect();
+    return row?.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+  }, text);
+}
+
+test("an acknowledged conflict returns each time that it escalates", async () => {
+  const conflict = createConflict({});
+  const { page } = await openAlerts([conflict]);
+  /** @type {(horizontal_m: number, time_to_closest_s: number) => Promise<boolean>} */
+  const isAcknowledgedAt = async (horizontal_m, time_to_closest_s) => {
+    Object.assign(conflict, { horizontal_m, time_to_closest_s });
+    await waitForText(page, "#alert-list li", new RegExp(`: ${horizontal_m}\\sm apart`));
+    return (await page.innerText("#alert-list li")).includes("acknowledged");
+  };
+  await acknowledgeAlert(page, "Unit 1.");
+  assert.equal(await isAcknowledgedAt(52, 0), true);
+  assert.equal(await isAcknowledgedAt(1, 18), false);
+  await acknowledgeAlert(page, "Unit 1.");
+  assert.equal(await isAcknowledgedAt(0, 3), false);
+  await acknowledgeAlert(page, "Unit 1.");
+  assert.equal(await isAcknowledgedAt(55, 0), true);
+  assert.equal(await isAcknowledgedAt(2, 3), false);
+  assert.equal(await isAcknowledgedAt(54, 0), false);
+});
+
+test("only an alert with a raised time stays acknowledged across a gap in polling", async () => {
+  const { page, child } = await openAlerts([createCrewAlert(20), { ...createCrewAlert(21), raised_time: null }]);
+  for (const text of ["Unit 20.", "Unit 21."]) await acknowledgeAlert(page, text);
+  child.kill("SIGSTOP");
+  await waitForText(page, "#banner", "not answering");
+  child.kill("SIGCONT");
+  await page.locator("#banner").waitFor({ state: "hidden" });
+  const titles = await page.locator("#alert-list li").allTextContents();
+  assert.deepEqual(
+    titles.filter((title) => title.includes("acknowledged")).map((title) => title.match(/\d+/)?.[0]),
+    ["20"],
+  );
+});
+
+test("an acknowledgement does not scroll the list, and a new alert of any urgency comes into view", async () => {
+  const alerts = Array.from({ length: 12 }, (_, index) => createCrewAlert(20 + index, "inside_burned_ground"));
+  const { page } = await openAlerts(alerts);
+  const scroller = page.locator("#alerts .scroller");
+  await scroller.evaluate((element) => element.scrollTo(0, 20));
+  await acknowledgeAlert(page, "Unit 20.");
+  await waitForText(page, "#alert-list li:last-child", "Unit 20.");
+  assert.ok((await scroller.evaluate((element) => element.scrollTop)) <= 20);
+
+  alerts.push(createCrewAlert(40));
+  await waitForVisibleAlert(page, "Unit 40.");
+  await scroller.evaluate((element) => element.scrollTo(0, element.scrollHeight));
+  alerts.unshift(createCrewAlert(41, "inside_burned_ground"));
+  await waitForVisibleAlert(page, "Unit 41.");
+  // The less urgent alert then yields to the older ones.
+  await waitForText(page, "#alert-list li:nth-last-child(2)", "Unit 40.");
+});
+
+test("a conflict's distance includes the difference in height", async () => {
+  const { page } = await openAlerts([createConflict({ horizontal_m: 3, vertical_m: 25 })]);
+  assert.match(await page.innerText("#alert-list li"), /: 25\sm apart/);
+});
+
+test("the ages of alerts grow while the node does not answer", async () => {
+  const overdue = createAlert(3, { kind: "overdue", age_ms: 35_000 });
+  const { page, child } = await openAlerts([createConflict({}), overdue]);
+  child.kill("SIGSTOP");
+  await waitForText(page, "#alert-list li", /no position for [4-9]\d\ss/);
+  await waitForText(page, "#alert-list li", /55\sm apart [\d.]+\ss ago · position [\d.]+\ss old/);
+});
+
+test("a node with a position source has a banner in every state in which it does not report", async () => {
+  const changes = { signing: "signing", source: /** @type {object | null} */ ({ name: "gpsd", state: "fix" }) };
+  const { page } = await openIncident({
+    status: (status) => ([status.mesh.signing, status.position_source] = [changes.signing, changes.source]),
+  });
+  for (const [signing, cause] of Object.entries({
+    waiting_for_counter: "its disk",
+    waiting_for_time: "its receiver's time",
+    waiting_for_hop_key: "hop key",
+    storage_failed: "cannot save",
+    key_retired: "replaced or revoked",
+  })) {
+    changes.signing = signing;
+    await waitForText(page, "#banner", new RegExp(`not reporting.*${cause}`));
+  }
+  Object.assign(changes, { signing: "waiting_for_time", source: null });
+  await page.locator("#banner").waitFor({ state: "hidden" });
+});
+
+/**
+ * Returns the centres of the next frame's symbols and of its labels' boxes, by callsign.
+ * @param {Page} page
+ * @returns {Promise<{symbolXs: number[], labelXs: Record<string, number>}>}
+ */
+function recordFrame(page) {
+  return page.evaluate(
+    () =>
+      new Promise((resolve) => {
+        const context = /** @type {any} */ (/** @type {any} */ (document.getElementById("map")).getContext("2d"));
+        const frame = { symbolXs: /** @type {number[]} */ ([]), labelXs: /** @type {any} */ ({}) };
+        context.fillText = (/** @type {string} */ text, /** @type {number} */ x) => (frame.labelXs[text.trim()] = x);
+        context.drawImage = () => {
+          frame.symbolXs.push(context.getTransform().e);
+          queueMicrotask(() => resolve(structuredClone(frame)));
+        };
+      }),
+  );
+}
+
+/** @type {(picture: any, eastOffsetsM: Record<number, number>) => void} */
+function placeUnitsInLine(picture, eastOffsetsM) {
+  for (const unit of picture.units) {
+    const eastM = eastOffsetsM[unit.id];
+    if (eastM !== undefined) Object.assign(unit, { latitude_deg: 41, longitude_deg: -121 + eastM / 83_900 });
+  }
+}
+
+for (const distanceM of [4, 16, 30]) {
+  test(`two drones ${distanceM} m apart have their labels on their own sides`, async () => {
+    const { page } = await openIncident({
+      alerts: (report) => (report.alerts = [createConflict({ unit_ids: [1, 2] })]),
+      picture: (picture) => placeUnitsInLine(picture, { 1: 0, 2: distanceM }),
+    });
+    await page.click("#alert-list .row-text");
+    const { symbolXs, labelXs } = await recordFrame(page);
+    assert.equal(symbolXs.length, 2);
+    assert.ok(labelXs["Drone 1"] < labelXs["Drone 2"], JSON.stringify(labelXs));
+  });
+}
+
+test("a click on coincident symbols selects the one on top", async () => {
+  // The untrusted Crew 6 is drawn over the stale Crew 3.
+  const { page } = await openIncident({ picture: (picture) => placeUnitsInLine(picture, { 3: 0, 6: 0 }) });
+  await selectUnit(page, "Crew 3");
+  await page.click("#unit-close");
+  const { symbolXs } = await recordFrame(page);
+  const map = await page.locator("#map").boundingBox();
+  await page.click("#map", { position: { x: symbolXs[0], y: Number(map?.height) / 2 } });
+  assert.equal(await page.innerText("#unit-callsign"), "Crew 6");
+});
+
+test("untrusted units that keep reporting are listed by callsign", async () => {
+  const { page } = await openIncident({
+    picture: (picture) => {
+      picture.stale_after_ms = 600_000;
+      for (const unit of picture.units)
+        if ([23, 24, 25].includes(unit.id)) Object.assign(unit, { condition: "untrusted", age_ms: unit.id * 10 });
+    },
+  });
+  await searchUnits(page, "untrusted");
+  assert.deepEqual(
+    await page.locator(".unit-row b").allTextContents(),
+    [6, 23, 24, 25].map((id) => `Crew ${id}`),
+  );
+});
+
+test("a click selects the unit that was pressed, although its row has moved", async () => {
+  const agesMs = /** @type {Record<number, number>} */ ({ 23: 900_000, 24: 800_000 });
+  const { page } = await openIncident({
+    picture: (picture) => {
+      for (const unit of picture.units)
+        if (agesMs[unit.id]) Object.assign(unit, { condition: "untrusted", age_ms: agesMs[unit.id] });
+    },
+  });
+  await searchUnits(page, "untrusted");
+  await page.locator(".unit-row", { hasText: "Crew 23" }).hover();
+  await page.mouse.down();
+  agesMs[23] = 700_000;
+  await waitForText(page, ".unit-row:first-child", "Crew 24");
+  await page.mouse.up();
+  assert.equal(await page.textContent("#unit-callsign"), "Crew 23");
+});
+
+test("the card saves the proof that it shows, and follows a newer mark", async () => {
+  const markedKeys = [{ unit: 6, epoch: 0 }];
+  const { page } = await openIncident({ status: (status) => (status.marked_keys = markedKeys) });
+  const update = { sequence: 10, time: null, position: null };
+  await page.route("**/proof.json", (route) =>
+    route.fulfill({ json: { key_epoch: markedKeys.length - 1, updates: [update, update] } }),
+  );
+  await selectUnit(page, "Crew 6");
+  for (const epoch of [0, 1]) {
+    markedKeys[epoch] = { unit: 6, epoch };
+    await waitForText(page, "#proof-title", `key epoch ${epoch}`);
+    const [request] = await Promise.all([page.waitForRequest(/\/proof(\?|$)/), page.click("#proof-download")]);
+    assert.equal(new URL(request.url()).searchParams.get("key_epoch"), String(epoch));
+  }
+});
