@@ -68,7 +68,7 @@ impl Credentials {
     }
 
     /// Reads the identity file again, and returns its keys if they replace the current ones.
-    pub fn reload_identity(&mut self) -> anyhow::Result<Option<Arc<Identity>>> {
+    pub fn reload_identity(&mut self) -> anyhow::Result<Arc<Identity>> {
         let identity = read_identity(&self.identity_file)?;
         let (current_key, key) = (self.identity.certificate.key, identity.certificate.key);
         let path = self.identity_file.display();
@@ -77,15 +77,13 @@ impl Credentials {
             "{path} is for another unit or incident"
         );
         ensure!(
-            key.epoch >= current_key.epoch,
+            key.epoch > current_key.epoch,
             "{path} has key epoch {}, and the node already uses epoch {}",
             key.epoch,
             current_key.epoch
         );
-        Ok((key != current_key).then(|| {
-            self.identity = Arc::new(identity);
-            Arc::clone(&self.identity)
-        }))
+        self.identity = Arc::new(identity);
+        Ok(Arc::clone(&self.identity))
     }
 }
 

@@ -104,8 +104,7 @@ impl EventLoop {
         }
         if self.is_reload_requested.swap(false, Ordering::Relaxed) {
             match self.credentials.reload_identity() {
-                Ok(Some(identity)) => self.handle_input(Input::Identity(identity)),
-                Ok(None) => {}
+                Ok(identity) => self.handle_input(Input::Identity(identity)),
                 Err(error) => print_warning(format_args!("the node keeps its keys: {error:#}")),
             }
         }

@@ -8,7 +8,7 @@ use firemesh_node::api::{Condition, Unit};
 use firemesh_types::Trust;
 
 use crate::clients::CotClient;
-use crate::fleet::{Fleet, STARTUP_TIMEOUT, check_repeatedly};
+use crate::fleet::{Fleet, STARTUP_TIMEOUT, check_repeatedly, wait_until};
 use crate::receiver::Receiver;
 
 fn is_live_under_new_key(unit: &Unit) -> bool {
@@ -42,6 +42,16 @@ fn wiped_unit_returns_as_one_marker_on_a_peer_that_was_partitioned() {
             assert!(is_live_under_new_key(&unit), "{unit:?}");
             assert_eq!(unit.latitude_deg, 44.06683);
         }
+    });
+}
+
+#[test]
+fn reload_of_an_unchanged_identity_file_says_why_it_has_no_effect() {
+    let fleet = Fleet::enroll();
+    let alpha = fleet.start_configured_node("units/0000-alpha", "");
+    alpha.send_signal("HUP");
+    wait_until("the node prints the cause", STARTUP_TIMEOUT, || {
+        (alpha.read_log().contains("already uses epoch 0")).then_some(())
     });
 }
 
