@@ -20,3 +20,20 @@ fn sequence_numbers_and_ages_stay_right_through_restarts_and_pauses() {
         );
     }
 }
+
+/// Known issue: drones without a fix on a nearly full channel.
+#[test]
+#[should_panic(expected = "updates are late")]
+fn nodes_that_boot_without_gnss_time_make_no_update_late() {
+    let report = simulate_text(include_str!(
+        "../../../scenarios/regressions/no-gnss-at-boot.toml"
+    ));
+    let count_violations = |promise| report.promises[&promise].violations;
+    assert_eq!(count_violations(Promise::Monotonicity), 0);
+    assert!(
+        count_violations(Promise::Delivery) < 10_000,
+        "{}",
+        report.format_verdict()
+    );
+    assert!(count_violations(Promise::Delivery) == 0, "updates are late");
+}

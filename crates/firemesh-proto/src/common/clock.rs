@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use firemesh_types::{Monotonic, TimeBase, UnixMs};
 
+/// Far enough from `i64::MAX` that no sum of times in microseconds overflows.
+const MAX_TIME_MS: UnixMs = 1 << 48;
 /// A step beyond this is a jump. No source's delay or leap second explains it.
 pub(super) const JUMP_LIMIT_MICROS: i64 = 1_500_000;
 /// Epochs of one steady source differ by at most this.
@@ -88,9 +90,10 @@ impl GnssClock {
         time_ms: UnixMs,
         allows_step: impl FnOnce(i64) -> bool,
     ) -> bool {
-        let Some(time_micros) = time_ms.checked_mul(1000).filter(|micros| *micros > 0) else {
+        if !(1..MAX_TIME_MS).contains(&time_ms) {
             return false;
-        };
+        }
+        let time_micros = time_ms * 1000;
         let sample = Sample {
             offset_micros: time_micros - now.micros as i64,
             time_micros,

@@ -34,6 +34,7 @@ pub struct NodeClock {
     agreed_at: Option<Monotonic>,
     last_epoch_at: Monotonic,
     wall_clock_micros: i64,
+    /// The time that the node left with this boot's first step.
     first_offset_micros: Option<i64>,
 }
 
@@ -174,6 +175,8 @@ impl NodeClock {
         let is_far =
             |base: TimeBase| base.offset_micros.abs_diff(receiver_micros) > CONFLICT_MICROS as u64;
         if has_stepped && self.time_base.is_some_and(is_far) {
+            let previous_micros = self.time_base.map(|base| base.offset_micros);
+            self.first_offset_micros = self.first_offset_micros.or(previous_micros);
             self.votes = TimeVotes::default();
             (self.peer_offset_micros, self.first_vote_at, self.agreed_at) = (None, None, None);
         }
@@ -185,7 +188,6 @@ impl NodeClock {
         {
             self.time_base = Some(TimeBase { offset_micros });
         }
-        self.first_offset_micros.get_or_insert(offset_micros);
     }
 
     fn get_delay_micros(&self) -> i64 {

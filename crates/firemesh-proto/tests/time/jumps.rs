@@ -1,5 +1,6 @@
 //! Receivers that are wrong by many seconds, and are corrected.
 
+use firemesh_proto::StateFile;
 use firemesh_types::SigningState;
 use firemesh_types::UnitKind::{Crew, Drone};
 
@@ -184,4 +185,55 @@ fn node_with_a_wrong_time_delays_no_other() {
         mesh.start_nodes();
         mesh.check_for(30, |mesh| mesh.assert_live(&[1, 2], 3000));
     }
+}
+
+#[test]
+fn first_fix_behind_the_neighbours_deletes_no_history() {
+    let mut mesh = Mesh::start(3, |nodes| nodes[0].has_gnss = false);
+    mesh.run_for(20);
+    let files = mesh.nodes[0].files.clone();
+    assert!(
+        files
+            .keys()
+            .any(|file| matches!(file, StateFile::History(_)))
+    );
+    (mesh.nodes[0].has_gnss, mesh.nodes[0].receiver_error_ms) = (true, -HOUR_MS);
+    mesh.run_for(10);
+    assert!(
+        files
+            .keys()
+            .all(|file| mesh.nodes[0].files.contains_key(file))
+    );
+}
+
+/// Known issue: a wrong time at a node that hears no peer.
+#[test]
+#[should_panic(expected = "a slot is signed twice")]
+fn isolated_node_that_starts_behind_without_a_counter_signs_no_slot_twice() {
+    let mut mesh = Mesh::start(1, |_| {});
+    mesh.run_for(10);
+    let last_slot = mesh.nodes[0].entries[&0].sequence;
+    mesh.nodes[0].files.clear();
+    mesh.nodes[0].receiver_error_ms = -15_000;
+    mesh.start_node(0);
+    mesh.run_for(8);
+    let is_repeated = mesh.get_status(0).signing == SigningState::Signing
+        && mesh.nodes[0].entries[&0].sequence <= last_slot;
+    assert!(!is_repeated, "a slot is signed twice");
+}
+
+/// Known issue: a wrong time at a node that hears no peer.
+#[test]
+#[should_panic(expected = "the node is silent")]
+fn isolated_node_that_started_ahead_is_not_silent_later() {
+    let mut mesh = Mesh::start(1, |nodes| nodes[0].receiver_error_ms = 30_000);
+    mesh.nodes[0].receiver_error_ms = 0;
+    mesh.run_for(10);
+    assert_eq!(mesh.get_status(0).signing, SigningState::Signing);
+    mesh.check_for(30, |mesh| {
+        assert!(
+            mesh.get_status(0).signing == SigningState::Signing,
+            "the node is silent"
+        );
+    });
 }

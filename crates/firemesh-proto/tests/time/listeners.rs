@@ -26,6 +26,7 @@ fn replays_of_several_units_do_not_outvote_one_live_forwarder() {
     (2..6).for_each(|index| mesh.start_node(index));
     mesh.run_for(60);
     (3..6).for_each(|index| mesh.kill_node(index));
+    mesh.is_chain = true;
     mesh.start_node(1);
     mesh.run_for(20);
     (mesh.nodes[0].has_gnss, mesh.nodes[0].wall_clock_error_ms) = (false, -HOUR_MS);
@@ -43,28 +44,32 @@ fn replays_of_several_units_do_not_outvote_one_live_forwarder() {
     });
 }
 
+/// Returns the largest true age in a chain, in which `F` is a node with a fix and `N` one without.
+fn measure_chain_age_ms(layout: &str) -> i64 {
+    let mut mesh = Mesh::new(&vec![Crew; layout.len()], 500);
+    mesh.is_chain = true;
+    for (node, symbol) in mesh.nodes.iter_mut().zip(layout.chars()) {
+        (node.has_gnss, node.wall_clock_error_ms) = (symbol == 'F', -HOUR_MS);
+    }
+    mesh.start_nodes();
+    mesh.run_for(20);
+    let mut max_age_ms = 0;
+    mesh.check_for(40, |mesh| {
+        for (origin, _) in layout.match_indices('F') {
+            for observer in 0..layout.len() {
+                let age_ms = mesh.get_true_age_ms(observer, origin);
+                max_age_ms = max_age_ms.max(age_ms.expect("every unit is heard"));
+            }
+        }
+    });
+    max_age_ms
+}
+
 #[test]
 fn nodes_without_gnss_hear_a_lone_unit_and_join_two() {
-    for layout in ["FN", "FNF", "FNN", "FNNF"] {
-        let mut mesh = Mesh::new(&vec![Crew; layout.len()], 500);
-        mesh.is_chain = true;
-        for (node, symbol) in mesh.nodes.iter_mut().zip(layout.chars()) {
-            (node.has_gnss, node.wall_clock_error_ms) = (symbol == 'F', -HOUR_MS);
-        }
-        mesh.start_nodes();
-        mesh.run_for(20);
-        mesh.check_for(20, |mesh| {
-            for (origin, _) in layout.match_indices('F') {
-                for observer in 0..layout.len() {
-                    let age_ms = mesh.get_true_age_ms(observer, origin);
-                    assert!(
-                        age_ms.is_some_and(|age_ms| age_ms <= 4000),
-                        "{layout} at {} ms: {observer} shows {origin} {age_ms:?} ms old",
-                        mesh.now_ms
-                    );
-                }
-            }
-        });
+    for layout in ["FN", "FNF", "FNN", "FNNF", "FFNNNFF"] {
+        let age_ms = measure_chain_age_ms(layout);
+        assert!(age_ms <= 4000, "{layout}: {age_ms} ms");
     }
 }
 

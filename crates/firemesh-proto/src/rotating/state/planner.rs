@@ -45,7 +45,7 @@ pub struct Planner {
     east_quantile: Option<f64>,
     /// The first and the last slot of a period in which the candidates stay as they were.
     disturbance: Option<[Slot; 2]>,
-    /// Until then the node acts as a member of every round. For test harnesses.
+    /// Until then the node acts as a member of every round, whatever the plan says.
     pub forced_round: u64,
     /// True while the node is new, in a mesh that had no drones with surveyed ranges when it joined.
     pub is_measuring: bool,

@@ -24,6 +24,9 @@ use crate::rotating::wire::item::ItemId;
 use crate::rotating::wire::parity::{SYMBOL_BYTES, count_symbols};
 use crate::rotating::wire::request::{Envelope, Request};
 
+/// For this long, a node without a position forwards like a member after it was asked for a bundle.
+const UNLOCATED_ROUND_COUNT: u64 = 10;
+
 /// An honest node asks one holder no more often.
 const MIN_REQUEST_INTERVAL_MS: Ms = 20;
 /// The airtime of the roster's certificates that a holder may send at once, in bytes.
@@ -153,7 +156,15 @@ impl Answers {
             &ranking,
         );
         if !ranking.is_rationed || byte_count == 0 {
-            byte_count += requester.answer_live(context, &request, &ranking);
+            let live_count = requester.answer_live(context, &request, &ranking);
+            // No plan can have a node without a position, and a chain of pulls misses the deadline.
+            if live_count > 0
+                && context.replica.own_log.get_fix().is_none()
+                && !context.is_congested()
+            {
+                context.planner.forced_round = context.get_round() + UNLOCATED_ROUND_COUNT;
+            }
+            byte_count += live_count;
         }
         if ranking.is_rationed && byte_count > 0 {
             requester.ration_budget.charge(1.0);
