@@ -62,7 +62,25 @@ impl TrackQuery {
     pub fn read_points(&self) -> io::Result<Vec<HistoryPoint>> {
         let (state_directory, roster) = &*self.history;
         let reader = HistoryReader::open(state_directory, roster)?;
-        Ok(reader.read_positions(&self.query)?.points)
+        let start_ms = reader.find_start_time_ms()?.unwrap_or(UnixMs::MAX);
+        let (mut from_ms, to_ms) = self.query.times_ms.clone().into_inner();
+        let room_count = (to_ms - from_ms) / TRACK_INTERVAL_MS;
+        // A silence leaves room for older points, so the range doubles until the track is full.
+        loop {
+            let times_ms = from_ms..=to_ms;
+            let points = (reader.read_positions(&PositionQuery {
+                times_ms,
+                ..self.query
+            })?)
+            .points;
+            let get_interval = |point: &HistoryPoint| point.fix.time_ms / TRACK_INTERVAL_MS;
+            let intervals =
+                points.chunk_by(|left, right| get_interval(left) == get_interval(right));
+            if from_ms <= start_ms || intervals.count() as UnixMs >= room_count {
+                return Ok(points);
+            }
+            from_ms = from_ms.saturating_sub(to_ms.saturating_sub(from_ms));
+        }
     }
 }
 

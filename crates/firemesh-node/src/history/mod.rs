@@ -102,6 +102,11 @@ impl<'a> HistoryReader<'a> {
         (self.last_slot).map(|slot| self.incident.to_start_ms(slot))
     }
 
+    pub fn find_start_time_ms(&self) -> io::Result<Option<UnixMs>> {
+        let segments = list_segments(self.state_directory)?;
+        Ok((segments.first()).map(|segment| self.incident.to_start_ms(segment.first_slot)))
+    }
+
     /// Includes revoked units.
     pub fn list_units(&self) -> Vec<UnitProfile> {
         let units = (0..self.directory.get_unit_count()).map(|index| UnitId(index as u16));

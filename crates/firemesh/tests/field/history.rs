@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
-use crate::receiver::Receiver;
+use crate::receiver::{Receiver, format_epoch};
 
 const PERIMETER: &str = r#"{"type": "Polygon",
     "coordinates": [[[-121.4, 44.0], [-121.2, 44.0], [-121.2, 44.1], [-121.4, 44.1], [-121.4, 44.0]]]}"#;
@@ -62,6 +62,27 @@ fn state_of_another_incident_is_set_aside_and_comes_back() {
     assert!(status == 2 && text.contains("another incident"), "{text}");
     drop(first.start_configured_node("units/0000-alpha", ""));
     assert_eq!(export_rows(&first, "Alpha"), rows);
+}
+
+#[test]
+fn track_from_before_an_hour_of_silence_survives_a_restart() {
+    let fleet = Fleet::enroll();
+    let receiver = Receiver::start_silent();
+    receiver.set_script(|time_ms| format_epoch(time_ms - 3_600_000, 4.0));
+    let charlie = fleet.start_node("units/0002-charlie", &receiver);
+    let before = wait_for_track(&charlie, 0, 3);
+    drop(charlie);
+
+    let receiver = Receiver::start_stationary(4.2);
+    for _ in 0..2 {
+        let charlie = fleet.start_node("units/0002-charlie", &receiver);
+        charlie.wait_until_live("Charlie");
+        let after = wait_for_track(&charlie, 0, 1);
+        assert!(
+            after[0]["fix_time"].as_str() <= before[1]["fix_time"].as_str(),
+            "{after:?}"
+        );
+    }
 }
 
 #[test]
