@@ -274,6 +274,43 @@ fn hop_key_that_arrives_under_a_wrong_time_is_used_from_its_own() {
     assert_eq!(mesh.get_status(4).hop_key_epoch, 1);
 }
 
+/// Returns the epoch of node 4 after it and node 5 have shared a time that was past a pending hop key.
+fn share_wrong_time(is_wrong_from_boot: bool) -> (Mesh, u32) {
+    let mut mesh = Mesh::start(6);
+    let records = revoke_units(&mut mesh, 3..4, HOUR_MS / 2);
+    mesh.submit_records(0, &records);
+    mesh.run_for(3);
+    for index in [4, 5] {
+        (mesh.nodes[index].partition, mesh.nodes[index].gnss_error_ms) = (1, HOUR_MS);
+        if is_wrong_from_boot {
+            mesh.kill_node(index);
+            mesh.start_node(index);
+        }
+    }
+    mesh.run_for(20);
+    assert_eq!(mesh.get_status(4).hop_key_epoch, 1);
+    for node in &mut mesh.nodes[4..] {
+        (node.partition, node.gnss_error_ms) = (0, 0);
+    }
+    mesh.run_for(12);
+    let epoch = mesh.get_status(4).hop_key_epoch;
+    (mesh, epoch)
+}
+
+#[test]
+fn early_hop_key_is_undone_after_a_jump_that_two_nodes_shared() {
+    let (mut mesh, epoch) = share_wrong_time(false);
+    assert_eq!(epoch, 0);
+    assert_rejoin(&mut mesh, 4);
+}
+
+/// The known issue "Nodes that start together on a future time".
+#[test]
+#[should_panic(expected = "the early hop key is kept")]
+fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
+    assert!(share_wrong_time(true).1 == 0, "the early hop key is kept");
+}
+
 #[test]
 fn unit_that_waits_for_scheduled_keys_follows_a_revocation() {
     let mut mesh = Mesh::start(5);

@@ -171,6 +171,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.peer_time_check.note_jump();
             if had_mesh_time {
                 self.move_entries(now_ms, previous, base, outputs);
+                self.hop_schedule.add_time_step(step_micros / 1000);
             }
         }
         if (self.abandoned_time).is_some_and(|time| self.clock.is_corroborated(time.base)) {
