@@ -34,6 +34,7 @@ export function drawLabels(context, viewport, markers, coveredAreas) {
   const grid = new OccupancyGrid(viewport.width, viewport.height);
   for (const { x, y } of markers) grid.occupy(x - 4, y - 4, 8, 8);
   for (const { x, y, width, height } of coveredAreas) grid.occupy(x, y, width, height);
+  const importantMarkers = markers.filter(({ priority }) => priority > 0);
   let labelCount = 0;
   context.setLineDash([]);
   for (const [index, marker] of markers.entries()) {
@@ -50,7 +51,10 @@ export function drawLabels(context, viewport, markers, coveredAreas) {
     context.font = isImportant ? `600 ${LABEL_FONT}` : LABEL_FONT;
     const nameWidth = context.measureText(name).width + 2;
     const width = nameWidth + context.measureText(detail).width + 8;
-    const area = findLabelArea(grid, marker, width, hasLeader, markers);
+    // In a crowd, a leader line may have to cross plain symbols. A framed label never names one.
+    const area =
+      findLabelArea(grid, marker, width, hasLeader, markers) ??
+      (hasLeader ? findLabelArea(grid, marker, width, hasLeader, importantMarkers) : null);
     if (!area) continue;
     const { left, top, anchorX } = area;
     const middle = top + LABEL_HEIGHT_PX / 2;

@@ -227,6 +227,24 @@ for (const distanceM of [4, 16, 30]) {
   });
 }
 
+test("a stale unit inside a crowd keeps its label", async () => {
+  const { page } = await openIncident({
+    alerts: (report) => (report.alerts = []),
+    picture: (picture) => {
+      picture.stale_after_ms = 600_000;
+      placeUnitsInLine(picture, { 3: 0 });
+      // These live units surround it at 20 m.
+      for (const unit of picture.units.filter((/** @type {any} */ { id }) => id >= 40)) {
+        const angle = (unit.id * Math.PI) / 10;
+        unit.latitude_deg = 41 + (20 * Math.cos(angle)) / 111_200;
+        unit.longitude_deg = -121 + (20 * Math.sin(angle)) / 83_900;
+      }
+    },
+  });
+  await selectUnit(page, "Crew 3");
+  assert.ok("Crew 3" in (await recordFrame(page)).labelXs);
+});
+
 test("a click on coincident symbols selects the one on top", async () => {
   // The untrusted Crew 6 is drawn over the stale Crew 3.
   const { page } = await openIncident({ picture: (picture) => placeUnitsInLine(picture, { 3: 0, 6: 0 }) });
