@@ -122,9 +122,12 @@ impl Context {
     }
 
     /// Returns for how long units have been returning to this node, which has not just started itself.
+    /// With long slots it returns `None`, because no newer run supersedes theirs in time.
     pub fn get_heal_age_ms(&self) -> Option<Ms> {
-        (self.convergence.is_active(self.now_ms) && self.get_uptime_ms() >= STARTUP_MS)
-            .then(|| self.now_ms - self.convergence.start_ms)
+        (self.convergence.is_active(self.now_ms)
+            && self.get_uptime_ms() >= STARTUP_MS
+            && !self.timing.has_long_slots())
+        .then(|| self.now_ms - self.convergence.start_ms)
     }
 
     pub fn get_round(&self) -> u64 {

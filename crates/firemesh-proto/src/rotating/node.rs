@@ -496,7 +496,15 @@ impl RotatingNode {
             is_disturbed,
         ) {
             self.surveyor.correct_membership(context);
-            let unit_count = context.replica.directory.iter_current().count();
+            let heard_count = (context.ledger.iter_heads())
+                .filter(|head| context.get_slot_age_ms(head.slot) < COVERAGE_RETENTION_MS)
+                .count();
+            let unit_count = context.load.estimate_unit_count(
+                context.now_ms,
+                context.joined_ms,
+                context.replica.directory.iter_current().count(),
+                heard_count,
+            );
             let mut plan_size = context.planner.get_plan_size();
             // The first plans rest on ranges that are too short.
             if context.get_uptime_ms() < STARTUP_MS {
@@ -761,7 +769,7 @@ impl Protocol for RotatingNode {
         let context = &self.context;
         let is_heard = |heard_ms: Ms| context.now_ms - heard_ms < COLLECTOR_TIMEOUT_MS;
         ProtocolStatus {
-            is_relay: context.is_member(),
+            is_relay: context.may_relay && context.is_member(),
             primary_relay: self.origin.get_primary(),
             heard_relay_count: context
                 .peers

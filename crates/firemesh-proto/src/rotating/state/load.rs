@@ -1,6 +1,6 @@
 //! The airtime arithmetic: the cadence, and each sender's part of each share of the channel.
 //!
-//! It follows the roster, the plan's size and the loss. Delay can only lower the load.
+//! It follows the fleet's size, the plan's size and the loss. Delay can only lower the load.
 
 use firemesh_types::{RadioProfile, Slot};
 
@@ -19,11 +19,18 @@ const DIGEST_BYTES: f64 = 90.0;
 const REPEAT_FACTOR: f64 = 1.8;
 /// The plan's size for a large fleet of which nothing is known.
 const INITIAL_PLAN_SIZE: f64 = 10.0;
+/// The units that are taken to run for each that has been heard, on a channel that stays calm.
+const MIN_UNIT_FACTOR: f64 = 4.0;
+/// Each congested round doubles that factor, and each other round multiplies it by this.
+const UNIT_FACTOR_DECAY: f64 = 0.97;
 
 pub struct Load {
     radio: RadioProfile,
     timing: Timing,
     unit_count: f64,
+    /// Until then every unit of the roster counts as running.
+    full_roster_until_ms: Ms,
+    unit_factor: f64,
     pub plan_size: f64,
     /// Fixes per signature.
     pub cadence: u64,
@@ -69,6 +76,8 @@ impl Load {
             radio,
             timing,
             unit_count: 1.0,
+            full_roster_until_ms: NEVER,
+            unit_factor: MIN_UNIT_FACTOR,
             plan_size: INITIAL_PLAN_SIZE,
             cadence: timing.get_max_cadence(),
             is_past_capacity: false,
@@ -89,7 +98,32 @@ impl Load {
         }
     }
 
-    /// `unit_count` is the roster's, because units out of reach use the same channel.
+    /// Call it once in each round. Returns how many of `roster_count` units may be running, if
+    /// `heard_count` have signed lately. Units out of reach use the same channel, so all count while
+    /// the node is joining or alone, and congestion raises the estimate.
+    pub fn estimate_unit_count(
+        &mut self,
+        now_ms: Ms,
+        joined_ms: Ms,
+        roster_count: usize,
+        heard_count: usize,
+    ) -> usize {
+        let start_ms = if heard_count <= 1 { now_ms } else { joined_ms };
+        self.full_roster_until_ms = self.full_roster_until_ms.max(start_ms + JOIN_MS);
+        let growth = match self.get_peak_congestion() > DISTURBED_CONGESTION {
+            true => 2.0,
+            false => UNIT_FACTOR_DECAY,
+        };
+        self.unit_factor = (growth * self.unit_factor)
+            .min(roster_count as f64 / heard_count.max(1) as f64)
+            .max(MIN_UNIT_FACTOR);
+        match now_ms < self.full_roster_until_ms {
+            true => roster_count,
+            false => roster_count.min((self.unit_factor * heard_count as f64).round() as usize),
+        }
+    }
+
+    /// `unit_count` is the result of `estimate_unit_count`.
     /// `live_count` of them are in the plans, whose size understates the rest.
     pub fn update(
         &mut self,

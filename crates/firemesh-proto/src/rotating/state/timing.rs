@@ -32,7 +32,12 @@ impl Timing {
 
     /// An origin sends a run until its slot has this age.
     pub fn get_uplink_end_ms(self) -> Ms {
-        self.slot_ms.max(MIN_UPLINK_END_MS)
+        (self.slot_ms).clamp(MIN_UPLINK_END_MS, MAX_SIGNATURE_INTERVAL_MS)
+    }
+
+    /// Returns whether the next slot's run comes too late to replace a lost one.
+    pub fn has_long_slots(self) -> bool {
+        self.slot_ms > MAX_SIGNATURE_INTERVAL_MS
     }
 
     pub fn count_silence_slots(self) -> Slot {

@@ -183,9 +183,10 @@ impl CatchUp {
         }
         // Past capacity an honest objector delivers nothing either, and most neighbours may lack its
         // head. A digest holds a sum, so one that is behind can be ahead in some units.
-        if now_ms - self.past_capacity_ms < MAX_OBJECTION_MS
-            && self.count_senders(Ordering::Equal) < self.comparisons.len()
-        {
+        let is_disputed = now_ms - self.past_capacity_ms < MAX_OBJECTION_MS
+            && self.count_senders(Ordering::Equal) < self.comparisons.len();
+        // If most senders object, the likelier cause is that this node's requests do not reach them.
+        if is_disputed || 2 * self.count_senders(Ordering::Greater) > self.comparisons.len() {
             self.informed_ms = NEVER;
         }
         // A liar objects for good and delivers nothing.

@@ -183,16 +183,17 @@ impl Origin {
                 || context.now_ms - context.radio.polluted_ms < FLOOD_MEMORY_MS,
             &Vec::from_iter(key.into_iter().chain(backup_key)),
         );
-        // Without a collector, the frame only tells the neighbours of this node.
-        run.due_ms = match key {
-            Some(_) => {
+        // Without a collector, the frame only tells the neighbours of this node. In a long slot
+        // it is repeated, because one of them may be overheard in time.
+        run.due_ms = match key.is_some() || context.timing.has_long_slots() {
+            true => {
                 context.now_ms
                     + context
                         .replica
                         .rng
                         .random_range(timeout_ms..timeout_ms * 3 / 2)
             }
-            None => Ms::MAX,
+            false => Ms::MAX,
         };
         context.is_due(run.due_ms);
         tracing::debug!(collector = ?run.collector.map(|unit| unit.0), age_ms = context.get_slot_age_ms(slot), "uplink sent");

@@ -18,6 +18,7 @@ const SPARSE_NEIGHBOUR_COUNT: usize = 24;
 /// A crew that hears this many drones does not depend on other crews.
 const SUFFICIENT_DRONE_COUNT: usize = 3;
 const OVERHEARD_MS: Ms = 3000;
+const OVERHEARD_SLOT_COUNT: Ms = 3;
 
 #[derive(Default)]
 pub struct Surveyor {
@@ -107,12 +108,14 @@ impl Surveyor {
         let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
         let is_noisy =
             context.radio.is_overrun(context.now_ms) && context.planner.neighbour_count > 1;
+        // A neighbour may send only one frame in each slot.
+        let timeout_ms = OVERHEARD_MS.max(OVERHEARD_SLOT_COUNT * context.timing.slot_ms);
         let is_plausible = |unit: UnitId| match is_noisy {
             true => {
                 topology.candidates.contains(unit.to_index())
                     && topology.is_linked(own_index, unit.to_index())
             }
-            false => context.now_ms - self.get_overheard_ms(unit) < OVERHEARD_MS,
+            false => context.now_ms - self.get_overheard_ms(unit) < timeout_ms,
         };
         let units = context.replica.directory.iter_current();
         units

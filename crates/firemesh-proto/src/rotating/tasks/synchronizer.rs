@@ -14,10 +14,12 @@ use crate::common::budget::Budget;
 use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
 use crate::rotating::wire::broadcast::{Digest, MAX_DIGEST_ITEM_COUNT};
-use crate::rotating::wire::request::{RecordFilter, Request};
+use crate::rotating::wire::request::{RecordFilter, Request, count_head_bytes};
 
 /// An attempt that makes every node act.
 const CERTAIN_ATTEMPT: u32 = 16;
+/// The attempt with which a node volunteers digests at the start of each long slot.
+const LONG_SLOT_ATTEMPT: u32 = 3;
 const RECORD_FRAME_RATE_HZ: f64 = 5.0;
 /// After this long without an equal digest, an operator's records go in frames of their own too.
 const MAX_OWN_RECORD_WAIT_MS: Ms = 3000;
@@ -50,6 +52,8 @@ pub struct Synchronizer {
     agreement_ms: Ms,
     /// True if the last digest showed that the node lacks a few new keys, for which bundles wait.
     lacks_few_keys: bool,
+    /// Where the next request's silent heads start, if not all of them fit.
+    next_head_unit: UnitId,
 }
 
 /// A digest can be ahead in records and behind in heads, or the reverse.
@@ -125,6 +129,7 @@ impl Default for Synchronizer {
             holds_own_record: false,
             agreement_ms: NEVER,
             lacks_few_keys: false,
+            next_head_unit: UnitId(0),
         }
     }
 }
@@ -265,6 +270,13 @@ impl Synchronizer {
 
     /// A neighbour that is overheard and not in the picture has no path to this node's part of the mesh.
     pub fn look_for_unconnected(&mut self, context: &mut Context, surveyor: &Surveyor) {
+        // The plan is then several slots old, and a gap in it must be found within this slot.
+        if context.timing.has_long_slots()
+            && !context.is_congested()
+            && context.draw_contention(LONG_SLOT_ATTEMPT)
+        {
+            context.advertise_for(LIVE_MS);
+        }
         let (directory, oldest_slot) = (
             &context.replica.directory,
             context
@@ -393,9 +405,17 @@ impl Synchronizer {
         let others =
             (context.replica.records.iter()).filter(|record| record.enrolled_unit.is_none());
         let ids = Vec::from_iter(others.map(|record| record.id));
+        let max_head_bytes = context.load.get_max_payload() / (1 + usize::from(lacks_records));
+        let (heads, next_head_unit) = cutoff.map_or((Vec::new(), self.next_head_unit), |cutoff| {
+            select_heads(
+                list_silent_heads(context, cutoff),
+                self.next_head_unit,
+                max_head_bytes,
+            )
+        });
         let request = Request {
             records: lacks_records.then(|| RecordFilter::new(&ids, context.replica.rng.random())),
-            heads: cutoff.map_or_else(Vec::new, |cutoff| list_silent_heads(context, cutoff)),
+            heads,
             certificate_bounds: match lacks_records {
                 true => list_certificate_bounds(context, holder),
                 false => Vec::new(),
@@ -420,6 +440,7 @@ impl Synchronizer {
             if let Some(peer) = context.peers.get_mut(holder) {
                 peer.unanswered_sync_count += 1;
             }
+            self.next_head_unit = next_head_unit;
             tracing::debug!(%holder, lacks_records, head_count = request.heads.len(), "difference requested");
             send_request(context, holder, request);
         }
@@ -464,22 +485,64 @@ fn list_certificate_bounds(context: &mut Context, holder: UnitId) -> Vec<UnitId>
     bounds
 }
 
-/// Returns the silent heads that fit a request. If some do not, it is a random range of them.
-fn list_silent_heads(context: &mut Context, cutoff: Slot) -> Vec<(UnitId, Slot)> {
+/// Includes the units without a head, at slot 0.
+fn list_silent_heads(context: &Context, cutoff: Slot) -> Vec<(UnitId, Slot)> {
     let directory = &context.replica.directory;
     let heads = directory
         .iter_current()
         .map(|unit| (unit, context.ledger.get_head_slot(unit, directory)));
-    let heads = Vec::from_iter(heads.filter(|(_, slot)| *slot < cutoff));
-    let max_count = context.load.get_max_payload() / 4;
-    let start = context
-        .replica
-        .rng
-        .random_range(0..heads.len().max(1))
-        .saturating_sub(max_count / 2);
-    heads[start.min(heads.len().saturating_sub(max_count))..]
-        .iter()
-        .copied()
-        .take(max_count)
-        .collect()
+    heads.filter(|(_, slot)| *slot < cutoff).collect()
+}
+
+/// Returns the `heads` that fit `max_bytes`, cyclically from `first_unit`, and the first unit that
+/// is left out. A unit without a head takes about two bits.
+fn select_heads(
+    mut heads: Vec<(UnitId, Slot)>,
+    first_unit: UnitId,
+    max_bytes: usize,
+) -> (Vec<(UnitId, Slot)>, UnitId) {
+    let first_index = heads.partition_point(|(unit, _)| *unit < first_unit);
+    heads.rotate_left(first_index);
+    let mut head_count = heads.len();
+    loop {
+        let mut listed = heads[..head_count].to_vec();
+        listed.sort_unstable();
+        let byte_count = count_head_bytes(&listed);
+        if byte_count <= max_bytes {
+            let next_unit = heads.get(head_count).map_or(first_unit, |(unit, _)| *unit);
+            return (listed, next_unit);
+        }
+        head_count = head_count * max_bytes / byte_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    const MAX_BYTES: usize = 1100;
+
+    #[test]
+    fn one_request_names_a_roster_of_units_that_were_never_heard() {
+        let mut heads = Vec::from_iter((0..2000).map(|index| (UnitId(index), 0)));
+        heads[0].1 = 3_600_000_000;
+        assert_eq!(select_heads(heads.clone(), UnitId(700), MAX_BYTES).0, heads);
+    }
+
+    #[test]
+    fn consecutive_requests_name_every_silent_head() {
+        let get_slot = |index: u16| 3_600_000_000 + Slot::from(index) * 7919 % 20_000;
+        let heads = Vec::from_iter((0..600).map(|index| (UnitId(index), get_slot(index))));
+        let (mut named, mut first_unit) = (BTreeSet::new(), UnitId(450));
+        for _ in 0..3 {
+            let (selected, next_unit) = select_heads(heads.clone(), first_unit, MAX_BYTES);
+            assert!(selected.is_sorted() && selected.len() < heads.len());
+            assert!(count_head_bytes(&selected) <= MAX_BYTES);
+            named.extend(selected);
+            first_unit = next_unit;
+        }
+        assert_eq!(Vec::from_iter(named), heads);
+    }
 }

@@ -145,18 +145,29 @@ impl Request {
             writer.write_unsigned(4, count as u64);
         }
         writer.write_optional(self.records.as_ref(), |writer, filter| filter.write(writer));
-        writer.write_units(&Vec::from_iter(self.heads.iter().map(|(unit, _)| *unit)));
-        // Units fall silent together, so each slot is coded against the one before.
-        let mut previous = 0;
-        for &(_, slot) in &self.heads {
-            writer.write_optional((slot > 0).then_some(slot as i64), |writer, slot| {
-                writer.write_signed(1, slot - std::mem::replace(&mut previous, slot));
-            });
-        }
+        write_heads(&mut writer, &self.heads);
         writer.write_units(&self.certificate_bounds);
         let mut frame = writer.finish();
         frame.extend(&compute_mac(key, time_ms as u64, &frame)[..TAG_BYTES]);
         frame
+    }
+}
+
+/// Returns the encoded length of `Request::heads`.
+pub fn count_head_bytes(heads: &[(UnitId, Slot)]) -> usize {
+    let mut writer = BitWriter::default();
+    write_heads(&mut writer, heads);
+    writer.finish().len()
+}
+
+fn write_heads(writer: &mut BitWriter, heads: &[(UnitId, Slot)]) {
+    writer.write_units(&Vec::from_iter(heads.iter().map(|(unit, _)| *unit)));
+    // Units fall silent together, so each slot is coded against the one before.
+    let mut previous = 0;
+    for &(_, slot) in heads {
+        writer.write_optional((slot > 0).then_some(slot as i64), |writer, slot| {
+            writer.write_signed(1, slot - std::mem::replace(&mut previous, slot));
+        });
     }
 }
 

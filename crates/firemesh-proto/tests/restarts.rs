@@ -1,0 +1,59 @@
+//! What a restarted node shows and sends, on whole nodes in virtual time.
+
+#[allow(dead_code, reason = "the tests of time use the rest")]
+#[path = "time/mesh.rs"]
+mod mesh;
+
+use firemesh_types::UnitKind;
+use mesh::Mesh;
+
+#[test]
+fn a_node_that_no_neighbour_hears_does_not_overrule_them() {
+    let (silent, restarted, holders) = (0, 1, [2, 3]);
+    let mut mesh = Mesh::start(4, |_| {});
+    let old_files = mesh.nodes[restarted].files.clone();
+    mesh.run_for(5);
+    mesh.kill_node(silent);
+    mesh.run_for(8);
+    let last_sequence = mesh.nodes[restarted].entries[&silent].sequence;
+    mesh.kill_node(restarted);
+    (mesh.nodes[restarted].files, mesh.nodes[restarted].partition) = (old_files, 1);
+    mesh.start_node(restarted);
+    mesh.check_for(25, |mesh| {
+        mesh.replay_frames(restarted, &holders, 0);
+        let entry = mesh.nodes[restarted].entries.get(&silent);
+        assert!(
+            entry.is_none_or(|entry| entry.is_from_before_restart),
+            "{entry:?} is shown, after sequence {last_sequence}"
+        );
+    });
+    assert!(mesh.nodes[restarted].entries[&silent].sequence < last_sequence);
+    mesh.nodes[restarted].partition = 0;
+    mesh.run_for(10);
+    let entry = mesh.nodes[restarted].entries[&silent];
+    assert_eq!(
+        (entry.sequence, entry.is_from_before_restart),
+        (last_sequence, false)
+    );
+}
+
+/// Known issue "Slots of several seconds" in README.md.
+#[test]
+#[should_panic(expected = "the first slot after the restart has no update")]
+fn a_restarted_unit_signs_the_next_long_slot() {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 2], 10_000);
+    mesh.start_nodes();
+    mesh.run_for(33);
+    let last_sequence = mesh.nodes[1].entries[&0].sequence;
+    mesh.kill_node(0);
+    mesh.start_node(0);
+    mesh.run_for(10);
+    let next_sequence = mesh.nodes[1].entries[&0].sequence;
+    mesh.run_for(10);
+    assert_eq!(mesh.nodes[1].entries[&0].sequence, last_sequence + 2);
+    assert_eq!(
+        next_sequence,
+        last_sequence + 1,
+        "the first slot after the restart has no update"
+    );
+}
