@@ -12,7 +12,9 @@ late, they hold an early run until its slot is next, unless their system clock c
 That was not enough for the prompt node of a late majority: on an IP radio it took the others' lag for a queue, and sent two frames a
 second. A receipt now bounds a broadcast's wait by its round trip. Moving a quarter of the excess each time took 25 s; two receipts now move all of it.
 
+A follower gives its correction up after 2 s behind a majority. With 7 s, random mixes of faults took up to 14.5 s to end.
+
 **Cost.** A boot signs no slot that began within 1.9 s of its start, not 0.4 s, because the earlier boot may have been 1.5 s ahead of the same receiver.
 A receiver that is up to 1.5 s ahead from its start looks like a prompt one among late ones, so nodes whose system clocks are off accept it.
 
-**Tests.** `firemesh-proto/tests/time/delays.rs`.
+**Tests.** `firemesh-proto/tests/time/delays.rs` and `random_faults.rs`.

@@ -17,7 +17,7 @@ use super::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS, TimeVotes, is_
 /// The first neighbours that are heard need not be a majority of all.
 const VOTING_PERIOD: Duration = Duration::from_secs(2);
 /// Frames that wait for the air look behind too, so a correction is not given up at once.
-const RETRACTION_DELAY: Duration = Duration::from_secs(7);
+const RETRACTION_DELAY: Duration = Duration::from_secs(2);
 /// The wall clock supports one of two times if it is this many times closer to it.
 const WALL_CLOCK_RATIO: u64 = 4;
 

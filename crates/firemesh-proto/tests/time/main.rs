@@ -4,3 +4,4 @@ mod delays;
 mod jumps;
 mod listeners;
 mod mesh;
+mod random_faults;
