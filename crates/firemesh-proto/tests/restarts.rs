@@ -1,4 +1,4 @@
-//! What a restarted node shows and sends, on whole nodes in virtual time.
+//! What a node shows, sends and reports after a start, on whole nodes in virtual time.
 
 #[allow(dead_code, reason = "the tests of time use the rest")]
 #[path = "time/mesh.rs"]
@@ -34,6 +34,51 @@ fn a_node_that_no_neighbour_hears_does_not_overrule_them() {
     assert_eq!(
         (entry.sequence, entry.is_from_before_restart),
         (last_sequence, false)
+    );
+}
+
+/// Every node has its own partition, and hears the others `LATENCY_MS` late.
+#[test]
+fn a_restarted_node_fetches_a_silent_head_through_a_radio_with_latency() {
+    const LATENCY_MS: i64 = 100;
+    let (silent, restarted, unit_count) = (0, 1, 5);
+    let run_for = |mesh: &mut Mesh, duration_s| {
+        mesh.check_for(duration_s, |mesh| {
+            for receiver in 0..unit_count {
+                let senders = Vec::from_iter((0..unit_count).filter(|sender| *sender != receiver));
+                mesh.replay_frames(receiver, &senders, LATENCY_MS);
+            }
+        });
+    };
+    let mut mesh = Mesh::new(&vec![UnitKind::Crew; unit_count], 500);
+    for index in 0..unit_count {
+        mesh.nodes[index].partition = index as u8;
+        mesh.start_node(index);
+    }
+    run_for(&mut mesh, 10);
+    mesh.kill_node(restarted);
+    run_for(&mut mesh, 4);
+    mesh.kill_node(silent);
+    run_for(&mut mesh, 7);
+    let last_sequence = mesh.nodes[2].entries[&silent].sequence;
+    mesh.start_node(restarted);
+    run_for(&mut mesh, 10);
+    let entry = mesh.nodes[restarted].entries.get(&silent);
+    assert_eq!(entry.map(|entry| entry.sequence), Some(last_sequence));
+}
+
+#[test]
+fn a_node_that_may_not_relay_never_reports_itself_a_relay() {
+    let mut mesh = Mesh::start(2, |nodes| nodes[0].may_relay = false);
+    let mut relay_counts = [0; 2];
+    mesh.check_for(10, |mesh| {
+        for (index, count) in relay_counts.iter_mut().enumerate() {
+            *count += usize::from(mesh.get_status(index).is_relay);
+        }
+    });
+    assert!(
+        relay_counts[0] == 0 && relay_counts[1] > 0,
+        "{relay_counts:?}"
     );
 }
 

@@ -504,6 +504,7 @@ impl RotatingNode {
                 context.joined_ms,
                 context.replica.directory.iter_current().count(),
                 heard_count,
+                context.is_picture_fresh(),
             );
             let mut plan_size = context.planner.get_plan_size();
             // The first plans rest on ranges that are too short.

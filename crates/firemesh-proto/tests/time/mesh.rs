@@ -31,6 +31,7 @@ pub struct Mesh {
 
 pub struct Node {
     pub has_gnss: bool,
+    pub may_relay: bool,
     pub receiver_error_ms: i64,
     pub receiver_delay_ms: i64,
     pub wall_clock_error_ms: i64,
@@ -51,6 +52,7 @@ impl Mesh {
         let mut authority = Authority::new(&[1; 32], slot_ms);
         let nodes = kinds.iter().zip(0..).map(|(&kind, index)| Node {
             has_gnss: true,
+            may_relay: true,
             receiver_error_ms: 0,
             receiver_delay_ms: 0,
             wall_clock_error_ms: 0,
@@ -100,7 +102,7 @@ impl Mesh {
                 has_send_reports: false,
                 ..RadioProfile::default()
             },
-            may_relay: true,
+            may_relay: node.may_relay,
             seed: blake3::hash(&(self.now_ms + index as i64).to_be_bytes()).into(),
             now,
             wall_clock_ms: START_MS + self.now_ms + node.wall_clock_error_ms,

@@ -100,17 +100,18 @@ impl Load {
 
     /// Call it once in each round. Returns how many of `roster_count` units may be running, if
     /// `heard_count` have signed lately. Units out of reach use the same channel, so all count while
-    /// the node is joining or alone, and congestion raises the estimate.
+    /// the node is joining or alone, and congestion raises the estimate if it makes runs late.
     pub fn estimate_unit_count(
         &mut self,
         now_ms: Ms,
         joined_ms: Ms,
         roster_count: usize,
         heard_count: usize,
+        is_picture_fresh: bool,
     ) -> usize {
         let start_ms = if heard_count <= 1 { now_ms } else { joined_ms };
         self.full_roster_until_ms = self.full_roster_until_ms.max(start_ms + JOIN_MS);
-        let growth = match self.get_peak_congestion() > DISTURBED_CONGESTION {
+        let growth = match self.get_peak_congestion() > DISTURBED_CONGESTION && !is_picture_fresh {
             true => 2.0,
             false => UNIT_FACTOR_DECAY,
         };

@@ -185,13 +185,13 @@ impl Synchronizer {
         };
         let records = context.replica.records.get_digest();
         // Under congestion, late units look silent.
+        let max_congestion = match context.is_member() {
+            true => MAX_MEMBER_HEAD_CONGESTION,
+            false => MAX_HEAD_CONGESTION,
+        };
         let is_settled = !context.convergence.is_active(now_ms)
-            && context.load.congestion
-                < if context.is_member() {
-                    MAX_MEMBER_HEAD_CONGESTION
-                } else {
-                    MAX_HEAD_CONGESTION
-                };
+            && (context.load.congestion < max_congestion
+                || ordering.is_ne() && is_channel_idle(context));
         let urgent_counts = std::iter::zip(
             digest.urgent_counts,
             context.replica.records.get_urgent_counts(),
@@ -392,6 +392,7 @@ impl Synchronizer {
             ),
             false if lacks_urgent && self.lacks_few_keys => (FEW_KEYS_ATTEMPT, 0.0),
             false if lacks_urgent => (2, 0.0),
+            false if is_channel_idle(context) => (1, 0.0),
             false => (1, MAX_SYNC_SKIP_PROBABILITY * context.load.get_pressure()),
         };
         if is_unknown
@@ -428,15 +429,11 @@ impl Synchronizer {
             + request.certificate_bounds.len()
             + usize::from(lacks_records) * ids.len())
         .min(SYNC_SHARE.frame_bytes);
-        if context.try_spend_share(
-            &mut self.request.budget,
-            if lacks_urgent {
-                URGENT_SYNC_SHARE
-            } else {
-                SYNC_SHARE
-            },
-            length,
-        ) {
+        let share = match lacks_urgent || context.is_congested() && is_channel_idle(context) {
+            true => URGENT_SYNC_SHARE,
+            false => SYNC_SHARE,
+        };
+        if context.try_spend_share(&mut self.request.budget, share, length) {
             if let Some(peer) = context.peers.get_mut(holder) {
                 peer.unanswered_sync_count += 1;
             }
@@ -445,6 +442,13 @@ impl Synchronizer {
             send_request(context, holder, request);
         }
     }
+}
+
+/// Returns whether the predicted load is low, and the live units are not known to be late. What
+/// counts as congestion is then the latency of the radio or of the host.
+fn is_channel_idle(context: &Context) -> bool {
+    context.load.idle_share > 0.0
+        && (context.now_ms - context.joined_ms < JOIN_MS || context.is_picture_fresh())
 }
 
 fn lacks_live_item(context: &Context, digest: &Digest) -> bool {
