@@ -6,4 +6,4 @@ Found by a model that did not write the code, on real processes with `aggregate`
 
 **Fix.** First certificates are requested by ranges, outside the filter.
 
-**Test.** `revocation_does_not_wait_for_many_certificates`.
+**Test.** `revocation_does_not_wait_for_many_certificates`. Its deadlines for the revocation held before this change too.

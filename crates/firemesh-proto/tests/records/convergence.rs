@@ -85,6 +85,7 @@ fn revocation_does_not_wait_for_many_certificates() {
     assert!(mesh.run_until(3, |nodes| nodes[..3].iter().all(is_revoked)));
     mesh.start_node(3);
     assert!(mesh.run_until(5, |nodes| is_revoked(&nodes[3])));
+    assert!(mesh.run_until(45, |nodes| nodes[1].count_units() == 595));
     assert!(mesh.run_until(120, |nodes| nodes[3].count_units() == 595));
 }
 

@@ -3,6 +3,7 @@
 //! Each data frame has a chance of arriving, which the sensor and the measured loss give. A batch
 //! of items is done when the symbols that probably arrived exceed the batch by a margin.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use firemesh_types::Slot;
@@ -36,6 +37,8 @@ pub struct Outgoing {
 #[derive(Clone, Default)]
 pub struct SendState {
     pub repeat_count: u8,
+    /// True if a probable loss causes no repeat, because the listeners name what they lack.
+    pub is_sent_once: bool,
     /// True once a request or a digest has shown that a listener lacks the item.
     pub is_requested: bool,
     /// The repeats that a request or a digest has caused.
@@ -90,6 +93,17 @@ pub struct Outbox {
     pub credit_budget: Budget,
     /// Set from when a proof is queued until no record waits. A proof does not yield.
     pub has_proof: bool,
+    pub perimeter: PerimeterStream,
+}
+
+/// The fragments of the perimeter that are still to be queued. They go one at a time, because a
+/// burst of long frames would pass for congestion, and expire in the queue.
+#[derive(Default)]
+pub struct PerimeterStream {
+    pub fragments: VecDeque<Arc<[u8]>>,
+    pub next_ms: Ms,
+    /// When a neighbour last sent a fragment of a long record.
+    pub heard_ms: Option<Ms>,
 }
 
 impl Batch {
@@ -447,6 +461,7 @@ impl Outbox {
                         frame.item_ids.contains(&item.id)
                             && item.sends.copy_count == 0
                             && item.sends.repeat_count < MAX_REPEAT_COUNT
+                            && !item.sends.is_sent_once
                             && (1.0 - ratios[1]).powi(i32::from(item.sends.repeat_count) + 1)
                                 > residual_loss
                     };

@@ -1,9 +1,12 @@
 //! The items of the last seconds: what the node lists, sends, and subtracts from parity.
 
+pub mod assemblies;
+
 use std::sync::Arc;
 
 use firemesh_types::{Slot, UnitId};
 
+use self::assemblies::Assemblies;
 use crate::rotating::parameters::{LIVE_MS, Ms};
 use crate::rotating::wire::item::ItemId;
 
@@ -33,6 +36,7 @@ pub struct LiveItem {
 
 #[derive(Default)]
 pub struct Store {
+    pub assemblies: Assemblies,
     /// Apart from `items`, because every digest and request searches it.
     ids: Vec<ItemId>,
     /// Oldest first.

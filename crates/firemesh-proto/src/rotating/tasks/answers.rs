@@ -12,7 +12,7 @@ use super::puller::Puller;
 use super::record_push::RecordPush;
 use super::records::{
     URGENT_RANK, compute_last_item_id, count_sync_bytes, get_rank, push_record, queue_head,
-    queue_record,
+    queue_perimeter, queue_record,
 };
 use super::synchronizer::Synchronizer;
 use crate::common::budget::Budget;
@@ -512,6 +512,9 @@ fn answer_records(
             || record.kind == RecordKind::Proof && !context.is_drone())
     {
         true => push_record(context, record),
+        false if record.kind == RecordKind::Perimeter => {
+            queue_perimeter(context, record, &request.items)
+        }
         false => queue_record(context, record),
     };
     missing.iter().map(send_record).sum()

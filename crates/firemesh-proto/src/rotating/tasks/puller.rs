@@ -521,6 +521,12 @@ fn needs_signature(context: &Context) -> bool {
 
 pub fn send_request(context: &mut Context, holder: UnitId, mut request: Request) {
     request.is_signed = needs_signature(context);
+    if request.records.is_some() {
+        request.items = context
+            .store
+            .assemblies
+            .list_missing_ids(context.now_ms, holder);
+    }
     request.is_flooded = context.radio.is_flooded(context.now_ms);
     request.delivery_eighths = (8.0 * context.peers.delivery_ratios[0]).round() as u8;
     if let Some(key) = context.get_send_key(holder) {

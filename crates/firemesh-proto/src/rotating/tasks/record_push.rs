@@ -7,7 +7,10 @@ use std::collections::BTreeSet;
 
 use firemesh_types::UnitId;
 
-use super::records::{URGENT_RANK, get_rank, push_record, queue_head};
+use super::records::{
+    URGENT_RANK, advance_perimeter, get_rank, push_record, queue_head, queue_perimeter,
+};
+use crate::common::records::RecordKind;
 use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
 
@@ -20,6 +23,8 @@ pub struct RecordPush {
     next_start_ms: Ms,
     /// True if an operator has handed this node a record since the last poll.
     pub has_own_record: bool,
+    /// True until an operator's records have all been pushed. No member has them before.
+    has_own_backlog: bool,
 }
 
 impl RecordPush {
@@ -57,12 +62,13 @@ impl RecordPush {
                 push_waiting(context, id);
             }
         }
-        if context.now_ms - self.record_ms > RECORD_BACKLOG_TIMEOUT_MS {
+        self.has_own_backlog = (self.has_own_backlog || is_source) && !self.waiting_ids.is_empty();
+        if context.now_ms - self.record_ms > RECORD_BACKLOG_TIMEOUT_MS && !self.has_own_backlog {
             self.waiting_ids.clear();
         }
         if !self.waiting_ids.is_empty()
-            && context.planner.is_on_duty(context.time.slot)
-            && is_pushing(context)
+            && (self.has_own_backlog
+                || context.planner.is_on_duty(context.time.slot) && is_pushing(context))
             && context.is_due(self.next_start_ms)
             && let Some(id) = self.waiting_ids.pop_first()
         {
@@ -74,6 +80,7 @@ impl RecordPush {
                 context.now_ms + (1000.0 * push_waiting(context, id) as f64 / rate) as Ms;
             context.is_due(self.next_start_ms);
         }
+        advance_perimeter(context);
         !records.is_empty()
     }
 }
@@ -81,7 +88,11 @@ impl RecordPush {
 /// Returns the bytes that it queued.
 fn push_waiting(context: &mut Context, id: u64) -> usize {
     let record = context.replica.records.get(id).cloned();
-    record.map_or(0, |record| push_record(context, &record))
+    record.map_or(0, |record| match record.kind {
+        // It is too long to go before bundles.
+        RecordKind::Perimeter => queue_perimeter(context, &record, &[]),
+        _ => push_record(context, &record),
+    })
 }
 
 /// What a node that has just started receives is new to no other node.

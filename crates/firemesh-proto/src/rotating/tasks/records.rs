@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use firemesh_log::{compress_record, decode_bundle_slot, expand_record};
 use firemesh_types::{FrameType, UnitId};
+use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::common::budget::Budget;
@@ -14,6 +15,7 @@ use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
 use crate::rotating::state::outbox::{GenerationId, Outgoing};
 use crate::rotating::state::radio::Ticket;
+use crate::rotating::state::store::assemblies::compute_request_id;
 use crate::rotating::wire::broadcast::Digest;
 use crate::rotating::wire::item::{Fragment, Item, ItemId, compute_item_id, encode_fragments};
 use crate::rotating::wire::record::encode_record_frame;
@@ -22,20 +24,17 @@ use crate::rotating::wire::record::encode_record_frame;
 pub const URGENT_RANK: u32 = 100;
 const CERTIFICATE_RANK: u32 = 101;
 const BULK_RANK: u32 = 102;
+/// The share of the channel at which one holder sends a perimeter.
+const PERIMETER_SHARE: f64 = 0.07;
+/// The chances that a holder starts while another is sending, and that it stops for one of the
+/// other's fragments. Neither is certain, so that a rogue's fragments silence no holder.
+const PERIMETER_OVERLAP_PROBABILITY: f64 = 0.2;
+const PERIMETER_YIELD_PROBABILITY: f64 = 0.5;
 
 #[derive(Default)]
 pub struct Assembler {
-    assemblies: Vec<Assembly>,
     /// The valid records that were completed since the caller last took them, new or not.
     pub record_ids: Vec<u64>,
-}
-
-/// The fragments of one record from one sender, so that a rogue corrupts only its own.
-struct Assembly {
-    sender: UnitId,
-    checksum: u32,
-    expiry_ms: Ms,
-    parts: Vec<Option<Vec<u8>>>,
 }
 
 impl Assembler {
@@ -46,59 +45,38 @@ impl Assembler {
         sender: UnitId,
         fragment: Fragment,
     ) -> Option<Arc<[u8]>> {
-        let bytes = self.assemble(context.now_ms, sender, fragment)?;
+        if !fragment.is_proof && fragment.count > 1 {
+            context.outbox.perimeter.heard_ms = Some(context.now_ms);
+            // Of the holders that have started together, one goes on.
+            if sender < context.get_own_unit()
+                && context.replica.rng.random_bool(PERIMETER_YIELD_PROBABILITY)
+            {
+                context.outbox.perimeter.fragments.clear();
+            }
+        }
+        let assembled =
+            (context.store.assemblies).add_fragment(context.now_ms, sender, fragment)?;
+        let bytes = assembled.bytes;
         // No record or proof has version 0, which is the first byte of a bundle item.
         if let Some(Item::Bundle(encoded)) = Item::decode(&bytes) {
             // A live bundle is forwarded whole, so it must fit a frame.
             let age_ms = context.get_slot_age_ms(decode_bundle_slot(encoded)?);
-            return (age_ms >= LIVE_MS).then(|| bytes.into());
+            return (age_ms >= LIVE_MS && assembled.is_from_one_sender).then(|| bytes.into());
         }
         let bytes = expand_record(&bytes);
         match context.add_record(fragment.is_proof, &bytes) {
-            Err(RecordError::Invalid) => context.blame_sender(sender),
-            Ok(()) if !fragment.is_proof => {
-                self.record_ids.push(compute_record_id(&bytes));
-                context.replica.adopt_certificate(context.time.now, &bytes);
+            Err(RecordError::Invalid) if assembled.is_from_one_sender => {
+                context.blame_sender(sender)
             }
-            _ => {}
+            Err(_) => {}
+            Ok(()) => {
+                context.store.assemblies.remove_record(fragment.checksum);
+                if !fragment.is_proof {
+                    self.record_ids.push(compute_record_id(&bytes));
+                    context.replica.adopt_certificate(context.time.now, &bytes);
+                }
+            }
         }
-        None
-    }
-
-    fn assemble(&mut self, now_ms: Ms, sender: UnitId, fragment: Fragment) -> Option<Vec<u8>> {
-        self.assemblies
-            .retain(|assembly| now_ms < assembly.expiry_ms);
-        let is_same = |assembly: &Assembly| {
-            (assembly.sender, assembly.checksum, assembly.parts.len())
-                == (sender, fragment.checksum, fragment.count.into())
-        };
-        let mut assembly = match self.assemblies.iter().position(is_same) {
-            Some(index) => self.assemblies.remove(index),
-            None => Assembly {
-                sender,
-                checksum: fragment.checksum,
-                expiry_ms: now_ms + ASSEMBLY_TIMEOUT_MS,
-                parts: vec![None; fragment.count.into()],
-            },
-        };
-        if fragment.data.len() * assembly.parts.len() > MAX_ASSEMBLY_BYTES {
-            return None;
-        }
-        assembly.parts[usize::from(fragment.index)] = Some(fragment.data.to_vec());
-        if assembly.parts.iter().all(Option::is_some) {
-            let bytes = Vec::from_iter(assembly.parts.into_iter().flatten().flatten());
-            return (compute_item_id(&bytes) == fragment.checksum).then_some(bytes);
-        }
-        let own_indexes = Vec::from_iter(
-            (0..self.assemblies.len()).filter(|index| self.assemblies[*index].sender == sender),
-        );
-        if own_indexes.len() == MAX_SENDER_ASSEMBLY_COUNT
-            || self.assemblies.len() == MAX_ASSEMBLY_COUNT
-        {
-            self.assemblies
-                .remove(own_indexes.first().copied().unwrap_or(0));
-        }
-        self.assemblies.push(assembly);
         None
     }
 }
@@ -121,6 +99,60 @@ pub fn queue_record(context: &mut Context, record: &HeldRecord) -> usize {
     }
     context.outbox.has_proof |= record.kind == RecordKind::Proof;
     queue_items(context, encode_record_fragments(context, record), rank)
+}
+
+/// Starts to send the fragments in `request_ids`, or all if it has none. Few holders do while another
+/// is sending. Returns the bytes that it will queue.
+pub fn queue_perimeter(
+    context: &mut Context,
+    record: &HeldRecord,
+    request_ids: &[ItemId],
+) -> usize {
+    let stream = &context.outbox.perimeter;
+    if !stream.fragments.is_empty()
+        || stream
+            .heard_ms
+            .is_some_and(|heard_ms| context.now_ms - heard_ms < ROUND_MS)
+            && !context
+                .replica
+                .rng
+                .random_bool(PERIMETER_OVERLAP_PROBABILITY)
+    {
+        return 0;
+    }
+    let mut fragments = encode_record_fragments(context, record);
+    let checksum = compute_item_id(&record.bytes);
+    let is_requested = |bytes: &Vec<u8>| {
+        matches!(Item::decode(bytes), Some(Item::Fragment(fragment))
+            if request_ids.contains(&compute_request_id(checksum, fragment.index)))
+    };
+    if fragments.iter().any(is_requested) {
+        fragments.retain(is_requested);
+    }
+    // An interrupted stream would otherwise repeat the same fragments.
+    let start = context.replica.rng.random_range(0..fragments.len());
+    fragments.rotate_left(start);
+    let byte_count = fragments.iter().map(Vec::len).sum();
+    context.outbox.perimeter.fragments = fragments.into_iter().map(Arc::from).collect();
+    byte_count
+}
+
+/// Queues the next fragment of the perimeter when it is due.
+pub fn advance_perimeter(context: &mut Context) {
+    if !context.outbox.perimeter.fragments.is_empty()
+        && count_queued_bytes(context, BULK_RANK) == 0
+        && context.is_due(context.outbox.perimeter.next_ms)
+        && let Some(bytes) = context.outbox.perimeter.fragments.pop_front()
+    {
+        let rate = PERIMETER_SHARE * context.load.get_bytes_per_s();
+        context.outbox.perimeter.next_ms =
+            context.now_ms + (1000.0 * bytes.len() as f64 / rate) as Ms;
+        let id = compute_item_id(&bytes);
+        queue_item(context, bytes, BULK_RANK);
+        if let Some(item) = context.outbox.queue.iter_mut().find(|item| item.id == id) {
+            item.sends.is_sent_once = true;
+        }
+    }
 }
 
 /// As `queue_record`, for a record that many nodes lack. It goes before bundles, because a member
@@ -228,10 +260,14 @@ fn get_fragment_length(context: &Context) -> usize {
     FRAGMENT_BYTES.min(context.load.get_max_payload())
 }
 
+fn count_queued_bytes(context: &Context, max_rank: u32) -> usize {
+    let queued = context.outbox.queue.iter();
+    let ahead = queued.filter(|item| !item.generation.is_live && item.rank <= max_rank);
+    ahead.map(|item| item.bytes.len()).sum()
+}
+
 fn has_room(context: &Context, rank: u32) -> bool {
-    let ahead =
-        (context.outbox.queue.iter()).filter(|item| !item.generation.is_live && item.rank <= rank);
-    ahead.map(|item| item.bytes.len()).sum::<usize>()
+    count_queued_bytes(context, rank)
         < match context.is_member() || rank == URGENT_RANK {
             true => MAX_QUEUED_RECORD_BYTES,
             false => MAX_LISTENER_RECORD_BYTES,
@@ -264,4 +300,70 @@ fn queue_item(context: &mut Context, bytes: Arc<[u8]>, rank: u32) -> usize {
         sends: Default::default(),
     });
     length
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::Authority;
+    use firemesh_types::UnitKind;
+
+    use super::*;
+    use crate::Boot;
+
+    /// Returns the fragments that `holder` sends for `request_ids`, of which none may wait behind another.
+    fn take_fragments(holder: &mut Context, request_ids: &[ItemId]) -> Vec<Arc<[u8]>> {
+        let record = holder.replica.records.iter().next().unwrap().clone();
+        queue_perimeter(holder, &record, request_ids);
+        let mut fragments = Vec::new();
+        while !holder.outbox.perimeter.fragments.is_empty() {
+            holder.now_ms += 10;
+            (0..2).for_each(|_| advance_perimeter(holder));
+            assert!(holder.outbox.queue.len() <= 1);
+            fragments.extend(holder.outbox.queue.drain(..).map(|item| item.bytes));
+        }
+        fragments
+    }
+
+    #[test]
+    fn another_holder_completes_a_perimeter_after_a_gap_with_only_the_missing_fragments() {
+        let mut authority = Authority::new(&[1; 32], 500);
+        let identities = [2, 3, 4].map(|seed| {
+            (authority.enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32])).unwrap()
+        });
+        let roster = Arc::new(authority.build_roster());
+        let [mut first, mut second, mut receiver] = identities.map(|identity| {
+            Context::new(&Boot {
+                identity: Arc::new(identity),
+                roster: roster.clone(),
+                radio: Default::default(),
+                may_relay: true,
+                seed: [5; 32],
+                now: Default::default(),
+                wall_clock_ms: 0,
+                stored: Default::default(),
+            })
+        });
+        let payload = Vec::from_iter((0..11_000).map(|index| (index % 251) as u8));
+        let record = authority.sign_perimeter(payload).unwrap().encode();
+        first.add_record(false, &record).unwrap();
+        second.add_record(false, &record).unwrap();
+        let receive_fragments = |receiver: &mut Context, sender, fragments: &[Arc<[u8]>]| {
+            for bytes in fragments {
+                let Some(Item::Fragment(fragment)) = Item::decode(bytes) else {
+                    panic!("not a fragment");
+                };
+                Assembler::default().add_fragment(receiver, UnitId(sender), fragment);
+            }
+        };
+
+        let fragments = take_fragments(&mut first, &[]);
+        receive_fragments(&mut receiver, 0, &fragments[4..]);
+        receiver.now_ms += 60_000;
+        receive_fragments(&mut receiver, 1, &fragments[3..4]);
+        let ids = (receiver.store.assemblies).list_missing_ids(receiver.now_ms, UnitId(1));
+        let missing = take_fragments(&mut second, &ids);
+        assert_eq!(missing.len(), 3);
+        receive_fragments(&mut receiver, 1, &missing);
+        assert_eq!(receiver.replica.records.get_digest().perimeter_version, 1);
+    }
 }
