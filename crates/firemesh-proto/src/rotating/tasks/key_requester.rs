@@ -59,7 +59,13 @@ impl KeyRequester {
                 let newest = context.replica.directory.get_certificates(key.unit).last();
                 newest.is_none_or(|certificate| certificate.key < *key)
             });
-            if !keys.is_empty() && self.certificate_suppression.draw_selection(context) {
+            // The names in a flood are junk. A new unit then introduces itself, with a work stamp.
+            let is_flooded = context.radio.is_flooded(context.now_ms)
+                || context.radio.is_overrun(context.now_ms);
+            if !keys.is_empty()
+                && !is_flooded
+                && self.certificate_suppression.draw_selection(context)
+            {
                 send_request(context, keys);
             }
         }
