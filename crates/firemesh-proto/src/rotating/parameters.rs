@@ -502,13 +502,13 @@ pub const MAX_HISTORY_BYTES: usize = 18 << 20;
 pub const HISTORY_SEGMENT_MS: Ms = 10_000;
 /// Beyond this many intervals of one unit, its oldest gap is forgotten.
 pub const MAX_INTERVAL_COUNT: usize = 32;
-/// A gap is published only if the node held at most this many units for each that it lacked.
+/// A gap is urgent only if the node held at most this many units for each that it lacked.
 pub const MAX_SIDE_RATIO: usize = 3;
 /// Two nodes were apart in a slot if they differ in this many units for each that they share, or
 /// if they differ and share no more than the limit.
 pub const SHARED_UNIT_RATIO: usize = 16;
 pub const MIN_SHARED_UNIT_LIMIT: usize = 8;
-/// A step of the fork search that no notice has carried in this time is dropped.
+/// A step of the fork search that no notice has carried in this time is dropped, except a long gap.
 pub const SEARCH_TIMEOUT_MS: Ms = 10_000;
 /// How long a gap waits for heavy loss to end.
 pub const MAX_GAP_DELAY_MS: Ms = 6000;
@@ -522,6 +522,8 @@ pub const LISTENER_NOTICE_BACKOFF_MS: Ms = 1500;
 /// After congestion a member's backoff grows by this many frame times, and any other is this long.
 pub const CROWDED_NOTICE_FRAME_COUNT: Ms = 100;
 pub const CROWDED_NOTICE_BACKOFF_MS: Ms = 4500;
+/// The limit of that growth, so that a search on a slow channel still ends in 10 s.
+pub const MAX_CROWDED_MEMBER_BACKOFF_MS: Ms = 2500;
 /// A member's backoff grows by this many channel delays, and any other is shorter with fewer neighbours than this.
 pub const NOTICE_DELAY_COUNT: Ms = 8;
 pub const MAX_RIVAL_COUNT: Ms = 64;
@@ -529,6 +531,9 @@ pub const MIN_LISTENER_NOTICE_BACKOFF_MS: Ms = 600;
 /// The notices of one kind are spaced to this share of the channel before repeats, up to the limit.
 pub const NOTICE_KIND_SHARE: f64 = 0.02;
 pub const MAX_NOTICE_INTERVAL_MS: Ms = 2000;
+/// The same for a coverage that is not urgent.
+pub const BACKGROUND_NOTICE_SHARE: f64 = 0.003;
+pub const MAX_BACKGROUND_INTERVAL_MS: Ms = 4000;
 /// The first notice of tips has this many of each unit, because every node decodes a bundle for each.
 pub const FIRST_TIP_COUNT: usize = 12;
 pub const MAX_TIP_COUNT: usize = 8192;
@@ -536,6 +541,8 @@ pub const MAX_EVIDENCE_COUNT: usize = 16;
 /// One author's budget at a node, in airtime before repeats. It also pays for what its notices cause.
 pub const AUTHOR_SHARE: f64 = 0.003;
 pub const AUTHOR_BURST_S: f64 = 0.12;
+/// The least burst in full frames, so that a slow channel pays for a coverage and its tips too.
+pub const AUTHOR_BURST_FRAME_COUNT: f64 = 3.0;
 /// Beyond this many of one author, the notices of a kind are forwarded within their share and this burst.
 pub const FIRST_NOTICE_COUNT: f64 = 2.0;
 pub const KIND_BURST_S: f64 = 0.06;

@@ -3,6 +3,7 @@
 
 mod convergence;
 mod durability;
+mod forks;
 mod mesh;
 mod radio;
 mod rejoin;

@@ -25,14 +25,20 @@ pub struct Mesh {
     pub nodes: Vec<Node>,
     pub radio_kind: RadioKind,
     pub frame_loss: f64,
+    /// The bit rate that a node is told at its start. The channel itself has no limit.
+    pub bitrate_bps: u32,
     /// Each frame arrives after a random delay of up to this, and again this much later.
     pub max_delay_ms: u64,
     pub copy_delay_ms: Option<u64>,
     pub is_fallback_key_jammed: bool,
+    /// Whether a node that starts reads its stored history.
+    pub is_history_restored: bool,
     /// By arrival time: the receiver, the hop key and the frame.
     arrivals: BTreeMap<u64, Vec<(usize, HopKey, Vec<u8>)>>,
     /// The pairs of nodes that hear each other although their partitions differ.
     pub links: Vec<[usize; 2]>,
+    /// The nodes of the second partition also hear those of the first.
+    pub one_way_partitions: Option<[u8; 2]>,
     rng: ChaCha12Rng,
     elapsed_ms: u64,
     seed_count: u32,
@@ -72,11 +78,14 @@ impl Mesh {
             nodes: Vec::new(),
             radio_kind,
             frame_loss: 0.0,
+            bitrate_bps: RadioProfile::default().bitrate_bps,
             max_delay_ms: 0,
             copy_delay_ms: None,
             is_fallback_key_jammed: false,
+            is_history_restored: false,
             arrivals: BTreeMap::new(),
             links: Vec::new(),
+            one_way_partitions: None,
             rng: ChaCha12Rng::from_seed([0; 32]),
             elapsed_ms: 0,
             seed_count: 0,
@@ -148,6 +157,7 @@ impl Mesh {
             roster: node.roster.clone(),
             radio: RadioProfile {
                 has_send_reports: false,
+                bitrate_bps: self.bitrate_bps,
                 ..RadioProfile::default()
             },
             may_relay: true,
@@ -158,6 +168,10 @@ impl Mesh {
                 counter: read_file(StateFile::Counter),
                 records: read_file(StateFile::Records),
                 heads: read_file(StateFile::Heads),
+                history_segments: Vec::from_iter(node.files.keys().filter_map(|file| match file {
+                    StateFile::History(segment) if self.is_history_restored => Some(*segment),
+                    _ => None,
+                })),
                 ..StoredState::default()
             },
         };
@@ -239,7 +253,9 @@ impl Mesh {
         }
         for (index, node) in self.nodes.iter().enumerate() {
             let pair = [index.min(sender_index), index.max(sender_index)];
-            let is_in_range = node.partition == sender.partition || self.links.contains(&pair);
+            let is_in_range = node.partition == sender.partition
+                || self.links.contains(&pair)
+                || self.one_way_partitions == Some([sender.partition, node.partition]);
             if index == sender_index || !is_in_range || node.protocol.is_none() {
                 continue;
             }
@@ -345,6 +361,13 @@ impl Node {
                 } => self.finish_store(now, file, Some(bytes)),
                 Output::Store { file, bytes } => {
                     (self.stores).push_back((elapsed_ms + self.store_delay_ms, file, bytes))
+                }
+                Output::Append { file, bytes } if !self.is_disk_full => {
+                    self.files.entry(file).or_default().extend(bytes);
+                }
+                Output::Load(file) => {
+                    let bytes = &self.files.get(&file).cloned().unwrap_or_default();
+                    self.handle_input(now, Input::Loaded { file, bytes });
                 }
                 Output::Verify { job_id, job, .. } => {
                     let verdicts = job.run();

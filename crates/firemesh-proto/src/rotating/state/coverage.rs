@@ -1,6 +1,6 @@
 //! An index of the history: the intervals in which it has each unit, and the gaps between them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use firemesh_types::{Slot, UnitId};
@@ -12,6 +12,7 @@ use crate::rotating::wire::coverage::Coverage;
 pub struct CoverageIndex {
     /// The longest run, by which the ends of two connected nodes' intervals may differ.
     pub margin: Slot,
+    timing: Timing,
     /// By unit, in increasing order.
     intervals: Vec<Vec<Interval>>,
     has_new_interval: bool,
@@ -21,6 +22,19 @@ struct Interval {
     slots: Range<Slot>,
     /// True until `take_gaps` has seen the gap before it.
     is_new: bool,
+    /// The last slot in which a coverage arrived that has the unit in the gap before it.
+    answer_slot: Option<Slot>,
+}
+
+/// A slot to be searched, in which the node lacked a unit and held another.
+#[derive(Debug, PartialEq, Eq)]
+pub struct SearchSlot {
+    pub slot: Slot,
+    /// True if it lies in a gap of at least the `min_long_length` of `take_gaps`.
+    pub is_in_long_gap: bool,
+    /// True if the node held at most `MAX_SIDE_RATIO` units for each that has returned since, and
+    /// only brief contacts have followed the gap.
+    pub is_urgent: bool,
 }
 
 /// The result of comparing another node's coverage with the index.
@@ -30,12 +44,15 @@ pub struct Comparison {
     pub equal_slots: Vec<Slot>,
     /// The units that both nodes have in slots in which they share few, with the hull of those slots.
     pub shared_units: BTreeMap<UnitId, Range<Slot>>,
+    /// The slots in which the nodes share few units.
+    pub disjoint_slots: BTreeSet<Slot>,
 }
 
 impl CoverageIndex {
     pub fn new(timing: Timing) -> Self {
         Self {
             margin: timing.get_max_cadence().max(2),
+            timing,
             intervals: Vec::new(),
             has_new_interval: false,
         }
@@ -57,7 +74,13 @@ impl CoverageIndex {
         let first =
             intervals.partition_point(|held| held.slots.end + max_hole_length < slots.start);
         let end = intervals.partition_point(|held| held.slots.start <= slots.end + max_hole_length);
-        let mut merged = Interval { slots, is_new };
+        let mut merged = Interval {
+            slots,
+            is_new,
+            answer_slot: intervals[first..end]
+                .first()
+                .and_then(|held| held.answer_slot),
+        };
         for held in intervals.drain(first..end) {
             merged.slots = compute_hull(&merged.slots, &held.slots);
             merged.is_new &= held.is_new;
@@ -88,43 +111,87 @@ impl CoverageIndex {
         }
     }
 
-    /// Returns the gaps that have closed since the last call. A unit's first interval closes a gap
-    /// from the start of the history. One side's coverage suffices, so the larger omits the gap.
-    pub fn take_gaps(&mut self) -> Vec<Range<Slot>> {
+    /// Returns the slots of the gaps that have closed since the last call. A unit's first interval
+    /// closes a gap from the start of the history.
+    ///
+    /// An earlier contact may have been too brief for a search, or one-way. So a unit's return also
+    /// reopens each gap that only brief contacts have followed, and each of its long gaps unless the
+    /// unit stayed for a whole search after an answer.
+    pub fn take_gaps(&mut self, min_long_length: Slot) -> Vec<SearchSlot> {
         if !std::mem::take(&mut self.has_new_interval) {
             return Vec::new();
         }
-        let firsts = self.intervals.iter().filter_map(|held| held.first());
-        let first_slot = firsts.map(|held| held.slots.start).min().unwrap_or(0);
+        let (history_start, search_length) = (
+            self.get_gap_start(),
+            self.timing.count_slots(SEARCH_TIMEOUT_MS),
+        );
         let mut gaps = Vec::new();
         for intervals in &mut self.intervals {
-            // Units start a little apart.
-            let mut start = first_slot + self.margin;
-            for held in intervals {
-                if std::mem::take(&mut held.is_new) && held.slots.start > start {
-                    gaps.push(start..held.slots.start);
+            let (mut has_returned, mut has_only_brief_contacts) = (false, true);
+            for index in (0..intervals.len()).rev() {
+                let gap = get_gap_before(intervals, index, history_start);
+                let held = &mut intervals[index];
+                let is_new = std::mem::take(&mut held.is_new);
+                let is_long = gap.start + min_long_length <= gap.end;
+                let is_settled =
+                    (held.answer_slot).is_some_and(|slot| slot + search_length <= held.slots.end);
+                has_returned |= is_new;
+                has_only_brief_contacts &= held.slots.end < held.slots.start + search_length;
+                let is_urgent = is_new || has_returned && has_only_brief_contacts;
+                if !gap.is_empty() && (is_urgent || has_returned && is_long && !is_settled) {
+                    gaps.push((gap, is_long, is_urgent));
                 }
-                start = held.slots.end;
             }
         }
-        gaps.sort_unstable_by_key(|gap| (gap.start, gap.end));
-        gaps.dedup();
-        gaps.retain(|gap| {
-            let middle = gap.start.midpoint(gap.end);
-            let next_starts = self.intervals.iter().filter_map(|intervals| {
-                Some(
-                    intervals
-                        .iter()
-                        .find(|held| held.slots.end > middle)?
-                        .slots
-                        .start,
-                )
-            });
-            let (held, returned): (Vec<_>, Vec<_>) =
-                next_starts.partition(|start| *start <= middle);
-            (1..=MAX_SIDE_RATIO * returned.len()).contains(&held.len())
-        });
-        gaps
+        let hull = (gaps.iter().map(|(gap, ..)| gap.clone()))
+            .reduce(|first, second| compute_hull(&first, &second))
+            .unwrap_or_default();
+        let oldest_slot = hull.end.saturating_sub(self.timing.count_slots(HISTORY_MS));
+        let slots = hull.start.max(oldest_slot)..hull.end;
+        let long_gaps = gaps.iter().filter(|(_, is_long, _)| *is_long);
+        let long_counts = count_ranges(&slots, long_gaps.map(|(gap, ..)| gap.clone()));
+        let urgent_gaps = gaps.iter().filter(|(.., is_urgent)| *is_urgent);
+        let urgent_counts = count_ranges(&slots, urgent_gaps.map(|(gap, ..)| gap.clone()));
+        let held = self.intervals.iter().flatten();
+        let held_counts = count_ranges(&slots, held.map(|held| held.slots.clone()));
+        let lasts = self.intervals.iter().filter_map(|held| held.last());
+        let unit_counts = count_ranges(&slots, lasts.map(|held| 0..held.slots.end));
+        // Units end and start a little apart at the node's own outage. The other nodes have a gap there.
+        let was_running = |index: usize| {
+            let margin = self.margin as usize;
+            let end = held_counts.len().min(index + margin + 1);
+            !held_counts[index.saturating_sub(margin)..end].contains(&0)
+        };
+        (slots.enumerate().filter(|(index, _)| was_running(*index)))
+            .map(|(index, slot)| SearchSlot {
+                slot,
+                is_in_long_gap: long_counts[index] > 0,
+                is_urgent: urgent_counts[index] > 0
+                    && held_counts[index]
+                        <= MAX_SIDE_RATIO * (unit_counts[index] - held_counts[index]),
+            })
+            .filter(|slot| slot.is_in_long_gap || slot.is_urgent)
+            .collect()
+    }
+
+    /// Records which gaps `other` answers: those in whose middle it has the missing unit.
+    pub fn observe_coverage(&mut self, other: &Coverage, current_slot: Slot) {
+        let history_start = self.get_gap_start();
+        for (intervals, other_intervals) in self.intervals.iter_mut().zip(&other.intervals) {
+            for index in 0..intervals.len() {
+                let gap = get_gap_before(intervals, index, history_start);
+                let middle = gap.start.midpoint(gap.end);
+                if other_intervals.iter().any(|held| held.contains(&middle)) {
+                    intervals[index].answer_slot = Some(current_slot);
+                }
+            }
+        }
+    }
+
+    /// Returns the start of the gap before each unit's first interval. Units start a little apart.
+    fn get_gap_start(&self) -> Slot {
+        let firsts = self.intervals.iter().filter_map(|held| held.first());
+        firsts.map(|held| held.slots.start).min().unwrap_or(0) + self.margin
     }
 
     /// Returns each unit with its last slot.
@@ -146,7 +213,9 @@ impl CoverageIndex {
     }
 
     /// The time taken grows with the length of `other.slots`, which the caller must bound.
-    pub fn compare_coverage(&self, other: &Coverage) -> Comparison {
+    /// `pair` is this node's unit and the author's. If given, the nodes were apart while they lacked
+    /// each other, however many units they share.
+    pub fn compare_coverage(&self, other: &Coverage, pair: Option<[UnitId; 2]>) -> Comparison {
         let (own, margin) = (self.make_coverage(other.slots.clone()), self.margin);
         // Nothing changes between two of these slots.
         let intervals = own.intervals.iter().chain(&other.intervals).flatten();
@@ -160,6 +229,13 @@ impl CoverageIndex {
             .collect();
         bounds.sort_unstable();
         bounds.dedup();
+        let is_listed = |index: &usize| {
+            [&own, other].iter().any(|coverage| {
+                (coverage.intervals.get(*index)).is_some_and(|held| !held.is_empty())
+            })
+        };
+        let unit_count = own.intervals.len().max(other.intervals.len());
+        let indices = Vec::from_iter((0..unit_count).filter(is_listed));
         let mut comparison = Comparison::default();
         for slots in bounds.windows(2).map(|pair| pair[0]..pair[1]) {
             let has_unit = |coverage: &Coverage, index: usize, margin: Slot| {
@@ -169,7 +245,7 @@ impl CoverageIndex {
             };
             let (mut shared, mut unshared_count) = (Vec::new(), 0);
             let (mut missing_count, mut extra_count) = (0, 0);
-            for index in 0..self.intervals.len().max(other.intervals.len()) {
+            for &index in &indices {
                 let (is_own, is_other) = (has_unit(&own, index, 0), has_unit(other, index, 0));
                 shared.extend((is_own && is_other).then_some(UnitId(index as u16)));
                 unshared_count += usize::from(is_own != is_other);
@@ -178,9 +254,17 @@ impl CoverageIndex {
             }
             let is_different =
                 missing_count + extra_count > 0 || unshared_count >= shared.len().max(1);
-            if is_different
-                && shared.len() <= MIN_SHARED_UNIT_LIMIT.max(unshared_count / SHARED_UNIT_RATIO)
+            let is_mutually_missing = pair.is_some_and(|[own_unit, author]| {
+                !has_unit(other, own_unit.to_index(), margin)
+                    && !has_unit(&own, author.to_index(), margin)
+            });
+            if is_mutually_missing
+                || is_different
+                    && shared.len() <= MIN_SHARED_UNIT_LIMIT.max(unshared_count / SHARED_UNIT_RATIO)
             {
+                if !shared.is_empty() {
+                    comparison.disjoint_slots.extend(slots.clone());
+                }
                 for &unit in &shared {
                     let hull = comparison.shared_units.entry(unit).or_insert(slots.clone());
                     hull.end = slots.end;
@@ -191,6 +275,27 @@ impl CoverageIndex {
         }
         comparison
     }
+}
+
+fn get_gap_before(intervals: &[Interval], index: usize, history_start: Slot) -> Range<Slot> {
+    let start = (intervals[..index].last()).map_or(history_start, |held| held.slots.end);
+    start..intervals[index].slots.start
+}
+
+/// Returns, for each of `slots`, the number of `ranges` that contain it.
+fn count_ranges(slots: &Range<Slot>, ranges: impl Iterator<Item = Range<Slot>>) -> Vec<usize> {
+    let to_index = |slot: Slot| (slot.clamp(slots.start, slots.end) - slots.start) as usize;
+    let mut changes = vec![0; to_index(slots.end) + 1];
+    for range in ranges {
+        changes[to_index(range.start)] += 1;
+        changes[to_index(range.end)] -= 1;
+    }
+    changes.pop();
+    let counts = changes.into_iter().scan(0isize, |count, change| {
+        *count += change;
+        Some(*count as usize)
+    });
+    counts.collect()
 }
 
 fn compute_hull(first: &Range<Slot>, second: &Range<Slot>) -> Range<Slot> {
@@ -212,21 +317,45 @@ mod tests {
         index
     }
 
+    fn take_slots(index: &mut CoverageIndex, is_urgent: bool) -> Vec<Slot> {
+        let slots = index.take_gaps(10);
+        assert!(slots.iter().all(|slot| slot.is_urgent == is_urgent));
+        slots.into_iter().map(|slot| slot.slot).collect()
+    }
+
     #[test]
-    fn only_the_smaller_side_reports_a_gap_and_only_once() {
+    fn both_sides_report_a_gap_once_and_the_smaller_as_urgent() {
         let mut smaller = create_index(100, |unit| unit < 10);
-        assert_eq!(smaller.take_gaps().first(), Some(&(20..80)));
-        assert!(smaller.take_gaps().is_empty());
-        assert!(create_index(100, |unit| unit >= 10).take_gaps().is_empty());
+        assert_eq!(take_slots(&mut smaller, true), Vec::from_iter(20..80));
+        assert!(smaller.take_gaps(10).is_empty());
+        let mut larger = create_index(100, |unit| unit >= 10);
+        assert_eq!(take_slots(&mut larger, false), Vec::from_iter(20..80));
         // A node that was down held nothing.
-        assert!(create_index(100, |_| false).take_gaps().is_empty());
+        assert!(create_index(100, |_| false).take_gaps(10).is_empty());
+    }
+
+    #[test]
+    fn a_return_reopens_a_gap_unless_the_unit_stayed_after_an_answer() {
+        for (answer_slot, is_reopened) in [(None, true), (Some(95), true), (Some(80), false)] {
+            let mut index = create_index(2, |unit| unit == 0);
+            index.take_gaps(10);
+            let answer = create_index(2, |unit| unit == 1).make_coverage(10..90);
+            if let Some(slot) = answer_slot {
+                index.observe_coverage(&answer, slot);
+            }
+            index.insert_run(UnitId(0), 100..121, 1, true);
+            index.insert_run(UnitId(1), 120..121, 1, true);
+            let expected = (20..80).filter(|_| is_reopened).chain(100..120);
+            let slots = index.take_gaps(10).into_iter().map(|slot| slot.slot);
+            assert_eq!(Vec::from_iter(slots), Vec::from_iter(expected));
+        }
     }
 
     #[test]
     fn the_sides_of_a_partition_share_only_the_unit_that_both_heard() {
         let west = create_index(100, |unit| unit <= 50);
         let east = create_index(100, |unit| unit >= 50);
-        let comparison = east.compare_coverage(&west.make_coverage(10..90));
+        let comparison = east.compare_coverage(&west.make_coverage(10..90), None);
         assert_eq!(
             comparison.shared_units,
             BTreeMap::from([(UnitId(50), 20..80)])
@@ -237,12 +366,46 @@ mod tests {
         );
     }
 
+    /// Known issue "Forks on a busy channel".
+    #[test]
+    #[should_panic(expected = "no unit is compared on a busy channel")]
+    fn the_sides_of_a_partition_compare_40_units_that_both_heard() {
+        let west = create_index(600, |unit| unit < 320).make_coverage(10..90);
+        let east = create_index(600, |unit| unit >= 280);
+        let count_units = |pair| east.compare_coverage(&west, pair).shared_units.len();
+        assert_eq!(count_units(Some([UnitId(599), UnitId(0)])), 40);
+        assert_eq!(
+            count_units(None),
+            40,
+            "no unit is compared on a busy channel"
+        );
+    }
+
+    /// Known issue "Forks on a busy channel".
+    #[test]
+    #[should_panic(expected = "a partition of one run is not searched")]
+    fn a_partition_that_costs_each_unit_one_run_is_searched() {
+        let count_slots = |missing_slots: Range<Slot>| {
+            let mut index = create_index(2, |_| true);
+            index.take_gaps(1);
+            index.insert_run(UnitId(0), 100..110, 1, true);
+            index.insert_run(UnitId(1), missing_slots.end..110, 1, true);
+            index.take_gaps(1).len()
+        };
+        assert_eq!(count_slots(100..102), 2);
+        assert_eq!(
+            count_slots(100..101),
+            1,
+            "a partition of one run is not searched"
+        );
+    }
+
     #[test]
     fn a_coverage_that_omits_a_unit_or_adds_the_other_side_is_not_equal() {
         let west = create_index(100, |unit| unit <= 50);
         let count_equal_slots = |other: CoverageIndex| {
             (west
-                .compare_coverage(&other.make_coverage(30..70))
+                .compare_coverage(&other.make_coverage(30..70), None)
                 .equal_slots)
                 .len()
         };

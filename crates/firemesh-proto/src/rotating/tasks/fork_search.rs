@@ -8,8 +8,12 @@
 //! 2. From a node that held other units then: tips, or fingerprints of the units that both hold.
 //! 3. From a node that holds another update than a tip: that bundle, which completes a proof.
 //!
+//! When two nodes become connected in both directions, a gap closes at one of them at least, and
+//! reopens the earlier ones. So every node publishes its long gaps: urgently if it was in the
+//! minority, and otherwise, or after `SEARCH_TIMEOUT_MS`, within a smaller share of the channel.
+//!
 //! A rogue can also hand each run to nodes that forward nothing. So a small bundle that no other
-//! sender lists is published as in step 3.
+//! sender lists is published as in step 3, and if airtime is idle any from outside the plan.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -36,11 +40,12 @@ pub struct ForkSearch {
     tips: BTreeMap<(KeyId, Slot), Ms>,
     /// The bundles to publish, each by the update that it is for, and with its expiry.
     evidence: BTreeMap<(KeyId, Slot), (Vec<u8>, Ms)>,
-    /// The small bundles that only their sender has listed, each with its timeout. Oldest first.
+    /// The bundles that only their sender has listed, each with its timeout. Oldest first.
     unwitnessed: Vec<(Received, Ms)>,
     /// What the notices that the node has just made live are about, each with its expiry.
     forwarded: BTreeMap<Subject, Ms>,
     coverage_backoff: Backoff,
+    background_backoff: Backoff,
     tips_backoff: Backoff,
     evidence_backoff: Backoff,
     own_budget: Budget,
@@ -65,6 +70,9 @@ struct GapSlot {
     ready_ms: Ms,
     interval_ms: Ms,
     expiry_ms: Ms,
+    urgent_until_ms: Ms,
+    /// True if it is kept past `expiry_ms` until it is published.
+    is_in_long_gap: bool,
 }
 
 /// Delays a notice that many nodes could publish, so that the first silences the others.
@@ -88,17 +96,7 @@ impl ForkSearch {
         // Under heavy loss gaps keep closing, and one notice afterwards covers them all.
         if context.history.is_loaded() && (!is_lossy(context) || now_ms >= self.gap_check_ms) {
             self.gap_check_ms = now_ms + MAX_GAP_DELAY_MS;
-            let mut gaps = context.history.coverage.take_gaps();
-            // Congestion and loss make short gaps by themselves.
-            gaps.retain(|gap| {
-                !has_many_gaps(context) && !is_lossy(context)
-                    || gap.end - gap.start >= context.timing.count_silence_slots()
-            });
-            for slot in gaps.into_iter().flatten() {
-                let gap_slot = self.gap_slots.entry(slot).or_insert(GapSlot::NEW);
-                gap_slot.remaining_count = gap_slot.remaining_count.max(1);
-                (gap_slot.expiry_ms, self.due_ms) = (now_ms + SEARCH_TIMEOUT_MS, now_ms);
-            }
+            self.open_gaps(context);
         }
         if !context.is_due(self.due_ms) {
             return;
@@ -106,7 +104,13 @@ impl ForkSearch {
         let is_open = |key, expiry_ms| {
             now_ms < expiry_ms && context.replica.directory.get_proof(key).is_none()
         };
-        (self.gap_slots).retain(|_, gap_slot| now_ms < gap_slot.expiry_ms);
+        let history_length = context.timing.count_slots(HISTORY_MS);
+        (self.gap_slots).retain(|slot, gap_slot| {
+            now_ms < gap_slot.expiry_ms
+                || gap_slot.is_in_long_gap
+                    && gap_slot.remaining_count > 0
+                    && context.time.slot.abs_diff(*slot) < history_length
+        });
         (self.tips).retain(|(key, _), expiry_ms| is_open(*key, *expiry_ms));
         (self.evidence).retain(|(key, _), (_, expiry_ms)| is_open(*key, *expiry_ms));
         if (self.evidence_backoff).is_over(context, !self.evidence.is_empty(), false) {
@@ -123,13 +127,25 @@ impl ForkSearch {
         {
             self.publish_tips(context);
         }
-        let ready_slots = self.find_ready_slots(now_ms);
+        let ready_slots = self.find_ready_slots(now_ms, |slot| now_ms < slot.urgent_until_ms);
         if may_search
             && self
                 .coverage_backoff
                 .is_over(context, ready_slots.is_some(), has_many_gaps(context))
         {
-            self.publish_coverage(context, ready_slots.unwrap_or_default());
+            self.publish_coverage(
+                context,
+                NoticeKind::Coverage,
+                ready_slots.unwrap_or_default(),
+            );
+        }
+        let ready_slots = (self.find_ready_slots(now_ms, |slot| {
+            slot.is_in_long_gap && now_ms >= slot.urgent_until_ms
+        }))
+        .filter(|_| may_search && !context.is_congested());
+        if (self.background_backoff).is_over(context, ready_slots.is_some(), true) {
+            let slots = ready_slots.unwrap_or_default();
+            self.publish_coverage(context, NoticeKind::BackgroundCoverage, slots);
         }
         let is_idle = self.gap_slots.is_empty() && self.tips.is_empty() && self.evidence.is_empty();
         self.due_ms = if is_idle {
@@ -154,7 +170,7 @@ impl ForkSearch {
         }
         let mut subjects = Vec::new();
         match notice.kind {
-            NoticeKind::Coverage => {
+            NoticeKind::Coverage | NoticeKind::BackgroundCoverage => {
                 if let Some(coverage) = Coverage::decode(notice.content)
                     && self.compare_coverage(context, notice.author, &coverage)
                 {
@@ -214,22 +230,29 @@ impl ForkSearch {
 
     /// Takes a bundle that is new to the store, and not yet verified.
     pub fn observe_bundle(&mut self, context: &Context, item: Received) {
-        let is_small = decode_bundle_header(&item.bytes[1..]).is_some_and(|header| {
+        let needs_witness = decode_bundle_header(&item.bytes[1..]).is_some_and(|header| {
             // Under heavy loss a member has few runs besides its own, and listings are lost too.
             let round = context.timing.to_round(header.slot);
             let is_collected = item
                 .sender
                 .is_some_and(|unit| context.planner.is_member(unit, round))
                 && (header.keys.len() > 1 || is_lossy(context));
-            header.keys.len() <= MAX_UNWITNESSED_MEMBER_COUNT
-                && context.get_slot_age_ms(header.slot) < LIVE_MS
-                && !context.planner.is_on_duty(header.slot)
+            let is_small = header.keys.len() <= MAX_UNWITNESSED_MEMBER_COUNT
                 // A lost run looks alike, and a large fleet loses a few each second.
                 && (header.keys.iter().any(|key| Some(key.unit) == item.sender) && !is_collected
                     || !context.is_congested() && !is_lossy(context)
-                        && compute_spread_s(context, item.bytes.len()) <= MAX_UNWITNESSED_SPREAD_S)
+                        && compute_spread_s(context, item.bytes.len()) <= MAX_UNWITNESSED_SPREAD_S);
+            // A rogue can add overheard runs to its own, or leave the sending to a colluder.
+            let is_affordable = context.load.idle_share > 0.0
+                && !has_many_gaps(context)
+                // Until then the nodes' plans differ.
+                && context.now_ms - context.joined_ms >= STARTUP_MS
+                && (item.sender).is_some_and(|unit| !context.planner.is_planned(unit, round));
+            (is_small || is_affordable)
+                && context.get_slot_age_ms(header.slot) < LIVE_MS
+                && !context.planner.is_on_duty(header.slot)
         });
-        if is_small && self.unwitnessed.len() < MAX_UNWITNESSED_COUNT {
+        if needs_witness && self.unwitnessed.len() < MAX_UNWITNESSED_COUNT {
             (self.unwitnessed).push((item, context.now_ms + WITNESS_TIMEOUT_MS));
         }
     }
@@ -275,17 +298,49 @@ impl ForkSearch {
         }
     }
 
-    /// Returns the hull of the slots that are ready to be published.
-    fn find_ready_slots(&self, now_ms: Ms) -> Option<Range<Slot>> {
+    fn open_gaps(&mut self, context: &mut Context) {
+        // Congestion and loss make short gaps by themselves.
+        let is_calm = !has_many_gaps(context) && !is_lossy(context);
+        let min_long_length = match is_calm && context.load.idle_share > 0.0 {
+            true => 1,
+            false => context.timing.count_silence_slots(),
+        };
+        let expiry_ms = context.now_ms + SEARCH_TIMEOUT_MS;
+        for taken in context.history.coverage.take_gaps(min_long_length) {
+            if taken.is_in_long_gap || taken.is_urgent && is_calm {
+                let gap_slot = self.gap_slots.entry(taken.slot).or_insert(GapSlot::NEW);
+                gap_slot.remaining_count = gap_slot.remaining_count.max(1);
+                gap_slot.is_in_long_gap |= taken.is_in_long_gap;
+                if taken.is_urgent {
+                    gap_slot.urgent_until_ms = expiry_ms;
+                }
+                (gap_slot.expiry_ms, self.due_ms) = (expiry_ms, context.now_ms);
+            }
+        }
+    }
+
+    /// Returns the hull of the selected slots that are ready to be published.
+    fn find_ready_slots(
+        &self,
+        now_ms: Ms,
+        is_selected: impl Fn(&GapSlot) -> bool,
+    ) -> Option<Range<Slot>> {
         let mut ready = (self.gap_slots.iter())
             .filter(|(_, gap_slot)| gap_slot.remaining_count > 0 && now_ms >= gap_slot.ready_ms)
+            .filter(|(_, gap_slot)| is_selected(gap_slot))
             .map(|(slot, _)| *slot);
         let first = ready.next()?;
         Some(first..ready.next_back().unwrap_or(first) + 1)
     }
 
-    fn publish_coverage(&mut self, context: &mut Context, mut slots: Range<Slot>) {
+    fn publish_coverage(
+        &mut self,
+        context: &mut Context,
+        kind: NoticeKind,
+        mut slots: Range<Slot>,
+    ) {
         let (index, max_length) = (&context.history.coverage, get_max_content_length(context));
+        let last_slot = slots.end - 1;
         // The other nodes' gaps start and end a little earlier or later.
         slots.start = slots.start.saturating_sub(index.margin);
         slots.end = (slots.end + index.margin).min(context.time.slot.max(slots.end));
@@ -296,10 +351,14 @@ impl ForkSearch {
                 1 => coverage
                     .intervals
                     .truncate(coverage.intervals.len() * 9 / 10),
-                length => coverage = index.make_coverage(start + length.div_ceil(4)..end),
+                // Every notice has `last_slot`, so that the pending slots become fewer.
+                _ if start == last_slot => coverage = index.make_coverage(start..end - 1),
+                length => {
+                    coverage = index.make_coverage(last_slot.min(start + length.div_ceil(4))..end)
+                }
             }
         }
-        if self.publish_notice(context, NoticeKind::Coverage, &coverage.encode()) {
+        if self.publish_notice(context, kind, &coverage.encode()) {
             self.count_coverage(context.now_ms, coverage.slots);
         }
     }
@@ -308,9 +367,10 @@ impl ForkSearch {
         for slot in slots {
             let gap_slot = self.gap_slots.entry(slot).or_insert(GapSlot {
                 remaining_count: 0,
-                expiry_ms: now_ms + SEARCH_TIMEOUT_MS,
                 ..GapSlot::NEW
             });
+            // Tips are compared only in these slots.
+            gap_slot.expiry_ms = now_ms + SEARCH_TIMEOUT_MS;
             // Two nodes whose backoffs ended together count as one.
             if gap_slot.ready_ms <= now_ms + REPUBLICATION_MS / 2 {
                 gap_slot.remaining_count = gap_slot.remaining_count.saturating_sub(1);
@@ -333,7 +393,10 @@ impl ForkSearch {
         if end > context.time.slot + 2 || start + max_length < context.time.slot {
             return false;
         }
-        let comparison = context.history.coverage.compare_coverage(coverage);
+        // Congestion also makes nodes lack each other, and tips of all units take airtime.
+        let pair = (context.load.idle_share > 0.0).then(|| [context.get_own_unit(), author]);
+        let comparison = context.history.coverage.compare_coverage(coverage, pair);
+        (context.history.coverage).observe_coverage(coverage, context.time.slot);
         let is_equivalent = comparison.equal_slots.iter().copied().eq(start..end);
         self.count_coverage(context.now_ms, comparison.equal_slots);
         if has_many_gaps(context) {
@@ -347,7 +410,12 @@ impl ForkSearch {
         let mut runs = Vec::new();
         if !comparison.shared_units.is_empty() {
             let bundles = context.history.iter_bundles(widen(&coverage.slots));
-            for header in bundles.filter_map(decode_bundle_header) {
+            let is_disjoint = |slot: Slot| {
+                let slots = slot.saturating_sub(margin + 1)..=slot + margin;
+                comparison.disjoint_slots.range(slots).next().is_some()
+            };
+            let headers = bundles.filter_map(decode_bundle_header);
+            for header in headers.filter(|header| is_disjoint(header.slot)) {
                 let is_shared = |key: &KeyId| {
                     (comparison.shared_units.get(&key.unit))
                         .is_some_and(|slots| widen(slots).contains(&header.slot))
@@ -480,21 +548,34 @@ impl ForkSearch {
     fn restart_backoff(&mut self, context: &Context, kind: NoticeKind, length: usize) {
         let backoff = match kind {
             NoticeKind::Coverage => &mut self.coverage_backoff,
+            NoticeKind::BackgroundCoverage => &mut self.background_backoff,
             NoticeKind::Tips => &mut self.tips_backoff,
             NoticeKind::Evidence => &mut self.evidence_backoff,
         };
-        let interval_ms = 1000.0 * compute_spread_s(context, length) / get_kind_share(context);
+        let (length, share, max_interval_ms) = match kind {
+            NoticeKind::BackgroundCoverage => (
+                length.max(context.load.get_coded_payload()),
+                BACKGROUND_NOTICE_SHARE,
+                MAX_BACKGROUND_INTERVAL_MS,
+            ),
+            _ => (length, get_kind_share(context), MAX_NOTICE_INTERVAL_MS),
+        };
+        let interval_ms = 1000.0 * compute_spread_s(context, length) / share;
         let start_ms = (backoff.quiet_until_ms.unwrap_or(NEVER)).max(context.now_ms);
         backoff.due_ms = None;
         backoff.quiet_until_ms =
-            Some((start_ms + interval_ms as Ms).min(context.now_ms + MAX_NOTICE_INTERVAL_MS));
+            Some((start_ms + interval_ms as Ms).min(context.now_ms + max_interval_ms));
     }
 
     /// Charges `author` for `length` bytes of notices. Returns whether its budget allowed it.
     fn charge_author(&mut self, context: &Context, author: UnitId, length: usize) -> bool {
-        (self.author_budgets.entry(author))
-            .or_insert(Budget::new(AUTHOR_SHARE, AUTHOR_BURST_S))
-            .try_spend(context.time.now, compute_spread_s(context, length))
+        let frame_s = compute_spread_s(context, context.load.get_max_payload());
+        let budget = self.author_budgets.entry(author).or_default();
+        budget.set_rate(
+            AUTHOR_SHARE,
+            AUTHOR_BURST_S.max(AUTHOR_BURST_FRAME_COUNT * frame_s),
+        );
+        budget.try_spend(context.time.now, compute_spread_s(context, length))
     }
 }
 
@@ -504,6 +585,8 @@ impl GapSlot {
         ready_ms: NEVER,
         interval_ms: REPUBLICATION_MS,
         expiry_ms: NEVER,
+        urgent_until_ms: NEVER,
+        is_in_long_gap: false,
     };
 }
 
@@ -522,7 +605,9 @@ impl Backoff {
                 + NOTICE_DELAY_COUNT * context.peers.delay_ms;
             let (member_ms, backoff_ms, rival_count) = match is_crowded {
                 true => (
-                    member_ms + CROWDED_NOTICE_FRAME_COUNT * context.load.get_frame_ms(),
+                    member_ms
+                        + MAX_CROWDED_MEMBER_BACKOFF_MS
+                            .min(CROWDED_NOTICE_FRAME_COUNT * context.load.get_frame_ms()),
                     CROWDED_NOTICE_BACKOFF_MS,
                     MAX_RIVAL_COUNT,
                 ),
@@ -651,5 +736,122 @@ fn make_live(context: &mut Context, item: &Received, slot: Slot, is_own: bool) {
     }
     if is_own || context.planner.is_on_duty(slot) {
         context.push_item(item.id, is_own);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use firemesh_log::{Authority, Checkpoint, HashedUpdate, Preamble, Run, Scheme, encode_bundle};
+    use firemesh_types::{RadioProfile, Report, UnitKind};
+
+    use super::*;
+    use crate::Boot;
+    use crate::rotating::tasks::intake::Intake;
+    use crate::rotating::wire::item::encode_bundle_item;
+
+    const SENDER: UnitId = UnitId(1);
+
+    /// Returns the context of unit 0, and a bundle of units 1 to 4 from `SENDER`.
+    fn create_listener(radio: RadioProfile) -> (Context, Received) {
+        let mut authority = Authority::new(&[1; 32], 500);
+        let [listener, signers @ ..] = [2, 3, 4, 5, 6].map(|index| {
+            (authority.enroll(&format!("unit-{index}"), UnitKind::Crew, &[index; 32])).unwrap()
+        });
+        let context = Context::new(&Boot {
+            identity: Arc::new(listener),
+            roster: Arc::new(authority.build_roster()),
+            radio,
+            may_relay: true,
+            seed: [7; 32],
+            now: Default::default(),
+            wall_clock_ms: 0,
+            stored: Default::default(),
+        });
+        let runs = signers.each_ref().map(|signer| {
+            let update = HashedUpdate::open_run(&signer.certificate, 100, Report::default(), None);
+            Run {
+                certificate: signer.certificate.clone(),
+                updates: [update].into_iter().collect(),
+                preamble: None,
+            }
+        });
+        // These tests end before the verification.
+        let seal = signers[0].sign_update(Scheme::Aggregate, runs[0].head());
+        let bytes = encode_bundle_item(&encode_bundle(
+            &Bundle::new(100, runs.into(), seal).unwrap(),
+        ));
+        let item = Received {
+            id: compute_item_id(&bytes),
+            bytes: bytes.into(),
+            is_signed: true,
+            sender: Some(SENDER),
+        };
+        (context, item)
+    }
+
+    /// Known issue "Forks on a busy channel".
+    #[test]
+    #[should_panic(expected = "no witness is awaited on a busy channel")]
+    fn a_large_bundle_from_outside_the_plan_awaits_a_witness() {
+        let count_unwitnessed = |idle_share| {
+            let (mut context, item) = create_listener(RadioProfile::default());
+            (context.load.idle_share, context.now_ms) = (idle_share, STARTUP_MS);
+            let mut search = ForkSearch::default();
+            search.observe_bundle(&context, item);
+            search.unwitnessed.len()
+        };
+        assert_eq!(count_unwitnessed(0.1), 1);
+        assert_eq!(
+            count_unwitnessed(0.0),
+            1,
+            "no witness is awaited on a busy channel"
+        );
+    }
+
+    /// Known issue "Lies without a proof".
+    #[test]
+    #[should_panic(expected = "a false checkpoint is not found without its whole span")]
+    fn a_false_checkpoint_is_found_by_a_node_that_lacks_one_of_its_runs() {
+        let is_found = |slots: &[Slot]| {
+            let (mut context, _) = create_listener(RadioProfile::default());
+            let certificate = context.replica.directory.get_current(SENDER).unwrap();
+            slots.iter().any(|&slot| {
+                let preamble = (slot == 102).then(|| Preamble {
+                    checkpoint: Some(Checkpoint {
+                        slot_count: 2,
+                        digest: [0; 16],
+                    }),
+                    ..Preamble::default()
+                });
+                let update =
+                    HashedUpdate::open_run(certificate, slot, Report::default(), preamble.as_ref());
+                let run = Run {
+                    certificate: certificate.clone(),
+                    updates: [update].into_iter().collect(),
+                    preamble: preamble.map(Into::into),
+                };
+                context.ledger.insert_run(&run).is_some()
+            })
+        };
+        assert!(is_found(&[100, 101, 102]));
+        assert!(
+            is_found(&[100, 102]),
+            "a false checkpoint is not found without its whole span"
+        );
+    }
+
+    #[test]
+    fn a_bundle_that_fits_no_notice_of_evidence_is_refused() {
+        let item_length = create_listener(RadioProfile::default()).1.bytes.len();
+        for (spare_length, is_accepted) in [(NOTICE_OVERHEAD_BYTES, true), (0, false)] {
+            let (mut context, item) = create_listener(RadioProfile {
+                max_frame_bytes: (OVERHEAD_BYTES + item_length + spare_length) as u16,
+                ..RadioProfile::default()
+            });
+            Intake::default().add_bundle(&mut context, item, false);
+            assert_eq!(context.is_credible(SENDER), is_accepted);
+        }
     }
 }

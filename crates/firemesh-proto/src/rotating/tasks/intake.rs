@@ -6,6 +6,7 @@ use super::acceptance::{Acceptance, Source};
 use crate::rotating::context::{Context, Received, Verifier};
 use crate::rotating::parameters::*;
 use crate::rotating::state::ledger::Comparison;
+use crate::rotating::wire::item::NOTICE_OVERHEAD_BYTES;
 
 /// A bundle with fewer members is charged to its sender.
 const SMALL_MEMBER_COUNT: usize = 4;
@@ -53,8 +54,10 @@ impl Intake {
                 return;
             }
         };
-        // A forwarder could cut the runs' checkpoints and surveys, or make a head that fits no frame.
-        let is_malformed = item.bytes.len() > context.load.get_max_payload()
+        // A forwarder could cut the runs' checkpoints and surveys, or make a bundle that fits no notice
+        // of evidence. Collectors leave room for that.
+        let is_malformed = item.bytes.len() + NOTICE_OVERHEAD_BYTES
+            > context.load.get_max_payload()
             && bundle.runs().len() > 1
             || !bundle.runs().iter().all(|run| run.updates[0].opens_run());
         if let Some(sender) = item

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use firemesh_log::bits::{BitReader, BitWriter};
-use firemesh_types::Slot;
+use firemesh_types::{MAX_UNIT_COUNT, Slot};
 
 const FIRST_SLOT_ORDER: u32 = 32;
 
@@ -22,7 +22,11 @@ impl Coverage {
         writer.write_unsigned(FIRST_SLOT_ORDER, start);
         writer.write_unsigned(4, end - start - 1);
         writer.write_unsigned(6, self.intervals.len() as u64);
-        for intervals in &self.intervals {
+        // A large roster has long series of units that are not held.
+        for series in
+            (self.intervals).chunk_by(|first, second| first.is_empty() && second.is_empty())
+        {
+            let intervals = &series[0];
             writer.write_flag(intervals.first().is_some_and(|first| first.start == start));
             let bounds = intervals.iter().flat_map(|held| [held.start, held.end]);
             // Most bounds are near the start or the end of a partition, which `slots` spans.
@@ -32,6 +36,9 @@ impl Coverage {
                 writer.write_unsigned(1, (bound - start).min(end - bound) - 1);
             }
             writer.write_flag(false);
+            if intervals.is_empty() {
+                writer.write_unsigned(0, series.len() as u64 - 1);
+            }
         }
         writer.finish()
     }
@@ -43,9 +50,19 @@ impl Coverage {
             ..start
                 .checked_add(reader.read_unsigned(4)?)?
                 .checked_add(1)?;
-        let intervals = (0..reader.read_unsigned(6)?)
-            .map(|_| read_intervals(&mut reader, &slots))
-            .collect::<Option<_>>()?;
+        let unit_count =
+            (reader.read_unsigned(6)).filter(|count| *count <= MAX_UNIT_COUNT as u64)?;
+        let mut intervals = Vec::new();
+        while (intervals.len() as u64) < unit_count {
+            intervals.push(read_intervals(&mut reader, &slots)?);
+            if intervals.last()?.is_empty() {
+                let max_count = unit_count - intervals.len() as u64;
+                let count = reader
+                    .read_unsigned(0)
+                    .filter(|count| *count <= max_count)?;
+                intervals.resize(intervals.len() + count as usize, Vec::new());
+            }
+        }
         Some(Self { slots, intervals })
     }
 }
@@ -66,4 +83,22 @@ fn read_intervals(reader: &mut BitReader, slots: &Range<Slot>) -> Option<Vec<Ran
     let (pairs, _) = bounds.as_chunks();
     (bounds.is_sorted_by(|first, second| first < second))
         .then(|| pairs.iter().map(|&[start, end]| start..end).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_units_of_the_largest_roster_take_few_bytes() {
+        let slots = 3_600_000_000..3_600_000_040;
+        let mut intervals = vec![Vec::new(); MAX_UNIT_COUNT];
+        for index in [3, 4000, MAX_UNIT_COUNT - 1] {
+            intervals[index].push(slots.clone());
+        }
+        let coverage = Coverage { slots, intervals };
+        let bytes = coverage.encode();
+        assert!(bytes.len() < 32, "{} bytes", bytes.len());
+        assert_eq!(Coverage::decode(&bytes), Some(coverage));
+    }
 }

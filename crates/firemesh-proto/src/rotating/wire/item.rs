@@ -58,6 +58,8 @@ pub enum NoticeKind {
     Evidence,
     /// [`super::coverage::Coverage`].
     Coverage,
+    /// The same, but not urgent. It is spaced apart, so that neither kind delays the other.
+    BackgroundCoverage,
 }
 
 /// Fingerprints of the last updates of some runs.

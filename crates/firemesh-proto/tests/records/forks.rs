@@ -1,0 +1,222 @@
+//! A fork behind a partition is marked within 10 s of when the holders of its branches are connected.
+
+use std::ops::Range;
+
+use firemesh_types::FeedEvent;
+
+use crate::mesh::{Mesh, Node};
+
+/// The unit whose key signs two branches. Its own node is in partition 0.
+const FORKED_INDEX: usize = 0;
+const CLONE_PARTITION: u8 = 1;
+
+fn set_partition(mesh: &mut Mesh, indices: Range<usize>, partition: u8) {
+    (mesh.nodes[indices].iter_mut()).for_each(|node| node.partition = partition);
+}
+
+/// Adds a stopped node in `CLONE_PARTITION` with the keys of a unit, and returns its index.
+fn add_clone(mesh: &mut Mesh, original_index: usize) -> usize {
+    let index = mesh.nodes.len();
+    mesh.enroll_units(1);
+    mesh.nodes[index].identity = mesh.nodes[original_index].identity.clone();
+    mesh.nodes[index].roster = mesh.nodes[original_index].roster.clone();
+    mesh.nodes[index].partition = CLONE_PARTITION;
+    index
+}
+
+/// Returns a mesh in which `witnesses` are in `CLONE_PARTITION`, where they have heard a clone.
+fn create_fork(unit_count: usize, witnesses: Range<usize>) -> Mesh {
+    add_fork(Mesh::start(unit_count), witnesses)
+}
+
+/// Returns a mesh whose nodes predict that they leave no airtime idle.
+fn start_busy_mesh(unit_count: usize) -> Mesh {
+    let mut mesh = Mesh::start(unit_count);
+    mesh.bitrate_bps = 6000 * unit_count as u32;
+    restart_nodes(&mut mesh, 0..unit_count, 0);
+    mesh.run_for(12);
+    assert!(mesh.get_status(0).fixes_per_signature > 1);
+    mesh
+}
+
+fn restart_nodes(mesh: &mut Mesh, indices: Range<usize>, outage_s: u64) {
+    indices.clone().for_each(|index| mesh.kill_node(index));
+    mesh.run_for(outage_s);
+    indices.for_each(|index| mesh.start_node(index));
+}
+
+fn add_fork(mut mesh: Mesh, witnesses: Range<usize>) -> Mesh {
+    mesh.is_history_restored = true;
+    set_partition(&mut mesh, witnesses, CLONE_PARTITION);
+    mesh.run_for(3);
+    let clone_index = add_clone(&mut mesh, FORKED_INDEX);
+    mesh.start_node(clone_index);
+    mesh.run_for(16);
+    mesh.kill_node(clone_index);
+    mesh.run_for(6);
+    assert!(!mesh.nodes.iter().any(|node| has_mark(node, |_| true)));
+    mesh
+}
+
+fn has_mark(node: &Node, is_expected: impl Fn(usize) -> bool) -> bool {
+    node.has_event(
+        |event| matches!(event, FeedEvent::KeyMarked(key) if is_expected(key.unit.to_index())),
+    )
+}
+
+/// Connects the nodes `indices`, and asserts that they mark the forked key and no other.
+fn assert_marked_after_heal(mesh: &mut Mesh, indices: Range<usize>) {
+    let is_marked = |node: &Node| has_mark(node, |index| index == FORKED_INDEX);
+    set_partition(mesh, indices.clone(), 0);
+    let is_done = mesh.run_until(10, |nodes| {
+        (indices.clone()).all(|index| index == FORKED_INDEX || is_marked(&nodes[index]))
+    });
+    assert!(!(mesh.nodes.iter()).any(|node| has_mark(node, |index| index != FORKED_INDEX)));
+    assert!(is_done, "the fork is not marked");
+}
+
+fn run_one_way(mesh: &mut Mesh, partitions: [u8; 2], duration_s: u64) {
+    mesh.one_way_partitions = Some(partitions);
+    mesh.run_for(duration_s);
+    mesh.one_way_partitions = None;
+}
+
+/// Connects `witnesses` with partition 0 for `step_count` steps of 5 ms.
+fn run_contact(mesh: &mut Mesh, witnesses: Range<usize>, step_count: usize) {
+    set_partition(mesh, witnesses.clone(), 0);
+    (0..step_count).for_each(|_| mesh.run_step());
+    set_partition(mesh, witnesses, CLONE_PARTITION);
+}
+
+#[test]
+fn fork_is_marked_when_one_node_of_a_large_group_joins_a_smaller_group() {
+    let mut mesh = create_fork(25, 6..25);
+    set_partition(&mut mesh, 6..7, 2);
+    mesh.run_for(8);
+    assert_marked_after_heal(&mut mesh, 0..7);
+}
+
+#[test]
+fn fork_is_marked_when_its_witness_was_off_for_longer_than_it_was_apart() {
+    let mut mesh = create_fork(10, 8..10);
+    restart_nodes(&mut mesh, 8..10, 45);
+    assert_marked_after_heal(&mut mesh, 0..10);
+}
+
+#[test]
+fn fork_is_marked_after_one_way_contacts() {
+    let (outward, inward) = ([0, CLONE_PARTITION], [CLONE_PARTITION, 0]);
+    for directions in [vec![outward], vec![inward], vec![outward, inward]] {
+        let mut mesh = create_fork(10, 8..10);
+        for partitions in directions {
+            run_one_way(&mut mesh, partitions, 15);
+        }
+        assert_marked_after_heal(&mut mesh, 0..10);
+    }
+}
+
+#[test]
+fn fork_is_marked_after_a_brief_contact() {
+    for (step_count, separation_s) in [(20, 15), (40, 3), (40, 15), (60, 15)] {
+        let mut mesh = create_fork(10, 8..10);
+        run_contact(&mut mesh, 8..10, step_count);
+        mesh.run_for(separation_s);
+        assert_marked_after_heal(&mut mesh, 0..10);
+    }
+}
+
+#[test]
+fn fork_is_marked_when_all_nodes_restart_after_a_brief_contact() {
+    let mut mesh = create_fork(10, 8..10);
+    run_contact(&mut mesh, 8..10, 40);
+    mesh.run_for(30);
+    restart_nodes(&mut mesh, 0..10, 0);
+    assert_marked_after_heal(&mut mesh, 0..10);
+}
+
+#[test]
+fn fork_is_marked_after_its_signer_has_restarted_40_times() {
+    let mut mesh = create_fork(5, 3..5);
+    for _ in 0..40 {
+        restart_nodes(&mut mesh, FORKED_INDEX..FORKED_INDEX + 1, 2);
+        mesh.run_for(4);
+    }
+    assert_marked_after_heal(&mut mesh, 0..5);
+}
+
+#[test]
+fn fork_is_marked_after_its_key_is_replaced() {
+    let mut mesh = create_fork(6, 4..6);
+    let records = [mesh.rotate_key(FORKED_INDEX)];
+    mesh.submit_records(1, &records);
+    mesh.submit_records(4, &records);
+    mesh.run_for(5);
+    assert_marked_after_heal(&mut mesh, 0..6);
+}
+
+#[test]
+fn fork_is_marked_after_its_key_is_revoked() {
+    let mut mesh = create_fork(6, 4..6);
+    let records = mesh.revoke_unit(FORKED_INDEX);
+    mesh.submit_records(1, &records);
+    mesh.submit_records(4, &records);
+    mesh.run_for(20);
+    assert_marked_after_heal(&mut mesh, 0..6);
+}
+
+/// Known issue "Evidence that is gone".
+#[test]
+#[should_panic(expected = "the fork is not marked")]
+fn fork_is_marked_when_its_branches_meet_after_32_minutes() {
+    let mut mesh = create_fork(4, 2..4);
+    restart_nodes(&mut mesh, 0..4, 32 * 60);
+    assert_marked_after_heal(&mut mesh, 0..4);
+}
+
+#[test]
+fn fork_is_marked_when_its_branches_meet_after_29_minutes() {
+    let mut mesh = create_fork(4, 2..4);
+    restart_nodes(&mut mesh, 0..4, 29 * 60);
+    assert_marked_after_heal(&mut mesh, 0..4);
+}
+
+#[test]
+fn forks_of_10_keys_in_one_partition_are_marked() {
+    let mut mesh = Mesh::start(14);
+    set_partition(&mut mesh, 12..14, CLONE_PARTITION);
+    mesh.run_for(3);
+    let clone_indices = Vec::from_iter((0..10).map(|index| add_clone(&mut mesh, index)));
+    (clone_indices.iter()).for_each(|index| mesh.start_node(*index));
+    mesh.run_for(12);
+    (clone_indices.iter()).for_each(|index| mesh.kill_node(*index));
+    mesh.run_for(6);
+    set_partition(&mut mesh, 12..14, 0);
+    let has_all_marks = |node: &Node| (0..10).all(|key| has_mark(node, |index| index == key));
+    let is_done = mesh.run_until(10, |nodes| nodes[10..14].iter().all(has_all_marks));
+    assert!(!(mesh.nodes.iter()).any(|node| has_mark(node, |index| index >= 10)));
+    assert!(is_done, "the forks are not marked");
+}
+
+#[test]
+fn fork_is_marked_after_a_heal_on_a_slow_channel() {
+    let mut mesh = add_fork(start_busy_mesh(10), 8..10);
+    assert_marked_after_heal(&mut mesh, 0..10);
+}
+
+#[test]
+fn fork_is_marked_after_a_one_way_contact_on_a_busy_channel() {
+    let mut mesh = add_fork(start_busy_mesh(10), 8..10);
+    run_one_way(&mut mesh, [0, CLONE_PARTITION], 15);
+    assert_marked_after_heal(&mut mesh, 0..10);
+}
+
+/// Known issue "Evidence that is gone".
+#[test]
+#[should_panic(expected = "the fork is not marked")]
+fn fork_is_marked_when_its_only_witness_restarts_without_having_stored_it() {
+    let mut mesh = Mesh::start(4);
+    mesh.nodes[3].is_disk_full = true;
+    let mut mesh = add_fork(mesh, 3..4);
+    restart_nodes(&mut mesh, 3..4, 1);
+    assert_marked_after_heal(&mut mesh, 0..4);
+}
