@@ -55,3 +55,20 @@ pub(super) async fn submit_records(
         .map_err(|reason| ApiError(StatusCode::UNPROCESSABLE_ENTITY, reason))?;
     Ok(Json(receipt))
 }
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::{Authority, MAX_CALLSIGN_BYTES, Record, encode_record_file};
+    use firemesh_types::{MAX_UNIT_COUNT, UnitKind};
+
+    use super::*;
+
+    #[test]
+    fn largest_enrolment_fits_a_submission() {
+        let callsign = "A".repeat(MAX_CALLSIGN_BYTES);
+        let identity = Authority::new(&[1; 32], 500).enroll(&callsign, UnitKind::Crew, &[2; 32]);
+        let records = vec![Record::Certificate(identity.unwrap().certificate); MAX_UNIT_COUNT];
+        // A high unit id takes one byte more.
+        assert!(encode_record_file(&records).len() + MAX_UNIT_COUNT <= MAX_RECORD_FILE_BYTES);
+    }
+}
