@@ -12,6 +12,10 @@ compares that hash with the file, and renames or deletes the staged output. The 
 
 **Rejected.** Saving the authority first is simpler, but an interrupted `enroll` would then leave hundreds of units enrolled without keys.
 
+**Second attempt.** A model that tested the fix ran the recovery before the output's disk was mounted, and it called the output complete. An output path that
+had since been taken blocked every command. The recovery now says that the output is out of reach and that its staged copy is valid, and goes on
+(`output_on_an_absent_disk_is_not_called_complete`).
+
 **Cost.** Two more syncs for each command. `list` writes to the directory after a crash.
 
 **Tests.** `killed_command_leaves_no_usable_output_and_no_copy_of_the_secret` and `recovery_keeps_staged_output_only_if_the_authority_was_saved`.

@@ -8,6 +8,8 @@
 
 **Fix.** It counts from the newest stored slot, which on a running node is the present.
 
+**First attempt.** It read slots only from files of the current format, so on a directory of 937a18a the end was up to 10 s early. A model that tested the fix found that.
+
 **Rejected.** Deriving the clock's error from a file's modification time fails for a copied directory.
 
 **Cost.** On a stopped node, a duration counts from when it stopped.

@@ -10,6 +10,9 @@ positions exited 1 for invalid signatures.
 **Fix.** `state/incident` names the authority. A node with another one moves the files to a subdirectory, and moves them back if the first keys return, so
 that installing the wrong keys by mistake loses nothing.
 
-**Cost.** The subdirectory is outside the disk limit. A directory of an earlier release has no such file, and is taken for the current incident's.
+**First attempt.** A model that tested the fix found two faults. On a full disk the node exited, so the move now releases the reserve. A directory of an earlier
+release has no such file, and was claimed by whichever keys started first. A few of its bundles are now verified, and foreign ones go to `incident-unknown/`.
 
-**Test.** `state_of_another_incident_is_set_aside_and_comes_back`.
+**Cost.** The subdirectory is outside the disk limit. An earlier release's directory without a readable bundle is still taken for the current incident's.
+
+**Tests.** `state_of_another_incident_is_set_aside_and_comes_back`, and `incident_change.rs` in the node's tests.

@@ -46,11 +46,8 @@ impl Daemon {
         )?;
         let mut credentials = Credentials::load(&config.identity_file)?;
         let roster = Arc::new(credentials.load_roster(&config.roster_file)?);
-        let mut state = StateDirectory::open_for_incident(
-            &config.state_directory,
-            &roster.incident.authority_public_key,
-            disk_observer,
-        )?;
+        let mut state =
+            StateDirectory::open_for_incident(&config.state_directory, &roster, disk_observer)?;
         let picture_file;
         (picture_file, state.stored.picture) = (state.directory).open_picture(
             &roster.incident.authority_public_key,

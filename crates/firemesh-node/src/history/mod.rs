@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::{fs, io};
 
-use firemesh_log::{Bundle, Incident, MAX_RUN_LENGTH, Roster, Run};
+use firemesh_log::{Bundle, Incident, MAX_RUN_LENGTH, Roster, Run, VerifyJob};
 use firemesh_proto::StateFile;
 use firemesh_proto::common::directory::Directory;
 use firemesh_proto::common::record_file::load_directory;
@@ -19,7 +19,7 @@ use serde::Serialize;
 pub use self::alert_log::read_alert_log;
 pub(crate) use self::alert_log::start_alert_log;
 use self::authenticate::authenticate_runs;
-use self::segment::{Segment, find_last_slot, list_segments, select_bundles};
+use self::segment::{Segment, decode_bundles, find_last_slot, list_segments, select_bundles};
 use crate::storage::{format_file_name, ignore_not_found, read_authority_key};
 
 pub struct HistoryReader<'a> {
@@ -72,6 +72,8 @@ pub enum PointTrust {
 /// Segments that are verified together. Each batch costs a few more signature checks, and holds
 /// the bundles of four minutes.
 const BATCH_SEGMENT_COUNT: usize = 24;
+/// Segments from which one bundle each tells whose history a directory holds.
+const SAMPLE_COUNT: usize = 8;
 /// An update is stored within this time of its slot, unless it was pulled after a gap.
 const ARRIVAL_MS: UnixMs = 20_000;
 
@@ -88,11 +90,12 @@ impl<'a> HistoryReader<'a> {
         let mut weight_seed = [0; 32];
         getrandom::fill(&mut weight_seed)?;
         let records = ignore_not_found(fs::read(record_path))?;
+        let directory = load_directory(roster, &records, &weight_seed);
         Ok(Self {
             state_directory,
             incident: &roster.incident,
-            directory: load_directory(roster, &records, &weight_seed),
-            last_slot: find_last_slot(state_directory)?,
+            last_slot: find_last_slot(state_directory, &directory)?,
+            directory,
             weight_seed,
         })
     }
@@ -105,6 +108,19 @@ impl<'a> HistoryReader<'a> {
     pub fn find_start_time_ms(&self) -> io::Result<Option<UnixMs>> {
         let segments = list_segments(self.state_directory)?;
         Ok((segments.first()).map(|segment| self.incident.to_start_ms(segment.first_slot)))
+    }
+
+    /// Returns whether the roster's keys signed any of a few recent bundles, if there are some.
+    pub(crate) fn verify_sample(&self) -> Option<bool> {
+        let segments = list_segments(self.state_directory).ok()?;
+        let files = (segments.iter().rev().take(SAMPLE_COUNT))
+            .filter_map(|segment| segment.read_bytes(self.state_directory).ok());
+        let bundles = files.filter_map(|file| decode_bundles(&file, &self.directory).pop());
+        let job = VerifyJob {
+            bundles: bundles.collect(),
+            weight_seed: self.weight_seed,
+        };
+        (job.run().into_iter().map(|verdict| verdict.is_ok())).max()
     }
 
     /// Includes revoked units.

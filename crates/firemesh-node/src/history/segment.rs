@@ -43,16 +43,28 @@ pub(super) fn list_segments(state_directory: &Path) -> io::Result<Vec<Segment>> 
 }
 
 /// Returns the slot of the newest stored bundle, which is the present if the node is running.
-pub(super) fn find_last_slot(state_directory: &Path) -> io::Result<Option<Slot>> {
+pub(super) fn find_last_slot(
+    state_directory: &Path,
+    directory: &Directory,
+) -> io::Result<Option<Slot>> {
     let Some(segment) = list_segments(state_directory)?.pop() else {
         return Ok(None);
     };
-    let file = segment.read_bytes(state_directory)?;
-    let entries = archive::read_entries(&file).into_iter().flatten();
-    Ok((entries
-        .filter_map(decode_bundle_slot)
-        .chain([segment.first_slot]))
-    .max())
+    let bundles = decode_bundles(&segment.read_bytes(state_directory)?, directory);
+    Ok((bundles.iter().map(Bundle::slot).chain([segment.first_slot])).max())
+}
+
+/// Returns the unverified bundles of `file` that can be read.
+pub(super) fn decode_bundles(file: &[u8], directory: &Directory) -> Vec<Bundle> {
+    let decode_entry =
+        |entry| decode_bundle(entry, |key| directory.get_certificate(key).cloned()).ok();
+    match archive::read_entries(file) {
+        Some(entries) => entries.filter_map(decode_entry).collect(),
+        None => decode_segment(file, directory)
+            .into_iter()
+            .flatten()
+            .collect(),
+    }
 }
 
 impl Segment {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail};
+use firemesh_log::Roster;
 use firemesh_proto::{StateFile, StoredState};
 use firemesh_types::PictureEntry;
 
@@ -55,11 +56,11 @@ impl StateDirectory {
     /// As `open`, after it has set aside the files of any incident with another authority.
     pub fn open_for_incident(
         path: &Path,
-        authority_public_key: &[u8; 32],
+        roster: &Roster,
         observer: Option<Arc<dyn DiskObserver>>,
     ) -> anyhow::Result<OpenedState> {
         let state = Self::open(path, observer.clone())?;
-        let has_moved = select_incident(&state.directory.disk, authority_public_key)
+        let has_moved = select_incident(&state.directory.disk, roster)
             .with_context(|| format!("cannot set another incident aside in {}", path.display()))?;
         if !has_moved {
             return Ok(state);

@@ -5,28 +5,37 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use firemesh_log::Roster;
 use firemesh_proto::StateFile;
 
 use super::archive::PREFIX as ARCHIVE_PREFIX;
 use super::directory::{HISTORY_PREFIX, format_file_name};
 use super::disk::{Disk, list_files};
+use super::reserve::release_reserve;
+use crate::history::HistoryReader;
 use crate::warning::print_warning;
 
-/// Holds the authority's public key and its hash. A directory without it belongs to the first node that uses it.
+/// Holds the authority's public key and its hash.
 const INCIDENT_FILE_NAME: &str = "incident";
+/// For the files of another incident in a directory that does not name it.
+const UNKNOWN_SUBDIRECTORY_NAME: &str = "incident-unknown";
 
 /// Moves another incident's files to a subdirectory, and brings back any of this one. Returns
 /// whether a file moved. Each step can be repeated after a crash.
-pub(super) fn select_incident(disk: &Disk, authority_public_key: &[u8; 32]) -> io::Result<bool> {
+pub(super) fn select_incident(disk: &Disk, roster: &Roster) -> io::Result<bool> {
+    let key = &roster.incident.authority_public_key;
     let stored_key = read_authority_key(&disk.path);
-    let contents = [
-        *authority_public_key,
-        blake3::hash(authority_public_key).into(),
-    ]
-    .concat();
+    let contents = [*key, blake3::hash(key).into()].concat();
+    let unknown_subdirectory = disk.path.join(UNKNOWN_SUBDIRECTORY_NAME);
+    let verify_history = |path: &Path| HistoryReader::open(path, roster).ok()?.verify_sample();
+    let other_subdirectory = match stored_key {
+        Some(stored_key) => (stored_key != *key).then(|| get_subdirectory(&disk.path, &stored_key)),
+        None => (verify_history(&disk.path) == Some(false)).then(|| unknown_subdirectory.clone()),
+    };
     let mut has_moved = false;
-    if let Some(other_key) = stored_key.filter(|key| key != authority_public_key) {
-        let subdirectory = get_subdirectory(&disk.path, &other_key);
+    if let Some(subdirectory) = other_subdirectory {
+        // On a full disk, the new incident's files need the space.
+        release_reserve(disk)?;
         (DirBuilder::new().recursive(true).mode(0o700)).create(&subdirectory)?;
         has_moved = move_files(&disk.path, &subdirectory)?;
         disk.replace_file(INCIDENT_FILE_NAME, &contents)?;
@@ -38,10 +47,13 @@ pub(super) fn select_incident(disk: &Disk, authority_public_key: &[u8; 32]) -> i
         // A full or read-only disk must not stop the node, and the next start tries again.
         let _ = disk.replace_file(INCIDENT_FILE_NAME, &contents);
     }
-    let subdirectory = get_subdirectory(&disk.path, authority_public_key);
-    if subdirectory.exists() {
-        has_moved |= move_files(&subdirectory, &disk.path)?;
-        fs::remove_dir(subdirectory)?;
+    let own_subdirectory = get_subdirectory(&disk.path, key);
+    if !own_subdirectory.exists() && verify_history(&unknown_subdirectory) == Some(true) {
+        fs::rename(unknown_subdirectory, &own_subdirectory)?;
+    }
+    if own_subdirectory.exists() {
+        has_moved |= move_files(&own_subdirectory, &disk.path)?;
+        fs::remove_dir(own_subdirectory)?;
     }
     Ok(has_moved)
 }

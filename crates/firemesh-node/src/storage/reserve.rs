@@ -13,13 +13,16 @@ const SPARE_BYTES: u64 = 128 << 10;
 pub(super) fn replace_with_reserve(disk: &Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let result = match disk.replace_file(name, bytes) {
         Err(error) if is_disk_full(&error) => {
-            ignore_not_found(fs::remove_file(disk.path.join(RESERVE_FILE_NAME)))
-                .and_then(|()| disk.replace_file(name, bytes))
+            release_reserve(disk).and_then(|()| disk.replace_file(name, bytes))
         }
         result => result,
     };
     fill_reserve(disk, bytes.len());
     result
+}
+
+pub(super) fn release_reserve(disk: &Disk) -> io::Result<()> {
+    ignore_not_found(fs::remove_file(disk.path.join(RESERVE_FILE_NAME)))
 }
 
 /// Takes what space there is. Without any, the next store reports the full disk.

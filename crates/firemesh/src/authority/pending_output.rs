@@ -10,8 +10,6 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-
 use super::directory::{SECRET_MODE, sync_parent, write_file};
 
 pub(super) struct PendingOutput {
@@ -46,18 +44,36 @@ impl PendingOutput {
             authority_hash: blake3::Hash::from_bytes(*hash),
             output_directory: OsStr::from_bytes(path).into(),
         };
+        let is_saved = pending.authority_hash == blake3::hash(authority_bytes);
+        let outcome = pending.resolve_interruption(is_saved);
         let name = pending.output_directory.display();
-        let (result, outcome) = match pending.authority_hash == blake3::hash(authority_bytes) {
-            true => (pending.commit(), "took effect, and its output is complete"),
-            false => (pending.abort(), "changed nothing; repeat it"),
-        };
-        result.with_context(|| format!("cannot recover the interrupted command for {name}"))?;
         // The recovery has happened, whether or not this can be printed.
         let _ = writeln!(
             io::stderr(),
             "The interrupted command for {name} {outcome}."
         );
+        if pending.intent_file.try_exists()? {
+            fs::remove_file(pending.intent_file)?;
+        }
         Ok(())
+    }
+
+    /// Output that is out of reach must not block a revocation, so the operator is told what is left.
+    fn resolve_interruption(&self, is_saved: bool) -> String {
+        let staging_directory = self.get_staging_directory();
+        let staging_name = staging_directory.display();
+        if !is_saved {
+            return match self.abort() {
+                Ok(()) => "changed nothing; repeat it".to_owned(),
+                Err(_) => format!("changed nothing; delete {staging_name} and repeat it"),
+            };
+        }
+        match self.commit().is_ok() && self.output_directory.exists() {
+            true => "took effect, and its output is complete".to_owned(),
+            false => format!(
+                "took effect, but its output cannot be reached; it is in {staging_name}, which you may rename and use"
+            ),
+        }
     }
 
     pub fn get_staging_directory(&self) -> PathBuf {
@@ -102,6 +118,16 @@ fn get_intent_file(key_file: &Path) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn output_on_an_absent_disk_is_not_called_complete() {
+        let directory = tempfile::tempdir().unwrap();
+        let [key_file, output] = ["key", "usb/output"].map(|name| directory.path().join(name));
+        let pending = PendingOutput::new(&key_file, b"new", output);
+        pending.write_intent().unwrap();
+        let outcome = pending.resolve_interruption(true);
+        assert!(outcome.contains("usb/output.uncommitted"), "{outcome}");
+    }
 
     #[test]
     fn recovery_keeps_staged_output_only_if_the_authority_was_saved() {

@@ -120,28 +120,39 @@ fn has_runaway_quote(row: &Row, table: &Table, delimiter: u8) -> bool {
     let Some(text) = &row.multiline_text else {
         return false;
     };
-    let is_unit = |line: &&str| {
-        let fields: Vec<_> = line.split(char::from(delimiter)).collect();
+    let has_unit = |fields: &[String]| {
         fields.len() > table.callsign_column
             && (fields.get(table.kind_column)).is_some_and(|kind| parse_kind(kind).is_some())
     };
+    // A line may have quoted fields of its own, or begin with a stray quote.
+    let is_unit = |line: &&str| {
+        [(*line).to_owned(), line.replace('"', "")]
+            .iter()
+            .any(|line| (split_rows(line, delimiter).iter()).any(|row| has_unit(&row.fields)))
+    };
     let is_header = (table.header.as_ref()).is_some_and(|header| header.line == row.line);
     let unit_count = text.split(['\r', '\n']).filter(is_unit).count();
-    text.matches('"').count() % 2 == 1 || unit_count > usize::from(!is_header)
+    let is_open = split_rows(&format!("{text}\nnext"), delimiter).len() == 1;
+    is_open || unit_count > usize::from(!is_header)
 }
 
 /// Returns the line that shows a second pair of callsign and kind columns.
 fn find_second_list(table: &Table) -> Option<usize> {
     if let Some(header) = &table.header {
-        let count_columns = |column: usize| {
-            let strip_number = |field| normalize_heading(field).replace(char::is_numeric, "");
-            let heading = strip_number(&header.fields[column]);
+        let headings = Vec::from_iter(
             (header.fields.iter())
-                .filter(|field| strip_number(field) == heading)
-                .count()
+                .map(|field| normalize_heading(field).replace(char::is_numeric, "")),
+        );
+        let count_columns = |is_match: &dyn Fn(&str) -> bool| {
+            headings.iter().filter(|heading| is_match(heading)).count()
         };
-        let is_repeated =
-            count_columns(table.callsign_column) > 1 && count_columns(table.kind_column) > 1;
+        // One list may have both a callsign and a resource name, but never two callsigns.
+        let is_callsign = |heading: &str| {
+            heading == headings[table.callsign_column]
+                || CALLSIGN_HEADINGS.contains(&heading) && heading.ends_with("callsign")
+        };
+        let is_repeated = count_columns(&is_callsign) > 1
+            && count_columns(&|heading| KIND_HEADINGS.contains(&heading)) > 1;
         return is_repeated.then_some(header.line);
     }
     let is_unit = |pair: &[String]| !pair[0].is_empty() && parse_kind(&pair[1]).is_some();
@@ -230,6 +241,8 @@ mod tests {
         for text in [
             "callsign,kind\nEngine 7,crew\n007,drone",
             "Engine 7,crew\n007,drone\n",
+            "callsign,kind,a,b\nEngine 7,crew,3\" hose,\"two\nlines\"\n007,drone",
+            "Resource Name,Call Sign,Kind,Type\nE-7,Engine 7,crew,3\nU-1,007,drone,4",
             "Engine 7,crew,\n007,drone,\n",
             "callsign,kind,notes\nEngine 7,crew,\"3\"\" hose,\r\nno pump\"\n007,drone,2\" lens",
             "notes,callsign,kind\n\"two\nlines\",Engine 7,crew\n,007,drone",
@@ -272,6 +285,14 @@ mod tests {
             (
                 "callsign,kind,,Callsign 2,Kind 2\nA,crew,,B,crew",
                 ":1: there is a second list",
+            ),
+            (
+                "callsign,kind,,Call Sign,Type\nA,crew,,B,drone",
+                ":1: there is a second list",
+            ),
+            (
+                "callsign,lead,kind,base\nA,\"L, K\",crew,\"\nB,\"N, P\",crew,\"\nC,,crew,",
+                ":2: a quote",
             ),
             ("A,crew,,\nB,crew,C,drone", ":2: there is a second list"),
             ("Division A\nA,crew", "and no title"),

@@ -196,6 +196,8 @@ fn segments_of_version_1_are_verified_and_exported() {
             "{output:?}"
         );
         assert!(rows.iter().all(|row| &row[11] == expected_trust));
+        let output = run_history(directory.path(), &format!("{unit} --to 0s"));
+        assert_eq!(read_rows(&output), rows);
     }
 }
 

@@ -1,0 +1,69 @@
+//! A state directory of the first release meets the keys of another incident.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use firemesh_log::{Authority, Roster};
+use firemesh_node::storage::{DiskObserver, DiskStep, StateDirectory};
+use firemesh_types::UnitKind;
+use tempfile::TempDir;
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
+
+/// Returns a copy of the fixture's state, its roster, and another incident's with the same unit ids.
+fn prepare_directory() -> (TempDir, Roster, Roster) {
+    let (directory, fixture) = (TempDir::new().unwrap(), Path::new(FIXTURE_DIRECTORY));
+    for entry in fs::read_dir(fixture.join("state"))
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+    }
+    let roster = Roster::decode(&fs::read(fixture.join("roster.bin")).unwrap()).unwrap();
+    let mut other = Authority::new(&[99; 32], roster.incident.slot_ms);
+    for index in 0..roster.certificates.len() as u8 {
+        (other.enroll(&index.to_string(), UnitKind::Crew, &[index; 32])).unwrap();
+    }
+    (directory, roster, other.build_roster())
+}
+
+#[test]
+fn first_start_with_the_wrong_keys_loses_nothing() {
+    let (directory, roster, other_roster) = prepare_directory();
+    let open_state = |roster| {
+        let stored = (StateDirectory::open_for_incident(directory.path(), roster, None))
+            .unwrap()
+            .stored;
+        (stored.records, stored.history_segments)
+    };
+    let records = fs::read(directory.path().join("records")).unwrap();
+    assert_eq!(open_state(&other_roster), (Vec::new(), Vec::new()));
+    let (restored_records, segments) = open_state(&roster);
+    assert!(restored_records == records && !segments.is_empty());
+}
+
+/// No write succeeds while the reserve holds the last space.
+struct FullDisk {
+    reserve_file: PathBuf,
+}
+
+impl DiskObserver for FullDisk {
+    fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+        match matches!(step, DiskStep::Written(_)) && self.reserve_file.exists() {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => Ok(()),
+        }
+    }
+}
+
+#[test]
+fn full_disk_takes_a_new_incident() {
+    let (directory, roster, other_roster) = prepare_directory();
+    drop(StateDirectory::open_for_incident(directory.path(), &roster, None).unwrap());
+    let reserve_file = directory.path().join("reserve");
+    fs::write(&reserve_file, [0; 4096]).unwrap();
+    let disk = Arc::new(FullDisk { reserve_file });
+    let state = StateDirectory::open_for_incident(directory.path(), &other_roster, Some(disk));
+    assert!(state.unwrap().stored.history_segments.is_empty());
+}
