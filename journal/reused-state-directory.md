@@ -11,8 +11,9 @@ positions exited 1 for invalid signatures.
 that installing the wrong keys by mistake loses nothing.
 
 **First attempt.** A model that tested the fix found two faults. On a full disk the node exited, so the move now releases the reserve. A directory of an earlier
-release has no such file, and was claimed by whichever keys started first. A few of its bundles are now verified, and foreign ones go to `incident-unknown/`.
+release has no such file, and was claimed by whichever keys started first. Its records and a few bundles are now verified, and foreign ones go to `incident-unknown/`.
+Bundles alone missed a roster that lacks their units, and a counter that moved too could not be created again on the full disk.
 
-**Cost.** The subdirectory is outside the disk limit. An earlier release's directory without a readable bundle is still taken for the current incident's.
+**Cost.** The subdirectory is outside the disk limit. An earlier release's directory without a record or a readable bundle is still taken for the current incident's.
 
 **Tests.** `state_of_another_incident_is_set_aside_and_comes_back`, and `incident_change.rs` in the node's tests.

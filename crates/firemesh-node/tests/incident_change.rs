@@ -65,5 +65,6 @@ fn full_disk_takes_a_new_incident() {
     fs::write(&reserve_file, [0; 4096]).unwrap();
     let disk = Arc::new(FullDisk { reserve_file });
     let state = StateDirectory::open_for_incident(directory.path(), &other_roster, Some(disk));
-    assert!(state.unwrap().stored.history_segments.is_empty());
+    let stored = state.unwrap().stored;
+    assert!(stored.history_segments.is_empty() && !stored.counter.is_empty());
 }

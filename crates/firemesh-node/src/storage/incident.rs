@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use firemesh_log::Roster;
 use firemesh_proto::StateFile;
+use firemesh_proto::common::record_file::verify_any_record;
 
 use super::archive::PREFIX as ARCHIVE_PREFIX;
 use super::directory::{HISTORY_PREFIX, format_file_name};
@@ -27,10 +28,10 @@ pub(super) fn select_incident(disk: &Disk, roster: &Roster) -> io::Result<bool> 
     let stored_key = read_authority_key(&disk.path);
     let contents = [*key, blake3::hash(key).into()].concat();
     let unknown_subdirectory = disk.path.join(UNKNOWN_SUBDIRECTORY_NAME);
-    let verify_history = |path: &Path| HistoryReader::open(path, roster).ok()?.verify_sample();
     let other_subdirectory = match stored_key {
         Some(stored_key) => (stored_key != *key).then(|| get_subdirectory(&disk.path, &stored_key)),
-        None => (verify_history(&disk.path) == Some(false)).then(|| unknown_subdirectory.clone()),
+        None => (verify_contents(&disk.path, roster) == Some(false))
+            .then(|| unknown_subdirectory.clone()),
     };
     let mut has_moved = false;
     if let Some(subdirectory) = other_subdirectory {
@@ -48,7 +49,7 @@ pub(super) fn select_incident(disk: &Disk, roster: &Roster) -> io::Result<bool> 
         let _ = disk.replace_file(INCIDENT_FILE_NAME, &contents);
     }
     let own_subdirectory = get_subdirectory(&disk.path, key);
-    if !own_subdirectory.exists() && verify_history(&unknown_subdirectory) == Some(true) {
+    if !own_subdirectory.exists() && verify_contents(&unknown_subdirectory, roster) == Some(true) {
         fs::rename(unknown_subdirectory, &own_subdirectory)?;
     }
     if own_subdirectory.exists() {
@@ -62,6 +63,14 @@ pub(super) fn select_incident(disk: &Disk, roster: &Roster) -> io::Result<bool> 
 pub(crate) fn read_authority_key(state_directory: &Path) -> Option<[u8; 32]> {
     let bytes = fs::read(state_directory.join(INCIDENT_FILE_NAME)).ok()?;
     (bytes.split_first_chunk()).and_then(|(key, hash)| (blake3::hash(key) == *hash).then_some(*key))
+}
+
+/// Returns whether any record or recent bundle is of the roster's incident, if there are some.
+fn verify_contents(directory: &Path, roster: &Roster) -> Option<bool> {
+    let records =
+        fs::read(directory.join(format_file_name(StateFile::Records))).unwrap_or_default();
+    let history = HistoryReader::open(directory, roster).ok();
+    verify_any_record(roster, &records).max(history.and_then(|reader| reader.verify_sample()))
 }
 
 fn get_subdirectory(state_directory: &Path, authority_public_key: &[u8; 32]) -> PathBuf {
@@ -82,10 +91,10 @@ fn move_files(from: &Path, to: &Path) -> io::Result<bool> {
     Ok(!names.is_empty())
 }
 
+/// The counter stays, because a full disk may have no room for another, and it only forbids slots.
 /// Any other file may be the user's, because the state directory may hold `node.toml` too.
 fn is_incident_file(name: &str) -> bool {
     let files = [
-        StateFile::Counter,
         StateFile::Records,
         StateFile::Heads,
         StateFile::Identity,

@@ -22,6 +22,15 @@ pub(super) fn decode_records(file: &[u8]) -> Vec<HeldRecord> {
     records
 }
 
+/// Returns whether the roster's authority signed any of the file's records, if there are some.
+pub fn verify_any_record(roster: &Roster, record_file: &[u8]) -> Option<bool> {
+    let mut records = decode_records(record_file);
+    records.retain(|record| record.kind != RecordKind::Proof);
+    let is_authentic =
+        |record: &HeldRecord| Record::decode(&record.bytes, &roster.incident).is_ok();
+    (!records.is_empty()).then(|| records.iter().any(is_authentic))
+}
+
 /// Returns the keys that a node knows, for a reader of its history. `weight_seed` must be secret.
 pub fn load_directory(roster: &Roster, record_file: &[u8], weight_seed: &[u8; 32]) -> Directory {
     let held = decode_records(record_file);
