@@ -9,3 +9,7 @@
   hide an alert. The status is published once a second, so a running node can lag by that much.
 - **Test:** `stored_perimeter_gives_no_all_clear_before_it_is_confirmed_or_once_it_is_superseded`,
   `neighbours_announce_their_perimeter_version`.
+
+A model that tested the fix found that TAK clients still read an all-clear, because CoT left `catching_up` out. They now get "Alerts
+may be missing" once a neighbour has had a newer perimeter for 3 s. The delay keeps each ordinary update from raising an emergency.
+Test: `superseded_perimeter_is_a_gap_and_other_catching_up_is_none`.

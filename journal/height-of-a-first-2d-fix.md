@@ -12,3 +12,8 @@ Found by a model that read the code.
 
 A model that tested the nodes also found that a second constellation's GSA of mode 1 made a 2D fix count as 3D. Mode 1 now
 never does (`gsa_of_a_constellation_without_a_fix_does_not_make_a_fix_3d`).
+
+**Regression**, found by a model that tested the fix on running nodes: Quectel EC25 and Telit PLS83 modems send mode 2 with 3D
+fixes, and lost their height. Automatic mode 2 now counts as 3D with five satellites in one GSA, a VDOP and a PDOP up to 3
+(`gsa_of_mode_2_with_the_satellites_of_a_3d_fix_keeps_the_height`). In gpsd's logs, only these two modems send that. A receiver that held
+its height with such a geometry would be believed.

@@ -7,3 +7,6 @@
   NAD83. Any other is refused with a command that converts it. A conversion needs regional grids, which the binary does not carry.
 - **Cost:** A file in an equivalent datum that the list lacks needs one `ogr2ogr` run.
 - **Test:** `geojson_is_refused_if_any_object_declares_another_datum`.
+
+**Regression**, found by a model that tested the fix on running nodes: a code in quotes, the name "WGS84", links to an EPSG code,
+compound systems and three more codes of NAD83 were refused. They are now read, and the same test covers them.

@@ -9,3 +9,6 @@ Found by models that did not write the code, with mock sources against unchanged
 - **Cost:** Such a unit has no position until its receiver is set to WGS 84. A receiver that does not declare its datum
   cannot be detected.
 - **Tests:** `declared_datum_is_converted_or_refused`, `gpsd_positions_in_another_datum_are_refused`.
+
+**Regression**, found by a model that tested the fix on running nodes: a receiver set to NAD83 was refused, although that is within
+about 2 m of WGS 84. It is now read, through gpsd and as DTM's code NAR. The same tests cover it.

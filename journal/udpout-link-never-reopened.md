@@ -7,6 +7,10 @@ Found by models that did not write the code, with mock sources against unchanged
 - **Cause:** A connected socket keeps its source address, and its reader had no timeout. The NMEA input sent nothing.
 - **Fix:** A silent `udpout` link compares its source address with the route's twice a second, and reopens if they
   differ. The NMEA input sends an empty line on each opening.
-- **Cost:** None known.
+- **Cost:** None known, after the correction below.
 - **Tests:** `udpout_fails_once_its_source_address_is_not_the_routes`,
   `udp_server_that_sends_sentences_without_line_feeds_is_read`.
+
+**Regression**, found by a model that tested the fix on running nodes: after 10 s of silence the link reopened from a new port,
+and PX4 sends only to its first partner's. The link now binds its previous port again, unless another process has taken it
+(`reopened_udpout_link_keeps_its_source_port`). PX4's behaviour is from its source, and was tested with a mock.

@@ -12,3 +12,12 @@
   1 s old position at 20 m/s adds 20 m vertically.
 - **Test:** `withheld_velocity_or_climb_never_hides_a_conflict`, `vertical_separation_grows_with_age_times_speed` and four more
   beside them.
+
+**Regression**, found by a model that tested the fix on running nodes: the grown limit gave distant drones of unknown velocity the
+lowest ratios, so they pushed a measured conflict out of the three alerts and the ten traffic reports. A conflict that holds without
+assumed motion now ranks first (`drones_of_unknown_velocity_do_not_displace_a_measured_conflict`,
+`drone_of_unknown_velocity_does_not_displace_a_measured_conflict`).
+
+A standing crew whose receiver sends VTG and no RMC had a lasting alert 500 m from the fire, because VTG was not read. It now gives the
+velocity while no RMC does. It has no time, so its velocity may be one epoch old
+(`vtg_gives_the_velocity_without_delay_until_it_expires`).

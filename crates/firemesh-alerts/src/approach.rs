@@ -54,8 +54,11 @@ pub struct Approach {
     pub vertical_m: Option<f64>,
     /// Within the look-ahead window: the least horizontal distance at the same level over the
     /// widened horizontal separation, or the height difference over the widened vertical one if the
-    /// pair is never at the same level. Below 1, it is a conflict. Rank by it.
+    /// pair is never at the same level. Below 1, it is a conflict.
     pub separation_ratio: f64,
+    /// The lowest is the worst. It is below 0.5 for a conflict that needs no assumed velocity or
+    /// climb, below 1 for any other conflict, and otherwise `separation_ratio`.
+    pub threat_rank: f64,
 }
 
 /// Finds where two drones are closest, and whether they lose both separations at once.
@@ -73,6 +76,7 @@ pub fn compute_closest_approach(
 }
 
 /// What [`compute_approach`] needs of one drone, computed once for all of its pairs.
+#[derive(Clone, Copy)]
 pub(crate) struct Motion {
     pub fix: Fix,
     age_s: f64,
@@ -81,6 +85,8 @@ pub(crate) struct Motion {
     climb_mps: f64,
     /// Horizontal and vertical.
     error_m: f64,
+    /// `error_m` if an unknown velocity or climb is zero.
+    reported_error_m: f64,
     /// How fast the drone can leave its predicted path. Zero for a reported velocity or climb.
     horizontal_drift_mps: f64,
     vertical_drift_mps: f64,
@@ -95,16 +101,28 @@ impl Motion {
         let horizontal_drift_mps =
             (position.ground_velocity_mps).map_or(separation.unknown_speed_mps, |_| 0.0);
         let vertical_drift_mps = (position.climb_mps).map_or(separation.unknown_climb_mps, |_| 0.0);
-        let speed_mps = (velocity_mps[0].hypot(velocity_mps[1]) + horizontal_drift_mps)
-            .hypot(climb_mps.abs() + vertical_drift_mps);
+        let ground_speed_mps = velocity_mps[0].hypot(velocity_mps[1]);
+        let speed_mps =
+            (ground_speed_mps + horizontal_drift_mps).hypot(climb_mps.abs() + vertical_drift_mps);
         Self {
             fix: drone.fix,
             age_s,
             velocity_mps,
             climb_mps,
             error_m: separation.position_error_m + age_s * speed_mps,
+            reported_error_m: separation.position_error_m
+                + age_s * ground_speed_mps.hypot(climb_mps),
             horizontal_drift_mps,
             vertical_drift_mps,
+        }
+    }
+
+    fn remove_drift(&self) -> Self {
+        Self {
+            error_m: self.reported_error_m,
+            horizontal_drift_mps: 0.0,
+            vertical_drift_mps: 0.0,
+            ..*self
         }
     }
 
@@ -206,11 +224,27 @@ pub(crate) fn compute_approach(
         ((closing - height_m * climb_mps) / (speed_squared + climb_mps.powi(2))).max(0.0)
     };
     let (horizontal_m, vertical_m) = compute_least_distances_m(time_s);
+    let separation_ratio = horizontal_ratio.max(vertical_ratio);
+    // A grown limit gives a distant drone a lower ratio than one that is within the separation.
+    let threat_rank = if separation_ratio >= 1.0 {
+        separation_ratio
+    } else if horizontal_limit.growth_mps + vertical_limit.growth_mps > 0.0 {
+        let reported = compute_approach(
+            &first.remove_drift(),
+            &second.remove_drift(),
+            separation,
+            scale,
+        );
+        reported.threat_rank.min((1.0 + separation_ratio) / 2.0)
+    } else {
+        separation_ratio / 2.0
+    };
     Approach {
         time_s,
         horizontal_m,
         vertical_m,
-        separation_ratio: horizontal_ratio.max(vertical_ratio),
+        separation_ratio,
+        threat_rank,
     }
 }
 

@@ -50,6 +50,7 @@ pub(crate) fn find_conflicts(
             let held_approach = || {
                 is_raised(pair).then_some(Approach {
                     separation_ratio: 1.0,
+                    threat_rank: 1.0,
                     ..wide_approach
                 })
             };
@@ -58,9 +59,8 @@ pub(crate) fn find_conflicts(
             };
             for drone_index in drone_indexes {
                 let conflicts = &mut worst_conflicts[drone_index];
-                let rank = conflicts.partition_point(|(_, other)| {
-                    other.separation_ratio <= approach.separation_ratio
-                });
+                let rank = conflicts
+                    .partition_point(|(_, other)| other.threat_rank <= approach.threat_rank);
                 conflicts.insert(rank, (pair, approach));
                 conflicts.truncate(MAX_CONFLICTS_PER_DRONE);
             }

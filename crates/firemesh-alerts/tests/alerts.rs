@@ -494,6 +494,24 @@ fn drones_of_unknown_velocity_are_assumed_to_head_for_each_other() {
 }
 
 #[test]
+fn drones_of_unknown_velocity_do_not_displace_a_measured_conflict() {
+    for age_ms in [0, 9000] {
+        let mut entries = vec![
+            make_entry(0, NOW_MS, [0.0, 0.0, 100.0], [0.0; 3]),
+            make_entry(1, NOW_MS, [50.0, 0.0, 100.0], [0.0; 3]),
+        ];
+        for (unit, east_m) in [(2, 150.0), (3, -150.0), (4, 160.0)] {
+            let mut entry = make_entry(unit, NOW_MS - age_ms, [0.0, east_m, 100.0], [0.0; 3]);
+            remove_velocity(&mut entry);
+            entries.push(entry);
+        }
+        let alerts = run_pass(&mut create_monitor(), UnitKind::Drone, &entries, NOW_MS);
+        let is_measured_conflict = |alert: &Alert| matches!(alert.cause, Cause::DroneConflict { other_unit, .. } if other_unit.0 == 1);
+        assert!(alerts.iter().any(is_measured_conflict), "{alerts:?}");
+    }
+}
+
+#[test]
 fn drone_of_unknown_climb_may_descend_within_the_look_ahead() {
     let has_conflict_at = |altitude_m| {
         let mut pair = make_pair(0, [0.0, 0.0, altitude_m], [0.0, 20.0, 0.0]);

@@ -112,6 +112,8 @@ pub(crate) struct EpochAssembler {
     is_current_emitted: bool,
     /// In the order of [`Observation::parts`].
     parts: [Part; 2],
+    /// The latest velocity that came without a time, dated by the epoch before it.
+    untimed_velocity: Option<Observation>,
     time_filter: TimeFilter,
     geoid: Geoid,
     climb_estimator: ClimbEstimator,
@@ -135,6 +137,8 @@ impl EpochAssembler {
                 for part in &mut self.parts {
                     (part.latest).take_if(|latest| !latest.is_fresh_at(observation.time_of_day_ms));
                 }
+                (self.untimed_velocity)
+                    .take_if(|latest| !latest.is_fresh_at(observation.time_of_day_ms));
             }
         }
         for (part, is_present) in self.parts.iter_mut().zip(observation.parts) {
@@ -146,6 +150,16 @@ impl EpochAssembler {
             Some(midnight_ms) => self.push_date(midnight_ms + observation.time_of_day_ms, epochs),
             None => epochs.extend(self.emit_if_complete()),
         }
+    }
+
+    /// Takes a velocity that serves while no message with a time carries one. It may belong to the
+    /// epoch before or after it, so no epoch waits for it.
+    pub fn push_untimed_velocity(&mut self, velocity_mps: [f64; 2]) {
+        self.untimed_velocity =
+            (self.current.filter(|current| !current.is_invalid)).map(|current| Observation {
+                ground_velocity_mps: Some(velocity_mps),
+                ..current
+            });
     }
 
     /// Takes a date and time that need not be an epoch's. It dates the epochs around it.
@@ -207,7 +221,8 @@ impl EpochAssembler {
                 latitude_deg: position_deg[0],
                 longitude_deg: position_deg[1],
                 altitude_hae_m: None,
-                ground_velocity_mps: velocity_part.and_then(|part| part.ground_velocity_mps),
+                ground_velocity_mps: (velocity_part.or(self.untimed_velocity))
+                    .and_then(|part| part.ground_velocity_mps),
                 climb_mps: None,
             };
             if let Some(part) = height_part.filter(|part| !part.is_2d && !observation.is_2d)

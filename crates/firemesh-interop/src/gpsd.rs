@@ -18,8 +18,9 @@ const MODE_2D: u8 = 2;
 const MODE_3D: u8 = 3;
 /// Dead reckoning, surveyed or entered by hand, and simulated.
 const UNMEASURED_STATUSES: [u8; 3] = [5, 7, 8];
-/// gpsd names a receiver's datum and does not convert it. PZ-90 is within a metre of WGS 84.
-const WGS84_DATUM_NAMES: [&str; 4] = ["WGS84", "WGS 84", "W84", "PE90"];
+/// gpsd names a receiver's datum and does not convert it. PZ-90 and NAD83, whose code in DTM is
+/// NAR, are within about 2 m of WGS 84.
+const WGS84_DATUM_NAMES: [&str; 7] = ["WGS84", "WGS 84", "W84", "PE90", "P90", "NAD83", "NAR"];
 
 /// Reads one of gpsd's devices, because the reports of two would mix into one epoch.
 #[derive(Debug, Default)]
@@ -63,9 +64,8 @@ impl GpsdDecoder {
                 if devices.is_empty() {
                     self.warning = Some("gpsd has no receiver; check its list of devices".into());
                 }
-                for device in devices {
-                    self.selector.add_listed_device(&device.path);
-                }
+                let paths = Vec::from_iter(devices.iter().map(|device| device.path.as_str()));
+                self.selector.set_listed_devices(&paths);
             }
             Err(_) => {}
         }

@@ -1,5 +1,7 @@
 //! Which of gpsd's receivers is the unit's own. gpsd may also serve other hosts' receivers.
 
+use std::collections::BTreeMap;
+
 use firemesh_types::UnixMs;
 
 use crate::epoch::compute_distance_m;
@@ -9,6 +11,8 @@ const FAILOVER_DELAY_MS: i64 = 3000;
 /// Two receivers on one unit are at most this far apart, plus the way between their two fixes.
 const MAX_RECEIVER_DISTANCE_M: f64 = 100.0;
 const MAX_SPEED_MPS: f64 = 50.0;
+/// Bounds the memory. gpsd serves fewer devices at once.
+const MAX_RECEIVER_COUNT: usize = 64;
 
 /// The time, and the latitude and longitude, of a 3D fix.
 pub(crate) type DeviceFix = (UnixMs, [f64; 2]);
@@ -17,11 +21,14 @@ pub(crate) type DeviceFix = (UnixMs, [f64; 2]);
 pub(crate) struct DeviceSelector {
     configured_device: Option<String>,
     selected_device: Option<String>,
-    /// The first receiver that gpsd named.
-    first_device: Option<String>,
-    has_several_devices: bool,
+    /// Each known receiver, and whether it has sent a report.
+    receivers: BTreeMap<String, bool>,
+    /// The time of the selected receiver's latest fix.
+    selected_fix_ms: UnixMs,
     /// Other receivers' fixes since the selected one's latest: the first time, and the last fix.
     other_fixes: Option<(UnixMs, DeviceFix)>,
+    /// The source of the last of `other_fixes`.
+    other_device: String,
     /// Lasts until two receivers agree again, because the one that remains may be the wrong one.
     is_contradicted: bool,
     pub warning: Option<String>,
@@ -35,16 +42,24 @@ impl DeviceSelector {
         }
     }
 
-    /// Takes a device of gpsd's list, which also holds sources of corrections and of time pulses.
-    pub fn add_listed_device(&mut self, device: &str) {
-        if !is_remote(device) && !device.contains("pps") {
-            self.add_receiver(device);
+    /// Takes gpsd's list of devices, which also holds sources of corrections and of time pulses.
+    pub fn set_listed_devices(&mut self, devices: &[&str]) {
+        // An attached receiver that has reported may be unplugged, and is still the unit's own.
+        self.receivers.retain(|device, has_reported| {
+            devices.contains(&device.as_str()) || *has_reported && !is_remote(device)
+        });
+        (self.selected_device).take_if(|selected| !self.receivers.contains_key(selected));
+        for device in devices {
+            if !is_remote(device) && !device.contains("pps") {
+                self.add_receiver(device, false);
+            }
         }
     }
 
-    fn add_receiver(&mut self, device: &str) {
-        self.has_several_devices |=
-            self.first_device.get_or_insert_with(|| device.into()) != device;
+    fn add_receiver(&mut self, device: &str, has_reported: bool) {
+        if self.receivers.len() < MAX_RECEIVER_COUNT {
+            *self.receivers.entry(device.into()).or_default() |= has_reported;
+        }
     }
 
     /// Takes each report, and returns whether it is certain to be from the unit's own receiver.
@@ -59,9 +74,10 @@ impl DeviceSelector {
             }
             return device == configured;
         }
-        self.add_receiver(device);
-        (self.selected_device).take_if(|selected| self.has_several_devices && is_remote(selected));
-        if self.has_several_devices && is_remote(device) {
+        self.add_receiver(device, true);
+        let has_several_devices = self.receivers.len() > 1;
+        (self.selected_device).take_if(|selected| has_several_devices && is_remote(selected));
+        if has_several_devices && is_remote(device) {
             self.warn_of_several_devices(&format!("{device:?} is on the network, and is ignored"));
             return false;
         }
@@ -77,10 +93,17 @@ impl DeviceSelector {
     fn observe_fix(&mut self, device: &str, fix @ (time_ms, position_deg): DeviceFix) {
         let selected = self.selected_device.get_or_insert_with(|| device.into());
         if selected == device {
-            if let Some((_, (other_ms, other_position_deg))) = self.other_fixes.take() {
+            let previous_ms = std::mem::replace(&mut self.selected_fix_ms, time_ms);
+            let is_recent = |earlier_ms: UnixMs| (time_ms - earlier_ms).abs() <= FAILOVER_DELAY_MS;
+            // A fix that arrived after a recent one is recent too, whatever its receiver's clock says.
+            if let Some((_, (other_ms, other_position_deg))) = self.other_fixes.take()
+                && (is_recent(other_ms) || is_recent(previous_ms))
+            {
                 let interval_s = (time_ms - other_ms).abs().min(FAILOVER_DELAY_MS) as f64 / 1000.0;
                 self.is_contradicted = compute_distance_m(position_deg, other_position_deg)
                     > MAX_RECEIVER_DISTANCE_M + MAX_SPEED_MPS * interval_s;
+                let effect = format!("{device:?} is read and {:?} is ignored", self.other_device);
+                self.warn_of_several_devices(&effect);
             }
             return;
         }
@@ -89,12 +112,14 @@ impl DeviceSelector {
             (self.selected_device, self.other_fixes) = (Some(device.into()), None);
         } else {
             self.other_fixes = Some((first_ms, fix));
+            device.clone_into(&mut self.other_device);
         }
     }
 
     fn warn_of_several_devices(&mut self, effect: &str) {
         self.warning = Some(format!(
-            "gpsd serves several receivers: {effect}; set device in [position.gpsd]"
+            "gpsd serves several receivers, {:?}: {effect}; set device in [position.gpsd]",
+            Vec::from_iter(self.receivers.keys())
         ));
     }
 }

@@ -1,4 +1,4 @@
-//! NMEA 0183 input: DTM, GGA, GNS, GSA, RMC and ZDA sentences from any talker.
+//! NMEA 0183 input: DTM, GGA, GNS, GSA, RMC, VTG and ZDA sentences from any talker.
 //!
 //! Only the fields in use are parsed, because receivers deviate from the standard in the others.
 //! `journal/specification-review.md` lists what a parser of whole sentences lost.
@@ -14,8 +14,11 @@ const MPS_PER_KNOT: f64 = 1852.0 / 3600.0;
 const MEASURED_GNS_MODES: [char; 5] = ['A', 'D', 'P', 'R', 'F'];
 /// Estimated, manual, not valid and simulated.
 const UNMEASURED_RMC_MODES: [&str; 4] = ["E", "M", "N", "S"];
-/// WGS 84, and PZ-90, which is within a metre of it.
-const WGS84_DATUM_CODES: [&str; 2] = ["W84", "P90"];
+/// WGS 84, and PZ-90 and NAD83, which are within about 2 m of it.
+const WGS84_DATUM_CODES: [&str; 3] = ["W84", "P90", "NAR"];
+/// One satellite more than a height needs, and a geometry that leaves no reason to hold the height.
+const MIN_3D_SATELLITE_COUNT: usize = 5;
+const MAX_3D_PDOP: f64 = 3.0;
 /// A receiver with a fix sends a position at least this often.
 const MAX_POSITION_INTERVAL_MS: i64 = 1000;
 
@@ -24,6 +27,8 @@ pub struct NmeaDecoder {
     assembler: EpochAssembler,
     /// What the latest GSA said. It has no time, and may follow the rest of its epoch.
     is_fix_3d: Option<bool>,
+    /// Whether one of the GSAs since the last other sentence lists the satellites of a 3D fix.
+    has_3d_geometry: bool,
     datum: Datum,
     /// In the order of [`Observation::parts`].
     empty_sentence_filters: [EmptySentenceFilter; 2],
@@ -75,15 +80,24 @@ impl NmeaDecoder {
             let Some(sentence) = Sentence::parse(text) else {
                 continue;
             };
-            match sentence.get_field(0).get(2..) {
+            let sentence_type = sentence.get_field(0).get(2..);
+            self.has_3d_geometry = sentence_type == Some("GSA")
+                && (self.has_3d_geometry || sentence.has_3d_geometry());
+            match sentence_type {
                 Some("DTM") => self.datum = sentence.convert_dtm(),
                 Some("GSA") => {
                     self.is_fix_3d = match sentence.get_field(2) {
                         "3" => Some(true),
-                        "2" => Some(false),
+                        // Quectel's and Telit's modems send this mode for 3D fixes too.
+                        "2" => Some(self.has_3d_geometry),
                         // It may speak for one constellation, or for a second receiver.
                         "1" => self.is_fix_3d.or(Some(false)),
                         _ => self.is_fix_3d,
+                    }
+                }
+                Some("VTG") => {
+                    if let Some(velocity_mps) = sentence.convert_vtg() {
+                        self.assembler.push_untimed_velocity(velocity_mps);
                     }
                 }
                 Some("ZDA") => {
@@ -182,6 +196,26 @@ impl<'a> Sentence<'a> {
     /// Returns the Unix time.
     fn convert_zda(&self) -> Option<i64> {
         Some(parse_date("%d,%m,%Y", &self.0.get(2..5)?.join(","))? + self.parse_time_of_day_ms()?)
+    }
+
+    /// Returns north and east velocity. The form from before version 2, without units, is not read.
+    fn convert_vtg(&self) -> Option<[f64; 2]> {
+        let is_measured = !UNMEASURED_RMC_MODES.contains(&self.get_field(9));
+        let knots = (self.parse_number(5)).filter(|_| is_measured && self.get_field(6) == "N")?;
+        to_ground_velocity_mps(knots * MPS_PER_KNOT, self.parse_number(1))
+    }
+
+    /// Reads a GSA. In the manual mode, M, a receiver holds its height with any satellites.
+    fn has_3d_geometry(&self) -> bool {
+        let satellite_count = (3..15)
+            .filter(|&index| self.parse_number(index) > Some(0.0))
+            .count();
+        self.get_field(1) == "A"
+            && satellite_count >= MIN_3D_SATELLITE_COUNT
+            && self
+                .parse_number(15)
+                .is_some_and(|pdop| pdop <= MAX_3D_PDOP)
+            && self.parse_number(17).is_some_and(|vdop| vdop > 0.0)
     }
 
     /// A position in the local datum is the one in the reference datum plus the offsets.

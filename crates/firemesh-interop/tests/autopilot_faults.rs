@@ -96,7 +96,7 @@ fn estimate_counts_only_in_the_dimensions_in_which_it_agrees_with_the_receiver()
         (40, 0, 40, Some(true)),
         (40, 0, 0, None),
         (280, 0, 15, None),
-        (0, 40, 0, Some(false)),
+        (0, 110, 0, Some(false)),
     ] {
         let mut raw = make_raw(200);
         raw.lat += north_m * LATITUDE_STEPS_PER_M;
@@ -108,6 +108,28 @@ fn estimate_counts_only_in_the_dimensions_in_which_it_agrees_with_the_receiver()
             "{north_m} m north, {up_m} m up"
         );
     }
+}
+
+#[test]
+fn drifted_height_estimate_is_replaced_by_the_receivers_height() {
+    let decode_altitude_m = |up_m: i32, others: &[MavMessage]| {
+        let mut raw = make_raw(200);
+        raw.alt += up_m * 1000;
+        raw.alt_ellipsoid += up_m * 1000;
+        decode_fix(raw, others).unwrap().altitude_hae_m
+    };
+    for (up_m, expected_m) in [(20, 967.0), (27, 994.0), (40, 1007.0), (-90, 877.0)] {
+        assert_eq!(decode_altitude_m(up_m, &[]), Some(expected_m));
+    }
+    let confirming = MavMessage::GPS2_RAW(GPS2_RAW_DATA {
+        fix_type: GpsFixType::GPS_FIX_TYPE_3D_FIX,
+        lat: LATITUDE,
+        lon: LONGITUDE,
+        alt: 1_000_000,
+        alt_ellipsoid: 967_000,
+        ..GPS2_RAW_DATA::default()
+    });
+    assert_eq!(decode_altitude_m(40, &[confirming]), Some(967.0));
 }
 
 #[test]
@@ -219,28 +241,62 @@ fn reboot_during_a_link_outage_discards_the_boot_time() {
     );
 }
 
+/// Sends a heartbeat each second, and the estimate, GPS_RAW_INT and SYSTEM_TIME at `intervals_ms`,
+/// of which 0 is never. Returns the ids that the polls at each full second request.
+fn collect_requests(
+    requester: &mut StreamRequester,
+    range_ms: std::ops::Range<u32>,
+    intervals_ms: [u32; 3],
+    has_fix: bool,
+) -> Vec<u32> {
+    let messages = [
+        make_estimate(0),
+        MavMessage::GPS_RAW_INT(make_raw(0)),
+        MavMessage::SYSTEM_TIME(SYSTEM_TIME_DATA::default()),
+        MavMessage::HEARTBEAT(Default::default()),
+    ];
+    let mut requests = Vec::new();
+    for elapsed_ms in range_ms {
+        let now = to_monotonic(elapsed_ms);
+        for (message, interval_ms) in messages.iter().zip(intervals_ms.into_iter().chain([1000])) {
+            if elapsed_ms.checked_rem(interval_ms) == Some(0) {
+                requester.count_message(now, HEADER, message, has_fix);
+            }
+        }
+        if elapsed_ms % 1000 == 0 {
+            requests.extend(requester.poll_requests(now));
+        }
+    }
+    Vec::from_iter(requests.iter().map(|request| match request {
+        MavMessage::COMMAND_LONG(command) => command.param1 as u32,
+        other => panic!("{other:?} is no command"),
+    }))
+}
+
 #[test]
 fn streams_are_requested_on_connecting_and_when_they_are_slow() {
     let mut requester = StreamRequester::new(1);
-    let mut poll_ids = |elapsed_ms, counts: [usize; 3], has_fix| {
-        let messages = [
-            make_estimate(0),
-            MavMessage::GPS_RAW_INT(make_raw(0)),
-            MavMessage::SYSTEM_TIME(SYSTEM_TIME_DATA::default()),
-        ];
-        for (message, count) in messages.iter().zip(counts) {
-            (0..count).for_each(|_| requester.count_message(HEADER, message, has_fix));
-        }
-        let requests = requester.poll_requests(to_monotonic(elapsed_ms));
-        Vec::from_iter(requests.iter().map(|request| match request {
-            MavMessage::COMMAND_LONG(command) => command.param1 as u32,
-            other => panic!("{other:?} is no command"),
-        }))
-    };
-    assert_eq!(poll_ids(1000, [5, 2, 1], true), [33, 24, 2, 124]);
-    assert_eq!(poll_ids(2000, [0, 0, 0], true), [0; 0]);
-    assert_eq!(poll_ids(4000, [14, 5, 2], true), [0; 0]);
-    assert_eq!(poll_ids(7000, [15, 2, 0], true), [24, 2]);
-    assert_eq!(poll_ids(10_000, [2, 6, 3], true), [33]);
-    assert_eq!(poll_ids(13_000, [15, 6, 3], false), [124]);
+    for (range_ms, intervals_ms, has_fix, expected_ids) in [
+        (0..1001, [0, 0, 0], true, &[33, 24, 2, 124][..]),
+        (1001..4001, [220, 600, 1500], true, &[]),
+        (4001..7001, [200, 1500, 0], true, &[24, 2]),
+        (7001..10_001, [1500, 500, 1000], true, &[33]),
+        (10_001..13_001, [200, 500, 1000], false, &[124]),
+    ] {
+        let ids = collect_requests(&mut requester, range_ms, intervals_ms, has_fix);
+        assert_eq!(ids, expected_ids, "{intervals_ms:?}");
+    }
+    let mut silent = StreamRequester::new(1);
+    let counts = [0, 1000].map(|elapsed_ms| silent.poll_requests(to_monotonic(elapsed_ms)).len());
+    assert_eq!(counts, [0, 4]);
+}
+
+#[test]
+fn fast_streams_are_not_slowed_on_connecting_or_after_an_outage() {
+    let mut requester = StreamRequester::new(1);
+    for range_ms in [950..5001, 7900..20_000] {
+        let ids = collect_requests(&mut requester, range_ms, [50, 100, 500], true);
+        // The second receiver's stream is missing.
+        assert!(ids.iter().all(|&id| id == 124), "{ids:?}");
+    }
 }

@@ -376,6 +376,13 @@ fn geojson_is_refused_if_any_object_declares_another_datum() {
         make_crs("urn:ogc:def:crs:OGC:1.3:CRS84"),
         make_crs("http://www.opengis.net/def/crs/EPSG/0/4326"),
         make_crs("epsg:4269"),
+        make_crs("WGS84"),
+        make_crs("EPSG:6319"),
+        make_crs("EPSG:4269+5703"),
+        make_crs("urn:ogc:def:crs,crs:EPSG::4269,crs:EPSG::5703"),
+        make_crs("http://www.opengis.net/gml/srs/epsg.xml#4326"),
+        json!({"type": "link", "properties": {"href": "http://spatialreference.org/ref/epsg/4326/proj4/"}}),
+        json!({"type": "EPSG", "properties": {"code": "4326"}}),
         json!({"type": "EPSG", "properties": {"code": 4326}}),
     ] {
         assert_eq!(parse_with(crs), [Ok(1.0), Ok(1.0), Ok(1.0)]);
@@ -383,6 +390,8 @@ fn geojson_is_refused_if_any_object_declares_another_datum() {
     for (crs, expected_text) in [
         (make_crs("urn:ogc:def:crs:EPSG::4267"), "4267"),
         (make_crs("EPSG:14326"), "14326"),
+        (make_crs("EPSG:4267+5702"), "4267"),
+        (make_crs("WGS 84 / UTM zone 10N"), "UTM"),
         (
             json!({"type": "EPSG", "properties": {"code": 3906}}),
             "3906",
@@ -483,6 +492,29 @@ fn heat_layers_hide_neither_other_shapes_nor_other_fires() {
     let error =
         count_squares_of(&[("Elm IR Heat Perimeter", &["Heat Perimeter", "TFR"])]).unwrap_err();
     assert!(error.contains("#2 \"TFR\""), "{error}");
+    for folders in [
+        [
+            ("Heat Perimeter", &["Oak"][..]),
+            ("Intense Heat", &["0", "1"]),
+        ],
+        [
+            ("Heat Perimeter", heat),
+            ("Scattered Heat", &["Area 1", "Area 2"]),
+        ],
+        [("Perimeter", heat), ("Intense", &["Intense Heat"])],
+    ] {
+        assert_eq!(count_squares_of(&folders), Ok(1.0), "{folders:?}");
+    }
+    for folders in [
+        [
+            ("Heat Perimeter", &["Oak", "Pine"][..]),
+            ("Intense Heat", &["0"]),
+        ],
+        [("Elm", heat), ("Pine", &["Intense Heat"])],
+    ] {
+        let error = count_squares_of(&folders).unwrap_err();
+        assert!(error.contains("#2 \"Pine\""), "{error}");
+    }
     let error = count_squares_of(&[("Elm", heat), ("Pine", heat)]).unwrap_err();
     assert!(error.contains("#2 \"Pine\""), "{error}");
 }

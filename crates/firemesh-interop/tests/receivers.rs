@@ -238,6 +238,53 @@ fn height_and_velocity_expire_after_two_seconds() {
 }
 
 #[test]
+fn vtg_gives_the_velocity_without_delay_until_it_expires() {
+    let [gga, zda, vtg, estimated] = [
+        GGA,
+        "GPZDA,235959.00,31,12,2026,,",
+        "GPVTG,90.0,T,75.0,M,10.0,N,18.5,K,A",
+        "GPVTG,90.0,T,75.0,M,10.0,N,18.5,K,E",
+    ]
+    .map(|body| (body, 1000, 0, 0));
+    for (sentences, expected) in [
+        ([gga, vtg, zda], [true; 5]),
+        ([vtg, zda, gga], [true; 5]),
+        ([gga, estimated, zda], [false; 5]),
+        (
+            [gga, (vtg.0, 5000, 0, 0), zda],
+            [false, true, true, false, false],
+        ),
+    ] {
+        let east_speeds_mps =
+            Vec::from_iter(decode_schedule(1000, &sentences).iter().map(|epoch| {
+                (epoch.fix.unwrap().ground_velocity_mps).map(|[_, east_mps]| east_mps.round())
+            }));
+        let expected = expected.map(|is_known| is_known.then_some(5.0)).repeat(2);
+        assert_eq!(east_speeds_mps, expected, "{sentences:?}");
+    }
+}
+
+#[test]
+fn gsa_of_mode_2_with_the_satellites_of_a_3d_fix_keeps_the_height() {
+    let many = "GPGSA,A,2,03,06,07,11,19,,,,,,,,1.3,1.0,0.8,1";
+    let few = "GNGSA,A,2,20,17,23,14,,,,,,,,,1.3,1.0,0.8,3";
+    for (sentences, expected_has_height) in [
+        (&[many][..], true),
+        (&[few, many, few], true),
+        (&[few], false),
+        (&[many, "GPGSV,1,1,00", few], false),
+        (&[&many.replace(",A,", ",M,")], false),
+        (&[&many.replace("0.8", "")], false),
+        (&[&many.replace("1.3", "34.7")], false),
+    ] {
+        let bodies = sentences.iter().chain(&[GGA, RMC]);
+        let log = Vec::from_iter(bodies.flat_map(|body| append_checksum(body.as_bytes())));
+        let altitude_m = decode_log(&log)[0].epoch.fix.unwrap().altitude_hae_m;
+        assert_eq!(altitude_m.is_some(), expected_has_height, "{sentences:?}");
+    }
+}
+
+#[test]
 fn receiver_that_contradicts_itself_has_no_fix() {
     let void = "GNRMC,235959.00,V,,,,,,,311226,,,N";
     for (rmc, interval_ms) in [
@@ -314,6 +361,7 @@ fn declared_datum_is_converted_or_refused() {
         ("999,,0.0,N,0.0,E,0.0,W84", Some([0.0, 0.0])),
         ("NAS,C,0.0090,N,0.0660,E,0.0,W84", Some([-0.009, -0.066])),
         ("999,,0.08,S,0.07,W,-47.7,W84", Some([0.08, 0.07])),
+        ("NAR,C", Some([0.0, 0.0])),
         ("NAS,C", None),
         ("NAS,C,0.0,N,0.0,E,0.0,W84", None),
         ("NAS,C,0.1,N,0.1,E,0.0,W72", None),
@@ -512,7 +560,12 @@ fn gpsd_epoch_that_is_split_into_two_reports_is_complete() {
 
 #[test]
 fn gpsd_positions_in_another_datum_are_refused() {
-    for (datum, expected_has_fix) in [("WGS84", true), ("NAS", false)] {
+    for (datum, expected_has_fix) in [
+        ("WGS84", true),
+        ("NAD83", true),
+        ("NAD27", false),
+        ("NAS", false),
+    ] {
         let mut decoder = GpsdDecoder::default();
         decode_tpv(
             &mut decoder,
@@ -564,13 +617,62 @@ fn gpsd_devices_are_not_mixed() {
     let mut decoder = GpsdDecoder::default();
     decoder.decode_line(br#"{"class":"DEVICES","devices":[]}"#);
     assert!(decoder.take_warning().unwrap().contains("no receiver"));
-    assert_eq!(decode_devices(&mut decoder, 0..5, &devices).0, [44.0; 3]);
+    let (latitudes_deg, warning) = decode_devices(&mut decoder, 0..5, &devices);
+    assert_eq!(latitudes_deg, [44.0; 3]);
+    assert!(
+        warning
+            .unwrap()
+            .contains(r#""/dev/a" is read and "/dev/b" is ignored"#)
+    );
+    assert_eq!(
+        decode_devices(&mut decoder, 5..12, &devices[2..]),
+        (vec![44.0001; 3], None)
+    );
 
     let decode_configured =
         |device: &str| decode_devices(&mut GpsdDecoder::new(Some(device.into())), 0..5, &devices);
     assert_eq!(decode_configured("/dev/b").0, [44.0001; 3]);
     let (latitudes_deg, warning) = decode_configured("/dev/misspelled");
     assert!(latitudes_deg.is_empty() && warning.unwrap().contains("none from device"));
+}
+
+#[test]
+fn gpsd_receivers_are_not_compared_across_an_outage() {
+    let mut decoder = GpsdDecoder::default();
+    decode_devices(
+        &mut decoder,
+        0..5,
+        &[("/dev/a", 3, 44.0), ("/dev/b", 3, 44.0)],
+    );
+    let (latitudes_deg, warning) = decode_devices(&mut decoder, 25..30, &[("/dev/a", 3, 44.004)]);
+    assert_eq!((latitudes_deg, warning), (vec![44.004; 5], None));
+}
+
+#[test]
+fn gpsd_network_receiver_is_read_once_the_other_receiver_cannot_be_the_units() {
+    let (old, new) = ("tcp://engine-7:4001", "tcp://engine-7:4002");
+    for (first_device, listed_devices, expected_count) in [
+        (old, &[new][..], 3),
+        (old, &[old, new], 0),
+        ("/dev/unplugged", &[new], 0),
+    ] {
+        let mut decoder = GpsdDecoder::default();
+        decode_devices(&mut decoder, 0..5, &[(first_device, 3, 44.0)]);
+        decoder.reset_receiver();
+        let devices = Vec::from_iter(
+            listed_devices
+                .iter()
+                .map(|path| serde_json::json!({"path": path})),
+        );
+        let list = serde_json::json!({"class": "DEVICES", "devices": devices});
+        decoder.decode_line(list.to_string().as_bytes());
+        let (latitudes_deg, _) = decode_devices(&mut decoder, 10..15, &[(new, 3, 44.0)]);
+        assert_eq!(
+            latitudes_deg.len(),
+            expected_count,
+            "{first_device}, {list}"
+        );
+    }
 }
 
 #[test]

@@ -107,17 +107,19 @@ impl Link {
         let sender = link.clone();
         thread::Builder::new().name("link".into()).spawn(move || {
             let mut warning = ThrottledWarning::default();
+            let mut source_port = 0;
             loop {
                 let started_at = Instant::now();
-                let result = Connection::open(&link.address).and_then(|connection| {
-                    let connection = Arc::new(connection);
-                    link.set_connection(Some(Arc::clone(&connection)));
-                    let reader = ConnectionReader {
-                        connection: &connection,
-                        silence_timeout,
-                    };
-                    read_connection(&link, BufReader::with_capacity(MAX_DATAGRAM_BYTES, reader))
-                });
+                let result =
+                    Connection::open(&link.address, &mut source_port).and_then(|connection| {
+                        let connection = Arc::new(connection);
+                        link.set_connection(Some(Arc::clone(&connection)));
+                        let reader = ConnectionReader {
+                            connection: &connection,
+                            silence_timeout,
+                        };
+                        read_connection(&link, BufReader::with_capacity(MAX_DATAGRAM_BYTES, reader))
+                    });
                 link.set_connection(None);
                 let error = result.err().unwrap_or(io::ErrorKind::UnexpectedEof.into());
                 warning.print(format_args!("{}: {error}; reconnecting", link.address));
@@ -154,7 +156,9 @@ enum Connection {
 }
 
 impl Connection {
-    fn open(address: &LinkAddress) -> io::Result<Self> {
+    /// A `udpout` link keeps its `source_port`, because PX4 sends only to its first partner's. The
+    /// system chooses one if it is 0 or in use.
+    fn open(address: &LinkAddress, source_port: &mut u16) -> io::Result<Self> {
         match address {
             LinkAddress::Serial { device, baud_rate } => {
                 let mut port = SerialPort::open(device, *baud_rate)?;
@@ -166,7 +170,16 @@ impl Connection {
             }
             LinkAddress::Tcp(address) => connect_tcp(address).map(Self::Tcp),
             LinkAddress::UdpIn(address) => Ok(Self::UdpIn(bind_udp(*address)?, Mutex::default())),
-            LinkAddress::UdpOut(address) => connect_udp(*address).map(Self::UdpOut),
+            LinkAddress::UdpOut(address) => {
+                let socket = match connect_udp(*address, *source_port) {
+                    Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                        connect_udp(*address, 0)
+                    }
+                    result => result,
+                }?;
+                *source_port = socket.local_addr()?.port();
+                Ok(Self::UdpOut(socket))
+            }
         }
     }
 
@@ -204,7 +217,7 @@ impl Connection {
         let Self::UdpOut(socket) = self else {
             return Ok(());
         };
-        let current_ip = connect_udp(socket.peer_addr()?)?.local_addr()?.ip();
+        let current_ip = connect_udp(socket.peer_addr()?, 0)?.local_addr()?.ip();
         if current_ip != socket.local_addr()?.ip() {
             return Err(io::Error::other(format!(
                 "the source address changed to {current_ip}"
@@ -249,10 +262,10 @@ fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
-fn connect_udp(address: SocketAddr) -> io::Result<UdpSocket> {
+fn connect_udp(address: SocketAddr, source_port: u16) -> io::Result<UdpSocket> {
     let socket = bind_udp(match address {
-        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, source_port).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, source_port).into(),
     })?;
     socket.connect(address)?;
     Ok(socket)
@@ -296,6 +309,25 @@ mod tests {
             let error = errors.recv_timeout(Duration::from_secs(60)).unwrap();
             assert_eq!(error, "no data for 500ms");
         }
+    }
+
+    #[test]
+    fn reopened_udpout_link_keeps_its_source_port() {
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        peer.set_read_timeout(Some(Duration::from_secs(60)))
+            .unwrap();
+        let address = LinkAddress::UdpOut(peer.local_addr().unwrap());
+        Link::start(address, Some(READ_TIMEOUT), |link, mut reader| {
+            link.send_bytes(b"request");
+            reader.read(&mut [0]).map(drop)
+        })
+        .unwrap();
+        let senders = [(); 3].map(|()| peer.recv_from(&mut [0; 16]).unwrap().1);
+        // Another process may take the port during one reopening.
+        assert!(
+            senders[0] == senders[1] || senders[1] == senders[2],
+            "{senders:?}"
+        );
     }
 
     #[test]

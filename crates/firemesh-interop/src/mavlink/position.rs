@@ -27,6 +27,8 @@ const MAX_UPTIME_LAG_MS: i64 = 2000;
 /// How far the estimate may be from a receiver's fix, horizontally or vertically, beyond the
 /// vehicle's movement since that fix.
 const MAX_ESTIMATE_ERROR_M: f64 = 25.0;
+/// A barometric height drifts by up to 20 m an hour. Up to this difference, the receiver's counts.
+const MAX_HEIGHT_DRIFT_M: f64 = 100.0;
 /// The age of a fix when the autopilot reports it, at most.
 const RECEIVER_LATENCY: Duration = Duration::from_millis(500);
 /// The years 1980 to 2200. A smaller timestamp is an uptime.
@@ -57,6 +59,8 @@ struct GnssStatus {
     time_ms: Option<UnixMs>,
     is_time_sampled: bool,
     geoid_separation_m: Option<f64>,
+    /// The receiver's height minus the estimate's, if the estimate has drifted.
+    height_correction_m: Option<f64>,
     /// `None` once it has been compared with the estimate.
     measurement: Option<Measurement>,
 }
@@ -88,7 +92,11 @@ impl GnssStatus {
         if !is_within_tolerance(distance_m, speed_mps) {
             self.dimension_count = 0;
         } else if !is_within_tolerance(height_error_m, to_mps(estimate.vz)) {
-            self.dimension_count = self.dimension_count.min(2);
+            if height_error_m.abs() <= MAX_HEIGHT_DRIFT_M {
+                self.height_correction_m = Some(-height_error_m);
+            } else {
+                self.dimension_count = self.dimension_count.min(2);
+            }
         }
     }
 }
@@ -198,9 +206,11 @@ impl MavlinkDecoder {
         }
     }
 
-    /// Returns the first of the receivers whose fix has the most dimensions.
+    /// Returns the first of the receivers whose fix has the most dimensions, preferring one that
+    /// confirms the estimated height.
     fn get_best_status(&self) -> Option<&GnssStatus> {
-        (self.gnss_statuses.iter().flatten().rev()).max_by_key(|status| status.dimension_count)
+        (self.gnss_statuses.iter().flatten().rev())
+            .max_by_key(|status| (status.dimension_count, status.height_correction_m.is_none()))
     }
 
     fn get_dimension_count(&self) -> u8 {
@@ -219,7 +229,10 @@ impl MavlinkDecoder {
         let boot_time_ms = self.get_receiver_boot_time_ms().or(self.boot_time_ms)?;
         let time_ms = boot_time_ms + i64::from(position.time_boot_ms);
         let is_3d = self.get_dimension_count() == 3;
-        let altitude_msl_m = is_3d.then(|| to_metres(position.alt));
+        let correction_m = self
+            .get_best_status()
+            .and_then(|status| status.height_correction_m);
+        let altitude_msl_m = is_3d.then(|| to_metres(position.alt) + correction_m.unwrap_or(0.0));
         let separation_m = self
             .get_best_status()
             .and_then(|status| status.geoid_separation_m);
@@ -271,6 +284,7 @@ fn convert_gps_raw(
         },
         time_ms: to_unix_ms(raw.time_usec),
         is_time_sampled: false,
+        height_correction_m: None,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
             .then(|| to_metres(raw.alt_ellipsoid) - to_metres(raw.alt)),

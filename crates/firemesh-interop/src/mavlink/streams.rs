@@ -20,6 +20,10 @@ const STREAMS: [(u32, Duration); 4] = [
 ];
 /// Messages are counted over this time.
 const WINDOW: Duration = Duration::from_secs(3);
+/// The first window of a connection is shorter, because its streams may be missing.
+const FIRST_WINDOW: Duration = Duration::from_secs(1);
+/// An autopilot sends a heartbeat each second, so a longer silence is an outage of the link.
+const MAX_MESSAGE_GAP: Duration = Duration::from_millis(1500);
 /// A stream with a smaller share of its expected messages is requested again.
 const MIN_RATE_RATIO: f64 = 0.6;
 
@@ -28,6 +32,10 @@ const MIN_RATE_RATIO: f64 = 0.6;
 pub struct StreamRequester {
     system_id: u8,
     window_started_at: Option<Monotonic>,
+    is_first_window: bool,
+    /// A window restarts only once, so that a sparse autopilot is still asked.
+    is_window_restarted: bool,
+    last_message_at: Option<Monotonic>,
     /// In the order of `STREAMS`.
     message_counts: [u32; STREAMS.len()],
     has_fix: bool,
@@ -38,37 +46,63 @@ impl StreamRequester {
         Self {
             system_id,
             window_started_at: None,
+            is_first_window: true,
+            is_window_restarted: false,
+            last_message_at: None,
             message_counts: [0; STREAMS.len()],
             has_fix: false,
         }
     }
 
     /// `has_fix` says whether `message` completed a fix.
-    pub fn count_message(&mut self, header: MavHeader, message: &MavMessage, has_fix: bool) {
+    pub fn count_message(
+        &mut self,
+        now: Monotonic,
+        header: MavHeader,
+        message: &MavMessage,
+        has_fix: bool,
+    ) {
         self.has_fix |= has_fix;
-        if is_from_autopilot(header, self.system_id)
-            && let Some(index) = STREAMS
-                .iter()
-                .position(|(id, _)| *id == message.message_id())
+        if !is_from_autopilot(header, self.system_id) {
+            return;
+        }
+        // A silent link says nothing about the rates, and a request would slow a faster stream.
+        let previous_at = self.last_message_at.replace(now);
+        if !self.is_window_restarted
+            && previous_at.is_none_or(|previous_at| now - previous_at > MAX_MESSAGE_GAP)
+        {
+            self.window_started_at = Some(now);
+            self.is_window_restarted = true;
+            self.is_first_window |= previous_at.is_none();
+            self.message_counts = [0; STREAMS.len()];
+        }
+        if let Some(index) = STREAMS
+            .iter()
+            .position(|(id, _)| *id == message.message_id())
         {
             self.message_counts[index] = self.message_counts[index].saturating_add(1);
         }
     }
 
-    /// Returns the commands that are due: all at the first call, and then those of slow streams.
+    /// Returns the commands for missing and slow streams, at the end of each window.
     pub fn poll_requests(&mut self, now: Monotonic) -> Vec<MavMessage> {
-        let elapsed = self.window_started_at.map(|started_at| now - started_at);
-        if elapsed.is_some_and(|elapsed| elapsed < WINDOW) {
+        let elapsed = now - *self.window_started_at.get_or_insert(now);
+        if elapsed
+            < if self.is_first_window {
+                FIRST_WINDOW
+            } else {
+                WINDOW
+            }
+        {
             return Vec::new();
         }
         let is_slow = |interval: Duration, count: u32| {
-            elapsed.is_none_or(|elapsed| {
-                interval.saturating_mul(count) < elapsed.mul_f64(MIN_RATE_RATIO)
-            })
+            interval.saturating_mul(count) < elapsed.mul_f64(MIN_RATE_RATIO)
         };
         // Most vehicles have no second receiver, so its absence matters only without a fix.
-        let is_needed =
-            |id, count| id != GPS2_RAW_DATA::ID || elapsed.is_none() || count > 0 || !self.has_fix;
+        let is_needed = |id, count| {
+            id != GPS2_RAW_DATA::ID || self.is_first_window || count > 0 || !self.has_fix
+        };
         let requests = (STREAMS.into_iter().zip(self.message_counts))
             .filter(|&((id, interval), count)| is_slow(interval, count) && is_needed(id, count))
             .map(|((id, interval), _)| {
@@ -84,6 +118,8 @@ impl StreamRequester {
             .collect();
         *self = Self {
             window_started_at: Some(now),
+            is_first_window: false,
+            last_message_at: self.last_message_at,
             ..Self::new(self.system_id)
         };
         requests

@@ -16,12 +16,23 @@ const FIRE_NAME_KEYS: [&str; 3] = ["poly_IncidentName", "attr_IncidentName", "In
 const IRWIN_KEYS: [&str; 3] = ["poly_IRWINID", "attr_IrwinID", "IRWINID"];
 const FIRE_NUMBER_KEYS: [&str; 2] = ["attr_UniqueFireIdentifier", "UniqueFireIdentifier"];
 const CATEGORY_KEYS: [&str; 2] = ["poly_FeatureCategory", "FeatureCategory"];
+const HEAT_PERIMETER_PHRASE: &str = "heat perimeter";
 /// The layers of an infrared product, which together are one fire.
 const HEAT_PHRASES: [&str; 4] = [
-    "heat perimeter",
+    HEAT_PERIMETER_PHRASE,
     "intense heat",
     "scattered heat",
     "isolated heat",
+];
+/// A label of only these words names a layer, and no fire.
+const HEAT_WORDS: [&str; 7] = [
+    "heat",
+    "perimeter",
+    "intense",
+    "scattered",
+    "isolated",
+    "sources",
+    "ir",
 ];
 /// Ground that the infrared sensor could not see.
 const OBSCURED_PHRASES: [&str; 4] = ["imagery obscured", "cloud cover", "cloud aoi", "no data"];
@@ -54,27 +65,57 @@ impl PerimeterFile {
         }
         // Within a product, a layer's name or a serial number does not tell fires apart.
         let fallback_name = [own_name, folder].into_iter().flatten().find(|label| {
-            layer_name.is_none()
-                || !contains_phrase(label, &HEAT_PHRASES) && label.contains(char::is_alphabetic)
+            layer_name.is_none() || !contains_phrase(label, &HEAT_PHRASES) && !is_layer_label(label)
         });
+        let fire_name = find_value(&FIRE_NAME_KEYS);
+        let is_heat_detail = layer_name.is_some_and(|label| !is_heat_perimeter(label))
+            && fire_name.is_none()
+            && (fallback_name.is_none() || folder.is_some_and(is_layer_label));
         let is_other_category = |category: &&str| {
             layer_name.is_none() && !contains_phrase(category, &FIRE_CATEGORY_PHRASES)
         };
         let mapped_time = find_value(&MAPPED_TIME_KEYS);
         let mapped_time_ms = mapped_time.and_then(parse_mapped_time);
         self.features.push(Feature {
-            name: (find_value(&FIRE_NAME_KEYS).or(fallback_name)).map(str::to_owned),
+            name: fire_name.or(fallback_name).map(str::to_owned),
             identifiers: [&IRWIN_KEYS[..], &FIRE_NUMBER_KEYS]
                 .into_iter()
                 .filter_map(|keys| find_value(keys).map(str::to_owned))
                 .collect(),
             layer_name: layer_name.map(str::to_owned),
+            is_heat_detail,
             category: category.filter(is_other_category).map(str::to_owned),
             mapped_time_ms,
             unreadable_time: (mapped_time.filter(|_| mapped_time_ms.is_none())).map(str::to_owned),
             rings,
         });
     }
+}
+
+/// Gives the heat details the name of the heat perimeters, if those all have the same.
+pub(super) fn name_heat_details(features: &mut [Feature]) {
+    let mut names = (features.iter())
+        .filter(|feature| feature.layer_name.as_deref().is_some_and(is_heat_perimeter))
+        .map(|feature| feature.name.clone());
+    if let Some(name) = names.next()
+        && names.all(|other| other == name)
+    {
+        for feature in features.iter_mut().filter(|feature| feature.is_heat_detail) {
+            feature.name.clone_from(&name);
+        }
+    }
+}
+
+fn is_heat_perimeter(label: &str) -> bool {
+    contains_phrase(label, &[HEAT_PERIMETER_PHRASE])
+}
+
+/// Returns whether `label` has only numbers and `HEAT_WORDS`.
+fn is_layer_label(label: &str) -> bool {
+    (label
+        .to_lowercase()
+        .split(|character: char| !character.is_alphabetic()))
+    .all(|word| word.is_empty() || HEAT_WORDS.contains(&word))
 }
 
 /// Ignores letter case and separators, which differ between products.

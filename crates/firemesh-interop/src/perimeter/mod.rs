@@ -46,6 +46,8 @@ pub struct Feature {
     pub identifiers: Vec<String>,
     /// The heat layer of an infrared product.
     pub layer_name: Option<String>,
+    /// It is in a heat layer other than the perimeter, and has no label that names a fire.
+    pub is_heat_detail: bool,
     /// A category that does not mean burned ground, such as a flight restriction.
     pub category: Option<String>,
     pub mapped_time_ms: Option<UnixMs>,

@@ -6,6 +6,7 @@ use std::fmt;
 use geo::{BoundingRect, Distance, Euclidean, MultiPoint, Rect};
 use unicode_normalization::UnicodeNormalization;
 
+use super::attributes::name_heat_details;
 use super::outline::METRES_PER_DEGREE;
 use super::{Feature, ImportError};
 
@@ -38,9 +39,10 @@ struct Candidate {
 
 /// Every feature must have a vertex.
 pub(super) fn select_features(
-    features: Vec<Feature>,
+    mut features: Vec<Feature>,
     selection: Selection,
 ) -> Result<Vec<Feature>, ImportError> {
+    name_heat_details(&mut features);
     let mut candidates = group_features(features);
     match selection {
         Selection::Only if candidates.len() > 1 => {

@@ -9,6 +9,8 @@ use super::IncompleteReason;
 const CONTACT_TIMEOUT_MS: u64 = 5000;
 /// The mesh spreads a silent unit's last update within this time.
 const CATCH_UP_MS: u64 = 10_000;
+/// A new perimeter usually follows its announcement within this time.
+const PERIMETER_TRANSFER_MS: u64 = 3000;
 
 /// Version 0 is no perimeter.
 #[derive(Clone, Copy)]
@@ -22,6 +24,9 @@ pub(super) struct Coverage {
     own_unit: UnitId,
     slot_ms: u32,
     contact_start_ms: Option<u64>,
+    superseded_start_ms: Option<u64>,
+    /// A neighbour has had a newer perimeter for `PERIMETER_TRANSFER_MS`.
+    pub is_perimeter_overdue: bool,
     pub never_heard_count: usize,
     pub incomplete_reason: Option<IncompleteReason>,
 }
@@ -32,6 +37,8 @@ impl Coverage {
             own_unit,
             slot_ms,
             contact_start_ms: None,
+            superseded_start_ms: None,
+            is_perimeter_overdue: false,
             never_heard_count: 0,
             incomplete_reason: None,
         }
@@ -58,10 +65,15 @@ impl Coverage {
         let has_contact = peers.clone().next().is_none() || peers.clone().any(is_heard);
         self.contact_start_ms =
             has_contact.then(|| self.contact_start_ms.unwrap_or(time.monotonic_ms));
+        let is_superseded = perimeter.announced > Some(perimeter.held);
+        self.superseded_start_ms =
+            is_superseded.then(|| self.superseded_start_ms.unwrap_or(time.monotonic_ms));
+        self.is_perimeter_overdue = (self.superseded_start_ms)
+            .is_some_and(|start_ms| time.monotonic_ms >= start_ms + PERIMETER_TRANSFER_MS);
         self.incomplete_reason = match self.contact_start_ms {
             _ if time.gnss_ms.is_none() => Some(IncompleteReason::NoTime),
             None => Some(IncompleteReason::NoContact),
-            _ if perimeter.announced > Some(perimeter.held) => Some(IncompleteReason::CatchingUp),
+            _ if is_superseded => Some(IncompleteReason::CatchingUp),
             // A stored perimeter may be superseded, until a neighbour announces its own.
             Some(start_ms) => (time.monotonic_ms < start_ms + CATCH_UP_MS
                 && !(perimeter.held > 0
@@ -113,6 +125,7 @@ mod tests {
                 is_complete,
                 "at {time_ms} ms"
             );
+            assert_eq!(coverage.is_perimeter_overdue, time_ms == 60_000);
         }
     }
 }

@@ -108,6 +108,11 @@ impl AlertEvaluator {
         }
     }
 
+    /// Returns whether, at the latest pass, a neighbour had held a newer perimeter for seconds.
+    pub(crate) fn is_perimeter_overdue(&self) -> bool {
+        self.lock_state().coverage.is_perimeter_overdue
+    }
+
     /// Fails if the node holds a perimeter that it cannot read.
     pub fn load_perimeter(&self) -> Result<Option<Arc<LoadedPerimeter>>, String> {
         let mut evaluator = self.lock_state();

@@ -196,7 +196,7 @@ fn select_threats(
             let fix = get_reportable_fix(track)?;
             let min_ratio = f64::from(track.entry.trust != Trust::Trusted);
             let ratio = own_fix.map_or(0.0, |own| {
-                compute_closest_approach(&own, &fix, separation).separation_ratio
+                compute_closest_approach(&own, &fix, separation).threat_rank
             });
             Some((ratio.max(min_ratio), track.profile.unit.to_index()))
         })
@@ -301,6 +301,23 @@ mod tests {
         let node = create_node();
         let indexes = select_threats(&node, get_signed_fix(&node), &Separation::default(), 10, 1);
         assert_eq!(indexes, [2, 6, 7, 1, 5, 3]);
+    }
+
+    #[test]
+    fn drone_of_unknown_velocity_does_not_displace_a_measured_conflict() {
+        let node = create_node();
+        node.update_state(|state| {
+            // Drone 2 hovers 45 m away, and drone 1 is 110 m away.
+            for (index, latitude, ground_velocity) in [(1, 100, None), (2, 40, Some([0, 0]))] {
+                let mut entry = state.units[index].as_ref().unwrap().entry.unwrap();
+                let fix = entry.report.fix.as_mut().unwrap();
+                (fix.latitude, fix.ground_velocity) = (latitude, ground_velocity);
+                entry.sequence += 1;
+                state.apply_event(&FeedEvent::Shown(entry));
+            }
+        });
+        let indexes = select_threats(&node, get_signed_fix(&node), &Separation::default(), 2, 0);
+        assert_eq!(indexes, [2, 1]);
     }
 
     #[test]

@@ -108,7 +108,7 @@ fn read_positions(
         let epochs = decoder.decode_message(read_monotonic_clock(), header, &message);
         if let Some(requester) = &mut *lock_requester(requester) {
             let has_fix = epochs.iter().any(|epoch| epoch.epoch.fix.is_some());
-            requester.count_message(header, &message, has_fix);
+            requester.count_message(read_monotonic_clock(), header, &message, has_fix);
         }
         sink.send_epochs(epochs);
     }

@@ -192,24 +192,18 @@ fn marked_drone_raises_an_alert_and_is_still_reported_to_autopilots() {
 fn descent_of_an_nmea_drone_onto_another_is_a_collision() {
     let fleet = Fleet::enroll();
     let receivers = [4.0; 2].map(Receiver::start_stationary);
-    receivers[1].set_script(|time_ms| format_epoch_at_altitude(time_ms, 4.0, 1227.4));
+    // An unknown climb is a conflict, so Bravo is far away until both sources have derived theirs.
+    receivers[1].set_script(|time_ms| format_epoch_at_altitude(time_ms, 6.0, 1227.4));
     let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
     let _bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
     alpha.wait_until_live("Bravo");
-    // The two may conflict until their sources have derived a climb rate.
-    wait_until(
-        "level drones 100 m apart have no conflict",
-        STARTUP_TIMEOUT,
-        || {
-            let is_level = |name| {
-                alpha
-                    .find_unit(name)
-                    .is_some_and(|unit| unit.climb_mps == Some(0.0))
-            };
-            let is_clear = find_alert(&alpha, AlertKind::DroneConflict).is_none();
-            (is_level("Alpha") && is_level("Bravo") && is_clear).then_some(())
-        },
-    );
+    let [alpha_fix, _] = ["Alpha", "Bravo"]
+        .map(|name| alpha.wait_for_unit(name, STARTUP_TIMEOUT, |unit| unit.climb_mps == Some(0.0)));
+    receivers[1].set_script(|time_ms| format_epoch_at_altitude(time_ms, 4.0, 1227.4));
+    alpha.wait_for_unit("Bravo", STARTUP_TIMEOUT, |unit| {
+        (unit.latitude_deg, unit.longitude_deg) == (alpha_fix.latitude_deg, alpha_fix.longitude_deg)
+    });
+    assert_eq!(find_alert(&alpha, AlertKind::DroneConflict), None);
 
     let start_ms = read_wall_clock_ms();
     receivers[1].set_script(move |time_ms| {
@@ -218,8 +212,10 @@ fn descent_of_an_nmea_drone_onto_another_is_a_collision() {
     alpha.wait_for_unit("Bravo", STARTUP_TIMEOUT, |unit| {
         unit.climb_mps == Some(-6.0)
     });
+    let compute_expected_s = || 100.0 / 6.0 - (read_wall_clock_ms() - start_ms) as f64 / 1000.0;
+    let before_request_s = compute_expected_s();
     let alert = find_alert(&alpha, AlertKind::DroneConflict).unwrap();
-    let expected_s = 100.0 / 6.0 - (read_wall_clock_ms() - start_ms) as f64 / 1000.0;
+    let after_request_s = compute_expected_s();
     let Some(Measurements::Approach {
         time_to_closest_s,
         horizontal_m,
@@ -230,7 +226,7 @@ fn descent_of_an_nmea_drone_onto_another_is_a_collision() {
     };
     assert_eq!((horizontal_m, vertical_m), (0.0, Some(0.0)));
     assert!(
-        (expected_s - 1.5..expected_s + 0.5).contains(&time_to_closest_s),
+        (after_request_s - 1.5..before_request_s + 0.5).contains(&time_to_closest_s),
         "{alert:?}"
     );
 }

@@ -99,7 +99,9 @@ fn list_alerts(source: &EventSource) -> Vec<(UnitId, CotAlert)> {
     let own_unit = source.handle.read_state(|state| state.own_unit);
     // A client that lists no alert reads as "all clear", so a lasting gap is an alert too.
     let gaps = (report.incomplete_reasons.iter())
-        .filter(|&&reason| reason != IncompleteReason::CatchingUp)
+        .filter(|&&reason| {
+            reason != IncompleteReason::CatchingUp || source.alerts.is_perimeter_overdue()
+        })
         .map(|reason| CotAlert {
             id: format!("{}-{own_unit}", to_variant_name(reason)),
             title: "Alerts may be missing",
@@ -127,5 +129,41 @@ fn convert_alert(alert: &Alert) -> CotAlert {
         subject: alert.callsigns.join(" and "),
         details: alert.describe_details() + &age,
         is_geofence_breach: alert.kind == AlertKind::InsideBurnedGround,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::{FeedEvent, TimeBase};
+
+    use super::*;
+    use crate::alerts::AlertEvaluator;
+    use crate::handle::NodeHandle;
+    use crate::shared::NodeState;
+
+    #[test]
+    fn superseded_perimeter_is_a_gap_and_other_catching_up_is_none() {
+        let mut state = NodeState::new(UnitId(0), 500);
+        state.apply_event(&FeedEvent::TimeSet(TimeBase {
+            offset_micros: 1_800_000_000_000_000,
+        }));
+        let handle = NodeHandle::new(state, drop);
+        let source = EventSource {
+            alerts: AlertEvaluator::new(Default::default(), handle.clone()).unwrap(),
+            handle,
+            alert_kinds: vec![AlertKind::InsideBurnedGround],
+            send_perimeter: false,
+            style: Default::default(),
+            batch_count: 1,
+            batch_interval: REPEAT_INTERVAL,
+        };
+        assert!(list_alerts(&source).is_empty());
+        (source.handle).update_state(|state| state.status.announced_perimeter_version = Some(1));
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while list_alerts(&source).is_empty() {
+            assert!(Instant::now() < deadline, "no alert names the gap");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        assert_eq!(list_alerts(&source)[0].1.id, "catching_up-0");
     }
 }
