@@ -112,11 +112,7 @@ fn an_objection_lasts_between_infrequent_digests() {
     );
 }
 
-#[test]
-fn an_objector_is_not_overruled_while_congestion_prevents_requests() {
-    assert_safety(
-        r#"
-        seed = 128
+const SLOW_CHAIN: &str = r#"
         channel = { bitrate_bps = 500000 }
         jammer = [{ pattern = "random", loss = 0.4 }]
         group = [
@@ -130,6 +126,18 @@ fn an_objector_is_not_overruled_while_congestion_prevents_requests() {
             { at_s = 34, action = "kill", group = "crews", count = 6, duration_s = 2, disk = "empty" },
             { at_s = 22, action = "partition", sides = [["post"]], duration_s = 23 },
             { at_s = 23, action = "kill", group = "post", duration_s = 1, disk = "intact" },
-        ]"#,
-    );
+        ]"#;
+
+#[test]
+fn an_objector_is_not_overruled_while_congestion_prevents_requests() {
+    assert_safety(&format!("seed = 128{SLOW_CHAIN}"));
+}
+
+/// Known issue "An older position after a restart" in README.md. About one seed in eight shows it.
+#[test]
+#[should_panic(expected = "before its restart")]
+fn neighbours_that_all_lack_a_head_do_not_confirm_an_older_one() {
+    for seed in 1..=80 {
+        assert_safety(&format!("seed = {seed}{SLOW_CHAIN}"));
+    }
 }

@@ -37,6 +37,36 @@ fn a_node_that_no_neighbour_hears_does_not_overrule_them() {
     );
 }
 
+/// The holder's partition stands for a path of several lossy hops.
+#[test]
+fn a_brief_agreement_after_a_long_disagreement_releases_no_head() {
+    let (silent, restarted, neighbour, holder) = (0, 1, 2, 3);
+    let mut mesh = Mesh::start(4, |_| {});
+    let old_files = mesh.nodes[restarted].files.clone();
+    mesh.run_for(3);
+    mesh.nodes[neighbour].partition = 1;
+    mesh.run_for(3);
+    mesh.kill_node(silent);
+    mesh.run_for(8);
+    let last_sequence = mesh.nodes[restarted].entries[&silent].sequence;
+    mesh.kill_node(restarted);
+    (mesh.nodes[restarted].files, mesh.nodes[restarted].partition) = (old_files, 2);
+    mesh.start_node(restarted);
+    mesh.check_for(12, |mesh| mesh.replay_frames(restarted, &[neighbour], 0));
+    let assert_no_older_update = |mesh: &mut Mesh| {
+        let entry = mesh.nodes[restarted].entries[&silent];
+        assert!(
+            entry.is_from_before_restart || entry.sequence == last_sequence,
+            "{entry:?} is shown, after sequence {last_sequence}"
+        );
+    };
+    mesh.nodes[restarted].partition = 1;
+    mesh.check_for(5, assert_no_older_update);
+    mesh.nodes[holder].partition = 1;
+    mesh.check_for(10, assert_no_older_update);
+    assert!(!mesh.nodes[restarted].entries[&silent].is_from_before_restart);
+}
+
 /// Every node has its own partition, and hears the others `LATENCY_MS` late.
 #[test]
 fn a_restarted_node_fetches_a_silent_head_through_a_radio_with_latency() {

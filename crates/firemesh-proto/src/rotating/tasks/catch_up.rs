@@ -32,6 +32,8 @@ pub struct CatchUp {
     /// The sum of the silent heads' slots, and when it last changed or the channel was congested.
     silent_slot_sum: Slot,
     unstable_ms: Ms,
+    /// The first and the last time at which most senders did not agree, since they last did for long enough.
+    disagreement_ms: Option<[Ms; 2]>,
     /// When `is_informed` was last true.
     informed_ms: Ms,
     /// When the current contact began, and when a digest or another unit's new head last renewed it.
@@ -53,6 +55,7 @@ impl CatchUp {
             comparisons: BTreeMap::new(),
             silent_slot_sum: 0,
             unstable_ms: NEVER,
+            disagreement_ms: None,
             informed_ms: NEVER,
             contact_start_ms: NEVER,
             contact_ms: NEVER,
@@ -153,7 +156,7 @@ impl CatchUp {
         if context.replica.picture.is_holding_back() || !self.held_back.is_empty() {
             self.release_heads(context, surveyor);
         } else {
-            self.unstable_ms = now_ms;
+            (self.unstable_ms, self.disagreement_ms) = (now_ms, None);
         }
         // The file of the last boot stays until its heads are verified.
         if uptime_ms >= CATCH_UP_MS
@@ -253,7 +256,22 @@ impl CatchUp {
         {
             self.unstable_ms = now_ms;
         }
-        2 * agreeing_count > self.comparisons.len() || now_ms - self.unstable_ms >= MAX_OBJECTION_MS
+        self.has_lasting_agreement(now_ms) || now_ms - self.unstable_ms >= MAX_OBJECTION_MS
+    }
+
+    /// After a long disagreement, newer heads may still be some hops away, so the agreement must last longer.
+    fn has_lasting_agreement(&mut self, now_ms: Ms) -> bool {
+        if 2 * self.count_senders(Ordering::Equal) <= self.comparisons.len() {
+            let start_ms = self
+                .disagreement_ms
+                .map_or(now_ms, |[start_ms, _]| start_ms);
+            self.disagreement_ms = Some([start_ms, now_ms]);
+        }
+        self.disagreement_ms.take_if(|[start_ms, end_ms]| {
+            let duration_ms = *end_ms - self.contact_start_ms.max(*start_ms);
+            now_ms - *end_ms > (duration_ms - MAX_OBJECTION_MS).clamp(0, MAX_OBJECTION_MS)
+        });
+        self.disagreement_ms.is_none()
     }
 
     fn count_senders(&self, ordering: Ordering) -> usize {
