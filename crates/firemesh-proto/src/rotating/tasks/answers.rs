@@ -29,8 +29,11 @@ const UNLOCATED_ROUND_COUNT: u64 = 10;
 
 /// An honest node asks one holder no more often.
 const MIN_REQUEST_INTERVAL_MS: Ms = 20;
-/// The airtime of the roster's certificates that a holder may send at once, in bytes.
-const CERTIFICATE_BURST_BYTES: f64 = 4000.0;
+/// The roster's certificates that a holder may send at once, in seconds of its rate. A rogue draws
+/// the bursts of all holders together.
+const CERTIFICATE_BURST_S: f64 = 2.0;
+/// What full pressure adds to the cost of such a certificate.
+const PRESSURE_CERTIFICATE_COST: f64 = 15.0;
 
 #[derive(Default)]
 pub struct Answers {
@@ -445,7 +448,8 @@ fn answer_roster_certificates(
     ranking: &Ranking,
 ) -> usize {
     let rate = context.load.get_member_rate(CERTIFICATE_ANSWER_SHARE) / CLASS_COUNT as f64;
-    budget.set_rate(rate, CERTIFICATE_BURST_BYTES);
+    budget.set_rate(rate, rate * CERTIFICATE_BURST_S);
+    let cost_factor = 1.0 + PRESSURE_CERTIFICATE_COST * get_pressure(context);
     let units = (0..context.replica.directory.get_unit_count() as u16).map(UnitId);
     let mut byte_count = 0;
     for unit in units.filter(|unit| request.lacks_certificate(*unit)) {
@@ -463,7 +467,7 @@ fn answer_roster_certificates(
             if length == 0 {
                 break;
             }
-            budget.charge(context.load.get_cost(length));
+            budget.charge(cost_factor * context.load.get_cost(length));
             byte_count += length;
         }
     }
