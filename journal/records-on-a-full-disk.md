@@ -11,3 +11,6 @@ The history is synced with the picture, every 4 s, and the alert log at each cha
 **Cost.** That space, and two more syncs in 4 s. Another program can take the freed space first. The status then reports the failed store.
 
 **Tests.** `records_are_stored_on_a_disk_that_has_filled_since_the_start` and `history_is_synced_with_the_picture`.
+
+**Follow-up.** A tester used up the reserve with one enrolment of 140 units, because growth costs twice, and the failed copy kept the space. The spare room is
+now 1 MiB, allocated without writes, and a failed copy is emptied. Test: `reserve_holds_an_enrollment_of_600_units_and_survives_a_failed_store`.

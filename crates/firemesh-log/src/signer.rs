@@ -37,6 +37,8 @@ pub struct Signer {
     last_request_slot: Option<Slot>,
     /// The slots that began during the last write of the counter.
     write_slot_count: u64,
+    /// Whether the last reservation was lengthened for a slow disk.
+    is_extended: bool,
     /// No update, and no link, may use a lower slot.
     min_slot: Slot,
     last_signed: Option<HashedUpdate>,
@@ -55,6 +57,7 @@ impl Signer {
             in_flight: None,
             last_request_slot: None,
             write_slot_count: 0,
+            is_extended: false,
             min_slot: 0,
             last_signed: None,
             max_signed_slot: None,
@@ -110,11 +113,23 @@ impl Signer {
         let mut duration_ms = RESERVATION_MS.max(slot_ms);
         // On a slow disk, a reservation must outlast its own write and the next.
         let write_ms = self.write_slot_count.saturating_mul(slot_ms);
-        if write_ms > RENEWAL_MS.max(slot_ms) {
+        let is_slow = write_ms > RENEWAL_MS.max(slot_ms);
+        if is_slow {
             duration_ms += 2 * write_ms.min(MAX_WRITE_MS);
         }
         let last_slot = add_ms(current_slot, duration_ms);
-        let first_slot = match &self.reserved {
+        let first_slot = match &mut self.reserved {
+            // The disk is fast again, and a restart would wait for the surplus. Signing gives it
+            // up before the disk does.
+            Some(range)
+                if self.is_extended
+                    && !is_slow
+                    && last_slot < *range.end()
+                    && self.max_signed_slot <= Some(last_slot) =>
+            {
+                *range = *range.start()..=last_slot;
+                *range.start()
+            }
             Some(range) if add_ms(*range.end(), RENEWAL_MS.max(slot_ms)) > last_slot => {
                 return None;
             }
@@ -125,6 +140,7 @@ impl Signer {
         counter.insert(first_slot..=last_slot, current_slot);
         self.in_flight = Some(first_slot..=last_slot);
         (self.last_request_slot, self.write_slot_count) = (Some(current_slot), 0);
+        self.is_extended = is_slow;
         Some(COUNTER_FORMAT.encode(&counter))
     }
 

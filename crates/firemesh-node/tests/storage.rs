@@ -300,3 +300,23 @@ fn unreadable_files_are_renamed_and_replaced() {
         assert!(directory.path().join(format!("{name}.unreadable")).is_dir());
     }
 }
+
+#[test]
+fn reserve_holds_an_enrollment_of_600_units_and_survives_a_failed_store() {
+    struct FullDisk;
+    impl DiskObserver for FullDisk {
+        fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+            match step {
+                DiskStep::Written("records.tmp") => Err(io::ErrorKind::StorageFull.into()),
+                _ => Ok(()),
+            }
+        }
+    }
+    const ENROLLMENT_BYTES: u64 = 600 * 540;
+    let directory = tempfile::tempdir().unwrap();
+    let state = StateDirectory::open(directory.path(), Some(Arc::new(FullDisk))).unwrap();
+    (state.directory.store_file(StateFile::Records, b"new")).unwrap_err();
+    let get_length = |name| fs::metadata(directory.path().join(name)).unwrap().len();
+    assert_eq!(get_length("records.tmp"), 0);
+    assert!(get_length("reserve") > 2 * ENROLLMENT_BYTES);
+}

@@ -281,3 +281,22 @@ fn every_slot_can_be_signed_on_a_disk_whose_writes_take_seconds() {
         }
     }
 }
+
+#[test]
+fn one_stalled_write_does_not_lengthen_the_silence_of_a_later_restart() {
+    let unit = &Fleet::new(1).units[0];
+    let mut signer = Signer::new(unit.clone(), &[], Scheme::Ed25519);
+    let mut counter = Vec::new();
+    for slot in 100..=121 {
+        if slot >= 120 {
+            signer.confirm_reservation(true);
+        }
+        counter = signer.request_reservation(slot).unwrap_or(counter);
+    }
+    let mut restarted = Signer::new(unit.clone(), &counter, Scheme::Ed25519);
+    restarted.request_reservation(124).unwrap();
+    restarted.confirm_reservation(true);
+    assert!(restarted.can_sign(127) && !restarted.can_sign(126));
+    // The shorter counter may be on the disk before its write is confirmed.
+    assert!(signer.can_sign(126) && !signer.can_sign(127));
+}

@@ -24,6 +24,8 @@ pub struct Directory {
     /// `None` without GNSS time. Every certificate is then effective, so that replayed frames
     /// cannot bring a replaced key back.
     slot: Option<Slot>,
+    /// From GNSS or the neighbours, and 0 before either. It decides only what is shown.
+    estimated_slot: Slot,
 }
 
 impl Directory {
@@ -86,6 +88,27 @@ impl Directory {
         }
     }
 
+    /// As `get_trust`, but a scheduled key replaces `key` only once its first slot is known to have come.
+    pub(super) fn get_known_trust(&self, key: KeyId) -> Trust {
+        match self.get_trust(key) {
+            Trust::Replaced if self.find_key_at(key.unit, self.estimated_slot) <= Some(key) => {
+                Trust::Trusted
+            }
+            trust => trust,
+        }
+    }
+
+    /// Returns the units for whose keys `get_known_trust` may have changed.
+    pub(super) fn set_estimated_slot(&mut self, slot: Slot) -> Vec<UnitId> {
+        let previous_slot = std::mem::replace(&mut self.estimated_slot, slot);
+        if previous_slot == slot {
+            return Vec::new();
+        }
+        (self.scheduled_units.iter().copied())
+            .filter(|unit| self.find_key_at(*unit, previous_slot) != self.find_key_at(*unit, slot))
+            .collect()
+    }
+
     /// Returns whether the certificate is new and is now the unit's effective one.
     pub(super) fn add_certificate(&mut self, certificate: Arc<Certificate>) -> bool {
         let key = certificate.key;
@@ -132,10 +155,14 @@ impl Directory {
         self.update_current_epoch(key.unit);
     }
 
-    /// A key is effective one slot early, because a node accepts updates one slot ahead.
     fn find_effective_key(&self, unit: UnitId) -> Option<KeyId> {
+        self.find_key_at(unit, self.slot.unwrap_or(Slot::MAX))
+    }
+
+    /// A key is effective one slot early, because a node accepts updates one slot ahead.
+    fn find_key_at(&self, unit: UnitId, slot: Slot) -> Option<KeyId> {
         let certificates = self.certificates.get(unit.to_index())?;
-        let last_slot = self.slot.map_or(Slot::MAX, |slot| slot + 1);
+        let last_slot = slot.saturating_add(1);
         let effective =
             (certificates.iter()).rfind(|certificate| certificate.first_slot <= last_slot);
         Some(effective.or(certificates.first())?.key)

@@ -1,6 +1,6 @@
 //! The replicated set of certificates, revocations, hop keys, proofs and the perimeter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use firemesh_log::HopKeyChunk;
@@ -127,6 +127,8 @@ pub struct RecordSet {
     /// Each chunk and its record id, by epoch and chunk index.
     hop_chunks: BTreeMap<(u32, u16), (HopKeyChunk, u64)>,
     active_hop_epoch: u32,
+    /// The record ids of the chunks that this boot has dropped.
+    expired_hop_ids: BTreeSet<u64>,
 }
 
 impl RecordSet {
@@ -221,7 +223,9 @@ impl RecordSet {
         while let Some(entry) = self.hop_chunks.first_entry()
             && entry.key().0 < self.active_hop_epoch
         {
-            self.records.remove(&entry.remove().1);
+            let (_, id) = entry.remove();
+            self.records.remove(&id);
+            self.expired_hop_ids.insert(id);
             self.refresh_digest();
         }
     }
@@ -237,6 +241,15 @@ impl RecordSet {
             (held.activation_ms, held.chunk_count) != (chunk.activation_ms, chunk.chunk_count)
                 || held.chunk_index == chunk.chunk_index && held != chunk
         })
+    }
+
+    /// Returns whether `chunk` has an earlier epoch and a later activation time than the hop key in
+    /// use, and was never held.
+    pub(super) fn is_out_of_order(&self, id: u64, chunk: &HopKeyChunk) -> bool {
+        chunk.epoch < self.active_hop_epoch
+            && !self.expired_hop_ids.contains(&id)
+            && (self.iter_epoch(self.active_hop_epoch))
+                .any(|(active, _)| active.activation_ms < chunk.activation_ms)
     }
 
     /// Returns whether the set changed.

@@ -1,8 +1,8 @@
 //! What a node has shown survives a kill, on slow and failing disks too.
 
-use firemesh_log::Authority;
+use firemesh_log::{Authority, Record};
 use firemesh_proto::StateFile;
-use firemesh_types::{FeedEvent, Trust};
+use firemesh_types::{FeedEvent, Trust, UnitId};
 
 use crate::mesh::{Mesh, Node};
 
@@ -118,5 +118,54 @@ fn second_perimeter_of_one_version_is_refused() {
     for node in &mesh.nodes {
         let is_perimeter = |event: &&FeedEvent| matches!(event, FeedEvent::PerimeterSet { .. });
         assert_eq!(node.feed.iter().filter(is_perimeter).count(), 1);
+    }
+}
+
+#[test]
+fn hop_key_of_an_authority_that_is_several_epochs_behind_is_refused() {
+    let mut mesh = Mesh::start(4);
+    let backup = Authority::decode(&mesh.authority.encode()).unwrap();
+    let mut records = mesh.revoke_unit(3);
+    mesh.run_for(1);
+    let (activation_ms, seed) = (mesh.get_unix_ms() + 3_600_000, mesh.make_seed());
+    let scheduled = mesh.authority.revoke(&[UnitId(3)], activation_ms, &seed);
+    let scheduled = scheduled.unwrap();
+    mesh.submit_records(0, &scheduled);
+    let newest = mesh.revoke_unit(3);
+    mesh.submit_records(0, &newest);
+    mesh.run_for(20);
+    assert_eq!(mesh.get_status(0).hop_key_epoch, 3);
+    let is_refusal = |event: &FeedEvent| matches!(event, FeedEvent::RecordRefused(_));
+    // A late first submission, and a repeated one.
+    records.extend(scheduled);
+    mesh.submit_records(0, &records);
+    mesh.run_for(1);
+    assert!(!mesh.nodes[0].has_event(is_refusal));
+
+    mesh.authority = backup;
+    let revocation = mesh.revoke_unit(2);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(1);
+    assert!(mesh.nodes[0].has_event(is_refusal));
+}
+
+#[test]
+fn restarted_node_shows_a_key_as_replaced_only_from_its_scheduled_time() {
+    for has_gnss in [true, false] {
+        let mut mesh = Mesh::start(4);
+        let first_slot = (mesh.authority.incident()).to_slot(mesh.get_unix_ms() + 40_000);
+        let seed = mesh.make_seed();
+        let identity = mesh.authority.rotate(UnitId(3), first_slot, &seed).unwrap();
+        mesh.submit_records(0, &[Record::Certificate(identity.certificate)]);
+        mesh.kill_node(3);
+        mesh.run_for(15);
+        mesh.kill_node(0);
+        mesh.nodes[0].stored_picture = Vec::from_iter(mesh.nodes[0].get_entry(3));
+        mesh.nodes[0].has_gnss = has_gnss;
+        mesh.start_node(0);
+        mesh.run_step();
+        let is_replaced = |nodes: &[Node]| nodes[0].get_entry(3).unwrap().trust == Trust::Replaced;
+        assert!(!mesh.run_until(20, is_replaced), "has_gnss: {has_gnss}");
+        assert!(mesh.run_until(12, is_replaced), "has_gnss: {has_gnss}");
     }
 }

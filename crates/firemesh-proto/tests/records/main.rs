@@ -4,6 +4,7 @@
 mod convergence;
 mod durability;
 mod forks;
+mod known_issues;
 mod mesh;
 mod radio;
 mod rejoin;

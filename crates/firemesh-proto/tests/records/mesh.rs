@@ -51,6 +51,8 @@ pub struct Node {
     pub partition: u8,
     pub wall_clock_error_ms: i64,
     pub has_gnss: bool,
+    /// Without it, the receiver reports only the time.
+    pub has_fix: bool,
     pub gnss_error_ms: i64,
     /// The bytes of all frames of `FrameType::Record` that the node has sent.
     pub record_byte_count: usize,
@@ -59,6 +61,7 @@ pub struct Node {
     pub store_delay_ms: u64,
     pub is_disk_full: bool,
     pub files: BTreeMap<StateFile, Vec<u8>>,
+    pub stored_picture: Vec<PictureEntry>,
     /// The events of the current boot.
     pub feed: Vec<FeedEvent>,
     protocol: Option<RotatingNode>,
@@ -118,12 +121,14 @@ impl Mesh {
                 partition: 0,
                 wall_clock_error_ms: 0,
                 has_gnss: true,
+                has_fix: true,
                 gnss_error_ms: 0,
                 record_byte_count: 0,
                 radio: Radio::new(self.radio_kind),
                 store_delay_ms: 0,
                 is_disk_full: false,
                 files: BTreeMap::new(),
+                stored_picture: Vec::new(),
                 feed: Vec::new(),
                 protocol: None,
                 stores: VecDeque::new(),
@@ -168,11 +173,11 @@ impl Mesh {
                 counter: read_file(StateFile::Counter),
                 records: read_file(StateFile::Records),
                 heads: read_file(StateFile::Heads),
+                picture: node.stored_picture.clone(),
                 history_segments: Vec::from_iter(node.files.keys().filter_map(|file| match file {
                     StateFile::History(segment) if self.is_history_restored => Some(*segment),
                     _ => None,
                 })),
-                ..StoredState::default()
             },
         };
         node.protocol = Some(RotatingNode::new(&boot));
@@ -326,7 +331,7 @@ impl Node {
     }
 
     fn feed_position(&mut self, now: Monotonic, time_ms: UnixMs, index: usize) {
-        let fix = Some(GnssFix {
+        let fix = self.has_fix.then_some(GnssFix {
             latitude_deg: 40.0 + 1e-5 * index as f64,
             longitude_deg: -120.0,
             altitude_hae_m: None,

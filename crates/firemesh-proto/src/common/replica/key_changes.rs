@@ -33,6 +33,11 @@ impl<Chains: ChainStore> Replica<Chains> {
                 self.replace_key(now, key, outputs);
             }
         }
+        if slot > 0 {
+            for unit in self.directory.set_estimated_slot(slot) {
+                self.record_store.defer_replacement(now, unit);
+            }
+        }
         let own_key = self.get_own_key();
         let is_retired = self.has_gnss_time() && !self.directory.is_current(own_key);
         let is_due = |standby: &mut Arc<Identity>| match &standby.certificate {

@@ -150,7 +150,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         replica.insert_identity_records(boot.now, &mut outputs);
         replica.show_boot_flags(&mut outputs);
         for entry in &boot.stored.picture {
-            let trust = replica.directory.get_trust(entry.key);
+            let trust = replica.directory.get_known_trust(entry.key);
             replica.picture.restore_entry(*entry, trust, &mut outputs);
         }
         replica.new_records.clear();
@@ -239,6 +239,7 @@ impl<Chains: ChainStore> Replica<Chains> {
                 // The driver has verified the file and told the operator of any fault.
                 let _ = self.add_held_record(now, false, bytes, outputs);
                 self.adopt_certificate(now, bytes);
+                self.check_hop_key_order(bytes, outputs);
                 self.record_store.schedule_store(now);
             }
             Input::Identity(identity) if identity.certificate.key > self.get_own_key() => {

@@ -68,6 +68,19 @@ impl<Chains: ChainStore> Replica<Chains> {
         }
     }
 
+    /// Reports a submitted hop key from an authority that is behind the mesh. The set has dropped
+    /// the first key of that epoch, so `describe_conflict` cannot compare them.
+    pub(super) fn check_hop_key_order(&self, bytes: &[u8], outputs: &mut Vec<Output>) {
+        let id = compute_record_id(bytes);
+        if self.records.get(id).is_none()
+            && let Ok(Record::HopKey(chunk)) = Record::decode(bytes, self.get_incident())
+            && self.records.is_out_of_order(id, &chunk)
+        {
+            let description = format!("hop key epoch {}", chunk.epoch);
+            outputs.push(Output::Feed(FeedEvent::RecordRefused(description)));
+        }
+    }
+
     pub(super) fn insert_roster_certificates(
         &mut self,
         now: Monotonic,

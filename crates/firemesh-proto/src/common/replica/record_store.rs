@@ -86,7 +86,7 @@ impl RecordStore {
 
 impl<Chains: ChainStore> Replica<Chains> {
     pub(super) fn get_shown_trust(&self, key: KeyId) -> Trust {
-        (self.record_store).hide_deferred_mark(key, self.directory.get_trust(key))
+        (self.record_store).hide_deferred_mark(key, self.directory.get_known_trust(key))
     }
 
     pub(super) fn store_records(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
@@ -126,7 +126,7 @@ impl<Chains: ChainStore> Replica<Chains> {
 
     pub(super) fn refresh_trust(&mut self, unit: UnitId, outputs: &mut Vec<Output>) {
         let get_trust =
-            |key| (self.record_store).hide_deferred_mark(key, self.directory.get_trust(key));
+            |key| (self.record_store).hide_deferred_mark(key, self.directory.get_known_trust(key));
         self.picture.refresh_trust(unit, get_trust, outputs);
     }
 }
