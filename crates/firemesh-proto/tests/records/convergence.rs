@@ -133,3 +133,25 @@ fn neighbours_announce_their_perimeter_version() {
     mesh.run_for(6);
     assert_eq!(mesh.get_status(1).announced_perimeter_version, None);
 }
+
+#[test]
+fn silent_unit_of_a_later_enrollment_is_shown_by_a_node_with_the_first_roster() {
+    let mut mesh = Mesh::start(2);
+    (0..2).for_each(|index| mesh.kill_node(index));
+    mesh.enroll_units(300);
+    for index in [2, 150, 290] {
+        mesh.start_node(index);
+    }
+    mesh.run_for(8);
+    mesh.kill_node(150);
+    mesh.run_for(3);
+    mesh.kill_node(290);
+    mesh.run_for(12);
+    mesh.start_node(0);
+    let is_shown = |nodes: &[Node]| {
+        [150, 290]
+            .iter()
+            .all(|index| nodes[0].get_entry(*index).is_some())
+    };
+    assert!(mesh.run_until(13, is_shown));
+}

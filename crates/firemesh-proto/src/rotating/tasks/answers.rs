@@ -451,8 +451,11 @@ fn answer_roster_certificates(
     budget.set_rate(rate, rate * CERTIFICATE_BURST_S);
     let cost_factor = 1.0 + PRESSURE_CERTIFICATE_COST * get_pressure(context);
     let units = (0..context.replica.directory.get_unit_count() as u16).map(UnitId);
+    let mut units = Vec::from_iter(units.filter(|unit| request.lacks_certificate(*unit)));
+    // The requester can show a unit only with its certificate, and a silent one cannot introduce itself.
+    units.sort_by_key(|unit| (context.ledger.get_head(*unit)).map_or(u64::MAX, |head| head.slot));
     let mut byte_count = 0;
-    for unit in units.filter(|unit| request.lacks_certificate(*unit)) {
+    for unit in units {
         if !budget.has_balance(context.time.now) || ranking.is_rationed && byte_count > 0 {
             break;
         }
