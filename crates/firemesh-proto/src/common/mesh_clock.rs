@@ -7,6 +7,8 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, TimeBase, UnitId, UnixMs};
 use strum::FromRepr;
 
+use super::clock::JUMP_LIMIT_MICROS;
+use super::node_clock::WALL_CLOCK_RATIO;
 use super::time_votes::MAX_DELAY_MICROS;
 
 const MAX_VOTE_COUNT: usize = 64;
@@ -44,6 +46,10 @@ pub struct MeshClock {
     vote_span: Option<(Monotonic, Monotonic)>,
     /// The last two units that have shown a time to have come, newest first, with its offset.
     witnesses: [Option<(UnitId, i64, Monotonic)>; 2],
+    /// When each unit last signed a time near the wall clock's.
+    wall_clock_witnesses: BTreeMap<UnitId, Monotonic>,
+    /// The time that the node left with its first jump.
+    first_offset_micros: Option<i64>,
 }
 
 impl MeshClock {
@@ -57,6 +63,8 @@ impl MeshClock {
             time_base: None,
             vote_span: None,
             witnesses: [None; 2],
+            wall_clock_witnesses: BTreeMap::new(),
+            first_offset_micros: None,
         }
     }
 
@@ -77,10 +85,23 @@ impl MeshClock {
             .filter(|_| last_at - first_at >= MIN_LIVE_SPAN)
     }
 
+    /// Returns whether the wall clock or this boot's first time supports the time against `abandoned`.
+    pub fn is_corroborated(&self, abandoned: TimeBase) -> bool {
+        self.time_base.is_some_and(|TimeBase { offset_micros }| {
+            let compute_error = |offset: i64| offset.abs_diff(self.wall_clock.offset_micros);
+            let is_first = |first: i64| first.abs_diff(offset_micros) <= JUMP_LIMIT_MICROS as u64;
+            compute_error(offset_micros) < compute_error(abandoned.offset_micros) / WALL_CLOCK_RATIO
+                || self.first_offset_micros.is_some_and(is_first)
+        })
+    }
+
     /// Takes a time that `unit` has signed in any form. Votes from before the time of two witnesses
-    /// are replays, however many units they name.
+    /// are replays, however many units they name, unless the wall clock shares their time.
     pub fn add_witness(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
         let offset_micros = compute_offset_micros(now, time_ms);
+        if is_near_wall_clock(self.wall_clock, offset_micros) {
+            self.wall_clock_witnesses.insert(unit, now);
+        }
         if offset_micros < self.get_min_offset_micros(now) {
             return;
         }
@@ -102,10 +123,16 @@ impl MeshClock {
     pub fn add_vote(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs, source: TimeSource) {
         let offset_micros = compute_offset_micros(now, time_ms);
         let (min_micros, vote_count) = (self.get_min_offset_micros(now), self.votes.len());
-        if offset_micros < min_micros {
+        let wall_clock = self.wall_clock;
+        let is_valid = |offset: i64| offset >= min_micros || is_near_wall_clock(wall_clock, offset);
+        if !is_valid(offset_micros) {
             return;
         }
-        self.votes.retain(|_, (offset, _)| *offset >= min_micros);
+        if is_near_wall_clock(wall_clock, offset_micros) {
+            self.wall_clock_witnesses.insert(unit, now);
+        }
+        (self.wall_clock_witnesses).retain(|_, at| now - *at < WITNESS_LIFETIME);
+        self.votes.retain(|_, (offset, _)| is_valid(*offset));
         if vote_count > 0 && self.votes.is_empty() {
             self.vote_source = TimeSource::Neighbours;
         }
@@ -132,7 +159,14 @@ impl MeshClock {
         {
             self.votes.remove(&earliest_unit);
         }
-        let offset_micros = self.choose_offset_micros();
+        let Some(offset_micros) = self.choose_offset_micros(min_micros) else {
+            return;
+        };
+        if let Some(base) = self.time_base
+            && base.offset_micros.abs_diff(offset_micros) > JUMP_LIMIT_MICROS as u64
+        {
+            self.first_offset_micros.get_or_insert(base.offset_micros);
+        }
         if self
             .time_base
             .is_none_or(|base| base.offset_micros.abs_diff(offset_micros) > MIN_CORRECTION_MICROS)
@@ -142,9 +176,18 @@ impl MeshClock {
     }
 
     /// Takes the latest time that two sources share, so that neither replays nor one unit that
-    /// signs a future time can move it. The wall clock counts as one source.
-    fn choose_offset_micros(&self) -> i64 {
+    /// signs a future time can move it. The wall clock counts as one source, and its time
+    /// prevails if at least two units share it, and no fewer than vote for later ones.
+    fn choose_offset_micros(&self, min_micros: i64) -> Option<i64> {
         let mut offsets: Vec<_> = self.votes.values().map(|(offset, _)| *offset).collect();
+        let is_near = |offset: &i64| is_near_wall_clock(self.wall_clock, *offset);
+        let is_later = |offset: &&i64| **offset > self.wall_clock.offset_micros && !is_near(offset);
+        let later_count = offsets.iter().filter(is_later).count();
+        if self.wall_clock_witnesses.len() >= later_count.max(2) && offsets.iter().any(is_near) {
+            offsets.retain(is_near);
+        } else {
+            offsets.retain(|offset| *offset >= min_micros);
+        }
         offsets.sort_unstable_by(|first, second| second.cmp(first));
         let agrees = |first: i64, second: i64| first.abs_diff(second) <= AGREEMENT_MICROS as u64;
         (0..offsets.len())
@@ -153,8 +196,12 @@ impl MeshClock {
                 _ => Some(offsets[index])
                     .filter(|offset| agrees(*offset, self.wall_clock.offset_micros)),
             })
-            .unwrap_or(offsets[0])
+            .or(offsets.first().copied())
     }
+}
+
+fn is_near_wall_clock(wall_clock: TimeBase, offset_micros: i64) -> bool {
+    offset_micros.abs_diff(wall_clock.offset_micros) <= MAX_DELAY_MICROS as u64
 }
 
 pub(super) fn compute_offset_micros(now: Monotonic, time_ms: UnixMs) -> i64 {

@@ -19,7 +19,7 @@ const VOTING_PERIOD: Duration = Duration::from_secs(2);
 /// Frames that wait for the air look behind too, so a correction is not given up at once.
 const RETRACTION_DELAY: Duration = Duration::from_secs(2);
 /// The wall clock supports one of two times if it is this many times closer to it.
-const WALL_CLOCK_RATIO: u64 = 4;
+pub(super) const WALL_CLOCK_RATIO: u64 = 4;
 
 pub struct NodeClock {
     receiver: GnssClock,
@@ -202,7 +202,10 @@ impl NodeClock {
     fn measure_delay(&mut self, now: Monotonic, receiver_micros: i64) {
         let interval = now - std::mem::replace(&mut self.last_epoch_at, now);
         let held = (self.peer_offset_micros).map(|offset| offset - compute_drift_micros(interval));
-        let is_behind = held.is_some_and(|offset| self.votes.is_majority_behind(now, offset));
+        let is_behind = held.is_some_and(|offset| {
+            let counts_followers = self.count_wall_clock(offset, receiver_micros) > 0;
+            self.votes.is_majority_behind(now, offset, counts_followers)
+        });
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
         let held = held.filter(|_| {
             self.behind_since
@@ -211,6 +214,9 @@ impl NodeClock {
         let majority = (self.first_vote_at)
             .filter(|at| now - *at >= VOTING_PERIOD)
             .and_then(|_| self.votes.find_majority_offset(now, receiver_micros))
+            // The receiver and the wall clock outvote one neighbour.
+            .filter(|(offset, count)| *count > self.count_wall_clock(receiver_micros, *offset))
+            .map(|(offset, _)| offset)
             .filter(|offset| *offset > receiver_micros + PRECISION_MICROS);
         self.peer_offset_micros = held
             .max(majority)

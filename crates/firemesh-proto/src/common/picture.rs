@@ -47,6 +47,8 @@ struct ShownUnit {
     shift: Option<Slot>,
     /// The lowest slot that may replace a moved entry.
     min_slot: Slot,
+    /// The last confirmed step has moved the entry.
+    is_of_last_step: bool,
 }
 
 impl ShownUnit {
@@ -57,14 +59,18 @@ impl ShownUnit {
             expiry_ms: 0,
             shift: None,
             min_slot: 0,
+            is_of_last_step: false,
         }
     }
 
     /// Returns whether `update` is too old to replace the entry. A stored entry's own update confirms it.
     fn supersedes(&self, update: &HashedUpdate) -> bool {
         let min_slot = self.entry.sequence + u64::from(!self.entry.is_from_before_restart);
-        update.slot() < min_slot.max(self.min_slot)
-            || self.shift > Some(0) && *update.hash() == self.entry.hash
+        update.slot() < min_slot.max(self.min_slot) || self.has_moved(update)
+    }
+
+    fn has_moved(&self, update: &HashedUpdate) -> bool {
+        self.shift > Some(0) && *update.hash() == self.entry.hash
     }
 
     fn set_shift(&mut self, shift: Slot, slot_ms: u32, outputs: &mut Vec<Output>) {
@@ -264,7 +270,28 @@ impl Picture {
 
     /// Lets updates of the corrected time replace the moved entries.
     pub(super) fn confirm_shift(&mut self) {
-        (self.units.iter_mut().flatten()).for_each(|shown| shown.min_slot = 0);
+        for shown in self.units.iter_mut().flatten() {
+            shown.is_of_last_step = std::mem::take(&mut shown.min_slot) > 0;
+        }
+    }
+
+    /// As `shift_forward`, after `confirm_shift`.
+    pub(super) fn undo_confirmed_shift(
+        &mut self,
+        slot_count: Slot,
+        slot_ms: u32,
+        outputs: &mut Vec<Output>,
+    ) {
+        for shown in self.units.iter_mut().flatten() {
+            if let Some(shift) = shown.shift.filter(|_| shown.is_of_last_step) {
+                shown.set_shift(shift.saturating_sub(slot_count), slot_ms, outputs);
+            }
+        }
+    }
+
+    /// Returns whether the unit's entry is `update`, moved with the time.
+    pub(super) fn has_moved(&self, unit: UnitId, update: &HashedUpdate) -> bool {
+        (self.get_lower_bound(unit)).is_some_and(|shown| shown.has_moved(update))
     }
 
     /// Shows the node's own update flagged, while its time may have been set back.

@@ -136,9 +136,13 @@ impl TimeVotes {
     }
 
     /// Returns the latest offset that the receivers of most neighbours have reached, within
-    /// `JUMP_LIMIT_MICROS` of `receiver_micros`. One neighbour needs a second unit whose fix is ahead
-    /// too, unless no second unit is heard.
-    pub fn find_majority_offset(&self, now: Monotonic, receiver_micros: i64) -> Option<i64> {
+    /// `JUMP_LIMIT_MICROS` of `receiver_micros`, and the number of units that support it. One neighbour
+    /// needs a second unit whose fix is ahead too, unless no second unit is heard.
+    pub fn find_majority_offset(
+        &self,
+        now: Monotonic,
+        receiver_micros: i64,
+    ) -> Option<(i64, usize)> {
         let mut votes = Vec::from_iter(self.iter_frames(now).map(|(index, voter, offset)| {
             // A time that was itself taken from peers would echo.
             let is_valid = voter.source == TimeSource::Gnss
@@ -149,20 +153,32 @@ impl TimeVotes {
             let others =
                 (self.voters.iter().enumerate()).filter(|(index, _)| *index != sender_index);
             let fixes = others.filter_map(|(_, voter)| get_offset(voter.fix, now, VOTE_LIFETIME));
-            return offset.filter(|_| fixes.max().is_none_or(|fix| fix > receiver_micros));
+            return offset.zip(
+                fixes
+                    .max()
+                    .map_or(Some(1), |fix| (fix > receiver_micros).then_some(2)),
+            );
         }
         votes.sort_unstable();
-        votes.get(votes.len().checked_sub(1)? / 2)?.0
+        let index = votes.len().checked_sub(1)? / 2;
+        Some((votes[index].0?, votes.len() - index))
     }
 
-    /// Returns whether most neighbours are over `JITTER_MICROS` behind `base_micros`.
-    pub fn is_majority_behind(&self, now: Monotonic, base_micros: i64) -> bool {
-        let signs =
-            self.iter_frames(now)
-                .map(|(.., offset)| match offset < base_micros - JITTER_MICROS {
-                    true => 1,
-                    false => -1,
-                });
+    /// Returns whether most neighbours are over `JITTER_MICROS` behind `base_micros`. Those that
+    /// follow peers would keep each other's error, so they support it only if `counts_followers`.
+    pub fn is_majority_behind(
+        &self,
+        now: Monotonic,
+        base_micros: i64,
+        counts_followers: bool,
+    ) -> bool {
+        let signs = self.iter_frames(now).map(|(_, voter, offset)| {
+            match offset < base_micros - JITTER_MICROS {
+                true => 1,
+                false if voter.source == TimeSource::Neighbours && !counts_followers => 0,
+                false => -1,
+            }
+        });
         signs.sum::<i32>() > 0
     }
 

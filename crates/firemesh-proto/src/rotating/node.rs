@@ -31,6 +31,7 @@ use super::tasks::records::Assembler;
 use super::tasks::surveyor::Surveyor;
 use super::tasks::synchronizer::Synchronizer;
 use super::tasks::transmitter::Transmitter;
+use super::tasks::withheld_heads::WithheldHeads;
 use super::wire::acknowledgement::{decode_acknowledgement, get_code};
 use super::wire::broadcast::{Broadcast, is_unsigned};
 use super::wire::item::{Fragment, Item, compute_item_id};
@@ -62,6 +63,7 @@ pub struct RotatingNode {
     key_spread: KeySpread,
     introduction: Introduction,
     transmitter: Transmitter,
+    withheld_heads: WithheldHeads,
     /// The slot of the last poll.
     slot: Slot,
     /// When the replica and the tasks must be polled again. Most frames change neither.
@@ -93,6 +95,7 @@ impl RotatingNode {
             key_spread: KeySpread::new(boot.identity.clone()),
             introduction: Introduction::new(boot.roster.clone()),
             transmitter: Transmitter::default(),
+            withheld_heads: WithheldHeads::default(),
             slot: 0,
             replica_due: boot.now,
             tasks_due_ms: NEVER,
@@ -436,23 +439,36 @@ impl RotatingNode {
             match correction {
                 TimeCorrection::SteppedBack(first_slot) => {
                     catch_up.suspend_heads(context, first_slot);
+                    self.withheld_heads.start_step();
                     (context.ledger).remove_heads_after(first_slot.saturating_sub(1));
                     context.history.close_segment();
                     self.collector.remove_runs();
                     self.near_units.remove_runs();
                 }
-                TimeCorrection::Confirmed(first_slot) => {
-                    drop(catch_up.take_suspended_heads());
-                    context
-                        .history
-                        .remove_from(first_slot, &mut context.outputs);
+                TimeCorrection::Confirmed {
+                    first_slot,
+                    start_slot,
+                    min_age_slots,
+                } => {
+                    (self.withheld_heads).add_items(catch_up.take_suspended_heads(), min_age_slots);
+                    // A later boot would offer the bundles at once. A file is named by its first slot.
+                    let segment_slot_count = context.timing.count_slots(HISTORY_SEGMENT_MS);
+                    let first_segment =
+                        start_slot.max(first_slot.saturating_sub(segment_slot_count));
+                    (context.history).remove_segments_from(first_segment, &mut context.outputs);
+                    let future_slot = context.time.slot + 2 + context.timing.count_slots(LIVE_MS);
+                    (context.history).remove_from(future_slot, &mut context.outputs);
                 }
                 TimeCorrection::Undone => {
-                    for item in catch_up.take_suspended_heads() {
+                    let withheld = self.withheld_heads.take_last_step_items();
+                    for item in catch_up.take_suspended_heads().chain(withheld) {
                         self.intake.add_bundle(context, item, true);
                     }
                 }
             }
+        }
+        for item in self.withheld_heads.take_due_items(context) {
+            self.intake.add_bundle(context, item, true);
         }
         // Neighbours with the same time would otherwise never learn of each other.
         if context.replica.is_outvoted(context.time.now)

@@ -119,3 +119,29 @@ fn frames_that_wait_for_the_air_are_no_time_conflict() {
         assert!(!mesh.get_status(0).has_time_conflict);
     });
 }
+
+#[test]
+fn one_neighbour_does_not_outvote_the_receiver_and_the_wall_clock() {
+    let mut mesh = Mesh::start(2, |nodes| nodes[0].receiver_error_ms = 1300);
+    mesh.check_for(10, |mesh| assert_eq!(mesh.get_clock_error_ms(1), 0));
+}
+
+#[test]
+fn followers_do_not_keep_the_error_of_a_unit_that_has_left() {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 5], 500);
+    mesh.nodes[0].receiver_error_ms = 1300;
+    mesh.start_node(0);
+    for index in 1..4 {
+        mesh.nodes[index].wall_clock_error_ms = HOUR_MS;
+        (mesh.nodes[0].partition, mesh.nodes[index].partition) = (index as u8, index as u8);
+        mesh.start_node(index);
+        mesh.run_for(12);
+        assert!(mesh.get_clock_error_ms(index) > 1000);
+    }
+    mesh.kill_node(0);
+    (mesh.nodes.iter_mut()).for_each(|node| node.partition = 0);
+    mesh.run_for(10);
+    mesh.start_node(4);
+    mesh.run_for(15);
+    assert!((1..5).all(|index| mesh.get_clock_error_ms(index) == 0));
+}

@@ -80,3 +80,67 @@ fn first_fix_beside_a_lone_unit_is_shown_within_a_second() {
     mesh.run_for(2);
     assert!(mesh.get_true_age_ms(1, 0).is_some());
 }
+
+/// Node 0 is a listener among four correct units. Units 5 and 6 have run for 15 s, 600 s ahead.
+fn start_wrong_minority(wall_clock_error_ms: i64) -> Mesh {
+    let mut mesh = Mesh::new(&[Crew; 7], 500);
+    (mesh.nodes[0].has_gnss, mesh.nodes[0].wall_clock_error_ms) = (false, wall_clock_error_ms);
+    (0..5).for_each(|index| mesh.start_node(index));
+    mesh.run_for(10);
+    for index in 5..7 {
+        mesh.nodes[index].receiver_error_ms = 600_000;
+        mesh.start_node(index);
+    }
+    mesh.run_for(15);
+    mesh
+}
+
+#[track_caller]
+fn assert_listener_is_current(mesh: &Mesh, mut origins: std::ops::Range<usize>) {
+    let is_current = |origin| {
+        mesh.get_true_age_ms(0, origin)
+            .is_some_and(|age_ms| age_ms < 4000)
+    };
+    assert!(
+        origins.all(is_current),
+        "the listener is behind at {} ms",
+        mesh.now_ms
+    );
+}
+
+#[test]
+fn minority_with_a_future_time_does_not_outvote_the_wall_clock_and_the_majority() {
+    for wall_clock_error_ms in [0, 2000, -2000] {
+        let mut mesh = start_wrong_minority(wall_clock_error_ms);
+        mesh.check_for(40, |mesh| assert_listener_is_current(mesh, 1..5));
+    }
+}
+
+/// Known issue: a node without GNSS time and with a wrong system clock.
+#[test]
+#[should_panic(expected = "the listener is behind")]
+fn minority_with_a_future_time_does_not_outvote_the_majority_alone() {
+    let mut mesh = start_wrong_minority(-HOUR_MS);
+    mesh.check_for(40, |mesh| assert_listener_is_current(mesh, 1..5));
+}
+
+#[test]
+fn listener_shows_units_again_after_their_correction() {
+    let mut mesh = Mesh::start(3, |nodes| {
+        nodes[0].has_gnss = false;
+        (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 600_000);
+    });
+    assert_listener_is_current(&mesh, 1..3);
+    (mesh.nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 0);
+    // The votes for the wrong time last 30 s, because a lower one may be a replay.
+    mesh.run_for(40);
+    mesh.check_for(10, |mesh| assert_listener_is_current(mesh, 1..3));
+}
+
+#[test]
+fn listener_that_returns_to_its_first_time_shows_the_corrected_units() {
+    let mut mesh = start_wrong_minority(-10 * HOUR_MS);
+    (mesh.nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 0);
+    mesh.run_for(45);
+    mesh.check_for(10, |mesh| assert_listener_is_current(mesh, 1..7));
+}

@@ -1,5 +1,6 @@
 //! Wrong, late and missing time, on whole nodes in virtual time.
 
+mod corrections;
 mod delays;
 mod jumps;
 mod listeners;

@@ -41,6 +41,10 @@ pub struct Node {
     /// By unit, as the API would serve them.
     pub entries: BTreeMap<usize, PictureEntry>,
     pub time_base: Option<TimeBase>,
+    pub marked_units: BTreeSet<usize>,
+    /// The unit whose key has two devices.
+    forked_unit: Option<usize>,
+    longitude_deg: f64,
     identity: Arc<Identity>,
     protocol: Option<RotatingNode>,
     outputs: Vec<Output>,
@@ -60,6 +64,9 @@ impl Mesh {
             files: BTreeMap::new(),
             entries: BTreeMap::new(),
             time_base: None,
+            marked_units: BTreeSet::new(),
+            forked_unit: None,
+            longitude_deg: -120.0,
             identity: Arc::new(
                 (authority.enroll(&format!("Unit {index}"), kind, &[index + 2; 32])).unwrap(),
             ),
@@ -81,6 +88,13 @@ impl Mesh {
         configure(&mut mesh.nodes);
         mesh.start_nodes();
         mesh
+    }
+
+    /// Gives the node `clone` the keys of `original`, whose mark then fails no test.
+    pub fn clone_identity(&mut self, original: usize, clone: usize) {
+        self.nodes[clone].identity = self.nodes[original].identity.clone();
+        self.nodes[clone].longitude_deg += 0.001;
+        (self.nodes.iter_mut()).for_each(|node| node.forked_unit = Some(original));
     }
 
     pub fn start_nodes(&mut self) {
@@ -239,7 +253,7 @@ impl Node {
             time_ms: START_MS + fix_ms + self.receiver_error_ms,
             fix: Some(GnssFix {
                 latitude_deg: (i64::from(START_LATITUDE) + fix_ms / 1000) as f64 * 1e-5,
-                longitude_deg: -120.0,
+                longitude_deg: self.longitude_deg,
                 altitude_hae_m: None,
                 ground_velocity_mps: None,
                 climb_mps: None,
@@ -282,7 +296,12 @@ impl Node {
                 }
                 Output::Feed(FeedEvent::TimeSet(time_base)) => self.time_base = Some(time_base),
                 Output::Feed(FeedEvent::KeyMarked(key)) => {
-                    panic!("the honest key {key:?} is marked")
+                    let unit = key.unit.to_index();
+                    assert!(
+                        self.forked_unit == Some(unit),
+                        "the honest key {key:?} is marked"
+                    );
+                    self.marked_units.insert(unit);
                 }
                 _ => {}
             }

@@ -26,8 +26,10 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.observe_run_time(time, run);
         }
         let trust = self.get_shown_trust(key);
+        // The run's earlier updates can lie above the slot of its moved head.
+        let has_moved = self.picture.has_moved(key.unit, run.head());
         for update in &run.updates {
-            if !self.picture.show(key, update, trust, time.unix_ms, outputs) {
+            if has_moved || !self.picture.show(key, update, trust, time.unix_ms, outputs) {
                 outputs.push(Output::Feed(FeedEvent::Received {
                     key,
                     sequence: update.slot(),

@@ -9,22 +9,35 @@ use crate::common::clock::JUMP_LIMIT_MICROS;
 use crate::common::mesh_clock::TimeSource;
 use crate::common::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS};
 
-/// Each slot is the first of which the node may hold an update that was made under a wrong time.
+/// An update of a time that was ahead is not passed on until its age is this many times the error.
+const MIN_AGE_PER_STEP: Slot = 10;
+
+/// Each slot is the first of which the node may hold an update that was made under a wrong time, and
+/// that is too young to be passed on.
 #[derive(Clone, Copy, Debug)]
 pub enum TimeCorrection {
     /// Time has jumped back. Either time may be the wrong one, so nothing may be deleted yet.
     SteppedBack(Slot),
     /// The abandoned time was wrong. Its updates would look younger than they are.
-    Confirmed(Slot),
+    Confirmed {
+        first_slot: Slot,
+        /// The first slot of the abandoned time.
+        start_slot: Slot,
+        /// From this age on, its updates may be passed on.
+        min_age_slots: Slot,
+    },
     /// The abandoned time is the node's again.
     Undone,
 }
 
-/// The time before a jump back, until that is confirmed or undone.
+/// The time before the last jump back, until that is undone.
 #[derive(Clone, Copy)]
 pub(super) struct AbandonedTime {
     base: TimeBase,
     first_slot: Slot,
+    start_slot: Slot,
+    min_age_slots: Slot,
+    is_confirmed: bool,
 }
 
 impl<Chains: ChainStore> Replica<Chains> {
@@ -58,14 +71,19 @@ impl<Chains: ChainStore> Replica<Chains> {
     }
 
     pub fn has_unconfirmed_step(&self) -> bool {
-        self.abandoned_time.is_some()
+        self.abandoned_time.is_some_and(|time| !time.is_confirmed)
     }
 
     /// Call it when a peer has answered a run that was signed after the jump, which no replay can.
     pub fn confirm_step(&mut self) {
-        if let Some(abandoned) = self.abandoned_time.take() {
+        if let Some(abandoned) = (self.abandoned_time.as_mut()).filter(|time| !time.is_confirmed) {
+            abandoned.is_confirmed = true;
             self.picture.confirm_shift();
-            (self.time_corrections).push(TimeCorrection::Confirmed(abandoned.first_slot));
+            self.time_corrections.push(TimeCorrection::Confirmed {
+                first_slot: abandoned.first_slot,
+                start_slot: abandoned.start_slot,
+                min_age_slots: abandoned.min_age_slots,
+            });
         }
     }
 
@@ -174,7 +192,13 @@ impl<Chains: ChainStore> Replica<Chains> {
                 self.hop_schedule.add_time_step(step_micros / 1000);
             }
         }
-        if (self.abandoned_time).is_some_and(|time| self.clock.is_corroborated(time.base)) {
+        if self
+            .abandoned_time
+            .is_some_and(|time| match self.has_gnss_time() {
+                true => self.clock.is_corroborated(time.base),
+                false => self.mesh_clock.is_corroborated(time.base),
+            })
+        {
             self.confirm_step();
         }
         if has_jumped || !had_mesh_time {
@@ -203,20 +227,32 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.get_incident().to_slot(now_ms),
         );
         let step_ms = base.offset_micros.abs_diff(previous.offset_micros) / 1000;
+        let step_slots = step_ms.div_ceil(slot_ms.into());
         if base.offset_micros < previous.offset_micros {
-            let first_slot = self.time_start_slot.min(slot + 2);
-            (self.picture).shift_back(
-                first_slot,
-                step_ms.div_ceil(slot_ms.into()),
-                slot_ms,
-                outputs,
-            );
+            let start_slot = self.time_start_slot.min(slot + 2);
+            (self.picture).shift_back(start_slot, step_slots, slot_ms, outputs);
+            self.abandoned_time.take_if(|time| time.is_confirmed);
             let abandoned = (self.abandoned_time).get_or_insert(AbandonedTime {
                 base: previous,
-                first_slot,
+                first_slot: Slot::MAX,
+                start_slot,
+                min_age_slots: 0,
+                is_confirmed: false,
             });
+            abandoned.min_age_slots = (abandoned.min_age_slots)
+                .saturating_add(step_slots.saturating_mul(MIN_AGE_PER_STEP));
+            let first_slot = start_slot.max(slot.saturating_sub(abandoned.min_age_slots));
             abandoned.first_slot = abandoned.first_slot.min(first_slot);
+            abandoned.start_slot = abandoned.start_slot.min(start_slot);
             (self.time_corrections).push(TimeCorrection::SteppedBack(first_slot));
+        } else if let Some(abandoned) = self.abandoned_time.filter(|time| time.is_confirmed) {
+            if base.offset_micros.abs_diff(abandoned.base.offset_micros) <= JUMP_LIMIT_MICROS as u64
+            {
+                self.abandoned_time = None;
+                self.time_corrections.push(TimeCorrection::Undone);
+                self.picture
+                    .undo_confirmed_shift(step_slots, slot_ms, outputs);
+            }
         } else if let Some(abandoned) = self.abandoned_time {
             let mut slot_count = step_ms / u64::from(slot_ms);
             if base.offset_micros >= abandoned.base.offset_micros - JUMP_LIMIT_MICROS {

@@ -167,6 +167,11 @@ impl History {
         self.coverage.remove_from(first_slot);
         let items = self.items.split_off(&first_slot).into_values().flatten();
         self.byte_count -= items.map(|item| item.len()).sum::<usize>();
+        self.remove_segments_from(first_slot, outputs);
+    }
+
+    /// As `remove_from`, but the bundles stay in memory, as evidence of forks.
+    pub fn remove_segments_from(&mut self, first_slot: Slot, outputs: &mut Vec<Output>) {
         self.unread.retain(|segment| *segment < first_slot);
         self.open_segment.take_if(|segment| *segment >= first_slot);
         for segment in self.segments.split_off(&first_slot) {

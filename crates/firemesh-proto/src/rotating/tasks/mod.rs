@@ -24,3 +24,4 @@ pub mod synchronizer;
 mod tagger;
 pub mod time_evidence;
 pub mod transmitter;
+pub mod withheld_heads;

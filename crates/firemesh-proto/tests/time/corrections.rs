@@ -1,0 +1,160 @@
+//! What a mesh keeps when all of its receivers step back together.
+
+use firemesh_types::UnitKind::Crew;
+
+use crate::mesh::Mesh;
+
+fn set_errors(mesh: &mut Mesh, error_ms: i64) {
+    (mesh.nodes.iter_mut()).for_each(|node| node.receiver_error_ms = error_ms);
+}
+
+/// Unit 3 falls silent after `duration_s`, 6 s before the correction. Node 4 has not started.
+fn correct_mesh_with_silent_unit(error_ms: i64, duration_s: i64) -> Mesh {
+    let mut mesh = Mesh::new(&[Crew; 5], 500);
+    set_errors(&mut mesh, error_ms);
+    (0..4).for_each(|index| mesh.start_node(index));
+    mesh.run_for(duration_s);
+    mesh.kill_node(3);
+    mesh.run_for(6);
+    set_errors(&mut mesh, 0);
+    mesh
+}
+
+#[test]
+fn fork_from_before_a_correction_is_marked_at_the_heal() {
+    for error_ms in [0, 2000, 18_000] {
+        let mut mesh = Mesh::new(&[Crew; 8], 500);
+        mesh.clone_identity(0, 7);
+        (mesh.nodes[4..].iter_mut()).for_each(|node| node.partition = 1);
+        set_errors(&mut mesh, error_ms);
+        mesh.start_nodes();
+        mesh.run_for(20);
+        mesh.kill_node(0);
+        mesh.kill_node(7);
+        mesh.run_for(3);
+        set_errors(&mut mesh, 0);
+        mesh.run_for(20);
+        (mesh.nodes.iter_mut()).for_each(|node| node.partition = 0);
+        mesh.run_for(10);
+        for node in &mesh.nodes[1..7] {
+            assert!(node.marked_units.contains(&0), "error of {error_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn silent_unit_reaches_a_later_node_after_a_correction() {
+    for (error_ms, delay_s) in [(2000, 20), (8000, 85)] {
+        let mut mesh = correct_mesh_with_silent_unit(error_ms, 12);
+        mesh.check_for(delay_s, |mesh| mesh.assert_age_is_true(0, 3, 500));
+        mesh.start_node(4);
+        mesh.check_for(10, |mesh| mesh.assert_age_is_true(0, 3, 500));
+        let hash = mesh.nodes[4].entries.get(&3).map(|entry| entry.hash);
+        assert_eq!(hash, Some(mesh.nodes[0].entries[&3].hash));
+        mesh.assert_age_is_true(4, 3, mesh.get_true_age_ms(4, 3).unwrap() / 10);
+    }
+}
+
+#[test]
+fn unit_that_was_long_silent_survives_a_correction_and_a_restart() {
+    let mut mesh = Mesh::start(4, |nodes| {
+        (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 2000);
+    });
+    mesh.kill_node(3);
+    mesh.run_for(40);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    (0..3).for_each(|index| mesh.start_node(index));
+    mesh.run_for(10);
+    assert_eq!(
+        mesh.nodes[0].entries.get(&3).map(|entry| entry.hash),
+        Some(hash)
+    );
+}
+
+#[test]
+fn withheld_head_does_not_replace_an_update_of_the_corrected_time() {
+    let mut mesh = Mesh::start(3, |nodes| {
+        (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 25_000);
+    });
+    set_errors(&mut mesh, 0);
+    mesh.run_for(12);
+    mesh.kill_node(2);
+    mesh.run_for(5);
+    let hash = mesh.nodes[0].entries[&2].hash;
+    mesh.run_for(280);
+    assert_eq!(mesh.nodes[0].entries[&2].hash, hash);
+}
+
+#[test]
+fn mesh_that_is_set_back_and_returns_keeps_a_silent_unit_and_its_age() {
+    for error_ms in [-3000, -600_000] {
+        let mut mesh = correct_mesh_with_silent_unit(0, 12);
+        let hash = mesh.nodes[0].entries[&3].hash;
+        set_errors(&mut mesh, error_ms);
+        mesh.run_for(20);
+        set_errors(&mut mesh, 0);
+        mesh.run_for(10);
+        mesh.start_node(4);
+        mesh.run_for(10);
+        for observer in [0, 4] {
+            assert_eq!(
+                mesh.nodes[observer].entries.get(&3).map(|entry| entry.hash),
+                Some(hash)
+            );
+            mesh.assert_age_is_true(observer, 3, 0);
+        }
+    }
+}
+
+/// Known issue: silent units after a time correction.
+#[test]
+#[should_panic(expected = "the silent unit is not shown")]
+fn silent_unit_reaches_a_later_node_within_10_s_of_a_large_correction() {
+    let mut mesh = correct_mesh_with_silent_unit(18_000, 12);
+    mesh.run_for(20);
+    mesh.start_node(4);
+    mesh.run_for(10);
+    assert!(
+        mesh.nodes[4].entries.contains_key(&3),
+        "the silent unit is not shown"
+    );
+}
+
+/// Known issue: silent units after a time correction.
+#[test]
+#[should_panic(expected = "4 states")]
+fn later_node_states_the_true_age_of_an_update_from_before_a_correction() {
+    let mut mesh = correct_mesh_with_silent_unit(2000, 12);
+    mesh.run_for(20);
+    mesh.start_node(4);
+    mesh.run_for(10);
+    mesh.assert_age_is_true(4, 3, 200);
+}
+
+/// Known issue: sequence numbers after a time correction.
+#[test]
+#[should_panic(expected = "the sequence number has decreased")]
+fn sequence_number_does_not_decrease_after_a_correction() {
+    let mut mesh = correct_mesh_with_silent_unit(60_000, 12);
+    let sequence = mesh.nodes[0].entries[&1].sequence;
+    mesh.run_for(15);
+    mesh.assert_live(&[0, 1, 2], 3000);
+    assert!(
+        mesh.nodes[0].entries[&1].sequence >= sequence,
+        "the sequence number has decreased"
+    );
+}
+
+/// Known issue: a restart between a wrong time and its correction.
+#[test]
+#[should_panic(expected = "0 states")]
+fn node_that_is_off_during_a_correction_states_true_ages() {
+    let mut mesh = correct_mesh_with_silent_unit(40_000, 12);
+    (0..3).for_each(|index| mesh.kill_node(index));
+    mesh.run_for(40);
+    mesh.start_node(0);
+    mesh.run_for(15);
+    mesh.assert_age_is_true(0, 3, 200);
+}
