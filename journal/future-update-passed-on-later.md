@@ -12,6 +12,15 @@ true, and are flagged like stored ones. Either time may be the wrong one, so the
 until the jump is confirmed: by the system clock, by the boot's first time, or by a digest that lists a run which the node signed afterwards. Then the
 history of that time is removed. Stored bundles from after the boot are never offered.
 
-**Cost.** After a confirmed correction a unit's sequence number is null, and then lower than before.
+**Regressions**, found with real processes by a model that did not write the code. A shared correction of 2 s removed the history and the heads of
+the whole boot: a fork was never marked, and later nodes never showed a silent unit. A mesh that was set back and returned lost them too, and
+kept its entries moved. Now the history stays in memory as evidence. Only updates younger than ten times the step leave the disk, and their
+heads are withheld in memory until they are that old. A return to the abandoned time undoes a confirmed step too.
 
-**Tests.** `firemesh-proto/tests/time/jumps.rs` and `firemesh-node/tests/tracks.rs`.
+A node without GNSS time never confirmed a step, and kept the corrected units frozen. Its system clock or its first time now confirms one.
+
+**Cost.** After a confirmed correction a unit's sequence number is null, and then lower than before if the step exceeds the time since its last
+update. Keeping the bound would freeze the unit for as long as the error. A node that did not see the step gets a silent unit late, and
+states its age too low by the step, which is at most a tenth of it. An exact age would need the step on the wire, where no signature covers it.
+
+**Tests.** `firemesh-proto/tests/time/jumps.rs`, `corrections.rs` and `listeners.rs`, and `firemesh-node/tests/tracks.rs`.
