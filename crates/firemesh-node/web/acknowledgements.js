@@ -9,6 +9,8 @@ const STORAGE_KEY = "firemesh-acknowledged-severities";
 const SEVERITY_DISTANCES_M = [40, 20, 10];
 /** Below the last distance, it rises once more at this time to the closest approach. */
 const IMMINENT_APPROACH_S = 10;
+/** A conflict has eased once it exceeds a limit by this factor, which absorbs GNSS noise at the limit. */
+const HYSTERESIS_FACTOR = 1.25;
 
 /**
  * An alert that changes its kind, loses its trust or is raised again is another occurrence.
@@ -21,11 +23,13 @@ export function getOccurrenceKey(alert) {
 /**
  * Only a conflict escalates without a change of its kind.
  * @param {Alert} alert
+ * @param {number} limitFactor Scales the limits of distance and time.
  */
-export function computeSeverity(alert) {
+export function computeSeverity(alert, limitFactor = 1) {
   if (alert.kind !== "drone_conflict") return 0;
-  const level = SEVERITY_DISTANCES_M.filter((limitM) => computeApproachDistanceM(alert) < limitM).length;
-  const isImminent = level === SEVERITY_DISTANCES_M.length && Number(alert.time_to_closest_s) <= IMMINENT_APPROACH_S;
+  const level = SEVERITY_DISTANCES_M.filter((limitM) => computeApproachDistanceM(alert) < limitM * limitFactor).length;
+  const isImminent =
+    level === SEVERITY_DISTANCES_M.length && Number(alert.time_to_closest_s) <= IMMINENT_APPROACH_S * limitFactor;
   return level + Number(isImminent);
 }
 
@@ -52,8 +56,8 @@ export function expireAcknowledgements(alerts, hasPollingGap) {
     const [key, severity] = [getOccurrenceKey(alert), computeSeverity(alert)];
     const acknowledgedSeverity = storedSeverities.get(key) ?? -1;
     if (severity > acknowledgedSeverity || (hasPollingGap && alert.raised_time === null)) continue;
-    // A conflict that eases can escalate again. One level of hysteresis absorbs GNSS noise at a limit.
-    severities.set(key, Math.min(acknowledgedSeverity, severity + 1));
+    // A conflict that eases can escalate again.
+    severities.set(key, Math.min(acknowledgedSeverity, computeSeverity(alert, HYSTERESIS_FACTOR)));
   }
   storeSeverities(severities);
 }

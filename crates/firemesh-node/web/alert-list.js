@@ -20,7 +20,7 @@ const REORDER_DELAY_MS = 3000;
 const TAP_LOCK_MS = 700;
 /** Under half of a check mark's height. */
 const MAX_SHIFT_PX = 20;
-/** A new alert stays above the older ones for this long. Then the most urgent is first again. */
+/** A new alert stays above the older ones for this long, apart from the most urgent danger. */
 const PIN_DURATION_MS = 10_000;
 /** An alert can end and be raised again in a longer gap between two answers. */
 const MAX_POLLING_GAP_MS = 3000;
@@ -36,8 +36,8 @@ export class AlertList {
   /** @type {Map<string, Entry>} The alerts as last shown. */
   #entries = new Map();
   #isFirstUpdate = true;
-  /** @type {string | undefined} The new alert to scroll to, once the list is displayed. */
-  #scrollTargetKey;
+  /** A new alert scrolls the list to its top, once the list is displayed. */
+  #isScrollPending = false;
   #getGapMs = () => Infinity;
   #onSelect;
   #onChange;
@@ -66,10 +66,14 @@ export class AlertList {
     const acknowledgedKeys = loadAcknowledgedKeys();
     this.#recordArrivals(alerts, acknowledgedKeys);
     if (performance.now() >= this.#reorderTimeMs) this.#movedKeys = acknowledgedKeys;
+    // A stream of new alerts must not keep this one out of view.
+    const firstDangerAlert = alerts.find(
+      (alert) => getAlertTone(alert) === "danger" && !this.#movedKeys.has(getOccurrenceKey(alert)),
+    );
     const getRank = (/** @type {Alert} */ alert) => {
       const key = getOccurrenceKey(alert);
       if (this.#movedKeys.has(key) && acknowledgedKeys.has(key)) return 2;
-      if (performance.now() < Number(this.#entries.get(key)?.pinnedUntilMs)) return 0;
+      if (alert === firstDangerAlert || performance.now() < Number(this.#entries.get(key)?.pinnedUntilMs)) return 0;
       return this.#movedKeys.has(key) ? 2 : 1;
     };
     const orderedAlerts = [...alerts].sort((first, second) => getRank(first) - getRank(second));
@@ -98,10 +102,10 @@ export class AlertList {
     setText(getElement("alert-note"), describeCoverage(report, isConnected));
     setTone(getElement("alert-note"), !isComplete && "caution");
 
-    if (this.#scrollTargetKey && getElement("alert-list").clientWidth > 0) {
+    // Any other position would outlast the pins, and leave an unattended display on minor alerts.
+    if (this.#isScrollPending && getElement("alert-list").clientWidth > 0) {
       getElement("alert-scroller").scrollTop = 0;
-      rows.get(this.#scrollTargetKey)?.scrollIntoView({ block: "nearest" });
-      this.#scrollTargetKey = undefined;
+      this.#isScrollPending = false;
     }
 
     // A tap on a row that has just moved was aimed at another.
@@ -117,7 +121,6 @@ export class AlertList {
    */
   #recordArrivals(alerts, acknowledgedKeys) {
     const entries = new Map();
-    let firstNewKey;
     for (const alert of alerts) {
       const key = getOccurrenceKey(alert);
       const [previous, row, isAcknowledged] = [this.#entries.get(key), this.#rows.get(key), acknowledgedKeys.has(key)];
@@ -125,13 +128,12 @@ export class AlertList {
       // A tap in progress was aimed at the lower severity.
       if (hasEscalated && row) this.#lockRow(row);
       const isNew = !isAcknowledged && (previous ? hasEscalated && previous.isAcknowledged : !this.#isFirstUpdate);
-      if (isNew) firstNewKey ??= key;
+      if (isNew) this.#isScrollPending = true;
       const pinnedUntilMs = isNew ? performance.now() + PIN_DURATION_MS : (previous?.pinnedUntilMs ?? 0);
       entries.set(key, { alert, isAcknowledged, pinnedUntilMs });
     }
     this.#entries = entries;
     this.#isFirstUpdate = false;
-    this.#scrollTargetKey = firstNewKey ?? this.#scrollTargetKey;
   }
 
   /** @param {HTMLElement} row */

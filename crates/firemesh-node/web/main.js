@@ -25,6 +25,10 @@ const POLL_INTERVAL_MS = 500;
 /** The node counts as lost when its last answer is older. */
 const CONNECTION_TIMEOUT_MS = 3000;
 const TAP_RADIUS_PX = 24;
+/** Symbols whose distances from a tap differ by less than this are equally near it. */
+const TAP_TOLERANCE_PX = 2;
+/** A symbol is opaque within about this distance of its centre. */
+const SYMBOL_CORE_RADIUS_PX = 4.5;
 const MAX_SCALE_WIDTH_PX = 140;
 const THEME_STORAGE_KEY = "firemesh-theme";
 
@@ -186,13 +190,11 @@ function transformView(from, to, factor) {
 /** @param {Point} pixel */
 function selectNearestUnit(pixel) {
   viewTarget = "selection";
-  let [nearestId, nearestDistancePx] = [/** @type {number | undefined} */ (undefined), TAP_RADIUS_PX];
-  // Of coincident symbols, the last is drawn on top.
-  for (const { unit, x, y } of createMarkers(viewport, scene)) {
-    const distancePx = Math.hypot(x - pixel.x, y - pixel.y);
-    if (distancePx <= nearestDistancePx) [nearestId, nearestDistancePx] = [unit.data.id, distancePx];
-  }
-  unitCard.selectUnit(nearestId);
+  const markers = createMarkers(viewport, scene);
+  const distancesPx = markers.map(({ x, y }) => Math.hypot(x - pixel.x, y - pixel.y));
+  const limitPx = Math.min(Math.max(Math.min(...distancesPx) + TAP_TOLERANCE_PX, SYMBOL_CORE_RADIUS_PX), TAP_RADIUS_PX);
+  // Of the symbols that are under the tap or about equally near it, the last is drawn on top.
+  unitCard.selectUnit(markers.filter((_, index) => distancesPx[index] <= limitPx).at(-1)?.unit.data.id);
 }
 
 function showLogin() {

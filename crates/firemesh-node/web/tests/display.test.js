@@ -268,9 +268,12 @@ test("a hung or ended node leaves nothing looking live, until it answers again",
   const { page, child } = await openIncident(60);
   child.kill("SIGSTOP");
   // This text lasts under a second, which a locator's polling can miss.
-  await page.waitForFunction(() =>
-    /not answering.*updated for 3\.\d s/.test(`${document.getElementById("banner")?.textContent}`),
-  );
+  await page.waitForFunction(() => {
+    const banner = document.getElementById("banner");
+    const isVisible =
+      banner?.checkVisibility({ visibilityProperty: true }) && banner.offsetWidth * banner.offsetHeight > 0;
+    return isVisible && /not answering.*updated for 3\.\d s/.test(`${banner?.textContent}`);
+  });
   assert.match(await page.title(), /not answering/);
   assert.equal(await page.innerText("#alert-count"), "?");
   await page.fill("#search", "live");

@@ -120,6 +120,26 @@ test("an acknowledged conflict returns each time that it escalates", async () =>
   assert.equal(await isAcknowledgedAt(55, 0), true);
   assert.equal(await isAcknowledgedAt(2, 3), false);
   assert.equal(await isAcknowledgedAt(54, 0), false);
+
+  // Easing by one level is enough, but noise at a limit is not.
+  for (const [escalated, noisy, eased] of [
+    [
+      [0, 8],
+      [1, 11],
+      [2, 21],
+    ],
+    [
+      [35, 0],
+      [42, 0],
+      [59, 0],
+    ],
+  ]) {
+    assert.equal(await isAcknowledgedAt(escalated[0], escalated[1]), false);
+    await acknowledgeAlert(page, "Unit 1.");
+    for (const [horizontalM, timeS] of [noisy, escalated, eased])
+      assert.equal(await isAcknowledgedAt(horizontalM, timeS), true);
+    assert.equal(await isAcknowledgedAt(escalated[0], escalated[1]), false);
+  }
 });
 
 test("only an alert with a raised time stays acknowledged across a gap in polling", async () => {
@@ -152,6 +172,17 @@ test("an acknowledgement does not scroll the list, and a new alert of any urgenc
   await waitForVisibleAlert(page, "Unit 41.");
   // The less urgent alert then yields to the older ones.
   await waitForText(page, "#alert-list li:nth-last-child(2)", "Unit 40.");
+});
+
+test("a series of new minor alerts leaves an unacknowledged danger in view", async () => {
+  const alerts = [createCrewAlert(19, "inside_burned_ground")];
+  const { page } = await openAlerts(alerts);
+  for (const firstId of [20, 30, 40]) {
+    alerts.push(...Array.from({ length: 10 }, (_, index) => createCrewAlert(firstId + index)));
+    await waitForText(page, "#alert-list li", `Unit ${firstId}.`);
+    assert.match(await page.innerText("#alert-list li:first-child"), /Unit 19\./);
+    await waitForVisibleAlert(page, "Unit 19.");
+  }
 });
 
 test("a conflict's distance includes the difference in height", async () => {
@@ -254,6 +285,20 @@ test("a click on coincident symbols selects the one on top", async () => {
   const map = await page.locator("#map").boundingBox();
   await page.click("#map", { position: { x: symbolXs[0], y: Number(map?.height) / 2 } });
   assert.equal(await page.innerText("#unit-callsign"), "Crew 6");
+});
+
+test("a click beside two symbols that almost coincide selects the one on top", async () => {
+  const { page } = await openIncident({ picture: (picture) => placeUnitsInLine(picture, { 3: 0, 6: 0.3 }) });
+  await selectUnit(page, "Crew 3");
+  for (const offsetPx of [-8, -3, 3, 8]) {
+    await page.click("#unit-close");
+    const { symbolXs } = await recordFrame(page);
+    const separationPx = symbolXs[1] - symbolXs[0];
+    assert.ok(separationPx > 0 && separationPx < 2, String(symbolXs));
+    const map = await page.locator("#map").boundingBox();
+    await page.click("#map", { position: { x: symbolXs[1] + offsetPx, y: Number(map?.height) / 2 } });
+    assert.equal(await page.innerText("#unit-callsign"), "Crew 6", `${offsetPx} px`);
+  }
 });
 
 test("untrusted units that keep reporting are listed by callsign", async () => {
