@@ -150,11 +150,21 @@ pub fn assess_harness(world: &World, torn_feeds: Vec<(String, bool)>) -> Harness
         }
     }
     // These come first, because the damage may cause the other failures.
-    let damaged_files = (world.torn_file_names.iter()).map(|name| format!("{name} is damaged"));
-    let missing_files = list_missing_feeds(world).map(|name| format!("{name} is missing"));
+    // A manifest is written after the last feed is complete, so no kill explains a torn feed.
+    let damaged_feeds = (torn_feeds.iter())
+        .filter(|(_, was_killed)| *was_killed && world.manifest_failures.is_some())
+        .map(|(name, _)| name);
+    let damaged_files = (world.torn_file_names.iter().chain(damaged_feeds))
+        .map(|name| format!("{name} is damaged"));
+    let mut file_failures = world.manifest_failures.clone().unwrap_or_default();
+    for failure in list_missing_feeds(world).map(|name| format!("{name} is missing")) {
+        if !file_failures.contains(&failure) {
+            file_failures.push(failure);
+        }
+    }
     harness
         .failures
-        .splice(..0, damaged_files.chain(missing_files));
+        .splice(..0, damaged_files.chain(file_failures));
     for (name, was_killed) in torn_feeds {
         if !was_killed {
             harness

@@ -10,6 +10,7 @@ use fixedbitset::FixedBitSet;
 use crate::interval::{FOREVER, IntervalSet, MILLISECOND, SECOND};
 use crate::record::{
     DiskMode, FeedReader, HarnessMicros, Header, HopKeyDigest, TruthEvent, read_truth,
+    verify_manifest,
 };
 
 /// A node is running from this long after its process starts or resumes.
@@ -29,6 +30,8 @@ pub struct World<'a> {
     /// Every event but the positions and GNSS epochs, sorted by time.
     pub events: Vec<(HarnessMicros, TruthEvent)>,
     pub torn_file_names: Vec<String>,
+    /// `None` if the record has no manifest.
+    pub manifest_failures: Option<Vec<String>>,
 }
 
 #[derive(Clone, Default)]
@@ -77,6 +80,7 @@ impl<'a> World<'a> {
             floods: IntervalSet::default(),
             events: Vec::new(),
             torn_file_names: Vec::new(),
+            manifest_failures: verify_manifest(output_directory)?,
         };
         world.torn_file_names =
             read_truth(output_directory, |time, event| world.add_event(time, event))?;

@@ -5,16 +5,19 @@
 //! | `header.json` | [`Header::write`] | the scenario's fixed facts |
 //! | `truth-PART.bin` | [`TruthWriter`] | what the harness did and measured |
 //! | `feed-UNIT-BOOT.bin` | [`FeedWriter`] | what one process of one node published |
+//! | `manifest.bin` | [`write_manifest`] | the size of each truth file and feed when the run ended |
 //!
 //! The parts that several machines wrote are merged by copying the files into one directory.
-//! Each file has a format version. A feed may end torn if its process was killed, and any other
-//! damage invalidates the run. A feed holds a 32-bit fingerprint of each entry, so an altered entry
+//! Each file has a format version. Damage invalidates the run, except that in a record without a
+//! manifest a feed may end torn if its process was killed.
+//! A feed holds a 32-bit fingerprint of each entry, so an altered entry
 //! escapes with probability 2^-32, and a violation cannot quote the altered position.
 
 mod chunk;
 mod feed;
 mod feed_reader;
 mod header;
+mod manifest;
 mod truth;
 
 use std::io::Read;
@@ -25,9 +28,11 @@ pub use feed::FeedWriter;
 pub(crate) use feed::compute_fingerprint;
 pub(crate) use feed_reader::*;
 pub use header::*;
+pub(crate) use manifest::verify_manifest;
+pub use manifest::write_manifest;
 pub use truth::*;
 
-/// The version of all three file formats.
+/// The version of all the file formats.
 pub const RECORD_VERSION: u8 = 1;
 
 pub(crate) const JSON_REPORT_NAME: &str = "report.json";

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use firemesh_check::record::{
     DiskMode, TruthEvent, TruthWriter, create_record_directory, get_record_directory,
+    write_manifest,
 };
 use firemesh_check::{check_and_write, check_record};
 use rand::{Rng, SeedableRng};
@@ -106,6 +107,51 @@ fn a_missing_feed_invalidates_the_run_unless_its_process_had_just_started() {
         let expected_failures = Vec::from_iter(is_expected.then(|| format!("{name} is missing")));
         assert_eq!(report.harness.failures, expected_failures);
         assert_eq!(report.get_exit_status() == 2, is_expected, "{name}");
+    }
+}
+
+#[test]
+fn any_damage_to_a_record_with_a_manifest_invalidates_the_run() {
+    let run = Run::new(3, 30.0)
+        .with(|run| run.restart(1, 15.0..22.0, DiskMode::Intact))
+        .play();
+    let directory = tempfile::tempdir().unwrap();
+    let output = directory.path();
+    run.write(output);
+    write_manifest(output).unwrap();
+    assert_eq!(check_record(output).unwrap().get_exit_status(), 0);
+    for name in [
+        "feed-0-0.bin",
+        "feed-1-0.bin",
+        "feed-1-1.bin",
+        "truth-test.bin",
+        "manifest.bin",
+    ] {
+        let path = get_record_directory(output).join(name);
+        let bytes = fs::read(&path).unwrap();
+        let mut inverted_bytes = bytes.clone();
+        inverted_bytes[bytes.len() / 2] ^= 1;
+        let first_chunk_end = 12 + u32::from_le_bytes(bytes[4..8].try_into().unwrap()) as usize;
+        let truncations = [0, 4, first_chunk_end].map(|length| &bytes[..length]);
+        let assert_invalid = || match check_record(output) {
+            Ok(report) => {
+                assert_eq!(report.get_exit_status(), 2, "{name}");
+                assert!(report.harness.failures[0].contains(name), "{name}");
+            }
+            // The checker cannot start without these two.
+            Err(error) => assert!(!name.starts_with("feed"), "{error:#}"),
+        };
+        for damaged_bytes in truncations.into_iter().chain([&inverted_bytes[..]]) {
+            if damaged_bytes != bytes {
+                fs::write(&path, damaged_bytes).unwrap();
+                assert_invalid();
+            }
+        }
+        if name != "manifest.bin" {
+            fs::remove_file(&path).unwrap();
+            assert_invalid();
+        }
+        fs::write(&path, bytes).unwrap();
     }
 }
 

@@ -23,7 +23,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Context;
-use firemesh_check::record::{Mode, create_record_directory};
+use firemesh_check::record::{Mode, create_record_directory, write_manifest};
 
 use self::arbiter::Arbiter;
 use self::clock::MachineClock;
@@ -177,5 +177,5 @@ pub fn run_scenario(
     } else {
         interruption.remove()?;
     }
-    Ok(())
+    Ok(write_manifest(output_directory)?)
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use firemesh_alternatives::ProtocolKind;
-use firemesh_check::record::{Mode, TruthWriter, create_record_directory};
+use firemesh_check::record::{Mode, TruthWriter, create_record_directory, write_manifest};
 use firemesh_log::{VerdictCache, enable_simulation_cache};
 use firemesh_types::UnixMs;
 use rand::Rng;
@@ -106,7 +106,8 @@ pub fn simulate(
         .drain_truth()
         .try_for_each(|(time, event)| truth.push(time, &event))?;
     simulation.nodes.iter_mut().try_for_each(Node::flush_feed)?;
-    Ok(truth.flush()?)
+    truth.flush()?;
+    Ok(write_manifest(output_directory)?)
 }
 
 impl Simulation {
