@@ -2,7 +2,7 @@
 
 mod support;
 
-use firemesh_check::Promise;
+use firemesh_check::{Clause, Promise};
 use support::simulate_text;
 
 #[test]
@@ -29,7 +29,13 @@ fn nodes_that_boot_without_gnss_time_make_no_update_late() {
         "../../../scenarios/regressions/no-gnss-at-boot.toml"
     ));
     let count_violations = |promise| report.promises[&promise].violations;
-    assert_eq!(count_violations(Promise::Monotonicity), 0);
+    assert!(
+        (report.promises.values())
+            .flat_map(|result| &result.violations_by_clause)
+            .all(|(clause, count)| *clause == Clause::LateUpdate || *count == 0),
+        "{}",
+        report.format_verdict()
+    );
     assert!(
         count_violations(Promise::Delivery) < 10_000,
         "{}",

@@ -294,6 +294,22 @@ mod tests {
     }
 
     #[test]
+    fn the_epochs_of_a_jump_are_rejected_until_it_is_confirmed() {
+        for jump_ms in [-3_600_000, 3_600_000] {
+            let mut clock = start_clock();
+            for elapsed_ms in (1000..=6000).step_by(500) {
+                let (now, is_confirmed) = (at_ms(elapsed_ms), elapsed_ms == 6000);
+                let has_stepped =
+                    clock.observe_epoch(now, START_MS + elapsed_ms + jump_ms, |_| true);
+                assert_eq!(has_stepped, is_confirmed);
+                assert_eq!(clock.has_conflict(now), !is_confirmed);
+                let expected_ms = START_MS + i64::from(is_confirmed) * jump_ms;
+                assert_eq!(clock.get_offset_micros(), Some(expected_ms * 1000));
+            }
+        }
+    }
+
+    #[test]
     fn one_epoch_never_moves_time() {
         for error_ms in [40, 250, 1000, 1400, 2000] {
             let mut clock = start_clock();
