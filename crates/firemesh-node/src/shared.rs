@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_types::{
-    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, TimeBase, Trust, UnitId,
+    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase, Trust, UnitId,
     UnitProfile, UnixMs,
 };
 
@@ -12,6 +12,11 @@ use crate::clock::read_monotonic_clock;
 use crate::position::SourceHealth;
 use crate::radio::BroadcastRepeater;
 use crate::tracks::{TRACK_INTERVAL_MS, Tracks};
+
+/// How far the times of two boots may differ, through the delay of the position source.
+const BOOT_TIME_MARGIN_MS: UnixMs = 2000;
+/// A slot that never comes, so that its entry has no age.
+const UNKNOWN_SLOT: Slot = Slot::MAX;
 
 /// One unit as this node knows it.
 #[derive(Clone, Debug)]
@@ -49,6 +54,9 @@ pub struct NodeState {
     pub sent_airtime_fraction: f64,
     pub heard_airtime_fraction: f64,
     pub broadcast_repeater: Option<BroadcastRepeater>,
+    pub(crate) started_at: Monotonic,
+    /// The entries of the last boot as they were stored, until they are replaced.
+    pub(crate) stored_entries: BTreeMap<UnitId, PictureEntry>,
 }
 
 impl NodeState {
@@ -70,6 +78,8 @@ impl NodeState {
             sent_airtime_fraction: 0.0,
             heard_airtime_fraction: 0.0,
             broadcast_repeater: None,
+            started_at: read_monotonic_clock(),
+            stored_entries: BTreeMap::new(),
         }
     }
 
@@ -110,6 +120,9 @@ impl NodeState {
                     let now_ms = time_base.to_unix_ms(read_monotonic_clock());
                     self.tracks.remove_points_after(now_ms + TRACK_INTERVAL_MS);
                 }
+                for unit in Vec::from_iter(self.stored_entries.keys().copied()) {
+                    self.check_stored_slot(unit);
+                }
             }
             FeedEvent::Enrolled(profile) => {
                 let index = profile.unit.to_index();
@@ -124,8 +137,16 @@ impl NodeState {
             }
             FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
                 if let Some(Some(unit)) = self.units.get_mut(entry.key.unit.to_index()) {
-                    unit.entry = Some(*entry);
+                    let is_first = unit.entry.replace(*entry).is_none();
                     self.tracks.record_entry(entry);
+                    let stored = self.stored_entries.remove(&entry.key.unit);
+                    if matches!(event, FeedEvent::Restored(_))
+                        && (is_first && self.time_base.is_none()
+                            || stored.is_some_and(|stored| stored.hash == entry.hash))
+                    {
+                        self.stored_entries.insert(entry.key.unit, *entry);
+                        self.check_stored_slot(entry.key.unit);
+                    }
                 }
             }
             FeedEvent::KeyReplaced(key) => raise_epoch(&mut self.newest_epochs, key),
@@ -136,6 +157,25 @@ impl NodeState {
                 self.perimeter = Some((*version, payload.as_slice().into()));
             }
             _ => {}
+        }
+    }
+
+    /// A stored entry from after the boot was made under a time that was ahead, by an unknown amount.
+    /// It would read too young once its slot comes.
+    fn check_stored_slot(&mut self, unit: UnitId) {
+        if let Some(boot_ms) = self.get_gnss_time_ms(self.started_at)
+            && let Some(stored) = self.stored_entries.get(&unit)
+            && let Some(Some(state)) = self.units.get_mut(unit.to_index())
+            && let Some(entry) = &mut state.entry
+        {
+            let last_ms = boot_ms.saturating_add(BOOT_TIME_MARGIN_MS).max(0) as u64;
+            // The earlier boot accepted updates one slot ahead of its time.
+            let is_future = stored.sequence > last_ms / u64::from(self.slot_ms) + 1;
+            entry.sequence = if is_future {
+                UNKNOWN_SLOT
+            } else {
+                stored.sequence
+            };
         }
     }
 }
