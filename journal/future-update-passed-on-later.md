@@ -19,8 +19,11 @@ heads are withheld in memory until they are that old. A return to the abandoned 
 
 A node without GNSS time never confirmed a step, and kept the corrected units frozen. Its system clock or its first time now confirms one.
 
+A stored entry from after the boot got an age when its slot came: 0 s for a true 39 s. It now has none until it is replaced. **Still open:** a boot
+after that slot, or within 3 s before it, finds nothing on its disk that shows the error.
+
 **Cost.** After a confirmed correction a unit's sequence number is null, and then lower than before if the step exceeds the time since its last
 update. Keeping the bound would freeze the unit for as long as the error. A node that did not see the step gets a silent unit late, and
 states its age too low by the step, which is at most a tenth of it. An exact age would need the step on the wire, where no signature covers it.
 
-**Tests.** `firemesh-proto/tests/time/jumps.rs`, `corrections.rs` and `listeners.rs`, and `firemesh-node/tests/tracks.rs`.
+**Tests.** `firemesh-proto/tests/time/jumps.rs`, `corrections.rs` and `listeners.rs`, and `firemesh-node/tests/tracks.rs` and `stored_ages.rs`.
