@@ -53,6 +53,8 @@ pub struct ForkSearch {
     kind_budgets: BTreeMap<u8, Budget>,
     /// When the gaps are taken however heavy the loss is.
     gap_check_ms: Ms,
+    /// When the backoffs were last checked.
+    polled_ms: Ms,
     /// The earliest time at which a poll has anything to do, unless a gap closes.
     due_ms: Ms,
 }
@@ -113,13 +115,22 @@ impl ForkSearch {
         });
         (self.tips).retain(|(key, _), expiry_ms| is_open(*key, *expiry_ms));
         (self.evidence).retain(|(key, _), (_, expiry_ms)| is_open(*key, *expiry_ms));
+        // In a blackout no notice silences the others, so every node would publish one in vain.
+        let elapsed_ms = now_ms - std::mem::replace(&mut self.polled_ms, now_ms);
+        let is_blackout = now_ms - context.peers.heard_ms >= ROUND_MS;
+        if is_blackout {
+            self.tips_backoff.postpone_by(elapsed_ms);
+            self.coverage_backoff.postpone_by(elapsed_ms);
+            self.background_backoff.postpone_by(elapsed_ms);
+        }
         if (self.evidence_backoff).is_over(context, !self.evidence.is_empty(), false) {
             self.publish_evidence(context);
         }
         // In a heal, updates need the channel first.
-        let may_search = !context.convergence.is_active(now_ms)
-            || !context.load.is_scarce() && !context.is_congested()
-            || context.load.idle_share > 0.0;
+        let may_search = !is_blackout
+            && (!context.convergence.is_active(now_ms)
+                || !context.load.is_scarce() && !context.is_congested()
+                || context.load.idle_share > 0.0);
         if may_search
             && self
                 .tips_backoff
@@ -591,6 +602,10 @@ impl GapSlot {
 }
 
 impl Backoff {
+    fn postpone_by(&mut self, duration_ms: Ms) {
+        self.due_ms = (self.due_ms).map(|times_ms| times_ms.map(|due_ms| due_ms + duration_ms));
+    }
+
     /// Returns true once for each backoff that ends while the node has something to publish.
     fn is_over(&mut self, context: &mut Context, is_pending: bool, is_crowded: bool) -> bool {
         // Nodes that start together would all publish before they hear each other.
