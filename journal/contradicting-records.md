@@ -12,7 +12,7 @@ Two first certificates of one id give equal digests, so only a node that is hand
 
 **Tests.** `records_of_an_old_copy_of_the_authority_are_refused` and `second_perimeter_of_one_version_is_refused`.
 
-**Follow-up.** A tester found that a copy which is two or more hop keys behind still passed: the node had dropped the first key of that epoch, so
+**Follow-up.** A model that tested the fix found that a copy which is two or more hop keys behind still passed: the node had dropped the first key of that epoch, so
 `submit` confirmed a revocation whose device kept reading. A submitted key with an earlier epoch and a later activation time than the one in use is now
 reported too, unless this boot has held it. So is, wrongly, a genuine `--at` key that is submitted after a later epoch is in use.
 Test: `hop_key_of_an_authority_that_is_several_epochs_behind_is_refused`. Still open: `neighbours_report_two_first_certificates_for_one_id`.

@@ -12,5 +12,8 @@ The history is synced with the picture, every 4 s, and the alert log at each cha
 
 **Tests.** `records_are_stored_on_a_disk_that_has_filled_since_the_start` and `history_is_synced_with_the_picture`.
 
-**Follow-up.** A tester used up the reserve with one enrolment of 140 units, because growth costs twice, and the failed copy kept the space. The spare room is
+**Follow-up.** A model that tested the fix used up the reserve with one enrolment of 140 units, because growth costs twice, and the failed copy kept the space. The spare room is
 now 1 MiB, allocated without writes, and a failed copy is emptied. Test: `reserve_holds_an_enrollment_of_600_units_and_survives_a_failed_store`.
+
+**Regression.** Two models that tested the larger reserve found that it took all of a nearly full disk before the first counter existed, so a new node with under
+1 MiB free never signed. The counter now uses the reserve too (`first_counter_gets_the_space_of_the_reserve`).

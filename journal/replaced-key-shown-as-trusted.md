@@ -12,6 +12,6 @@ rotation shows no flag. The position keeps its alerts.
 
 **Tests.** `last_position_under_a_replaced_key_stays_and_is_flagged`, and its twin with a restart in `tests/field`.
 
-**Follow-up.** A tester found that a restarted node showed keys with a future `--at` as `replaced` until it had GNSS time, because it refuses them until then.
+**Follow-up.** A model that tested the fix found that a restarted node showed keys with a future `--at` as `replaced` until it had GNSS time, because it refuses them until then.
 The flag now follows the time of GNSS or the neighbours, and stays as stored without either. Test:
 `restarted_node_shows_a_key_as_replaced_only_from_its_scheduled_time`. Two expected failures in `records/known_issues.rs` show what is still open.

@@ -13,6 +13,7 @@ that installing the wrong keys by mistake loses nothing.
 **First attempt.** A model that tested the fix found two faults. On a full disk the node exited, so the move now releases the reserve. A directory of an earlier
 release has no such file, and was claimed by whichever keys started first. Its records and a few bundles are now verified, and foreign ones go to `incident-unknown/`.
 Bundles alone missed a roster that lacks their units, and a counter that moved too could not be created again on the full disk.
+An earlier release has no reserve, so the old `incident` file is removed, and writing the new one may fail.
 
 **Cost.** The subdirectory is outside the disk limit. An earlier release's directory without a record or a readable bundle is still taken for the current incident's.
 

@@ -1,4 +1,4 @@
-//! A state directory of the first release meets the keys of another incident.
+//! The first start in an incident, on an earlier one's state directory or on a full disk.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -67,4 +67,32 @@ fn full_disk_takes_a_new_incident() {
     let state = StateDirectory::open_for_incident(directory.path(), &other_roster, Some(disk));
     let stored = state.unwrap().stored;
     assert!(stored.history_segments.is_empty() && !stored.counter.is_empty());
+}
+
+#[test]
+fn full_disk_without_a_reserve_takes_a_new_incident() {
+    let (directory, _, other_roster) = prepare_directory();
+    // This file stays, so no write ever succeeds.
+    let reserve_file = directory.path().join("version");
+    let disk = Arc::new(FullDisk { reserve_file });
+    let state = StateDirectory::open_for_incident(directory.path(), &other_roster, Some(disk));
+    assert!(state.unwrap().stored.history_segments.is_empty());
+}
+
+#[test]
+fn first_counter_gets_the_space_of_the_reserve() {
+    let directory = TempDir::new().unwrap();
+    let reserve_file = directory.path().join("reserve");
+    fs::write(&reserve_file, [0; 4096]).unwrap();
+    let disk = Arc::new(FullDisk { reserve_file });
+    let mut state = StateDirectory::open(directory.path(), Some(disk)).unwrap();
+    state.counter.store(b"first").unwrap();
+    drop(state);
+    assert_eq!(
+        StateDirectory::open(directory.path(), None)
+            .unwrap()
+            .stored
+            .counter,
+        b"first"
+    );
 }

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::disk::{Disk, is_disk_full};
+use super::reserve::replace_without_refill;
 
 pub struct CounterFile {
     disk: Arc<Disk>,
@@ -70,7 +71,7 @@ impl CounterFile {
     fn replace_file(&self, generation: u64, block: &[u8]) -> io::Result<File> {
         let mut file_bytes = vec![0; 2 * BLOCK_BYTES];
         file_bytes[compute_offset(generation)..][..BLOCK_BYTES].copy_from_slice(block);
-        self.disk.replace_file(COUNTER_FILE_NAME, &file_bytes)?;
+        replace_without_refill(&self.disk, COUNTER_FILE_NAME, &file_bytes)?;
         self.disk.open_file(COUNTER_FILE_NAME, &mut File::options())
     }
 }

@@ -11,7 +11,7 @@ use firemesh_proto::common::record_file::verify_any_record;
 
 use super::archive::PREFIX as ARCHIVE_PREFIX;
 use super::directory::{HISTORY_PREFIX, format_file_name};
-use super::disk::{Disk, list_files};
+use super::disk::{Disk, ignore_not_found, list_files};
 use super::reserve::release_reserve;
 use crate::history::HistoryReader;
 use crate::warning::print_warning;
@@ -39,12 +39,14 @@ pub(super) fn select_incident(disk: &Disk, roster: &Roster) -> io::Result<bool> 
         release_reserve(disk)?;
         (DirBuilder::new().recursive(true).mode(0o700)).create(&subdirectory)?;
         has_moved = move_files(&disk.path, &subdirectory)?;
-        disk.replace_file(INCIDENT_FILE_NAME, &contents)?;
+        ignore_not_found(fs::remove_file(disk.path.join(INCIDENT_FILE_NAME)))?;
+        disk.sync_directory()?;
         let path = subdirectory.display();
         print_warning(format_args!(
             "the state of another incident has moved to {path}"
         ));
-    } else if stored_key.is_none() {
+    }
+    if stored_key != Some(*key) {
         // A full or read-only disk must not stop the node, and the next start tries again.
         let _ = disk.replace_file(INCIDENT_FILE_NAME, &contents);
     }

@@ -1,4 +1,4 @@
-//! A file of zeros whose space is given to the records and the silent heads when the disk is full.
+//! A file of zeros whose space is given to the counter, the records and the silent heads when the disk is full.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -14,6 +14,13 @@ const SPARE_BYTES: u64 = 1 << 20;
 
 /// As [`Disk::replace_file`], with the reserve's space if there is no other.
 pub(super) fn replace_with_reserve(disk: &Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let result = replace_without_refill(disk, name, bytes);
+    fill_reserve(disk, bytes.len());
+    result
+}
+
+/// Leaves the reserve empty if it was needed, for a caller that must not wait for it.
+pub(super) fn replace_without_refill(disk: &Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let result = match disk.replace_file(name, bytes) {
         Err(error) if is_disk_full(&error) => {
             release_reserve(disk).and_then(|()| disk.replace_file(name, bytes))
@@ -24,7 +31,6 @@ pub(super) fn replace_with_reserve(disk: &Disk, name: &str, bytes: &[u8]) -> io:
         // The partial copy would keep the reserve's space.
         let _ = disk.open_file(&format!("{name}.tmp"), File::options().truncate(true));
     }
-    fill_reserve(disk, bytes.len());
     result
 }
 
