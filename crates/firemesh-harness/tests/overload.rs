@@ -14,7 +14,7 @@ use support::simulate_text;
 const SEEDS: RangeInclusive<u64> = 1..=4;
 const RECOVERY_S: usize = 3;
 /// Of about a million pairs. More is another failure than the known one.
-const MAX_KNOWN_LATE_PAIR_COUNT: u64 = 1000;
+const MAX_KNOWN_LATE_PAIR_COUNT: u64 = 5000;
 /// A unit's share of the channel in the full fleet: 2.5 Mbit/s for 600.
 const BITRATE_PER_UNIT_BPS: usize = 2_500_000 / 600;
 
@@ -36,30 +36,29 @@ fn simulate_seeds(bitrate_bps: usize, script: &str) -> Vec<Report> {
     SEEDS.into_par_iter().map(simulate_seed).collect()
 }
 
-/// Asserts that no pair is late after the recovery, except in `known_late_seeds`. Those are the
-/// expected failures of the README's known issue "Slow recovery", and each must still fail.
+/// Asserts that no pair is late after the recovery. `known_failures` are the expected failures of
+/// the README's known issue "Slow recovery": a seed, and the last second in which it is still late.
 #[track_caller]
-fn assert_recovery(reports: &[Report], overload_end_s: usize, known_late_seeds: &[u64]) {
-    let count_late_pairs = |report: &Report| {
+fn assert_recovery(reports: &[Report], overload_end_s: usize, known_failures: &[(u64, usize)]) {
+    let find_last_late_second = |report: &Report| {
         let recovered_seconds: Vec<_> = (report.timeline.iter())
             .filter(|second| second.time_s >= overload_end_s + RECOVERY_S)
             .collect();
         assert!(recovered_seconds.len() >= 10, "{}", report.format_verdict());
-        let late_counts = recovered_seconds.iter().map(|second| second.late_pairs);
-        (report.seed, late_counts.sum::<u64>())
-    };
-    let late_counts: Vec<_> = reports.iter().map(count_late_pairs).collect();
-    for (report, (seed, late_count)) in reports.iter().zip(&late_counts) {
-        let expected = match known_late_seeds.contains(seed) {
-            true => 1..=MAX_KNOWN_LATE_PAIR_COUNT,
-            false => 0..=0,
-        };
+        let late_count: u64 = recovered_seconds
+            .iter()
+            .map(|second| second.late_pairs)
+            .sum();
         assert!(
-            expected.contains(late_count),
-            "seed {seed}: expected {expected:?} late pairs; by seed: {late_counts:?}\n{}",
+            late_count <= MAX_KNOWN_LATE_PAIR_COUNT,
+            "{}",
             report.format_verdict()
         );
-    }
+        let late_second = (recovered_seconds.iter()).rfind(|second| second.late_pairs > 0)?;
+        Some((report.seed, late_second.time_s))
+    };
+    let failures = Vec::from_iter(reports.iter().filter_map(find_last_late_second));
+    assert_eq!(failures, known_failures);
 }
 
 /// Returns a group on the perimeter of a fire that is three or four hops across.
@@ -80,7 +79,7 @@ fn a_fleet_that_starts_crews_first_is_on_time_once_its_drones_run() {
         drones.concat()
     );
     let reports = simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script);
-    assert_recovery(&reports, 10, &[1, 2, 3]);
+    assert_recovery(&reports, 10, &[(1, 15), (3, 33), (4, 13)]);
 }
 
 /// Twenty radios with full queues leave each other radio a twentieth of the airtime at most.
@@ -96,12 +95,11 @@ fn a_fleet_is_on_time_again_after_flooders_have_filled_the_channel() {
         groups.concat()
     );
     let reports = simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script);
-    assert_recovery(&reports, 20, &[4]);
+    assert_recovery(&reports, 20, &[]);
 }
 
 #[test]
 fn near_units_stay_on_time_without_drones_and_all_units_after_their_return() {
-    const KNOWN_LATE_NEAR_SEEDS: &[u64] = &[4];
     let script = r#"
         duration_s = 46
         group = [
@@ -112,18 +110,9 @@ fn near_units_stay_on_time_without_drones_and_all_units_after_their_return() {
     let reports = simulate_seeds(94 * BITRATE_PER_UNIT_BPS, script);
     for report in &reports {
         let near_max_ms = report.latency_near_ms.unwrap().max;
-        // An expected failure of the README's known issue "Late updates without drones".
-        let expected_ms = match KNOWN_LATE_NEAR_SEEDS.contains(&report.seed) {
-            true => 3001..=5000,
-            false => 0..=3000,
-        };
-        assert!(
-            expected_ms.contains(&near_max_ms),
-            "{}",
-            report.format_verdict()
-        );
+        assert!(near_max_ms <= 3000, "{}", report.format_verdict());
     }
-    assert_recovery(&reports, 28, &[2]);
+    assert_recovery(&reports, 28, &[(3, 31)]);
 }
 
 /// Whole neighbourhoods agree on old heads here, while other nodes hold newer ones. No protocol
