@@ -12,6 +12,11 @@ Found by models that did not write the code, with mock sources against unchanged
 - **Tests:** `estimate_counts_only_in_the_dimensions_in_which_it_agrees_with_the_receiver`.
 
 **Regression**, found by a model that tested the fix on running nodes: 27 m of barometric drift removed the height, so a drone
-300 m above another counted as level. Between 25 m and 100 m of difference, the receiver's height is now signed, unless a second
-receiver confirms the estimate (`drifted_height_estimate_is_replaced_by_the_receivers_height`). The height steps by 25 m at the lower
-limit, and a receiver's height error in that range is signed, as it is from NMEA.
+300 m above another counted as level.
+
+- **Failed attempt:** The receiver's height was signed from 25 m of difference. A model that tested this found that the step hid a
+  conflict between drones that had drifted by 24 m and 26 m, and that ADSB_VEHICLE gave a false spacing.
+- **Fix:** The estimate is signed unchanged up to 100 m of difference, and beyond that no height is
+  (`drifted_height_estimate_is_signed_unchanged_or_not_at_all`). Between two drones without a height, ADSB_VEHICLE has the
+  receiving autopilot's own (`fix_without_a_height_takes_the_autopilots`).
+- **Cost:** A height error of up to 100 m on one drone alone is signed, and can hide a conflict, as before any comparison.

@@ -14,3 +14,6 @@ Found by models that did not write the code, with mock sources against unchanged
 **Regression**, found by a model that tested the fix on running nodes: after 10 s of silence the link reopened from a new port,
 and PX4 sends only to its first partner's. The link now binds its previous port again, unless another process has taken it
 (`reopened_udpout_link_keeps_its_source_port`). PX4's behaviour is from its source, and was tested with a mock.
+
+A restart of the node lost PX4 in the same way, as a model found with that mock. The first source port is now derived from the peer's port,
+from 61000 up (`udpout_link_has_the_same_source_port_after_a_restart`). If that port is in use, a restart still changes the source port.

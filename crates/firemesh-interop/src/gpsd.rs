@@ -67,7 +67,13 @@ impl GpsdDecoder {
                 let paths = Vec::from_iter(devices.iter().map(|device| device.path.as_str()));
                 self.selector.set_listed_devices(&paths);
             }
-            Err(_) => {}
+            Ok(Message::Device { path, activated: 0 }) => {
+                self.selector.deselect_device(&path);
+                if self.receiver.device == path {
+                    self.reset_receiver();
+                }
+            }
+            Ok(Message::Device { .. }) | Err(_) => {}
         }
         epochs
     }
@@ -129,6 +135,9 @@ impl Receiver {
 enum Message {
     #[serde(rename = "TPV")]
     Tpv(TpvReport),
+    /// `activated` is 0 when gpsd closes the device. Otherwise it is a time, and does not parse.
+    #[serde(rename = "DEVICE")]
+    Device { path: String, activated: u8 },
     /// Part of the answer to the watch request.
     #[serde(rename = "DEVICES")]
     Devices { devices: Vec<ListedDevice> },

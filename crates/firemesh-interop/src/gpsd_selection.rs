@@ -56,6 +56,13 @@ impl DeviceSelector {
         }
     }
 
+    /// Lets the next fix select a receiver if `device` is selected. A contradiction still holds.
+    pub fn deselect_device(&mut self, device: &str) {
+        if self.selected_device.as_deref() == Some(device) {
+            (self.selected_device, self.other_fixes) = (None, None);
+        }
+    }
+
     fn add_receiver(&mut self, device: &str, has_reported: bool) {
         if self.receivers.len() < MAX_RECEIVER_COUNT {
             *self.receivers.entry(device.into()).or_default() |= has_reported;

@@ -111,15 +111,16 @@ fn estimate_counts_only_in_the_dimensions_in_which_it_agrees_with_the_receiver()
 }
 
 #[test]
-fn drifted_height_estimate_is_replaced_by_the_receivers_height() {
+fn drifted_height_estimate_is_signed_unchanged_or_not_at_all() {
     let decode_altitude_m = |up_m: i32, others: &[MavMessage]| {
         let mut raw = make_raw(200);
         raw.alt += up_m * 1000;
         raw.alt_ellipsoid += up_m * 1000;
         decode_fix(raw, others).unwrap().altitude_hae_m
     };
-    for (up_m, expected_m) in [(20, 967.0), (27, 994.0), (40, 1007.0), (-90, 877.0)] {
-        assert_eq!(decode_altitude_m(up_m, &[]), Some(expected_m));
+    for up_m in -120..=120_i32 {
+        let expected_m = (up_m.abs() <= 100).then_some(967.0);
+        assert_eq!(decode_altitude_m(up_m, &[]), expected_m, "up_m = {up_m}");
     }
     let confirming = MavMessage::GPS2_RAW(GPS2_RAW_DATA {
         fix_type: GpsFixType::GPS_FIX_TYPE_3D_FIX,
@@ -129,7 +130,7 @@ fn drifted_height_estimate_is_replaced_by_the_receivers_height() {
         alt_ellipsoid: 967_000,
         ..GPS2_RAW_DATA::default()
     });
-    assert_eq!(decode_altitude_m(40, &[confirming]), Some(967.0));
+    assert_eq!(decode_altitude_m(110, &[confirming]), Some(967.0));
 }
 
 #[test]

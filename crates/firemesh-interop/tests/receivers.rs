@@ -628,12 +628,32 @@ fn gpsd_devices_are_not_mixed() {
         decode_devices(&mut decoder, 5..12, &devices[2..]),
         (vec![44.0001; 3], None)
     );
+    decoder.decode_line(br#"{"class":"DEVICE","path":"/dev/cold","activated":0}"#);
+    assert_eq!(
+        decode_devices(&mut decoder, 12..13, &devices).0,
+        [44.0001; 1]
+    );
+    decoder.decode_line(br#"{"class":"DEVICE","path":"/dev/b","activated":0}"#);
+    assert_eq!(
+        decode_devices(&mut decoder, 13..18, &devices[1..2]),
+        (vec![44.0; 3], None)
+    );
 
     let decode_configured =
         |device: &str| decode_devices(&mut GpsdDecoder::new(Some(device.into())), 0..5, &devices);
     assert_eq!(decode_configured("/dev/b").0, [44.0001; 3]);
     let (latitudes_deg, warning) = decode_configured("/dev/misspelled");
     assert!(latitudes_deg.is_empty() && warning.unwrap().contains("none from device"));
+}
+
+#[test]
+fn gpsd_receiver_that_disagreed_does_not_replace_a_closed_one() {
+    let devices = [("/dev/a", 3, 44.0), ("/dev/b", 3, 45.0)];
+    let mut decoder = GpsdDecoder::default();
+    decode_devices(&mut decoder, 0..5, &devices);
+    decoder.decode_line(br#"{"class":"DEVICE","path":"/dev/a","activated":0}"#);
+    let (latitudes_deg, warning) = decode_devices(&mut decoder, 5..15, &devices[1..]);
+    assert!(latitudes_deg.is_empty() && warning.unwrap().contains("disagree"));
 }
 
 #[test]

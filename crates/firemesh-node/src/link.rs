@@ -23,6 +23,8 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(6);
 /// How often a silent connection is examined.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_DATAGRAM_BYTES: usize = 65_536;
+/// The first of the ports above Linux's ephemeral range.
+const MIN_SOURCE_PORT: u16 = 61_000;
 
 /// Where a device is, in the notation of MAVLink tools.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -107,7 +109,7 @@ impl Link {
         let sender = link.clone();
         thread::Builder::new().name("link".into()).spawn(move || {
             let mut warning = ThrottledWarning::default();
-            let mut source_port = 0;
+            let mut source_port = None;
             loop {
                 let started_at = Instant::now();
                 let result =
@@ -156,9 +158,9 @@ enum Connection {
 }
 
 impl Connection {
-    /// A `udpout` link keeps its `source_port`, because PX4 sends only to its first partner's. The
-    /// system chooses one if it is 0 or in use.
-    fn open(address: &LinkAddress, source_port: &mut u16) -> io::Result<Self> {
+    /// A `udpout` link keeps its `source_port`, because PX4 sends only to its first partner's. It
+    /// is derived from the peer's port to outlast a restart. The system chooses one if it is in use.
+    fn open(address: &LinkAddress, source_port: &mut Option<u16>) -> io::Result<Self> {
         match address {
             LinkAddress::Serial { device, baud_rate } => {
                 let mut port = SerialPort::open(device, *baud_rate)?;
@@ -171,13 +173,14 @@ impl Connection {
             LinkAddress::Tcp(address) => connect_tcp(address).map(Self::Tcp),
             LinkAddress::UdpIn(address) => Ok(Self::UdpIn(bind_udp(*address)?, Mutex::default())),
             LinkAddress::UdpOut(address) => {
-                let socket = match connect_udp(*address, *source_port) {
+                let derived_port = MIN_SOURCE_PORT + address.port() % (u16::MAX - MIN_SOURCE_PORT);
+                let socket = match connect_udp(*address, source_port.unwrap_or(derived_port)) {
                     Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
                         connect_udp(*address, 0)
                     }
                     result => result,
                 }?;
-                *source_port = socket.local_addr()?.port();
+                *source_port = Some(socket.local_addr()?.port());
                 Ok(Self::UdpOut(socket))
             }
         }
@@ -309,6 +312,26 @@ mod tests {
             let error = errors.recv_timeout(Duration::from_secs(60)).unwrap();
             assert_eq!(error, "no data for 500ms");
         }
+    }
+
+    #[test]
+    fn udpout_link_has_the_same_source_port_after_a_restart() {
+        // Another process may hold one peer's derived port.
+        let senders = [(); 5].map(|()| {
+            let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+            peer.set_read_timeout(Some(Duration::from_secs(60)))
+                .unwrap();
+            let address = LinkAddress::UdpOut(peer.local_addr().unwrap());
+            [(); 2].map(|()| {
+                let connection = Connection::open(&address, &mut None).unwrap();
+                connection.send_bytes(b"request").unwrap();
+                peer.recv_from(&mut [0; 16]).unwrap().1
+            })
+        });
+        assert!(
+            senders.iter().any(|[first, second]| first == second),
+            "{senders:?}"
+        );
     }
 
     #[test]

@@ -24,10 +24,11 @@ const RECEIVER_SAMPLE_COUNT: usize = 10;
 const MAX_SAMPLE_LEAD_MS: i64 = 500;
 /// An uptime that falls this far behind the monotonic clock may have restarted.
 const MAX_UPTIME_LAG_MS: i64 = 2000;
-/// How far the estimate may be from a receiver's fix, horizontally or vertically, beyond the
-/// vehicle's movement since that fix.
+/// How far the estimate may be from a receiver's fix horizontally, beyond the vehicle's movement
+/// since that fix.
 const MAX_ESTIMATE_ERROR_M: f64 = 25.0;
-/// A barometric height drifts by up to 20 m an hour. Up to this difference, the receiver's counts.
+/// The same vertically. Barometric heights drift by up to 20 m an hour, and alike on all drones, so
+/// a correction of one drone's height would falsify its vertical spacing.
 const MAX_HEIGHT_DRIFT_M: f64 = 100.0;
 /// The age of a fix when the autopilot reports it, at most.
 const RECEIVER_LATENCY: Duration = Duration::from_millis(500);
@@ -59,8 +60,6 @@ struct GnssStatus {
     time_ms: Option<UnixMs>,
     is_time_sampled: bool,
     geoid_separation_m: Option<f64>,
-    /// The receiver's height minus the estimate's, if the estimate has drifted.
-    height_correction_m: Option<f64>,
     /// `None` once it has been compared with the estimate.
     measurement: Option<Measurement>,
 }
@@ -79,8 +78,8 @@ impl GnssStatus {
             return;
         };
         let age_s = (now - self.received_at + RECEIVER_LATENCY).as_secs_f64();
-        let is_within_tolerance = |error_m: f64, speed_mps: f64| {
-            error_m.abs() <= MAX_ESTIMATE_ERROR_M + speed_mps.abs() * age_s
+        let is_within_tolerance = |error_m: f64, limit_m: f64, speed_mps: f64| {
+            error_m.abs() <= limit_m + speed_mps.abs() * age_s
         };
         let distance_m = compute_distance_m(
             measurement.position_deg,
@@ -89,14 +88,10 @@ impl GnssStatus {
         let speed_mps =
             (measurement.speed_mps).unwrap_or(to_mps(estimate.vx).hypot(to_mps(estimate.vy)));
         let height_error_m = to_metres(estimate.alt) - measurement.altitude_msl_m;
-        if !is_within_tolerance(distance_m, speed_mps) {
+        if !is_within_tolerance(distance_m, MAX_ESTIMATE_ERROR_M, speed_mps) {
             self.dimension_count = 0;
-        } else if !is_within_tolerance(height_error_m, to_mps(estimate.vz)) {
-            if height_error_m.abs() <= MAX_HEIGHT_DRIFT_M {
-                self.height_correction_m = Some(-height_error_m);
-            } else {
-                self.dimension_count = self.dimension_count.min(2);
-            }
+        } else if !is_within_tolerance(height_error_m, MAX_HEIGHT_DRIFT_M, to_mps(estimate.vz)) {
+            self.dimension_count = self.dimension_count.min(2);
         }
     }
 }
@@ -206,11 +201,9 @@ impl MavlinkDecoder {
         }
     }
 
-    /// Returns the first of the receivers whose fix has the most dimensions, preferring one that
-    /// confirms the estimated height.
+    /// Returns the first of the receivers whose fix has the most dimensions.
     fn get_best_status(&self) -> Option<&GnssStatus> {
-        (self.gnss_statuses.iter().flatten().rev())
-            .max_by_key(|status| (status.dimension_count, status.height_correction_m.is_none()))
+        (self.gnss_statuses.iter().flatten().rev()).max_by_key(|status| status.dimension_count)
     }
 
     fn get_dimension_count(&self) -> u8 {
@@ -229,10 +222,7 @@ impl MavlinkDecoder {
         let boot_time_ms = self.get_receiver_boot_time_ms().or(self.boot_time_ms)?;
         let time_ms = boot_time_ms + i64::from(position.time_boot_ms);
         let is_3d = self.get_dimension_count() == 3;
-        let correction_m = self
-            .get_best_status()
-            .and_then(|status| status.height_correction_m);
-        let altitude_msl_m = is_3d.then(|| to_metres(position.alt) + correction_m.unwrap_or(0.0));
+        let altitude_msl_m = is_3d.then(|| to_metres(position.alt));
         let separation_m = self
             .get_best_status()
             .and_then(|status| status.geoid_separation_m);
@@ -284,7 +274,6 @@ fn convert_gps_raw(
         },
         time_ms: to_unix_ms(raw.time_usec),
         is_time_sampled: false,
-        height_correction_m: None,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
             .then(|| to_metres(raw.alt_ellipsoid) - to_metres(raw.alt)),

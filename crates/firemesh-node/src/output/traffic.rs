@@ -143,6 +143,8 @@ impl TrafficSender {
         let AgedFix { fix, age_ms } = get_reportable_fix(&track)?;
         let own_fix = own_fix.map_or(fix, |own| own.fix);
         let separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
+        // The autopilot ignores a report without an altitude.
+        let own_fix = self.own_position.fill_altitude(own_fix, separation_m);
         let report = make_adsb_vehicle(&track.profile, &fix, &own_fix, separation_m, age_ms);
         self.autopilot.send_message(&report);
         Some(())

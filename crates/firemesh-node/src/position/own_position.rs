@@ -51,7 +51,45 @@ impl OwnPosition {
         })
     }
 
+    /// Gives `fix` the autopilot's latest estimated height if it has none.
+    pub fn fill_altitude(&self, mut fix: Fix, separation_m: f64) -> Fix {
+        fix.altitude_hae_m = fix.altitude_hae_m.or_else(|| {
+            let (_, mut estimate) = self.lock_samples().estimate?;
+            estimate.position.altitude_hae_m = Some(estimate.altitude_msl_m + separation_m);
+            Fix::quantize(0, &estimate.position)?.altitude_hae_m
+        });
+        fix
+    }
+
     fn lock_samples(&self) -> MutexGuard<'_, Samples> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::read_monotonic_clock;
+
+    #[test]
+    fn fix_without_a_height_takes_the_autopilots() {
+        let make_position = |altitude_hae_m| GnssFix {
+            latitude_deg: 44.0,
+            longitude_deg: -121.0,
+            altitude_hae_m,
+            ground_velocity_mps: None,
+            climb_mps: None,
+        };
+        let own_position = OwnPosition::default();
+        let estimate = Estimate {
+            position: make_position(None),
+            altitude_msl_m: 880.0,
+        };
+        own_position.set_estimate(read_monotonic_clock(), estimate);
+        for (altitude_hae_m, expected_m) in [(None, 860.0), (Some(900.0), 900.0)] {
+            let fix = Fix::quantize(0, &make_position(altitude_hae_m)).unwrap();
+            let position = own_position.fill_altitude(fix, -20.0).to_gnss_fix();
+            assert_eq!(position.altitude_hae_m, Some(expected_m));
+        }
     }
 }
