@@ -15,15 +15,20 @@ history of that time is removed. Stored bundles from after the boot are never of
 **Regressions**, found with real processes by a model that did not write the code. A shared correction of 2 s removed the history and the heads of
 the whole boot: a fork was never marked, and later nodes never showed a silent unit. A mesh that was set back and returned lost them too, and
 kept its entries moved. Now the history stays in memory as evidence. Only updates younger than ten times the step leave the disk, and their
-heads are withheld in memory until they are that old. A return to the abandoned time undoes a confirmed step too.
+heads are withheld in memory. A return to the abandoned time undoes a confirmed step too.
 
 A node without GNSS time never confirmed a step, and kept the corrected units frozen. Its system clock or its first time now confirms one.
 
 A stored entry from after the boot got an age when its slot came: 0 s for a true 39 s. It now has none until it is replaced. **Still open:** a boot
 after that slot, or within 3 s before it, finds nothing on its disk that shows the error.
 
+**Failed attempt**, found with real processes by a model that did not write the code: releasing a withheld head once it was ten times as old as the step.
+Its bundle also carried older runs of other silent units, which replaced their moved entries and lowered their ages by the step. And a node that had
+missed a unit's corrected updates released a head in a higher slot, which replaced the true last position everywhere. No update says under which time
+it was signed, so a withheld head now returns only if the step is undone.
+
 **Cost.** After a confirmed correction a unit's sequence number is null, and then lower than before if the step exceeds the time since its last
-update. Keeping the bound would freeze the unit for as long as the error. A node that did not see the step gets a silent unit late, and
-states its age too low by the step, which is at most a tenth of it. An exact age would need the step on the wire, where no signature covers it.
+update. Keeping the bound would freeze the unit for as long as the error. A node that did not see the step never gets a unit that fell silent within ten times the step before it, and
+states an older one's age too low by the step, which is at most a tenth of it. An exact age would need the step on the wire, where no signature covers it.
 
 **Tests.** `firemesh-proto/tests/time/jumps.rs`, `corrections.rs` and `listeners.rs`, and `firemesh-node/tests/tracks.rs` and `stored_ages.rs`.

@@ -15,8 +15,10 @@ second. A receipt now bounds a broadcast's wait by its round trip. Moving a quar
 A follower gives its correction up after 2 s behind a majority. With 7 s, random mixes of faults took up to 14.5 s to end.
 
 **Regression**, found with real processes by a model that did not write the code. One unit that was 1.3 s ahead moved three correct ones in turn,
-which then kept each other's error. Now the receiver and the system clock together outvote one neighbour, and followers support a correction
-only if the system clock does. So a node whose system clock comes from its late source needs two prompt units to be corrected.
+which then kept each other's error. Now followers support a correction only if the system clock does.
+
+**Failed attempt**, found the same way: letting the receiver and the system clock outvote one neighbour. A node whose system clock was set from its
+late source then did not hear its only peer. The two cases look alike to the node, so it follows the neighbour again, which at worst overstates ages.
 
 **Cost.** A boot signs no slot that began within 1.9 s of its start, not 0.4 s, because the earlier boot may have been 1.5 s ahead of the same receiver.
 A receiver that is up to 1.5 s ahead from its start looks like a prompt one among late ones, so nodes whose system clocks are off accept it.

@@ -198,7 +198,7 @@ impl NodeClock {
     }
 
     /// Follows the majority of the neighbours while it is ahead of the receiver. The correction
-    /// outlasts them, because the delay does.
+    /// outlasts them, because the delay does. The wall clock has no vote, since the receiver may have set it.
     fn measure_delay(&mut self, now: Monotonic, receiver_micros: i64) {
         let interval = now - std::mem::replace(&mut self.last_epoch_at, now);
         let held = (self.peer_offset_micros).map(|offset| offset - compute_drift_micros(interval));
@@ -214,9 +214,6 @@ impl NodeClock {
         let majority = (self.first_vote_at)
             .filter(|at| now - *at >= VOTING_PERIOD)
             .and_then(|_| self.votes.find_majority_offset(now, receiver_micros))
-            // The receiver and the wall clock outvote one neighbour.
-            .filter(|(offset, count)| *count > self.count_wall_clock(receiver_micros, *offset))
-            .map(|(offset, _)| offset)
             .filter(|offset| *offset > receiver_micros + PRECISION_MICROS);
         self.peer_offset_micros = held
             .max(majority)

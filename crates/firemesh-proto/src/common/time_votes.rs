@@ -136,13 +136,9 @@ impl TimeVotes {
     }
 
     /// Returns the latest offset that the receivers of most neighbours have reached, within
-    /// `JUMP_LIMIT_MICROS` of `receiver_micros`, and the number of units that support it. One neighbour
-    /// needs a second unit whose fix is ahead too, unless no second unit is heard.
-    pub fn find_majority_offset(
-        &self,
-        now: Monotonic,
-        receiver_micros: i64,
-    ) -> Option<(i64, usize)> {
+    /// `JUMP_LIMIT_MICROS` of `receiver_micros`. One neighbour needs a second unit whose fix is ahead
+    /// too, unless no second unit is heard.
+    pub fn find_majority_offset(&self, now: Monotonic, receiver_micros: i64) -> Option<i64> {
         let mut votes = Vec::from_iter(self.iter_frames(now).map(|(index, voter, offset)| {
             // A time that was itself taken from peers would echo.
             let is_valid = voter.source == TimeSource::Gnss
@@ -153,15 +149,10 @@ impl TimeVotes {
             let others =
                 (self.voters.iter().enumerate()).filter(|(index, _)| *index != sender_index);
             let fixes = others.filter_map(|(_, voter)| get_offset(voter.fix, now, VOTE_LIFETIME));
-            return offset.zip(
-                fixes
-                    .max()
-                    .map_or(Some(1), |fix| (fix > receiver_micros).then_some(2)),
-            );
+            return offset.filter(|_| fixes.max().is_none_or(|fix| fix > receiver_micros));
         }
         votes.sort_unstable();
-        let index = votes.len().checked_sub(1)? / 2;
-        Some((votes[index].0?, votes.len() - index))
+        votes.get(votes.len().checked_sub(1)? / 2)?.0
     }
 
     /// Returns whether most neighbours are over `JITTER_MICROS` behind `base_micros`. Those that

@@ -31,7 +31,6 @@ use super::tasks::records::Assembler;
 use super::tasks::surveyor::Surveyor;
 use super::tasks::synchronizer::Synchronizer;
 use super::tasks::transmitter::Transmitter;
-use super::tasks::withheld_heads::WithheldHeads;
 use super::wire::acknowledgement::{decode_acknowledgement, get_code};
 use super::wire::broadcast::{Broadcast, is_unsigned};
 use super::wire::item::{Fragment, Item, compute_item_id};
@@ -63,7 +62,9 @@ pub struct RotatingNode {
     key_spread: KeySpread,
     introduction: Introduction,
     transmitter: Transmitter,
-    withheld_heads: WithheldHeads,
+    /// The heads of the last confirmed step, until it is undone. Passed on under the corrected time,
+    /// they would replace newer updates in lower slots.
+    withheld_heads: Vec<Received>,
     /// The slot of the last poll.
     slot: Slot,
     /// When the replica and the tasks must be polled again. Most frames change neither.
@@ -95,7 +96,7 @@ impl RotatingNode {
             key_spread: KeySpread::new(boot.identity.clone()),
             introduction: Introduction::new(boot.roster.clone()),
             transmitter: Transmitter::default(),
-            withheld_heads: WithheldHeads::default(),
+            withheld_heads: Vec::new(),
             slot: 0,
             replica_due: boot.now,
             tasks_due_ms: NEVER,
@@ -439,7 +440,7 @@ impl RotatingNode {
             match correction {
                 TimeCorrection::SteppedBack(first_slot) => {
                     catch_up.suspend_heads(context, first_slot);
-                    self.withheld_heads.start_step();
+                    self.withheld_heads.clear();
                     (context.ledger).remove_heads_after(first_slot.saturating_sub(1));
                     context.history.close_segment();
                     self.collector.remove_runs();
@@ -448,9 +449,8 @@ impl RotatingNode {
                 TimeCorrection::Confirmed {
                     first_slot,
                     start_slot,
-                    min_age_slots,
                 } => {
-                    (self.withheld_heads).add_items(catch_up.take_suspended_heads(), min_age_slots);
+                    self.withheld_heads.extend(catch_up.take_suspended_heads());
                     // A later boot would offer the bundles at once. A file is named by its first slot.
                     let segment_slot_count = context.timing.count_slots(HISTORY_SEGMENT_MS);
                     let first_segment =
@@ -460,15 +460,12 @@ impl RotatingNode {
                     (context.history).remove_from(future_slot, &mut context.outputs);
                 }
                 TimeCorrection::Undone => {
-                    let withheld = self.withheld_heads.take_last_step_items();
+                    let withheld = std::mem::take(&mut self.withheld_heads);
                     for item in catch_up.take_suspended_heads().chain(withheld) {
                         self.intake.add_bundle(context, item, true);
                     }
                 }
             }
-        }
-        for item in self.withheld_heads.take_due_items(context) {
-            self.intake.add_bundle(context, item, true);
         }
         // Neighbours with the same time would otherwise never learn of each other.
         if context.replica.is_outvoted(context.time.now)

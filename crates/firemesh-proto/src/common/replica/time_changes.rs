@@ -9,7 +9,7 @@ use crate::common::clock::JUMP_LIMIT_MICROS;
 use crate::common::mesh_clock::TimeSource;
 use crate::common::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS};
 
-/// An update of a time that was ahead is not passed on until its age is this many times the error.
+/// An update of a time that was ahead is passed on only if, at the step, its age is this many times the error.
 const MIN_AGE_PER_STEP: Slot = 10;
 
 /// Each slot is the first of which the node may hold an update that was made under a wrong time, and
@@ -23,8 +23,6 @@ pub enum TimeCorrection {
         first_slot: Slot,
         /// The first slot of the abandoned time.
         start_slot: Slot,
-        /// From this age on, its updates may be passed on.
-        min_age_slots: Slot,
     },
     /// The abandoned time is the node's again.
     Undone,
@@ -82,7 +80,6 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.time_corrections.push(TimeCorrection::Confirmed {
                 first_slot: abandoned.first_slot,
                 start_slot: abandoned.start_slot,
-                min_age_slots: abandoned.min_age_slots,
             });
         }
     }

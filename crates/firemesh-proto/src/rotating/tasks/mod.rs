@@ -24,4 +24,3 @@ pub mod synchronizer;
 mod tagger;
 pub mod time_evidence;
 pub mod transmitter;
-pub mod withheld_heads;
