@@ -151,7 +151,7 @@ def list_entry_mutations(
             alter_one(silent_id, lambda entry: entry._replace(condition="live")),
         ),
         ("delivery", "one update 0.5 s late", alter_one(origin_id, lambda _: late_entry)),
-        ("silent_units", "a silent unit once left out", alter_one(silent_id, lambda _: None)),
+        ("monotonicity", "a silent unit once left out", alter_one(silent_id, lambda _: None)),
         ("silent_units", "one node lacks a last update", withhold_last_update),
         ("marks", "a clone never marked", unmark_hidden_clone),
         ("marks", "a mark once missing", alter_one(hidden_id, set_trust("trusted"))),

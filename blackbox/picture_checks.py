@@ -65,7 +65,7 @@ class PictureChecker(SampleChecker):
         for unit_id in last_shown.keys() - entries.keys():
             boot_id, entry = last_shown[unit_id]
             if boot_id == sample.boot_id:
-                self.require("silent_units", False, sample, entry, "is no longer listed")
+                self.require("monotonicity", False, sample, entry, "is no longer listed")
         self.silent_entries[sample.observer] = [
             entry
             for entry in sample.entries

@@ -17,3 +17,6 @@ the runs without delays, which were late between 24 and 28 s. Whether those are 
 **Failed attempt.** Pinning the checker to a few cores removed most delays, but not the late updates.
 
 **Not fixed.** CI runs the check unchanged, prints its result, and accepts up to 3% of failures in those two checks alone.
+
+**Review.** A model that did not write this found that `silent_units` also counted a unit that disappears, so that now counts under `monotonicity`, which binds.
+The 3% has no limit on an age, and includes deadlines that were missed after a stall of the checker.
