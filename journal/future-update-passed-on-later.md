@@ -25,10 +25,9 @@ after that slot, or within 3 s before it, finds nothing on its disk that shows t
 **Failed attempt**, found with real processes by a model that did not write the code: releasing a withheld head once it was ten times as old as the step.
 Its bundle also carried older runs of other silent units, which replaced their moved entries and lowered their ages by the step. And a node that had
 missed a unit's corrected updates released a head in a higher slot, which replaced the true last position everywhere. No update says under which time
-it was signed, so a withheld head now returns only if the step is undone.
+it was signed, so a head now [carries its shift](silent-units-after-a-correction.md).
 
 **Cost.** After a confirmed correction a unit's sequence number is null, and then lower than before if the step exceeds the time since its last
-update. Keeping the bound would freeze the unit for as long as the error. A node that did not see the step never gets a unit that fell silent within ten times the step before it, and
-states an older one's age too low by the step, which is at most a tenth of it. An exact age would need the step on the wire, where no signature covers it.
+update. Keeping the bound would freeze the unit for as long as the error.
 
 **Tests.** `firemesh-proto/tests/time/jumps.rs`, `corrections.rs` and `listeners.rs`, and `firemesh-node/tests/tracks.rs` and `stored_ages.rs`.

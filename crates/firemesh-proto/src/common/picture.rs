@@ -164,6 +164,43 @@ impl Picture {
         }
     }
 
+    /// Shows a verified `update` like a stored entry, `shift` slots earlier than it was signed. A
+    /// neighbour may have invented the shift, so the same update without it replaces the entry, and
+    /// only a shift `is_from_disk` lowers the stored entry of that update.
+    pub(super) fn restore_shifted_update(
+        &mut self,
+        (key, update): (KeyId, &HashedUpdate),
+        (shift, slot_ms): (Slot, u32),
+        trust: Trust,
+        is_from_disk: bool,
+        outputs: &mut Vec<Output>,
+    ) {
+        let (before, slot) = (self.get_lower_bound(key.unit), update.slot() - shift);
+        let stored = before.filter(|shown| {
+            is_from_disk
+                && shown.entry.is_from_before_restart
+                && shown.shift.is_none()
+                && shown.entry.hash == *update.hash()
+        });
+        let is_superseded = before.is_some_and(|shown| {
+            slot <= shown.entry.sequence.max(shown.min_slot) || shown.has_moved(update)
+        });
+        if is_superseded && stored.is_none() {
+            return;
+        }
+        let mut entry = stored.map_or(build_entry(key, update, trust, None), |shown| shown.entry);
+        if let Some(fix) = &mut entry.report.fix {
+            let shift_ms = (shift as i64).saturating_mul(slot_ms.into());
+            fix.time_ms = fix.time_ms.saturating_sub(shift_ms);
+        } else if let Some(before) = before.filter(|before| before.entry.key == key) {
+            entry.report.fix = before.entry.report.fix;
+        }
+        entry.sequence = slot;
+        let mut shown = ShownUnit::new(entry);
+        shown.set_shift(0, slot_ms, outputs);
+        *self.get_unit_mut(key.unit) = Some(shown);
+    }
+
     pub fn remove_held_back(&mut self, unit: UnitId) {
         self.held_back.remove(&unit);
     }

@@ -62,8 +62,7 @@ pub struct RotatingNode {
     key_spread: KeySpread,
     introduction: Introduction,
     transmitter: Transmitter,
-    /// The heads of the last confirmed step, until it is undone. Passed on under the corrected time,
-    /// they would replace newer updates in lower slots.
+    /// The heads of the last confirmed step as they were before it, until it is undone.
     withheld_heads: Vec<Received>,
     /// The slot of the last poll.
     slot: Slot,
@@ -433,15 +432,18 @@ impl RotatingNode {
         context.retire_items();
     }
 
-    /// Makes sure that no update of a time that was ahead is passed on when its slot comes.
+    /// Makes sure that no update of a time that was ahead is passed on without its shift.
     fn apply_time_corrections(&mut self) {
         let (context, catch_up) = (&mut self.context, &mut self.acceptance.catch_up);
         for correction in std::mem::take(&mut context.replica.time_corrections) {
             match correction {
-                TimeCorrection::SteppedBack(first_slot) => {
-                    catch_up.suspend_heads(context, first_slot);
+                TimeCorrection::SteppedBack {
+                    start_slot,
+                    abandoned,
+                } => {
+                    catch_up.suspend_heads(context, start_slot, abandoned);
                     self.withheld_heads.clear();
-                    (context.ledger).remove_heads_after(first_slot.saturating_sub(1));
+                    (context.ledger).remove_heads_after(start_slot.saturating_sub(1));
                     context.history.close_segment();
                     self.collector.remove_runs();
                     self.near_units.remove_runs();
@@ -450,7 +452,8 @@ impl RotatingNode {
                     first_slot,
                     start_slot,
                 } => {
-                    self.withheld_heads.extend(catch_up.take_suspended_heads());
+                    self.withheld_heads
+                        .extend(catch_up.shift_suspended_heads(context));
                     // A later boot would offer the bundles at once. A file is named by its first slot.
                     let segment_slot_count = context.timing.count_slots(HISTORY_SEGMENT_MS);
                     let first_segment =
@@ -575,7 +578,9 @@ impl RotatingNode {
             context.peers.list_cadences(context.now_ms),
             is_joining,
         );
-        for item in self.acceptance.catch_up.take_stored_heads(context) {
+        let catch_up = &mut self.acceptance.catch_up;
+        let stored_heads = catch_up.take_stored_heads(context);
+        for item in (stored_heads.into_iter()).chain(catch_up.take_shifted_heads(context)) {
             self.intake.add_bundle(context, item, true);
         }
         self.synchronizer

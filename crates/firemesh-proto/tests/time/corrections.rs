@@ -1,8 +1,10 @@
 //! What a mesh keeps when all of its receivers step back together.
 
+use std::collections::BTreeMap;
+
 use firemesh_types::UnitKind::Crew;
 
-use crate::mesh::Mesh;
+use crate::mesh::{HOUR_MS, Mesh};
 
 fn set_errors(mesh: &mut Mesh, error_ms: i64) {
     (mesh.nodes.iter_mut()).for_each(|node| node.receiver_error_ms = error_ms);
@@ -42,9 +44,7 @@ fn fork_from_before_a_correction_is_marked_at_the_heal() {
     }
 }
 
-/// Known issue: silent units after a time correction.
 #[test]
-#[should_panic(expected = "the silent unit is not shown")]
 fn silent_unit_reaches_a_later_node_after_a_correction() {
     let mut mesh = correct_mesh_with_silent_unit(2000, 12);
     mesh.check_for(20, |mesh| mesh.assert_age_is_true(0, 3, 500));
@@ -151,9 +151,7 @@ fn mesh_that_is_set_back_and_returns_keeps_a_silent_unit_and_its_age() {
     }
 }
 
-/// Known issue: silent units after a time correction.
 #[test]
-#[should_panic(expected = "the silent unit is not shown")]
 fn silent_unit_reaches_a_later_node_within_10_s_of_a_large_correction() {
     let mut mesh = correct_mesh_with_silent_unit(18_000, 12);
     mesh.run_for(20);
@@ -165,9 +163,7 @@ fn silent_unit_reaches_a_later_node_within_10_s_of_a_large_correction() {
     );
 }
 
-/// Known issue: silent units after a time correction.
 #[test]
-#[should_panic(expected = "4 states")]
 fn later_node_states_the_true_age_of_an_update_from_before_a_correction() {
     let mut mesh = Mesh::new(&[Crew; 5], 500);
     set_errors(&mut mesh, 2000);
@@ -179,7 +175,88 @@ fn later_node_states_the_true_age_of_an_update_from_before_a_correction() {
     mesh.run_for(20);
     mesh.start_node(4);
     mesh.run_for(10);
-    mesh.assert_age_is_true(4, 3, 200);
+    assert_shows_last_position(&mesh, 4, 200);
+}
+
+#[track_caller]
+fn assert_shows_last_position(mesh: &Mesh, observer: usize, tolerance_ms: i64) {
+    let entry = mesh.nodes[observer].entries.get(&3);
+    assert_eq!(
+        entry.map(|entry| entry.hash),
+        Some(mesh.nodes[0].entries[&3].hash)
+    );
+    mesh.assert_age_is_true(observer, 3, tolerance_ms);
+}
+
+#[test]
+fn shift_of_a_silent_unit_survives_restarts_and_a_second_hop() {
+    for (error_ms, silence_s) in [(2000, 1), (2000, 40), (18_000, 6), (HOUR_MS, 6)] {
+        let mut mesh = Mesh::new(&[Crew; 6], 500);
+        set_errors(&mut mesh, error_ms);
+        (mesh.nodes.iter_mut()).for_each(|node| node.picture_file = Some(BTreeMap::new()));
+        (0..4).for_each(|index| mesh.start_node(index));
+        mesh.run_for(12);
+        mesh.kill_node(3);
+        mesh.run_for(silence_s);
+        let hash = mesh.nodes[0].entries[&3].hash;
+        set_errors(&mut mesh, 0);
+        mesh.run_for(20);
+        for _ in 0..2 {
+            (0..3).for_each(|index| mesh.start_node(index));
+            mesh.run_for(15);
+            assert_eq!(mesh.nodes[0].entries[&3].hash, hash);
+            assert_shows_last_position(&mesh, 0, 0);
+        }
+        for index in [4, 5] {
+            mesh.start_node(index);
+            mesh.run_for(10);
+            assert_shows_last_position(&mesh, index, 0);
+            (0..index).for_each(|index| mesh.kill_node(index));
+        }
+    }
+}
+
+#[test]
+fn two_corrections_add_up() {
+    let mut mesh = correct_mesh_with_silent_unit(20_000, 12);
+    set_errors(&mut mesh, 10_000);
+    mesh.run_for(20);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    mesh.start_node(4);
+    mesh.run_for(10);
+    for observer in [0, 4] {
+        assert_shows_last_position(&mesh, observer, 0);
+    }
+}
+
+#[test]
+fn receivers_that_are_corrected_in_turn_pass_on_true_ages() {
+    let mut mesh = correct_mesh_with_silent_unit(2000, 12);
+    set_errors(&mut mesh, 2000);
+    for index in 0..5 {
+        mesh.nodes[index].receiver_error_ms = 0;
+        mesh.run_for(4);
+    }
+    mesh.run_for(10);
+    mesh.start_node(4);
+    mesh.run_for(10);
+    assert_shows_last_position(&mesh, 4, 0);
+}
+
+/// This is also what a neighbour achieves that invents a shift.
+#[test]
+fn head_without_a_shift_replaces_the_same_head_with_one() {
+    let mut mesh = correct_mesh_with_silent_unit(0, 12);
+    let entry = mesh.nodes[0].entries[&3];
+    set_errors(&mut mesh, -3000);
+    mesh.run_for(20);
+    mesh.start_node(4);
+    mesh.run_for(10);
+    assert!(mesh.nodes[4].entries[&3].sequence < entry.sequence);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(25);
+    assert_eq!(mesh.nodes[4].entries[&3], entry);
 }
 
 /// Known issue: sequence numbers after a time correction.

@@ -40,6 +40,8 @@ pub struct Node {
     pub files: BTreeMap<StateFile, Vec<u8>>,
     /// By unit, as the API would serve them.
     pub entries: BTreeMap<usize, PictureEntry>,
+    /// `Some` if the node stores each unit's last shown entry, as the daemon does.
+    pub picture_file: Option<BTreeMap<usize, PictureEntry>>,
     pub time_base: Option<TimeBase>,
     pub marked_units: BTreeSet<usize>,
     /// The unit whose key has two devices.
@@ -63,6 +65,7 @@ impl Mesh {
             partition: 0,
             files: BTreeMap::new(),
             entries: BTreeMap::new(),
+            picture_file: None,
             time_base: None,
             marked_units: BTreeSet::new(),
             forked_unit: None,
@@ -124,6 +127,9 @@ impl Mesh {
                 counter: read_file(StateFile::Counter),
                 heads: read_file(StateFile::Heads),
                 history_segments: history_segments.collect(),
+                picture: (node.picture_file.iter().flatten())
+                    .map(|(_, entry)| *entry)
+                    .collect(),
                 ..StoredState::default()
             },
         };
@@ -293,6 +299,11 @@ impl Node {
                 }
                 Output::Feed(FeedEvent::Shown(entry) | FeedEvent::Restored(entry)) => {
                     self.entries.insert(entry.key.unit.to_index(), entry);
+                    if let Some(file) = &mut self.picture_file
+                        && !entry.is_from_before_restart
+                    {
+                        file.insert(entry.key.unit.to_index(), entry);
+                    }
                 }
                 Output::Feed(FeedEvent::TimeSet(time_base)) => self.time_base = Some(time_base),
                 Output::Feed(FeedEvent::KeyMarked(key)) => {

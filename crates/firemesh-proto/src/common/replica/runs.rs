@@ -1,7 +1,7 @@
 //! Shows verified runs, for a protocol that compares them with each other itself.
 
 use firemesh_log::{Run, VerifiedBundle};
-use firemesh_types::{FeedEvent, Trust};
+use firemesh_types::{FeedEvent, Slot, Trust};
 
 use super::{ChainStore, Replica, Time};
 use crate::Output;
@@ -93,6 +93,25 @@ impl<Chains: ChainStore> Replica<Chains> {
             let trust = self.get_shown_trust(key);
             (self.picture).restore_update(key, run.head(), trust, outputs);
         }
+    }
+
+    /// Shows the head of a run that was signed under a time `shift` slots ahead, flagged.
+    pub fn restore_shifted_run(
+        &mut self,
+        run: &Run,
+        shift: Slot,
+        is_from_disk: bool,
+        outputs: &mut Vec<Output>,
+    ) {
+        let (key, slot_ms) = (run.certificate.key, self.get_incident().slot_ms);
+        let trust = self.get_shown_trust(key);
+        (self.picture).restore_shifted_update(
+            (key, run.head()),
+            (shift, slot_ms),
+            trust,
+            is_from_disk,
+            outputs,
+        );
     }
 
     /// One update from the far future would freeze its unit's entry.

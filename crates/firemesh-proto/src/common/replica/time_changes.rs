@@ -9,19 +9,22 @@ use crate::common::clock::JUMP_LIMIT_MICROS;
 use crate::common::mesh_clock::TimeSource;
 use crate::common::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS};
 
-/// An update of a time that was ahead is passed on only if, at the step, its age is this many times the error.
+/// An update of a time that was ahead stays in the history files only if, at the step, its age is this
+/// many times the error.
 const MIN_AGE_PER_STEP: Slot = 10;
 
-/// Each slot is the first of which the node may hold an update that was made under a wrong time, and
-/// that is too young to be passed on.
+/// Each `start_slot` is the first of which the node may hold an update of the abandoned time.
 #[derive(Clone, Copy, Debug)]
 pub enum TimeCorrection {
     /// Time has jumped back. Either time may be the wrong one, so nothing may be deleted yet.
-    SteppedBack(Slot),
+    SteppedBack {
+        start_slot: Slot,
+        abandoned: TimeBase,
+    },
     /// The abandoned time was wrong. Its updates would look younger than they are.
     Confirmed {
+        /// The first slot that must leave the history files.
         first_slot: Slot,
-        /// The first slot of the abandoned time.
         start_slot: Slot,
     },
     /// The abandoned time is the node's again.
@@ -201,7 +204,14 @@ impl<Chains: ChainStore> Replica<Chains> {
         if has_jumped || !had_mesh_time {
             self.hop_schedule.start_key_check(now_ms);
             let start_ms = (now_ms - MAX_DELAY_MICROS / 1000).max(0);
-            self.time_start_slot = self.get_incident().to_slot(start_ms);
+            // What this step has moved back must move with the next one too.
+            let moved_slot = (previous_base.filter(|_| had_mesh_time && step_micros < 0)).map_or(
+                Slot::MAX,
+                |previous| {
+                    (self.time_start_slot).saturating_sub(self.count_step_slots(previous, base))
+                },
+            );
+            self.time_start_slot = self.get_incident().to_slot(start_ms).min(moved_slot);
         }
         let has_stepped_back = has_jumped && step_micros < 0;
         if has_stepped_back {
@@ -209,6 +219,19 @@ impl<Chains: ChainStore> Replica<Chains> {
         }
         self.has_time_stepped_back |= has_stepped_back;
         has_stepped_back
+    }
+
+    /// Returns by how many slots an update of the time `abandoned` lies ahead of the node's time.
+    pub fn compute_shift(&self, now: Monotonic, abandoned: TimeBase) -> Slot {
+        (self.get_time_base(now))
+            .filter(|base| base.offset_micros < abandoned.offset_micros)
+            .map_or(0, |base| self.count_step_slots(abandoned, base))
+    }
+
+    /// Rounds up, so that a shift never understates an age.
+    fn count_step_slots(&self, previous: TimeBase, base: TimeBase) -> Slot {
+        let step_ms = base.offset_micros.abs_diff(previous.offset_micros) / 1000;
+        step_ms.div_ceil(self.get_incident().slot_ms.into())
     }
 
     /// Keeps the ages of the entries true across a jump from `previous` to `base`.
@@ -224,7 +247,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.get_incident().to_slot(now_ms),
         );
         let step_ms = base.offset_micros.abs_diff(previous.offset_micros) / 1000;
-        let step_slots = step_ms.div_ceil(slot_ms.into());
+        let step_slots = self.count_step_slots(previous, base);
         if base.offset_micros < previous.offset_micros {
             let start_slot = self.time_start_slot.min(slot + 2);
             (self.picture).shift_back(start_slot, step_slots, slot_ms, outputs);
@@ -241,7 +264,10 @@ impl<Chains: ChainStore> Replica<Chains> {
             let first_slot = start_slot.max(slot.saturating_sub(abandoned.min_age_slots));
             abandoned.first_slot = abandoned.first_slot.min(first_slot);
             abandoned.start_slot = abandoned.start_slot.min(start_slot);
-            (self.time_corrections).push(TimeCorrection::SteppedBack(first_slot));
+            self.time_corrections.push(TimeCorrection::SteppedBack {
+                start_slot,
+                abandoned: previous,
+            });
         } else if let Some(abandoned) = self.abandoned_time.filter(|time| time.is_confirmed) {
             if base.offset_micros.abs_diff(abandoned.base.offset_micros) <= JUMP_LIMIT_MICROS as u64
             {

@@ -1,13 +1,17 @@
 //! Keeps silent units' heads across a restart, and holds back heads from before the boot until no
 //! neighbour has newer ones. A node without a neighbour shows them flagged as from before the restart.
 
+pub mod shifted_bundle;
+pub mod shifted_heads;
+
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use firemesh_log::{VerifiedBundle, archive, decode_bundle_header};
-use firemesh_types::{Slot, UnitId};
+use firemesh_log::{VerifiedBundle, archive, decode_bundle_header, decode_bundle_slot};
+use firemesh_types::{Slot, TimeBase, UnitId};
 
+use self::shifted_bundle::{shift_bundle_item, split_bundle_item};
 use super::surveyor::Surveyor;
 use crate::common::mesh_clock::TimeSource;
 use crate::rotating::context::{Context, Received};
@@ -19,8 +23,13 @@ pub struct CatchUp {
     /// The file of the last boot, until GNSS or a neighbour has given the time.
     heads_file: Vec<u8>,
     has_read_history: bool,
-    /// The items of the heads that a jump back has removed. They stay on disk while it may be undone.
-    suspended_heads: BTreeMap<ItemId, Arc<[u8]>>,
+    /// The items of the heads that a jump back has removed, each with the time that it was held under.
+    /// They stay on disk while the jump may be undone.
+    suspended_heads: BTreeMap<ItemId, (Arc<[u8]>, TimeBase)>,
+    /// Items with a shift, until their shifted slots are silent. Until then they would compete with live runs.
+    shifted_heads: BTreeMap<ItemId, Arc<[u8]>>,
+    /// For each unit with a shift in the file of the last boot: the slot in which it signed that run.
+    shifted_slots: BTreeMap<UnitId, Slot>,
     /// Each unit's bundle, the index of its run, and when it arrived.
     held_back: BTreeMap<UnitId, (VerifiedBundle, usize, Ms)>,
     /// For each sender: how the silent heads of its last digest compared, and when that came.
@@ -49,6 +58,8 @@ impl CatchUp {
             heads_file: heads_file.to_vec(),
             has_read_history: false,
             suspended_heads: BTreeMap::new(),
+            shifted_heads: BTreeMap::new(),
+            shifted_slots: BTreeMap::new(),
             held_back: BTreeMap::new(),
             objection_ms: NEVER,
             past_capacity_ms: NEVER,
@@ -74,6 +85,21 @@ impl CatchUp {
             (self.heads_file, self.stored_ms) = (Vec::new(), context.now_ms);
         }
         let mut bundles = BTreeSet::from_iter(archive::read_entries(&file).into_iter().flatten());
+        bundles.retain(|entry| {
+            let item = encode_bundle_item(entry);
+            let (shift, encoded) = split_bundle_item(&item);
+            let Some(header) = decode_bundle_header(encoded).filter(|_| shift > 0) else {
+                return true;
+            };
+            for key in header.keys {
+                let slot = self.shifted_slots.entry(key.unit).or_default();
+                *slot = header.slot.max(*slot);
+            }
+            if header.slot.saturating_sub(shift) <= context.time.slot + 1 {
+                (self.shifted_heads).insert(compute_item_id(&item), item.into());
+            }
+            false
+        });
         if !self.has_read_history
             && context.history.is_loaded()
             && context.get_uptime_ms() >= LIVE_MS
@@ -88,6 +114,8 @@ impl CatchUp {
                     .ledger
                     .get_head(unit)
                     .is_none_or(|head| head.slot < slot)
+                    // The history has the same runs without their shift.
+                    && self.shifted_slots.get(&unit) < Some(&slot)
                     // No earlier boot can hold a later slot, unless its time was ahead.
                     && context.get_slot_age_ms(slot) + FRAME_AGE_MS + context.timing.slot_ms >= context.get_uptime_ms()
                 {
@@ -96,29 +124,51 @@ impl CatchUp {
             }
         }
         let items = bundles.into_iter().map(encode_bundle_item);
-        Vec::from_iter(items.map(|bytes| Received {
-            id: compute_item_id(&bytes),
-            bytes: bytes.into(),
-            is_signed: true,
-            sender: None,
-        }))
+        Vec::from_iter(items.map(|bytes| to_own_item(bytes.into())))
     }
 
     /// Call it when time has stepped back, before the heads from `first_slot` on are removed.
-    pub fn suspend_heads(&mut self, context: &Context, first_slot: Slot) {
+    pub fn suspend_heads(&mut self, context: &Context, first_slot: Slot, abandoned: TimeBase) {
         let heads = (context.ledger.iter_heads()).filter(|head| head.slot >= first_slot);
-        (self.suspended_heads).extend(heads.map(|head| (head.item.id, head.item.bytes.clone())));
+        let items = heads.map(|head| (head.item.id, head.item.bytes.clone()));
+        for (id, bytes) in items.chain(std::mem::take(&mut self.shifted_heads)) {
+            self.suspended_heads.insert(id, (bytes, abandoned));
+        }
         (self.held_back).retain(|_, (bundle, ..)| bundle.slot() < first_slot);
     }
 
     pub fn take_suspended_heads(&mut self) -> impl Iterator<Item = Received> + use<> {
-        let items = std::mem::take(&mut self.suspended_heads).into_iter();
-        items.map(|(id, bytes)| Received {
-            id,
-            bytes,
-            is_signed: true,
-            sender: None,
-        })
+        let items = std::mem::take(&mut self.suspended_heads).into_values();
+        items.map(|(bytes, _)| to_own_item(bytes))
+    }
+
+    /// Call it when the jump back is confirmed. Returns the suspended heads as they were.
+    pub fn shift_suspended_heads(&mut self, context: &mut Context) -> Vec<Received> {
+        for (bytes, abandoned) in self.suspended_heads.values() {
+            let shift = context.replica.compute_shift(context.time.now, *abandoned);
+            let item = shift_bundle_item(bytes, shift);
+            (self.shifted_heads).insert(compute_item_id(&item), item.into());
+        }
+        let items = self.take_suspended_heads().collect();
+        if self.heads_file.is_empty() {
+            self.store_silent_heads(context);
+        }
+        items
+    }
+
+    /// Returns the bundles with a shift that have become silent, to verify.
+    pub fn take_shifted_heads(&mut self, context: &Context) -> Vec<Received> {
+        let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+        let silent = self.shifted_heads.extract_if(.., |_, item| {
+            let (shift, encoded) = split_bundle_item(item);
+            decode_bundle_slot(encoded).is_none_or(|slot| slot.saturating_sub(shift) < cutoff)
+        });
+        let items = Vec::from_iter(silent.map(|(_, bytes)| to_own_item(bytes)));
+        // The file keeps them until they are verified.
+        if !items.is_empty() {
+            self.stored_ms = context.now_ms;
+        }
+        items
     }
 
     pub fn observe_head(&mut self, context: &Context, bundle: &VerifiedBundle, run_index: usize) {
@@ -286,7 +336,8 @@ impl CatchUp {
             .iter_heads()
             .filter(|head| head.slot < cutoff);
         let mut items = BTreeMap::from_iter(silent.map(|head| (head.item.id, &head.item.bytes)));
-        items.extend(self.suspended_heads.iter().map(|(id, bytes)| (*id, bytes)));
+        items.extend((self.suspended_heads.iter()).map(|(id, (bytes, _))| (*id, bytes)));
+        items.extend(self.shifted_heads.iter().map(|(id, bytes)| (*id, bytes)));
         if std::mem::take(&mut context.replica.has_heads_store_failed)
             || !items.keys().eq(&self.stored_ids)
         {
@@ -298,5 +349,14 @@ impl CatchUp {
             let file = StateFile::Heads;
             context.outputs.push(Output::Store { file, bytes });
         }
+    }
+}
+
+fn to_own_item(bytes: Arc<[u8]>) -> Received {
+    Received {
+        id: compute_item_id(&bytes),
+        bytes,
+        is_signed: true,
+        sender: None,
     }
 }

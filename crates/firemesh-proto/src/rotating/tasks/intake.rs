@@ -1,8 +1,11 @@
 //! Decodes received bundles, and has them verified in batches.
 
 use firemesh_log::{Bundle, CodecError, Run, Verdict};
+use firemesh_types::{Slot, UnitId};
 
 use super::acceptance::{Acceptance, Source};
+use super::catch_up::shifted_bundle::split_bundle_item;
+use super::catch_up::shifted_heads::{accept_shifted_bundle, has_newer_shifted_run};
 use crate::rotating::context::{Context, Received, Verifier};
 use crate::rotating::parameters::*;
 use crate::rotating::state::ledger::Comparison;
@@ -33,7 +36,8 @@ pub struct Intake {
 impl Intake {
     /// Takes a bundle item that the store lacks.
     pub fn add_bundle(&mut self, context: &mut Context, item: Received, is_requested: bool) {
-        let bundle = match context.decode_bundle(&item.bytes[1..]) {
+        let (shift, encoded) = split_bundle_item(&item.bytes);
+        let bundle = match context.decode_bundle(encoded) {
             Ok(bundle) => bundle,
             Err(CodecError::Malformed) => {
                 return item
@@ -54,6 +58,9 @@ impl Intake {
                 return;
             }
         };
+        if shift > 0 {
+            return self.add_shifted_bundle(context, item, bundle, shift);
+        }
         // A forwarder could cut the runs' checkpoints and surveys, or make a bundle that fits no notice
         // of evidence. Collectors leave room for that.
         let is_malformed = item.bytes.len() + NOTICE_OVERHEAD_BYTES
@@ -113,10 +120,32 @@ impl Intake {
         }
     }
 
+    /// A rogue can give one bundle ever smaller shifts, so each is charged to its sender.
+    fn add_shifted_bundle(
+        &mut self,
+        context: &mut Context,
+        item: Received,
+        bundle: Bundle,
+        shift: Slot,
+    ) {
+        if item.is_signed
+            && has_newer_shifted_run(context, &bundle, shift)
+            && item.sender.is_none_or(|sender| {
+                self.pending.len() < MAX_WAITING_COUNT && pay_sender(context, sender, 1.0)
+            })
+        {
+            context.store.insert(context.now_ms, item.id, &item.bytes);
+            if self.pending.is_empty() {
+                self.pending_since_ms = context.now_ms;
+            }
+            self.pending.push((item, bundle));
+        }
+    }
+
     /// Call it when a certificate may have arrived.
     pub fn retry_blocked(&mut self, context: &mut Context) {
         for (item, received_ms) in std::mem::take(&mut self.blocked) {
-            match context.decode_bundle(&item.bytes[1..]) {
+            match context.decode_bundle(split_bundle_item(&item.bytes).1) {
                 Err(CodecError::UnknownKey(_)) => self.blocked.push((item, received_ms)),
                 _ => self.add_bundle(context, item, true),
             }
@@ -167,6 +196,10 @@ impl Intake {
             .zip(verdicts)
         {
             match (verdict, item.sender) {
+                (Ok(bundle), sender) if split_bundle_item(&item.bytes).0 > 0 => {
+                    let unit = accept_shifted_bundle(context, &bundle, &item);
+                    acceptance.new_silent_heads.extend(sender.zip(unit));
+                }
                 (Ok(bundle), Some(_)) => {
                     acceptance.accept_bundle(context, &bundle, &item, Source::Neighbour)
                 }
@@ -246,6 +279,10 @@ fn pay_for_bundle(context: &mut Context, item: &Received, bundle: &Bundle) -> bo
     } else {
         UNPLANNED_COST
     };
+    pay_sender(context, sender, cost)
+}
+
+fn pay_sender(context: &mut Context, sender: UnitId, cost: f64) -> bool {
     (context.peers.get_mut(sender))
         .is_some_and(|peer| peer.small_bundle_budget.try_spend(context.time.now, cost))
 }

@@ -1,0 +1,19 @@
+# Silent units after a time correction
+
+Found with real processes by a model that did not write the code. All receivers were 2 s ahead, a crew fell silent, and the time was corrected.
+A node that started later never showed the crew, or showed it too young by the correction.
+
+**Cause.** No update says under which time it was signed. A head could only be withheld, or passed on in a slot that was too high.
+
+**Fix.** Once a jump back is confirmed, each head of the abandoned time carries the jump as its shift, on the air and on disk. Everywhere it counts as
+its signed slot less the shift. So one order covers both times: a corrected update beats the head, and the other runs of its bundle move with it.
+These were the two faults of the [earlier attempt](future-update-passed-on-later.md). A second jump adds to the shift, in the picture too.
+
+No signature covers the shift, so it never lowers what a node holds: the same head without one wins, and the entry is flagged and has no `sequence`.
+
+**Cost.** 15 bytes for each such bundle. Live traffic is unchanged. An insider can overstate a silent unit's age until an honest neighbour answers.
+
+**Limits.** A node that was off during the correction [holds the head without a shift](restart-after-a-time-that-was-ahead.md). History younger than ten times the jump
+is fork evidence only until a restart.
+
+**Tests.** `firemesh-proto/tests/time/corrections.rs`.
