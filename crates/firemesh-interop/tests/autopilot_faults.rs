@@ -110,27 +110,75 @@ fn estimate_counts_only_in_the_dimensions_in_which_it_agrees_with_the_receiver()
     }
 }
 
+/// Returns the signed heights of 5 Hz epochs, in which the estimate's ellipsoid height is 967 m and
+/// each receiver's is `get_offsets_m(elapsed_ms)` above it.
+fn decode_altitudes_m(
+    duration_ms: u32,
+    get_offsets_m: impl Fn(u32) -> Vec<f64>,
+) -> Vec<Option<f64>> {
+    let mut decoder = MavlinkDecoder::new(1);
+    Vec::from_iter((0..duration_ms).step_by(200).map(|elapsed_ms| {
+        let offsets_m = get_offsets_m(elapsed_ms).into_iter().enumerate();
+        let mut messages = Vec::from_iter(offsets_m.map(|(receiver_index, offset_m)| {
+            let mut raw = make_raw(elapsed_ms);
+            raw.alt += (offset_m * 1000.0) as i32;
+            raw.alt_ellipsoid += (offset_m * 1000.0) as i32;
+            match receiver_index {
+                0 => MavMessage::GPS_RAW_INT(raw),
+                _ => MavMessage::GPS2_RAW(GPS2_RAW_DATA {
+                    fix_type: raw.fix_type,
+                    lat: raw.lat,
+                    lon: raw.lon,
+                    alt: raw.alt,
+                    alt_ellipsoid: raw.alt_ellipsoid,
+                    ..GPS2_RAW_DATA::default()
+                }),
+            }
+        }));
+        messages.push(make_estimate(elapsed_ms));
+        let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+        epoch.fix.unwrap().altitude_hae_m
+    }))
+}
+
 #[test]
-fn drifted_height_estimate_is_signed_unchanged_or_not_at_all() {
-    let decode_altitude_m = |up_m: i32, others: &[MavMessage]| {
-        let mut raw = make_raw(200);
-        raw.alt += up_m * 1000;
-        raw.alt_ellipsoid += up_m * 1000;
-        decode_fix(raw, others).unwrap().altitude_hae_m
-    };
-    for up_m in -120..=120_i32 {
-        let expected_m = (up_m.abs() <= 100).then_some(967.0);
-        assert_eq!(decode_altitude_m(up_m, &[]), expected_m, "up_m = {up_m}");
+fn drift_of_the_height_estimate_is_removed_without_a_step() {
+    for up_m in (-120..=120).map(f64::from) {
+        let expected_m = (up_m.abs() <= 100.0).then_some(967.0 + up_m);
+        assert_eq!(decode_altitudes_m(400, |_| vec![up_m]), [expected_m; 2]);
     }
-    let confirming = MavMessage::GPS2_RAW(GPS2_RAW_DATA {
-        fix_type: GpsFixType::GPS_FIX_TYPE_3D_FIX,
-        lat: LATITUDE,
-        lon: LONGITUDE,
-        alt: 1_000_000,
-        alt_ellipsoid: 967_000,
-        ..GPS2_RAW_DATA::default()
-    });
-    assert_eq!(decode_altitude_m(110, &[confirming]), Some(967.0));
+    // A drift of 90 m in an hour.
+    let altitudes_m = decode_altitudes_m(3_600_000, |ms| vec![f64::from(ms) / 40_000.0]);
+    for (index, altitude_m) in (0..).zip(altitudes_m) {
+        let error_m = altitude_m.unwrap() - 967.0 - f64::from(index) / 200.0;
+        assert!(error_m.abs() < 1.0, "{error_m} m in epoch {index}");
+    }
+}
+
+#[test]
+fn sudden_height_difference_is_unknown_until_it_has_lasted() {
+    let altitudes_m = decode_altitudes_m(120_000, |ms| vec![if ms < 1000 { 0.0 } else { 60.0 }]);
+    assert_eq!(altitudes_m[..5], [Some(967.0); 5]);
+    assert_eq!(altitudes_m[5..105], [None; 100]);
+    assert!((altitudes_m[120..].iter()).all(|altitude_m| 1027.0 - altitude_m.unwrap() <= 20.0));
+    assert!((1027.0 - altitudes_m[599].unwrap()).abs() < 1.0);
+
+    let glitch_m = decode_altitudes_m(2000, |ms| vec![if ms == 1000 { 60.0 } else { 0.0 }]);
+    assert_eq!(glitch_m[5], None);
+    assert!((glitch_m[6].unwrap() - 967.0).abs() < 1.0);
+}
+
+#[test]
+fn median_of_two_receivers_and_the_estimate_is_signed() {
+    for (offsets_m, expected_m) in [
+        ([110.0, 0.0], 967.0),
+        ([60.0, 2.0], 969.0),
+        ([-5.0, 5.0], 967.0),
+        ([-42.0, -38.0], 929.0),
+    ] {
+        let altitudes_m = decode_altitudes_m(200, |_| offsets_m.to_vec());
+        assert_eq!(altitudes_m, [Some(expected_m)], "{offsets_m:?}");
+    }
 }
 
 #[test]

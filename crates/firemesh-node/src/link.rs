@@ -4,10 +4,11 @@ use std::fmt;
 use std::io::{self, BufReader, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Deserialize;
 use serial2::SerialPort;
 use socket2::{SockRef, TcpKeepalive};
@@ -25,6 +26,7 @@ const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_DATAGRAM_BYTES: usize = 65_536;
 /// The first of the ports above Linux's ephemeral range.
 const MIN_SOURCE_PORT: u16 = 61_000;
+const SOURCE_PORT_COUNT: u16 = 4;
 
 /// Where a device is, in the notation of MAVLink tools.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -154,12 +156,72 @@ enum Connection {
     Serial(SerialPort),
     Tcp(TcpStream),
     UdpIn(UdpSocket, Mutex<Option<SocketAddr>>),
-    UdpOut(UdpSocket),
+    UdpOut(SourceSockets),
+}
+
+/// A socket on each source port that a `udpout` link may have used before a restart, because PX4
+/// sends only to its first partner's. Another process may have held some of them then.
+struct SourceSockets {
+    sockets: Vec<UdpSocket>,
+    /// The first socket that received. Until then, the first one sends.
+    selected_index: OnceLock<usize>,
+}
+
+impl SourceSockets {
+    /// `source_port` is the first port of the previous connection.
+    /// The system chooses a port only if all are in use.
+    fn open(address: SocketAddr, source_port: &mut Option<u16>) -> io::Result<Self> {
+        let derived_ports = derive_source_ports(address).filter(|&port| Some(port) != *source_port);
+        let mut sockets = Vec::new();
+        for port in source_port.iter().copied().chain(derived_ports) {
+            match connect_udp(address, port) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                result => sockets.push(result?),
+            }
+        }
+        if sockets.is_empty() {
+            sockets.push(connect_udp(address, 0)?);
+        }
+        *source_port = Some(sockets[0].local_addr()?.port());
+        Ok(Self {
+            sockets,
+            selected_index: OnceLock::new(),
+        })
+    }
+
+    fn get_socket(&self) -> &UdpSocket {
+        &self.sockets[*self.selected_index.get().unwrap_or(&0)]
+    }
+
+    fn receive_bytes(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.selected_index.get().is_none() {
+            let mut descriptors = Vec::from_iter(
+                (self.sockets.iter()).map(|socket| PollFd::new(socket, PollFlags::IN)),
+            );
+            let timeout = Timespec::try_from(READ_TIMEOUT).map_err(io::Error::other)?;
+            poll(&mut descriptors, Some(&timeout))?;
+            let index = (descriptors.iter())
+                .position(|descriptor| !descriptor.revents().is_empty())
+                .ok_or(io::ErrorKind::TimedOut)?;
+            self.selected_index.get_or_init(|| index);
+        }
+        self.get_socket().recv(buffer)
+    }
+}
+
+/// Peers that differ only in the last byte of their address get disjoint ports.
+fn derive_source_ports(address: SocketAddr) -> impl Iterator<Item = u16> {
+    let host_byte = match address {
+        SocketAddr::V4(address) => address.ip().octets()[3],
+        SocketAddr::V6(address) => address.ip().octets()[15],
+    };
+    let block_count = (u16::MAX - MIN_SOURCE_PORT) / SOURCE_PORT_COUNT;
+    let block_index = (address.port() % block_count + u16::from(host_byte) * 17) % block_count;
+    (MIN_SOURCE_PORT + block_index * SOURCE_PORT_COUNT..).take(SOURCE_PORT_COUNT.into())
 }
 
 impl Connection {
-    /// A `udpout` link keeps its `source_port`, because PX4 sends only to its first partner's. It
-    /// is derived from the peer's port to outlast a restart. The system chooses one if it is in use.
+    /// A `udpout` link keeps its `source_port` from one connection to the next.
     fn open(address: &LinkAddress, source_port: &mut Option<u16>) -> io::Result<Self> {
         match address {
             LinkAddress::Serial { device, baud_rate } => {
@@ -173,15 +235,7 @@ impl Connection {
             LinkAddress::Tcp(address) => connect_tcp(address).map(Self::Tcp),
             LinkAddress::UdpIn(address) => Ok(Self::UdpIn(bind_udp(*address)?, Mutex::default())),
             LinkAddress::UdpOut(address) => {
-                let derived_port = MIN_SOURCE_PORT + address.port() % (u16::MAX - MIN_SOURCE_PORT);
-                let socket = match connect_udp(*address, source_port.unwrap_or(derived_port)) {
-                    Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
-                        connect_udp(*address, 0)
-                    }
-                    result => result,
-                }?;
-                *source_port = Some(socket.local_addr()?.port());
-                Ok(Self::UdpOut(socket))
+                SourceSockets::open(*address, source_port).map(Self::UdpOut)
             }
         }
     }
@@ -194,7 +248,7 @@ impl Connection {
                 let peer = *peer.lock().unwrap_or_else(PoisonError::into_inner);
                 peer.map_or(Ok(()), |peer| socket.send_to(bytes, peer).map(drop))
             }
-            Self::UdpOut(socket) => socket.send(bytes).map(drop),
+            Self::UdpOut(sockets) => sockets.get_socket().send(bytes).map(drop),
         }
     }
 
@@ -207,7 +261,7 @@ impl Connection {
                 *peer.lock().unwrap_or_else(PoisonError::into_inner) = Some(sender);
                 length
             }
-            Self::UdpOut(socket) => socket.recv(buffer)?,
+            Self::UdpOut(sockets) => sockets.receive_bytes(buffer)?,
         };
         // An empty datagram is not the end of the stream.
         (length > 0)
@@ -217,9 +271,10 @@ impl Connection {
 
     /// A connected UDP socket keeps its source address when the route to its peer changes.
     fn check_route(&self) -> io::Result<()> {
-        let Self::UdpOut(socket) = self else {
+        let Self::UdpOut(sockets) = self else {
             return Ok(());
         };
+        let socket = sockets.get_socket();
         let current_ip = connect_udp(socket.peer_addr()?, 0)?.local_addr()?.ip();
         if current_ip != socket.local_addr()?.ip() {
             return Err(io::Error::other(format!(
@@ -335,6 +390,31 @@ mod tests {
     }
 
     #[test]
+    fn udpout_link_is_heard_again_after_a_restart_that_finds_its_first_port_free() {
+        // Another process may hold one peer's derived ports.
+        let results = [(); 5].map(|()| {
+            let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+            peer.set_read_timeout(Some(Duration::from_secs(60)))
+                .unwrap();
+            let peer_address = peer.local_addr().unwrap();
+            let open_connection =
+                || Connection::open(&LinkAddress::UdpOut(peer_address), &mut None).unwrap();
+            let first_port = derive_source_ports(peer_address).next().unwrap();
+            let obstacle = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, first_port));
+            open_connection().send_bytes(b"request").unwrap();
+            let partner = peer.recv_from(&mut [0; 16]).unwrap().1;
+            drop(obstacle);
+
+            let connection = open_connection();
+            peer.send_to(b"position", partner).unwrap();
+            let length = connection.receive_bytes(&mut [0; 16]).ok();
+            connection.send_bytes(b"request").unwrap();
+            (length, peer.recv_from(&mut [0; 16]).unwrap().1 == partner)
+        });
+        assert!(results.contains(&(Some(8), true)), "{results:?}");
+    }
+
+    #[test]
     fn reopened_udpout_link_keeps_its_source_port() {
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
         peer.set_read_timeout(Some(Duration::from_secs(60)))
@@ -363,7 +443,10 @@ mod tests {
             let socket = bind_udp((source_ip, 0).into()).unwrap();
             socket.connect(peer.local_addr().unwrap()).unwrap();
             let mut reader = ConnectionReader {
-                connection: &Connection::UdpOut(socket),
+                connection: &Connection::UdpOut(SourceSockets {
+                    sockets: vec![socket],
+                    selected_index: OnceLock::new(),
+                }),
                 silence_timeout: Some(READ_TIMEOUT),
             };
             assert_eq!(

@@ -14,6 +14,8 @@ use crate::history::{HistoryPoint, HistoryReader, PositionQuery};
 pub const TRACK_INTERVAL_MS: UnixMs = 5000;
 /// Ten minutes, in 3 KiB for each unit.
 pub const MAX_TRACK_POINT_COUNT: usize = 120;
+/// One query reads back through at most an hour of history. The next continues from there.
+const MAX_QUERY_SEGMENT_COUNT: usize = 360;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TrackPoint {
@@ -40,7 +42,8 @@ pub(crate) struct TrackQuery {
 #[derive(Clone, Debug, Default)]
 struct Track {
     key_epoch: u16,
-    has_read_history: bool,
+    /// The history from this time on has been read. `UnixMs::MIN` once no earlier one is needed.
+    history_read_from_ms: Option<UnixMs>,
     /// Kept beside `points`, so that most updates touch no other memory.
     next_time_ms: UnixMs,
     points: VecDeque<TrackPoint>,
@@ -58,12 +61,14 @@ impl TrackPoint {
 }
 
 impl TrackQuery {
-    /// Blocks while it reads the disk.
-    pub fn read_points(&self) -> io::Result<Vec<HistoryPoint>> {
+    /// Blocks while it reads the disk. Also returns the time before which the track may lack points.
+    pub fn read_points(&self) -> io::Result<(Vec<HistoryPoint>, UnixMs)> {
         let (state_directory, roster) = &*self.history;
         let reader = HistoryReader::open(state_directory, roster)?;
-        let start_ms = reader.find_start_time_ms()?.unwrap_or(UnixMs::MAX);
         let (mut from_ms, to_ms) = self.query.times_ms.clone().into_inner();
+        let start_times_ms = reader.list_segment_times_ms(to_ms)?;
+        let skipped_count = start_times_ms.len().saturating_sub(MAX_QUERY_SEGMENT_COUNT);
+        let start_ms = *start_times_ms.get(skipped_count).unwrap_or(&UnixMs::MAX);
         let room_count = (to_ms - from_ms) / TRACK_INTERVAL_MS;
         // A silence leaves room for older points, so the range doubles until the track is full.
         loop {
@@ -76,10 +81,18 @@ impl TrackQuery {
             let get_interval = |point: &HistoryPoint| point.fix.time_ms / TRACK_INTERVAL_MS;
             let intervals =
                 points.chunk_by(|left, right| get_interval(left) == get_interval(right));
-            if from_ms <= start_ms || intervals.count() as UnixMs >= room_count {
-                return Ok(points);
+            let is_full = intervals.count() as UnixMs >= room_count;
+            if is_full || from_ms <= start_ms && skipped_count == 0 {
+                return Ok((points, UnixMs::MIN));
+            } else if from_ms <= start_ms {
+                return Ok((points, from_ms));
             }
-            from_ms = from_ms.saturating_sub(to_ms.saturating_sub(from_ms));
+            // A range of one instant must grow too.
+            let length_ms = to_ms.saturating_sub(from_ms).max(TRACK_INTERVAL_MS);
+            from_ms = from_ms.saturating_sub(length_ms);
+            if skipped_count > 0 {
+                from_ms = from_ms.max(start_ms);
+            }
         }
     }
 }
@@ -113,7 +126,7 @@ impl Tracks {
                 track.points.truncate(count);
                 track.next_time_ms =
                     (track.points.back()).map_or(0, |point| point.time_ms + TRACK_INTERVAL_MS);
-                track.has_read_history = false;
+                track.history_read_from_ms = None;
             }
         }
     }
@@ -137,9 +150,14 @@ impl Tracks {
     }
 
     /// Extends the track of `unit` backwards with the result of its query.
-    pub(crate) fn restore_points(&mut self, unit: UnitId, points: &[HistoryPoint]) {
+    pub(crate) fn restore_points(
+        &mut self,
+        unit: UnitId,
+        points: &[HistoryPoint],
+        read_from_ms: UnixMs,
+    ) {
         let mut restored = Track {
-            has_read_history: true,
+            history_read_from_ms: Some(read_from_ms),
             ..Track::default()
         };
         let track = &mut self.tracks[unit.to_index()];
@@ -170,8 +188,51 @@ impl Track {
     /// Returns the times before this boot's first point that the track has room for.
     fn get_missing_times(&self) -> Option<RangeInclusive<UnixMs>> {
         let room_ms = (MAX_TRACK_POINT_COUNT - self.points.len()) as UnixMs * TRACK_INTERVAL_MS;
-        let first_ms = self.points.front()?.time_ms;
-        (!self.has_read_history && room_ms > 0)
+        let read_from_ms = self.history_read_from_ms.unwrap_or(UnixMs::MAX);
+        let first_ms =
+            (self.points.front()?.time_ms).min(read_from_ms.saturating_add(TRACK_INTERVAL_MS));
+        (read_from_ms > UnixMs::MIN && room_ms > 0)
             .then(|| first_ms.saturating_sub(room_ms)..=first_ms.saturating_sub(TRACK_INTERVAL_MS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::Authority;
+    use firemesh_proto::StateFile;
+    use firemesh_types::UnitKind;
+
+    use super::*;
+    use crate::storage::format_file_name;
+
+    #[test]
+    fn each_query_of_a_short_track_reads_an_hour_and_the_next_continues() {
+        const END_MS: UnixMs = 1_800_000_000_000;
+        let directory = tempfile::tempdir().unwrap();
+        // Three and a half hours of history, without the unit.
+        for age_ms in (0..12_600_000).step_by(10_000) {
+            let file = StateFile::History((END_MS - age_ms) as u64 / 500);
+            std::fs::write(directory.path().join(format_file_name(file)), []).unwrap();
+        }
+        let mut authority = Authority::new(&[1; 32], 500);
+        authority.enroll("Alpha", UnitKind::Crew, &[2; 32]).unwrap();
+        let mut tracks = Tracks::with_history(
+            directory.path().to_owned(),
+            Arc::new(authority.build_roster()),
+        );
+        tracks.tracks.push(Track::default());
+        tracks.tracks[0].add_point(TrackPoint {
+            time_ms: END_MS,
+            latitude: 0,
+            longitude: 0,
+            key_epoch: 0,
+        });
+        let mut read_minutes = Vec::new();
+        while let Some(query) = tracks.build_query(UnitId(0)) {
+            let (points, from_ms) = query.read_points().unwrap();
+            tracks.restore_points(UnitId(0), &points, from_ms);
+            read_minutes.push(END_MS.checked_sub(from_ms).map(|ms| (ms + 30_000) / 60_000));
+        }
+        assert_eq!(read_minutes, [Some(60), Some(120), Some(180), None]);
     }
 }

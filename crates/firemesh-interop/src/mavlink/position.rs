@@ -1,4 +1,5 @@
 //! An autopilot's position: GLOBAL_POSITION_INT, if GPS_RAW_INT or GPS2_RAW has a fix that agrees.
+//! Its height is corrected for its drift from the receiver's.
 //!
 //! It is dated by the receiver's time in GPS_RAW_INT. SYSTEM_TIME is the autopilot's own clock, which
 //! PX4 lets drift by 5 s, so it serves only where GPS_RAW_INT carries an uptime, as on ArduPilot.
@@ -27,9 +28,12 @@ const MAX_UPTIME_LAG_MS: i64 = 2000;
 /// How far the estimate may be from a receiver's fix horizontally, beyond the vehicle's movement
 /// since that fix.
 const MAX_ESTIMATE_ERROR_M: f64 = 25.0;
-/// The same vertically. Barometric heights drift by up to 20 m an hour, and alike on all drones, so
-/// a correction of one drone's height would falsify its vertical spacing.
+/// The same vertically, before the drift is removed. Barometric heights drift by up to 20 m an hour.
 const MAX_HEIGHT_DRIFT_M: f64 = 100.0;
+/// The same after the drift is removed. A sudden difference may be an error of either source.
+const MAX_HEIGHT_ERROR_M: f64 = 20.0;
+/// Of the low-pass filter that separates the drift from sudden differences.
+const DRIFT_TIME_CONSTANT: Duration = Duration::from_secs(20);
 /// The age of a fix when the autopilot reports it, at most.
 const RECEIVER_LATENCY: Duration = Duration::from_millis(500);
 /// The years 1980 to 2200. A smaller timestamp is an uptime.
@@ -62,6 +66,8 @@ struct GnssStatus {
     geoid_separation_m: Option<f64>,
     /// `None` once it has been compared with the estimate.
     measurement: Option<Measurement>,
+    /// When it was last updated, and the filtered height of the estimate above this receiver's.
+    height_drift: Option<(Monotonic, f64)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -90,9 +96,27 @@ impl GnssStatus {
         let height_error_m = to_metres(estimate.alt) - measurement.altitude_msl_m;
         if !is_within_tolerance(distance_m, MAX_ESTIMATE_ERROR_M, speed_mps) {
             self.dimension_count = 0;
-        } else if !is_within_tolerance(height_error_m, MAX_HEIGHT_DRIFT_M, to_mps(estimate.vz)) {
-            self.dimension_count = self.dimension_count.min(2);
+        } else if self.dimension_count == 3 {
+            let climb_mps = to_mps(estimate.vz);
+            let is_height_confirmed =
+                is_within_tolerance(height_error_m, MAX_HEIGHT_DRIFT_M, climb_mps) && {
+                    let drift_m = self.update_height_drift(now, height_error_m);
+                    is_within_tolerance(height_error_m - drift_m, MAX_HEIGHT_ERROR_M, climb_mps)
+                };
+            if !is_height_confirmed {
+                self.dimension_count = 2;
+            }
         }
+    }
+
+    /// Returns the new drift in metres.
+    fn update_height_drift(&mut self, now: Monotonic, error_m: f64) -> f64 {
+        let drift_m = self.height_drift.map_or(error_m, |(updated_at, drift_m)| {
+            let decay = (-(now - updated_at).div_duration_f64(DRIFT_TIME_CONSTANT)).exp();
+            error_m + (drift_m - error_m) * decay
+        });
+        self.height_drift = Some((now, drift_m));
+        drift_m
     }
 }
 
@@ -147,6 +171,7 @@ impl MavlinkDecoder {
     fn handle_gps_raw(&mut self, now: Monotonic, receiver_index: usize, raw: &GPS_RAW_INT_DATA) {
         self.gnss_statuses[receiver_index] = Some(GnssStatus {
             uptime_ms: self.extrapolate_uptime_ms(now),
+            height_drift: self.gnss_statuses[receiver_index].and_then(|status| status.height_drift),
             ..convert_gps_raw(now, raw, self.autopilot)
         });
     }
@@ -211,6 +236,24 @@ impl MavlinkDecoder {
             .map_or(0, |status| status.dimension_count)
     }
 
+    /// With two receivers, the median of their heights and the estimate counts.
+    fn compute_height_drift_m(&self) -> f64 {
+        let drifts_m = (self.gnss_statuses).map(|status| {
+            Some(
+                status
+                    .filter(|status| status.dimension_count == 3)?
+                    .height_drift?
+                    .1,
+            )
+        });
+        match drifts_m {
+            [Some(first_m), Some(second_m)] => {
+                0.0_f64.clamp(first_m.min(second_m), first_m.max(second_m))
+            }
+            [first_m, second_m] => first_m.or(second_m).unwrap_or(0.0),
+        }
+    }
+
     fn get_receiver_boot_time_ms(&self) -> Option<UnixMs> {
         let mut samples_ms = Vec::from(self.receiver_boot_times_ms.clone());
         samples_ms.sort_unstable();
@@ -222,7 +265,7 @@ impl MavlinkDecoder {
         let boot_time_ms = self.get_receiver_boot_time_ms().or(self.boot_time_ms)?;
         let time_ms = boot_time_ms + i64::from(position.time_boot_ms);
         let is_3d = self.get_dimension_count() == 3;
-        let altitude_msl_m = is_3d.then(|| to_metres(position.alt));
+        let altitude_msl_m = is_3d.then(|| to_metres(position.alt) - self.compute_height_drift_m());
         let separation_m = self
             .get_best_status()
             .and_then(|status| status.geoid_separation_m);
@@ -274,6 +317,7 @@ fn convert_gps_raw(
         },
         time_ms: to_unix_ms(raw.time_usec),
         is_time_sampled: false,
+        height_drift: None,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
             .then(|| to_metres(raw.alt_ellipsoid) - to_metres(raw.alt)),

@@ -75,8 +75,8 @@ pub(super) async fn get_track(
 
 fn restore_track(node: &NodeHandle, unit: UnitId) -> std::io::Result<()> {
     if let Some(query) = node.read_state(|state| state.tracks.build_query(unit)) {
-        let points = query.read_points()?;
-        node.update_state(|state| state.tracks.restore_points(unit, &points));
+        let (points, read_from_ms) = query.read_points()?;
+        node.update_state(|state| state.tracks.restore_points(unit, &points, read_from_ms));
     }
     Ok(())
 }

@@ -105,9 +105,11 @@ impl<'a> HistoryReader<'a> {
         (self.last_slot).map(|slot| self.incident.to_start_ms(slot))
     }
 
-    pub fn find_start_time_ms(&self) -> io::Result<Option<UnixMs>> {
-        let segments = list_segments(self.state_directory)?;
-        Ok((segments.first()).map(|segment| self.incident.to_start_ms(segment.first_slot)))
+    /// Returns the start times of the segments that begin by `to_ms`, oldest first.
+    pub fn list_segment_times_ms(&self, to_ms: UnixMs) -> io::Result<Vec<UnixMs>> {
+        let segments = list_segments(self.state_directory)?.into_iter();
+        let times_ms = segments.map(|segment| self.incident.to_start_ms(segment.first_slot));
+        Ok(times_ms.take_while(|&time_ms| time_ms <= to_ms).collect())
     }
 
     /// Returns whether the roster's keys signed any of a few recent bundles, if there are some.

@@ -127,12 +127,22 @@ impl TrafficSender {
             .or_else(|| get_signed_fix(&self.handle))
     }
 
-    /// The autopilot compares with its own sea-level height, so its receiver's geoid is the one
-    /// that keeps the vertical spacing right. Receivers' geoids differ by metres.
+    /// The autopilot compares with its own estimated sea-level height, so the offset to that keeps
+    /// the vertical spacing right. Estimates drift, and receivers' geoids differ by metres.
     fn get_separation_m(&mut self, position: &GnssFix) -> f64 {
-        self.receiver_separation.get_metres().unwrap_or_else(|| {
-            (self.geoid).compute_separation_m(position.latitude_deg, position.longitude_deg)
-        })
+        (self.own_position.get_height_offset_m())
+            .or_else(|| self.receiver_separation.get_metres())
+            .unwrap_or_else(|| {
+                (self.geoid).compute_separation_m(position.latitude_deg, position.longitude_deg)
+            })
+    }
+
+    /// Returns `own` with its last known height and that height's age, unless the height is too old.
+    fn fill_own_altitude(&mut self, own: AgedFix) -> AgedFix {
+        let separation_m = self.get_separation_m(&own.fix.to_gnss_fix());
+        let mut own = (self.own_position).fill_altitude(read_monotonic_clock(), own, separation_m);
+        (own.fix.altitude_hae_m).take_if(|_| own.age_ms > MAX_WARNING_AGE_MS);
+        own
     }
 
     fn send_report(&mut self, unit_index: usize, own_fix: Option<AgedFix>) -> Option<()> {
@@ -141,18 +151,19 @@ impl TrafficSender {
             .read_state(|state| copy_tracks(state, [unit_index])))
         .pop()?;
         let AgedFix { fix, age_ms } = get_reportable_fix(&track)?;
-        let own_fix = own_fix.map_or(fix, |own| own.fix);
-        let separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
         // The autopilot ignores a report without an altitude.
-        let own_fix = self.own_position.fill_altitude(own_fix, separation_m);
+        let own_fix = own_fix.map_or(fix, |own| self.fill_own_altitude(own).fix);
+        let separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
         let report = make_adsb_vehicle(&track.profile, &fix, &own_fix, separation_m, age_ms);
         self.autopilot.send_message(&report);
         Some(())
     }
 
     /// ADSB_VEHICLE cannot express doubt, so the pilot is told of the nearest doubtful drone.
-    fn send_warning(&self, own_fix: Option<AgedFix>) -> Option<()> {
-        let own_fix = own_fix?.fix;
+    fn send_warning(&mut self, own_fix: Option<AgedFix>) -> Option<()> {
+        let own = self.fill_own_altitude(own_fix?);
+        let own_fix = own.fix;
+        let has_own_altitude = own_fix.altitude_hae_m.is_some() && own.age_ms <= MAX_AGE_MS;
         let tracks = copy_other_drones(&self.handle);
         let warnings = tracks.iter().filter_map(|track| {
             let fix = track.entry.report.fix?;
@@ -165,6 +176,7 @@ impl TrafficSender {
                 (_, Trust::Untrusted) => "untrusted".to_owned(),
                 (_, Trust::Revoked) => "revoked".to_owned(),
                 (_, Trust::Replaced) => "replaced".to_owned(),
+                _ if fix.altitude_hae_m.is_none() && !has_own_altitude => "no height".to_owned(),
                 (_, Trust::Trusted) => return None,
             };
             let warning = make_traffic_warning(&track.profile, &fix, &own_fix, &cause);

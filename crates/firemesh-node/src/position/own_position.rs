@@ -18,11 +18,26 @@ pub(crate) struct OwnPosition(Arc<Mutex<Samples>>);
 struct Samples {
     fix: Option<(Monotonic, GnssFix)>,
     estimate: Option<(Monotonic, Estimate)>,
+    height_offset_m: Option<f64>,
 }
 
 impl OwnPosition {
     pub fn set_fix(&self, read_at: Monotonic, fix: GnssFix) {
-        self.lock_samples().fix = Some((read_at, fix));
+        let mut samples = self.lock_samples();
+        samples.fix = Some((read_at, fix));
+        if let (Some(hae_m), Some((estimate_at, estimate))) = (fix.altitude_hae_m, samples.estimate)
+            && read_at <= estimate_at + FIX_PREFERENCE
+        {
+            let age_s = (read_at - estimate_at).as_secs_f64();
+            let gain_m = estimate.position.climb_mps.unwrap_or(0.0) * age_s;
+            samples.height_offset_m = Some(hae_m - estimate.altitude_msl_m - gain_m);
+        }
+    }
+
+    /// Returns the source's ellipsoid height minus the autopilot's estimated sea-level height, when
+    /// both were last known. It is the geoid separation less the estimate's drift.
+    pub fn get_height_offset_m(&self) -> Option<f64> {
+        self.lock_samples().height_offset_m
     }
 
     pub fn set_estimate(&self, read_at: Monotonic, estimate: Estimate) {
@@ -35,7 +50,7 @@ impl OwnPosition {
         now: Monotonic,
         get_separation_m: impl FnOnce(&GnssFix) -> f64,
     ) -> Option<AgedFix> {
-        let Samples { fix, estimate } = *self.lock_samples();
+        let Samples { fix, estimate, .. } = *self.lock_samples();
         let estimate = estimate
             .filter(|&(read_at, _)| fix.is_none_or(|(fix_at, _)| fix_at + FIX_PREFERENCE < read_at))
             .map(|(read_at, estimate)| {
@@ -51,14 +66,15 @@ impl OwnPosition {
         })
     }
 
-    /// Gives `fix` the autopilot's latest estimated height if it has none.
-    pub fn fill_altitude(&self, mut fix: Fix, separation_m: f64) -> Fix {
-        fix.altitude_hae_m = fix.altitude_hae_m.or_else(|| {
-            let (_, mut estimate) = self.lock_samples().estimate?;
-            estimate.position.altitude_hae_m = Some(estimate.altitude_msl_m + separation_m);
-            Fix::quantize(0, &estimate.position)?.altitude_hae_m
-        });
-        fix
+    /// Gives `own` the autopilot's latest estimated height, and that height's age, if it has none.
+    pub fn fill_altitude(&self, now: Monotonic, mut own: AgedFix, separation_m: f64) -> AgedFix {
+        if own.fix.altitude_hae_m.is_none()
+            && let Some((read_at, estimate)) = self.lock_samples().estimate
+        {
+            own.fix.altitude_hae_m = Some((estimate.altitude_msl_m + separation_m).round() as i16);
+            own.age_ms = (now - read_at).as_millis() as u64;
+        }
+        own
     }
 
     fn lock_samples(&self) -> MutexGuard<'_, Samples> {
@@ -69,27 +85,45 @@ impl OwnPosition {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::clock::read_monotonic_clock;
 
-    #[test]
-    fn fix_without_a_height_takes_the_autopilots() {
-        let make_position = |altitude_hae_m| GnssFix {
+    fn make_position(altitude_hae_m: Option<f64>) -> GnssFix {
+        GnssFix {
             latitude_deg: 44.0,
             longitude_deg: -121.0,
             altitude_hae_m,
             ground_velocity_mps: None,
-            climb_mps: None,
-        };
+            climb_mps: Some(4.0),
+        }
+    }
+
+    /// Its autopilot has estimated 880 m above sea level at time zero.
+    fn create_own_position() -> OwnPosition {
         let own_position = OwnPosition::default();
         let estimate = Estimate {
             position: make_position(None),
             altitude_msl_m: 880.0,
         };
-        own_position.set_estimate(read_monotonic_clock(), estimate);
-        for (altitude_hae_m, expected_m) in [(None, 860.0), (Some(900.0), 900.0)] {
+        own_position.set_estimate(Monotonic::default(), estimate);
+        own_position
+    }
+
+    #[test]
+    fn fix_without_a_height_takes_the_autopilots() {
+        let now = Monotonic::from_micros(70_000_000);
+        for (altitude_hae_m, expected) in [(None, (860, 70_000)), (Some(900.0), (900, 0))] {
             let fix = Fix::quantize(0, &make_position(altitude_hae_m)).unwrap();
-            let position = own_position.fill_altitude(fix, -20.0).to_gnss_fix();
-            assert_eq!(position.altitude_hae_m, Some(expected_m));
+            let own = create_own_position().fill_altitude(now, AgedFix { fix, age_ms: 0 }, -20.0);
+            assert_eq!((own.fix.altitude_hae_m.unwrap(), own.age_ms), expected);
+        }
+    }
+
+    #[test]
+    fn height_offset_comes_only_from_a_fix_and_an_estimate_of_one_time() {
+        let own_position = create_own_position();
+        for (time_ms, altitude_hae_m) in [(500, Some(902.0)), (1000, None), (5000, Some(0.0))] {
+            let read_at = Monotonic::from_micros(time_ms * 1000);
+            own_position.set_fix(read_at, make_position(altitude_hae_m));
+            assert_eq!(own_position.get_height_offset_m(), Some(20.0));
         }
     }
 }

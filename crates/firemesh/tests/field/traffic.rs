@@ -1,4 +1,4 @@
-//! What an autopilot is told while its own node signs no new position.
+//! What an autopilot is told while its own position or height is doubtful.
 
 use std::io::Write;
 use std::net::TcpListener;
@@ -9,27 +9,14 @@ use firemesh_interop::mavlink::{MavMessage, MavlinkReader};
 use mavlink::MavHeader;
 use mavlink::dialects::common::GLOBAL_POSITION_INT_DATA;
 
-use crate::fleet::{Fleet, STARTUP_TIMEOUT, wait_until};
-use crate::receiver::Receiver;
+use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
+use crate::receiver::{Receiver, format_epoch};
 
-#[test]
-fn warning_follows_the_estimate_of_a_drone_that_has_lost_its_fix() {
-    let fleet = Fleet::enroll();
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    // Bravo's last fix is 3.7 km south of Alpha.
-    let receivers = [6.0, 4.0].map(Receiver::start_stationary);
-    let config = format!(
-        "{}\noutput.mavlink.link = 'tcp:{}'",
-        receivers[1].format_config(),
-        listener.local_addr().unwrap()
-    );
-    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
-    let bravo = fleet.start_configured_node("units/0001-bravo", &config);
-    bravo.wait_until_live("Alpha");
-    bravo.wait_until_live("Bravo");
-    receivers[1].set_script(|_| String::new());
-    drop(alpha);
-
+/// Returns a function that sends an estimate at 44.101 N 121.3 W, and the messages that arrive.
+fn accept_node(
+    listener: &TcpListener,
+    altitude_mm: i32,
+) -> (impl FnMut() + use<>, mpsc::Receiver<MavMessage>) {
     let mut stream = listener.accept().unwrap().0;
     let mut reader = MavlinkReader::new(stream.try_clone().unwrap());
     let (sender, messages) = mpsc::channel();
@@ -46,12 +33,40 @@ fn warning_follows_the_estimate_of_a_drone_that_has_lost_its_fix() {
     let estimate = MavMessage::GLOBAL_POSITION_INT(GLOBAL_POSITION_INT_DATA {
         lat: 441_010_000,
         lon: -1_213_000_000,
+        alt: altitude_mm,
         ..GLOBAL_POSITION_INT_DATA::default()
     });
     let mut frame = Vec::new();
     mavlink::write_v2_msg(&mut frame, header, &estimate).unwrap();
+    (move || stream.write_all(&frame).unwrap(), messages)
+}
+
+/// Starts Bravo with its traffic output to `listener`.
+fn start_bravo(fleet: &Fleet, receiver: &Receiver, listener: &TcpListener) -> Node {
+    let config = format!(
+        "{}\noutput.mavlink.link = 'tcp:{}'",
+        receiver.format_config(),
+        listener.local_addr().unwrap()
+    );
+    fleet.start_configured_node("units/0001-bravo", &config)
+}
+
+#[test]
+fn warning_follows_the_estimate_of_a_drone_that_has_lost_its_fix() {
+    let fleet = Fleet::enroll();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    // Bravo's last fix is 3.7 km south of Alpha.
+    let receivers = [6.0, 4.0].map(Receiver::start_stationary);
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let bravo = start_bravo(&fleet, &receivers[1], &listener);
+    bravo.wait_until_live("Alpha");
+    bravo.wait_until_live("Bravo");
+    receivers[1].set_script(|_| String::new());
+    drop(alpha);
+
+    let (mut send_estimate, messages) = accept_node(&listener, 0);
     let text = wait_until("the pilot is warned", 2 * STARTUP_TIMEOUT, || {
-        stream.write_all(&frame).unwrap();
+        send_estimate();
         messages.try_iter().find_map(|message| match message {
             MavMessage::STATUSTEXT(status) => Some(status.text.to_str().unwrap().to_owned()),
             _ => None,
@@ -61,4 +76,43 @@ fn warning_follows_the_estimate_of_a_drone_that_has_lost_its_fix() {
         text.starts_with("Drone ALPHA lost ") && text.ends_with("s, 111m S"),
         "{text}"
     );
+}
+
+#[test]
+fn level_drone_is_reported_at_the_autopilots_own_drifted_height() {
+    let (fleet, listener) = (Fleet::enroll(), TcpListener::bind("127.0.0.1:0").unwrap());
+    // Both receivers report 1127.4 m.
+    let receivers = [6.0, 6.06].map(Receiver::start_stationary);
+    let _alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let _bravo = start_bravo(&fleet, &receivers[1], &listener);
+    let (mut send_estimate, messages) = accept_node(&listener, 1_087_400);
+    wait_until("Alpha is reported at 1087 m", 2 * STARTUP_TIMEOUT, || {
+        send_estimate();
+        messages.try_iter().find(|message| {
+            matches!(message, MavMessage::ADSB_VEHICLE(report) if (report.altitude - 1_087_400).abs() <= 500)
+        })
+    });
+}
+
+#[test]
+fn pilot_is_warned_of_a_drone_without_a_height_once_the_own_height_is_old() {
+    let (fleet, listener) = (Fleet::enroll(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let receivers = [6.0, 6.06].map(|north_minutes| {
+        let receiver = Receiver::start_silent();
+        // RMC alone has no height.
+        receiver.set_script(move |time_ms| {
+            let epoch = format_epoch(time_ms, north_minutes);
+            epoch.split_inclusive('\n').next_back().unwrap().to_owned()
+        });
+        receiver
+    });
+    let _alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let _bravo = start_bravo(&fleet, &receivers[1], &listener);
+    let (mut send_estimate, messages) = accept_node(&listener, 1_087_400);
+    send_estimate();
+    wait_until("the pilot is warned", 2 * STARTUP_TIMEOUT, || {
+        messages.try_iter().find(|message| {
+            matches!(message, MavMessage::STATUSTEXT(status) if status.text.to_str() == Ok("Drone ALPHA no height, 111m S"))
+        })
+    });
 }
