@@ -326,6 +326,39 @@ fn infrared_product_gives_its_heat_without_the_obscured_ground() {
 }
 
 #[test]
+fn shape_is_left_out_only_as_an_obscured_area_of_an_infrared_product() {
+    let count_squares_of = |labels: [&str; 2]| {
+        let features = [0, 1].map(|index| {
+            let properties = json!({"poly_IncidentName": "Oak", "name": labels[index]});
+            make_feature(properties, 0.1 * index as f64)
+        });
+        count_squares(&encode_collection(&features), &[])
+    };
+    for label in ["Mendocino Data", "MENDOCINO DATA", "Fresno_data"] {
+        for other in ["Spot fire", "Heat Perimeter"] {
+            assert_eq!(count_squares_of([label, other]), Ok(2.0), "{label}");
+        }
+    }
+    for label in ["NoData", "CLOUD_AOI_2", "Cloud Cover or No Data"] {
+        assert_eq!(
+            count_squares_of([label, "IRHeatPerimeter"]),
+            Ok(1.0),
+            "{label}"
+        );
+    }
+    for labels in [
+        ["Perimeter, estimated under cloud cover", "Spot fire"],
+        ["Perimeter, estimated under cloud cover", "Intense Heat"],
+        ["OakCloudCover", "Heat Perimeter"],
+        ["No Data", "Spot fire"],
+        ["No Data", "Wheat perimeter"],
+    ] {
+        let error = count_squares_of(labels).unwrap_err();
+        assert!(error.contains(labels[0]), "{error}");
+    }
+}
+
+#[test]
 fn vertex_limit_counts_the_selected_fire_only() {
     let mut large_fire = make_feature(json!({"name": "Large"}), 1.0);
     large_fire["geometry"]["coordinates"] = json!([vec![[-119, 37]; 850_000]]);

@@ -53,16 +53,14 @@ impl PerimeterFile {
         };
         let [own_name, category, folder] =
             [&["name"][..], &CATEGORY_KEYS, &[FOLDER_KEY]].map(find_value);
-        let layer_name = [own_name, category, folder]
+        let special_label = [own_name, category, folder]
             .into_iter()
             .flatten()
             .find(|label| {
                 contains_phrase(label, &HEAT_PHRASES) || contains_phrase(label, &OBSCURED_PHRASES)
             });
-        if layer_name.is_some_and(|label| !contains_phrase(label, &HEAT_PHRASES)) {
-            self.obscured_area_count += usize::from(!rings.is_empty());
-            return;
-        }
+        let layer_name = special_label.filter(|label| contains_phrase(label, &HEAT_PHRASES));
+        let obscured_label = special_label.filter(|_| layer_name.is_none());
         // Within a product, a layer's name or a serial number does not tell fires apart.
         let fallback_name = [own_name, folder].into_iter().flatten().find(|label| {
             layer_name.is_none() || !contains_phrase(label, &HEAT_PHRASES) && !is_layer_label(label)
@@ -84,12 +82,20 @@ impl PerimeterFile {
                 .collect(),
             layer_name: layer_name.map(str::to_owned),
             is_heat_detail,
-            category: category.filter(is_other_category).map(str::to_owned),
+            is_obscured: obscured_label.is_some_and(is_obscured_label),
+            // Such a shape is never merged with a fire unasked.
+            category: (obscured_label.or(category.filter(is_other_category))).map(str::to_owned),
             mapped_time_ms,
             unreadable_time: (mapped_time.filter(|_| mapped_time_ms.is_none())).map(str::to_owned),
             rings,
         });
     }
+}
+
+/// Removes the obscured areas if `features` are an infrared product, and returns their count.
+pub(super) fn remove_obscured_areas(features: &mut Vec<Feature>) -> usize {
+    let is_infrared = features.iter().any(|feature| feature.layer_name.is_some());
+    (features.extract_if(.., |feature| is_infrared && feature.is_obscured)).count()
 }
 
 /// Gives the heat details the name of the heat perimeters, if those all have the same.
@@ -118,16 +124,36 @@ fn is_layer_label(label: &str) -> bool {
     .all(|word| word.is_empty() || HEAT_WORDS.contains(&word))
 }
 
-/// Ignores letter case and separators, which differ between products.
+/// Returns whether `label` has only numbers and `OBSCURED_PHRASES`, and so names no fire.
+fn is_obscured_label(label: &str) -> bool {
+    let letters = (label.to_lowercase()).replace(|character: char| !character.is_alphabetic(), "");
+    let rest = (OBSCURED_PHRASES.iter()).fold(letters, |rest, phrase| {
+        rest.replace(&phrase.replace(' ', ""), "")
+    });
+    ["", "or", "ir"].contains(&rest.as_str())
+}
+
+/// Ignores letter case and separators, which differ between products. A phrase must begin a word,
+/// as in "Oak_NoData" or "OakNoData" and unlike in "Mendocino Data".
 fn contains_phrase(label: &str, phrases: &[&str]) -> bool {
-    let normalize = |text: &str| {
-        text.to_lowercase()
-            .replace(|character: char| !character.is_alphanumeric(), "")
-    };
-    let label = normalize(label);
-    phrases
-        .iter()
-        .any(|phrase| label.contains(&normalize(phrase)))
+    let (mut text, mut word_starts) = (String::new(), Vec::new());
+    let (mut characters, mut previous) = (label.chars().peekable(), ' ');
+    while let Some(character) = characters.next() {
+        let is_next_lowercase = characters.peek().is_some_and(|next| next.is_lowercase());
+        if character.is_alphanumeric() {
+            if !previous.is_alphabetic()
+                || character.is_uppercase() && (previous.is_lowercase() || is_next_lowercase)
+            {
+                word_starts.push(text.len());
+            }
+            text.extend(character.to_lowercase());
+        }
+        previous = character;
+    }
+    phrases.iter().any(|phrase| {
+        let phrase = phrase.replace(' ', "");
+        (word_starts.iter()).any(|&start| text[start..].starts_with(&phrase))
+    })
 }
 
 /// Reads Unix milliseconds, RFC 3339, RFC 2822 and GDAL's `2022/07/01 10:00:00+00`.

@@ -48,6 +48,8 @@ pub struct Feature {
     pub layer_name: Option<String>,
     /// It is in a heat layer other than the perimeter, and has no label that names a fire.
     pub is_heat_detail: bool,
+    /// Its label is that of ground which an infrared sensor could not see.
+    pub is_obscured: bool,
     /// A category that does not mean burned ground, such as a flight restriction.
     pub category: Option<String>,
     pub mapped_time_ms: Option<UnixMs>,
@@ -155,6 +157,7 @@ impl PerimeterFile {
             feature.rings.iter_mut().for_each(LineString::close);
         }
         file.features.retain(|feature| !feature.rings.is_empty());
+        file.obscured_area_count = attributes::remove_obscured_areas(&mut file.features);
         file.features = selection::select_features(file.features, selection)?;
         file.validate()?;
         Ok(file)
