@@ -1,18 +1,24 @@
 //! gpsd's JSON protocol: time-position-velocity (TPV) reports.
+//!
+//! gpsd reports a 3D fix whenever GGA has an altitude, and drops Garmin's datum, so the receiver's
+//! own sentences are read too. They can only withdraw a height or a fix.
 
 use firemesh_types::UnixMs;
 use serde::Deserialize;
 
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
 use crate::gpsd_selection::DeviceSelector;
+use crate::nmea::NmeaDecoder;
 use crate::time::parse_time;
 use crate::velocity::to_ground_velocity_mps;
 
 /// What a client sends after connecting, to receive reports.
-pub const WATCH_REQUEST: &[u8] = b"?WATCH={\"enable\":true,\"json\":true};\n";
+pub const WATCH_REQUEST: &[u8] = b"?WATCH={\"enable\":true,\"json\":true,\"nmea\":true};\n";
 
 /// gpsd's manual says that time may be wrong until this many consecutive 3D fixes.
 const SETTLING_FIX_COUNT: u8 = 3;
+/// Sentences name no device, so they count only this many reports after another device's last.
+const SHARED_STREAM_REPORT_COUNT: u8 = 30;
 const MODE_UNKNOWN: u8 = 0;
 const MODE_2D: u8 = 2;
 const MODE_3D: u8 = 3;
@@ -39,6 +45,13 @@ struct Receiver {
     assembler: EpochAssembler,
     consecutive_fix_count: u8,
     last_counted_ms: UnixMs,
+    sentences: NmeaDecoder,
+    /// The latest epoch whose sentences gave no fix.
+    no_fix_time_ms: Option<UnixMs>,
+    /// Reports until `sentences` are this device's alone.
+    shared_report_count: u8,
+    /// From the latest sky view that has one.
+    used_satellite_count: Option<u16>,
 }
 
 impl GpsdDecoder {
@@ -58,6 +71,12 @@ impl GpsdDecoder {
     /// Returns the epochs that `line` completes. Other classes and malformed lines are skipped.
     pub fn decode_line(&mut self, line: &[u8]) -> Vec<ReceiverEpoch> {
         let mut epochs = Vec::new();
+        if line.starts_with(b"$") {
+            for ReceiverEpoch { epoch, .. } in self.receiver.sentences.decode_line(line) {
+                self.receiver.no_fix_time_ms = epoch.fix.is_none().then_some(epoch.time_ms);
+            }
+            return epochs;
+        }
         match serde_json::from_slice(line) {
             Ok(Message::Tpv(report)) => self.handle_report(&report, &mut epochs),
             Ok(Message::Devices { devices }) => {
@@ -73,7 +92,11 @@ impl GpsdDecoder {
                     self.reset_receiver();
                 }
             }
-            Ok(Message::Device { .. }) | Err(_) => {}
+            Ok(Message::Sky { device, used_count }) if device == self.receiver.device => {
+                self.receiver.used_satellite_count =
+                    used_count.or(self.receiver.used_satellite_count);
+            }
+            Ok(Message::Device { .. } | Message::Sky { .. }) | Err(_) => {}
         }
         epochs
     }
@@ -87,6 +110,10 @@ impl GpsdDecoder {
         let time_ms = parse_time(&report.time).ok();
         let fix = (time_ms.zip(report.get_position_deg())).filter(|_| report.mode == MODE_3D);
         if !self.selector.accept_report(&report.device, fix) {
+            if self.receiver.device != report.device {
+                self.receiver.sentences = NmeaDecoder::default();
+                self.receiver.shared_report_count = SHARED_STREAM_REPORT_COUNT;
+            }
             return;
         }
         if self.receiver.device != report.device {
@@ -103,13 +130,24 @@ impl GpsdDecoder {
                  receiver to WGS 84"
             ));
         }
+        let mut is_invalid = receiver.other_datum.is_some();
+        let is_height_assumed = if receiver.shared_report_count > 0 {
+            receiver.shared_report_count -= 1;
+            matches!(receiver.used_satellite_count, Some(1..=3))
+        } else {
+            let refusal = receiver.sentences.describe_refusal();
+            is_invalid |= refusal.is_some() || receiver.no_fix_time_ms == time_ms;
+            self.warning = self.warning.take().or(refusal);
+            receiver.sentences.is_height_assumed()
+        };
         // gpsd may split an epoch into several reports, and the first may not know the mode yet.
         if report.mode != MODE_UNKNOWN
             && let Some(time_ms) = time_ms
             && receiver.update_settling(time_ms, report.mode)
         {
             let mut observation = report.to_observation(time_ms);
-            observation.is_invalid |= receiver.other_datum.is_some();
+            observation.is_invalid |= is_invalid;
+            observation.is_2d |= is_height_assumed;
             receiver.assembler.push(observation, epochs);
         }
     }
@@ -138,6 +176,13 @@ enum Message {
     /// `activated` is 0 when gpsd closes the device. Otherwise it is a time, and does not parse.
     #[serde(rename = "DEVICE")]
     Device { path: String, activated: u8 },
+    #[serde(rename = "SKY")]
+    Sky {
+        #[serde(default)]
+        device: String,
+        #[serde(rename = "uSat")]
+        used_count: Option<u16>,
+    },
     /// Part of the answer to the watch request.
     #[serde(rename = "DEVICES")]
     Devices { devices: Vec<ListedDevice> },

@@ -1,4 +1,5 @@
-//! NMEA 0183 input: DTM, GGA, GNS, GSA, RMC, VTG and ZDA sentences from any talker.
+//! NMEA 0183 input: DTM, GGA, GNS, GSA, RMC, VTG and ZDA sentences from any talker, and
+//! Garmin's PGRMM.
 //!
 //! Only the fields in use are parsed, because receivers deviate from the standard in the others.
 //! `journal/specification-review.md` lists what a parser of whole sentences lost.
@@ -16,6 +17,8 @@ const MEASURED_GNS_MODES: [char; 5] = ['A', 'D', 'P', 'R', 'F'];
 const UNMEASURED_RMC_MODES: [&str; 4] = ["E", "M", "N", "S"];
 /// WGS 84, and PZ-90 and NAD83, which are within about 2 m of it.
 const WGS84_DATUM_CODES: [&str; 3] = ["W84", "P90", "NAR"];
+/// Garmin's names of such datums, without spaces.
+const WGS84_GARMIN_NAMES: [&str; 4] = ["WGS84", "NAD83", "ETRS89", "GDA"];
 /// One satellite more than a height needs, and a geometry that leaves no reason to hold the height.
 const MIN_3D_SATELLITE_COUNT: usize = 5;
 const MAX_3D_PDOP: f64 = 3.0;
@@ -29,12 +32,16 @@ pub struct NmeaDecoder {
     is_fix_3d: Option<bool>,
     /// Whether one of the GSAs since the last other sentence lists the satellites of a 3D fix.
     has_3d_geometry: bool,
+    /// What the latest GGA or GNS said.
+    has_too_few_satellites: bool,
     datum: Datum,
+    /// A DTM prevails over a PGRMM, because it describes the sentences and not the display.
+    has_dtm: bool,
     /// In the order of [`Observation::parts`].
     empty_sentence_filters: [EmptySentenceFilter; 2],
 }
 
-/// What the latest DTM said.
+/// What the latest DTM or PGRMM said.
 #[derive(Debug, Default)]
 enum Datum {
     #[default]
@@ -84,7 +91,10 @@ impl NmeaDecoder {
             self.has_3d_geometry = sentence_type == Some("GSA")
                 && (self.has_3d_geometry || sentence.has_3d_geometry());
             match sentence_type {
-                Some("DTM") => self.datum = sentence.convert_dtm(),
+                Some("DTM") => (self.datum, self.has_dtm) = (sentence.convert_dtm(), true),
+                Some("RMM") if sentence.get_field(0) == "PGRMM" && !self.has_dtm => {
+                    self.datum = sentence.convert_pgrmm();
+                }
                 Some("GSA") => {
                     self.is_fix_3d = match sentence.get_field(2) {
                         "3" => Some(true),
@@ -117,9 +127,14 @@ impl NmeaDecoder {
             return None;
         };
         Some(format!(
-            "the receiver's positions are refused: its DTM sentence names the datum {code:?} \
+            "the receiver's positions are refused: it names the datum {code:?} \
              without offsets from WGS 84; set the receiver to WGS 84"
         ))
+    }
+
+    /// Returns whether the latest sentences say that the height is held, and not measured.
+    pub(crate) fn is_height_assumed(&self) -> bool {
+        self.is_fix_3d == Some(false) || self.has_too_few_satellites
     }
 
     fn push_position(&mut self, sentence: &Sentence<'_>, epochs: &mut Vec<ReceiverEpoch>) {
@@ -134,6 +149,9 @@ impl NmeaDecoder {
             self.is_fix_3d = self.is_fix_3d.and(Some(false));
         }
         observation.is_2d = self.is_fix_3d == Some(false);
+        if observation.parts[0] {
+            self.has_too_few_satellites = sentence.has_too_few_satellites();
+        }
         if sentence.has_too_few_satellites() {
             (observation.altitude_msl_m, observation.altitude_hae_m) = (None, None);
         }
@@ -232,6 +250,14 @@ impl<'a> Sentence<'a> {
             ("", None) | ("" | "999", Some((0.0, 0.0))) => Datum::Wgs84,
             (code, None | Some((0.0, 0.0))) => Datum::Unconvertible(code.to_owned()),
             (_, Some(offset_deg)) => Datum::Offset(offset_deg.into()),
+        }
+    }
+
+    fn convert_pgrmm(&self) -> Datum {
+        let name = self.get_field(1).replace(' ', "");
+        match name.is_empty() || WGS84_GARMIN_NAMES.contains(&name.as_str()) {
+            true => Datum::Wgs84,
+            false => Datum::Unconvertible(self.get_field(1).to_owned()),
         }
     }
 

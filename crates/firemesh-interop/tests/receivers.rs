@@ -559,6 +559,71 @@ fn gpsd_epoch_that_is_split_into_two_reports_is_complete() {
 }
 
 #[test]
+fn garmin_datum_is_refused_unless_it_is_near_wgs84_or_a_dtm_overrides_it() {
+    for (sentences, expected_has_fix) in [
+        (&["PGRMM,NAD27 CONUS"][..], false),
+        (&["PGRMM,NAD27 CONUS", "PGRMM,WGS 84"], true),
+        (&["PGRMM,NAD83"], true),
+        (
+            &["GPDTM,W84,,0.0,N,0.0,E,0.0,W84", "PGRMM,NAD27 CONUS"],
+            true,
+        ),
+    ] {
+        let mut decoder = NmeaDecoder::default();
+        let epochs = (sentences.iter().chain(&[GGA, RMC]))
+            .flat_map(|body| decode_sentence(&mut decoder, body));
+        let has_fix = epochs.last().is_some_and(|epoch| epoch.epoch.fix.is_some());
+        assert_eq!(has_fix, expected_has_fix, "{sentences:?}");
+        assert_eq!(decoder.describe_refusal().is_none(), expected_has_fix);
+    }
+}
+
+/// gpsd reports six 3D fixes, and passes on `lines` before the last two. Returns whether the last
+/// has a height, or `None` without a fix.
+fn decode_gpsd_stream(lines: &[&str]) -> Option<bool> {
+    let mut decoder = GpsdDecoder::default();
+    let mut epochs = Vec::new();
+    for second in 0..6 {
+        let lines = if second < 4 { &[GGA, RMC] } else { lines };
+        for line in lines
+            .iter()
+            .map(|line| line.replace("235959", &format!("23590{second}")))
+        {
+            epochs.extend(match line.starts_with('{') {
+                true => decoder.decode_line(line.as_bytes()),
+                false => decoder.decode_line(&append_checksum(line.as_bytes())),
+            });
+        }
+        let report = format!(
+            r#"{{"class":"TPV","device":"/dev/a","mode":3,"time":"2026-12-31T23:59:0{second}Z",
+            "lat":44.0688,"lon":-121.3142,"altHAE":1107.8,"speed":0,"track":0}}"#
+        );
+        epochs.extend(decoder.decode_line(report.as_bytes()));
+    }
+    assert_eq!(epochs.len(), 4);
+    epochs[3].epoch.fix.map(|fix| fix.altitude_hae_m.is_some())
+}
+
+#[test]
+fn gpsd_fix_counts_only_as_far_as_the_receivers_sentences_agree() {
+    let (gga_of_three, void_rmc) = (GGA.replace(",11,", ",03,"), RMC.replace(",A,", ",V,"));
+    let gsa_2d = "GPGSA,A,2,01,02,03,04,,,,,,,,,2.0,1.0,1.7";
+    let other_device = r#"{"class":"TPV","device":"/dev/b","mode":1}"#;
+    let sky_of_three = r#"{"class":"SKY","device":"/dev/a","uSat":3}"#;
+    for (lines, expected) in [
+        (&[GGA, RMC][..], Some(true)),
+        (&[&gga_of_three, RMC], Some(false)),
+        (&[GGA, gsa_2d, RMC], Some(false)),
+        (&[GGA, &void_rmc], None),
+        (&[GGA, RMC, "PGRMM,NAD27 CONUS"], None),
+        (&[other_device, &gga_of_three, &void_rmc], Some(true)),
+        (&[other_device, sky_of_three], Some(false)),
+    ] {
+        assert_eq!(decode_gpsd_stream(lines), expected, "{lines:?}");
+    }
+}
+
+#[test]
 fn gpsd_positions_in_another_datum_are_refused() {
     for (datum, expected_has_fix) in [
         ("WGS84", true),
