@@ -105,6 +105,18 @@ impl<'a> HistoryReader<'a> {
         (self.last_slot).map(|slot| self.incident.to_start_ms(slot))
     }
 
+    /// Removes the points after the end of the history, which are of a time that was ahead, and
+    /// returns their count.
+    pub fn remove_future_points(&self, positions: &mut Positions) -> usize {
+        // A running node goes on appending to its open segment.
+        let max_time_ms = (self.get_end_time_ms())
+            .map_or(UnixMs::MAX, |end_ms| end_ms.saturating_add(ARRIVAL_MS));
+        (positions
+            .points
+            .extract_if(.., |point| point.fix.time_ms > max_time_ms))
+        .count()
+    }
+
     /// Returns the start times of the segments that begin by `to_ms`, oldest first.
     pub fn list_segment_times_ms(&self, to_ms: UnixMs) -> io::Result<Vec<UnixMs>> {
         let segments = list_segments(self.state_directory)?.into_iter();

@@ -43,11 +43,15 @@ pub(super) fn list_segments(state_directory: &Path) -> io::Result<Vec<Segment>> 
 }
 
 /// Returns the slot of the newest stored bundle, which is the present if the node is running.
+///
+/// A segment in use comes first, because those of a time that was ahead move to the archive.
 pub(super) fn find_last_slot(
     state_directory: &Path,
     directory: &Directory,
 ) -> io::Result<Option<Slot>> {
-    let Some(segment) = list_segments(state_directory)?.pop() else {
+    let segments = list_segments(state_directory)?.into_iter();
+    let Some(segment) = segments.max_by_key(|segment| (segment.is_in_use(), segment.first_slot))
+    else {
         return Ok(None);
     };
     let bundles = decode_bundles(&segment.read_bytes(state_directory)?, directory);
@@ -68,6 +72,10 @@ pub(super) fn decode_bundles(file: &[u8], directory: &Directory) -> Vec<Bundle> 
 }
 
 impl Segment {
+    fn is_in_use(&self) -> bool {
+        self.file_name == format_file_name(StateFile::History(self.first_slot))
+    }
+
     /// Follows a file that has moved to the archive since the listing. A removed file is empty.
     pub fn read_bytes(&self, state_directory: &Path) -> io::Result<Vec<u8>> {
         match fs::read(state_directory.join(&self.file_name)) {

@@ -32,7 +32,7 @@ pub struct HistoryArguments {
     /// An RFC 3339 time, or a duration such as 2h30m before the end of the history [default: the oldest held].
     #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
     from: Option<TimeArgument>,
-    /// As --from [default: the newest held].
+    /// As --from [default: the end of the history].
     #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
     to: Option<TimeArgument>,
     /// [default: by the extension of --output, or csv]
@@ -85,7 +85,14 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
             times_ms,
             is_low_cost: false,
         };
-        let positions = (reader.read_positions(&query)).with_context(describe_state_error)?;
+        let mut positions = (reader.read_positions(&query)).with_context(describe_state_error)?;
+        if arguments.to.is_none() {
+            let count = reader.remove_future_points(&mut positions);
+            print_omission(
+                count,
+                "without --to, positions dated after the node's last time",
+            );
+        }
         let rows = (positions.points.iter()).map(|point| PositionRow::new(unit, point));
         write_output(arguments, |format, output| {
             formats::write_positions(format, &Vec::from_iter(rows), output)

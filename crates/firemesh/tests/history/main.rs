@@ -112,6 +112,47 @@ fn duration_counts_from_the_end_of_the_history() {
     assert_eq!(list_exported_seconds(&output), Vec::from_iter(280..290));
 }
 
+/// Archives the segment of each of `seconds` before all others, as a corrected time does.
+fn abandon_segments(directory: &Path, seconds: std::ops::Range<usize>) {
+    for second in seconds.step_by(RUNS_PER_SEGMENT) {
+        let slot = FIRST_SLOT + 2 * second as u64;
+        let [from, to] = [format!("history-{slot}"), format!("archive-0-{slot}")];
+        fs::rename(
+            directory.join("state").join(from),
+            directory.join("state").join(to),
+        )
+        .unwrap();
+    }
+}
+
+#[test]
+fn positions_of_a_time_that_was_ahead_do_not_end_the_history() {
+    let directory = create_history(|seconds| seconds[200..270].fill(Vec::new()));
+    abandon_segments(directory.path(), 200..DURATION_S);
+    let output = run_history(directory.path(), "0 --from 19.5s");
+    assert_eq!(list_exported_seconds(&output), Vec::from_iter(180..200));
+    assert!(get_stderr(&output).contains("last time were left out: 60"));
+    let output = run_history(directory.path(), "0 --from 9.5s --to 2028-01-01T00:00Z");
+    assert_eq!(
+        list_exported_seconds(&output),
+        Vec::from_iter((190..200).chain(270..300))
+    );
+}
+
+/// An expected failure of the README's known issue "History from a wrong time".
+#[test]
+#[should_panic(expected = "wrongly dated positions are exported")]
+fn positions_of_a_time_that_was_ahead_stay_out_once_that_time_has_come() {
+    let directory = create_history(|_| {});
+    abandon_segments(directory.path(), 200..230);
+    let seconds = list_exported_seconds(&run_history(directory.path(), "0"));
+    assert!(seconds.contains(&199) && seconds.contains(&230));
+    assert!(
+        !seconds.contains(&215),
+        "wrongly dated positions are exported"
+    );
+}
+
 #[test]
 fn altered_bundles_lose_only_their_own_points() {
     // Each copy has one bit flipped. Some have a checkpoint, and some are the newest of a batch.
