@@ -16,7 +16,7 @@ Found by models that did not write the code, with mock sources against unchanged
 
 - **Failed attempt:** The receiver's height was signed from 25 m of difference. A model that tested this found that the step hid a
   conflict between drones that had drifted by 24 m and 26 m, and that ADSB_VEHICLE gave a false spacing.
-- **Fix:** The estimate is signed unchanged up to 100 m of difference, and beyond that no height is
-  (`drifted_height_estimate_is_signed_unchanged_or_not_at_all`). Between two drones without a height, ADSB_VEHICLE has the
+- **Second attempt:** The estimate was signed unchanged up to 100 m of difference, and beyond that no height was.
+  Between two drones without a height, ADSB_VEHICLE has the
   receiving autopilot's own (`fix_without_a_height_takes_the_autopilots`).
-- **Cost:** A height error of up to 100 m on one drone alone is signed, and can hide a conflict, as before any comparison.
+- **Cost:** A height error of up to 100 m on one drone alone was signed, and could hide a conflict. [That is fixed](drifted-height-signed.md).

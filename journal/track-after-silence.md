@@ -8,6 +8,7 @@
 
 **Fix.** The range doubles until it fills the track or covers the history.
 
-**Cost.** The first request for a rarely heard unit's track can scan the whole history, once for each boot.
+**Cost.** The first request for a rarely heard unit's track could scan the whole history, and every other track waited for it. A request now reads at most
+360 segments, and the next continues (`each_query_of_a_short_track_reads_an_hour_and_the_next_continues`). Points from before a longer silence take several requests.
 
 **Test.** `track_from_before_an_hour_of_silence_survives_a_restart`.

@@ -16,4 +16,8 @@ and PX4 sends only to its first partner's. The link now binds its previous port 
 (`reopened_udpout_link_keeps_its_source_port`). PX4's behaviour is from its source, and was tested with a mock.
 
 A restart of the node lost PX4 in the same way, as a model found with that mock. The first source port is now derived from the peer's port,
-from 61000 up (`udpout_link_has_the_same_source_port_after_a_restart`). If that port is in use, a restart still changes the source port.
+from 61000 up (`udpout_link_has_the_same_source_port_after_a_restart`).
+
+If that port was in use at the first start, a restart still lost PX4, as a model reproduced with that mock. The link now binds four derived ports, sends
+from the first, and stays with the one that receives (`udpout_link_is_heard_again_after_a_restart_that_finds_its_first_port_free`). It costs three sockets.
+No node can hear PX4 while another process holds the very port that PX4 sends to.
