@@ -10,5 +10,7 @@
 **Fix for 1.** The authority refuses the second rotation, and names the pending time. An earlier time, or none, still works. The cost is that an operator must wait to plan the next one.
 The test is `rotation_cannot_be_scheduled_behind_a_pending_one`.
 
-**2 is open.** The device has no valid secret left, and the authority keeps none. A fix needs a second identity file, or a new key that is valid at once.
-Neither was built. `unit_that_loses_its_state_signs_until_its_scheduled_rotation` is an expected failure.
+**Fix for 2.** A node that loads scheduled keys also writes the old ones to `identity.key.previous`, bound to that file's inode, and erases it once the new key signs.
+A failed store of `state/identity` is repeated. A new key that is valid at once was rejected: a replacement that is switched on early would silence the working device.
+The copy needs one reload or start after the installation. The service's right to write that file is untested under systemd.
+The tests are `unit_that_loses_its_state_signs_until_its_scheduled_rotation` and `failed_store_of_the_identity_is_repeated`.

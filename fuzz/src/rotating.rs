@@ -225,6 +225,8 @@ impl RotatingRogue {
                 .map(|&(age, count)| (slot - Slot::from(age), count as usize))
                 .collect(),
             records: plan.record_salt.map(|salt| RecordFilter::new(&[], salt)),
+            hop_key_epoch: plan.delivery_eighths.into(),
+            certificates: plan.record_salt.map(|salt| RecordFilter::new(&[], salt)),
             heads: (plan.heads.iter())
                 .map(|(&unit, &head)| (UnitId(unit.into()), move_near(head.into(), slot)))
                 .collect(),
@@ -374,6 +376,7 @@ impl DigestPlan {
             range_codes: self.range_codes,
             urgent_counts: self.urgent_counts,
             first_unknown_unit: UnitId(self.first_unknown_unit.into()),
+            certificate_checksum: checksum as u8,
         }
     }
 }

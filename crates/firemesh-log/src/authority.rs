@@ -8,7 +8,7 @@ use firemesh_types::{HopKey, KeyId, MAX_UNIT_COUNT, Slot, UnitId, UnitKind, Unix
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::certificate::{CertificateData, PublicKeys};
+use crate::certificate::{CertificateData, PublicKeys, encode_replacement_slot};
 use crate::format::{Domain, FileFormat, serialize, truncate_hash};
 use crate::hop_key::{HopKeySeed, Recipient, Subtree, SubtreeChunkData, compute_cover};
 use crate::identity::Secrets;
@@ -199,6 +199,17 @@ impl Authority {
         Ok(issued)
     }
 
+    /// Leaves the hop keys before the one in use at `now_ms` out of later rosters and identities. The
+    /// two newest always stay, in case that time is ahead.
+    pub fn remove_expired_hop_keys(&mut self, now_ms: UnixMs) {
+        let mut keys = self.previous_hop_keys.iter().chain([&self.hop_key]);
+        let first_epoch =
+            (keys.rfind(|key| key.activation_ms <= now_ms)).map_or(0, |key| key.epoch);
+        let first_epoch = first_epoch.min(self.hop_key.epoch.saturating_sub(1));
+        (self.records)
+            .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch < first_epoch));
+    }
+
     /// Issues the next perimeter version, starting at 1.
     pub fn sign_perimeter(&mut self, payload: Vec<u8>) -> Result<Record, AuthorityError> {
         if payload.len() > MAX_PERIMETER_BYTES {
@@ -323,7 +334,7 @@ impl Authority {
         }
         let data = CertificateData {
             key: keys.key,
-            first_slot,
+            first_slot: encode_replacement_slot(first_slot),
             kind,
             callsign: callsign.to_owned(),
             public_keys: keys.public_keys,
@@ -398,9 +409,6 @@ impl Authority {
             key: hop_key_seed.derive_hop_key(),
             activation_ms,
         };
-        // The previous key stays in the roster, because it is in use until `activation_ms`.
-        self.records
-            .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch + 1 < epoch));
         self.records.extend(chunks.iter().cloned());
         chunks
     }

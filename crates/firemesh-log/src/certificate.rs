@@ -14,6 +14,9 @@ use crate::{DecodeError, Incident, aggsig};
 
 /// Keeps an encoded certificate under 700 bytes.
 pub const MAX_CALLSIGN_BYTES: usize = 64;
+/// In the signed `first_slot`: the unit's earlier keys are valid until then. Without it, as in every
+/// certificate of the first release, they are replaced at once.
+const SCHEDULED_BIT: Slot = 1 << 62;
 
 /// Only the authority and verification construct one.
 pub struct Certificate {
@@ -22,6 +25,8 @@ pub struct Certificate {
     pub key: KeyId,
     /// The key signs no earlier slot.
     pub first_slot: Slot,
+    /// When it replaces the unit's earlier keys: `first_slot`, or 0 for at once.
+    pub replacement_slot: Slot,
     pub kind: UnitKind,
     pub callsign: String,
     pub(crate) ed25519_key: [u8; 32],
@@ -45,6 +50,11 @@ impl Certificate {
         (self.frame_key.get_or_init(decompress_key).as_ref()).is_some_and(|key| {
             Domain::Frame.verify_decompressed(key, &self.digest, message, signature)
         })
+    }
+
+    /// Differs between certificates of different public keys.
+    pub fn get_fingerprint(&self) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|index| self.digest[index]))
     }
 
     pub fn get_profile(&self) -> UnitProfile {
@@ -76,11 +86,14 @@ impl Certificate {
         }
         let aggregate_key = aggsig::PublicKey::from_certified_bytes(&data.public_keys.aggregate)
             .map_err(|_| DecodeError::Corrupt(FORMAT_NAME))?;
+        let first_slot = data.first_slot & !SCHEDULED_BIT;
+        let is_scheduled = data.first_slot & SCHEDULED_BIT != 0;
         Ok(Arc::new(Self {
             incident_id: incident.id,
             slot_ms: incident.slot_ms,
             key: data.key,
-            first_slot: data.first_slot,
+            first_slot,
+            replacement_slot: if is_scheduled { first_slot } else { 0 },
             kind: data.kind,
             callsign: data.callsign,
             ed25519_key: data.public_keys.ed25519,
@@ -96,7 +109,7 @@ impl Certificate {
         Signed {
             body: CertificateData {
                 key: self.key,
-                first_slot: self.first_slot,
+                first_slot: self.first_slot | encode_replacement_slot(self.replacement_slot),
                 kind: self.kind,
                 callsign: self.callsign.clone(),
                 public_keys: PublicKeys {
@@ -154,6 +167,11 @@ impl PublicKeys {
         let material = serialize(&(incident.id, key, self));
         blake3::derive_key("firemesh v1 key digest", &material)
     }
+}
+
+/// Returns the signed `first_slot` of a key that replaces the earlier ones in `slot`.
+pub(crate) fn encode_replacement_slot(slot: Slot) -> Slot {
+    if slot > 0 { slot | SCHEDULED_BIT } else { 0 }
 }
 
 /// Returns the form in which callsigns are compared: without letter case, and with accents composed.

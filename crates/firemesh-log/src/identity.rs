@@ -27,8 +27,8 @@ pub struct Identity {
     pub hop_key_activation_ms: UnixMs,
     /// Oldest first. One of them is in use until `hop_key_activation_ms`.
     pub previous_hop_keys: Vec<ScheduledHopKey>,
-    /// The chunks of the two newest hop keys. With them the unit can pass a key on to a part of
-    /// the mesh that has missed it, and does not change to it alone.
+    /// The chunks of the hop keys that may still be used. With them the unit can pass a key on to
+    /// a part of the mesh that has missed it, and does not change to it alone.
     pub hop_key_records: Vec<Record>,
     /// Never changes, so a unit that missed a new hop key can still ask for it.
     pub fallback_hop_key: HopKey,

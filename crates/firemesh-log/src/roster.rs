@@ -17,7 +17,7 @@ pub struct Roster {
     pub incident: Incident,
     /// Sorted by key. Replaced and revoked keys stay, so that old bundles and proofs verify.
     pub certificates: Vec<Arc<Certificate>>,
-    /// Revocations, the two newest hop keys and the newest perimeter.
+    /// Revocations, the hop keys that may still be used and the newest perimeter.
     pub records: Vec<Record>,
     signature: [u8; 64],
 }

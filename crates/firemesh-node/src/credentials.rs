@@ -4,55 +4,112 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use firemesh_log::{DecodeError, Identity, Roster};
-use firemesh_types::KeyId;
+use firemesh_types::{KeyId, Monotonic, UnixMs};
+
+use crate::identity_copy::{PreviousIdentityFile, decode_copy, encode_copy};
 
 pub(crate) struct Credentials {
     pub identity: Arc<Identity>,
     identity_file: PathBuf,
+    /// Differs from `identity` while that waits for its first slot.
+    signing_identity: Arc<Identity>,
+    previous_file: PreviousIdentityFile,
+    /// True if `previous_file` may hold an identity.
+    has_previous_file: bool,
     /// The key of the identity in the state directory.
     stored_key: Option<KeyId>,
+    /// After a failed store, when to repeat it.
+    next_store_time: Monotonic,
     /// Precedes that identity. A copy of the directory must not sign with it, because the original may.
     state_instance_id: Option<[u8; 32]>,
 }
 
+const STORE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Any access by other users, and writes by the group.
 const UNSAFE_MODE_BITS: u32 = 0o027;
 
 impl Credentials {
     pub fn load(identity_file: &Path) -> anyhow::Result<Self> {
+        let identity = Arc::new(read_identity(identity_file)?);
         Ok(Self {
-            identity: Arc::new(read_identity(identity_file)?),
+            signing_identity: Arc::clone(&identity),
+            identity,
+            previous_file: PreviousIdentityFile::new(identity_file),
+            has_previous_file: false,
             stored_key: None,
+            next_store_time: Monotonic::default(),
             state_instance_id: None,
             identity_file: identity_file.to_owned(),
         })
     }
 
-    /// Takes the state directory's copy of the identity that signed last. Returns it if the node must
-    /// boot with it, because the identity file has been replaced by one that may not sign yet.
+    /// Takes the state directory's copy of the identity that was in use. Returns that identity if the
+    /// node must boot with it, because the identity file has been replaced by one that may not sign yet.
     pub fn restore_previous_identity(
         &mut self,
         stored: &[u8],
         state_instance_id: Option<[u8; 32]>,
     ) -> Option<Arc<Identity>> {
         self.state_instance_id = state_instance_id;
-        let stored = Identity::decode(stored.strip_prefix(&state_instance_id?)?)
-            .ok()
-            .filter(|stored| stored.incident == self.identity.incident)?;
-        let (key, certificate) = (stored.certificate.key, &self.identity.certificate);
-        self.stored_key = Some(key);
-        (key.unit == certificate.key.unit && key < certificate.key && certificate.first_slot > 0)
-            .then(|| Arc::new(stored))
+        let [stored, previous] = [
+            decode_copy(state_instance_id, stored),
+            self.previous_file.read_identity(),
+        ]
+        .map(|copy| copy.filter(|copy| copy.incident == self.identity.incident));
+        let get_key = |copy: &Identity| copy.certificate.key;
+        self.stored_key = stored.as_ref().map(get_key);
+        let previous_key = previous.as_ref().map(get_key);
+        self.has_previous_file = previous_key.is_some();
+        let certificate = &self.identity.certificate;
+        let newest = (stored.into_iter().chain(previous))
+            .filter(|copy| get_key(copy).unit == certificate.key.unit)
+            .max_by_key(get_key)
+            .filter(|copy| get_key(copy) < certificate.key && certificate.first_slot > 0)?;
+        self.signing_identity = Arc::new(newest);
+        if previous_key != Some(self.signing_identity.certificate.key) {
+            self.write_previous_file();
+        }
+        Some(Arc::clone(&self.signing_identity))
     }
 
-    /// Takes the key of an own update. Returns its identity if the state directory lacks it.
-    pub fn take_identity_to_store(&mut self, key: KeyId) -> Option<Vec<u8>> {
-        let state_instance_id = self.state_instance_id?;
-        (key == self.identity.certificate.key && self.stored_key.replace(key) != Some(key))
-            .then(|| [&state_instance_id[..], &self.identity.encode()].concat())
+    /// Takes the key of an own update.
+    pub fn observe_signing_key(&mut self, key: KeyId) {
+        if key == self.identity.certificate.key {
+            self.signing_identity = Arc::clone(&self.identity);
+            if std::mem::take(&mut self.has_previous_file) {
+                self.previous_file.start_erase();
+            }
+        }
+    }
+
+    /// Returns whether the node holds no key that its neighbours accept at `time_ms`.
+    pub fn has_only_scheduled_key(&self, time_ms: UnixMs) -> bool {
+        let identity = &self.signing_identity;
+        identity.certificate.replacement_slot > identity.incident.to_slot(time_ms) + 1
+    }
+
+    /// Returns the identity in use if the state directory lacks it. A node without GNSS never signs,
+    /// and needs it too.
+    pub fn take_identity_to_store(&mut self, now: Monotonic) -> Option<Vec<u8>> {
+        let (state_instance_id, key) = (
+            self.state_instance_id?,
+            self.signing_identity.certificate.key,
+        );
+        (now >= self.next_store_time && self.stored_key.replace(key) != Some(key))
+            .then(|| encode_copy(state_instance_id, &self.signing_identity))
+    }
+
+    pub fn handle_failed_store(&mut self, now: Monotonic) {
+        (self.stored_key, self.next_store_time) = (None, now + STORE_RETRY_INTERVAL);
+    }
+
+    fn write_previous_file(&mut self) {
+        self.has_previous_file = true;
+        (self.previous_file).start_write(Arc::clone(&self.signing_identity));
     }
 
     /// A roster names its own authority, so it counts only if that is the identity's.
@@ -82,6 +139,9 @@ impl Credentials {
             key.epoch,
             current_key.epoch
         );
+        if identity.certificate.first_slot > 0 {
+            self.write_previous_file();
+        }
         self.identity = Arc::new(identity);
         Ok(Arc::clone(&self.identity))
     }
@@ -107,4 +167,28 @@ fn read_identity(path: &Path) -> anyhow::Result<Identity> {
 fn decode_file<T>(path: &Path, decode: fn(&[u8]) -> Result<T, DecodeError>) -> anyhow::Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     decode(&bytes).with_context(|| path.display().to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::Authority;
+    use firemesh_types::UnitKind;
+
+    use super::*;
+
+    #[test]
+    fn failed_store_of_the_identity_is_repeated() {
+        let identity = Authority::new(&[1; 32], 500).enroll("Alpha", UnitKind::Crew, &[2; 32]);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, identity.unwrap().encode()).unwrap();
+        let mut credentials = Credentials::load(file.path()).unwrap();
+        credentials.restore_previous_identity(&[], Some([3; 32]));
+        let now = Monotonic::default();
+        let bytes = credentials.take_identity_to_store(now);
+        assert!(bytes.is_some());
+        credentials.handle_failed_store(now);
+        let results = [0, 1, 2]
+            .map(|count| credentials.take_identity_to_store(now + STORE_RETRY_INTERVAL * count));
+        assert_eq!(results, [None, bytes, None]);
+    }
 }

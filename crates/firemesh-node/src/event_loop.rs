@@ -13,7 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::airtime::AirtimeMeter;
-use crate::clock::read_monotonic_clock;
+use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::credentials::Credentials;
 use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
@@ -21,7 +21,7 @@ use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
     STORE_TIMEOUT, SubmitReceipt, assess_records, check_own_key, describe_conflict,
-    describe_store_error,
+    describe_key_refusal, describe_store_error,
 };
 use crate::verifier::Verifier;
 use crate::warning::print_warning;
@@ -68,6 +68,9 @@ impl EventLoop {
         if is_status_due {
             self.next_status = now + STATUS_INTERVAL;
             self.publish_status(now);
+            if let Some(bytes) = self.credentials.take_identity_to_store(now) {
+                self.push_disk_request(StateFile::Identity, DiskRequest::Store(bytes));
+            }
         }
         if now >= self.next_picture_sync {
             self.next_picture_sync = now + PICTURE_SYNC_INTERVAL;
@@ -183,15 +186,21 @@ impl EventLoop {
 
     fn handle_disk_replies(&mut self, replies: &[DiskReply]) {
         for reply in replies {
-            self.handle_input(match *reply {
+            let input = match *reply {
                 // The protocol did not ask for this store.
                 DiskReply::Stored {
                     file: StateFile::Identity,
-                    ..
-                } => continue,
+                    is_durable,
+                } => {
+                    if !is_durable {
+                        self.credentials.handle_failed_store(read_monotonic_clock());
+                    }
+                    continue;
+                }
                 DiskReply::Stored { file, is_durable } => Input::Stored { file, is_durable },
                 DiskReply::Loaded { file, ref bytes } => Input::Loaded { file, bytes },
-            });
+            };
+            self.handle_input(input);
         }
     }
 
@@ -231,6 +240,11 @@ impl EventLoop {
             .map_err(|error| error.to_string())?;
         let signing = self.protocol.get_status(read_monotonic_clock()).signing;
         let receipt = self.handle.read_state(|state| {
+            let time_ms = state.get_gnss_time_ms(read_monotonic_clock());
+            if (self.credentials).has_only_scheduled_key(time_ms.unwrap_or_else(read_wall_clock_ms))
+            {
+                return Err(describe_key_refusal("not valid yet"));
+            }
             check_own_key(&self.credentials.identity.certificate, signing, state)?;
             assess_records(&records, state)
         })?;
@@ -307,12 +321,7 @@ impl EventLoop {
         for event in &self.feed {
             match event {
                 FeedEvent::Shown(entry) => self.picture_file.write_entry(entry),
-                FeedEvent::Made { key, .. } => {
-                    if let Some(bytes) = self.credentials.take_identity_to_store(*key) {
-                        (self.disk_queue)
-                            .push_request(StateFile::Identity, DiskRequest::Store(bytes));
-                    }
-                }
+                FeedEvent::Made { key, .. } => self.credentials.observe_signing_key(*key),
                 _ => {}
             }
         }

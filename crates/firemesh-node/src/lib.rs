@@ -11,6 +11,7 @@ mod essential_thread;
 mod event_loop;
 pub mod handle;
 pub mod history;
+mod identity_copy;
 mod inbox;
 pub mod link;
 pub mod output;

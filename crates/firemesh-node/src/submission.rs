@@ -54,9 +54,11 @@ pub(crate) fn check_own_key(
     } else {
         return Ok(());
     };
-    Err(format!(
-        "this node's key is {cause}, so other nodes ignore it; submit the file to another node"
-    ))
+    Err(describe_key_refusal(cause))
+}
+
+pub(crate) fn describe_key_refusal(cause: &str) -> String {
+    format!("this node's key is {cause}, so other nodes ignore it; submit the file to another node")
 }
 
 /// Refuses a superseded perimeter, whose submitter expects it to replace the current one.

@@ -42,6 +42,12 @@ impl HopKeyChunk {
         }
     }
 
+    /// Returns whether the chunk has an entry that every identity of `unit` can unwrap.
+    pub fn has_shared_entry(&self, unit: UnitId) -> bool {
+        matches!(&self.signed, SignedChunk::Subtrees(signed)
+            if signed.body.find_entry(unit).is_some_and(|(subtree, _)| subtree.to_unit().is_none()))
+    }
+
     pub(crate) fn from_authentic(signed: SignedChunk) -> Self {
         let ((epoch, chunk_index, activation_ms), chunk_count) = match &signed {
             SignedChunk::Units(signed) => (signed.body.header.to_tuple(), None),

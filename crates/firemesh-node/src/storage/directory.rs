@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail};
 use firemesh_log::Roster;
@@ -19,6 +18,7 @@ use super::disk::{Disk, DiskObserver, ignore_not_found, list_files};
 use super::incident::select_incident;
 use super::picture::{PICTURE_FILE_NAME, PictureFile};
 use super::reserve::{fill_reserve, replace_with_reserve};
+use crate::identity_copy::read_file_instance_id;
 use crate::warning::print_warning;
 
 /// Every state file but the counter, which has a thread of its own.
@@ -69,21 +69,9 @@ impl StateDirectory {
         Self::open(path, observer)
     }
 
-    /// Returns a value that no copy of the directory shares: the inode and birth time of a file
-    /// that is written once.
+    /// Returns a value that no copy of the directory shares, from a file that is written once.
     pub(crate) fn read_instance_id(&self) -> Option<[u8; 32]> {
-        let metadata = fs::metadata(self.disk.path.join(VERSION_FILE_NAME)).ok()?;
-        let birth_time =
-            (metadata.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let birth_ns = birth_time.unwrap_or_default().as_nanos();
-        Some(
-            blake3::hash(
-                &[metadata.ino().into(), birth_ns]
-                    .map(u128::to_le_bytes)
-                    .concat(),
-            )
-            .into(),
-        )
+        read_file_instance_id(&self.disk.path.join(VERSION_FILE_NAME))
     }
 
     /// Returns the picture file, with room for `unit_count` units, and its entries of the incident.

@@ -19,13 +19,15 @@ pub struct Directory {
     trusted_kinds: Vec<Option<UnitKind>>,
     revoked_epochs: BTreeMap<UnitId, u16>,
     proofs: BTreeMap<KeyId, Proof>,
-    /// The units that have a certificate with a first slot.
+    /// The units that have a certificate with a replacement slot.
     scheduled_units: BTreeSet<UnitId>,
     /// `None` without GNSS time. Every certificate is then effective, so that replayed frames
     /// cannot bring a replaced key back.
     slot: Option<Slot>,
     /// From GNSS or the neighbours, and 0 before either. It decides only what is shown.
     estimated_slot: Slot,
+    /// The XOR of the fingerprints of all first certificates.
+    first_certificate_checksum: u64,
 }
 
 impl Directory {
@@ -41,12 +43,20 @@ impl Directory {
             .rfind(|certificate| certificate.key == key)
     }
 
+    pub fn iter_first_certificates(&self) -> impl Iterator<Item = &Arc<Certificate>> {
+        (self.certificates.iter().flatten()).filter(|certificate| certificate.key.epoch == 0)
+    }
+
+    pub fn get_first_certificate_checksum(&self) -> u64 {
+        self.first_certificate_checksum
+    }
+
     /// By increasing epoch.
     pub fn get_certificates(&self, unit: UnitId) -> &[Arc<Certificate>] {
         (self.certificates.get(unit.to_index())).map_or(&[], |certificates| certificates)
     }
 
-    /// Returns the unit's newest certificate whose first slot has come, unless it is revoked.
+    /// Returns the unit's newest certificate whose replacement slot has come, unless it is revoked.
     pub fn get_current(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
         let epoch = self.get_current_epoch(unit)?;
         self.get_certificate(KeyId { unit, epoch })
@@ -111,8 +121,8 @@ impl Directory {
 
     /// Returns whether the certificate is new and is now the unit's effective one.
     pub(super) fn add_certificate(&mut self, certificate: Arc<Certificate>) -> bool {
-        let key = certificate.key;
-        if certificate.first_slot > 0 {
+        let (key, fingerprint) = (certificate.key, certificate.get_fingerprint());
+        if certificate.replacement_slot > 0 {
             self.scheduled_units.insert(key.unit);
         }
         let certificates = self.get_certificates_mut(key.unit);
@@ -120,6 +130,9 @@ impl Directory {
             return false;
         };
         certificates.insert(index, certificate);
+        if key.epoch == 0 {
+            self.first_certificate_checksum ^= fingerprint;
+        }
         self.update_current_epoch(key.unit);
         self.find_effective_key(key.unit) == Some(key)
     }
@@ -164,7 +177,7 @@ impl Directory {
         let certificates = self.certificates.get(unit.to_index())?;
         let last_slot = slot.saturating_add(1);
         let effective =
-            (certificates.iter()).rfind(|certificate| certificate.first_slot <= last_slot);
+            (certificates.iter()).rfind(|certificate| certificate.replacement_slot <= last_slot);
         Some(effective.or(certificates.first())?.key)
     }
 

@@ -69,6 +69,13 @@ impl ShownUnit {
         update.slot() < min_slot.max(self.min_slot) || self.has_moved(update)
     }
 
+    /// Returns whether `update` would remove the position, which no other key's entry may carry.
+    fn loses_fix(&self, key: KeyId, update: &HashedUpdate) -> bool {
+        self.entry.key != key
+            && self.entry.report.fix.is_some()
+            && update.update().report.fix.is_none()
+    }
+
     fn has_moved(&self, update: &HashedUpdate) -> bool {
         self.shift > Some(0) && *update.hash() == self.entry.hash
     }
@@ -158,6 +165,7 @@ impl Picture {
             shown.entry.is_from_before_restart
                 && shown.entry.sequence < update.slot()
                 && !shown.supersedes(update)
+                && !shown.loses_fix(key, update)
         }) {
             let before = before.map(|shown| shown.entry);
             self.restore_entry(build_entry(key, update, trust, before), trust, outputs);
@@ -239,7 +247,7 @@ impl Picture {
         outputs: &mut Vec<Output>,
     ) -> bool {
         let before = self.get_lower_bound(key.unit);
-        if before.is_some_and(|shown| shown.supersedes(update)) {
+        if before.is_some_and(|shown| shown.supersedes(update) || shown.loses_fix(key, update)) {
             return false;
         }
         let report = update.update().report;

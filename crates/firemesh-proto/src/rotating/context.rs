@@ -24,7 +24,7 @@ use super::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
 use super::wire::item::ItemId;
 use crate::common::budget::Budget;
 use crate::common::pair_keys::PairKeyCache;
-use crate::common::records::compute_proof_id;
+use crate::common::records::{compute_proof_id, compute_record_id};
 use crate::common::replica::{RecordError, Replica, Time};
 use crate::{Boot, Output};
 
@@ -382,7 +382,9 @@ impl Context {
     }
 
     pub fn add_record(&mut self, is_proof: bool, bytes: &[u8]) -> Result<(), RecordError> {
-        (self.replica).add_held_record(self.time.now, is_proof, bytes, &mut self.outputs)
+        (self.replica).add_held_record(self.time.now, is_proof, bytes, &mut self.outputs)?;
+        (self.replica.retirement_gate).remove_record(compute_record_id(bytes));
+        Ok(())
     }
 
     /// Marks `key` if the encoded bundles prove that it lied. Returns whether it is marked.

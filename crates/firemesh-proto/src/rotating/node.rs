@@ -200,7 +200,7 @@ impl RotatingNode {
         let context = &mut self.context;
         (self.key_requester).observe_request(context, sender, &request);
         let is_addressed = self.introduction.observe_request(context, &request.keys);
-        let result = (self.key_spread).handle_request(context, sender, request.hop_key_epoch);
+        let result = (self.key_spread).handle_request(context, sender, &request);
         if is_addressed { Ok(()) } else { result }
     }
 

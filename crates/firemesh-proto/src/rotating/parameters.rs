@@ -586,8 +586,8 @@ pub const BACKLOG_SHARE: f64 = 0.12;
 /// More waiting records than this are a backlog. It is dropped this long after the last new record.
 pub const MIN_BACKLOG_COUNT: usize = 2;
 pub const RECORD_BACKLOG_TIMEOUT_MS: Ms = 10_000;
-/// A certificate or a hop key has a signature and a key at least.
-pub const MIN_RECORD_BYTES: usize = 128;
+/// The shortest record is a revocation: a version, a variant, a key id and a signature with its length.
+pub const MIN_RECORD_BYTES: usize = 69;
 pub const MAX_USELESS_RECORD_COUNT: usize = 4096;
 /// A frame is sent this far into the fallback window at most, so that it leaves within it.
 pub const WINDOW_SPREAD_MS: Ms = 60;

@@ -8,3 +8,4 @@ mod known_issues;
 mod mesh;
 mod radio;
 mod rejoin;
+mod retired_keys;

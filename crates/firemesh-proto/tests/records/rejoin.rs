@@ -204,6 +204,7 @@ fn forged_requests_keep_no_chunk_back_and_cost_little() {
         let unit = UnitId(step_index % 4);
         let request = KeyRequest {
             hop_key_epoch: 0,
+            key_epoch: 0,
             keys: vec![KeyId { unit, epoch: 0 }],
             is_announcement: false,
         };
@@ -222,6 +223,7 @@ fn request_of_an_unknown_unit_is_answered_at_any_time() {
     change_hop_key(&mut mesh, 3);
     let request = KeyRequest {
         hop_key_epoch: 0,
+        key_epoch: 0,
         keys: Vec::new(),
         is_announcement: false,
     };

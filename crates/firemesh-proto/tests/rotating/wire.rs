@@ -78,7 +78,7 @@ prop_compose! {
         let records = RecordDigest { hop_key_epoch, perimeter_version, count, checksum };
         Digest {
             items, queued_count, records, head_count, silent_lag, range_codes, first_unknown_unit,
-            urgent_counts
+            urgent_counts, certificate_checksum: checksum as u8,
         }
     }
 }
@@ -132,6 +132,8 @@ prop_compose! {
             is_flooded,
             items,
             symbol_counts,
+            hop_key_epoch: record_ids.as_ref().map_or(0, |ids| ids.len() as u32),
+            certificates: record_ids.as_ref().map(|ids| RecordFilter::new(ids, 6)),
             records: record_ids.map(|ids| RecordFilter::new(&ids, 5)),
             certificate_bounds: heads.keys().copied().collect(),
             heads: Vec::from_iter(heads),

@@ -100,6 +100,7 @@ impl Target {
         change: impl FnOnce(&mut Authority) -> anyhow::Result<Issue>,
     ) -> anyhow::Result<()> {
         let mut directory = AuthorityDirectory::open(&self.directory)?;
+        (directory.authority).remove_expired_hop_keys(Timestamp::now().as_millisecond());
         let issue = change(&mut directory.authority)?;
         let has_secrets = !issue.identities.is_empty();
         let output_directory = match &self.output {

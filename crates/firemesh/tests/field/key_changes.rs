@@ -99,19 +99,34 @@ fn replacement_with_a_restored_state_directory_does_not_sign_with_the_old_key() 
     assert!(!observe_signing(&replacement));
 }
 
-/// An expected failure of the README's known issue "State lost before a scheduled rotation".
 #[test]
-#[should_panic(expected = "the unit is silent until the rotation")]
 fn unit_that_loses_its_state_signs_until_its_scheduled_rotation() {
     let receiver = Receiver::start_stationary(4.0);
     let (fleet, alpha) = schedule_rotation(&receiver);
     alpha.install_identity(&fleet.get_path("new/0000-alpha/identity.key"));
+    let previous_file = fleet.get_path("units/0000-alpha/identity.key.previous");
+    wait_until("the old keys are saved", STARTUP_TIMEOUT, || {
+        (fs::metadata(&previous_file).ok()).filter(|metadata| metadata.len() > 0)
+    });
     drop(alpha);
     fs::remove_dir_all(fleet.get_path("units/0000-alpha/state")).unwrap();
     let alpha = fleet.start_node(UNIT_DIRECTORIES[0], &receiver);
+    wait_until("the unit signs", STARTUP_TIMEOUT, || {
+        (alpha.get_mesh_status("signing") == "signing").then_some(())
+    });
+
+    let copy = fleet.get_path("new/0000-alpha/identity.key.previous");
+    fs::copy(&previous_file, copy).unwrap();
+    fleet.run_command("authority rotate authority Alpha --output newest");
+    alpha.install_identity(&fleet.get_path("newest/0000-alpha/identity.key"));
+    wait_until("the old keys are erased", STARTUP_TIMEOUT, || {
+        (!previous_file.exists()).then_some(())
+    });
+    drop(alpha);
+    let replacement = fleet.start_node("new/0000-alpha", &receiver);
     assert!(
-        observe_signing(&alpha),
-        "the unit is silent until the rotation"
+        !observe_signing(&replacement),
+        "a copy of the old keys signs"
     );
 }
 
@@ -173,4 +188,20 @@ fn last_position_under_a_replaced_key_is_flagged_and_survives_a_restart() {
         (unit.condition, unit.fix_time),
         (Condition::Replaced, expected.fix_time)
     );
+}
+
+#[test]
+fn node_without_gnss_refuses_a_submission_only_without_a_valid_key() {
+    let receiver = Receiver::start_silent();
+    let (fleet, alpha) = schedule_rotation(&receiver);
+    drop(alpha);
+    let paths = ["new/0000-alpha", UNIT_DIRECTORIES[0]].map(|path| fleet.get_path(path));
+    fs::copy(paths[0].join("identity.key"), paths[1].join("identity.key")).unwrap();
+    fleet.run_command("authority revoke authority Charlie --output revoked");
+    let replacement = fleet.start_node("new/0000-alpha", &receiver);
+    let (code, text) = fleet.run_node_command("submit revoked/records.bin", &replacement);
+    assert!(code == 2 && text.contains("not valid yet"), "{text}");
+    let alpha = fleet.start_node(UNIT_DIRECTORIES[0], &receiver);
+    let (code, text) = fleet.run_node_command("submit revoked/records.bin", &alpha);
+    assert_eq!(code, 0, "{text}");
 }

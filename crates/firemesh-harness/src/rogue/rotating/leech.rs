@@ -139,6 +139,7 @@ pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
         head_count: count as u16,
         silent_lag: if is_ahead { 0 } else { 1 << 30 },
         urgent_counts: [count as u16; 2],
+        certificate_checksum: 0,
         // Makes the neighbours send their certificates.
         first_unknown_unit: UnitId(context.rng.random_range(0..=context.get_unit().0)),
     };

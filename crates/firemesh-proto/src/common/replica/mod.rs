@@ -5,10 +5,11 @@ mod chain_store;
 mod key_changes;
 mod record_handling;
 mod record_store;
+mod retirement_gate;
 mod runs;
 mod time_changes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ use super::own_log::OwnLog;
 use super::peer_time::PeerTimeCheck;
 use super::picture::Picture;
 use super::record_file::decode_records;
-use super::records::{HeldRecord, RecordKind, RecordSet};
+use super::records::{HeldRecord, RecordKind, RecordSet, compute_record_id};
 use crate::{Boot, Input, Output, StateFile};
 
 /// Without GNSS time for this long after boot, and with no neighbour's, the node uses its wall clock.
@@ -77,6 +78,13 @@ pub struct Replica<Chains = ()> {
     pub new_records: Vec<HeldRecord>,
     /// The record ids of the proofs that this node has made, and that no neighbour has sent since.
     pub unshared_proof_ids: BTreeSet<u64>,
+    /// The records that an operator has submitted since a neighbour last had the same set.
+    pub submitted_ids: BTreeSet<u64>,
+    /// How often the node has offered its records without a digest, since the last submission.
+    pub blind_offer_count: u32,
+    pub retirement_gate: retirement_gate::RetirementGate,
+    /// Set once the node has refused a second first certificate of a unit.
+    pub has_certificate_conflict: bool,
     pub peer_time_check: PeerTimeCheck,
     /// Set when time is corrected backwards. The protocol clears it and restarts its schedules.
     pub has_time_stepped_back: bool,
@@ -93,6 +101,8 @@ pub struct Replica<Chains = ()> {
     is_own_certificate_new: bool,
     /// New keys whose first slot has not begun, or else the keys that they replaced.
     standby_identity: Option<Arc<Identity>>,
+    /// The id of each revocation and rotation, by the newest key that it retires.
+    retiring_ids: BTreeMap<KeyId, u64>,
     record_store: RecordStore,
     /// What happened during construction, for the first call that has an output list.
     boot_outputs: Vec<Output>,
@@ -117,6 +127,11 @@ impl<Chains: ChainStore> Replica<Chains> {
             rng: ChaCha12Rng::from_seed(boot.seed),
             new_records: Vec::new(),
             unshared_proof_ids: BTreeSet::new(),
+            submitted_ids: BTreeSet::new(),
+            blind_offer_count: 0,
+            retirement_gate: Default::default(),
+            retiring_ids: BTreeMap::new(),
+            has_certificate_conflict: false,
             peer_time_check: PeerTimeCheck::default(),
             has_time_stepped_back: false,
             has_heads_store_failed: false,
@@ -238,6 +253,8 @@ impl<Chains: ChainStore> Replica<Chains> {
             Input::Record(bytes) => {
                 // The driver has verified the file and told the operator of any fault.
                 let _ = self.add_held_record(now, false, bytes, outputs);
+                self.submitted_ids.insert(compute_record_id(bytes));
+                self.blind_offer_count = 0;
                 self.adopt_certificate(now, bytes);
                 self.check_hop_key_order(bytes, outputs);
                 self.record_store.schedule_store(now);

@@ -1,7 +1,9 @@
 //! Verifies records and proofs, adds them to the replica and applies them.
 
+use std::sync::Arc;
+
 use firemesh_log::{Proof, ProofError, Record, Roster};
-use firemesh_types::{FeedEvent, KeyId, Monotonic, UnitId};
+use firemesh_types::{FeedEvent, KeyId, Monotonic, Trust, UnitId};
 use rand::Rng;
 
 use super::record_store::{Flag, RECORD_STORE_INTERVAL};
@@ -11,13 +13,16 @@ use crate::common::records::{
     HeldRecord, RecordKind, Version, compute_proof_id, compute_record_id,
 };
 
+/// The newest of a unit may be a scheduled rotation, which retires no key yet.
+const MAX_RETIRING_RECORD_COUNT: usize = 2;
+
 /// Why a record or proof was not added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecordError {
     /// No honest node sends these bytes.
     Invalid,
     /// The proof names a key whose certificate has not arrived yet.
-    UnknownKey,
+    UnknownKey(KeyId),
 }
 
 impl<Chains: ChainStore> Replica<Chains> {
@@ -37,7 +42,7 @@ impl<Chains: ChainStore> Replica<Chains> {
                 let proof = Proof::decode(bytes, self.own_log.get_scheme(), resolve)
                     .and_then(|proof| proof.verify(&self.rng.random()))
                     .map_err(|error| match error {
-                        ProofError::UnknownKey(_) => RecordError::UnknownKey,
+                        ProofError::UnknownKey(key) => RecordError::UnknownKey(key),
                         _ => RecordError::Invalid,
                     })?;
                 self.insert_proof(now, proof);
@@ -75,10 +80,27 @@ impl<Chains: ChainStore> Replica<Chains> {
         if self.records.get(id).is_none()
             && let Ok(Record::HopKey(chunk)) = Record::decode(bytes, self.get_incident())
             && self.records.is_out_of_order(id, &chunk)
+            && self.may_retired_key_unwrap()
         {
             let description = format!("hop key epoch {}", chunk.epoch);
             outputs.push(Output::Feed(FeedEvent::RecordRefused(description)));
         }
+    }
+
+    /// Returns whether the newest hop key may be wrapped for a revoked or replaced key. An entry does
+    /// not name the key of its unit, so a rotation that is new to this node always counts.
+    fn may_retired_key_unwrap(&self) -> bool {
+        let newest_epoch = self.records.get_digest().hop_key_epoch;
+        let chunks = (self.records.iter_hop_chunks()).filter(|chunk| chunk.epoch == newest_epoch);
+        let chunks = Vec::from_iter(chunks);
+        let units = (0..self.directory.get_unit_count() as u16).map(UnitId);
+        let mut newest_keys =
+            units.filter_map(|unit| Some(self.directory.get_certificates(unit).last()?.key));
+        self.new_records.iter().any(|record| record.replaces_key)
+            || newest_keys.any(|key| match self.directory.get_trust(key) {
+                Trust::Revoked => chunks.iter().any(|chunk| chunk.has_entry(key.unit)),
+                _ => key.epoch > 0 && chunks.iter().any(|chunk| chunk.has_shared_entry(key.unit)),
+            })
     }
 
     pub(super) fn insert_roster_certificates(
@@ -155,6 +177,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         outputs: &mut Vec<Output>,
     ) {
         if let Some(description) = self.describe_conflict(record) {
+            self.has_certificate_conflict |= get_enrolled_unit(record).is_some();
             return outputs.push(Output::Feed(FeedEvent::RecordRefused(description)));
         }
         let (kind, version) = match record {
@@ -170,7 +193,26 @@ impl<Chains: ChainStore> Replica<Chains> {
             enrolled_unit: get_enrolled_unit(record),
             ..HeldRecord::new(kind, &record.encode())
         };
+        let retired_key = match record {
+            Record::Revocation(revocation) => Some(revocation.key),
+            Record::Certificate(certificate) => {
+                (certificate.key.epoch.checked_sub(1)).map(|epoch| KeyId {
+                    epoch,
+                    ..certificate.key
+                })
+            }
+            _ => None,
+        };
+        let id = held.id;
         if self.insert_into_set(now, held, version) {
+            if let Some(key) = retired_key {
+                self.retirement_gate.add_record(id);
+                // A revocation outranks a rotation, which may be scheduled.
+                if matches!(record, Record::Revocation(_)) || !self.retiring_ids.contains_key(&key)
+                {
+                    self.retiring_ids.insert(key, id);
+                }
+            }
             self.apply_record(now, record, outputs);
         }
     }
@@ -196,6 +238,48 @@ impl<Chains: ChainStore> Replica<Chains> {
             }
             Record::HopKey(_) => self.schedule_hop_keys(),
         }
+    }
+
+    /// Returns the newest few records that tell the holder of `key` that it is revoked or replaced.
+    pub fn list_retiring_records(&self, key: KeyId) -> Vec<Arc<[u8]>> {
+        let last_key = KeyId {
+            epoch: u16::MAX,
+            ..key
+        };
+        let ids = self
+            .retiring_ids
+            .range(key..=last_key)
+            .rev()
+            .take(MAX_RETIRING_RECORD_COUNT);
+        ids.filter(|(_, id)| !self.directory.is_current(key) && !self.is_record_withheld(**id))
+            .filter_map(|(_, id)| Some(self.records.get(*id)?.bytes.clone()))
+            .collect()
+    }
+
+    /// Returns whether the record with `id` must wait until a neighbour has the newest hop key.
+    pub fn is_record_withheld(&self, id: u64) -> bool {
+        self.is_withholding_records() && self.retirement_gate.contains(id)
+    }
+
+    /// A hop key of any size has the rank of the revocations that wait for it.
+    pub fn to_outgoing_record(&self, record: &HeldRecord) -> HeldRecord {
+        let kind = match record.kind {
+            RecordKind::HopKey if self.is_withholding_records() => RecordKind::Revocation,
+            kind => kind,
+        };
+        HeldRecord {
+            kind,
+            ..record.clone()
+        }
+    }
+
+    pub fn is_withholding_records(&self) -> bool {
+        (self.retirement_gate).is_closed(self.records.get_digest().hop_key_epoch)
+    }
+
+    /// Takes the newest hop key epoch of which a credible neighbour claims every chunk.
+    pub fn observe_neighbour_epoch(&mut self, epoch: u32) {
+        (self.retirement_gate).observe_epoch(epoch, self.records.get_digest().hop_key_epoch);
     }
 
     pub fn insert_proof(&mut self, now: Monotonic, proof: Proof) {

@@ -119,6 +119,9 @@ impl Answers {
         let request = envelope
             .read_request(context.time.slot)
             .ok_or(DropReason::Malformed)?;
+        if request.records.is_some() && context.is_credible(unit) {
+            (context.replica).observe_neighbour_epoch(request.hop_key_epoch);
+        }
         let is_occasional = self
             .allowances
             .count_request(context, unit, &envelope, Some(&request))
@@ -221,7 +224,7 @@ impl Requester {
                 && !context
                     .planner
                     .is_planned(ranking.requester, context.get_round());
-        if request.records.is_none() && request.heads.is_empty()
+        if request.records.is_none() && request.certificates.is_none() && request.heads.is_empty()
             || is_restricted && !context.is_member() && !ranking.is_fallback
             || !self.record_budget.has_balance(context.time.now)
         {
@@ -452,6 +455,12 @@ fn answer_roster_certificates(
     let cost_factor = 1.0 + PRESSURE_CERTIFICATE_COST * get_pressure(context);
     let units = (0..context.replica.directory.get_unit_count() as u16).map(UnitId);
     let mut units = Vec::from_iter(units.filter(|unit| request.lacks_certificate(*unit)));
+    let conflicting_unit = request.certificates.as_ref().and_then(|filter| {
+        (context.replica.directory.iter_first_certificates())
+            .find(|certificate| filter.is_missing(certificate.get_fingerprint()))
+            .map(|certificate| certificate.key.unit)
+    });
+    units.extend(conflicting_unit);
     // The requester can show a unit only with its certificate, and a silent one cannot introduce itself.
     units.sort_by_key(|unit| (context.ledger.get_head(*unit)).map_or(u64::MAX, |head| head.slot));
     let mut byte_count = 0;
@@ -465,7 +474,7 @@ fn answer_roster_certificates(
         };
         let bytes = Record::Certificate(certificate.clone()).encode();
         let record = HeldRecord::new(RecordKind::Certificate, &bytes);
-        if context.replica.records.get(record.id).is_none() {
+        if context.replica.records.get(record.id).is_none() || conflicting_unit == Some(unit) {
             let length = queue_record(context, &record);
             if length == 0 {
                 break;
@@ -496,11 +505,12 @@ fn answer_records(
                     || filter.is_missing(record.id),
                     |unit| request.lacks_certificate(unit),
                 ) && !record_push.is_backlogged(context.now_ms, record.id)
+                    && !context.replica.is_record_withheld(record.id)
             })
             .filter(|record| {
                 !ranking.is_redundant(context, compute_last_item_id(context, record), false)
             })
-            .cloned(),
+            .map(|record| context.replica.to_outgoing_record(record)),
     );
     // Holders that are asked at once start with different records. A proof needs its members' certificates.
     missing.shuffle(&mut context.replica.rng);

@@ -111,8 +111,14 @@ fn get_known_epoch(context: &Context) -> u32 {
 }
 
 fn send_request(context: &mut Context, keys: Vec<KeyId>) {
+    let key = context.replica.get_own_key();
     let request = KeyRequest {
         hop_key_epoch: get_known_epoch(context),
+        // A node that knows of its retirement needs no answer about it.
+        key_epoch: match context.replica.directory.is_current(key) {
+            true => key.epoch,
+            false => u16::MAX,
+        },
         keys,
         is_announcement: false,
     };

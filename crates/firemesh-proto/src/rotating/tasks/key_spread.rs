@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use firemesh_log::{Identity, Record};
-use firemesh_types::{FrameType, UnitId};
+use firemesh_types::{FrameType, KeyId, UnitId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::records::{MAX_BLIND_OFFER_COUNT, offer_records_blindly};
 use super::suppression::Suppression;
 use super::surveyor::Surveyor;
 use crate::common::budget::Budget;
@@ -27,7 +28,7 @@ use crate::rotating::wire::record::{compute_record_tag, decode_record_body, enco
 const EPOCH_SHARE: Share = Share {
     fraction: 0.005,
     burst_count: 0.5,
-    frame_bytes: 7,
+    frame_bytes: 9,
     double_cost_congestion: 1.0,
 };
 
@@ -152,9 +153,13 @@ impl KeySpread {
         &mut self,
         context: &mut Context,
         unit: UnitId,
-        hop_key_epoch: u32,
+        request: &KeyRequest,
     ) -> Result<(), DropReason> {
-        if hop_key_epoch >= context.replica.records.get_active_hop_epoch() {
+        let (replica, epoch) = (&context.replica, request.key_epoch);
+        let lacks_hop_key = request.hop_key_epoch < replica.records.get_active_hop_epoch();
+        // A retired key can pull nothing, so its node would go on confirming submissions.
+        let retirement = replica.list_retiring_records(KeyId { unit, epoch });
+        if !lacks_hop_key && retirement.is_empty() {
             return Err(DropReason::NotAddressed);
         }
         if context.now_ms < self.answer_ms || !self.answer_budget.try_spend(context.time.now, 1.0) {
@@ -163,7 +168,8 @@ impl KeySpread {
         }
         self.answer_ms = context.now_ms + KEY_REQUEST_INTERVAL_MS;
         let records = context.replica.records.list_active_hop_records(unit);
-        let mut records = Vec::from_iter(records.into_iter().map(|record| record.bytes));
+        let chunks = (records.into_iter().filter(|_| lacks_hop_key)).map(|record| record.bytes);
+        let mut records = Vec::from_iter(retirement.into_iter().chain(chunks));
         if std::mem::take(&mut self.has_refused_request) {
             records.extend((self.take_next_chunk(context)).filter(|next| !records.contains(next)));
         }
@@ -190,13 +196,24 @@ impl KeySpread {
         {
             self.schedule_active_chunks(context);
         }
-        let due_ms = self.window_due_ms.get_or_insert_with(|| match may_offer {
-            true => context.now_ms + context.replica.rng.random_range(5..WINDOW_SPREAD_MS),
-            false => Ms::MAX,
-        });
+        let is_locked_out = context.replica.blind_offer_count < MAX_BLIND_OFFER_COUNT
+            && !context
+                .replica
+                .directory
+                .is_current(context.replica.get_own_key())
+            && contact.has_only_unreadable_traffic(context.now_ms);
+        let due_ms = self
+            .window_due_ms
+            .get_or_insert_with(|| match may_offer || is_locked_out {
+                true => context.now_ms + context.replica.rng.random_range(5..WINDOW_SPREAD_MS),
+                false => Ms::MAX,
+            });
         if context.is_due(*due_ms) {
             *due_ms = Ms::MAX;
-            offer_hop_key(context, surveyor, &mut self.announcement_budget);
+            match is_locked_out {
+                true => offer_records_blindly(context),
+                false => offer_hop_key(context, surveyor, &mut self.announcement_budget),
+            }
         }
     }
 
@@ -270,6 +287,7 @@ fn offer_hop_key(context: &mut Context, surveyor: &Surveyor, announcement_budget
     {
         let announcement = KeyRequest {
             hop_key_epoch: context.replica.records.get_active_hop_epoch(),
+            key_epoch: context.replica.get_own_key().epoch,
             keys: Vec::new(),
             is_announcement: true,
         };

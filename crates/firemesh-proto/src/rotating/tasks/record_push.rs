@@ -18,6 +18,8 @@ use crate::rotating::parameters::*;
 pub struct RecordPush {
     /// The records that are not urgent, and that no broadcast has carried past this node yet.
     waiting_ids: BTreeSet<u64>,
+    /// The new records that wait until a neighbour has their hop key.
+    withheld_ids: BTreeSet<u64>,
     /// When a record was last new.
     record_ms: Ms,
     next_start_ms: Ms,
@@ -47,14 +49,22 @@ impl RecordPush {
         let records = std::mem::take(&mut context.replica.new_records);
         let is_source = std::mem::take(&mut self.has_own_record);
         for record in &records {
+            let record = &context.replica.to_outgoing_record(record);
             self.record_ms = context.now_ms;
             // Most nodes that are near make the same proof, so a large one is sent on request.
             let is_redundant = record.bytes.len() > MAX_PUSHED_PROOF_BYTES
                 && context.replica.unshared_proof_ids.contains(&record.id);
-            if get_rank(record) > URGENT_RANK {
+            if context.replica.is_record_withheld(record.id) {
+                self.withheld_ids.insert(record.id);
+            } else if get_rank(record) > URGENT_RANK {
                 self.waiting_ids.insert(record.id);
             } else if (is_source || is_pushing(context)) && !is_redundant {
                 push_record(context, record);
+            }
+        }
+        if !context.replica.is_withholding_records() {
+            for id in std::mem::take(&mut self.withheld_ids) {
+                push_waiting(context, id);
             }
         }
         for id in heard_ids {

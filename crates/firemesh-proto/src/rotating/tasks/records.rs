@@ -6,11 +6,11 @@ use std::sync::Arc;
 use firemesh_log::{compress_record, decode_bundle_slot, expand_record};
 use firemesh_types::{FrameType, UnitId};
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 
 use crate::common::budget::Budget;
 use crate::common::records::{HeldRecord, RecordKind, compute_record_id};
-use crate::common::replica::RecordError;
+use crate::common::replica::{RecordError, Replica};
 use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
 use crate::rotating::state::outbox::{GenerationId, Outgoing};
@@ -30,6 +30,11 @@ const PERIMETER_SHARE: f64 = 0.07;
 /// other's fragments. Neither is certain, so that a rogue's fragments silence no holder.
 const PERIMETER_OVERLAP_PROBABILITY: f64 = 0.2;
 const PERIMETER_YIELD_PROBABILITY: f64 = 0.5;
+/// The fallback windows in which a retired node offers records after a start or a submission, the first
+/// of them that are for the hop key, and the frames in each.
+pub const MAX_BLIND_OFFER_COUNT: u32 = 60;
+const BLIND_HOP_KEY_COUNT: u32 = 4;
+const BLIND_FRAME_COUNT: usize = 3;
 
 #[derive(Default)]
 pub struct Assembler {
@@ -68,7 +73,12 @@ impl Assembler {
             Err(RecordError::Invalid) if assembled.is_from_one_sender => {
                 context.blame_sender(sender)
             }
-            Err(_) => {}
+            Err(RecordError::Invalid) => {}
+            Err(RecordError::UnknownKey(key)) => {
+                if let Some(peer) = context.peers.get_mut(sender) {
+                    peer.unknown_key = Some(key);
+                }
+            }
             Ok(()) => {
                 context.store.assemblies.remove_record(fragment.checksum);
                 if !fragment.is_proof {
@@ -173,29 +183,63 @@ pub fn push_record(context: &mut Context, record: &HeldRecord) -> usize {
 /// Neighbours drop the broadcasts of a retired or marked key, but take the authority's records in
 /// frames of their own from anyone. Sends one that `digest` may lack.
 pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &mut Budget) {
-    let records = &context.replica.records;
-    let (own, other) = (records.get_digest(), digest.records);
-    let is_missing = |record: &&HeldRecord| match (record.kind, record.enrolled_unit) {
-        (_, Some(unit)) => unit >= digest.first_unknown_unit,
-        (RecordKind::Proof, _) => false,
-        (RecordKind::Perimeter, _) => own.perimeter_version > other.perimeter_version,
-        _ => true,
-    };
-    let fitting = (records.iter().filter(is_missing))
-        .filter(|record| record.bytes.len() <= context.load.get_max_payload());
+    let (own, other) = (context.replica.records.get_digest(), digest.records);
+    let is_missing =
+        |replica: &Replica, record: &HeldRecord| match (record.kind, record.enrolled_unit) {
+            (_, Some(unit)) => unit >= digest.first_unknown_unit,
+            (RecordKind::Perimeter, _) => own.perimeter_version > other.perimeter_version,
+            _ => !replica.is_record_withheld(record.id),
+        };
     if own != other
         && budget.has_balance(context.time.now)
-        && let Some(record) = fitting.choose(&mut context.replica.rng)
+        && send_random_record(context, is_missing)
     {
         budget.charge(1.0);
-        let frame = encode_record_frame(context.get_own_unit(), &record.bytes, 0);
-        // Revoked devices can read frames of the type `Record`.
-        let frame_type = match record.kind {
-            RecordKind::Perimeter => FrameType::Relay,
-            _ => FrameType::Record,
-        };
-        context.transmit(frame, frame_type, Ticket::None);
     }
+}
+
+/// As `offer_records_in_frames`, for one fallback window of a retired node that can read no digest.
+pub fn offer_records_blindly(context: &mut Context) {
+    context.replica.blind_offer_count += 1;
+    let is_offered = |replica: &Replica, record: &HeldRecord| {
+        record.kind != RecordKind::Perimeter
+            && (record.enrolled_unit.is_none() || replica.submitted_ids.contains(&record.id))
+            && (replica.blind_offer_count > BLIND_HOP_KEY_COUNT
+                || !replica.is_record_withheld(record.id))
+    };
+    for _ in 0..BLIND_FRAME_COUNT {
+        send_random_record(context, is_offered);
+    }
+}
+
+/// Returns whether it sent one. Half of the frames have an operator's record, however many others there are.
+fn send_random_record(
+    context: &mut Context,
+    is_offered: impl Fn(&Replica, &HeldRecord) -> bool,
+) -> bool {
+    let prefers_submitted = context.replica.rng.random::<bool>();
+    let replica = &context.replica;
+    let fitting = replica.records.iter().filter(|record| {
+        record.kind != RecordKind::Proof
+            && record.bytes.len() <= context.load.get_max_payload()
+            && is_offered(replica, record)
+    });
+    let (mut records, others): (Vec<_>, Vec<_>) = (fitting.cloned())
+        .partition(|record| prefers_submitted && replica.submitted_ids.contains(&record.id));
+    if records.is_empty() {
+        records = others;
+    }
+    let Some(record) = records.choose(&mut context.replica.rng) else {
+        return false;
+    };
+    let frame = encode_record_frame(context.get_own_unit(), &record.bytes, 0);
+    // Revoked devices can read frames of the type `Record`.
+    let frame_type = match record.kind {
+        RecordKind::Perimeter => FrameType::Relay,
+        _ => FrameType::Record,
+    };
+    context.transmit(frame, frame_type, Ticket::None);
+    true
 }
 
 /// Returns the bytes that it queued.

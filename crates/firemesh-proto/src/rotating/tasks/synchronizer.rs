@@ -14,6 +14,7 @@ use crate::common::budget::Budget;
 use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
 use crate::rotating::wire::broadcast::{Digest, MAX_DIGEST_ITEM_COUNT};
+use crate::rotating::wire::mix_pair;
 use crate::rotating::wire::request::{RecordFilter, Request, count_head_bytes};
 
 /// An attempt that makes every node act.
@@ -26,6 +27,14 @@ const MAX_OWN_RECORD_WAIT_MS: Ms = 3000;
 /// More ranges of missing certificates than one answer can fill.
 const MAX_CERTIFICATE_RANGE_COUNT: usize = 64;
 
+/// For the requests that search for two first certificates of one unit, which a liar can cause.
+const CONFLICT_SHARE: Share = Share {
+    fraction: 0.005,
+    burst_count: 2.0,
+    frame_bytes: 350,
+    double_cost_congestion: 0.5,
+};
+
 /// A node that has a position is in its own picture by this uptime.
 const UNLOCATED_MS: Ms = 4000;
 
@@ -34,6 +43,7 @@ pub struct Synchronizer {
     comparisons: BTreeMap<UnitId, (Comparison, Ms)>,
     request: Contention,
     proof_push: Contention,
+    conflict_search: Contention,
     /// For the records that a node sends once its own key is retired or marked.
     record_frame_budget: Budget,
     unshared_count: usize,
@@ -119,6 +129,7 @@ impl Default for Synchronizer {
             comparisons: BTreeMap::new(),
             request: Contention::new(2),
             proof_push: Contention::new(3),
+            conflict_search: Contention::new(0),
             record_frame_budget: Budget::new(RECORD_FRAME_RATE_HZ, RECORD_FRAME_RATE_HZ),
             unshared_count: 0,
             record_volunteer: Contention::new(1),
@@ -169,6 +180,7 @@ impl Synchronizer {
         slot: Slot,
         digest: &Digest,
     ) -> Ordering {
+        (context.replica).observe_neighbour_epoch(digest.records.hop_key_epoch);
         (context.replica.announced_perimeter)
             .observe_version(context.time.now, digest.records.perimeter_version);
         let (now_ms, cutoff) = (context.now_ms, context.timing.get_silence_cutoff(slot));
@@ -221,6 +233,10 @@ impl Synchronizer {
         if records == digest.records {
             (self.holds_own_record, self.agreement_ms) = (false, now_ms);
             context.replica.unshared_proof_ids.clear();
+            context.replica.submitted_ids.clear();
+            if digest.certificate_checksum != compute_certificate_checksum(context, slot) {
+                self.request_conflicting_certificate(context, sender);
+            }
         }
         // What has just arrived is likely to be followed by more, and is on its way to the sender.
         let is_idle = now_ms - self.progress_ms >= SYNC_INTERVAL_MS;
@@ -303,6 +319,27 @@ impl Synchronizer {
             }
         {
             self.live_volunteer.volunteer(context);
+        }
+    }
+
+    /// `holder` claims other first certificates for the same units. Only one that verifies is reported.
+    fn request_conflicting_certificate(&mut self, context: &mut Context, holder: UnitId) {
+        let search = &mut self.conflict_search;
+        if !context.replica.has_certificate_conflict
+            && search.is_won(context, 0)
+            && context.try_spend_share(
+                &mut search.budget,
+                CONFLICT_SHARE,
+                CONFLICT_SHARE.frame_bytes,
+            )
+        {
+            let certificates = context.replica.directory.iter_first_certificates();
+            let ids = Vec::from_iter(certificates.map(|certificate| certificate.get_fingerprint()));
+            let request = Request {
+                certificates: Some(RecordFilter::new(&ids, context.replica.rng.random())),
+                ..Request::default()
+            };
+            send_request(context, holder, request);
         }
     }
 
@@ -416,6 +453,7 @@ impl Synchronizer {
         });
         let request = Request {
             records: lacks_records.then(|| RecordFilter::new(&ids, context.replica.rng.random())),
+            hop_key_epoch: context.replica.records.get_digest().hop_key_epoch,
             heads,
             certificate_bounds: match lacks_records {
                 true => list_certificate_bounds(context, holder),
@@ -442,6 +480,14 @@ impl Synchronizer {
             send_request(context, holder, request);
         }
     }
+}
+
+/// Returns `Digest::certificate_checksum` for `slot`.
+pub fn compute_certificate_checksum(context: &Context, slot: Slot) -> u8 {
+    mix_pair(
+        context.replica.directory.get_first_certificate_checksum(),
+        slot,
+    ) as u8
 }
 
 /// Returns whether the predicted load is low, and the live units are not known to be late. What

@@ -6,6 +6,7 @@ use rand::Rng;
 
 use super::acknowledger::choose_acknowledgers;
 use super::surveyor::Surveyor;
+use super::synchronizer::compute_certificate_checksum;
 use super::tagger::Tagger;
 use crate::Output;
 use crate::common::budget::Budget;
@@ -569,6 +570,7 @@ fn make_digest(context: &Context, room: usize) -> Digest {
         first_unknown_unit: context.replica.records.find_first_unknown_unit(),
         head_count,
         silent_lag,
+        certificate_checksum: compute_certificate_checksum(context, context.time.slot),
     }
 }
 

@@ -85,6 +85,8 @@ pub struct Digest {
     pub first_unknown_unit: UnitId,
     /// How many of the records are proofs, and how many retire a key. Each has a deadline.
     pub urgent_counts: [u16; 2],
+    /// Of the first certificates' public keys, which `records` does not cover. The slot salts it.
+    pub certificate_checksum: u8,
 }
 
 /// One byte for each of some receivers, with which a frame passes a flood without a known token.
@@ -143,7 +145,7 @@ impl<'a> ReceiverTags<'a> {
 impl Digest {
     /// An upper bound.
     pub fn estimate_length(&self) -> usize {
-        36 + (self.items.len() * 33).div_ceil(8)
+        37 + (self.items.len() * 33).div_ceil(8)
     }
 
     fn write(&self, writer: &mut BitWriter) {
@@ -176,6 +178,7 @@ impl Digest {
         for count in self.urgent_counts {
             writer.write_unsigned(0, count.into());
         }
+        writer.write_bits(u8::BITS, self.certificate_checksum.into());
     }
 
     fn read(reader: &mut BitReader) -> Option<Self> {
@@ -221,6 +224,7 @@ impl Digest {
                 reader.read_unsigned(0)?.try_into().ok()?,
                 reader.read_unsigned(0)?.try_into().ok()?,
             ],
+            certificate_checksum: reader.read_bits(u8::BITS)? as u8,
         })
     }
 }

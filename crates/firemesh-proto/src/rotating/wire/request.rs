@@ -31,6 +31,10 @@ pub struct Request {
     pub symbol_counts: Vec<(Slot, usize)>,
     /// Asks for the records that are not in this set, other than first certificates.
     pub records: Option<RecordFilter>,
+    /// With `records`: the newest hop key of which the sender holds every chunk.
+    pub hop_key_epoch: u32,
+    /// Asks for a first certificate whose fingerprint is not in this set.
+    pub certificates: Option<RecordFilter>,
     /// Asks for newer heads of these silent units, by increasing unit. Slot 0 stands for no head.
     pub heads: Vec<(UnitId, Slot)>,
     /// Asks for the first certificates of ranges of units: a start, an exclusive end, and so on, by
@@ -144,7 +148,13 @@ impl Request {
             writer.write_bits(SLOT_BITS, slot);
             writer.write_unsigned(4, count as u64);
         }
-        writer.write_optional(self.records.as_ref(), |writer, filter| filter.write(writer));
+        writer.write_optional(self.records.as_ref(), |writer, filter| {
+            filter.write(writer);
+            writer.write_unsigned(0, self.hop_key_epoch.into());
+        });
+        writer.write_optional(self.certificates.as_ref(), |writer, filter| {
+            filter.write(writer)
+        });
         write_heads(&mut writer, &self.heads);
         writer.write_units(&self.certificate_bounds);
         let mut frame = writer.finish();
@@ -211,6 +221,11 @@ impl<'a> Envelope<'a> {
             })
             .collect::<Option<_>>()?;
         let records = reader.read_optional(RecordFilter::read)?;
+        let hop_key_epoch = match records {
+            Some(_) => reader.read_unsigned(0)?.try_into().ok()?,
+            None => 0,
+        };
+        let certificates = reader.read_optional(RecordFilter::read)?;
         let mut previous = 0i64;
         let heads = (reader.read_units()?.into_iter())
             .map(|unit| {
@@ -230,6 +245,8 @@ impl<'a> Envelope<'a> {
             items,
             symbol_counts,
             records,
+            hop_key_epoch,
+            certificates,
             heads,
             certificate_bounds,
         })

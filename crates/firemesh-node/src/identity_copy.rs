@@ -1,0 +1,79 @@
+//! Copies of the identity that signs until a scheduled rotation, whose file has been replaced.
+//!
+//! A copy starts with an id that no copy of its file shares, because two devices must not sign with it.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::UNIX_EPOCH;
+
+use firemesh_log::Identity;
+
+use crate::storage::ignore_not_found;
+use crate::warning::print_warning;
+
+/// Returns a hash of the inode and birth time of `path`.
+pub(crate) fn read_file_instance_id(path: &Path) -> Option<[u8; 32]> {
+    let metadata = fs::metadata(path).ok()?;
+    let birth_time =
+        (metadata.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let fields = [
+        metadata.ino().into(),
+        birth_time.unwrap_or_default().as_nanos(),
+    ];
+    Some(blake3::hash(&fields.map(u128::to_le_bytes).concat()).into())
+}
+
+pub(crate) fn encode_copy(instance_id: [u8; 32], identity: &Identity) -> Vec<u8> {
+    [&instance_id[..], &identity.encode()].concat()
+}
+
+pub(crate) fn decode_copy(instance_id: Option<[u8; 32]>, bytes: &[u8]) -> Option<Identity> {
+    Identity::decode(bytes.strip_prefix(&instance_id?)?).ok()
+}
+
+/// The copy beside the identity file, which outlasts the state directory. It is changed in place,
+/// because the packaged service may write this file and not its directory.
+pub(crate) struct PreviousIdentityFile(PathBuf);
+
+impl PreviousIdentityFile {
+    pub fn new(identity_file: &Path) -> Self {
+        Self(identity_file.with_added_extension("previous"))
+    }
+
+    pub fn read_identity(&self) -> Option<Identity> {
+        decode_copy(read_file_instance_id(&self.0), &fs::read(&self.0).ok()?)
+    }
+
+    pub fn start_write(&self, identity: Arc<Identity>) {
+        self.start_change(move |path| {
+            let mut options = File::options();
+            let mut file =
+                (options.write(true).create(true).truncate(false).mode(0o600)).open(path)?;
+            let instance_id = read_file_instance_id(path).ok_or(io::ErrorKind::NotFound)?;
+            let bytes = encode_copy(instance_id, &identity);
+            file.write_all(&bytes)?;
+            file.set_len(bytes.len() as u64)?;
+            file.sync_all()
+        });
+    }
+
+    pub fn start_erase(&self) {
+        self.start_change(|path| {
+            ignore_not_found(fs::remove_file(path)).or_else(|_| fs::write(path, []))
+        });
+    }
+
+    /// A hung disk must not stall the protocol thread.
+    fn start_change(&self, change: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) {
+        let path = self.0.clone();
+        thread::spawn(move || {
+            if let Err(error) = change(&path) {
+                print_warning(format_args!("cannot write {}: {error}", path.display()));
+            }
+        });
+    }
+}

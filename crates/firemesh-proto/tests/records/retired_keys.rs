@@ -1,0 +1,203 @@
+//! What a revocation or rotation does when its source fails, or an earlier authority issued it.
+
+use firemesh_log::{Authority, Record, decode_record_file};
+use firemesh_types::{FeedEvent, SigningState, Trust, UnitId};
+
+use crate::mesh::{Mesh, Node};
+use crate::radio::RadioKind;
+
+fn has_refused(node: &Node) -> bool {
+    node.has_event(|event| matches!(event, FeedEvent::RecordRefused(_)))
+}
+
+fn has_retired_key(node: &Node) -> bool {
+    node.has_event(|event| matches!(event, FeedEvent::KeyRevoked(_) | FeedEvent::KeyReplaced(_)))
+}
+
+/// Returns the records of `rotate` for unit 3, with a hop key for `delay_ms` later.
+fn rotate_with_hop_key(mesh: &mut Mesh, delay_ms: i64) -> Vec<Record> {
+    let (time_ms, seeds) = (
+        mesh.get_unix_ms() + delay_ms,
+        [mesh.make_seed(), mesh.make_seed()],
+    );
+    let units = [(UnitId(3), seeds[0])];
+    let result = (mesh.authority).rotate_with_hop_key(&units, 0, time_ms, &seeds[1]);
+    let (identities, mut records) = result.unwrap();
+    records.insert(0, Record::Certificate(identities[0].certificate.clone()));
+    records
+}
+
+#[test]
+fn shown_revocation_changes_the_hop_key_although_its_source_is_destroyed() {
+    for variant in 0..12 {
+        let mut mesh = Mesh::start(4);
+        mesh.kill_node(3);
+        mesh.frame_loss = 0.4;
+        (0..variant * 17).for_each(|_| mesh.run_step());
+        // Many revoked spares make the hop key longer than a frame.
+        if variant % 3 == 2 {
+            mesh.enroll_units(200);
+            let spares = Vec::from_iter((4..204).step_by(2).map(UnitId));
+            let seed = mesh.make_seed();
+            mesh.authority.revoke(&spares, 0, &seed).unwrap();
+            mesh.nodes.truncate(4);
+        }
+        let records = match variant % 2 {
+            0 => mesh.revoke_unit(3),
+            _ => rotate_with_hop_key(&mut mesh, 15_000),
+        };
+        mesh.submit_records(0, &records);
+        let is_shown = (0..2000).any(|_| {
+            mesh.run_step();
+            mesh.nodes[1..3].iter().any(has_retired_key)
+        });
+        assert!(is_shown, "variant {variant}: not shown within 10 s");
+        mesh.kill_node(0);
+        mesh.run_for(20);
+        let epochs = [1, 2].map(|index| mesh.get_status(index).hop_key_epoch);
+        assert!(!epochs.contains(&0), "variant {variant}: {epochs:?}");
+    }
+}
+
+/// The file is from `rotate "Crew 1" --at 2040-01-01T00:00:00Z` of 937a18a, with this mesh's authority.
+#[test]
+fn key_that_the_previous_release_refused_stays_refused() {
+    let mut mesh = Mesh::start(2);
+    let file = include_bytes!("937a18a-scheduled-rotation.bin");
+    let records = decode_record_file(file, mesh.authority.incident()).unwrap();
+    mesh.submit_records(0, &records);
+    mesh.run_for(1);
+    let sequence = mesh.nodes[0].get_entry(1).unwrap().sequence;
+    mesh.kill_node(0);
+    mesh.nodes[0].stored_picture = Vec::from_iter(mesh.nodes[0].get_entry(1));
+    mesh.start_node(0);
+    mesh.run_for(10);
+    let entry = mesh.nodes[0].get_entry(1).unwrap();
+    assert_eq!((entry.trust, entry.sequence), (Trust::Replaced, sequence));
+}
+
+#[test]
+fn neighbours_report_two_first_certificates_for_one_id() {
+    for unit_count in [1, 700] {
+        let mut mesh = Mesh::start(2);
+        let common = mesh.enroll_units(unit_count - 1);
+        let backup = Authority::decode(&mesh.authority.encode()).unwrap();
+        let first = mesh.enroll_units(1);
+        mesh.authority = backup;
+        // The later unit has no rival, and spreads as usual.
+        let second = mesh.enroll_units(2);
+        mesh.nodes.truncate(2);
+        mesh.nodes[1].partition = 1;
+        mesh.submit_records(0, &[common.clone(), first].concat());
+        mesh.submit_records(1, &[common, second].concat());
+        mesh.run_for(40);
+        assert!(!mesh.nodes.iter().any(has_refused));
+        mesh.nodes[1].partition = 0;
+        assert!(
+            mesh.run_until(20, |nodes| nodes.iter().all(has_refused)),
+            "unit_count: {unit_count}"
+        );
+    }
+}
+
+#[test]
+fn superseded_file_is_no_conflict_at_a_node_that_started_later() {
+    let mut mesh = Mesh::start(4);
+    let scheduled = rotate_with_hop_key(&mut mesh, 3_600_000);
+    mesh.submit_records(0, &scheduled);
+    let revocation = mesh.revoke_unit(2);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(20);
+    mesh.kill_node(1);
+    mesh.start_node(1);
+    mesh.run_for(10);
+    assert_eq!(mesh.get_status(1).hop_key_epoch, 2);
+    mesh.submit_records(1, &scheduled);
+    mesh.run_for(1);
+    assert!(!has_refused(&mesh.nodes[1]));
+}
+
+#[test]
+fn rotation_of_an_authority_that_is_behind_is_refused_each_time() {
+    let mut mesh = Mesh::start(4);
+    mesh.enroll_units(4);
+    let backup = Authority::decode(&mesh.authority.encode()).unwrap();
+    for index in [6, 7] {
+        let revocation = mesh.revoke_unit(index);
+        mesh.submit_records(0, &revocation);
+    }
+    mesh.run_for(20);
+    mesh.authority = backup;
+    let rotation = rotate_with_hop_key(&mut mesh, 15_000);
+    for _ in 0..2 {
+        mesh.nodes[0].feed.clear();
+        mesh.submit_records(0, &rotation);
+        mesh.run_for(1);
+        assert!(has_refused(&mesh.nodes[0]));
+    }
+}
+
+fn is_revoked(node: &Node, index: usize) -> bool {
+    node.has_event(
+        |event| matches!(event, FeedEvent::KeyRevoked(key) if key.unit.to_index() == index),
+    )
+}
+
+#[test]
+fn revocations_spread_from_a_node_that_they_name() {
+    let mut mesh = Mesh::start(4);
+    mesh.nodes[0].partition = 1;
+    let own_revocation = mesh.revoke_unit(0);
+    mesh.submit_records(1, &own_revocation);
+    let revocation = mesh.revoke_unit(3);
+    mesh.submit_records(0, &[own_revocation, revocation].concat());
+    mesh.run_for(1);
+    mesh.nodes[0].partition = 0;
+    assert!(mesh.run_until(10, |nodes| is_revoked(&nodes[2], 3)));
+}
+
+#[test]
+fn node_that_was_retired_while_off_learns_it_and_passes_on_its_submission() {
+    for (kind, is_rotation) in [RadioKind::Udp, RadioKind::Hopping]
+        .into_iter()
+        .flat_map(|kind| [(kind, false), (kind, true)])
+    {
+        let mut mesh = Mesh::start_on_radio(4, kind);
+        mesh.kill_node(3);
+        let records = match is_rotation {
+            true => rotate_with_hop_key(&mut mesh, 15_000),
+            false => mesh.revoke_unit(3),
+        };
+        mesh.submit_records(0, &records);
+        mesh.run_for(20);
+        mesh.nodes[3].partition = 1;
+        mesh.start_node(3);
+        let revocation = mesh.revoke_unit(2);
+        mesh.submit_records(3, &revocation);
+        mesh.run_for(5);
+        mesh.nodes[3].partition = 0;
+        let is_spread = mesh.run_until(20, |nodes| is_revoked(&nodes[0], 2));
+        let results = (mesh.get_status(3).signing, is_spread);
+        assert_eq!(
+            results,
+            (SigningState::KeyRetired, true),
+            "{kind:?}, {is_rotation}"
+        );
+    }
+}
+
+#[test]
+fn new_device_passes_on_the_hop_key_in_use_behind_pending_ones() {
+    let mut mesh = Mesh::start(5);
+    mesh.kill_node(4);
+    mesh.revoke_unit(2);
+    for _ in 0..2 {
+        rotate_with_hop_key(&mut mesh, 3_600_000);
+    }
+    mesh.run_for(20);
+    mesh.authority.remove_expired_hop_keys(mesh.get_unix_ms());
+    mesh.enroll_units(1);
+    mesh.start_node(5);
+    assert!(mesh.run_until(15, |nodes| nodes[0].get_entry(5).is_some()));
+    assert_eq!(mesh.get_status(0).hop_key_epoch, 1);
+}
