@@ -56,8 +56,9 @@ pub struct Approach {
     /// widened horizontal separation, or the height difference over the widened vertical one if the
     /// pair is never at the same level. Below 1, it is a conflict.
     pub separation_ratio: f64,
-    /// The lowest is the worst. It is below 0.5 for a conflict that needs no assumed velocity or
-    /// climb, below 1 for any other conflict, and otherwise `separation_ratio`.
+    /// The lowest is the worst. Each quarter below 1 holds one kind of conflict: measured ones, then
+    /// those that need an assumed height, the margin for age, and an assumed velocity or climb.
+    /// Without a conflict it is `separation_ratio`.
     pub threat_rank: f64,
 }
 
@@ -235,9 +236,16 @@ pub(crate) fn compute_approach(
             separation,
             scale,
         );
-        reported.threat_rank.min((1.0 + separation_ratio) / 2.0)
+        reported.threat_rank.min((3.0 + separation_ratio) / 4.0)
+    } else if first.error_m.max(second.error_m) > separation.position_error_m {
+        let [first, second] = [first, second].map(|motion| Motion {
+            error_m: separation.position_error_m,
+            ..*motion
+        });
+        let measured = compute_approach(&first, &second, separation, scale);
+        measured.threat_rank.min((2.0 + separation_ratio) / 4.0)
     } else {
-        separation_ratio / 2.0
+        (f64::from(height_m.is_none()) + separation_ratio) / 4.0
     };
     Approach {
         time_s,

@@ -494,6 +494,29 @@ fn drones_of_unknown_velocity_are_assumed_to_head_for_each_other() {
 }
 
 #[test]
+fn drones_of_unknown_height_or_with_old_positions_do_not_displace_a_measured_conflict() {
+    for (age_ms, has_height) in [(0, false), (9000, true), (9000, false)] {
+        let velocity_mps = [18.0, 0.0, 0.0];
+        let mut entries = vec![
+            make_entry(0, NOW_MS - 400, [0.0, 0.0, 100.0], velocity_mps),
+            make_entry(1, NOW_MS - 400, [0.0, 30.0, 100.0], velocity_mps),
+        ];
+        for unit in 2..5 {
+            let position_m = [-0.018 * age_ms as f64, 5.0 * f64::from(unit), 200.0];
+            let mut entry = make_entry(unit, NOW_MS - age_ms, position_m, velocity_mps);
+            (entry.report.fix.as_mut().unwrap().altitude_hae_m).take_if(|_| !has_height);
+            entries.push(entry);
+        }
+        let alerts = run_pass(&mut create_monitor(), UnitKind::Drone, &entries, NOW_MS);
+        let is_measured_conflict = |alert: &Alert| matches!(alert.cause, Cause::DroneConflict { other_unit, .. } if other_unit.0 == 1);
+        assert!(
+            alerts.iter().any(is_measured_conflict),
+            "{age_ms} ms: {alerts:?}"
+        );
+    }
+}
+
+#[test]
 fn drones_of_unknown_velocity_do_not_displace_a_measured_conflict() {
     for age_ms in [0, 9000] {
         let mut entries = vec![
