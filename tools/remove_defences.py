@@ -101,7 +101,7 @@ DEFENCES = [
                 f"{COMMON}/picture.rs",
                 "set_entry",
                 "if update.update().report.fix.is_some_and(|fix| now_ms - fix.time_ms > 3000)"
-                "{ self.remove_unit(key.unit); }",
+                "{ *self.get_unit_mut(key.unit) = None; }",
             ),
         ),
         {"replay": "monotonicity"},
@@ -173,8 +173,8 @@ def insert_edit(text: str, edit: Edit) -> str:
     return text
 
 
-def build_binary() -> Path:
-    """Build the workspace with every edit in it, and return the binary's path."""
+def compile_edits(cargo_command: str) -> Path:
+    """Run cargo on the workspace with every edit in it, and return the binary's path."""
     tracked = subprocess.check_output(["git", "ls-files", "-z"], cwd=REPOSITORY, text=True)
     contents = {name: (REPOSITORY / name).read_bytes() for name in tracked.split("\0") if name}
     for edit in dict.fromkeys(edit for defence in DEFENCES for edit in defence.edits):
@@ -186,9 +186,9 @@ def build_binary() -> Path:
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(content)
     target_directory = SCRATCH_DIRECTORY / "target"
-    command = ["cargo", "build", "--quiet", "--release", "--package", "firemesh"]
+    command = ["cargo", cargo_command, "--quiet", "--locked", "--workspace"]
     subprocess.run([*command, "--target-dir", target_directory], cwd=SCRATCH_DIRECTORY, check=True)
-    return target_directory / "release" / "firemesh"
+    return target_directory / "debug" / "firemesh"
 
 
 def count_violations(binary: Path, variant: Variant, seed: int) -> Counter[str]:
@@ -228,8 +228,12 @@ def main() -> int:
     parser.add_argument(
         "--jobs", type=int, default=os.cpu_count(), help="simulations that run at once"
     )
+    parser.add_argument("--check", action="store_true", help="only check that the edits compile")
     parser.add_argument("scenarios", nargs="*", help="names of scenarios; default: all")
     arguments = parser.parse_args()
+    if arguments.check:
+        compile_edits("check")
+        return 0
     rows = [
         (defence, scenario, promise)
         for defence in DEFENCES
@@ -238,7 +242,7 @@ def main() -> int:
     if unknown := set(arguments.scenarios) - {scenario for _, scenario, _ in rows}:
         parser.error(f"no defence has the scenarios {sorted(unknown)}")
     rows = [row for row in rows if row[1] in arguments.scenarios or not arguments.scenarios]
-    binary = build_binary()
+    binary = compile_edits("build")
     variants = {variant for defence, name, _ in rows for variant in list_variants(defence, name)}
     with ThreadPoolExecutor(arguments.jobs) as executor:
         futures = {
