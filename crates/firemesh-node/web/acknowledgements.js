@@ -1,6 +1,7 @@
 // Which alerts are acknowledged in this browser. An acknowledgement covers one occurrence at one severity.
 
 import { computeApproachDistanceM } from "./alert-text.js";
+import { loadValue, storeValue } from "./storage.js";
 
 /** @import { Alert } from "./api.js" */
 
@@ -64,10 +65,10 @@ export function expireAcknowledgements(alerts, hasPollingGap) {
 
 /** @returns {Map<string, number>} The acknowledged severity of each occurrence. */
 function loadSeverities() {
-  return new Map(JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "[]"));
+  return new Map(JSON.parse(loadValue("localStorage", STORAGE_KEY) ?? "[]"));
 }
 
 /** @param {Map<string, number>} severities */
 function storeSeverities(severities) {
-  localStorage.setItem(STORAGE_KEY, JSON.stringify([...severities]));
+  storeValue("localStorage", STORAGE_KEY, JSON.stringify([...severities]));
 }

@@ -1,5 +1,7 @@
 // The client of the node's API. /v1/openapi.json describes these types in full.
 
+import { loadValue, storeValue } from "./storage.js";
+
 /** @typedef {"live" | "suspect" | "stale" | "no_fix" | "not_heard" | "untrusted" | "revoked" | "replaced"} Condition */
 /** @typedef {"crew" | "drone"} Kind */
 /** @typedef {{latitude_deg: number, longitude_deg: number}} Position */
@@ -115,16 +117,16 @@ export class ApiError extends Error {
 
 /** @param {string} token */
 export function setToken(token) {
-  sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+  storeValue("sessionStorage", TOKEN_STORAGE_KEY, token);
 }
 
 export function hasToken() {
-  return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
+  return loadValue("sessionStorage", TOKEN_STORAGE_KEY) !== null;
 }
 
 /** @param {string} path */
 export async function fetchResponse(path) {
-  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+  const token = loadValue("sessionStorage", TOKEN_STORAGE_KEY);
   const response = await fetch(`v1/${path}`, {
     headers: token === null ? {} : { authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),

@@ -10,6 +10,7 @@ import { showBanner, showHealth } from "./health.js";
 import { CONDITIONS, computeReport, computeUnits, fetchSnapshot } from "./model.js";
 import { createMarkers, createPerimeter, drawScene, roundToStep } from "./renderer.js";
 import { RollCall } from "./roll-call.js";
+import { loadValue, storeValue } from "./storage.js";
 import { clearThemeCache, showSymbol } from "./symbols.js";
 import { attachTabs } from "./tabs.js";
 import { UnitCard } from "./unit-card.js";
@@ -52,7 +53,8 @@ let isDrawPending = false;
 let expiryTimer = 0;
 
 applyTheme(
-  localStorage.getItem(THEME_STORAGE_KEY) ?? (matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light"),
+  loadValue("localStorage", THEME_STORAGE_KEY) ??
+    (matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light"),
 );
 attachControls();
 void pollNode();
@@ -244,7 +246,7 @@ function attachControls() {
   onClick("unit-follow", () => setViewTarget(viewTarget === "selection" ? null : "selection"));
   onClick("theme", () => {
     const theme = document.documentElement.dataset.theme === "dark" ? "light" : "dark";
-    localStorage.setItem(THEME_STORAGE_KEY, theme);
+    storeValue("localStorage", THEME_STORAGE_KEY, theme);
     applyTheme(theme);
     updateDisplay();
   });

@@ -47,6 +47,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed!("proof-panel.js", SCRIPT_TYPE),
     embed!("renderer.js", SCRIPT_TYPE),
     embed!("roll-call.js", SCRIPT_TYPE),
+    embed!("storage.js", SCRIPT_TYPE),
     embed!("symbols.js", SCRIPT_TYPE),
     embed!("tabs.js", SCRIPT_TYPE),
     embed!("unit-card.js", SCRIPT_TYPE),

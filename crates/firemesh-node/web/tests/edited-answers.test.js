@@ -348,3 +348,17 @@ test("the card saves the proof that it shows, and follows a newer mark", async (
     assert.equal(new URL(request.url()).searchParams.get("key_epoch"), String(epoch));
   }
 });
+
+test("the map starts and keeps an acknowledgement in a browser that blocks storage", async () => {
+  const { page } = await openAlerts([createCrewAlert(3)]);
+  await page.addInitScript(() => {
+    const get = () => {
+      throw new DOMException("Access is denied for this document.", "SecurityError");
+    };
+    for (const name of ["localStorage", "sessionStorage"]) Object.defineProperty(window, name, { get });
+  });
+  await page.reload();
+  await waitForText(page, "#summary", "of 60");
+  await page.click("#theme");
+  await acknowledgeAlert(page, "Unit 3.");
+});
