@@ -1,6 +1,6 @@
 //! gpsd's JSON protocol: time-position-velocity (TPV) reports.
 //!
-//! gpsd reports a 3D fix whenever GGA has an altitude, and drops Garmin's datum, so the receiver's
+//! gpsd reports a 3D fix whenever GGA has an altitude, and drops some datums, so the receiver's
 //! own sentences are read too. They can only withdraw a height or a fix.
 
 use firemesh_types::UnixMs;
@@ -135,9 +135,15 @@ impl GpsdDecoder {
             receiver.shared_report_count -= 1;
             matches!(receiver.used_satellite_count, Some(1..=3))
         } else {
-            let refusal = receiver.sentences.describe_refusal();
-            is_invalid |= refusal.is_some() || receiver.no_fix_time_ms == time_ms;
-            self.warning = self.warning.take().or(refusal);
+            if receiver.sentences.has_other_datum() {
+                is_invalid = true;
+                self.warning.get_or_insert_with(|| {
+                    "the receiver's positions are refused: its sentences name another datum, which \
+                     gpsd does not convert; set the receiver to WGS 84"
+                        .into()
+                });
+            }
+            is_invalid |= receiver.no_fix_time_ms == time_ms;
             receiver.sentences.is_height_assumed()
         };
         // gpsd may split an epoch into several reports, and the first may not know the mode yet.

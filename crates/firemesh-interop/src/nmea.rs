@@ -132,6 +132,10 @@ impl NmeaDecoder {
         ))
     }
 
+    pub(crate) fn has_other_datum(&self) -> bool {
+        !matches!(self.datum, Datum::Wgs84)
+    }
+
     /// Returns whether the latest sentences say that the height is held, and not measured.
     pub(crate) fn is_height_assumed(&self) -> bool {
         self.is_fix_3d == Some(false) || self.has_too_few_satellites

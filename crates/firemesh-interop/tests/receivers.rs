@@ -616,6 +616,8 @@ fn gpsd_fix_counts_only_as_far_as_the_receivers_sentences_agree() {
         (&[GGA, gsa_2d, RMC], Some(false)),
         (&[GGA, &void_rmc], None),
         (&[GGA, RMC, "PGRMM,NAD27 CONUS"], None),
+        (&["GPDTM,NAS,,0.0050,N,0.0600,E,0.0,W84", RMC, GGA], None),
+        (&["GPDTM,W84,,0.0,N,0.0,E,0.0,W84", RMC, GGA], Some(true)),
         (&[other_device, &gga_of_three, &void_rmc], Some(true)),
         (&[other_device, sky_of_three], Some(false)),
     ] {
