@@ -128,6 +128,13 @@ impl NodeClock {
         })
     }
 
+    /// Returns whether the wall clock has the node's time, which a spoofer of the receiver cannot read.
+    pub fn matches_wall_clock(&self) -> bool {
+        self.time_base.is_some_and(|base| {
+            base.offset_micros.abs_diff(self.wall_clock_micros) <= MAX_DELAY_MICROS as u64
+        })
+    }
+
     /// Takes the time in a frame that `unit` has signed. Returns false for a replay.
     pub fn observe_frame(
         &mut self,

@@ -277,7 +277,7 @@ fn hop_key_that_arrives_under_a_wrong_time_is_used_from_its_own() {
 }
 
 /// Returns the epoch of node 4 after it and node 5 have shared a time that was past a pending hop key.
-fn share_wrong_time(is_wrong_from_boot: bool) -> (Mesh, u32) {
+fn share_wrong_time(is_wrong_from_boot: bool, wall_clock_error_ms: i64) -> (Mesh, u32) {
     let mut mesh = Mesh::start(6);
     let records = revoke_units(&mut mesh, 3..4, HOUR_MS / 2);
     mesh.submit_records(0, &records);
@@ -285,6 +285,7 @@ fn share_wrong_time(is_wrong_from_boot: bool) -> (Mesh, u32) {
     for index in [4, 5] {
         (mesh.nodes[index].partition, mesh.nodes[index].gnss_error_ms) = (1, HOUR_MS);
         if is_wrong_from_boot {
+            mesh.nodes[index].wall_clock_error_ms = wall_clock_error_ms;
             mesh.kill_node(index);
             mesh.start_node(index);
         }
@@ -301,16 +302,26 @@ fn share_wrong_time(is_wrong_from_boot: bool) -> (Mesh, u32) {
 
 #[test]
 fn early_hop_key_is_undone_after_a_jump_that_two_nodes_shared() {
-    let (mut mesh, epoch) = share_wrong_time(false);
+    let (mut mesh, epoch) = share_wrong_time(false, 0);
     assert_eq!(epoch, 0);
     assert_rejoin(&mut mesh, 4);
 }
 
-/// The known issue "Nodes that start together on a future time".
+#[test]
+fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
+    let (mut mesh, epoch) = share_wrong_time(true, 0);
+    assert_eq!(epoch, 0);
+    assert_rejoin(&mut mesh, 4);
+}
+
+/// The known issue "Nodes that start together on a future time". A spoofer would cause the same inputs.
 #[test]
 #[should_panic(expected = "the early hop key is kept")]
-fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
-    assert!(share_wrong_time(true).1 == 0, "the early hop key is kept");
+fn early_hop_key_is_undone_after_two_nodes_started_with_wrong_receivers_and_wall_clocks() {
+    assert!(
+        share_wrong_time(true, HOUR_MS).1 == 0,
+        "the early hop key is kept"
+    );
 }
 
 #[test]
