@@ -27,7 +27,6 @@ Its bundle also carried older runs of other silent units, which replaced their m
 missed a unit's corrected updates released a head in a higher slot, which replaced the true last position everywhere. No update says under which time
 it was signed, so a head now [carries its shift](silent-units-after-a-correction.md).
 
-**Cost.** After a confirmed correction a unit's sequence number is null, and then lower than before if the step exceeds the time since its last
-update. Keeping the bound would freeze the unit for as long as the error.
+**Cost.** After a confirmed correction a unit's sequence number is [null for up to the step](sequence-decreases-after-a-correction.md).
 
 **Tests.** `firemesh-proto/tests/time/jumps.rs`, `corrections.rs` and `listeners.rs`, and `firemesh-node/tests/tracks.rs` and `stored_ages.rs`.

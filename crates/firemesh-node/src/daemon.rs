@@ -67,6 +67,7 @@ impl Daemon {
             NodeState {
                 authority_public_key: Some(identity.incident.authority_public_key),
                 tracks: Tracks::with_history(config.state_directory.clone(), Arc::clone(&roster)),
+                stored_max_sequences: picture_file.list_max_sequences(),
                 ..NodeState::new(identity.certificate.key.unit, identity.incident.slot_ms)
             },
             move |command| command_sender.send_command(command),

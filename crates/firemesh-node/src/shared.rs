@@ -24,6 +24,17 @@ pub struct UnitState {
     pub profile: Arc<UnitProfile>,
     /// `None` until the unit is first heard.
     pub entry: Option<PictureEntry>,
+    /// The highest sequence number that this boot or an earlier one has shown.
+    max_sequence: Slot,
+}
+
+impl UnitState {
+    /// Returns the number to show, which never decreases. After the correction of a time that was
+    /// ahead, updates have none until they pass those of that time.
+    pub fn get_shown_sequence(&self) -> Option<Slot> {
+        let entry = self.entry.filter(|entry| !entry.is_from_before_restart)?;
+        (entry.sequence >= self.max_sequence).then_some(entry.sequence)
+    }
 }
 
 /// The picture, kept current by applying the protocol's feed. Readers copy what they need and
@@ -54,6 +65,8 @@ pub struct NodeState {
     pub sent_airtime_fraction: f64,
     pub heard_airtime_fraction: f64,
     pub broadcast_repeater: Option<BroadcastRepeater>,
+    /// From the picture file, until each unit is enrolled.
+    pub stored_max_sequences: BTreeMap<UnitId, Slot>,
     pub(crate) started_at: Monotonic,
     /// The entries of the last boot as they were stored, until they are replaced.
     pub(crate) stored_entries: BTreeMap<UnitId, PictureEntry>,
@@ -78,6 +91,7 @@ impl NodeState {
             sent_airtime_fraction: 0.0,
             heard_airtime_fraction: 0.0,
             broadcast_repeater: None,
+            stored_max_sequences: BTreeMap::new(),
             started_at: read_monotonic_clock(),
             stored_entries: BTreeMap::new(),
         }
@@ -129,15 +143,23 @@ impl NodeState {
                 if self.units.len() <= index {
                     self.units.resize(index + 1, None);
                 }
-                let entry = self.units[index].take().and_then(|unit| unit.entry);
+                let stored_sequence = self.stored_max_sequences.remove(&profile.unit).unwrap_or(0);
+                let (entry, max_sequence) = (self.units[index].take())
+                    .map_or((None, stored_sequence), |unit| {
+                        (unit.entry, unit.max_sequence)
+                    });
                 self.units[index] = Some(UnitState {
                     profile: Arc::new(profile.clone()),
                     entry,
+                    max_sequence,
                 });
             }
             FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
                 if let Some(Some(unit)) = self.units.get_mut(entry.key.unit.to_index()) {
                     let is_first = unit.entry.replace(*entry).is_none();
+                    if matches!(event, FeedEvent::Shown(_)) {
+                        unit.max_sequence = unit.max_sequence.max(entry.sequence);
+                    }
                     self.tracks.record_entry(entry);
                     let stored = self.stored_entries.remove(&entry.key.unit);
                     if matches!(event, FeedEvent::Restored(_))

@@ -1,4 +1,4 @@
-//! The ages of entries that an earlier boot stored under a time that was ahead.
+//! The ages and sequence numbers of entries that a node held under a time that was ahead.
 
 use firemesh_alerts::compute_last_heard_ms;
 use firemesh_node::clock::read_monotonic_clock;
@@ -24,6 +24,37 @@ const ENTRY: PictureEntry = PictureEntry {
     is_from_before_restart: true,
 };
 
+fn enroll_unit(state: &mut NodeState) {
+    state.apply_event(&FeedEvent::Enrolled(UnitProfile {
+        unit: UnitId(0),
+        callsign: "Engine 7".into(),
+        kind: UnitKind::Crew,
+    }));
+}
+
+#[test]
+fn sequence_number_does_not_decrease_after_a_correction() {
+    let mut state = NodeState::new(UnitId(1), 500);
+    state.stored_max_sequences.insert(UnitId(0), 100);
+    for (sequence, expected) in [
+        (99, None),
+        (100, Some(100)),
+        (500, Some(500)),
+        (200, None),
+        (499, None),
+        (501, Some(501)),
+    ] {
+        enroll_unit(&mut state);
+        state.apply_event(&FeedEvent::Shown(PictureEntry {
+            sequence,
+            is_from_before_restart: false,
+            ..ENTRY
+        }));
+        let unit = state.units[0].as_ref().unwrap();
+        assert_eq!(unit.get_shown_sequence(), expected);
+    }
+}
+
 #[test]
 fn entry_from_after_the_boot_gets_no_age_when_its_slot_comes() {
     let mut state = NodeState::new(UnitId(1), 500);
@@ -33,11 +64,7 @@ fn entry_from_after_the_boot_gets_no_age_when_its_slot_comes() {
             offset_micros: boot_ms * 1000 - boot_micros,
         })
     };
-    state.apply_event(&FeedEvent::Enrolled(UnitProfile {
-        unit: UnitId(0),
-        callsign: "Engine 7".into(),
-        kind: UnitKind::Crew,
-    }));
+    enroll_unit(&mut state);
     state.apply_event(&FeedEvent::Restored(ENTRY));
     let replacement = PictureEntry {
         hash: [1; 16],

@@ -144,11 +144,12 @@ function listUnitFields(unit) {
     );
     if (fix.suspicion) fields.push(["Suspicion", formatName(fix.suspicion), "suspect"]);
   }
+  const missingSequenceText = fix?.is_from_before_restart ? "from before the restart" : "no number";
   fields.push(
     ["Last heard", unit.lastHeardMs === null ? "unknown" : `${formatAge(unit.lastHeardMs)} ago`],
     [
       "Update",
-      `${data.sequence === null ? "from before the restart" : `#${data.sequence}`}, key epoch ${data.key_epoch}`,
+      `${data.sequence === null ? missingSequenceText : `#${data.sequence}`}, key epoch ${data.key_epoch}`,
     ],
   );
   return fields;

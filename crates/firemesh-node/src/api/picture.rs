@@ -119,9 +119,7 @@ impl Picture {
                 (_, Some(entry)) if entry.suspicion.is_some() => Condition::Suspect,
                 _ => Condition::Live,
             };
-            let sequence = entry
-                .filter(|entry| !entry.is_from_before_restart)
-                .map(|entry| entry.sequence);
+            let sequence = unit.get_shown_sequence();
             let Some((entry, fix)) = entry.and_then(|entry| Some((entry, entry.report.fix?)))
             else {
                 picture.units_without_position.push(UnitWithoutPosition {

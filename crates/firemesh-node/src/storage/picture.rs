@@ -3,13 +3,14 @@
 //! The file is memory-mapped, so a write needs no system call and survives the death of the
 //! process. Periodic syncs bound what a power loss undoes.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, compiler_fence};
 
-use firemesh_types::PictureEntry;
+use firemesh_types::{PictureEntry, Slot, UnitId};
 use memmap2::MmapMut;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -22,13 +23,15 @@ pub struct PictureFile {
     checksum_seed: u64,
     /// `None` while the file cannot be written.
     map: Option<MmapMut>,
+    /// By unit: the highest sequence number that was written, in any boot.
+    max_sequences: Vec<Slot>,
     warning: ThrottledWarning,
 }
 
 pub(super) const PICTURE_FILE_NAME: &str = "picture";
 const VERSION: u8 = 1;
-/// Postcard `(VERSION, entry)` with zero padding.
-const BODY_BYTES: usize = 76;
+/// Postcard `(VERSION, entry, max_sequence)` with zero padding.
+const BODY_BYTES: usize = 92;
 /// The body and its checksum.
 const COPY_BYTES: usize = BODY_BYTES + 4;
 /// A unit has two copies, so that a kill in the middle of a write leaves one valid.
@@ -44,34 +47,54 @@ impl PictureFile {
         unit_count: usize,
     ) -> (Self, Vec<PictureEntry>) {
         let checksum_seed = xxh3_64(authority_public_key);
-        let entries = (disk.read_boot_file(PICTURE_FILE_NAME).chunks(UNIT_BYTES))
-            .filter_map(|copies| {
-                (copies.chunks(COPY_BYTES)).find_map(|copy| decode_copy(copy, checksum_seed))
-            })
-            .collect();
+        let (entries, max_sequences): (Vec<_>, Vec<_>) =
+            (disk.read_boot_file(PICTURE_FILE_NAME).chunks(UNIT_BYTES))
+                .filter_map(|copies| {
+                    (copies.chunks(COPY_BYTES)).find_map(|copy| decode_copy(copy, checksum_seed))
+                })
+                .collect();
         let mut file = Self {
             disk,
             checksum_seed,
             map: None,
+            max_sequences: Vec::new(),
             warning: ThrottledWarning::default(),
         };
+        for (entry, max_sequence) in std::iter::zip(&entries, max_sequences) {
+            file.raise_max_sequence(entry.key.unit, max_sequence);
+        }
         file.grow_map(unit_count);
         (file, entries)
     }
 
+    /// Returns the highest sequence number of each unit. A time correction can leave its entry below that.
+    pub fn list_max_sequences(&self) -> BTreeMap<UnitId, Slot> {
+        std::iter::zip((0..).map(UnitId), self.max_sequences.iter().copied()).collect()
+    }
+
     pub fn write_entry(&mut self, entry: &PictureEntry) {
+        let max_sequence = self.raise_max_sequence(entry.key.unit, entry.sequence);
         let index = entry.key.unit.to_index();
         let range = index * UNIT_BYTES..(index + 1) * UNIT_BYTES;
         if self.map.as_ref().is_some_and(|map| map.len() < range.end) {
             self.grow_map(index + 1);
         }
         if let Some(map) = &mut self.map {
-            let copy = encode_copy(entry, self.checksum_seed);
+            let copy = encode_copy(entry, max_sequence, self.checksum_seed);
             for destination in map[range].chunks_mut(COPY_BYTES) {
                 destination.copy_from_slice(&copy);
                 compiler_fence(Ordering::SeqCst);
             }
         }
+    }
+
+    fn raise_max_sequence(&mut self, unit: UnitId, sequence: Slot) -> Slot {
+        let index = unit.to_index();
+        if self.max_sequences.len() <= index {
+            self.max_sequences.resize(index + 1, 0);
+        }
+        self.max_sequences[index] = self.max_sequences[index].max(sequence);
+        self.max_sequences[index]
     }
 
     fn grow_map(&mut self, unit_count: usize) {
@@ -96,18 +119,20 @@ fn map_file(disk: &Disk, min_length: usize) -> io::Result<MmapMut> {
     unsafe { MmapMut::map_mut(&file) }
 }
 
-fn encode_copy(entry: &PictureEntry, checksum_seed: u64) -> [u8; COPY_BYTES] {
+fn encode_copy(entry: &PictureEntry, max_sequence: Slot, checksum_seed: u64) -> [u8; COPY_BYTES] {
     let mut copy = [0; COPY_BYTES];
     let (body, checksum) = copy.split_at_mut(BODY_BYTES);
-    postcard::to_slice(&(VERSION, entry), body).expect("the largest entry fits BODY_BYTES");
+    postcard::to_slice(&(VERSION, entry, max_sequence), body)
+        .expect("the largest entry fits BODY_BYTES");
     checksum.copy_from_slice(&compute_checksum(body, checksum_seed));
     copy
 }
 
-fn decode_copy(copy: &[u8], checksum_seed: u64) -> Option<PictureEntry> {
+fn decode_copy(copy: &[u8], checksum_seed: u64) -> Option<(PictureEntry, Slot)> {
     let (body, checksum) = copy.split_at_checked(BODY_BYTES)?;
-    let (version, entry): (u8, _) = postcard::from_bytes(body).ok()?;
-    (version == VERSION && checksum == compute_checksum(body, checksum_seed)).then_some(entry)
+    let (version, entry, max_sequence): (u8, _, _) = postcard::from_bytes(body).ok()?;
+    (version == VERSION && checksum == compute_checksum(body, checksum_seed))
+        .then_some((entry, max_sequence))
 }
 
 fn compute_checksum(body: &[u8], checksum_seed: u64) -> [u8; 4] {
@@ -119,7 +144,7 @@ mod tests {
     use std::fs;
     use std::path::Path;
 
-    use firemesh_types::{Fix, KeyId, MAX_UNIT_COUNT, Report, Slot, Suspicion, Trust, UnitId};
+    use firemesh_types::{Fix, KeyId, MAX_UNIT_COUNT, Report, Suspicion, Trust};
 
     use super::*;
     use crate::storage::StateDirectory;
@@ -165,6 +190,12 @@ mod tests {
         entries.iter().for_each(|entry| file.write_entry(entry));
         drop(file);
         assert_eq!(open_picture(directory.path(), 1).1, entries[1..]);
+        let (mut file, _) = open_picture(directory.path(), 1);
+        file.write_entry(&create_entry(1, 7));
+        drop(file);
+        let (file, _) = open_picture(directory.path(), 1);
+        assert_eq!(file.list_max_sequences()[&UnitId(1)], 9);
+        drop(file);
         assert_eq!(open_picture(directory.path(), 2).1, []);
     }
 

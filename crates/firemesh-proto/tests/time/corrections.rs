@@ -259,20 +259,6 @@ fn head_without_a_shift_replaces_the_same_head_with_one() {
     assert_eq!(mesh.nodes[4].entries[&3], entry);
 }
 
-/// Known issue: sequence numbers after a time correction.
-#[test]
-#[should_panic(expected = "the sequence number has decreased")]
-fn sequence_number_does_not_decrease_after_a_correction() {
-    let mut mesh = correct_mesh_with_silent_unit(60_000, 12);
-    let sequence = mesh.nodes[0].entries[&1].sequence;
-    mesh.run_for(15);
-    mesh.assert_live(&[0, 1, 2], 3000);
-    assert!(
-        mesh.nodes[0].entries[&1].sequence >= sequence,
-        "the sequence number has decreased"
-    );
-}
-
 /// Known issue: a restart between a wrong time and its correction.
 #[test]
 #[should_panic(expected = "0 states")]
