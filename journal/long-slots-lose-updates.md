@@ -11,7 +11,10 @@ at the start of each slot, and no bundle counts as outdated.
 
 **Cost.** About 0.3% more airtime in a chain of six.
 
-**Open.** A fleet's first signed slot starts late, after the hop key check, and may not cross five hops. A restart skips one slot, because the earlier boot
-reserved it. A reservation has to be durable before its slot begins. Making it just before then was not tried.
+**Open.** A fleet's first signed slot starts late, after the hop key check, and may not cross five hops.
 
-**Tests.** `a_chain_keeps_the_deadline_from_its_second_signed_slot`, and `a_restarted_unit_signs_the_next_long_slot` as an expected failure.
+**Restarts.** A restart skipped one slot, because the earlier boot had reserved it a whole slot ahead. A slot is now reserved 2.5 s before it begins,
+however long it is. The cost: a counter write of over 2.5 s delays a long slot's update.
+
+**Tests.** `a_chain_keeps_the_deadline_from_its_second_signed_slot`, `a_restarted_unit_signs_the_next_long_slot`, and
+`a_chain_keeps_the_deadline_from_its_first_signed_slot` as an expected failure.

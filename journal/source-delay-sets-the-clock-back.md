@@ -18,7 +18,8 @@ A follower gives its correction up after 2 s behind a majority. With 7 s, random
 which then kept each other's error. Now followers support a correction only if the system clock does.
 
 **Failed attempt**, found the same way: letting the receiver and the system clock outvote one neighbour. A node whose system clock was set from its
-late source then did not hear its only peer. The two cases look alike to the node, so it follows the neighbour again, which at worst overstates ages.
+late source then did not hear its only peer. A node with a right clock beside a unit 1.3 s ahead gets the same inputs as a node whose receiver and
+system clock are 1.3 s late beside a right unit. The first must keep its time and the second must follow. So it follows, which at worst overstates ages.
 
 **Cost.** A boot signs no slot that began within 1.9 s of its start, not 0.4 s, because the earlier boot may have been 1.5 s ahead of the same receiver.
 A receiver that is up to 1.5 s ahead from its start looks like a prompt one among late ones, so nodes whose system clocks are off accept it.

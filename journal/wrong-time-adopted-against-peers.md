@@ -11,7 +11,9 @@ It no longer recruits a sender with another time, nor takes its frames for a ful
 A node that no peer has agreed with, and that is outvoted, signs nothing. That also protects a key whose counter is lost while its time is behind.
 It sends digests meanwhile, so that replays cannot stop two neighbours. `Signer` retires a wrong time's reservation only as far as it was signed.
 
-**Still open.** A node that hears no peer cannot know that its time is wrong. Not signing until a peer is heard is no remedy: a unit's own
-updates are how its first neighbour finds it.
+**Still open.** A node that hears no peer gets the same inputs with a wrong receiver and a right system clock as with a right receiver and a wrong
+system clock. In the second case it must sign, because a jammed unit that hears nobody can still be heard. So it signs in both, and a signed slot
+stays retired. Slots that it signed twice mark it only if their second updates reach a holder of the first. Rejoining alone does not cause that
+in `node_that_signed_slots_twice_while_isolated_is_not_marked`.
 
 **Tests.** `firemesh-proto/tests/time/jumps.rs`, and `slots_that_a_wrong_clock_reserved_and_did_not_sign_stay_free`.

@@ -133,11 +133,11 @@ fn an_objector_is_not_overruled_while_congestion_prevents_requests() {
     assert_safety(&format!("seed = 128{SLOW_CHAIN}"));
 }
 
-/// Known issue "An older position after a restart" in README.md. About one seed in eight shows it.
+/// Known issue "An older position after a restart" in README.md. About one seed in twenty shows it.
 #[test]
 #[should_panic(expected = "before its restart")]
 fn neighbours_that_all_lack_a_head_do_not_confirm_an_older_one() {
-    for seed in 1..=80 {
+    for seed in 1..=200 {
         assert_safety(&format!("seed = {seed}{SLOW_CHAIN}"));
     }
 }

@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use firemesh_types::Slot;
+use firemesh_types::{Slot, UnixMs};
 
 use crate::format::FileFormat;
 use crate::slot_ranges::SlotRanges;
@@ -142,6 +142,14 @@ impl Signer {
         (self.last_request_slot, self.write_slot_count) = (Some(current_slot), 0);
         self.is_extended = is_slow;
         Some(COUNTER_FORMAT.encode(&counter))
+    }
+
+    /// Returns the slot to pass to `request_reservation` at `time_ms`. That reserves at least the next
+    /// slot, so a long one is requested only `RESERVATION_MS` before it, and a restart until then keeps it.
+    pub fn compute_request_slot(&self, time_ms: UnixMs) -> Slot {
+        let incident = &self.identity.incident;
+        let delay_ms = u64::from(incident.slot_ms).saturating_sub(RESERVATION_MS);
+        incident.to_slot((time_ms - delay_ms as i64).max(0))
     }
 
     pub fn confirm_reservation(&mut self, is_durable: bool) {

@@ -98,6 +98,31 @@ fn a_restarted_node_fetches_a_silent_head_through_a_radio_with_latency() {
 }
 
 #[test]
+fn nodes_that_are_cut_off_together_wait_for_newer_heads() {
+    let mut mesh = Mesh::start(8, |_| {});
+    let old_files = [0, 1].map(|index| mesh.nodes[index].files.clone());
+    mesh.run_for(10);
+    (3..8).for_each(|index| mesh.kill_node(index));
+    mesh.run_for(6);
+    let last_sequence = mesh.nodes[0].entries[&3].sequence;
+    mesh.nodes[2].partition = 1;
+    for (index, files) in old_files.into_iter().enumerate() {
+        mesh.nodes[index].files = files;
+        mesh.start_node(index);
+    }
+    let check = |mesh: &mut Mesh| {
+        let entry = mesh.nodes[0].entries.get(&3);
+        assert!(
+            entry.is_none_or(|entry| entry.is_from_before_restart || entry.sequence == last_sequence)
+        );
+    };
+    mesh.check_for(9, check);
+    mesh.nodes[2].partition = 0;
+    mesh.check_for(10, check);
+    assert!(!mesh.nodes[0].entries[&3].is_from_before_restart);
+}
+
+#[test]
 fn a_node_that_may_not_relay_never_reports_itself_a_relay() {
     let mut mesh = Mesh::start(2, |nodes| nodes[0].may_relay = false);
     let mut relay_counts = [0; 2];
@@ -112,9 +137,7 @@ fn a_node_that_may_not_relay_never_reports_itself_a_relay() {
     );
 }
 
-/// Known issue "Slots of several seconds" in README.md.
 #[test]
-#[should_panic(expected = "the first slot after the restart has no update")]
 fn a_restarted_unit_signs_the_next_long_slot() {
     let mut mesh = Mesh::new(&[UnitKind::Crew; 2], 10_000);
     mesh.start_nodes();

@@ -154,7 +154,8 @@ impl OwnLog {
         };
     }
 
-    pub(super) fn reserve_slots(&mut self, slot: Slot, outputs: &mut Vec<Output>) {
+    pub(super) fn reserve_slots(&mut self, now_ms: UnixMs, outputs: &mut Vec<Output>) {
+        let slot = self.signer.compute_request_slot(now_ms);
         if let Some(bytes) = self.signer.request_reservation(slot) {
             outputs.push(Output::Store {
                 file: StateFile::Counter,

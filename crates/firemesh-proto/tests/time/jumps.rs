@@ -206,6 +206,28 @@ fn first_fix_behind_the_neighbours_deletes_no_history() {
     );
 }
 
+#[test]
+fn node_that_signed_slots_twice_while_isolated_is_not_marked() {
+    for is_corrected_first in [true, false] {
+        let mut mesh = Mesh::start(4, |_| {});
+        mesh.run_for(20);
+        mesh.nodes[0].files.clear();
+        (mesh.nodes[0].receiver_error_ms, mesh.nodes[0].partition) = (-25_000, 1);
+        mesh.start_node(0);
+        mesh.run_for(15);
+        match is_corrected_first {
+            true => mesh.nodes[0].receiver_error_ms = 0,
+            false => mesh.nodes[0].partition = 0,
+        }
+        mesh.run_for(10);
+        (mesh.nodes[0].receiver_error_ms, mesh.nodes[0].partition) = (0, 0);
+        mesh.run_for(30);
+        mesh.start_node(0);
+        mesh.run_for(30);
+        mesh.assert_live(&[0, 1, 2, 3], 3000);
+    }
+}
+
 /// Known issue: a wrong time at a node that hears no peer.
 #[test]
 #[should_panic(expected = "a slot is signed twice")]

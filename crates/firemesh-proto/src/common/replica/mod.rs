@@ -339,7 +339,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         if !self.directory.is_current(key) {
             return next_slot_ms;
         }
-        self.own_log.reserve_slots(time.slot, outputs);
+        self.own_log.reserve_slots(time.unix_ms, outputs);
         // An earlier boot may have signed any slot that began before this one, and its disk may be lost.
         let slot_elapsed = Duration::from_millis(time.slot_elapsed_ms as u64);
         if self.get_uptime(time.now) < slot_elapsed + BOOT_TIME_MARGIN {

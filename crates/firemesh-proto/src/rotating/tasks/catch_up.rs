@@ -19,6 +19,9 @@ use crate::rotating::parameters::*;
 use crate::rotating::wire::item::{ItemId, compute_item_id, encode_bundle_item};
 use crate::{Output, StateFile};
 
+/// Fewer silent units than this have more likely been switched off.
+const MIN_CUT_OFF_COUNT: usize = 5;
+
 pub struct CatchUp {
     /// The file of the last boot, until GNSS or a neighbour has given the time.
     heads_file: Vec<u8>,
@@ -245,8 +248,10 @@ impl CatchUp {
         // A liar objects for good and delivers nothing.
         let has_objection =
             now_ms - self.objection_ms < OBJECTION_MS || self.count_senders(Ordering::Greater) > 0;
+        let is_deferred = uptime_ms < MAX_CATCH_UP_MS && may_be_reconnecting(context, surveyor);
         let is_confirmed = |arrival_ms: Ms| {
             self.informed_ms - arrival_ms >= OBJECTION_MS
+                && !is_deferred
                 && (!has_objection
                     || uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_OBJECTION_MS)
         };
@@ -350,6 +355,18 @@ impl CatchUp {
             context.outputs.push(Output::Store { file, bytes });
         }
     }
+}
+
+/// Neighbours that are cut off together agree on old heads, so their agreement says little while a
+/// silent unit is overheard, or a large part of the fleet is silent.
+fn may_be_reconnecting(context: &Context, surveyor: &Surveyor) -> bool {
+    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+    let silent = || (context.ledger.iter_heads()).filter(|head| head.slot < cutoff);
+    let is_overheard = |unit| context.now_ms - surveyor.get_overheard_ms(unit) < MAX_OBJECTION_MS;
+    let silent_count = silent().count();
+    !context.radio.is_overrun(context.now_ms) && silent().any(|head| is_overheard(head.key.unit))
+        || silent_count >= MIN_CUT_OFF_COUNT
+            && 3 * silent_count > context.ledger.iter_heads().count()
 }
 
 fn to_own_item(bytes: Arc<[u8]>) -> Received {
