@@ -43,3 +43,21 @@ fn nodes_that_boot_without_gnss_time_make_no_update_late() {
     );
     assert!(count_violations(Promise::Delivery) == 0, "updates are late");
 }
+
+#[test]
+fn simulated_mesh_without_a_connected_pair_is_not_tested() {
+    for keys in [
+        "channel = { range_ground_ground_m = 100 }",
+        r#"jammer = [{ pattern = "random", loss = 0.85 }]"#,
+    ] {
+        let report = simulate_text(&format!(
+            r#"
+            name = "test"
+            duration_s = 20
+            {keys}
+            group = [{{ name = "crews", kind = "crew", count = 40, layout = {{ shape = "line", from_m = [0, 0], to_m = [16000, 0] }} }}]"#
+        ));
+        assert_eq!(report.get_exit_status(), 3, "{}", report.format_verdict());
+        assert!(!report.passed && report.on_time_fraction < 0.9);
+    }
+}

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use firemesh_interop::time::parse_time;
+use firemesh_node::alerts::{AlertKind, IncompleteReason};
 use firemesh_node::api::Condition;
 use firemesh_node::clock::read_wall_clock_ms;
 
+use crate::alerts::{find_alert, get_report, start_crew_in_fire};
 use crate::fleet::{Fleet, STARTUP_TIMEOUT, check_repeatedly};
 use crate::receiver::{Receiver, format_epoch};
 
@@ -70,4 +72,29 @@ fn entry_stored_under_a_time_that_was_ahead_does_not_freeze_its_unit() {
         let _bravo = fleet.start_node("units/0001-bravo", &receiver);
         alpha.wait_until_live("Bravo");
     }
+}
+
+#[test]
+fn revoked_neighbour_gives_a_restarted_node_no_all_clear() {
+    let fleet = Fleet::enroll();
+    let (alpha, charlie, receivers) = start_crew_in_fire(&fleet);
+    let _bravo = fleet.start_node("units/0001-bravo", &receivers[0]);
+    alpha.wait_until_live("Bravo");
+    fleet.run_command("authority revoke authority Bravo --output revoked");
+    alpha.submit_records(&fleet.get_path("revoked/records.bin"));
+    drop((alpha, charlie));
+
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    // Longer than a node with contact takes to catch up.
+    check_repeatedly(Duration::from_secs(15), || {
+        assert!(find_alert(&alpha, AlertKind::InsideBurnedGround).is_some());
+        let reasons = get_report(&alpha).incomplete_reasons;
+        assert!(
+            matches!(
+                reasons[..],
+                [IncompleteReason::NoTime | IncompleteReason::NoContact]
+            ),
+            "{reasons:?}"
+        );
+    });
 }
