@@ -33,6 +33,14 @@ impl Run {
         self.updates.last().expect("a run has at least one update")
     }
 
+    /// Returns a value that differs for two runs which their signer gave one hash in `last_slot`.
+    pub fn combine_hash_suffixes(&self, last_slot: Slot) -> u128 {
+        let updates = (self.updates.iter()).take_while(|update| update.slot() <= last_slot);
+        updates.fold(0, |sum, update| {
+            sum ^ u128::from_le_bytes(update.hash_suffix)
+        })
+    }
+
     pub(crate) fn validate(&self, slot: Slot) -> Result<(), BundleError> {
         let key = self.certificate.key;
         if !(1..=MAX_RUN_LENGTH).contains(&self.updates.len()) {

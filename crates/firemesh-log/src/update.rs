@@ -28,6 +28,8 @@ pub struct HashedUpdate {
     key: KeyId,
     update: Update,
     hash: UpdateHash,
+    /// The rest of the untruncated hash. It tells apart updates that their signer made collide.
+    pub(crate) hash_suffix: [u8; 16],
     /// Tells apart certificates that share `key`, such as those of two incidents.
     certificate_tag: u64,
     opening: Opening,
@@ -130,10 +132,12 @@ impl HashedUpdate {
         opening: Opening,
         bytes: &[u8],
     ) -> Self {
+        let hash = blake3::keyed_hash(&certificate.digest, bytes);
         Self {
             key: certificate.key,
             update,
-            hash: truncate_hash(blake3::keyed_hash(&certificate.digest, bytes)),
+            hash: truncate_hash(hash),
+            hash_suffix: std::array::from_fn(|index| hash.as_bytes()[16 + index]),
             certificate_tag: compute_certificate_tag(certificate),
             opening,
         }
@@ -147,12 +151,15 @@ impl HashedUpdate {
 /// Returns whether no honest log can contain both updates. They conflict if they are under one
 /// key, and either share a slot and differ, or one names the other's slot with another hash, or
 /// one lies strictly inside the other's link. A missing link contradicts nothing.
+///
+/// Different updates with one hash conflict too: their signer needs 2^64 hashes for that, and a
+/// forger 2^128.
 pub fn is_conflict(a: &HashedUpdate, b: &HashedUpdate) -> bool {
     if a.certificate_tag != b.certificate_tag {
         return false;
     }
     if a.slot() == b.slot() {
-        return a.hash != b.hash;
+        return (a.hash, a.hash_suffix) != (b.hash, b.hash_suffix);
     }
     let (older, newer) = if a.slot() < b.slot() { (a, b) } else { (b, a) };
     newer
@@ -199,4 +206,42 @@ fn encode_canonical(update: &Update) -> [u8; 57] {
     }
     bytes[0] = flags;
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::UnitKind;
+
+    use super::*;
+    use crate::{Authority, Run};
+
+    /// A real collision takes 2^64 hashes, so one update's hash is overwritten.
+    #[test]
+    fn different_updates_with_one_hash_conflict() {
+        let identity = Authority::new(&[1; 32], 500).enroll("Crew", UnitKind::Crew, &[2; 32]);
+        let certificate = identity.unwrap().certificate;
+        let [first, mut second] = [false, true].map(|has_fix| {
+            let report = Report { fix: None, has_fix };
+            HashedUpdate::open_run(&certificate, 10, report, None)
+        });
+        second.hash = first.hash;
+        assert!(is_conflict(&first, &second) && !is_conflict(&second, &second));
+        let [first_run, second_run] = [first, second].map(|opening| {
+            let update = Update {
+                slot: 11,
+                report: Report::default(),
+                previous: Some(opening.to_link()),
+            };
+            Run {
+                certificate: certificate.clone(),
+                updates: [opening, HashedUpdate::new(&certificate, update)].into(),
+                preamble: None,
+            }
+        });
+        assert_eq!(first_run.head(), second_run.head());
+        assert_ne!(
+            first_run.combine_hash_suffixes(11),
+            second_run.combine_hash_suffixes(11)
+        );
+    }
 }

@@ -175,25 +175,18 @@ fn encode_excerpts(
     postcard::to_stdvec(&(1_u8, key, excerpts)).unwrap()
 }
 
-/// Known issue "Lies without a proof". An honest unit's runs have no links either.
+/// A receiver that jumps to and fro makes an honest unit sign both stories, so no rule may mark them.
 #[test]
-#[should_panic(expected = "alternate slots give no proof")]
-fn two_stories_on_alternate_slots_conflict() {
+fn an_honest_signer_can_sign_two_stories_on_alternate_slots() {
     let unit = &Fleet::new(1).units[0];
-    let [first, second] = [([10, 12], 0), ([11, 13], 9000)]
-        .map(|(slots, latitude)| slots.map(|slot| build_update(unit, slot, latitude, None)));
-    let has_conflict = (first.iter()).any(|a| second.iter().any(|b| is_conflict(a, b)));
-    assert!(has_conflict, "alternate slots give no proof");
-}
-
-/// Known issue "Lies without a proof". A collision takes 2^64 hashes, so only the width is tested.
-#[test]
-#[should_panic(expected = "a signer's collision takes fewer than 2^128 hashes")]
-fn update_hash_resists_its_signer_as_it_does_a_forger() {
-    let update = build_update(&Fleet::new(1).units[0], 10, 0, None);
-    let collision_bits = 8 * update.hash().len() / 2;
-    assert!(
-        collision_bits >= 128,
-        "a signer's collision takes fewer than 2^128 hashes"
-    );
+    let mut signer = Signer::new(unit.clone(), &[], Scheme::Aggregate);
+    signer.request_reservation(10).unwrap();
+    signer.confirm_reservation(true);
+    let updates = [(10, 0), (11, 9000), (12, 0), (13, 9000)].map(|(slot, latitude)| {
+        HashedUpdate::open_run(&unit.certificate, slot, build_report(latitude), None)
+    });
+    for update in updates {
+        assert!(signer.sign(&[update]).is_ok());
+        assert!(!updates.iter().any(|other| is_conflict(other, &update)));
+    }
 }

@@ -52,6 +52,7 @@ struct RunSummary {
     epoch: u16,
     length: u8,
     hash: UpdateHash,
+    hash_suffixes: Option<[u8; 16]>,
     checkpoint: Option<Checkpoint>,
 }
 
@@ -121,9 +122,11 @@ impl Ledger {
             .into_iter()
             .flatten()
             .rev();
-        let mut comparison = Comparison::New;
+        let (mut comparison, hash_suffixes) = (Comparison::New, combine_hash_suffixes(run));
         for held in held_runs.take_while(|held| held.slot >= claimed_from) {
-            if held.hash == *head.hash() {
+            let has_other_content =
+                (held.hash_suffixes.zip(hash_suffixes)).is_some_and(|(held, new)| held != new);
+            if held.hash == *head.hash() && !has_other_content {
                 return Comparison::Known;
             }
             let is_predecessor = first.previous.is_some_and(|link| link.hash == held.hash);
@@ -155,11 +158,17 @@ impl Ledger {
             epoch: key.epoch,
             length: run.updates.len() as u8,
             hash: *run.head().hash(),
+            hash_suffixes: combine_hash_suffixes(run),
             checkpoint: run.get_checkpoint(),
         };
         runs.insert(index, summary);
         (index..runs.len()).find_map(|index| find_fork(runs, index))
     }
+}
+
+/// Returns `None` for a run whose first updates a forwarder may have cut.
+fn combine_hash_suffixes(run: &Run) -> Option<[u8; 16]> {
+    (run.updates[0].opens_run()).then(|| run.combine_hash_suffixes(Slot::MAX).to_le_bytes())
 }
 
 fn find_fork(runs: &VecDeque<RunSummary>, index: usize) -> Option<Vec<(Slot, UpdateHash)>> {
