@@ -59,9 +59,11 @@ impl<'a> Uplink<'a> {
             .position(|(tag, expected)| tag == expected)
     }
 
+    /// Returns `None` unless the run is self-contained: listeners blame the sender of any other.
     pub fn read_bundle(&self, certificate: Arc<Certificate>) -> Option<Bundle> {
         let mut reader = BitReader::new(self.message.get(HEADER_BYTES..)?);
         reader.read_bits(2 + SLOT_BITS + 1)?;
         read_body(reader, self.slot, vec![certificate])
+            .filter(|bundle| bundle.runs()[0].updates[0].opens_run())
     }
 }
