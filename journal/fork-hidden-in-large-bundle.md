@@ -6,5 +6,5 @@
 - **Fix:** While airtime is idle, any such bundle from outside the plan is published. A bundle of several runs must leave room for a notice, as
   every honest collector's does.
 - **Cost:** More evidence under loss, within its share. On a busy channel, or from a planned sender, the limit of three stays: a lost honest
-  run looks the same, and 600 units lose two a second.
-- **Test:** `a_bundle_that_fits_no_notice_of_evidence_is_refused`, and the first assertion of `a_large_bundle_from_outside_the_plan_awaits_a_witness`.
+  run looks the same, and 600 units lose two a second. [Inventories](fork-without-a-gap.md) find those branches.
+- **Test:** `a_bundle_that_fits_no_notice_of_evidence_is_refused`, and `a_large_bundle_from_outside_the_plan_awaits_a_witness_on_an_idle_channel`.

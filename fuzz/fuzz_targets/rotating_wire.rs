@@ -5,6 +5,7 @@
 use firemesh_fuzz::fleet::{FIRST_SLOT, FLEET, START_MS};
 use firemesh_proto::rotating::wire::broadcast::{Broadcast, ReceiverTags, is_unsigned};
 use firemesh_proto::rotating::wire::coverage::Coverage;
+use firemesh_proto::rotating::wire::inventory::Inventory;
 use firemesh_proto::rotating::wire::item::{Item, Tips};
 use firemesh_proto::rotating::wire::parity::{
     MAX_UNKNOWN_SYMBOL_COUNT, count_symbols, solve_items,
@@ -20,6 +21,7 @@ const KEY: [u8; 16] = [0; 16];
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(Item::Notice(notice)) = Item::decode(bytes) {
         Tips::decode(notice.content);
+        Inventory::decode(notice.content);
         if let Some(coverage) = Coverage::decode(notice.content) {
             assert_eq!(Coverage::decode(&coverage.encode()), Some(coverage));
         }

@@ -554,6 +554,14 @@ pub const WITNESS_TIMEOUT_MS: Ms = 700;
 /// Unless it has a run of its sender, it is published only if that takes at most this much airtime.
 pub const MAX_UNWITNESSED_SPREAD_S: f64 = 0.003;
 pub const MAX_UNWITNESSED_COUNT: usize = 128;
+/// The rounds from one inventory to the next. A slow channel has twice as many.
+pub const INVENTORY_ROUND_COUNT: u64 = 2;
+/// By this age a slot's bundles have reached the members.
+pub const MIN_INVENTORY_AGE_MS: Ms = 2000;
+/// How much of a link is searched for conflicts, so that no bundle makes the node decode its history.
+pub const MAX_LINK_SLOT_COUNT: u64 = 32;
+/// The search for gaps skips the slots of an outage of the node that lasts this long.
+pub const LONG_OUTAGE_MS: Ms = 60_000;
 
 // Certificates and hop keys.
 

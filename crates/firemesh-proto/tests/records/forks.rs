@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use firemesh_types::FeedEvent;
+use firemesh_log::{Bundle, HashedUpdate, Run, Scheme, VerifiedBundle, VerifyJob, encode_bundle};
+use firemesh_types::{FeedEvent, Report, Slot};
 
 use crate::mesh::{Mesh, Node};
 
@@ -164,9 +165,7 @@ fn fork_is_marked_after_its_key_is_revoked() {
     assert_marked_after_heal(&mut mesh, 0..6);
 }
 
-/// Known issue "Evidence that is gone".
 #[test]
-#[should_panic(expected = "the fork is not marked")]
 fn fork_is_marked_when_its_branches_meet_after_32_minutes() {
     let mut mesh = create_fork(4, 2..4);
     restart_nodes(&mut mesh, 0..4, 32 * 60);
@@ -219,4 +218,54 @@ fn fork_is_marked_when_its_only_witness_restarts_without_having_stored_it() {
     let mut mesh = add_fork(mesh, 3..4);
     restart_nodes(&mut mesh, 3..4, 1);
     assert_marked_after_heal(&mut mesh, 0..4);
+}
+
+/// Returns an encoded bundle of the units 0 to 3. `has_fix` selects the branch of `FORKED_INDEX`.
+fn sign_large_bundle(mesh: &Mesh, slot: Slot, has_fix: bool) -> Vec<u8> {
+    let singles = mesh.nodes[..4].iter().enumerate().map(|(index, node)| {
+        let certificate = node.identity.certificate.clone();
+        let fix = mesh.nodes[4].get_entry(index).unwrap().report.fix;
+        let has_fix = has_fix || index != FORKED_INDEX;
+        let update = HashedUpdate::open_run(&certificate, slot, Report { fix, has_fix }, None);
+        let run = Run {
+            certificate,
+            updates: [update].into_iter().collect(),
+            preamble: None,
+        };
+        let seal = node.identity.sign_update(Scheme::Aggregate, &update);
+        Bundle::new(slot, vec![run], seal).unwrap()
+    });
+    let job = VerifyJob {
+        bundles: singles.collect(),
+        weight_seed: [9; 32],
+    };
+    let singles = Vec::from_iter(job.run().into_iter().map(Result::unwrap));
+    encode_bundle(&VerifiedBundle::merge(&singles).unwrap())
+}
+
+/// Each side holds one branch of one slot, in a bundle that nobody forwards. No gap arises.
+fn assert_hidden_branches_are_marked(mut mesh: Mesh, sides: [Range<usize>; 2]) {
+    mesh.run_for(8);
+    (0..4).for_each(|index| mesh.kill_node(index));
+    mesh.run_for(1);
+    let slot = mesh.authority.incident().to_slot(mesh.get_unix_ms()) - 1;
+    for (side, has_fix) in sides.into_iter().zip([false, true]) {
+        let encoded = sign_large_bundle(&mesh, slot, has_fix);
+        side.for_each(|index| mesh.add_to_history(index, &encoded));
+    }
+    let indices = 4..mesh.nodes.len();
+    let is_marked = |node: &Node| has_mark(node, |index| index == FORKED_INDEX);
+    let is_done = mesh.run_until(10, |nodes| nodes[indices.clone()].iter().all(is_marked));
+    assert!(!(mesh.nodes.iter()).any(|node| has_mark(node, |index| index != FORKED_INDEX)));
+    assert!(is_done, "the fork is not marked");
+}
+
+#[test]
+fn fork_of_one_run_is_marked_when_each_side_of_a_partition_holds_a_branch() {
+    assert_hidden_branches_are_marked(Mesh::start(10), [4..7, 7..10]);
+}
+
+#[test]
+fn fork_in_large_bundles_at_two_listeners_is_marked_on_a_busy_channel() {
+    assert_hidden_branches_are_marked(start_busy_mesh(12), [10..11, 11..12]);
 }

@@ -205,6 +205,20 @@ impl Mesh {
         node.handle_input(now, Input::Identity(node.identity.clone()));
     }
 
+    /// Makes a running node hold an encoded bundle, which it neither shows nor forwards.
+    pub fn add_to_history(&mut self, index: usize, encoded_bundle: &[u8]) {
+        let (now, file) = (self.get_now(), StateFile::History(0));
+        let mut bytes = firemesh_log::archive::FILE_HEADER.to_vec();
+        firemesh_log::archive::append_entry(&mut bytes, encoded_bundle);
+        self.nodes[index].handle_input(
+            now,
+            Input::Loaded {
+                file,
+                bytes: &bytes,
+            },
+        );
+    }
+
     /// Sends `frame` to every node as a holder of the fallback key can.
     pub fn inject_frame(&mut self, frame: &[u8]) {
         let now = self.get_now();

@@ -148,7 +148,7 @@ prop_compose! {
         tips in btree_map(generate_unit(), (0..4u16, 0..SLOT, any::<[u8; 16]>()), 0..30),
     ) -> Tips {
         let tips = tips.into_iter().map(|(unit, (epoch, slot, hash))| {
-            (KeyId { unit, epoch }, slot, Tips::compute_fingerprint(salt, &hash))
+            (KeyId { unit, epoch }, slot, Tips::compute_fingerprint(salt, &hash, 0))
         });
         Tips { salt, tips: tips.collect() }
     }

@@ -146,8 +146,43 @@ impl CoverageIndex {
         let hull = (gaps.iter().map(|(gap, ..)| gap.clone()))
             .reduce(|first, second| compute_hull(&first, &second))
             .unwrap_or_default();
-        let oldest_slot = hull.end.saturating_sub(self.timing.count_slots(HISTORY_MS));
-        let slots = hull.start.max(oldest_slot)..hull.end;
+        let max_length = 2 * self.timing.count_slots(HISTORY_MS);
+        let periods = self
+            .list_running_periods()
+            .into_iter()
+            .filter_map(|period| {
+                let end = period.end.min(hull.end);
+                let start = period.start.max(hull.start);
+                (start < end).then(|| start.max(end.saturating_sub(max_length))..end)
+            });
+        periods
+            .flat_map(|slots| self.select_slots(slots, &gaps))
+            .collect()
+    }
+
+    /// Returns the hulls of the intervals between the node's long outages, with a slot to spare.
+    fn list_running_periods(&self) -> Vec<Range<Slot>> {
+        let held = self.intervals.iter().flatten();
+        let mut periods =
+            Vec::from_iter(held.map(|held| held.slots.start.saturating_sub(1)..held.slots.end + 1));
+        periods.sort_unstable_by_key(|period| period.start);
+        let min_outage_length = self.timing.count_slots(LONG_OUTAGE_MS);
+        periods.dedup_by(|next, period| {
+            let is_merged = next.start < period.end + min_outage_length;
+            if is_merged {
+                period.end = period.end.max(next.end);
+            }
+            is_merged
+        });
+        periods
+    }
+
+    /// Returns those of `slots` to be searched. Each gap has the flags `is_long` and `is_urgent`.
+    fn select_slots(
+        &self,
+        slots: Range<Slot>,
+        gaps: &[(Range<Slot>, bool, bool)],
+    ) -> Vec<SearchSlot> {
         let long_gaps = gaps.iter().filter(|(_, is_long, _)| *is_long);
         let long_counts = count_ranges(&slots, long_gaps.map(|(gap, ..)| gap.clone()));
         let urgent_gaps = gaps.iter().filter(|(.., is_urgent)| *is_urgent);
@@ -194,6 +229,12 @@ impl CoverageIndex {
         firsts.map(|held| held.slots.start).min().unwrap_or(0) + self.margin
     }
 
+    /// Returns whether the node lacks `unit` in `slot`, beyond a lost run.
+    pub fn is_in_gap(&self, unit: UnitId, slot: Slot) -> bool {
+        let mut intervals = self.intervals.get(unit.to_index()).into_iter().flatten();
+        !intervals.any(|held| held.slots.contains(&slot))
+    }
+
     /// Returns each unit with its last slot.
     pub fn iter_last_slots(&self) -> impl Iterator<Item = (UnitId, Slot)> {
         let units = (0..).map(UnitId).zip(&self.intervals);
@@ -213,9 +254,15 @@ impl CoverageIndex {
     }
 
     /// The time taken grows with the length of `other.slots`, which the caller must bound.
-    /// `pair` is this node's unit and the author's. If given, the nodes were apart while they lacked
-    /// each other, however many units they share.
-    pub fn compare_coverage(&self, other: &Coverage, pair: Option<[UnitId; 2]>) -> Comparison {
+    /// `pair` is this node's unit and the author's. The nodes were apart while they lacked each
+    /// other. Congestion has that effect too, so unless `is_idle` they must differ in half the units.
+    pub fn compare_coverage(
+        &self,
+        other: &Coverage,
+        pair: [UnitId; 2],
+        is_idle: bool,
+    ) -> Comparison {
+        let [own_unit, author] = pair;
         let (own, margin) = (self.make_coverage(other.slots.clone()), self.margin);
         // Nothing changes between two of these slots.
         let intervals = own.intervals.iter().chain(&other.intervals).flatten();
@@ -254,11 +301,9 @@ impl CoverageIndex {
             }
             let is_different =
                 missing_count + extra_count > 0 || unshared_count >= shared.len().max(1);
-            let is_mutually_missing = pair.is_some_and(|[own_unit, author]| {
-                !has_unit(other, own_unit.to_index(), margin)
-                    && !has_unit(&own, author.to_index(), margin)
-            });
-            if is_mutually_missing
+            let is_mutually_missing = !has_unit(other, own_unit.to_index(), margin)
+                && !has_unit(&own, author.to_index(), margin);
+            if is_mutually_missing && (is_idle || shared.len() <= unshared_count)
                 || is_different
                     && shared.len() <= MIN_SHARED_UNIT_LIMIT.max(unshared_count / SHARED_UNIT_RATIO)
             {
@@ -355,7 +400,7 @@ mod tests {
     fn the_sides_of_a_partition_share_only_the_unit_that_both_heard() {
         let west = create_index(100, |unit| unit <= 50);
         let east = create_index(100, |unit| unit >= 50);
-        let comparison = east.compare_coverage(&west.make_coverage(10..90), None);
+        let comparison = east.compare_coverage(&west.make_coverage(10..90), [UnitId(50); 2], false);
         assert_eq!(
             comparison.shared_units,
             BTreeMap::from([(UnitId(50), 20..80)])
@@ -366,38 +411,22 @@ mod tests {
         );
     }
 
-    /// Known issue "Forks on a busy channel".
     #[test]
-    #[should_panic(expected = "no unit is compared on a busy channel")]
     fn the_sides_of_a_partition_compare_40_units_that_both_heard() {
         let west = create_index(600, |unit| unit < 320).make_coverage(10..90);
         let east = create_index(600, |unit| unit >= 280);
-        let count_units = |pair| east.compare_coverage(&west, pair).shared_units.len();
-        assert_eq!(count_units(Some([UnitId(599), UnitId(0)])), 40);
-        assert_eq!(
-            count_units(None),
-            40,
-            "no unit is compared on a busy channel"
-        );
+        let comparison = east.compare_coverage(&west, [UnitId(599), UnitId(0)], false);
+        assert_eq!(comparison.shared_units.len(), 40);
     }
 
-    /// Known issue "Forks on a busy channel".
     #[test]
-    #[should_panic(expected = "a partition of one run is not searched")]
-    fn a_partition_that_costs_each_unit_one_run_is_searched() {
-        let count_slots = |missing_slots: Range<Slot>| {
-            let mut index = create_index(2, |_| true);
-            index.take_gaps(1);
-            index.insert_run(UnitId(0), 100..110, 1, true);
-            index.insert_run(UnitId(1), missing_slots.end..110, 1, true);
-            index.take_gaps(1).len()
-        };
-        assert_eq!(count_slots(100..102), 2);
-        assert_eq!(
-            count_slots(100..101),
-            1,
-            "a partition of one run is not searched"
-        );
+    fn a_gap_is_reported_after_an_outage_of_a_year() {
+        let mut index = create_index(2, |unit| unit == 0);
+        for unit in [0, 1] {
+            index.insert_run(UnitId(unit), 63_000_000..63_000_010, 1, true);
+        }
+        let slots = index.take_gaps(10).into_iter().map(|slot| slot.slot);
+        assert_eq!(Vec::from_iter(slots), Vec::from_iter(20..80));
     }
 
     #[test]
@@ -405,7 +434,7 @@ mod tests {
         let west = create_index(100, |unit| unit <= 50);
         let count_equal_slots = |other: CoverageIndex| {
             (west
-                .compare_coverage(&other.make_coverage(30..70), None)
+                .compare_coverage(&other.make_coverage(30..70), [UnitId(0), UnitId(1)], false)
                 .equal_slots)
                 .len()
         };

@@ -1,5 +1,5 @@
-//! The verified bundles of the last 30 minutes, in memory and on disk. Encoded, they take 7 kB a
-//! second for 600 units.
+//! The verified bundles of the node's last 30 minutes of operation, in memory and on disk. Encoded,
+//! they take 7 kB a second for 600 units.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -16,6 +16,8 @@ use crate::{Output, StateFile};
 
 pub struct History {
     pub coverage: CoverageIndex,
+    /// Earlier bundles have expired.
+    pub oldest_slot: Slot,
     timing: Timing,
     /// Bundle items by slot.
     items: BTreeMap<Slot, Vec<Arc<[u8]>>>,
@@ -37,6 +39,7 @@ impl History {
             coverage: CoverageIndex::new(timing),
             unsearched_slot: (segments.last().unwrap_or(&0))
                 .saturating_sub(timing.count_slots(SEARCH_TIMEOUT_MS)),
+            oldest_slot: 0,
             timing,
             items: BTreeMap::new(),
             byte_count: 0,
@@ -142,20 +145,24 @@ impl History {
         }
     }
 
-    /// Keeps the newest files however old they look, so that a wrong time deletes none of them.
+    /// Keeps the newest files and their bundles however old they look, so that neither an outage of the
+    /// node nor a wrong time deletes any.
     pub fn remove_expired(&mut self, current_slot: Slot, outputs: &mut Vec<Output>) {
         let oldest_slot = current_slot.saturating_sub(self.timing.count_slots(HISTORY_MS));
-        self.coverage.remove_before(oldest_slot);
         while self.segments.len() as Ms > HISTORY_MS / HISTORY_SEGMENT_MS
             && let Some(&segment) = self.segments.first().filter(|first| **first < oldest_slot)
         {
             self.segments.remove(&segment);
             outputs.push(Output::Remove(StateFile::History(segment)));
         }
+        let first_segment = self.segments.first().copied().unwrap_or(Slot::MAX);
+        self.oldest_slot =
+            oldest_slot.min(first_segment.saturating_sub(self.timing.count_slots(LIVE_MS)));
+        self.coverage.remove_before(self.oldest_slot);
         while self
             .items
             .first_key_value()
-            .is_some_and(|(slot, _)| *slot < oldest_slot)
+            .is_some_and(|(slot, _)| *slot < self.oldest_slot)
         {
             self.remove_oldest_slot();
         }
@@ -195,5 +202,27 @@ impl History {
     fn remove_oldest_slot(&mut self) {
         let (_, items) = self.items.pop_first().unwrap_or_default();
         self.byte_count -= items.iter().map(|item| item.len()).sum::<usize>();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Known issue "Evidence that is gone".
+    #[test]
+    #[should_panic(expected = "the bundle has expired")]
+    fn a_bundle_is_held_after_32_minutes_of_operation() {
+        let timing = Timing { slot_ms: 500 };
+        let is_held_after = |minute_count: Ms| {
+            let mut history = History::new(timing, &[]);
+            for slot in 0..timing.count_slots(minute_count * 60_000) {
+                history.append_item(slot, slot, &[0; 2].into(), &mut Vec::new());
+                history.remove_expired(slot, &mut Vec::new());
+            }
+            history.iter_bundles(0..=0).count() == 1
+        };
+        assert!(is_held_after(30));
+        assert!(is_held_after(32), "the bundle has expired");
     }
 }

@@ -7,6 +7,7 @@ use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 
 use super::catch_up::CatchUp;
 use super::fork_search::compare_with_history;
+use super::stored_spans::StoredSpans;
 use crate::rotating::context::{Context, Received};
 use crate::rotating::parameters::*;
 use crate::rotating::state::ledger::{Comparison, Head, HeadItem};
@@ -24,6 +25,7 @@ pub struct Acceptance {
     pub catch_up: CatchUp,
     /// For each bundle that has brought silent heads: its sender, and one of their units.
     pub new_silent_heads: Vec<(UnitId, UnitId)>,
+    stored_spans: StoredSpans,
 }
 
 impl Acceptance {
@@ -31,6 +33,7 @@ impl Acceptance {
         Self {
             catch_up: CatchUp::new(heads_file),
             new_silent_heads: Vec::new(),
+            stored_spans: StoredSpans::default(),
         }
     }
 
@@ -90,6 +93,7 @@ impl Acceptance {
                 &mut context.outputs,
             );
         }
+        forks.extend(self.stored_spans.find_forks(context, bundle));
         for (key, runs) in forks {
             prove_fork(context, key, &runs);
         }

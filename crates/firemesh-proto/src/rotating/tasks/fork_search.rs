@@ -14,6 +14,7 @@
 //!
 //! A rogue can also hand each run to nodes that forward nothing. So a small bundle that no other
 //! sender lists is published as in step 3, and if airtime is idle any from outside the plan.
+//! Whatever that misses, or a gap of one run hides, gets tips from the [`InventoryCheck`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,12 +23,14 @@ use firemesh_log::{Bundle, decode_bundle_header, is_conflict};
 use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 use rand::Rng;
 
+use super::inventory::{InventoryCheck, is_recent_slot};
 use crate::common::budget::Budget;
 use crate::rotating::context::{Context, Received};
 use crate::rotating::parameters::*;
 use crate::rotating::state::store::LiveItem;
 use crate::rotating::wire::broadcast::OVERHEAD_BYTES;
 use crate::rotating::wire::coverage::Coverage;
+use crate::rotating::wire::inventory::Inventory;
 use crate::rotating::wire::item::{
     ItemId, NOTICE_OVERHEAD_BYTES, Notice, NoticeKind, Tips, compute_item_id, encode_notice,
 };
@@ -44,12 +47,14 @@ pub struct ForkSearch {
     unwitnessed: Vec<(Received, Ms)>,
     /// What the notices that the node has just made live are about, each with its expiry.
     forwarded: BTreeMap<Subject, Ms>,
+    inventory_check: InventoryCheck,
     coverage_backoff: Backoff,
     background_backoff: Backoff,
     tips_backoff: Backoff,
     evidence_backoff: Backoff,
     own_budget: Budget,
-    author_budgets: BTreeMap<UnitId, Budget>,
+    /// By author, and by whether it is for inventories, which must not use up the other.
+    author_budgets: BTreeMap<(UnitId, bool), Budget>,
     kind_budgets: BTreeMap<u8, Budget>,
     /// When the gaps are taken however heavy the loss is.
     gap_check_ms: Ms,
@@ -100,18 +105,25 @@ impl ForkSearch {
             self.gap_check_ms = now_ms + MAX_GAP_DELAY_MS;
             self.open_gaps(context);
         }
+        let max_length = get_max_content_length(context);
+        if let Some(content) = self.inventory_check.take_inventory(context, max_length)
+            && is_steady(context)
+        {
+            self.publish_notice(context, NoticeKind::Inventory, &content);
+        }
         if !context.is_due(self.due_ms) {
             return;
         }
         let is_open = |key, expiry_ms| {
             now_ms < expiry_ms && context.replica.directory.get_proof(key).is_none()
         };
-        let history_length = context.timing.count_slots(HISTORY_MS);
+        let held_slots =
+            context.history.oldest_slot..context.time.slot + context.timing.count_slots(HISTORY_MS);
         (self.gap_slots).retain(|slot, gap_slot| {
             now_ms < gap_slot.expiry_ms
                 || gap_slot.is_in_long_gap
                     && gap_slot.remaining_count > 0
-                    && context.time.slot.abs_diff(*slot) < history_length
+                    && held_slots.contains(slot)
         });
         (self.tips).retain(|(key, _), expiry_ms| is_open(*key, *expiry_ms));
         (self.evidence).retain(|(key, _), (_, expiry_ms)| is_open(*key, *expiry_ms));
@@ -176,7 +188,8 @@ impl ForkSearch {
                 .is_some_and(|certificate| notice.is_signed_by(certificate));
         // A short notice takes a frame of its own at each member, and parity.
         let length = item.bytes.len().max(context.load.get_coded_payload());
-        if !is_valid || !self.charge_author(context, notice.author, length) {
+        let payer = (notice.author, notice.kind == NoticeKind::Inventory);
+        if !is_valid || !self.charge_author(context, payer, length) {
             return;
         }
         let mut subjects = Vec::new();
@@ -196,6 +209,18 @@ impl ForkSearch {
                             .iter()
                             .map(|&(key, slot, _)| Subject::Tip(key, slot)),
                     );
+                }
+            }
+            NoticeKind::Inventory => {
+                if let Some(inventory) = Inventory::decode(notice.content)
+                    && is_steady(context)
+                {
+                    let updates = (self.inventory_check).find_unlisted_updates(
+                        context,
+                        notice.author,
+                        &inventory,
+                    );
+                    self.add_tips(context, payer, updates, 0);
                 }
             }
             NoticeKind::Evidence => {
@@ -220,7 +245,7 @@ impl ForkSearch {
             return;
         }
         // Rogues add up their budgets, so beyond its first notices an author shares one with all.
-        let is_among_first = self.author_budgets[&notice.author].get_spent()
+        let is_among_first = self.author_budgets[&payer].get_spent()
             <= FIRST_NOTICE_COUNT * compute_spread_s(context, length);
         let kind_budget = self.kind_budgets.entry(notice.kind as u8).or_default();
         kind_budget.set_rate(get_kind_share(context) / 2.0, KIND_BURST_S);
@@ -352,6 +377,9 @@ impl ForkSearch {
     ) {
         let (index, max_length) = (&context.history.coverage, get_max_content_length(context));
         let last_slot = slots.end - 1;
+        // Gaps from before a long outage of the node get a notice of their own.
+        let max_slot_count = context.timing.count_slots(HISTORY_MS);
+        slots.start = slots.start.max(slots.end.saturating_sub(max_slot_count));
         // The other nodes' gaps start and end a little earlier or later.
         slots.start = slots.start.saturating_sub(index.margin);
         slots.end = (slots.end + index.margin).min(context.time.slot.max(slots.end));
@@ -400,23 +428,31 @@ impl ForkSearch {
         coverage: &Coverage,
     ) -> bool {
         let Range { start, end } = coverage.slots;
-        let max_length = context.timing.count_slots(HISTORY_MS + SEARCH_TIMEOUT_MS);
-        if end > context.time.slot + 2 || start + max_length < context.time.slot {
+        let margin = context.history.coverage.margin;
+        let max_length = context.timing.count_slots(HISTORY_MS + SEARCH_TIMEOUT_MS) + 2 * margin;
+        if end > context.time.slot + 2 || end - start > max_length {
             return false;
         }
-        // Congestion also makes nodes lack each other, and tips of all units take airtime.
-        let pair = (context.load.idle_share > 0.0).then(|| [context.get_own_unit(), author]);
-        let comparison = context.history.coverage.compare_coverage(coverage, pair);
+        let (pair, is_idle) = (
+            [context.get_own_unit(), author],
+            context.load.idle_share > 0.0,
+        );
+        let comparison = (context.history.coverage).compare_coverage(coverage, pair, is_idle);
         (context.history.coverage).observe_coverage(coverage, context.time.slot);
         let is_equivalent = comparison.equal_slots.iter().copied().eq(start..end);
-        self.count_coverage(context.now_ms, comparison.equal_slots);
+        // Only the held bundles bound the number of slots from before a long outage.
+        let is_tracked = |slot: &Slot| {
+            slot + max_length >= context.time.slot
+                || (context.history.iter_bundles(*slot..=slot + margin).next()).is_some()
+        };
+        let equal_slots = comparison.equal_slots.into_iter().filter(is_tracked);
+        self.count_coverage(context.now_ms, equal_slots);
         if has_many_gaps(context) {
             // Every node has other gaps, so that none would be equal.
             for (_, gap_slot) in self.gap_slots.range_mut(start..end) {
                 gap_slot.ready_ms = gap_slot.ready_ms.max(context.now_ms + gap_slot.interval_ms);
             }
         }
-        let margin = context.history.coverage.margin;
         let widen = |slots: &Range<Slot>| slots.start.saturating_sub(margin)..=slots.end + margin;
         let mut runs = Vec::new();
         if !comparison.shared_units.is_empty() {
@@ -441,14 +477,26 @@ impl ForkSearch {
                 );
             }
         }
+        let min_length = context.load.get_max_payload();
+        self.add_tips(context, (author, false), runs, min_length);
+        is_equivalent
+    }
+
+    /// Charges `payer` for the tips, and for at least `min_length` bytes.
+    fn add_tips(
+        &mut self,
+        context: &Context,
+        payer: (UnitId, bool),
+        mut runs: Vec<(KeyId, Slot)>,
+        min_length: usize,
+    ) {
         runs.truncate(MAX_TIP_COUNT - self.tips.len());
-        let length = (Tips::MEAN_TIP_BYTES * runs.len()).max(context.load.get_max_payload());
-        if !runs.is_empty() && self.charge_author(context, author, length) {
+        let length = (Tips::MEAN_TIP_BYTES * runs.len()).max(min_length);
+        if !runs.is_empty() && self.charge_author(context, payer, length) {
             let expiry_ms = context.now_ms + SEARCH_TIMEOUT_MS;
             self.tips
                 .extend(runs.into_iter().map(|run| (run, expiry_ms)));
         }
-        is_equivalent
     }
 
     fn publish_tips(&mut self, context: &mut Context) {
@@ -476,9 +524,9 @@ impl ForkSearch {
             salt,
             tips: Vec::new(),
         };
-        visit_updates(context, &chosen, |key, slot, hash, _| {
+        visit_updates(context, &chosen, |key, slot, (hash, suffixes), _| {
             tips.tips
-                .push((key, slot, Tips::compute_fingerprint(salt, hash)));
+                .push((key, slot, Tips::compute_fingerprint(salt, hash, suffixes)));
         });
         tips.tips.sort_unstable();
         tips.tips.dedup();
@@ -487,11 +535,12 @@ impl ForkSearch {
             chosen.retain(|run| Some(*run) <= tips.tips.last().map(|tip| (tip.0, tip.1)));
         }
         if self.publish_notice(context, NoticeKind::Tips, &tips.encode()) {
-            self.remove_tips(&chosen);
+            self.remove_tips(context, &chosen);
         }
     }
 
-    fn remove_tips(&mut self, runs: &[(KeyId, Slot)]) {
+    fn remove_tips(&mut self, context: &Context, runs: &[(KeyId, Slot)]) {
+        self.inventory_check.observe_tips(context, runs);
         for run in runs {
             self.tips.remove(run);
         }
@@ -503,18 +552,22 @@ impl ForkSearch {
             .map(|&(key, slot, fingerprint)| ((key, slot), fingerprint))
             .collect();
         let mut runs = Vec::from_iter(fingerprints.keys().copied());
-        self.remove_tips(&runs);
-        // An honest tip answers a coverage like this node's.
-        runs.retain(|(_, slot)| self.gap_slots.contains_key(slot));
+        // An equivocator could hand each side the tip that it expects.
+        let of_others = runs.iter().filter(|(key, _)| key.unit != author);
+        self.remove_tips(context, &Vec::from_iter(of_others.copied()));
+        // An honest tip answers an inventory, or a coverage like this node's.
+        runs.retain(|(_, slot)| {
+            self.gap_slots.contains_key(slot) || is_recent_slot(context, *slot)
+        });
         let mut rivals = BTreeMap::new();
-        visit_updates(context, &runs, |key, slot, hash, bytes| {
-            if Tips::compute_fingerprint(tips.salt, hash) != fingerprints[&(key, slot)] {
+        visit_updates(context, &runs, |key, slot, (hash, suffixes), bytes| {
+            if Tips::compute_fingerprint(tips.salt, hash, suffixes) != fingerprints[&(key, slot)] {
                 rivals.entry(key).or_insert_with(|| (slot, bytes.to_vec()));
             }
         });
         for (key, (slot, bytes)) in rivals {
             if self.evidence.len() < MAX_EVIDENCE_COUNT
-                && self.charge_author(context, author, bytes.len())
+                && self.charge_author(context, (author, false), bytes.len())
             {
                 (self.evidence).insert((key, slot), (bytes, context.now_ms + SEARCH_TIMEOUT_MS));
             }
@@ -548,7 +601,10 @@ impl ForkSearch {
             is_signed: true,
             sender: None,
         };
-        context.advertise_for(VOLUNTEER_MS);
+        // The author of an inventory is a member, and sends digests anyway.
+        if kind != NoticeKind::Inventory {
+            context.advertise_for(VOLUNTEER_MS);
+        }
         context.published_ms = context.now_ms;
         self.restart_backoff(context, kind, length);
         make_live(context, &item, context.time.slot, true);
@@ -562,6 +618,7 @@ impl ForkSearch {
             NoticeKind::BackgroundCoverage => &mut self.background_backoff,
             NoticeKind::Tips => &mut self.tips_backoff,
             NoticeKind::Evidence => &mut self.evidence_backoff,
+            NoticeKind::Inventory => return,
         };
         let (length, share, max_interval_ms) = match kind {
             NoticeKind::BackgroundCoverage => (
@@ -578,10 +635,10 @@ impl ForkSearch {
             Some((start_ms + interval_ms as Ms).min(context.now_ms + max_interval_ms));
     }
 
-    /// Charges `author` for `length` bytes of notices. Returns whether its budget allowed it.
-    fn charge_author(&mut self, context: &Context, author: UnitId, length: usize) -> bool {
+    /// Charges `payer` for `length` bytes of notices. Returns whether its budget allowed it.
+    fn charge_author(&mut self, context: &Context, payer: (UnitId, bool), length: usize) -> bool {
         let frame_s = compute_spread_s(context, context.load.get_max_payload());
-        let budget = self.author_budgets.entry(author).or_default();
+        let budget = self.author_budgets.entry(payer).or_default();
         budget.set_rate(
             AUTHOR_SHARE,
             AUTHOR_BURST_S.max(AUTHOR_BURST_FRAME_COUNT * frame_s),
@@ -657,6 +714,11 @@ fn has_many_gaps(context: &Context) -> bool {
     context.is_congested() || context.now_ms - context.load.disturbed_ms <= SEARCH_TIMEOUT_MS
 }
 
+/// Returns whether the nodes should hold the same recent runs, apart from a few.
+fn is_steady(context: &Context) -> bool {
+    !has_many_gaps(context) && !is_lossy(context) && !context.load.is_past_capacity
+}
+
 fn is_lossy(context: &Context) -> bool {
     context.peers.frame_loss > Some(DISTURBED_LOSS)
 }
@@ -675,7 +737,7 @@ fn get_max_content_length(context: &Context) -> usize {
 fn visit_updates(
     context: &Context,
     updates: &[(KeyId, Slot)],
-    mut visit: impl FnMut(KeyId, Slot, &UpdateHash, &[u8]),
+    mut visit: impl FnMut(KeyId, Slot, (&UpdateHash, u128), &[u8]),
 ) {
     let mut keys_by_slot: BTreeMap<Slot, Vec<KeyId>> = BTreeMap::new();
     for &(key, slot) in updates {
@@ -685,7 +747,8 @@ fn visit_updates(
         for (bytes, bundle) in find_bundles(context, slot, slot, |key| keys.contains(&key)) {
             for run in keys.iter().filter_map(|key| bundle.find_run(*key)) {
                 if let Some(update) = run.updates.iter().find(|update| update.slot() == slot) {
-                    visit(run.certificate.key, slot, update.hash(), bytes);
+                    let hashes = (update.hash(), run.combine_hash_suffixes(slot));
+                    visit(run.certificate.key, slot, hashes, bytes);
                 }
             }
         }
@@ -696,7 +759,10 @@ fn visit_updates(
 pub fn compare_with_history(context: &mut Context, bundle: &Bundle, encoded: &[u8]) {
     let first_updates = bundle.runs().iter().map(|run| run.updates[0].update());
     let first_slot = first_updates
-        .map(|update| update.slot - u64::from(update.previous.is_some()))
+        .map(|update| {
+            let link_slot = update.previous.map_or(update.slot, |link| link.slot);
+            link_slot.max(update.slot.saturating_sub(MAX_LINK_SLOT_COUNT))
+        })
         .min();
     let mut rivals = Vec::new();
     for (bytes, held) in find_bundles(context, first_slot.unwrap_or(0), bundle.slot(), |key| {
@@ -758,15 +824,28 @@ fn make_live(context: &mut Context, item: &Received, slot: Slot, is_own: bool) {
 mod tests {
     use std::sync::Arc;
 
-    use firemesh_log::{Authority, Checkpoint, HashedUpdate, Preamble, Run, Scheme, encode_bundle};
+    use firemesh_log::{
+        Authority, Checkpoint, HashedUpdate, Identity, Link, Preamble, Run, Scheme, Update,
+        encode_bundle,
+    };
     use firemesh_types::{RadioProfile, Report, UnitKind};
 
     use super::*;
     use crate::Boot;
     use crate::rotating::tasks::intake::Intake;
-    use crate::rotating::wire::item::encode_bundle_item;
+    use crate::rotating::wire::item::{Item, encode_bundle_item};
+    use crate::rotating::wire::uplink::Uplink;
 
     const SENDER: UnitId = UnitId(1);
+
+    /// Returns the keys that `create_listener` enrols for `SENDER`.
+    fn create_sender() -> Identity {
+        let mut authority = Authority::new(&[1; 32], 500);
+        let [_, sender] = [2, 3].map(|index| {
+            (authority.enroll(&format!("unit-{index}"), UnitKind::Crew, &[index; 32])).unwrap()
+        });
+        sender
+    }
 
     /// Returns the context of unit 0, and a bundle of units 1 to 4 from `SENDER`.
     fn create_listener(radio: RadioProfile) -> (Context, Received) {
@@ -806,29 +885,47 @@ mod tests {
         (context, item)
     }
 
-    /// Known issue "Forks on a busy channel".
     #[test]
-    #[should_panic(expected = "no witness is awaited on a busy channel")]
-    fn a_large_bundle_from_outside_the_plan_awaits_a_witness() {
-        let count_unwitnessed = |idle_share| {
+    fn a_large_bundle_from_outside_the_plan_awaits_a_witness_on_an_idle_channel() {
+        let (mut context, item) = create_listener(RadioProfile::default());
+        (context.load.idle_share, context.now_ms) = (0.1, STARTUP_MS);
+        let mut search = ForkSearch::default();
+        search.observe_bundle(&context, item);
+        assert_eq!(search.unwitnessed.len(), 1);
+    }
+
+    /// Known issue "Forks under congestion".
+    #[test]
+    #[should_panic(expected = "an unlisted run gets no tip under congestion")]
+    fn an_inventory_is_answered_under_congestion() {
+        let count_tips = |congestion| {
             let (mut context, item) = create_listener(RadioProfile::default());
-            (context.load.idle_share, context.now_ms) = (idle_share, STARTUP_MS);
+            let bundle = context.decode_bundle(&item.bytes[1..]).unwrap();
+            (context.history).add_coverage(100, 1, &bundle);
+            (context.history).append_item(100, 100, &item.bytes, &mut Vec::new());
+            (context.time.slot, context.time.unix_ms) = (105, 105 * 500);
+            context.load.congestion = congestion;
+            let content = Inventory::new(100..101, 0, std::iter::empty()).encode();
+            let bytes = encode_notice(&create_sender(), 105, NoticeKind::Inventory, &content);
+            let Some(Item::Notice(notice)) = Item::decode(&bytes) else {
+                panic!("the notice does not decode");
+            };
             let mut search = ForkSearch::default();
-            search.observe_bundle(&context, item);
-            search.unwitnessed.len()
+            search.handle_notice(&mut context, &notice, &item);
+            search.tips.len()
         };
-        assert_eq!(count_unwitnessed(0.1), 1);
+        assert_eq!(count_tips(0.0), 4);
         assert_eq!(
-            count_unwitnessed(0.0),
-            1,
-            "no witness is awaited on a busy channel"
+            count_tips(2.0),
+            4,
+            "an unlisted run gets no tip under congestion"
         );
     }
 
-    /// Known issue "Lies without a proof".
+    /// Known issue "Lies without a proof". Neither node can tell the checkpoint from a true one.
     #[test]
     #[should_panic(expected = "a false checkpoint is not found without its whole span")]
-    fn a_false_checkpoint_is_found_by_a_node_that_lacks_one_of_its_runs() {
+    fn a_false_checkpoint_is_found_by_one_of_two_nodes_that_each_lack_a_run() {
         let is_found = |slots: &[Slot]| {
             let (mut context, _) = create_listener(RadioProfile::default());
             let certificate = context.replica.directory.get_current(SENDER).unwrap();
@@ -852,9 +949,86 @@ mod tests {
         };
         assert!(is_found(&[100, 101, 102]));
         assert!(
-            is_found(&[100, 102]),
+            is_found(&[100, 102]) || is_found(&[101, 102]),
             "a false checkpoint is not found without its whole span"
         );
+    }
+
+    /// Returns a bundle of `SENDER` whose update in slot 100 links to `link_slot`.
+    fn create_linked_bundle(context: &Context, item: &Received, link_slot: Slot) -> Bundle {
+        let certificate = context.replica.directory.get_current(SENDER).unwrap();
+        let update = Update {
+            slot: 100,
+            report: Report::default(),
+            previous: Some(Link {
+                slot: link_slot,
+                hash: [0; 16],
+            }),
+        };
+        let run = Run {
+            certificate: certificate.clone(),
+            updates: [HashedUpdate::new(certificate, update)]
+                .into_iter()
+                .collect(),
+            preamble: None,
+        };
+        let other = context.decode_bundle(&item.bytes[1..]).unwrap();
+        Bundle::new(100, vec![run], other.seal().clone()).unwrap()
+    }
+
+    #[test]
+    fn an_old_bundle_is_refused_if_a_link_skips_a_slot() {
+        for (link_slot, is_accepted) in [(99, true), (98, false)] {
+            let (mut context, mut item) = create_listener(RadioProfile::default());
+            (context.time.slot, context.time.unix_ms) = (110, 110 * 500);
+            let bundle = create_linked_bundle(&context, &item, link_slot);
+            item.bytes = encode_bundle_item(&encode_bundle(&bundle)).into();
+            let id = item.id;
+            Intake::default().add_bundle(&mut context, item, true);
+            assert_eq!(context.store.contains(id), is_accepted);
+        }
+    }
+
+    #[test]
+    fn an_update_inside_a_long_link_is_proved() {
+        let (mut context, mut item) = create_listener(RadioProfile::default());
+        (context.time.slot, context.time.unix_ms) = (110, 110 * 500);
+        let signer = create_sender();
+        let mut runs = create_linked_bundle(&context, &item, 90).runs().to_vec();
+        runs.push(runs[0].clone());
+        runs[1].updates[0] =
+            HashedUpdate::open_run(&signer.certificate, 95, Report::default(), None);
+        let mut items = runs.into_iter().map(|run| {
+            let seal = signer.sign_update(Scheme::Aggregate, run.head());
+            let bundle = Bundle::new(run.head().slot(), vec![run], seal).unwrap();
+            Arc::from(encode_bundle_item(&encode_bundle(&bundle)))
+        });
+        item.bytes = items.next().unwrap();
+        (context.history).append_item(110, 95, &items.next().unwrap(), &mut Vec::new());
+        Intake::default().add_bundle(&mut context, item, true);
+        assert!(
+            context
+                .replica
+                .directory
+                .get_proof(signer.certificate.key)
+                .is_some()
+        );
+    }
+
+    #[test]
+    fn an_uplink_is_refused_unless_its_run_is_self_contained() {
+        let (context, item) = create_listener(RadioProfile::default());
+        let linked = create_linked_bundle(&context, &item, 99);
+        let run = context.decode_bundle(&item.bytes[1..]).unwrap().runs()[0].clone();
+        let self_contained = Bundle::new(100, vec![run], linked.seal().clone()).unwrap();
+        for (bundle, is_accepted) in [(self_contained, true), (linked, false)] {
+            let frame = Uplink::encode(&bundle, false, &[[0; 16]]);
+            let certificate = bundle.runs()[0].certificate.clone();
+            let result = Uplink::decode(&frame, 100)
+                .unwrap()
+                .read_bundle(certificate);
+            assert_eq!(result.is_some(), is_accepted);
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ use firemesh_types::{Slot, UnitId};
 use super::acceptance::{Acceptance, Source};
 use super::catch_up::shifted_bundle::split_bundle_item;
 use super::catch_up::shifted_heads::{accept_shifted_bundle, has_newer_shifted_run};
+use super::fork_search::compare_with_history;
 use crate::rotating::context::{Context, Received, Verifier};
 use crate::rotating::parameters::*;
 use crate::rotating::state::ledger::Comparison;
@@ -58,6 +59,18 @@ impl Intake {
                 return;
             }
         };
+        // No honest link skips a slot, and later runs are not compared with one that does.
+        let has_long_link = |run: &Run| {
+            let first = run.updates[0].update();
+            (first.previous).is_some_and(|link| link.slot + 1 < first.slot)
+        };
+        if bundle.runs().iter().any(has_long_link) {
+            if item.is_signed {
+                compare_with_history(context, &bundle, encoded);
+            }
+            return (item.sender.into_iter())
+                .for_each(|unit| context.reject_data(unit, item.is_signed));
+        }
         if shift > 0 {
             return self.add_shifted_bundle(context, item, bundle, shift);
         }

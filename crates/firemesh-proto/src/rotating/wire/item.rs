@@ -60,6 +60,8 @@ pub enum NoticeKind {
     Coverage,
     /// The same, but not urgent. It is spaced apart, so that neither kind delays the other.
     BackgroundCoverage,
+    /// [`super::inventory::Inventory`].
+    Inventory,
 }
 
 /// Fingerprints of the last updates of some runs.
@@ -159,8 +161,9 @@ impl Notice<'_> {
 impl Tips {
     pub const MEAN_TIP_BYTES: usize = 2;
 
-    pub fn compute_fingerprint(salt: u32, hash: &UpdateHash) -> u16 {
-        let [high, low, ..] = compute_mac(hash, salt.into(), &[]);
+    /// `hash_suffixes` is from [`firemesh_log::Run::combine_hash_suffixes`].
+    pub fn compute_fingerprint(salt: u32, hash: &UpdateHash, hash_suffixes: u128) -> u16 {
+        let [high, low, ..] = compute_mac(hash, salt.into(), &hash_suffixes.to_le_bytes());
         u16::from_be_bytes([high, low]) >> (u16::BITS - FINGERPRINT_BITS)
     }
 

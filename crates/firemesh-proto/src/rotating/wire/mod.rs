@@ -3,6 +3,7 @@
 pub mod acknowledgement;
 pub mod broadcast;
 pub mod coverage;
+pub mod inventory;
 pub mod item;
 pub mod key_request;
 pub mod parity;
