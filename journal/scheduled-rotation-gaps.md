@@ -14,3 +14,7 @@ The test is `rotation_cannot_be_scheduled_behind_a_pending_one`.
 A failed store of `state/identity` is repeated. A new key that is valid at once was rejected: a replacement that is switched on early would silence the working device.
 The copy needs one reload or start after the installation. The service's right to write that file is untested under systemd.
 The tests are `unit_that_loses_its_state_signs_until_its_scheduled_rotation` and `failed_store_of_the_identity_is_repeated`.
+
+**Follow-up.** A model that tested this on real processes found that a device which was off at the scheduled time lost its waiting key to the next rotation's file, and that a node
+without GNSS stored no identity at all. Both copies now hold the identity in use and the waiting one, from the start on. The waiting one is in use if the new file's time is later than its own.
+The test is `waiting_identity_outlasts_the_file_of_a_later_rotation`. A file that is overwritten before any node has read it cannot be recovered, because the authority keeps no unit's secret.

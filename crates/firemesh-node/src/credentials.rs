@@ -20,11 +20,11 @@ pub(crate) struct Credentials {
     previous_file: PreviousIdentityFile,
     /// True if `previous_file` may hold an identity.
     has_previous_file: bool,
-    /// The key of the identity in the state directory.
-    stored_key: Option<KeyId>,
+    /// The keys of both identities when this boot last stored them.
+    stored_keys: Option<[KeyId; 2]>,
     /// After a failed store, when to repeat it.
     next_store_time: Monotonic,
-    /// Precedes that identity. A copy of the directory must not sign with it, because the original may.
+    /// Precedes them. A copy of the directory must not sign with them, because the original may.
     state_instance_id: Option<[u8; 32]>,
 }
 
@@ -40,14 +40,14 @@ impl Credentials {
             identity,
             previous_file: PreviousIdentityFile::new(identity_file),
             has_previous_file: false,
-            stored_key: None,
+            stored_keys: None,
             next_store_time: Monotonic::default(),
             state_instance_id: None,
             identity_file: identity_file.to_owned(),
         })
     }
 
-    /// Takes the state directory's copy of the identity that was in use. Returns that identity if the
+    /// Takes the state directory's copy of the identities. Returns one if the
     /// node must boot with it, because the identity file has been replaced by one that may not sign yet.
     pub fn restore_previous_identity(
         &mut self,
@@ -55,24 +55,16 @@ impl Credentials {
         state_instance_id: Option<[u8; 32]>,
     ) -> Option<Arc<Identity>> {
         self.state_instance_id = state_instance_id;
-        let [stored, previous] = [
+        let (stored, previous) = (
             decode_copy(state_instance_id, stored),
-            self.previous_file.read_identity(),
-        ]
-        .map(|copy| copy.filter(|copy| copy.incident == self.identity.incident));
-        let get_key = |copy: &Identity| copy.certificate.key;
-        self.stored_key = stored.as_ref().map(get_key);
-        let previous_key = previous.as_ref().map(get_key);
-        self.has_previous_file = previous_key.is_some();
-        let certificate = &self.identity.certificate;
+            self.previous_file.read_identities(),
+        );
+        self.has_previous_file = !previous.is_empty();
         let newest = (stored.into_iter().chain(previous))
-            .filter(|copy| get_key(copy).unit == certificate.key.unit)
-            .max_by_key(get_key)
-            .filter(|copy| get_key(copy) < certificate.key && certificate.first_slot > 0)?;
+            .filter(|copy| is_predecessor(copy, &self.identity))
+            .max_by_key(|copy| copy.certificate.key)?;
         self.signing_identity = Arc::new(newest);
-        if previous_key != Some(self.signing_identity.certificate.key) {
-            self.write_previous_file();
-        }
+        self.write_previous_file();
         Some(Arc::clone(&self.signing_identity))
     }
 
@@ -92,24 +84,32 @@ impl Credentials {
         identity.certificate.replacement_slot > identity.incident.to_slot(time_ms) + 1
     }
 
-    /// Returns the identity in use if the state directory lacks it. A node without GNSS never signs,
-    /// and needs it too.
+    /// Returns the identities if the state directory lacks them. A node without GNSS never signs,
+    /// and needs them too.
     pub fn take_identity_to_store(&mut self, now: Monotonic) -> Option<Vec<u8>> {
-        let (state_instance_id, key) = (
-            self.state_instance_id?,
-            self.signing_identity.certificate.key,
-        );
-        (now >= self.next_store_time && self.stored_key.replace(key) != Some(key))
-            .then(|| encode_copy(state_instance_id, &self.signing_identity))
+        let state_instance_id = self.state_instance_id?;
+        let keys =
+            [&self.signing_identity, &self.identity].map(|identity| identity.certificate.key);
+        (now >= self.next_store_time && self.stored_keys.replace(keys) != Some(keys))
+            .then(|| encode_copy(state_instance_id, &self.list_identities()))
     }
 
     pub fn handle_failed_store(&mut self, now: Monotonic) {
-        (self.stored_key, self.next_store_time) = (None, now + STORE_RETRY_INTERVAL);
+        (self.stored_keys, self.next_store_time) = (None, now + STORE_RETRY_INTERVAL);
+    }
+
+    fn list_identities(&self) -> Vec<Arc<Identity>> {
+        let mut identities = vec![
+            Arc::clone(&self.signing_identity),
+            Arc::clone(&self.identity),
+        ];
+        identities.dedup_by_key(|identity| identity.certificate.key);
+        identities
     }
 
     fn write_previous_file(&mut self) {
         self.has_previous_file = true;
-        (self.previous_file).start_write(Arc::clone(&self.signing_identity));
+        self.previous_file.start_write(self.list_identities());
     }
 
     /// A roster names its own authority, so it counts only if that is the identity's.
@@ -139,12 +139,25 @@ impl Credentials {
             key.epoch,
             current_key.epoch
         );
-        if identity.certificate.first_slot > 0 {
+        let replaced = std::mem::replace(&mut self.identity, Arc::new(identity));
+        if is_predecessor(&replaced, &self.identity) {
+            self.signing_identity = replaced;
+        }
+        if self.identity.certificate.first_slot > 0 {
             self.write_previous_file();
         }
-        self.identity = Arc::new(identity);
         Ok(Arc::clone(&self.identity))
     }
+}
+
+/// Returns whether `earlier` may have to sign until the first slot of `later`. Its own first slot has
+/// then passed, because the authority schedules no rotation behind a pending one.
+fn is_predecessor(earlier: &Identity, later: &Identity) -> bool {
+    let (first, second) = (&earlier.certificate, &later.certificate);
+    earlier.incident == later.incident
+        && first.key.unit == second.key.unit
+        && first.key < second.key
+        && first.first_slot < second.first_slot
 }
 
 /// Refuses a file of secret keys that other users can read or replace.
@@ -175,6 +188,34 @@ mod tests {
     use firemesh_types::UnitKind;
 
     use super::*;
+
+    #[test]
+    fn waiting_identity_outlasts_the_file_of_a_later_rotation() {
+        for (first_slot, expected_epoch) in [(200, 1), (50, 0)] {
+            let mut authority = Authority::new(&[1; 32], 500);
+            let first = authority.enroll("Alpha", UnitKind::Crew, &[2; 32]).unwrap();
+            let unit = first.certificate.key.unit;
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("identity.key");
+            let install_identity = |identity: Identity| {
+                fs::write(&path, identity.encode()).unwrap();
+                fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+            };
+            install_identity(first);
+            let mut credentials = Credentials::load(&path).unwrap();
+            credentials.restore_previous_identity(&[], Some([3; 32]));
+            install_identity(authority.rotate(unit, 100, &[4; 32]).unwrap());
+            credentials.reload_identity().unwrap();
+            let stored = credentials
+                .take_identity_to_store(Monotonic::default())
+                .unwrap();
+
+            install_identity(authority.rotate(unit, first_slot, &[5; 32]).unwrap());
+            let mut credentials = Credentials::load(&path).unwrap();
+            let previous = credentials.restore_previous_identity(&stored, Some([3; 32]));
+            assert_eq!(previous.unwrap().certificate.key.epoch, expected_epoch);
+        }
+    }
 
     #[test]
     fn failed_store_of_the_identity_is_repeated() {

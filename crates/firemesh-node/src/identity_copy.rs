@@ -1,4 +1,4 @@
-//! Copies of the identity that signs until a scheduled rotation, whose file has been replaced.
+//! Copies of the identities in use and in waiting, because a scheduled rotation replaces their file.
 //!
 //! A copy starts with an id that no copy of its file shares, because two devices must not sign with it.
 
@@ -27,12 +27,18 @@ pub(crate) fn read_file_instance_id(path: &Path) -> Option<[u8; 32]> {
     Some(blake3::hash(&fields.map(u128::to_le_bytes).concat()).into())
 }
 
-pub(crate) fn encode_copy(instance_id: [u8; 32], identity: &Identity) -> Vec<u8> {
-    [&instance_id[..], &identity.encode()].concat()
+pub(crate) fn encode_copy(instance_id: [u8; 32], identities: &[Arc<Identity>]) -> Vec<u8> {
+    let files = Vec::from_iter(identities.iter().map(|identity| identity.encode()));
+    postcard::to_stdvec(&(instance_id, files)).expect("byte strings serialize to a Vec")
 }
 
-pub(crate) fn decode_copy(instance_id: Option<[u8; 32]>, bytes: &[u8]) -> Option<Identity> {
-    Identity::decode(bytes.strip_prefix(&instance_id?)?).ok()
+pub(crate) fn decode_copy(instance_id: Option<[u8; 32]>, bytes: &[u8]) -> Vec<Identity> {
+    match postcard::from_bytes::<([u8; 32], Vec<Vec<u8>>)>(bytes) {
+        Ok((id, files)) if Some(id) == instance_id => {
+            Vec::from_iter(files.iter().filter_map(|file| Identity::decode(file).ok()))
+        }
+        _ => Vec::new(),
+    }
 }
 
 /// The copy beside the identity file, which outlasts the state directory. It is changed in place,
@@ -44,17 +50,20 @@ impl PreviousIdentityFile {
         Self(identity_file.with_added_extension("previous"))
     }
 
-    pub fn read_identity(&self) -> Option<Identity> {
-        decode_copy(read_file_instance_id(&self.0), &fs::read(&self.0).ok()?)
+    pub fn read_identities(&self) -> Vec<Identity> {
+        decode_copy(
+            read_file_instance_id(&self.0),
+            &fs::read(&self.0).unwrap_or_default(),
+        )
     }
 
-    pub fn start_write(&self, identity: Arc<Identity>) {
+    pub fn start_write(&self, identities: Vec<Arc<Identity>>) {
         self.start_change(move |path| {
             let mut options = File::options();
             let mut file =
                 (options.write(true).create(true).truncate(false).mode(0o600)).open(path)?;
             let instance_id = read_file_instance_id(path).ok_or(io::ErrorKind::NotFound)?;
-            let bytes = encode_copy(instance_id, &identity);
+            let bytes = encode_copy(instance_id, &identities);
             file.write_all(&bytes)?;
             file.set_len(bytes.len() as u64)?;
             file.sync_all()

@@ -4,8 +4,8 @@
 mod convergence;
 mod durability;
 mod forks;
-mod known_issues;
 mod mesh;
 mod radio;
+mod random_operations;
 mod rejoin;
 mod retired_keys;

@@ -1,4 +1,6 @@
-//! What a revocation or rotation does when its source fails, or an earlier authority issued it.
+//! How revocations and rotations spread, and what becomes of the last positions under retired keys.
+
+use std::sync::Arc;
 
 use firemesh_log::{Authority, Record, decode_record_file};
 use firemesh_types::{FeedEvent, SigningState, Trust, UnitId};
@@ -200,4 +202,57 @@ fn new_device_passes_on_the_hop_key_in_use_behind_pending_ones() {
     mesh.start_node(5);
     assert!(mesh.run_until(15, |nodes| nodes[0].get_entry(5).is_some()));
     assert_eq!(mesh.get_status(0).hop_key_epoch, 1);
+}
+
+#[test]
+fn last_position_under_a_replaced_key_reaches_a_node_that_never_held_it() {
+    let mut mesh = Mesh::start(3);
+    mesh.kill_node(2);
+    mesh.run_for(6);
+    let rotation = mesh.rotate_key(2);
+    mesh.submit_records(0, &[rotation]);
+    mesh.enroll_units(1);
+    mesh.start_node(3);
+    mesh.run_for(20);
+    assert!(mesh.nodes[0].get_entry(2).is_some() && mesh.nodes[3].get_entry(0).is_some());
+    assert!(
+        mesh.nodes[3].get_entry(2).is_some(),
+        "the last position is not fetched"
+    );
+}
+
+#[test]
+fn last_position_stays_until_the_new_key_has_a_fix() {
+    let mut mesh = Mesh::start(3);
+    mesh.kill_node(2);
+    let seed = mesh.make_seed();
+    let identity = mesh.authority.rotate(UnitId(2), 0, &seed).unwrap();
+    mesh.submit_records(0, &[Record::Certificate(identity.certificate.clone())]);
+    mesh.run_for(6);
+    let has_fix = |node: &Node| node.get_entry(2).unwrap().report.fix.is_some();
+    assert!(has_fix(&mesh.nodes[0]));
+    (mesh.nodes[2].identity, mesh.nodes[2].has_fix) = (Arc::new(identity), false);
+    mesh.start_node(2);
+    mesh.run_for(15);
+    assert!(has_fix(&mesh.nodes[0]), "the last position is dropped");
+}
+
+#[test]
+fn last_position_of_a_revoked_unit_reaches_a_node_that_was_out_of_range() {
+    let mut mesh = Mesh::start(2);
+    mesh.nodes[0].partition = 1;
+    mesh.enroll_units(1);
+    mesh.start_node(2);
+    mesh.run_for(10);
+    mesh.kill_node(2);
+    let revocation = mesh.revoke_unit(2);
+    (0..2).for_each(|index| mesh.submit_records(index, &revocation));
+    mesh.run_for(20);
+    mesh.nodes[0].partition = 0;
+    assert!(mesh.run_until(10, |nodes| nodes[0].get_entry(2).is_some()));
+    let entries = [0, 1].map(|index| mesh.nodes[index].get_entry(2).unwrap());
+    assert_eq!(
+        (entries[0].trust, entries[0].report),
+        (Trust::Revoked, entries[1].report)
+    );
 }

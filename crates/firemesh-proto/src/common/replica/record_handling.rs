@@ -256,6 +256,13 @@ impl<Chains: ChainStore> Replica<Chains> {
             .collect()
     }
 
+    /// Returns each unit that has a revocation or a rotation, once.
+    pub fn iter_units_with_retired_key(&self) -> impl Iterator<Item = UnitId> {
+        let mut previous = None;
+        (self.retiring_ids.keys().map(|key| key.unit))
+            .filter(move |unit| previous.replace(*unit) != Some(*unit))
+    }
+
     /// Returns whether the record with `id` must wait until a neighbour has the newest hop key.
     pub fn is_record_withheld(&self, id: u64) -> bool {
         self.is_withholding_records() && self.retirement_gate.contains(id)

@@ -84,11 +84,9 @@ impl<Chains: ChainStore> Replica<Chains> {
     ) {
         let run = &bundle.runs()[run_index];
         let key = run.certificate.key;
-        // A retired key moves no entry, but its last position from before the boot is better than none.
-        let boot_ms = time.unix_ms - self.get_uptime(time.now).as_millis() as i64;
-        let is_last_position = self.directory.get_trust(key) != Trust::Trusted
-            && !self.picture.has_entry(key.unit)
-            && self.get_incident().to_start_ms(bundle.slot()) < boot_ms;
+        // A retired key moves no entry, but its last position is better than none.
+        let is_last_position =
+            self.directory.get_trust(key) != Trust::Trusted && !self.picture.has_entry(key.unit);
         if is_last_position || self.get_showable_run(time, bundle, run_index).is_some() {
             let trust = self.get_shown_trust(key);
             (self.picture).restore_update(key, run.head(), trust, outputs);

@@ -14,7 +14,7 @@ use super::records::{
     URGENT_RANK, compute_last_item_id, count_sync_bytes, get_rank, push_record, queue_head,
     queue_perimeter, queue_record,
 };
-use super::synchronizer::Synchronizer;
+use super::synchronizer::{Synchronizer, get_compared_slot};
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 use crate::common::records::{HeldRecord, RecordKind};
@@ -541,9 +541,7 @@ fn answer_records(
 fn answer_heads(context: &mut Context, request: &Request, ranking: &Ranking) -> usize {
     let cutoff = context.timing.get_silence_cutoff(context.time.slot);
     let queue_newer = |&(unit, slot): &(UnitId, u64)| {
-        let head_slot = context
-            .ledger
-            .get_head_slot(unit, &context.replica.directory);
+        let head_slot = get_compared_slot(context, unit);
         if (slot.saturating_add(1)..cutoff).contains(&head_slot)
             && !(context.ledger.get_head(unit))
                 .is_some_and(|head| ranking.is_redundant(context, head.item.id, false))

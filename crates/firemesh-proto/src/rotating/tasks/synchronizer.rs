@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use firemesh_types::{Slot, UnitId};
 use rand::Rng;
 
+use super::catch_up::shifted_bundle::split_bundle_item;
 use super::puller::send_request;
 use super::records::{offer_records_in_frames, push_record};
 use super::surveyor::Surveyor;
@@ -34,6 +35,11 @@ const CONFLICT_SHARE: Share = Share {
     frame_bytes: 350,
     double_cost_congestion: 0.5,
 };
+
+/// Stands for a head under a retired key. It is later than none, and earlier than any under the current key.
+const RETIRED_HEAD_SLOT: Slot = 1;
+/// Above the lag of any head under a current key.
+const RETIRED_HEAD_LAG: u64 = 1 << 30;
 
 /// A node that has a position is in its own picture by this uptime.
 const UNLOCATED_MS: Ms = 4000;
@@ -184,8 +190,7 @@ impl Synchronizer {
         (context.replica.announced_perimeter)
             .observe_version(context.time.now, digest.records.perimeter_version);
         let (now_ms, cutoff) = (context.now_ms, context.timing.get_silence_cutoff(slot));
-        let (head_count, silent_lag) =
-            (context.ledger).summarize_heads(cutoff, &context.replica.directory);
+        let (head_count, silent_lag) = summarize_heads(context, cutoff);
         let ordering = match digest.head_count.cmp(&head_count) {
             // Under congestion a sender can lack some units for long, and have newer heads of others.
             Ordering::Less
@@ -535,13 +540,41 @@ fn list_certificate_bounds(context: &mut Context, holder: UnitId) -> Vec<UnitId>
     bounds
 }
 
-/// Includes the units without a head, at slot 0.
+/// Returns `Digest::head_count` and `Digest::silent_lag`. Of a head under a retired key only the
+/// presence counts, because such a key moves no entry.
+pub fn summarize_heads(context: &Context, cutoff: Slot) -> (u16, u64) {
+    let directory = &context.replica.directory;
+    let summary = context.ledger.summarize_heads(cutoff, directory);
+    (context.replica.iter_units_with_retired_key())
+        .filter(|unit| get_compared_slot(context, *unit) == RETIRED_HEAD_SLOT)
+        .fold(summary, |(count, lag), unit| {
+            (
+                count + 1,
+                lag + RETIRED_HEAD_LAG * u64::from(directory.has_current(unit)),
+            )
+        })
+}
+
+/// Returns the slot by which requests compare the unit's head, or 0 without one.
+pub fn get_compared_slot(context: &Context, unit: UnitId) -> Slot {
+    match context.ledger.get_head(unit) {
+        Some(head) if context.replica.directory.is_current(head.key) => head.slot,
+        // No node takes a shifted run under a retired key.
+        Some(head) if split_bundle_item(&head.item.bytes).0 == 0 => RETIRED_HEAD_SLOT,
+        _ => 0,
+    }
+}
+
+/// Includes the units without a head, at slot 0, also if they are revoked.
 fn list_silent_heads(context: &Context, cutoff: Slot) -> Vec<(UnitId, Slot)> {
     let directory = &context.replica.directory;
-    let heads = directory
-        .iter_current()
-        .map(|unit| (unit, context.ledger.get_head_slot(unit, directory)));
-    heads.filter(|(_, slot)| *slot < cutoff).collect()
+    let units = (0..directory.get_unit_count() as u16).map(UnitId);
+    let heads = units.map(|unit| (unit, get_compared_slot(context, unit)));
+    let is_requested = |&(unit, slot): &(UnitId, Slot)| match directory.has_current(unit) {
+        true => slot < cutoff,
+        false => slot == 0 && !directory.get_certificates(unit).is_empty(),
+    };
+    heads.filter(is_requested).collect()
 }
 
 /// Returns the `heads` that fit `max_bytes`, cyclically from `first_unit`, and the first unit that

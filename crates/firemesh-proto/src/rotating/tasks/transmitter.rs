@@ -6,7 +6,7 @@ use rand::Rng;
 
 use super::acknowledger::choose_acknowledgers;
 use super::surveyor::Surveyor;
-use super::synchronizer::compute_certificate_checksum;
+use super::synchronizer::{compute_certificate_checksum, summarize_heads};
 use super::tagger::Tagger;
 use crate::Output;
 use crate::common::budget::Budget;
@@ -559,8 +559,7 @@ fn make_digest(context: &Context, room: usize) -> Digest {
         .take(max_count);
     let (queued, others): (Vec<_>, Vec<_>) =
         listed.partition(|(id, is_pushed)| *is_pushed && context.outbox.is_pending(*id));
-    let (head_count, silent_lag) =
-        (context.ledger).summarize_heads(cutoff, &context.replica.directory);
+    let (head_count, silent_lag) = summarize_heads(context, cutoff);
     Digest {
         queued_count: queued.len() as u8,
         items: [queued, others].concat(),
