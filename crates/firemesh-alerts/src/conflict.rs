@@ -39,6 +39,10 @@ pub(crate) fn find_conflicts(
             let [(first_unit, first), (second_unit, second)] =
                 drone_indexes.map(|drone_index| &drones[drone_index]);
             let pair = [*first_unit, *second_unit];
+            // The own unit can have a signed and an unsigned position.
+            if first_unit == second_unit {
+                continue;
+            }
             let find_approach = |scale| {
                 Some(compute_approach(first, second, separation, scale))
                     .filter(|approach| approach.separation_ratio < 1.0)

@@ -21,6 +21,14 @@ pub struct MonitoredUnit {
     pub entry: Option<PictureEntry>,
 }
 
+/// The newest fix of the node's own receiver, which the unit's entry does not show.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UnsignedFix {
+    pub aged_fix: AgedFix,
+    /// The entry is an older position of the same device. Otherwise both raise alerts.
+    pub supersedes_entry: bool,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PassTime {
     /// Times the delays, so that a correction of GNSS time neither shortens nor extends them.
@@ -36,6 +44,8 @@ pub struct Alert {
     pub raised_ms: Option<UnixMs>,
     /// The latest pass did not find the cause.
     pub is_clearing: bool,
+    /// The unit whose position in `cause` is unsigned, and that position.
+    pub unsigned_fix: Option<(UnitId, AgedFix)>,
     confirmed_monotonic_ms: u64,
 }
 
@@ -53,6 +63,7 @@ pub struct AlertMonitor {
     alerts: BTreeMap<AlertKey, Alert>,
     /// When each heard unit without a position of known age was first seen in that state.
     unknown_age_start_ms: BTreeMap<UnitId, u64>,
+    unsigned_fix: Option<(UnitId, UnsignedFix)>,
     time: PassTime,
     transitions: Vec<Transition>,
 }
@@ -73,6 +84,7 @@ impl AlertMonitor {
             crew_monitor: None,
             alerts: BTreeMap::new(),
             unknown_age_start_ms: BTreeMap::new(),
+            unsigned_fix: None,
             time: PassTime::default(),
             transitions: Vec::new(),
         }
@@ -80,6 +92,11 @@ impl AlertMonitor {
 
     pub fn set_burned_ground(&mut self, burned_ground: Option<BurnedGround>) {
         self.crew_monitor = burned_ground.map(|ground| CrewMonitor::new(ground, self.config));
+    }
+
+    /// Gives the following passes the own unit's position, while the node cannot sign it.
+    pub fn set_unsigned_fix(&mut self, unsigned_fix: Option<(UnitId, UnsignedFix)>) {
+        self.unsigned_fix = unsigned_fix;
     }
 
     /// Returns the alerts of the latest pass, ordered by kind and unit.
@@ -100,36 +117,41 @@ impl AlertMonitor {
         // A drone leaves the search for conflicts only once it is overdue.
         let max_drone_age_s = separation.max_age_s.max(self.config.drone_overdue_s);
         let max_drone_age_ms = (max_drone_age_s * 1000.0) as u64;
-        let mut drones = Vec::new();
+        let (mut drones, mut unsigned_drone) = (Vec::new(), None);
         for monitored in units {
             let unit = monitored.unit;
             if monitored.is_marked {
-                self.confirm_alert(unit, Cause::Untrusted);
+                self.confirm_alert(unit, Cause::Untrusted, None);
             }
-            let Some(entry) = &monitored.entry else {
-                continue;
-            };
-            let age_ms =
-                (time.gnss_ms).and_then(|now| compute_fix_age_ms(entry, self.slot_ms, now));
-            if let Some(cause) = self.assess_age(monitored.kind, entry, age_ms) {
-                self.confirm_alert(unit, cause);
-            }
-            // A position of unknown age still alerts, with the widest margins.
-            let age_ms = age_ms.unwrap_or(match monitored.kind {
-                UnitKind::Drone => max_drone_age_ms,
-                UnitKind::Crew => u64::MAX,
+            let signed = monitored.entry.as_ref().and_then(|entry| {
+                let age_ms =
+                    (time.gnss_ms).and_then(|now| compute_fix_age_ms(entry, self.slot_ms, now));
+                if let Some(cause) = self.assess_age(monitored.kind, entry, age_ms) {
+                    self.confirm_alert(unit, cause, None);
+                }
+                // A position of unknown age still alerts, with the widest margins.
+                let age_ms = age_ms.unwrap_or(match monitored.kind {
+                    UnitKind::Drone => max_drone_age_ms,
+                    UnitKind::Crew => u64::MAX,
+                });
+                entry.report.fix.map(|fix| AgedFix { fix, age_ms })
             });
-            let aged_fix = entry.report.fix.map(|fix| AgedFix { fix, age_ms });
+            let unsigned = (self.unsigned_fix).and_then(|(own, fix)| (own == unit).then_some(fix));
+            let signed = signed.filter(|_| !unsigned.is_some_and(|fix| fix.supersedes_entry));
+            let unsigned = unsigned.map(|unsigned| unsigned.aged_fix);
             match monitored.kind {
-                UnitKind::Drone if time.gnss_ms.is_some() && age_ms <= max_drone_age_ms => {
-                    drones.extend(aged_fix.map(|fix| (unit, Motion::new(&fix, &separation))));
+                UnitKind::Drone => {
+                    let is_current =
+                        |fix: &AgedFix| time.gnss_ms.is_some() && fix.age_ms <= max_drone_age_ms;
+                    let unsigned = unsigned.filter(is_current);
+                    let fixes = signed.filter(is_current).into_iter().chain(unsigned);
+                    drones.extend(fixes.map(|fix| (unit, Motion::new(&fix, &separation))));
+                    unsigned_drone = unsigned.map(|own| (unit, own)).or(unsigned_drone);
                 }
-                UnitKind::Drone => {}
-                UnitKind::Crew => {
-                    if let Some(cause) = self.assess_crew(unit, aged_fix) {
-                        self.confirm_alert(unit, cause);
-                    }
+                UnitKind::Crew if monitored.entry.is_some() || unsigned.is_some() => {
+                    self.confirm_crew_alert(unit, signed, unsigned);
                 }
+                UnitKind::Crew => {}
             }
         }
 
@@ -139,7 +161,8 @@ impl AlertMonitor {
                 other_unit,
                 approach,
             };
-            self.confirm_alert(unit, cause);
+            let unsigned_fix = unsigned_drone.filter(|(own, _)| [unit, other_unit].contains(own));
+            self.confirm_alert(unit, cause, unsigned_fix);
         }
 
         let clear_delay_ms = (self.config.clear_delay_s * 1000.0) as u64;
@@ -148,6 +171,28 @@ impl AlertMonitor {
         });
         (self.transitions).extend(cleared_alerts.map(|(_, alert)| Transition::Cleared(alert)));
         std::mem::take(&mut self.transitions)
+    }
+
+    /// The more urgent cause counts, and of two equal ones that of the unsigned fix.
+    fn confirm_crew_alert(
+        &mut self,
+        unit: UnitId,
+        signed: Option<AgedFix>,
+        unsigned: Option<AgedFix>,
+    ) {
+        let signed_cause = (signed.is_some() || unsigned.is_none())
+            .then(|| Some((self.assess_crew(unit, signed)?, None)));
+        let unsigned_cause =
+            unsigned.map(|own| Some((self.assess_crew(unit, Some(own))?, Some((unit, own)))));
+        let causes = [signed_cause, unsigned_cause]
+            .into_iter()
+            .flatten()
+            .flatten();
+        if let Some((cause, unsigned_fix)) =
+            causes.max_by_key(|(cause, _)| matches!(cause, Cause::InsideBurnedGround(_)))
+        {
+            self.confirm_alert(unit, cause, unsigned_fix);
+        }
     }
 
     /// Only a position outside the perimeter ends an alert, never the loss of either.
@@ -186,7 +231,12 @@ impl AlertMonitor {
         (age_ms as f64 > overdue_s * 1000.0).then_some(Cause::Overdue { age_ms })
     }
 
-    fn confirm_alert(&mut self, unit: UnitId, cause: Cause) {
+    fn confirm_alert(
+        &mut self,
+        unit: UnitId,
+        cause: Cause,
+        unsigned_fix: Option<(UnitId, AgedFix)>,
+    ) {
         let key = match cause {
             Cause::DroneConflict { other_unit, .. } => AlertKey::Conflict([unit, other_unit]),
             Cause::InsideBurnedGround(_) | Cause::NearBurnedGround(_) => {
@@ -202,6 +252,7 @@ impl AlertMonitor {
             cause,
             raised_ms: (continued.and_then(|alert| alert.raised_ms)).or(self.time.gnss_ms),
             is_clearing: false,
+            unsigned_fix,
             confirmed_monotonic_ms: self.time.monotonic_ms,
         };
         self.alerts.insert(key, alert);

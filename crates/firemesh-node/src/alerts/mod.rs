@@ -24,6 +24,7 @@ pub use self::report::*;
 use crate::clock::read_monotonic_clock;
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
+use crate::position::find_unsigned_fix;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -141,6 +142,8 @@ impl EvaluatorState {
             });
             self.units.extend(units);
             let now = read_monotonic_clock();
+            let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
+            self.monitor.set_unsigned_fix(unsigned_fix);
             PassTime {
                 monotonic_ms: now.micros / 1000,
                 gnss_ms: state.get_gnss_time_ms(now),

@@ -5,7 +5,7 @@ use firemesh_interop::time::try_format_time;
 use firemesh_types::{Trust, UnitId, UnixMs};
 use serde::{Deserialize, Serialize};
 
-use crate::shared::NodeState;
+use crate::shared::{NodeState, UnitState};
 
 /// The body of `GET /v1/alerts`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,7 +128,14 @@ impl Alert {
         let units: Vec<_> = (unit_ids.iter())
             .filter_map(|id| state.units.get(id.to_index())?.as_ref())
             .collect();
-        let position = (units.first()).and_then(|unit| Some(unit.entry?.report.fix?.to_gnss_fix()));
+        let get_unsigned_fix = |unit: &UnitState| {
+            (alert.unsigned_fix).and_then(|(own, fix)| (own == unit.profile.unit).then_some(fix))
+        };
+        let position = units.first().and_then(|unit| match get_unsigned_fix(unit) {
+            Some(unsigned) => Some(unsigned.fix),
+            None => unit.entry?.report.fix,
+        });
+        let position = position.map(|fix| fix.to_gnss_fix());
         Self {
             id,
             kind,
@@ -139,10 +146,14 @@ impl Alert {
             trust: (units.iter().map(|unit| state.get_trust(unit)))
                 .find(|&trust| trust != Trust::Trusted)
                 .unwrap_or(Trust::Trusted),
-            is_from_before_restart: (units.iter().filter_map(|unit| unit.entry))
+            is_from_before_restart: (units.iter())
+                .filter_map(|unit| unit.entry.filter(|_| get_unsigned_fix(unit).is_none()))
                 .any(|entry| entry.is_from_before_restart),
             position_age_ms: units.iter().try_fold(0, |max_age_ms, unit| {
-                let age_ms = compute_fix_age_ms(unit.entry.as_ref()?, state.slot_ms, now_ms?)?;
+                let age_ms = match get_unsigned_fix(unit) {
+                    Some(unsigned) => unsigned.age_ms,
+                    None => compute_fix_age_ms(unit.entry.as_ref()?, state.slot_ms, now_ms?)?,
+                };
                 Some(age_ms.max(max_age_ms))
             }),
             latitude_deg: position.map(|position| position.latitude_deg),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::Monotonic;
+use firemesh_types::{Fix, Monotonic};
 use serde::{Deserialize, Serialize};
 
 /// It spans two missed epochs of a 1 Hz receiver.
@@ -31,6 +31,8 @@ pub struct SourceHealth {
     pub last_data_at: Option<Monotonic>,
     /// `None` after an epoch without a fix.
     pub last_fix_at: Option<Monotonic>,
+    /// With the time at which it was read. It outlasts the loss of the fix.
+    pub newest_fix: Option<(Monotonic, Fix)>,
 }
 
 impl SourceHealth {

@@ -5,6 +5,7 @@ mod health;
 mod own_position;
 mod replay;
 mod sink;
+mod unsigned;
 
 use std::io::{self, BufRead, Read};
 use std::num::NonZeroU8;
@@ -23,6 +24,7 @@ pub use health::{SourceHealth, SourceState, SourceStatus};
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
+pub(crate) use unsigned::find_unsigned_fix;
 
 /// gpsd's longest line is 10,240 bytes. A longer one is read in pieces, which do not parse.
 const MAX_LINE_BYTES: u64 = 16_384;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, format_time};
+use firemesh_types::Fix;
 
 use super::{OwnPosition, PositionSource};
 use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
@@ -49,6 +50,7 @@ impl EpochSink {
     /// Takes the result of decoding each line or message, even an empty one.
     pub fn send_epochs(&mut self, epochs: impl IntoIterator<Item = ReceiverEpoch>) {
         let (read_at, mut has_fix) = (read_monotonic_clock(), None);
+        let mut newest_fix = None;
         for ReceiverEpoch {
             mut epoch,
             geoid_separation_m,
@@ -77,6 +79,7 @@ impl EpochSink {
             }
             if let Some(fix) = epoch.fix {
                 self.own_position.set_fix(read_at, fix);
+                newest_fix = Fix::quantize(epoch.time_ms, &fix).map(|fix| (read_at, fix));
             }
             has_fix = Some(epoch.fix.is_some());
             self.handle.send_command(Command::Gnss { epoch, read_at });
@@ -84,6 +87,7 @@ impl EpochSink {
         self.handle.update_state(|state| {
             if let Some(health) = &mut state.position_source {
                 health.last_data_at = Some(read_at);
+                health.newest_fix = newest_fix.or(health.newest_fix);
                 if let Some(has_fix) = has_fix {
                     health.last_fix_at = has_fix.then_some(read_at);
                 }

@@ -17,4 +17,5 @@ mod restarts;
 mod samples;
 mod submissions;
 mod traffic;
+mod unsigned_position;
 mod upgrade;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use firemesh_interop::cot::CotAlert;
-use firemesh_types::UnitId;
+use firemesh_types::{Fix, GnssFix, UnitId};
 
 use super::source::EventSource;
 use crate::alerts::{Alert, AlertKind, IncompleteReason};
@@ -21,8 +21,16 @@ pub(super) struct AlertStream {
     sent_alerts: BTreeMap<String, SentAlert>,
 }
 
-struct SentAlert {
+/// Where an alert is shown.
+#[derive(Clone, Copy)]
+struct Location {
     unit: UnitId,
+    /// Without a height. `None` stands for the unit's last position.
+    fix: Option<Fix>,
+}
+
+struct SentAlert {
+    location: Location,
     alert: CotAlert,
     next_send_time: Instant,
     /// Zero while the alert is active.
@@ -34,12 +42,14 @@ impl AlertStream {
     pub fn encode_due_events(&mut self, source: &EventSource) -> Vec<String> {
         let now = Instant::now();
         let mut active_alerts: BTreeMap<_, _> = (list_alerts(source).into_iter())
-            .map(|(unit, alert)| (alert.id.clone(), (unit, alert)))
+            .map(|(location, alert)| (alert.id.clone(), (location, alert)))
             .collect();
         self.sent_alerts.retain(|id, sent| {
             match active_alerts.remove(id) {
-                Some((_, alert)) if sent.cancellation_count == 0 => sent.alert = alert,
-                Some((unit, alert)) => *sent = SentAlert::new(unit, alert, now),
+                Some(active) if sent.cancellation_count == 0 => {
+                    (sent.location, sent.alert) = active
+                }
+                Some((location, alert)) => *sent = SentAlert::new(location, alert, now),
                 None => {
                     (sent.cancellation_count, sent.next_send_time) =
                         (sent.cancellation_count + 1, now)
@@ -48,8 +58,9 @@ impl AlertStream {
             sent.cancellation_count <= CANCELLATION_COUNT
         });
         let new_alerts = active_alerts.into_iter();
-        (self.sent_alerts)
-            .extend(new_alerts.map(|(id, (unit, alert))| (id, SentAlert::new(unit, alert, now))));
+        (self.sent_alerts).extend(
+            new_alerts.map(|(id, (location, alert))| (id, SentAlert::new(location, alert, now))),
+        );
         (self.sent_alerts.values_mut())
             .filter(|sent| sent.next_send_time <= now)
             .filter_map(|sent| sent.encode_event(source, now))
@@ -58,9 +69,9 @@ impl AlertStream {
 }
 
 impl SentAlert {
-    fn new(unit: UnitId, alert: CotAlert, now: Instant) -> Self {
+    fn new(location: Location, alert: CotAlert, now: Instant) -> Self {
         Self {
-            unit,
+            location,
             alert,
             next_send_time: now,
             cancellation_count: 0,
@@ -69,7 +80,7 @@ impl SentAlert {
 
     fn encode_event(&mut self, source: &EventSource, now: Instant) -> Option<String> {
         let (unit, trust, now_ms) = source.handle.read_state(|state| {
-            let unit = state.units.get(self.unit.to_index())?.as_ref()?;
+            let unit = state.units.get(self.location.unit.to_index())?.as_ref()?;
             Some((
                 unit.clone(),
                 state.get_trust(unit),
@@ -77,6 +88,9 @@ impl SentAlert {
             ))
         })?;
         let fix = unit.entry.and_then(|entry| entry.report.fix);
+        // The own unit's alert may be at an unsigned position.
+        let is_elsewhere = |at: &Fix| fix.is_none_or(|fix| fix.compute_distance_m(at) > 0.0);
+        let fix = self.location.fix.filter(is_elsewhere).or(fix);
         self.next_send_time = now + REPEAT_INTERVAL;
         let style = &source.style;
         // The next repeat precedes this.
@@ -90,8 +104,8 @@ impl SentAlert {
     }
 }
 
-/// Returns each alert with the unit at which it is shown.
-fn list_alerts(source: &EventSource) -> Vec<(UnitId, CotAlert)> {
+/// Returns each alert with its location.
+fn list_alerts(source: &EventSource) -> Vec<(Location, CotAlert)> {
     if source.alert_kinds.is_empty() {
         return Vec::new();
     }
@@ -111,9 +125,35 @@ fn list_alerts(source: &EventSource) -> Vec<(UnitId, CotAlert)> {
         });
     (report.alerts.iter().flatten())
         .filter(|alert| source.alert_kinds.contains(&alert.kind))
-        .map(|alert| (alert.unit_ids[0], convert_alert(alert)))
-        .chain(gaps.map(|alert| (own_unit, alert)))
+        .map(|alert| (locate_alert(alert), convert_alert(alert)))
+        .chain(gaps.map(|alert| {
+            (
+                Location {
+                    unit: own_unit,
+                    fix: None,
+                },
+                alert,
+            )
+        }))
         .collect()
+}
+
+fn locate_alert(alert: &Alert) -> Location {
+    let fix =
+        (alert.latitude_deg.zip(alert.longitude_deg)).and_then(|(latitude_deg, longitude_deg)| {
+            let position = GnssFix {
+                latitude_deg,
+                longitude_deg,
+                altitude_hae_m: None,
+                ground_velocity_mps: None,
+                climb_mps: None,
+            };
+            Fix::quantize(0, &position)
+        });
+    Location {
+        unit: alert.unit_ids[0],
+        fix,
+    }
 }
 
 fn convert_alert(alert: &Alert) -> CotAlert {
