@@ -1,11 +1,13 @@
 //! gpsd's JSON protocol: time-position-velocity (TPV) reports.
 //!
 //! gpsd reports a 3D fix whenever GGA has an altitude, and drops some datums, so the receiver's
-//! own sentences are read too. They can only withdraw a height or a fix.
+//! own sentences are read too. They can withdraw a height or a fix, and add VTG's velocity,
+//! which gpsd reports only beside RMC.
 
 use firemesh_types::UnixMs;
 use serde::Deserialize;
 
+use crate::datum_confirmation::{DatumConfirmation, PENDING_WARNING};
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
 use crate::gpsd_selection::DeviceSelector;
 use crate::nmea::NmeaDecoder;
@@ -33,6 +35,7 @@ const WGS84_DATUM_NAMES: [&str; 7] = ["WGS84", "WGS 84", "W84", "PE90", "P90", "
 pub struct GpsdDecoder {
     selector: DeviceSelector,
     receiver: Receiver,
+    datum_confirmation: DatumConfirmation,
     warning: Option<String>,
 }
 
@@ -65,7 +68,9 @@ impl GpsdDecoder {
 
     /// Starts a new connection. What is known of gpsd's devices stays.
     pub fn reset_receiver(&mut self) {
-        self.receiver = Receiver::default();
+        let previous = std::mem::take(&mut self.receiver);
+        (self.datum_confirmation)
+            .restart(previous.other_datum.is_some() || previous.sentences.has_other_datum());
     }
 
     /// Returns the epochs that `line` completes. Other classes and malformed lines are skipped.
@@ -74,6 +79,11 @@ impl GpsdDecoder {
         if line.starts_with(b"$") {
             for ReceiverEpoch { epoch, .. } in self.receiver.sentences.decode_line(line) {
                 self.receiver.no_fix_time_ms = epoch.fix.is_none().then_some(epoch.time_ms);
+            }
+            if let Some(velocity_mps) = self.receiver.sentences.take_vtg_velocity_mps()
+                && self.receiver.shared_report_count == 0
+            {
+                self.receiver.assembler.push_untimed_velocity(velocity_mps);
             }
             return epochs;
         }
@@ -146,6 +156,17 @@ impl GpsdDecoder {
             is_invalid |= receiver.no_fix_time_ms == time_ms;
             receiver.sentences.is_height_assumed()
         };
+        if report.datum.is_some()
+            || receiver.shared_report_count == 0 && receiver.sentences.has_declared_datum()
+        {
+            self.datum_confirmation.confirm();
+        } else if let Some(time_ms) = time_ms.filter(|_| report.mode >= MODE_2D) {
+            self.datum_confirmation.count_position(time_ms);
+        }
+        if self.datum_confirmation.is_pending() {
+            is_invalid = true;
+            self.warning.get_or_insert_with(|| PENDING_WARNING.into());
+        }
         // gpsd may split an epoch into several reports, and the first may not know the mode yet.
         if report.mode != MODE_UNKNOWN
             && let Some(time_ms) = time_ms

@@ -2,6 +2,7 @@
 
 mod climb;
 pub mod cot;
+mod datum_confirmation;
 mod epoch;
 pub mod geoid;
 pub mod gpsd;

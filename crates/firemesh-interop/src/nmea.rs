@@ -6,6 +6,7 @@
 
 use jiff::civil::{Date, Time};
 
+use crate::datum_confirmation::{DatumConfirmation, PENDING_WARNING};
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, is_plausible};
 use crate::time::DAY_MS;
 use crate::velocity::to_ground_velocity_mps;
@@ -37,6 +38,10 @@ pub struct NmeaDecoder {
     datum: Datum,
     /// A DTM prevails over a PGRMM, because it describes the sentences and not the display.
     has_dtm: bool,
+    has_pgrmm: bool,
+    datum_confirmation: DatumConfirmation,
+    /// From the latest VTG, until it is taken.
+    vtg_velocity_mps: Option<[f64; 2]>,
     /// In the order of [`Observation::parts`].
     empty_sentence_filters: [EmptySentenceFilter; 2],
 }
@@ -79,6 +84,13 @@ impl EmptySentenceFilter {
 }
 
 impl NmeaDecoder {
+    /// Starts a new connection. After another datum than WGS 84, positions await a declaration.
+    pub fn reset_receiver(&mut self) {
+        let mut previous = std::mem::take(self);
+        (previous.datum_confirmation).restart(previous.has_other_datum());
+        self.datum_confirmation = previous.datum_confirmation;
+    }
+
     /// Returns the epochs that `line` completes. Sentences with a bad checksum are skipped.
     pub fn decode_line(&mut self, line: &[u8]) -> Vec<ReceiverEpoch> {
         let mut epochs = Vec::new();
@@ -93,7 +105,7 @@ impl NmeaDecoder {
             match sentence_type {
                 Some("DTM") => (self.datum, self.has_dtm) = (sentence.convert_dtm(), true),
                 Some("RMM") if sentence.get_field(0) == "PGRMM" && !self.has_dtm => {
-                    self.datum = sentence.convert_pgrmm();
+                    (self.datum, self.has_pgrmm) = (sentence.convert_pgrmm(), true);
                 }
                 Some("GSA") => {
                     self.is_fix_3d = match sentence.get_field(2) {
@@ -108,6 +120,7 @@ impl NmeaDecoder {
                 Some("VTG") => {
                     if let Some(velocity_mps) = sentence.convert_vtg() {
                         self.assembler.push_untimed_velocity(velocity_mps);
+                        self.vtg_velocity_mps = Some(velocity_mps);
                     }
                 }
                 Some("ZDA") => {
@@ -117,6 +130,9 @@ impl NmeaDecoder {
                 }
                 _ => self.push_position(&sentence, &mut epochs),
             }
+            if self.has_declared_datum() {
+                self.datum_confirmation.confirm();
+            }
         }
         epochs
     }
@@ -124,12 +140,20 @@ impl NmeaDecoder {
     /// Returns why the receiver's positions are refused, if they are.
     pub fn describe_refusal(&self) -> Option<String> {
         let Datum::Unconvertible(code) = &self.datum else {
-            return None;
+            return (self.datum_confirmation.is_pending()).then(|| PENDING_WARNING.to_owned());
         };
         Some(format!(
             "the receiver's positions are refused: it names the datum {code:?} \
              without offsets from WGS 84; set the receiver to WGS 84"
         ))
+    }
+
+    pub(crate) fn has_declared_datum(&self) -> bool {
+        self.has_dtm || self.has_pgrmm
+    }
+
+    pub(crate) fn take_vtg_velocity_mps(&mut self) -> Option<[f64; 2]> {
+        self.vtg_velocity_mps.take()
     }
 
     pub(crate) fn has_other_datum(&self) -> bool {
@@ -159,8 +183,11 @@ impl NmeaDecoder {
         if sentence.has_too_few_satellites() {
             (observation.altitude_msl_m, observation.altitude_hae_m) = (None, None);
         }
+        if !observation.is_invalid {
+            (self.datum_confirmation).count_position(observation.time_of_day_ms);
+        }
         match self.datum {
-            Datum::Wgs84 => {}
+            Datum::Wgs84 => observation.is_invalid |= self.datum_confirmation.is_pending(),
             Datum::Offset([north_deg, east_deg]) => {
                 let position_deg = observation
                     .position_deg

@@ -828,3 +828,73 @@ proptest! {
         }
     }
 }
+
+const NAD27_DTM: &str = "GPDTM,NAS,,0.0050,N,0.0600,E,0.0,W84";
+
+fn format_tpv(elapsed_ms: i64) -> String {
+    let time = format_time(NOON_MS + elapsed_ms);
+    format!(
+        r#"{{"class":"TPV","device":"/dev/a","mode":3,"time":"{time}","lat":44.0688,"lon":-121.3142,"altHAE":1107.8}}"#
+    )
+}
+
+#[test]
+fn positions_await_the_datum_after_a_reconnection() {
+    // The link is reopened before second 10. The last two cases are a replaced receiver and WGS 84.
+    for (dtm_seconds, expected_nmea_second, expected_gpsd_second) in [
+        (&[5, 35, 65][..], 35, None),
+        (&[5], 75, Some(75)),
+        (&[], 10, Some(12)),
+    ] {
+        let (mut nmea, mut gpsd) = (NmeaDecoder::default(), GpsdDecoder::default());
+        let mut first_fix_seconds = [None; 2];
+        for second in 0..90 {
+            if second == 10 {
+                nmea.reset_receiver();
+                gpsd.reset_receiver();
+                first_fix_seconds = [None; 2];
+            }
+            let mut log = Vec::from_iter(dtm_seconds.contains(&second).then_some(NAD27_DTM));
+            log.extend([GGA, RMC]);
+            let mut epochs = [Vec::new(), Vec::new()];
+            for body in log {
+                let line = append_checksum(retime_sentence(body, second * 1000).as_bytes());
+                epochs[0].extend(nmea.decode_line(&line));
+                epochs[1].extend(gpsd.decode_line(&line));
+            }
+            let report = format_tpv(second * 1000).replace('}', r#","speed":0}"#);
+            epochs[1].extend(gpsd.decode_line(report.as_bytes()));
+            for (first_second, epochs) in first_fix_seconds.iter_mut().zip(epochs) {
+                if epochs.iter().any(|epoch| epoch.epoch.fix.is_some()) {
+                    first_second.get_or_insert(second);
+                }
+            }
+        }
+        assert_eq!(
+            first_fix_seconds,
+            [Some(expected_nmea_second), expected_gpsd_second],
+            "{dtm_seconds:?}"
+        );
+    }
+}
+
+#[test]
+fn gpsd_fix_takes_the_velocity_of_vtg_unless_another_device_may_have_sent_it() {
+    for has_other_device in [false, true] {
+        let mut decoder = GpsdDecoder::default();
+        let mut epochs = Vec::new();
+        for second in 0..8 {
+            decoder.decode_line(&append_checksum(retime_sentence(GGA, second * 1000).as_bytes()));
+            epochs.extend(decoder.decode_line(format_tpv(second * 1000).as_bytes()));
+            if has_other_device {
+                decoder.decode_line(br#"{"class":"TPV","device":"/dev/b","mode":1}"#);
+            }
+            decoder.decode_line(&append_checksum(b"GPVTG,0.0,T,,M,19.44,N,36.0,K,A"));
+        }
+        let velocity_mps = epochs.last().unwrap().epoch.fix.unwrap().ground_velocity_mps;
+        assert_eq!(
+            velocity_mps.map(|axes| axes.map(f64::round)),
+            (!has_other_device).then_some([10.0, 0.0])
+        );
+    }
+}

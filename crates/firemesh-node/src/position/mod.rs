@@ -99,6 +99,7 @@ pub(crate) fn start_source(
     match config {
         None => {}
         Some(PositionConfig::Nmea { link }) => {
+            let mut decoder = NmeaDecoder::default();
             let mut warning = ThrottledWarning::default();
             Link::start(
                 link.clone(),
@@ -108,7 +109,7 @@ pub(crate) fn start_source(
                     if matches!(link.address, LinkAddress::UdpOut(_)) {
                         link.send_bytes(b"\r\n");
                     }
-                    let mut decoder = NmeaDecoder::default();
+                    decoder.reset_receiver();
                     read_sentences(reader, |sentence| {
                         sink.send_epochs(decoder.decode_line(sentence));
                         if let Some(message) = decoder.describe_refusal() {
