@@ -884,14 +884,22 @@ fn gpsd_fix_takes_the_velocity_of_vtg_unless_another_device_may_have_sent_it() {
         let mut decoder = GpsdDecoder::default();
         let mut epochs = Vec::new();
         for second in 0..8 {
-            decoder.decode_line(&append_checksum(retime_sentence(GGA, second * 1000).as_bytes()));
+            decoder.decode_line(&append_checksum(
+                retime_sentence(GGA, second * 1000).as_bytes(),
+            ));
             epochs.extend(decoder.decode_line(format_tpv(second * 1000).as_bytes()));
             if has_other_device {
                 decoder.decode_line(br#"{"class":"TPV","device":"/dev/b","mode":1}"#);
             }
             decoder.decode_line(&append_checksum(b"GPVTG,0.0,T,,M,19.44,N,36.0,K,A"));
         }
-        let velocity_mps = epochs.last().unwrap().epoch.fix.unwrap().ground_velocity_mps;
+        let velocity_mps = epochs
+            .last()
+            .unwrap()
+            .epoch
+            .fix
+            .unwrap()
+            .ground_velocity_mps;
         assert_eq!(
             velocity_mps.map(|axes| axes.map(f64::round)),
             (!has_other_device).then_some([10.0, 0.0])

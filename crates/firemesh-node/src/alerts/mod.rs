@@ -6,6 +6,7 @@ mod report;
 mod text;
 
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
@@ -43,6 +44,7 @@ struct EvaluatorState {
     coverage: Coverage,
     perimeter_cache: PerimeterCache,
     subscribers: Vec<Subscriber>,
+    log_directory: Option<PathBuf>,
     /// Reused by each pass.
     units: Vec<MonitoredUnit>,
 }
@@ -56,6 +58,7 @@ impl AlertEvaluator {
             coverage: Coverage::new(own_unit, slot_ms),
             perimeter_cache: PerimeterCache::default(),
             subscribers: Vec::new(),
+            log_directory: None,
             units: Vec::new(),
         };
         Ok(Self {
@@ -73,6 +76,15 @@ impl AlertEvaluator {
     /// this evaluator.
     pub fn subscribe(&self, subscriber: impl FnMut(&AlertTransition) + Send + 'static) {
         self.lock_state().subscribers.push(Box::new(subscriber));
+    }
+
+    pub(crate) fn set_log_directory(&self, directory: &Path) {
+        self.lock_state().log_directory = Some(directory.to_owned());
+    }
+
+    /// Returns where the transitions are logged, if they are.
+    pub(crate) fn get_log_directory(&self) -> Option<PathBuf> {
+        self.lock_state().log_directory.clone()
     }
 
     /// Runs passes on a thread of its own until the process ends.

@@ -102,6 +102,15 @@ pub enum AlertChange {
     Cleared,
 }
 
+impl IncompleteReason {
+    pub const ALL: [Self; 4] = [
+        Self::NoTime,
+        Self::NoContact,
+        Self::CatchingUp,
+        Self::UnreadablePerimeter,
+    ];
+}
+
 impl AlertKind {
     pub const ALL: [Self; 5] = [
         Self::InsideBurnedGround,

@@ -1,5 +1,6 @@
 //! The alert log: one line of JSON for each alert that was raised or cleared.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -7,7 +8,7 @@ use std::{fs, iter, thread};
 
 use serde::{Deserialize, Serialize};
 
-use crate::alerts::{AlertEvaluator, AlertTransition};
+use crate::alerts::{Alert, AlertChange, AlertEvaluator, AlertTransition};
 use crate::storage::{Archive, ignore_not_found, list_archive_files};
 use crate::warning::ThrottledWarning;
 
@@ -24,6 +25,7 @@ const MAX_QUEUED_LINE_COUNT: usize = 8192;
 
 /// Appends the evaluator's transitions on a thread of its own, until the process ends.
 pub(crate) fn start_alert_log(alerts: &AlertEvaluator, archive: Arc<Archive>) -> io::Result<()> {
+    alerts.set_log_directory(archive.get_directory());
     let (sender, receiver) = mpsc::sync_channel::<Vec<u8>>(MAX_QUEUED_LINE_COUNT);
     let mut overflow_warning = ThrottledWarning::default();
     alerts.subscribe(move |transition| {
@@ -49,7 +51,35 @@ pub fn read_alert_log(
     state_directory: &Path,
     is_selected: impl Fn(&AlertTransition) -> bool,
 ) -> io::Result<(Vec<AlertTransition>, usize)> {
-    let (mut transitions, mut unreadable_count) = (Vec::new(), 0);
+    let mut transitions = Vec::new();
+    let unreadable_count = visit_transitions(state_directory, |transition| {
+        transitions.extend(Some(transition).filter(&is_selected));
+    })?;
+    Ok((transitions, unreadable_count))
+}
+
+/// Returns the alerts that some boot raised and did not clear.
+pub(crate) fn read_uncleared_alerts(state_directory: &Path) -> io::Result<Vec<Alert>> {
+    let mut alerts = BTreeMap::new();
+    visit_transitions(
+        state_directory,
+        |AlertTransition { change, alert, .. }| {
+            let key = (alert.kind, alert.unit_ids.clone());
+            match change {
+                AlertChange::Raised => alerts.insert(key, alert),
+                AlertChange::Cleared => alerts.remove(&key),
+            };
+        },
+    )?;
+    Ok(alerts.into_values().collect())
+}
+
+/// Visits the oldest first. Returns the count of unreadable lines.
+fn visit_transitions(
+    state_directory: &Path,
+    mut visit: impl FnMut(AlertTransition),
+) -> io::Result<usize> {
+    let mut unreadable_count = 0;
     let files = list_archive_files(state_directory)?;
     for file in files.iter().filter(|file| file.first_slot.is_none()) {
         let bytes = ignore_not_found(fs::read(state_directory.join(file.to_string())))?;
@@ -58,12 +88,12 @@ pub fn read_alert_log(
                 Ok(Line {
                     version: VERSION,
                     transition,
-                }) => transitions.extend(Some(transition).filter(&is_selected)),
+                }) => visit(transition),
                 _ => unreadable_count += 1,
             }
         }
     }
-    Ok((transitions, unreadable_count))
+    Ok(unreadable_count)
 }
 
 fn encode_alert_line(transition: &AlertTransition) -> Vec<u8> {

@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use self::alert_log::read_alert_log;
+pub(crate) use self::alert_log::read_uncleared_alerts;
 pub(crate) use self::alert_log::start_alert_log;
 use self::authenticate::authenticate_runs;
 use self::segment::{Segment, decode_bundles, find_last_slot, list_segments, select_bundles};

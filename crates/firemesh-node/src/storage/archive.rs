@@ -72,6 +72,10 @@ impl Archive {
         }
     }
 
+    pub(crate) fn get_directory(&self) -> &Path {
+        &self.disk.path
+    }
+
     pub(super) fn add_segment(&self, path: &Path, first_slot: Slot) -> io::Result<()> {
         self.update_index(|index| {
             let length = fs::metadata(path)?.len();

@@ -4,6 +4,7 @@ mod alerts;
 mod autopilot;
 mod clients;
 mod clock_faults;
+mod cot_restart;
 mod fleet;
 mod history;
 mod key_changes;

@@ -1,15 +1,19 @@
 //! Which alert events and cancellations one CoT destination is due.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use firemesh_interop::cot::CotAlert;
 use firemesh_types::{Fix, GnssFix, UnitId};
 
 use super::source::EventSource;
-use crate::alerts::{Alert, AlertKind, IncompleteReason};
+use crate::alerts::{Alert, AlertKind, AlertReport, IncompleteReason};
 use crate::api::to_variant_name;
+use crate::history::read_uncleared_alerts;
 use crate::output::read_output_time_ms;
+use crate::warning::ThrottledWarning;
 
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A lost datagram would otherwise leave the alert in the client's list.
@@ -19,6 +23,9 @@ const CANCELLATION_COUNT: u8 = 3;
 pub(super) struct AlertStream {
     /// By [`CotAlert::id`].
     sent_alerts: BTreeMap<String, SentAlert>,
+    /// Delivers the alerts that an earlier boot may have left in the clients' lists.
+    earlier_alert_receiver: Option<mpsc::Receiver<Vec<Alert>>>,
+    earlier_alerts: Vec<Alert>,
 }
 
 /// Where an alert is shown.
@@ -38,10 +45,61 @@ struct SentAlert {
 }
 
 impl AlertStream {
+    /// Also cancels what ended while the node was down, which a UDP client cannot notice.
+    pub fn resume_from_log(source: &EventSource) -> io::Result<Self> {
+        let (sender, receiver) = mpsc::channel();
+        if let Some(directory) = source.alerts.get_log_directory() {
+            // A hung disk must not delay the positions.
+            thread::Builder::new()
+                .name("cot-log".into())
+                .spawn(move || {
+                    let alerts = read_uncleared_alerts(&directory).inspect_err(|error| {
+                        ThrottledWarning::default()
+                            .print(format_args!("cannot read the alert log: {error}"));
+                    });
+                    sender.send(alerts.unwrap_or_default())
+                })?;
+        }
+        Ok(Self {
+            earlier_alert_receiver: Some(receiver),
+            ..Self::default()
+        })
+    }
+
+    /// Counts earlier alerts as sent, so that those which are not active get cancelled. Only a
+    /// node that can judge may call it.
+    fn adopt_earlier_alerts(&mut self, source: &EventSource, now: Instant) {
+        let mut adopted = Vec::new();
+        source.handle.read_state(|state| {
+            let receiver = self.earlier_alert_receiver.as_ref();
+            if let Some(alerts) = receiver.and_then(|receiver| receiver.try_recv().ok()) {
+                self.earlier_alerts = alerts;
+                adopted.extend(IncompleteReason::ALL.map(|gap| convert_gap(gap, state.own_unit)));
+            }
+            let is_heard = |id: &UnitId| {
+                (state.units.get(id.to_index()).and_then(Option::as_ref))
+                    .is_some_and(|unit| unit.entry.is_some())
+            };
+            let alerts =
+                (self.earlier_alerts).extract_if(.., |alert| alert.unit_ids.iter().all(is_heard));
+            adopted.extend(alerts.map(|alert| (locate_alert(&alert), convert_alert(&alert))));
+        });
+        for (location, alert) in adopted {
+            (self.sent_alerts.entry(alert.id.clone()))
+                .or_insert_with(|| SentAlert::new(location, alert, now));
+        }
+    }
+
     /// Call it about once a second.
     pub fn encode_due_events(&mut self, source: &EventSource) -> Vec<String> {
-        let now = Instant::now();
-        let mut active_alerts: BTreeMap<_, _> = (list_alerts(source).into_iter())
+        if source.alert_kinds.is_empty() {
+            return Vec::new();
+        }
+        let (now, report) = (Instant::now(), source.alerts.build_report());
+        if report.incomplete_reasons.is_empty() {
+            self.adopt_earlier_alerts(source, now);
+        }
+        let mut active_alerts: BTreeMap<_, _> = (list_alerts(source, &report).into_iter())
             .map(|(location, alert)| (alert.id.clone(), (location, alert)))
             .collect();
         self.sent_alerts.retain(|id, sent| {
@@ -105,37 +163,30 @@ impl SentAlert {
 }
 
 /// Returns each alert with its location.
-fn list_alerts(source: &EventSource) -> Vec<(Location, CotAlert)> {
-    if source.alert_kinds.is_empty() {
-        return Vec::new();
-    }
-    let report = source.alerts.build_report();
+fn list_alerts(source: &EventSource, report: &AlertReport) -> Vec<(Location, CotAlert)> {
     let own_unit = source.handle.read_state(|state| state.own_unit);
     // A client that lists no alert reads as "all clear", so a lasting gap is an alert too.
     let gaps = (report.incomplete_reasons.iter())
         .filter(|&&reason| {
             reason != IncompleteReason::CatchingUp || source.alerts.is_perimeter_overdue()
         })
-        .map(|reason| CotAlert {
-            id: format!("{}-{own_unit}", to_variant_name(reason)),
-            title: "Alerts may be missing",
-            subject: reason.get_description().to_owned(),
-            details: String::new(),
-            is_geofence_breach: false,
-        });
+        .map(|&reason| convert_gap(reason, own_unit));
     (report.alerts.iter().flatten())
         .filter(|alert| source.alert_kinds.contains(&alert.kind))
         .map(|alert| (locate_alert(alert), convert_alert(alert)))
-        .chain(gaps.map(|alert| {
-            (
-                Location {
-                    unit: own_unit,
-                    fix: None,
-                },
-                alert,
-            )
-        }))
+        .chain(gaps)
         .collect()
+}
+
+fn convert_gap(reason: IncompleteReason, unit: UnitId) -> (Location, CotAlert) {
+    let alert = CotAlert {
+        id: format!("{}-{unit}", to_variant_name(&reason)),
+        title: "Alerts may be missing",
+        subject: reason.get_description().to_owned(),
+        details: String::new(),
+        is_geofence_breach: false,
+    };
+    (Location { unit, fix: None }, alert)
 }
 
 fn locate_alert(alert: &Alert) -> Location {
@@ -197,6 +248,7 @@ mod tests {
             batch_count: 1,
             batch_interval: REPEAT_INTERVAL,
         };
+        let list_alerts = |source| list_alerts(source, &source.alerts.build_report());
         assert!(list_alerts(&source).is_empty());
         (source.handle).update_state(|state| state.status.announced_perimeter_version = Some(1));
         let deadline = Instant::now() + Duration::from_secs(30);

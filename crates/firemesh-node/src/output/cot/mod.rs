@@ -104,10 +104,12 @@ pub(super) fn start_output(
         );
         let interface = config.udp_interface.clone();
         let socket = create_udp_socket(interface.as_deref())?.into();
-        let events = events.clone();
+        let (events, alerts) = (events.clone(), AlertStream::resume_from_log(&events)?);
         thread::Builder::new()
             .name("cot-udp".into())
-            .spawn(move || send_datagrams(socket, interface.as_deref(), destination, &events))?;
+            .spawn(move || {
+                send_datagrams(socket, interface.as_deref(), destination, &events, alerts)
+            })?;
     }
     if let Some(address) = config.tcp_listen {
         let listener =
@@ -123,10 +125,11 @@ impl EventSource {
     /// Calls `send_batch` until it fails. A slow call delays the next batch, and no position queues.
     fn send_batches(
         &self,
+        mut alert_stream: AlertStream,
         mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut deadline = Instant::now();
-        let (mut alert_stream, mut perimeter_stream) = <(AlertStream, PerimeterStream)>::default();
+        let mut perimeter_stream = PerimeterStream::default();
         let [mut alert_events, mut shape_events] = [VecDeque::new(), VecDeque::new()];
         for batch_index in (0..self.batch_count).cycle() {
             let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
@@ -169,9 +172,10 @@ fn send_datagrams(
     interface: Option<&str>,
     destination: SocketAddrV4,
     events: &EventSource,
+    alert_stream: AlertStream,
 ) -> io::Result<()> {
     let mut warning = ThrottledWarning::default();
-    events.send_batches(|batch| {
+    events.send_batches(alert_stream, |batch| {
         let send_event = |event: &String| socket.send_to(event.as_bytes(), destination).map(drop);
         if let Err(error) = batch.iter().try_for_each(send_event) {
             warning.print(format_args!("cannot send CoT to {destination}: {error}"));
@@ -219,7 +223,7 @@ fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
     socket.set_tcp_keepalive(&keepalive.with_interval(PROBE_INTERVAL))?;
     let mut request = [0; 4096];
     let (mut ping_counter, mut written_at) = (PingCounter::default(), Instant::now());
-    events.send_batches(|mut batch| {
+    events.send_batches(AlertStream::default(), |mut batch| {
         let pong_count = match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
             // A client may close its sending side and keep reading. One that has closed both
             // acknowledges keepalives for a minute, but answers data with a reset.

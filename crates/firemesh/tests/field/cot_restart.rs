@@ -1,0 +1,62 @@
+//! A TAK client on UDP lists an alert until it is cancelled, also across the node's restart.
+
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use firemesh_node::history::read_alert_log;
+
+use crate::clients::CotEvent;
+use crate::fleet::{Fleet, STARTUP_TIMEOUT, wait_until};
+use crate::perimeters::{INSIDE_MINUTES, OUTSIDE_MINUTES, submit_fire};
+use crate::receiver::{Receiver, format_epoch};
+
+#[test]
+fn alert_that_ended_while_the_node_was_down_is_cancelled() {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let receivers = [OUTSIDE_MINUTES, INSIDE_MINUTES].map(Receiver::start_stationary);
+    let config = format!(
+        "{}\noutput.cot.udp_destination = '{}'",
+        receivers[0].format_config(),
+        socket.local_addr().unwrap()
+    );
+    let latest_types = Arc::new(Mutex::new(BTreeMap::new()));
+    let shared_types = Arc::clone(&latest_types);
+    thread::spawn(move || {
+        let mut datagram = [0; 65_536];
+        while let Ok(length) = socket.recv(&mut datagram) {
+            let event = CotEvent(String::from_utf8(datagram[..length].to_vec()).unwrap());
+            let [uid, event_type] = ["uid", "type"].map(|name| event.get_attribute(name));
+            shared_types.lock().unwrap().insert(uid, event_type);
+        }
+    });
+    let wait_for_type = |expected: &str| {
+        wait_until(expected, 2 * STARTUP_TIMEOUT, || {
+            let types = latest_types.lock().unwrap();
+            (types.get("firemesh-inside_burned_ground-2")? == expected).then_some(())
+        })
+    };
+
+    let fleet = Fleet::enroll();
+    let alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    let charlie = fleet.start_node("units/0002-charlie", &receivers[1]);
+    alpha.wait_until_live("Charlie");
+    submit_fire(&fleet, &alpha);
+    wait_for_type("b-a-g");
+    wait_until("the alert is logged", STARTUP_TIMEOUT, || {
+        let log = read_alert_log(&fleet.get_path("units/0000-alpha/state"), |_| true);
+        log.unwrap().0.pop()
+    });
+    drop(alpha);
+
+    // Without its stored positions, the node never raises the alert again.
+    std::fs::remove_file(fleet.get_path("units/0000-alpha/state/picture")).unwrap();
+    receivers[1].set_script(|time_ms| format_epoch(time_ms, OUTSIDE_MINUTES));
+    let inside = charlie.wait_until_live("Charlie");
+    charlie.wait_for_unit("Charlie", STARTUP_TIMEOUT, |unit| {
+        unit.latitude_deg < 44.0 + 4.0 / 60.0 || unit.latitude_deg > inside.latitude_deg + 0.01
+    });
+    let _alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    wait_for_type("b-a-o-can");
+}
