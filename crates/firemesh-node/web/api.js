@@ -32,6 +32,13 @@ import { loadValue, storeValue } from "./storage.js";
 /** @typedef {UnitBase & Position & FixFields} PositionedUnit */
 
 /**
+ * @typedef {object} PositionSource
+ * @property {string} name
+ * @property {"no_data" | "no_fix" | "fix"} state
+ * @property {Position & Omit<FixFields, "suspicion" | "is_from_before_restart"> | null} unsigned_position
+ */
+
+/**
  * @typedef {object} Picture
  * @property {string | null} time
  * @property {number} own_id
@@ -92,7 +99,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number} id
  * @property {string | null} time
  * @property {string | null} callsign
- * @property {{name: string, state: "no_data" | "no_fix" | "fix"} | null} position_source
+ * @property {PositionSource | null} position_source
  * @property {MeshHealth} mesh
  * @property {{p50: number, p99: number, max: number} | null} age_ms
  * @property {{unit: number, epoch: number}[]} marked_keys

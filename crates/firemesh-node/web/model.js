@@ -24,6 +24,7 @@ import { toWorldPoint } from "./viewport.js";
  * @property {Shape} shape
  * @property {Condition} condition
  * @property {boolean} isFresh Its position is too young to be stale, whatever its condition.
+ * @property {boolean} [isUnsigned] Its position is from the node's own receiver, and no other unit has it.
  * @property {Alert[]} alerts The most urgent first.
  * @property {number | null} ageMs
  * @property {number | null} lastHeardMs
@@ -100,7 +101,7 @@ export function computeReport({ report, getElapsedMs }) {
  * @param {boolean} isConnected Without a connection, no unit is live.
  * @returns {Map<number, Unit>}
  */
-export function computeUnits({ picture, getElapsedMs }, alerts, isConnected) {
+export function computeUnits({ picture, status, getElapsedMs }, alerts, isConnected) {
   const elapsedMs = getElapsedMs();
   /** @param {number | null} ageMs */
   const addElapsed = (ageMs) => (ageMs === null ? null : ageMs + elapsedMs);
@@ -119,6 +120,11 @@ export function computeUnits({ picture, getElapsedMs }, alerts, isConnected) {
     ...picture.units.map((unit) => toEntry(unit, unit)),
     ...picture.units_without_position.map((unit) => toEntry(unit, null)),
   ]);
+  const [own, unsigned] = [units.get(picture.own_id), status.position_source?.unsigned_position];
+  if (own && unsigned && Number(unsigned.age_ms) < Math.max(own.fix?.age_ms ?? Infinity, picture.stale_after_ms)) {
+    const [id, unit] = toEntry(own.data, { ...own.data, ...unsigned, suspicion: null, is_from_before_restart: false });
+    units.set(id, { ...unit, isUnsigned: true });
+  }
   for (const alert of alerts) for (const id of alert.unit_ids) units.get(id)?.alerts.push(alert);
   return units;
 }
@@ -127,10 +133,11 @@ export function computeUnits({ picture, getElapsedMs }, alerts, isConnected) {
  * Returns the words for a unit's kind and condition.
  * @param {Unit} unit
  */
-export function describeUnit({ data, fix, shape, condition }) {
+export function describeUnit({ data, fix, shape, condition, isUnsigned }) {
   const terms = [formatName(data.kind), CONDITIONS[condition].label];
   if (shape === "own") terms.unshift("This unit");
   if (fix?.is_from_before_restart) terms.push("From before the restart");
+  if (isUnsigned) terms.push("Unsigned position");
   return terms;
 }
 

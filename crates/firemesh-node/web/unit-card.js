@@ -19,6 +19,7 @@ import { toWorldPoint } from "./viewport.js";
 
 /** The node adds a track point this often. */
 const REFRESH_INTERVAL_MS = 5000;
+const UNSIGNED_WARNING = "This position is from the receiver. The node has not signed it, so no other unit sees it.";
 
 export class UnitCard {
   /** @type {UnitSelection & {proof: ProofDescription | null, requestedMs: number} | null} */
@@ -71,7 +72,7 @@ export class UnitCard {
     showSymbol(/** @type {HTMLCanvasElement} */ (getElement("unit-symbol")), unit.shape, unit.condition);
     setText(getElement("unit-callsign"), unit.data.callsign);
     setText(getElement("unit-subtitle"), [...describeUnit(unit), `id ${selection.id}`].join(" · "));
-    setText(getElement("unit-warning"), warning);
+    setText(getElement("unit-warning"), unit.isUnsigned ? UNSIGNED_WARNING : warning);
     setTone(getElement("unit-warning"), tone);
     setFields(getElement("unit-directions"), listDirectionFields(unit, units.get(status.id)));
     this.#readout.update(unit);
@@ -147,10 +148,7 @@ function listUnitFields(unit) {
   const missingSequenceText = fix?.is_from_before_restart ? "from before the restart" : "no number";
   fields.push(
     ["Last heard", unit.lastHeardMs === null ? "unknown" : `${formatAge(unit.lastHeardMs)} ago`],
-    [
-      "Update",
-      `${data.sequence === null ? missingSequenceText : `#${data.sequence}`}, key epoch ${data.key_epoch}`,
-    ],
+    ["Update", `${data.sequence === null ? missingSequenceText : `#${data.sequence}`}, key epoch ${data.key_epoch}`],
   );
   return fields;
 }

@@ -10,7 +10,7 @@ use super::{Condition, Picture};
 use crate::alerts::{AlertEvaluator, PerimeterSummary};
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
-use crate::position::SourceStatus;
+use crate::position::{SourceStatus, find_unsigned_fix};
 use crate::radio::BroadcastRepeater;
 use crate::submission::describe_conflict;
 
@@ -88,11 +88,13 @@ impl Status {
             id: snapshot.own_unit,
             callsign: find_callsign(snapshot.own_unit),
             position_source: node.read_state(|state| {
+                let now = read_monotonic_clock();
+                let unsigned_fix = find_unsigned_fix(state, now).map(|unsigned| unsigned.aged_fix);
                 Some(
                     state
                         .position_source
                         .as_ref()?
-                        .get_status(read_monotonic_clock()),
+                        .get_status(now, unsigned_fix),
                 )
             }),
             mesh,

@@ -20,7 +20,7 @@ use crate::handle::NodeHandle;
 use crate::link::{Link, LinkAddress};
 use crate::warning::ThrottledWarning;
 pub(crate) use autopilot::Autopilot;
-pub use health::{SourceHealth, SourceState, SourceStatus};
+pub use health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;

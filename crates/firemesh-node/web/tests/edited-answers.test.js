@@ -362,3 +362,13 @@ test("the map starts and keeps an acknowledgement in a browser that blocks stora
   await page.click("#theme");
   await acknowledgeAlert(page, "Unit 3.");
 });
+
+test("the own unit is at its receiver's position while the node cannot sign", async () => {
+  const nulls = { altitude_hae_m: null, velocity_north_mps: null, velocity_east_mps: null, climb_mps: null };
+  const position = { fix_time: "2027-01-01T00:00:00.000Z", age_ms: 0, latitude_deg: 12.34567, longitude_deg: 7.5 };
+  const source = { name: "nmea", state: "fix", unsigned_position: { ...position, ...nulls } };
+  const { page } = await openIncident({ status: (status) => (status.position_source = source) });
+  await page.click("#show-own");
+  await waitForText(page, "#unit-subtitle", "Unsigned position");
+  await waitForText(page, "#unit-card", "12.34567");
+});

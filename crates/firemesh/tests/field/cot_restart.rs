@@ -53,9 +53,8 @@ fn alert_that_ended_while_the_node_was_down_is_cancelled() {
     // Without its stored positions, the node never raises the alert again.
     std::fs::remove_file(fleet.get_path("units/0000-alpha/state/picture")).unwrap();
     receivers[1].set_script(|time_ms| format_epoch(time_ms, OUTSIDE_MINUTES));
-    let inside = charlie.wait_until_live("Charlie");
     charlie.wait_for_unit("Charlie", STARTUP_TIMEOUT, |unit| {
-        unit.latitude_deg < 44.0 + 4.0 / 60.0 || unit.latitude_deg > inside.latitude_deg + 0.01
+        unit.latitude_deg < 44.0 + 4.0 / 60.0
     });
     let _alpha = fleet.start_configured_node("units/0000-alpha", &config);
     wait_for_type("b-a-o-can");

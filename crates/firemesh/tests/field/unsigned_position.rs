@@ -34,6 +34,12 @@ fn crew_that_cannot_sign_is_alerted_in_burned_ground() {
     assert!(is_inside(alert.latitude_deg.unwrap()), "{alert:?}");
     let event = CotClient::connect(&charlie).read_event_of("firemesh-inside_burned_ground-2");
     assert!(is_inside(event.get_attribute("lat").parse().unwrap()));
+    let source = &charlie.get_json("/v1/status")["position_source"];
+    assert!(is_inside(
+        source["unsigned_position"]["latitude_deg"]
+            .as_f64()
+            .unwrap()
+    ));
     // The picture holds signed positions only.
     let shown = charlie.find_unit("Charlie").unwrap();
     assert_eq!(shown.latitude_deg, signed.latitude_deg);
