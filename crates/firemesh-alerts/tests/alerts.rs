@@ -627,3 +627,39 @@ fn distances_hold_at_each_of_two_distant_fires() {
         }
     }
 }
+
+#[test]
+fn unsigned_fix_alerts_beside_the_entry_unless_it_supersedes_it() {
+    let make_entry_at = |east_m| make_entry(0, NOW_MS, [500.0, east_m, 0.0], [0.0; 3]);
+    let list_alerts = |kind, signed_east_m, unsigned_east_m, supersedes_entry| {
+        let (mut monitor, entry) = (create_monitor(), make_entry_at(signed_east_m));
+        let fix = make_entry_at(unsigned_east_m).report.fix.unwrap();
+        let unsigned = UnsignedFix {
+            aged_fix: AgedFix { fix, age_ms: 0 },
+            supersedes_entry,
+        };
+        monitor.set_unsigned_fix(Some((entry.key.unit, unsigned)));
+        run_pass(&mut monitor, kind, &[entry], NOW_MS)
+    };
+    // Expected: whether the crew is inside, and whether the alert is at the unsigned position.
+    for (signed_east_m, unsigned_east_m, supersedes_entry, expected) in [
+        (-900.0, 300.0, true, Some((true, true))),
+        (300.0, -900.0, true, None),
+        (300.0, -80.0, true, Some((false, true))),
+        (300.0, -80.0, false, Some((true, false))),
+        (300.0, 800.0, false, Some((true, true))),
+    ] {
+        let alerts = list_alerts(
+            UnitKind::Crew,
+            signed_east_m,
+            unsigned_east_m,
+            supersedes_entry,
+        );
+        let actual = alerts.first().map(|alert| {
+            let is_inside = matches!(alert.cause, Cause::InsideBurnedGround(_));
+            (is_inside, alert.unsigned_fix.is_some())
+        });
+        assert_eq!(actual, expected, "{signed_east_m} {unsigned_east_m}");
+    }
+    assert_eq!(list_alerts(UnitKind::Drone, 0.0, 20.0, false), []);
+}

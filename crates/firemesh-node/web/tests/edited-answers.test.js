@@ -156,6 +156,17 @@ test("only an alert with a raised time stays acknowledged across a gap in pollin
   );
 });
 
+test("an acknowledgement does not cover the next occurrence, although the tab never saw the alert end", async () => {
+  const alerts = [createConflict({}), createCrewAlert(20)];
+  const { page } = await openAlerts(alerts);
+  for (const text of ["Unit 1.", "Unit 20."]) await acknowledgeAlert(page, text);
+  const acknowledged = page.locator("#alert-list li", { hasText: "acknowledged" });
+  await acknowledged.nth(1).waitFor();
+  for (const alert of alerts) alert.raised_time = "2027-08-11T15:01:00.000Z";
+  await acknowledged.first().waitFor({ state: "detached" });
+  assert.equal(await page.locator("#alert-list li").count(), 2);
+});
+
 test("an acknowledgement does not scroll the list, and a new alert of any urgency comes into view", async () => {
   const alerts = Array.from({ length: 12 }, (_, index) => createCrewAlert(20 + index, "inside_burned_ground"));
   const { page } = await openAlerts(alerts);

@@ -86,6 +86,34 @@ fn missed_hop_key_is_recovered_beside_a_replacement_device() {
 }
 
 #[test]
+fn hop_key_is_recovered_beside_a_unit_that_rotated_while_running() {
+    for (kind, has_lost_state) in RADIO_KINDS
+        .into_iter()
+        .flat_map(|kind| [(kind, false), (kind, true)])
+    {
+        let mut mesh = Mesh::start_on_radio(5, kind);
+        if !has_lost_state {
+            mesh.kill_node(4);
+        }
+        let identity = rotate_unit(&mut mesh, 2, 3000);
+        mesh.reload_identity(2, identity);
+        mesh.run_for(8);
+        change_hop_key(&mut mesh, 3);
+        assert_eq!(mesh.get_status(2).hop_key_epoch, 2);
+        if has_lost_state {
+            mesh.kill_node(4);
+            mesh.nodes[4].files.clear();
+            mesh.nodes[4].stored_picture.clear();
+        }
+        // Radios still read the replaced hop key for 10 s.
+        mesh.run_for(12);
+        link_to_neighbour(&mut mesh, 4, 2);
+        mesh.start_node(4);
+        assert_rejoin(&mut mesh, 4);
+    }
+}
+
+#[test]
 fn missed_enrollment_is_recovered_beside_its_unit() {
     for (kind, has_key_change) in RADIO_KINDS
         .into_iter()
