@@ -381,5 +381,5 @@ test("the own unit is at its receiver's position while the node cannot sign", as
   const { page } = await openIncident({ status: (status) => (status.position_source = source) });
   await page.click("#show-own");
   await waitForText(page, "#unit-subtitle", "Unsigned position");
-  await waitForText(page, "#unit-card", "12.34567");
+  await waitForText(page, "#readout", /12°\s20\.740′\sN/);
 });
