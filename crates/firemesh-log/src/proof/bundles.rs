@@ -11,7 +11,7 @@ use super::error::{FORMAT_NAME, ProofError};
 use crate::format::{deserialize, serialize};
 use crate::{
     Bundle, Checkpoint, CodecError, DecodeError, HashedUpdate, MAX_SPAN_RUN_COUNT, Resolve, Run,
-    decode_bundle, encode_bundle, is_conflict,
+    decode_bundle, is_conflict,
 };
 
 pub const VERSION: u8 = 2;
@@ -22,6 +22,8 @@ pub struct BundleEvidence {
     pub certificate: Arc<crate::Certificate>,
     /// For a fork, the last covered update and the first of the checkpoint's run.
     pub conflict: [HashedUpdate; 2],
+    /// The bytes that were checked. A bundle has many encodings, and another could exceed `MAX_PROOF_BYTES`.
+    encoded: Vec<u8>,
 }
 
 /// Returns the radio form of a proof against `key`. [`crate::Proof::decode`] tells whether it is one.
@@ -31,9 +33,7 @@ pub fn encode_bundle_proof(key: KeyId, encoded_bundles: &[&[u8]]) -> Vec<u8> {
 
 impl BundleEvidence {
     pub fn encode(&self) -> Vec<u8> {
-        let encoded = Vec::from_iter(self.bundles.iter().map(encode_bundle));
-        let encoded = Vec::from_iter(encoded.iter().map(Vec::as_slice));
-        encode_bundle_proof(self.certificate.key, &encoded)
+        self.encoded.clone()
     }
 
     pub fn decode(bytes: &[u8], resolve: impl Resolve) -> Result<Self, ProofError> {
@@ -56,6 +56,7 @@ impl BundleEvidence {
             certificate: runs[0].certificate.clone(),
             conflict,
             bundles,
+            encoded: bytes.to_vec(),
         })
     }
 }

@@ -1,7 +1,8 @@
 //! Proofs against logs of self-contained runs.
 
+use firemesh_log::bits::BitWriter;
 use firemesh_log::*;
-use firemesh_types::Slot;
+use firemesh_types::{Report, Slot, UnitId};
 
 use crate::fleet::*;
 
@@ -110,4 +111,51 @@ fn a_run_cannot_shed_or_change_its_preamble() {
         let result = Bundle::new(bundle.slot(), vec![run], bundle.seal().clone());
         assert!(matches!(result, Err(BundleError::BrokenChain(_))));
     }
+}
+
+/// Returns a run of one update without a fix, whose survey has code order 0 and is shorter than `encode_bundle`'s.
+fn encode_short_survey(fleet: &Fleet, range_code: u8) -> Vec<u8> {
+    let survey = Survey {
+        range_codes: [range_code; 2],
+        unheard: (0..39).chain([900]).map(UnitId).collect(),
+    };
+    let preamble = Preamble {
+        checkpoint: None,
+        survey: Some(survey),
+    };
+    let bundle = sign_reports(&fleet.units[0], SLOT, &[Report::default()], preamble);
+    let mut writer = BitWriter::default();
+    writer.write_unsigned(32, SLOT);
+    writer.write_units(&[UnitId(0)]);
+    writer.write_flag(false);
+    (0..2).for_each(|_| writer.write_signed(25, 0));
+    // An unusual run of one update, which opens it with a survey and no checkpoint.
+    writer.write_flag(false);
+    writer.write_unsigned(1, 0);
+    writer.write_bits(3, 0b101);
+    writer.write_bytes(&[range_code; 2]);
+    writer.write_unsigned(1, 40);
+    writer.write_bits(3, 0);
+    for gap in [0; 39].into_iter().chain([900 - 39]) {
+        writer.write_unsigned(0, gap);
+    }
+    // A layout without any field.
+    writer.write_bits(6, 0b100000);
+    writer.write_signed(0, 0);
+    let bytes = [&writer.finish(), bundle.seal().as_bytes()].concat();
+    assert!(bytes.len() < encode_bundle(&bundle).len());
+    bytes
+}
+
+#[test]
+fn a_proof_is_sent_and_exported_as_it_was_received() {
+    let fleet = Fleet::new(1);
+    let [first, second] = [1, 2].map(|range_code| encode_short_survey(&fleet, range_code));
+    let bytes = encode_bundle_proof(fleet.units[0].certificate.key, &[&first, &second]);
+    let proof = Proof::decode(&bytes, Scheme::Aggregate, |key| fleet.resolve(key));
+    let proof = proof.unwrap().verify(&[1; 32]).unwrap();
+    assert_eq!(proof.encode(), bytes);
+    let authority_key = fleet.units[0].incident.authority_public_key;
+    let exported = Proof::verify_exported(&proof.export(), &authority_key, &[Scheme::Aggregate]);
+    assert_eq!(exported.unwrap().encode(), bytes);
 }
