@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Checks that each relative Markdown link, and each `docs/NAME.md` in any file, has a target."""
+"""Checks that each relative Markdown link, and each `docs/NAME.md` in any file, has a target.
+
+Usage: check_links.py [MARKDOWN_FILE...]. The default is every file of the repository.
+"""
 
 import re
 import subprocess
@@ -32,7 +35,8 @@ def find_broken_links(name: str) -> Iterator[str]:
 
 def main() -> int:
     command = ["git", "grep", "-lIE", r"\]\(|docs/"]
-    names = subprocess.check_output(command, cwd=REPOSITORY, text=True).splitlines()
+    names = [str(Path(name).resolve()) for name in sys.argv[1:]]
+    names = names or subprocess.check_output(command, cwd=REPOSITORY, text=True).splitlines()
     errors = [f"{name}: no target for {link}" for name in names for link in find_broken_links(name)]
     for error in errors:
         print(error, file=sys.stderr)
