@@ -108,6 +108,14 @@ impl Directory {
         }
     }
 
+    /// Returns whether the node refuses a key that may still be in use, because it has no GNSS time.
+    pub fn has_early_replacement(&self) -> bool {
+        let is_early = |unit: &UnitId| {
+            self.find_effective_key(*unit) != self.find_key_at(*unit, self.estimated_slot)
+        };
+        self.slot.is_none() && self.scheduled_units.iter().any(is_early)
+    }
+
     /// Returns the units for whose keys `get_known_trust` may have changed.
     pub(super) fn set_estimated_slot(&mut self, slot: Slot) -> Vec<UnitId> {
         let previous_slot = std::mem::replace(&mut self.estimated_slot, slot);

@@ -4,6 +4,8 @@
 //! `wire` is the frames, `plan` the choice of forwarders, `state` what the node knows, and `tasks`
 //! what it does. Each uses only those before it.
 
+#[cfg(test)]
+mod blame_tests;
 mod context;
 mod node;
 pub mod parameters;

@@ -303,7 +303,7 @@ impl RotatingNode {
                     is_signed,
                 );
             } else {
-                // The sender vouches for the fragments that came from others.
+                // The fragments that came from others complete the sender's record too.
                 let held = parity
                     .window
                     .iter()
@@ -312,7 +312,7 @@ impl RotatingNode {
                     if let Some(Item::Fragment(fragment)) = Item::decode(&bytes)
                         .filter(|item| matches!(item, Item::Fragment(part) if part.count > 1))
                     {
-                        self.handle_fragment(sender, fragment);
+                        self.handle_fragment(sender, fragment, true);
                     }
                 }
             }
@@ -390,7 +390,7 @@ impl RotatingNode {
                 self.transmitter.count_heard_records(context, bytes.len());
                 // A proof may have lacked a certificate, and a part of a record its other parts.
                 if is_new || fragment.is_proof || fragment.count > 1 {
-                    self.handle_fragment(sender, fragment);
+                    self.handle_fragment(sender, fragment, false);
                 }
                 let context = &mut self.context;
                 if context.replica.new_records.len() > record_count {
@@ -413,8 +413,9 @@ impl RotatingNode {
         (self.context.store).count_copy(self.context.now_ms, id, sender);
     }
 
-    fn handle_fragment(&mut self, sender: UnitId, fragment: Fragment) {
-        if let Some(bytes) = (self.assembler).add_fragment(&mut self.context, sender, fragment) {
+    fn handle_fragment(&mut self, sender: UnitId, fragment: Fragment, is_named: bool) {
+        let context = &mut self.context;
+        if let Some(bytes) = (self.assembler).add_fragment(context, sender, fragment, is_named) {
             self.handle_item(sender, bytes, true);
         }
     }

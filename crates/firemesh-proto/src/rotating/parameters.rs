@@ -482,7 +482,8 @@ pub const FRAGMENT_BYTES: usize = 720;
 pub const RESEND_GUARD_MS: Ms = 200;
 pub const MAX_ASSEMBLY_COUNT: usize = 32;
 pub const MAX_SENDER_ASSEMBLY_COUNT: usize = 4;
-pub const MAX_ASSEMBLY_BYTES: usize = 32 << 10;
+/// It fits 255 fragments of the shortest frame, so a node can pass on whatever it has assembled.
+pub const MAX_ASSEMBLY_BYTES: usize = 30 << 10;
 pub const ASSEMBLY_TIMEOUT_MS: Ms = 10_000;
 /// Silent heads wait this long after a silent unit returns: at most so long in a row, and at most
 /// that share of the time. A unit whose first key request is lost returns a second later, and its

@@ -1,6 +1,7 @@
 //! Connected nodes end with the same records and last positions.
 
-use firemesh_types::{FeedEvent, PictureEntry, Trust};
+use firemesh_log::Record;
+use firemesh_types::{FeedEvent, PictureEntry, Trust, UnitId};
 
 use crate::mesh::{Mesh, Node};
 
@@ -154,4 +155,61 @@ fn silent_unit_of_a_later_enrollment_is_shown_by_a_node_with_the_first_roster() 
             .all(|index| nodes[0].get_entry(*index).is_some())
     };
     assert!(mesh.run_until(13, is_shown));
+}
+
+/// Returns a mesh in which node 2 has no GNSS time, and the others have a rotation scheduled for tomorrow.
+fn start_beside_scheduled_units() -> Mesh {
+    let mut mesh = Mesh::start(3);
+    mesh.kill_node(2);
+    mesh.nodes[2].has_gnss = false;
+    mesh.start_node(2);
+    mesh.run_for(10);
+    let first_slot = (mesh.get_unix_ms() as u64 + 86_400_000) / 500;
+    for index in 0..2 {
+        let seed = mesh.make_seed();
+        let identity = (mesh.authority)
+            .rotate(UnitId(index as u16), first_slot, &seed)
+            .unwrap();
+        let record = Record::Certificate(identity.certificate.clone());
+        (0..3).for_each(|index| mesh.submit_records(index, std::slice::from_ref(&record)));
+        mesh.reload_identity(index, identity);
+    }
+    mesh
+}
+
+#[test]
+fn submissions_at_a_node_without_gnss_time_reach_neighbours_with_a_scheduled_rotation() {
+    let mut mesh = start_beside_scheduled_units();
+    mesh.run_for(80);
+    mesh.enroll_units(1);
+    let mut records = mesh.revoke_unit(3);
+    mesh.nodes.truncate(3);
+    records.push(mesh.authority.sign_perimeter(vec![7; 12_000]).unwrap());
+    // The first push is lost.
+    mesh.frame_loss = 1.0;
+    mesh.submit_records(2, &records);
+    mesh.run_for(3);
+    mesh.frame_loss = 0.4;
+    let has_records = |node: &Node| {
+        node.get_perimeter_version() == Some(1)
+            && node.has_event(|event| matches!(event, FeedEvent::KeyRevoked(_)))
+    };
+    assert!(mesh.run_until(40, |nodes| nodes[..2].iter().all(has_records)));
+}
+
+/// Known issue "A node without GNSS time beside scheduled rotations".
+#[test]
+#[should_panic(expected = "the node without GNSS time lacks the perimeter")]
+fn node_without_gnss_time_receives_from_neighbours_with_a_scheduled_rotation() {
+    let mut mesh = start_beside_scheduled_units();
+    mesh.run_for(10);
+    let record = mesh.authority.sign_perimeter(vec![7; 1000]).unwrap();
+    mesh.submit_records(0, &[record]);
+    mesh.run_for(30);
+    assert_eq!(mesh.nodes[1].get_perimeter_version(), Some(1));
+    assert_eq!(
+        mesh.nodes[2].get_perimeter_version(),
+        Some(1),
+        "the node without GNSS time lacks the perimeter"
+    );
 }

@@ -63,10 +63,13 @@ impl Store {
             .filter_map(|item| Some((item, item.live.as_ref()?)))
     }
 
-    /// Adds an item that is not live, unless it is there.
+    /// Adds an item that is not live, unless it is there. It replaces other bytes with its id, which
+    /// an insider can make collide, so that the node never sends those in its place.
     pub fn insert(&mut self, now_ms: Ms, id: ItemId, bytes: &Arc<[u8]>) {
-        if self.contains(id) {
-            return;
+        match self.get(id) {
+            Some(held) if held.bytes == *bytes => return,
+            Some(_) => self.remove(id),
+            None => {}
         }
         if self.items.len() == MAX_ITEM_COUNT {
             let index = self.items.iter().position(|item| item.live.is_none());

@@ -196,12 +196,11 @@ impl KeySpread {
         {
             self.schedule_active_chunks(context);
         }
+        let directory = &context.replica.directory;
         let is_locked_out = context.replica.blind_offer_count < MAX_BLIND_OFFER_COUNT
-            && !context
-                .replica
-                .directory
-                .is_current(context.replica.get_own_key())
-            && contact.has_only_unreadable_traffic(context.now_ms);
+            && contact.has_only_unreadable_traffic(context.now_ms)
+            && (!directory.is_current(context.replica.get_own_key())
+                || directory.has_early_replacement());
         let due_ms = self
             .window_due_ms
             .get_or_insert_with(|| match may_offer || is_locked_out {

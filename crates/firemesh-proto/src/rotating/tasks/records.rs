@@ -30,11 +30,13 @@ const PERIMETER_SHARE: f64 = 0.07;
 /// other's fragments. Neither is certain, so that a rogue's fragments silence no holder.
 const PERIMETER_OVERLAP_PROBABILITY: f64 = 0.2;
 const PERIMETER_YIELD_PROBABILITY: f64 = 0.5;
-/// The fallback windows in which a retired node offers records after a start or a submission, the first
+/// The fallback windows in which a locked-out node offers records after a start or a submission, the first
 /// of them that are for the hop key, and the frames in each.
 pub const MAX_BLIND_OFFER_COUNT: u32 = 60;
 const BLIND_HOP_KEY_COUNT: u32 = 4;
 const BLIND_FRAME_COUNT: usize = 3;
+/// The perimeter is sent in one of this many windows.
+const BLIND_PERIMETER_INTERVAL: u32 = 3;
 
 #[derive(Default)]
 pub struct Assembler {
@@ -49,6 +51,7 @@ impl Assembler {
         context: &mut Context,
         sender: UnitId,
         fragment: Fragment,
+        is_named: bool,
     ) -> Option<Arc<[u8]>> {
         if !fragment.is_proof && fragment.count > 1 {
             context.outbox.perimeter.heard_ms = Some(context.now_ms);
@@ -60,7 +63,7 @@ impl Assembler {
             }
         }
         let assembled =
-            (context.store.assemblies).add_fragment(context.now_ms, sender, fragment)?;
+            (context.store.assemblies).add_fragment(context.now_ms, sender, fragment, is_named)?;
         let bytes = assembled.bytes;
         // No record or proof has version 0, which is the first byte of a bundle item.
         if let Some(Item::Bundle(encoded)) = Item::decode(&bytes) {
@@ -198,7 +201,8 @@ pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &
     }
 }
 
-/// As `offer_records_in_frames`, for one fallback window of a retired node that can read no digest.
+/// As `offer_records_in_frames`, for one fallback window of a node that can read no digest. Its key
+/// is retired, or it has no GNSS time and refuses the keys that its neighbours use until a scheduled rotation.
 pub fn offer_records_blindly(context: &mut Context) {
     context.replica.blind_offer_count += 1;
     let is_offered = |replica: &Replica, record: &HeldRecord| {
@@ -209,6 +213,14 @@ pub fn offer_records_blindly(context: &mut Context) {
     };
     for _ in 0..BLIND_FRAME_COUNT {
         send_random_record(context, is_offered);
+    }
+    let replica = &context.replica;
+    let perimeter = (replica.records.iter()).find(|record| record.kind == RecordKind::Perimeter);
+    if replica.directory.is_current(replica.get_own_key())
+        && (replica.blind_offer_count).is_multiple_of(BLIND_PERIMETER_INTERVAL)
+        && let Some(record) = perimeter.cloned()
+    {
+        queue_perimeter(context, &record, &[]);
     }
 }
 
@@ -396,7 +408,7 @@ mod tests {
                 let Some(Item::Fragment(fragment)) = Item::decode(bytes) else {
                     panic!("not a fragment");
                 };
-                Assembler::default().add_fragment(receiver, UnitId(sender), fragment);
+                Assembler::default().add_fragment(receiver, UnitId(sender), fragment, false);
             }
         };
 

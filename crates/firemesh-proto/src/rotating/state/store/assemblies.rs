@@ -23,6 +23,8 @@ struct Assembly {
     /// When a fragment last came. `None` for a proof, which is always sent whole.
     received_ms: Option<Ms>,
     parts: Vec<Option<Vec<u8>>>,
+    /// True if the sender has named a part only by its id, which an insider can make collide.
+    has_named_part: bool,
 }
 
 pub struct Assembled {
@@ -33,36 +35,43 @@ pub struct Assembled {
 
 impl Assemblies {
     /// Returns the bytes that `fragment` completes. Call `remove_record` if they are valid.
+    /// `is_named` is true if another node sent the fragment, and `sender` only its id.
     pub fn add_fragment(
         &mut self,
         now_ms: Ms,
         sender: UnitId,
         fragment: Fragment,
+        is_named: bool,
     ) -> Option<Assembled> {
         let record = (fragment.checksum, fragment.count);
         if fragment.data.len() * usize::from(fragment.count) > MAX_ASSEMBLY_BYTES {
             return None;
         }
         let is_same = |assembly: &Assembly| (assembly.sender, assembly.record) == (sender, record);
-        let mut parts = match self.assemblies.iter().position(is_same) {
-            Some(index) => self.assemblies.remove(index).parts,
-            None => vec![None; fragment.count.into()],
+        let index = self.assemblies.iter().position(is_same);
+        let (mut parts, mut has_named_part) = match index.map(|index| self.assemblies.remove(index))
+        {
+            Some(assembly) => (assembly.parts, assembly.has_named_part),
+            None => (vec![None; fragment.count.into()], false),
         };
-        let is_new = (parts[usize::from(fragment.index)].replace(fragment.data.to_vec())).is_none();
-        let is_from_one_sender = parts.iter().all(Option::is_some);
+        let previous = parts[usize::from(fragment.index)].replace(fragment.data.to_vec());
+        let is_new = previous.is_none();
+        has_named_part |= is_named && previous.as_deref() != Some(fragment.data);
+        let is_complete = parts.iter().all(Option::is_some);
         let merged = self.merge_parts(record, &parts).filter(|_| is_new);
         let bytes = merged.map(|parts| parts.concat());
-        if !is_from_one_sender {
+        if !is_complete {
             self.insert_assembly(Assembly {
                 sender,
                 record,
                 received_ms: (!fragment.is_proof).then_some(now_ms),
                 parts,
+                has_named_part,
             });
         }
         Some(Assembled {
             bytes: bytes.filter(|bytes| compute_item_id(bytes) == fragment.checksum)?,
-            is_from_one_sender,
+            is_from_one_sender: is_complete && !has_named_part,
         })
     }
 
@@ -140,7 +149,7 @@ mod tests {
         let Some(Item::Fragment(fragment)) = Item::decode(item) else {
             panic!("not a fragment");
         };
-        assemblies.add_fragment(0, UnitId(sender), fragment)
+        assemblies.add_fragment(0, UnitId(sender), fragment, false)
     }
 
     #[test]

@@ -1,0 +1,101 @@
+//! No insider can make a node blame an honest one.
+
+use std::sync::Arc;
+
+use firemesh_log::{
+    Authority, Bundle, HashedUpdate, Identity, Run, Scheme, VerifiedBundle, VerifyJob,
+    encode_bundle,
+};
+use firemesh_types::{Report, Slot, UnitId, UnitKind};
+
+use super::context::{Context, Received};
+use super::parameters::MAX_ASSEMBLY_BYTES;
+use super::tasks::acceptance::{Acceptance, Source};
+use super::tasks::records::Assembler;
+use super::wire::item::{Item, compute_item_id, encode_bundle_item, encode_fragments};
+use crate::Boot;
+
+const SLOT: Slot = 100;
+const SENDER: UnitId = UnitId(1);
+
+/// Returns the context of unit 0 at the start of `SLOT`, and the identity of an insider.
+fn create_listener() -> (Context, Identity) {
+    let mut authority = Authority::new(&[1; 32], 500);
+    let [listener, _, insider] = [2, 3, 4].map(|seed| {
+        (authority.enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32])).unwrap()
+    });
+    let mut context = Context::new(&Boot {
+        identity: Arc::new(listener),
+        roster: Arc::new(authority.build_roster()),
+        radio: Default::default(),
+        may_relay: true,
+        seed: [5; 32],
+        now: Default::default(),
+        wall_clock_ms: 0,
+        stored: Default::default(),
+    });
+    context.time.slot = SLOT;
+    context.time.unix_ms = context.replica.get_incident().to_start_ms(SLOT);
+    (context, insider)
+}
+
+fn sign_bundle(identity: &Identity, update: HashedUpdate) -> (VerifiedBundle, Received) {
+    let run = Run {
+        certificate: identity.certificate.clone(),
+        updates: [update].into_iter().collect(),
+        preamble: None,
+    };
+    let seal = identity.sign_update(Scheme::Aggregate, &update);
+    let bundle = Bundle::new(update.slot(), vec![run], seal).unwrap();
+    let bytes = encode_bundle_item(&encode_bundle(&bundle));
+    let job = VerifyJob {
+        bundles: vec![bundle],
+        weight_seed: [6; 32],
+    };
+    let item = Received {
+        id: compute_item_id(&bytes),
+        bytes: bytes.into(),
+        sender: None,
+        is_signed: true,
+    };
+    (job.run().remove(0).unwrap(), item)
+}
+
+/// An insider finds an unverified item with the id of its own next bundle in about 2^16 hashes.
+#[test]
+fn a_collector_sends_its_bundle_and_not_a_stored_item_with_the_same_id() {
+    let (mut context, insider) = create_listener();
+    let update = HashedUpdate::open_run(&insider.certificate, SLOT, Report::default(), None);
+    let (bundle, item) = sign_bundle(&insider, update);
+    context.store.insert(0, item.id, &Arc::from([0; 60]));
+    Acceptance::new(&[]).accept_bundle(&mut context, &bundle, &item, Source::Collector);
+    let queued = context.outbox.queue.iter().map(|queued| &queued.bytes);
+    assert_eq!(Vec::from_iter(queued), [&item.bytes]);
+}
+
+/// An insider's fragment can have the id of one in the window of an honest sender's parity.
+#[test]
+fn a_sender_is_blamed_only_for_fragments_whose_bytes_it_sent() {
+    for (named_flags, is_credible) in [
+        ([true, true], true),
+        ([true, false], true),
+        ([false, true], true),
+        ([false, false], false),
+    ] {
+        let (mut context, _) = create_listener();
+        let items = encode_fragments(false, &[1; 200], 120);
+        for (bytes, is_named) in std::iter::zip(&items, named_flags) {
+            let Some(Item::Fragment(fragment)) = Item::decode(bytes) else {
+                panic!("not a fragment");
+            };
+            Assembler::default().add_fragment(&mut context, SENDER, fragment, is_named);
+        }
+        assert_eq!(context.is_credible(SENDER), is_credible, "{named_flags:?}");
+    }
+}
+
+#[test]
+fn the_longest_assembly_has_valid_fragments_on_the_shortest_frames() {
+    let items = encode_fragments(false, &[0; MAX_ASSEMBLY_BYTES], 128);
+    assert!(items.iter().all(|bytes| Item::decode(bytes).is_some()));
+}

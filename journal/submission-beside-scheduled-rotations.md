@@ -1,0 +1,17 @@
+# A perimeter submitted at a node without GNSS did not spread
+
+Found by a model that tested the operator's tools at 40% loss. All neighbours had a pending `rotate --at`, and a confirmed perimeter reached none of them in 7 of 9 runs.
+
+**Cause.** Without GNSS time a node takes every scheduled key as effective. It then refuses its neighbours' digests and requests, so nothing repaired its one push.
+
+**Fix.** While such a node reads nothing, it offers its records for 60 fallback windows, as a retired node does, and sends the perimeter in every third.
+
+**Cost.** 20 copies of the perimeter after each submission, at up to 7% of the channel.
+
+**Test.** `submissions_at_a_node_without_gnss_time_reach_neighbours_with_a_scheduled_rotation`.
+
+## Open
+
+The node still receives nothing from those neighbours. If it starts among them it never gets the mesh's time, so it sends no broadcast and no perimeter.
+Trusting the system clock was rejected: one that is behind would accept a stolen key, and refuse the new one for good.
+Test: `node_without_gnss_time_receives_from_neighbours_with_a_scheduled_rotation`.
