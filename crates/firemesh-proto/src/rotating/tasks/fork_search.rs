@@ -34,6 +34,7 @@ use crate::rotating::wire::inventory::Inventory;
 use crate::rotating::wire::item::{
     ItemId, NOTICE_OVERHEAD_BYTES, Notice, NoticeKind, Tips, compute_item_id, encode_notice,
 };
+use crate::rotating::wire::tip_digests::{UpdateHashes, compute_digest, encode_tips, read_digests};
 
 #[derive(Default)]
 pub struct ForkSearch {
@@ -192,7 +193,7 @@ impl ForkSearch {
         if !is_valid || !self.charge_author(context, payer, length) {
             return;
         }
-        let mut subjects = Vec::new();
+        let (mut subjects, tip_count) = (Vec::new(), self.tips.len());
         match notice.kind {
             NoticeKind::Coverage | NoticeKind::BackgroundCoverage => {
                 if let Some(coverage) = Coverage::decode(notice.content)
@@ -202,8 +203,9 @@ impl ForkSearch {
                 }
             }
             NoticeKind::Tips => {
-                if let Some(tips) = Tips::decode(notice.content) {
-                    self.compare_tips(context, notice.author, &tips);
+                if let Some(tips) = Tips::decode(notice.content)
+                    && self.compare_tips(context, notice, &tips)
+                {
                     subjects.extend(
                         tips.tips
                             .iter()
@@ -256,7 +258,10 @@ impl ForkSearch {
                     * (1.0 + PRESSURE_NOTICE_COST * context.load.get_pressure()),
             )
         {
-            self.restart_backoff(context, notice.kind, item.bytes.len());
+            // A series of useless tips would postpone the node's own until they expire.
+            if is_among_first || notice.kind != NoticeKind::Tips || self.tips.len() < tip_count {
+                self.restart_backoff(context, notice.kind, item.bytes.len());
+            }
             make_live(context, item, notice.slot, false);
             let expiry_ms = context.now_ms + REPUBLICATION_MS / 2;
             self.forwarded
@@ -520,21 +525,21 @@ impl ForkSearch {
             Vec::from_iter(chosen.copied()),
         );
         chosen.sort_unstable();
-        let mut tips = Tips {
-            salt,
-            tips: Vec::new(),
-        };
+        let mut updates = UpdateHashes::new();
         visit_updates(context, &chosen, |key, slot, (hash, suffixes), _| {
-            tips.tips
-                .push((key, slot, Tips::compute_fingerprint(salt, hash, suffixes)));
+            updates.insert((key, slot), (*hash, suffixes));
         });
-        tips.tips.sort_unstable();
-        tips.tips.dedup();
-        while tips.encode().len() > max_length {
-            tips.tips.truncate(tips.tips.len() * 9 / 10);
-            chosen.retain(|run| Some(*run) <= tips.tips.last().map(|tip| (tip.0, tip.1)));
+        let mut content = encode_tips(context.time.slot, salt, &updates);
+        while content.len() > max_length {
+            updates = updates
+                .clone()
+                .into_iter()
+                .take(updates.len() * 9 / 10)
+                .collect();
+            chosen.retain(|run| Some(run) <= updates.keys().next_back());
+            content = encode_tips(context.time.slot, salt, &updates);
         }
-        if self.publish_notice(context, NoticeKind::Tips, &tips.encode()) {
+        if self.publish_notice(context, NoticeKind::Tips, &content) {
             self.remove_tips(context, &chosen);
         }
     }
@@ -546,32 +551,57 @@ impl ForkSearch {
         }
     }
 
-    fn compare_tips(&mut self, context: &mut Context, author: UnitId, tips: &Tips) {
+    /// Drops the pending tips that `notice` makes needless. Returns whether it may stand for others
+    /// of the same updates, which it does not if this node holds other ones.
+    fn compare_tips(&mut self, context: &mut Context, notice: &Notice, tips: &Tips) -> bool {
         let fingerprints: BTreeMap<_, _> = (tips.tips.iter())
             .filter(|(key, ..)| context.replica.directory.get_proof(*key).is_none())
             .map(|&(key, slot, fingerprint)| ((key, slot), fingerprint))
             .collect();
-        let mut runs = Vec::from_iter(fingerprints.keys().copied());
-        // An equivocator could hand each side the tip that it expects.
-        let of_others = runs.iter().filter(|(key, _)| key.unit != author);
-        self.remove_tips(context, &Vec::from_iter(of_others.copied()));
-        // An honest tip answers an inventory, or a coverage like this node's.
-        runs.retain(|(_, slot)| {
-            self.gap_slots.contains_key(slot) || is_recent_slot(context, *slot)
-        });
-        let mut rivals = BTreeMap::new();
-        visit_updates(context, &runs, |key, slot, (hash, suffixes), bytes| {
-            if Tips::compute_fingerprint(tips.salt, hash, suffixes) != fingerprints[&(key, slot)] {
-                rivals.entry(key).or_insert_with(|| (slot, bytes.to_vec()));
-            }
-        });
-        for (key, (slot, bytes)) in rivals {
-            if self.evidence.len() < MAX_EVIDENCE_COUNT
-                && self.charge_author(context, (author, false), bytes.len())
+        let listed = Vec::from_iter(fingerprints.keys().copied());
+        // An honest tip answers an inventory, or a coverage like this node's or one that it has heard.
+        let is_expected = |run: &(KeyId, Slot)| {
+            self.gap_slots.contains_key(&run.1)
+                || is_recent_slot(context, run.1)
+                || self.tips.contains_key(run)
+        };
+        let by_key = Vec::from_iter(
+            (listed.chunk_by(|first, second| first.0 == second.0))
+                .filter(|runs| runs.iter().any(is_expected)),
+        );
+        let (mut held, mut rivals) = (UpdateHashes::new(), BTreeMap::new());
+        visit_updates(
+            context,
+            &by_key.concat(),
+            |key, slot, (hash, suffixes), bytes| {
+                held.insert((key, slot), (*hash, suffixes));
+                if Tips::compute_fingerprint(tips.salt, hash, suffixes)
+                    != fingerprints[&(key, slot)]
+                {
+                    rivals.entry(key).or_insert_with(|| (slot, bytes.to_vec()));
+                }
+            },
+        );
+        let (digests, mut is_consistent) = (read_digests(tips, notice.content), true);
+        for runs in by_key {
+            let key = runs[0].0;
+            let is_equal =
+                digests.get(&key) == Some(&compute_digest(notice.slot, tips.salt, key, &held));
+            is_consistent &= is_equal || !runs.iter().all(|run| held.contains_key(run));
+            // An equivocator could hand each side the tip that it expects.
+            let mut is_needless = is_equal && key.unit != notice.author;
+            if let Some((slot, bytes)) = rivals.remove(&key)
+                && self.evidence.len() < MAX_EVIDENCE_COUNT
+                && self.charge_author(context, (notice.author, false), bytes.len())
             {
                 (self.evidence).insert((key, slot), (bytes, context.now_ms + SEARCH_TIMEOUT_MS));
+                is_needless = true;
+            }
+            if is_needless {
+                self.remove_tips(context, runs);
             }
         }
+        is_consistent
     }
 
     fn publish_evidence(&mut self, context: &mut Context) {
@@ -892,6 +922,42 @@ mod tests {
         let mut search = ForkSearch::default();
         search.observe_bundle(&context, item);
         assert_eq!(search.unwitnessed.len(), 1);
+    }
+
+    #[test]
+    fn a_colluders_tip_with_a_colliding_fingerprint_cancels_no_pending_tip() {
+        let is_cancelled = |has_fix| {
+            let (mut context, item) = create_listener(RadioProfile::default());
+            (context.history).append_item(100, 100, &item.bytes, &mut Vec::new());
+            (context.time.slot, context.time.unix_ms) = (200, 200 * 500);
+            let certificate = context.replica.directory.get_current(UnitId(2)).unwrap();
+            let run = (certificate.key, 100);
+            let [held, listed] = [false, has_fix].map(|has_fix| {
+                let update =
+                    HashedUpdate::open_run(certificate, 100, Report { fix: None, has_fix }, None);
+                let run = Run {
+                    certificate: certificate.clone(),
+                    updates: [update].into_iter().collect(),
+                    preamble: None,
+                };
+                (*update.hash(), run.combine_hash_suffixes(100))
+            });
+            let salt = (0..).find(|salt| {
+                Tips::compute_fingerprint(*salt, &held.0, held.1)
+                    == Tips::compute_fingerprint(*salt, &listed.0, listed.1)
+            });
+            let content = encode_tips(200, salt.unwrap(), &[(run, listed)].into());
+            let bytes = encode_notice(&create_sender(), 200, NoticeKind::Tips, &content);
+            let Some(Item::Notice(notice)) = Item::decode(&bytes) else {
+                panic!("the notice does not decode");
+            };
+            let mut search = ForkSearch::default();
+            search.tips.insert(run, Ms::MAX);
+            search.handle_notice(&mut context, &notice, &item);
+            search.tips.is_empty()
+        };
+        assert!(is_cancelled(false));
+        assert!(!is_cancelled(true));
     }
 
     /// Known issue "Forks under congestion".

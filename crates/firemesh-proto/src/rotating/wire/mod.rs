@@ -10,6 +10,7 @@ pub mod parity;
 pub mod poll;
 pub mod record;
 pub mod request;
+pub mod tip_digests;
 pub mod uplink;
 
 use std::hash::Hasher;

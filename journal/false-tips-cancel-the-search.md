@@ -1,0 +1,10 @@
+# An insider's tips cancelled the search for its fork
+
+- **Found by:** a model that did not write the code, on running processes. After a heal, an equivocator answered each coverage with a tip of its own slot, under a salt that gave both
+  branches one fingerprint. Nobody marked it.
+- **Cause:** Any tip cancelled a node's pending tip of that update, and the author chooses the salt. A 12-bit collision takes 4,096 tries.
+- **Fix:** A notice has a 64-bit digest of each key's updates, which also covers the notice's slot. A pending tip is dropped only if the digest equals the node's own and the author is
+  another unit, or if the node queues evidence. A contradicted notice does not count as a repeat of another, and a series of useless ones restarts no backoff.
+- **Failed attempt:** Ignoring only the signer's own tips. A colluder then sent them, with the same result.
+- **Cost:** 8 bytes for each key in a notice of tips. A signer that prepares a collision, with about 2^38 hashes, can still cancel tips, for the 3 s in which one planned slot's notices are valid.
+- **Test:** `a_colluders_tip_with_a_colliding_fingerprint_cancels_no_pending_tip`.
