@@ -10,6 +10,11 @@ broadcast as too far ahead verifies one of its bundles, once a second at most.
 ones a replay. Now the system clock's time prevails if at least two units share it within 2.6 s, and no fewer than vote for later ones. The cost:
 a system clock that is behind lets recordings of exactly its time win. A majority alone cannot decide, because replays can make one.
 
-**Tests.** `minority_with_a_future_time_does_not_outvote_the_wall_clock_and_the_majority` and
+**With a wrong system clock** the node still follows the two units. Recordings of four units and two live ones give it the same inputs, and need the
+opposite choice. Only a challenge that neighbours sign would separate them. So the node now verifies the bundles in stale broadcasts too, and shows each
+unit's newest update, which is right in both cases. It cannot request anything under the other time, so it misses records, lost frames, and the unsigned frames of a hopping radio.
+
+**Tests.** `minority_with_a_future_time_does_not_outvote_the_majority_alone`,
+`minority_with_a_future_time_does_not_outvote_the_wall_clock_and_the_majority` and
 `replays_of_several_units_do_not_outvote_one_live_forwarder`. The test beside it covers a system clock that is 30 days off and the state of
 an incident with another slot length, which the 43-bit time of `rotating` had already fixed.

@@ -116,11 +116,20 @@ fn minority_with_a_future_time_does_not_outvote_the_wall_clock_and_the_majority(
     }
 }
 
+#[test]
+fn minority_with_a_future_time_does_not_outvote_the_majority_alone() {
+    let mut mesh = start_wrong_minority(-HOUR_MS);
+    mesh.check_for(40, |mesh| assert_listener_is_current(mesh, 1..5));
+}
+
 /// Known issue: a node without GNSS time and with a wrong system clock.
 #[test]
 #[should_panic(expected = "the listener is behind")]
-fn minority_with_a_future_time_does_not_outvote_the_majority_alone() {
+fn listener_that_starts_beside_a_minority_with_a_future_time_shows_the_majority() {
     let mut mesh = start_wrong_minority(-HOUR_MS);
+    mesh.nodes[0].files.clear();
+    mesh.start_node(0);
+    mesh.run_for(15);
     mesh.check_for(40, |mesh| assert_listener_is_current(mesh, 1..5));
 }
 
