@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use firemesh_log::{Authority, Record, decode_record_file};
+use firemesh_proto::StateFile;
 use firemesh_types::{FeedEvent, SigningState, Trust, UnitId};
 
 use crate::mesh::{Mesh, Node};
@@ -111,6 +112,7 @@ fn superseded_file_is_no_conflict_at_a_node_that_started_later() {
     mesh.submit_records(0, &revocation);
     mesh.run_for(20);
     mesh.kill_node(1);
+    mesh.nodes[1].files.clear();
     mesh.start_node(1);
     mesh.run_for(10);
     assert_eq!(mesh.get_status(1).hop_key_epoch, 2);
@@ -177,6 +179,10 @@ fn node_that_was_retired_while_off_learns_it_and_passes_on_its_submission() {
         let revocation = mesh.revoke_unit(2);
         mesh.submit_records(3, &revocation);
         mesh.run_for(5);
+        if is_rotation {
+            mesh.kill_node(3);
+            mesh.start_node(3);
+        }
         mesh.nodes[3].partition = 0;
         let is_spread = mesh.run_until(20, |nodes| is_revoked(&nodes[0], 2));
         let results = (mesh.get_status(3).signing, is_spread);
@@ -255,4 +261,42 @@ fn last_position_of_a_revoked_unit_reaches_a_node_that_was_out_of_range() {
         (entries[0].trust, entries[0].report),
         (Trust::Revoked, entries[1].report)
     );
+}
+
+#[test]
+fn proof_brings_the_certificate_that_it_names_ahead_of_many_others() {
+    let mut mesh = Mesh::start(2);
+    (0..2).for_each(|index| mesh.kill_node(index));
+    mesh.enroll_units(600);
+    mesh.nodes[501].identity = mesh.nodes[500].identity.clone();
+    for index in [2, 500, 501] {
+        mesh.start_node(index);
+    }
+    let is_marked = |node: &Node| node.has_event(|event| matches!(event, FeedEvent::KeyMarked(_)));
+    assert!(mesh.run_until(20, |nodes| is_marked(&nodes[2])));
+    for index in [2, 500, 501] {
+        mesh.kill_node(index);
+    }
+    // A silent head would bring its certificate too.
+    mesh.nodes[2].files.remove(&StateFile::Heads);
+    for index in [0, 2] {
+        mesh.start_node(index);
+    }
+    assert!(mesh.run_until(13, |nodes| is_marked(&nodes[0])));
+}
+
+#[test]
+fn retired_node_without_unshared_records_offers_none() {
+    let mut mesh = Mesh::start(4);
+    let revocation = mesh.revoke_unit(3);
+    mesh.kill_node(3);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(20);
+    mesh.start_node(3);
+    mesh.run_for(10);
+    assert_eq!(mesh.get_status(3).signing, SigningState::KeyRetired);
+    let byte_count = mesh.nodes[3].record_byte_count;
+    mesh.run_for(10);
+    // Its key requests remain.
+    assert!(mesh.nodes[3].record_byte_count - byte_count < 1000);
 }

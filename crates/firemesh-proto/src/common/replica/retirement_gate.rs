@@ -21,7 +21,7 @@ impl RetirementGate {
         self.record_ids.remove(&id);
     }
 
-    pub(super) fn contains(&self, id: u64) -> bool {
+    pub fn contains(&self, id: u64) -> bool {
         self.record_ids.contains(&id)
     }
 

@@ -372,6 +372,20 @@ mod tests {
         stamps.flatten().next().unwrap()
     }
 
+    /// The known issue "A very fast flooder".
+    #[test]
+    #[should_panic(expected = "the certificate is not checked")]
+    fn certificate_is_checked_during_a_flood_of_the_highest_stamps() {
+        let mut listener = Listener::new();
+        let record = listener.issue_certificate(4);
+        // What junk with such stamps does, at 8 billion hashes a second.
+        for budget in &mut listener.key_spread.stamp_budgets {
+            assert!(budget.try_spend(listener.context.time.now, CHECK_RATE_HZ));
+        }
+        let result = listener.receive_record(&record, find_stamp(&record, STAMP_LEVEL_COUNT - 1));
+        assert!(result.is_ok(), "the certificate is not checked");
+    }
+
     #[test]
     fn only_a_stamp_or_a_tag_gets_a_record_checked_during_a_flood() {
         let mut listener = Listener::new();

@@ -201,13 +201,18 @@ pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &
     }
 }
 
-/// As `offer_records_in_frames`, for one fallback window of a node that can read no digest. Its key
+/// As `offer_records_in_frames`, for one fallback window of a node that can read no digest.
+/// It sends only what no neighbour is known to have. Its key
 /// is retired, or it has no GNSS time and refuses the keys that its neighbours use until a scheduled rotation.
 pub fn offer_records_blindly(context: &mut Context) {
     context.replica.blind_offer_count += 1;
     let is_offered = |replica: &Replica, record: &HeldRecord| {
         record.kind != RecordKind::Perimeter
-            && (record.enrolled_unit.is_none() || replica.submitted_ids.contains(&record.id))
+            && (replica.submitted_ids.contains(&record.id)
+                || replica.retirement_gate.contains(record.id)
+                || replica.is_withholding_records()
+                    && record.kind != RecordKind::Certificate
+                    && record.enrolled_unit.is_none())
             && (replica.blind_offer_count > BLIND_HOP_KEY_COUNT
                 || !replica.is_record_withheld(record.id))
     };
