@@ -1,15 +1,17 @@
 //! The unit's identity file and the incident's roster.
 
-use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use firemesh_log::{DecodeError, Identity, Roster};
 use firemesh_types::{KeyId, Monotonic, UnixMs};
+use signal_hook::iterator::Signals;
 
+use crate::essential_thread::spawn_essential_thread;
 use crate::identity_copy::{PreviousIdentityFile, decode_copy, encode_copy};
 
 pub(crate) struct Credentials {
@@ -124,9 +126,22 @@ impl Credentials {
         Ok(roster)
     }
 
-    /// Reads the identity file again, and returns its keys if they replace the current ones.
-    pub fn reload_identity(&mut self) -> anyhow::Result<Arc<Identity>> {
-        let identity = read_identity(&self.identity_file)?;
+    /// Reads the identity file after each of `signals`, on a thread that may wait for the disk.
+    pub fn start_reader(
+        &self,
+        mut signals: Signals,
+        deliver: impl Fn(anyhow::Result<Arc<Identity>>) + Send + 'static,
+    ) -> io::Result<()> {
+        let path = self.identity_file.clone();
+        spawn_essential_thread("identity", move || {
+            for _ in &mut signals {
+                deliver(read_identity(&path).map(Arc::new));
+            }
+        })
+    }
+
+    /// Takes the identity file's new contents, and returns them if they replace the current keys.
+    pub fn reload_identity(&mut self, identity: Arc<Identity>) -> anyhow::Result<Arc<Identity>> {
         let (current_key, key) = (self.identity.certificate.key, identity.certificate.key);
         let path = self.identity_file.display();
         ensure!(
@@ -139,7 +154,7 @@ impl Credentials {
             key.epoch,
             current_key.epoch
         );
-        let replaced = std::mem::replace(&mut self.identity, Arc::new(identity));
+        let replaced = std::mem::replace(&mut self.identity, identity);
         if is_predecessor(&replaced, &self.identity) {
             self.signing_identity = replaced;
         }
@@ -205,7 +220,8 @@ mod tests {
             let mut credentials = Credentials::load(&path).unwrap();
             credentials.restore_previous_identity(&[], Some([3; 32]));
             install_identity(authority.rotate(unit, 100, &[4; 32]).unwrap());
-            credentials.reload_identity().unwrap();
+            let identity = Arc::new(read_identity(&path).unwrap());
+            credentials.reload_identity(identity).unwrap();
             let stored = credentials
                 .take_identity_to_store(Monotonic::default())
                 .unwrap();

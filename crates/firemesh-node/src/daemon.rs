@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use firemesh_proto::{Boot, Input, Protocol, StateFile};
+use signal_hook::iterator::Signals;
 
 use crate::airtime::AirtimeMeter;
 use crate::alerts::AlertEvaluator;
@@ -22,6 +22,7 @@ use crate::radio::udp::UdpRadio;
 use crate::radio::{Radio, RadioConfig};
 use crate::shared::NodeState;
 use crate::storage::{Archive, DiskObserver, DiskQueue, StateDirectory};
+use crate::submission::start_file_verifier;
 use crate::tracks::Tracks;
 use crate::verifier::Verifier;
 use crate::{output, position};
@@ -39,11 +40,7 @@ impl Daemon {
         disk_observer: Option<Arc<dyn DiskObserver>>,
         start_protocol: impl FnOnce(Boot) -> Box<dyn Protocol>,
     ) -> anyhow::Result<Self> {
-        let is_reload_requested = Arc::new(AtomicBool::new(false));
-        signal_hook::flag::register(
-            signal_hook::consts::SIGHUP,
-            Arc::clone(&is_reload_requested),
-        )?;
+        let reload_signals = Signals::new([signal_hook::consts::SIGHUP])?;
         let mut credentials = Credentials::load(&config.identity_file)?;
         let roster = Arc::new(credentials.load_roster(&config.roster_file)?);
         let mut state =
@@ -61,7 +58,13 @@ impl Daemon {
         let mut radio = open_radio(&config.radio)?;
 
         let (sender, inbox) = create_inbox()?;
-        let [command_sender, counter_sender, disk_sender] = std::array::from_fn(|_| sender.clone());
+        let [
+            command_sender,
+            counter_sender,
+            disk_sender,
+            identity_sender,
+            submission_sender,
+        ] = std::array::from_fn(|_| sender.clone());
         let identity = Arc::clone(&credentials.identity);
         let handle = NodeHandle::new(
             NodeState {
@@ -93,6 +96,13 @@ impl Daemon {
         if previous_identity.is_some() {
             protocol.handle_input(now, Input::Identity(identity), &mut outputs);
         }
+        credentials.start_reader(reload_signals, move |identity| {
+            identity_sender.send_reply(Message::Identity(identity));
+        })?;
+        let incident = credentials.identity.incident.clone();
+        let submitted_files = start_file_verifier(incident, move |records, reply| {
+            submission_sender.send_reply(Message::Submission(records, reply));
+        })?;
         let event_loop = EventLoop {
             protocol,
             radio,
@@ -110,7 +120,7 @@ impl Daemon {
             picture_file,
             next_picture_sync: now,
             credentials,
-            is_reload_requested,
+            submitted_files,
             sent_airtime: AirtimeMeter::new(profile, now),
             heard_airtime: AirtimeMeter::new(profile, now),
             outputs,

@@ -1,12 +1,11 @@
 //! The protocol thread: it waits for input, runs the protocol and dispatches its outputs.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use anyhow::Context;
-use firemesh_log::decode_record_file;
+use firemesh_log::Record;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
 use firemesh_types::{FeedEvent, Monotonic};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -20,7 +19,7 @@ use crate::inbox::{Inbox, Message};
 use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
-    STORE_TIMEOUT, SubmitReceipt, assess_records, check_own_key, describe_conflict,
+    STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key, describe_conflict,
     describe_key_refusal, describe_store_error,
 };
 use crate::verifier::Verifier;
@@ -37,8 +36,8 @@ pub(crate) struct EventLoop {
     pub picture_file: PictureFile,
     pub next_picture_sync: Monotonic,
     pub credentials: Credentials,
-    /// Set by SIGHUP.
-    pub is_reload_requested: Arc<AtomicBool>,
+    /// Each valid file returns as a `Message::Submission`.
+    pub submitted_files: SyncSender<(Vec<u8>, SubmitReply)>,
     pub sent_airtime: AirtimeMeter,
     pub heard_airtime: AirtimeMeter,
     pub outputs: Vec<Output>,
@@ -103,12 +102,6 @@ impl EventLoop {
         if has_messages {
             for message in self.inbox.take_messages() {
                 self.handle_message(message);
-            }
-        }
-        if self.is_reload_requested.swap(false, Ordering::Relaxed) {
-            match self.credentials.reload_identity() {
-                Ok(identity) => self.handle_input(Input::Identity(identity)),
-                Err(error) => print_warning(format_args!("the node keeps its keys: {error:#}")),
             }
         }
         Ok(())
@@ -181,6 +174,13 @@ impl EventLoop {
             Message::Verified { job_id, verdicts } => {
                 self.handle_input(Input::Verified { job_id, verdicts });
             }
+            Message::Identity(result) => {
+                match result.and_then(|identity| self.credentials.reload_identity(identity)) {
+                    Ok(identity) => self.handle_input(Input::Identity(identity)),
+                    Err(error) => print_warning(format_args!("the node keeps its keys: {error:#}")),
+                }
+            }
+            Message::Submission(records, reply) => self.handle_submission(&records, reply),
         }
     }
 
@@ -215,29 +215,29 @@ impl EventLoop {
                 };
                 self.protocol.handle_input(now, input, &mut self.outputs);
             }
-            Command::SubmitRecords { file, reply } => match self.submit_records(&file) {
-                Ok(receipt) if receipt.record_count > 0 => {
-                    let deadline = read_monotonic_clock() + STORE_TIMEOUT;
-                    (self.disk_queue).await_next_store(
-                        StateFile::Records,
-                        deadline,
-                        move |result| {
-                            let _ = reply
-                                .try_send(result.map(|()| receipt).map_err(describe_store_error));
-                        },
-                    );
-                }
-                result => _ = reply.try_send(result),
-            },
+            // A full queue drops `reply`, which tells the client.
+            Command::SubmitRecords { file, reply } => {
+                _ = self.submitted_files.try_send((file, reply))
+            }
             Command::ExportProof { key, reply } => {
                 let _ = reply.try_send(self.protocol.export_proof(key));
             }
         }
     }
 
-    fn submit_records(&mut self, file: &[u8]) -> Result<SubmitReceipt, String> {
-        let records = decode_record_file(file, &self.credentials.identity.incident)
-            .map_err(|error| error.to_string())?;
+    fn handle_submission(&mut self, records: &[Record], reply: SubmitReply) {
+        match self.submit_records(records) {
+            Ok(receipt) if receipt.record_count > 0 => {
+                let deadline = read_monotonic_clock() + STORE_TIMEOUT;
+                (self.disk_queue).await_next_store(StateFile::Records, deadline, move |result| {
+                    let _ = reply.try_send(result.map(|()| receipt).map_err(describe_store_error));
+                });
+            }
+            result => _ = reply.try_send(result),
+        }
+    }
+
+    fn submit_records(&mut self, records: &[Record]) -> Result<SubmitReceipt, String> {
         let signing = self.protocol.get_status(read_monotonic_clock()).signing;
         let receipt = self.handle.read_state(|state| {
             let time_ms = state.get_gnss_time_ms(read_monotonic_clock());
@@ -246,11 +246,11 @@ impl EventLoop {
                 return Err(describe_key_refusal("not valid yet"));
             }
             check_own_key(&self.credentials.identity.certificate, signing, state)?;
-            assess_records(&records, state)
+            assess_records(records, state)
         })?;
         let output_count = self.outputs.len();
-        for record in &records {
-            self.handle_input(Input::Record(&record.encode()));
+        for record in records {
+            self.handle_input(Input::VerifiedRecord(record));
         }
         let conflict = self.outputs[output_count..]
             .iter()

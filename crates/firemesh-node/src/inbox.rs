@@ -5,17 +5,25 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 
-use firemesh_log::Verdict;
+use firemesh_log::{Identity, Record, Verdict};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::handle::Command;
 use crate::storage::DiskReply;
+use crate::submission::SubmitReply;
 
 pub(crate) enum Message {
     Command(Command),
     CounterReplies(Vec<DiskReply>),
     DiskReplies(Vec<DiskReply>),
-    Verified { job_id: u64, verdicts: Vec<Verdict> },
+    Verified {
+        job_id: u64,
+        verdicts: Vec<Verdict>,
+    },
+    /// The identity file, read after a SIGHUP.
+    Identity(anyhow::Result<Arc<Identity>>),
+    /// The verified records of a submitted file.
+    Submission(Vec<Record>, SubmitReply),
 }
 
 pub(crate) struct Inbox {

@@ -1,12 +1,14 @@
 //! What the records that a client submits would change.
 
 use std::io;
+use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
-use firemesh_log::{Certificate, Record};
+use firemesh_log::{Certificate, Incident, Record, decode_record_file};
 use firemesh_types::SigningState;
 use serde::{Deserialize, Serialize};
 
+use crate::essential_thread::spawn_essential_thread;
 use crate::shared::NodeState;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -18,6 +20,29 @@ pub struct SubmitReceipt {
 
 /// Under the API's timeout, so that the client learns the cause.
 pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The API hands over one file at a time. Others wait only after their clients have given up.
+const FILE_QUEUE_CAPACITY: usize = 2;
+
+pub(crate) type SubmitReply = SyncSender<Result<SubmitReceipt, String>>;
+
+/// Verifies files on a thread of its own, because the largest takes longer than a slot. It refuses
+/// an invalid one itself.
+pub(crate) fn start_file_verifier(
+    incident: Incident,
+    deliver: impl Fn(Vec<Record>, SubmitReply) + Send + 'static,
+) -> io::Result<SyncSender<(Vec<u8>, SubmitReply)>> {
+    let (sender, files) = mpsc::sync_channel::<(Vec<u8>, SubmitReply)>(FILE_QUEUE_CAPACITY);
+    spawn_essential_thread("submission", move || {
+        for (file, reply) in files {
+            match decode_record_file(&file, &incident) {
+                Ok(records) => deliver(records, reply),
+                Err(error) => _ = reply.try_send(Err(error.to_string())),
+            }
+        }
+    })?;
+    Ok(sender)
+}
 
 pub(crate) fn describe_store_error(error: io::Error) -> String {
     format!(

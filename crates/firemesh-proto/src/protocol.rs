@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Identity, Roster, Scheme, Survey, Verdict, VerifyJob};
+use firemesh_log::{Identity, Record, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
     FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Monotonic, PictureEntry, ProtocolStatus,
     RadioProfile, UnixMs,
@@ -127,6 +127,8 @@ pub enum Input<'a> {
     /// An encoded [`firemesh_log::Record`] that an operator hands to this node to spread. The
     /// next poll stores [`StateFile::Records`], which the driver awaits before it confirms.
     Record(&'a [u8]),
+    /// As `Record`, for one that the driver has verified under this incident's authority.
+    VerifiedRecord(&'a Record),
     /// The unit's new keys after a rotation. The driver has already saved them.
     Identity(Arc<Identity>),
     /// A stand-in message for the harness's wrapper. It never reaches a protocol.

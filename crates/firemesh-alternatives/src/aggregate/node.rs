@@ -221,7 +221,7 @@ impl Protocol for AggregateNode {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
         self.context.replica.handle_input(now, &input, outputs);
         self.has_work |= !matches!(input, Input::Frame(_));
-        self.has_submitted_record |= matches!(input, Input::Record(_));
+        self.has_submitted_record |= matches!(input, Input::Record(_) | Input::VerifiedRecord(_));
         let Some(time) = self.context.replica.get_time(now) else {
             return;
         };

@@ -1,5 +1,6 @@
 //! The replicated set of certificates, revocations, hop keys, proofs and the perimeter.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -122,8 +123,11 @@ pub struct RecordSet {
     records: BTreeMap<u64, HeldRecord>,
     /// The units whose first certificate is held, in `records` or in the roster.
     enrolled_units: FixedBitSet,
+    /// Without its count and checksum.
     digest: RecordDigest,
-    urgent_counts: [u16; 2],
+    /// The whole digest and the urgent counts. They are computed on demand, so that a file of many
+    /// records costs one pass over the set.
+    summary: OnceCell<(RecordDigest, [u16; 2])>,
     /// Each chunk and its record id, by epoch and chunk index.
     hop_chunks: BTreeMap<(u32, u16), (HopKeyChunk, u64)>,
     active_hop_epoch: u32,
@@ -133,12 +137,12 @@ pub struct RecordSet {
 
 impl RecordSet {
     pub fn get_digest(&self) -> RecordDigest {
-        self.digest
+        self.summary.get_or_init(|| self.compute_summary()).0
     }
 
     /// Returns the number of proofs, and of records that retire a key or bring a short hop key.
     pub fn get_urgent_counts(&self) -> [u16; 2] {
-        self.urgent_counts
+        self.summary.get_or_init(|| self.compute_summary()).1
     }
 
     /// Returns the lowest unit whose first certificate is not held.
@@ -226,13 +230,13 @@ impl RecordSet {
             let (_, id) = entry.remove();
             self.records.remove(&id);
             self.expired_hop_ids.insert(id);
-            self.refresh_digest();
+            self.summary.take();
         }
     }
 
     pub(super) fn add_roster_units(&mut self, units: impl Iterator<Item = UnitId>) {
         units.for_each(|unit| self.enrolled_units.grow_and_insert(unit.to_index()));
-        self.refresh_digest();
+        self.summary.take();
     }
 
     /// Returns whether the set has a chunk of another hop key with the epoch of `chunk`.
@@ -278,7 +282,7 @@ impl RecordSet {
             self.enrolled_units.grow_and_insert(unit.to_index());
         }
         self.records.insert(record.id, record.clone());
-        self.refresh_digest();
+        self.summary.take();
         true
     }
 
@@ -291,14 +295,14 @@ impl RecordSet {
         (chunk.chunk_count).is_none_or(|count| self.iter_epoch(chunk.epoch).count() >= count.into())
     }
 
-    fn refresh_digest(&mut self) {
+    fn compute_summary(&self) -> (RecordDigest, [u16; 2]) {
         let count = |is_counted: fn(&HeldRecord) -> bool| {
             self.records
                 .values()
                 .filter(|record| is_counted(record))
                 .count() as u16
         };
-        self.urgent_counts = [
+        let urgent_counts = [
             count(|record| record.kind == RecordKind::Proof),
             count(|record| record.kind == RecordKind::Revocation || record.replaces_key),
         ];
@@ -308,10 +312,12 @@ impl RecordSet {
         let ids = (self.iter().filter(|record| record.enrolled_unit.is_none()))
             .map(|record| record.id)
             .chain(units.map(|index| compute_record_id(&(index as u16).to_be_bytes())));
-        (self.digest.count, self.digest.checksum) = ids
+        let mut digest = self.digest;
+        (digest.count, digest.checksum) = ids
             .fold((prefix_count as u32, 0), |(count, checksum), id| {
                 (count + 1, checksum ^ (id >> 32) as u32)
             });
+        (digest, urgent_counts)
     }
 }
 

@@ -748,7 +748,7 @@ impl Protocol for RotatingNode {
                         bytes,
                     } => context.history.add_segment(bytes),
                     Input::Identity(identity) => self.key_spread.set_identity(identity),
-                    Input::Record(_) => {
+                    Input::Record(_) | Input::VerifiedRecord(_) => {
                         self.synchronizer.note_own_record();
                         self.record_push.has_own_record = true;
                     }

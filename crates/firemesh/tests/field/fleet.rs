@@ -206,6 +206,20 @@ impl Node {
         );
     }
 
+    /// Returns the processor time of the protocol thread and of the whole process, in clock ticks.
+    pub fn read_cpu_ticks(&self) -> [u64; 2] {
+        let id = self.process.id();
+        [
+            format!("/proc/{id}/task/{id}/stat"),
+            format!("/proc/{id}/stat"),
+        ]
+        .map(|path| {
+            let text = fs::read_to_string(path).unwrap();
+            let fields = text.split(' ').skip(13).take(2);
+            fields.map(|field| field.parse::<u64>().unwrap()).sum()
+        })
+    }
+
     pub fn get_mesh_status(&self, field: &str) -> Value {
         self.get_json("/v1/status")["mesh"][field].take()
     }

@@ -1,6 +1,7 @@
 //! Wiped and copied devices.
 
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 use std::time::Duration;
 
@@ -137,4 +138,31 @@ fn revoked_unit_learns_no_new_position_and_a_partitioned_unit_gets_the_new_hop_k
             "{fix_time} is after {activation_time}"
         );
     });
+}
+
+#[test]
+fn node_keeps_signing_while_the_read_of_its_identity_file_hangs() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    alpha.wait_until_live("Alpha");
+    fleet.run_command("authority rotate authority Alpha --output new");
+    let path = fleet.get_path("units/0000-alpha/identity.key");
+    fs::remove_file(&path).unwrap();
+    let status = Command::new("mkfifo")
+        .args(["-m", "600"])
+        .arg(&path)
+        .status();
+    assert!(status.unwrap().success());
+    alpha.send_signal("HUP");
+    // This returns once the node has opened the pipe.
+    let mut pipe = fs::File::create(&path).unwrap();
+    let sequence = alpha.find_unit("Alpha").unwrap().sequence.unwrap();
+    alpha.wait_for_unit("Alpha", STARTUP_TIMEOUT, |unit| {
+        unit.sequence > Some(sequence + 2)
+    });
+
+    let identity = fs::read(fleet.get_path("new/0000-alpha/identity.key")).unwrap();
+    pipe.write_all(&identity).unwrap();
+    drop(pipe);
+    alpha.wait_for_unit("Alpha", STARTUP_TIMEOUT, |unit| unit.key_epoch == 1);
 }

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use firemesh_types::Trust;
+use firemesh_log::{Authority, Record, encode_record_file};
+use firemesh_types::{MAX_UNIT_COUNT, Trust, UnitKind};
 
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
 use crate::receiver::Receiver;
@@ -96,4 +97,30 @@ fn records_of_an_old_copy_of_the_authority_are_refused() {
         });
     }
     assert_eq!(get_trust(&charlie, "Delta"), Trust::Trusted);
+}
+
+#[test]
+fn largest_submission_is_verified_off_the_protocol_thread() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_silent());
+    let mut authority =
+        Authority::decode(&fs::read(fleet.get_path("authority/authority.key")).unwrap()).unwrap();
+    let requests = Vec::from_iter((3..MAX_UNIT_COUNT).map(|index| {
+        let mut seed = [1; 32];
+        seed[..8].copy_from_slice(&index.to_le_bytes());
+        (format!("Crew {index}"), UnitKind::Crew, seed)
+    }));
+    let identities = authority.enroll_all(&requests).unwrap().into_iter();
+    let records =
+        Vec::from_iter(identities.map(|identity| Record::Certificate(identity.certificate)));
+    fs::write(fleet.get_path("records.bin"), encode_record_file(&records)).unwrap();
+
+    let alpha = fleet.start_node(ALPHA_DIRECTORY, &receiver);
+    let before = alpha.read_cpu_ticks();
+    alpha.submit_records(&fleet.get_path("records.bin"));
+    let after = alpha.read_cpu_ticks();
+    let [protocol_ticks, total_ticks] = [0, 1].map(|index| after[index] - before[index]);
+    assert!(
+        2 * protocol_ticks < total_ticks,
+        "{protocol_ticks} of {total_ticks} ticks"
+    );
 }

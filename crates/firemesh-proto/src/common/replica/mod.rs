@@ -33,7 +33,7 @@ use super::own_log::OwnLog;
 use super::peer_time::PeerTimeCheck;
 use super::picture::Picture;
 use super::record_file::decode_records;
-use super::records::{HeldRecord, RecordKind, RecordSet, compute_record_id};
+use super::records::{HeldRecord, RecordKind, RecordSet};
 use crate::{Boot, Input, Output, StateFile};
 
 /// Without GNSS time for this long after boot, and with no neighbour's, the node uses its wall clock.
@@ -251,14 +251,11 @@ impl<Chains: ChainStore> Replica<Chains> {
                 is_durable,
             } => self.has_heads_store_failed = !is_durable,
             Input::Record(bytes) => {
-                // The driver has verified the file and told the operator of any fault.
-                let _ = self.add_held_record(now, false, bytes, outputs);
-                self.submitted_ids.insert(compute_record_id(bytes));
-                self.blind_offer_count = 0;
-                self.adopt_certificate(now, bytes);
-                self.check_hop_key_order(bytes, outputs);
-                self.record_store.schedule_store(now);
+                if let Ok(record) = Record::decode(bytes, self.get_incident()) {
+                    self.add_submitted_record(now, &record, outputs);
+                }
             }
+            Input::VerifiedRecord(record) => self.add_submitted_record(now, record, outputs),
             Input::Identity(identity) if identity.certificate.key > self.get_own_key() => {
                 self.add_identity(now, identity, outputs);
             }

@@ -65,21 +65,46 @@ impl<Chains: ChainStore> Replica<Chains> {
             && let Ok(record) = Record::decode(bytes, self.get_incident())
             && self.is_certified(&record)
         {
-            let held = HeldRecord {
-                enrolled_unit: get_enrolled_unit(&record),
-                ..HeldRecord::new(RecordKind::RosterCertificate, bytes)
-            };
-            self.insert_into_set(now, held, Version::Permanent);
+            self.hold_roster_certificate(now, &record, bytes);
         }
+    }
+
+    fn hold_roster_certificate(&mut self, now: Monotonic, record: &Record, bytes: &[u8]) {
+        let held = HeldRecord {
+            enrolled_unit: get_enrolled_unit(record),
+            ..HeldRecord::new(RecordKind::RosterCertificate, bytes)
+        };
+        self.insert_into_set(now, held, Version::Permanent);
+    }
+
+    /// Checks no signature, so that the largest file does not hold up the protocol.
+    pub(super) fn add_submitted_record(
+        &mut self,
+        now: Monotonic,
+        record: &Record,
+        outputs: &mut Vec<Output>,
+    ) {
+        let bytes = record.encode();
+        let id = compute_record_id(&bytes);
+        if self.records.get(id).is_none() {
+            match self.is_certified(record) {
+                true => self.hold_roster_certificate(now, record, &bytes),
+                false => self.insert_record(now, record, outputs),
+            }
+        }
+        self.submitted_ids.insert(id);
+        self.blind_offer_count = 0;
+        self.check_hop_key_order(record, &bytes, outputs);
+        self.record_store.schedule_store(now);
     }
 
     /// Reports a submitted hop key from an authority that is behind the mesh. The set has dropped
     /// the first key of that epoch, so `describe_conflict` cannot compare them.
-    pub(super) fn check_hop_key_order(&self, bytes: &[u8], outputs: &mut Vec<Output>) {
+    fn check_hop_key_order(&self, record: &Record, bytes: &[u8], outputs: &mut Vec<Output>) {
         let id = compute_record_id(bytes);
         if self.records.get(id).is_none()
-            && let Ok(Record::HopKey(chunk)) = Record::decode(bytes, self.get_incident())
-            && self.records.is_out_of_order(id, &chunk)
+            && let Record::HopKey(chunk) = record
+            && self.records.is_out_of_order(id, chunk)
             && self.may_retired_key_unwrap()
         {
             let description = format!("hop key epoch {}", chunk.epoch);
