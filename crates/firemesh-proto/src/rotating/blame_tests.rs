@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use firemesh_log::{
-    Authority, Bundle, HashedUpdate, Identity, Run, Scheme, VerifiedBundle, VerifyJob,
+    Authority, Bundle, HashedUpdate, Identity, Run, Scheme, Update, VerifiedBundle, VerifyJob,
     encode_bundle,
 };
 use firemesh_types::{Report, Slot, UnitId, UnitKind};
 
 use super::context::{Context, Received};
-use super::parameters::MAX_ASSEMBLY_BYTES;
+use super::parameters::{LIVE_MS, MAX_ASSEMBLY_BYTES};
 use super::tasks::acceptance::{Acceptance, Source};
+use super::tasks::intake::Intake;
 use super::tasks::records::Assembler;
 use super::wire::item::{Item, compute_item_id, encode_bundle_item, encode_fragments};
 use crate::Boot;
@@ -91,6 +92,26 @@ fn a_sender_is_blamed_only_for_fragments_whose_bytes_it_sent() {
             Assembler::default().add_fragment(&mut context, SENDER, fragment, is_named);
         }
         assert_eq!(context.is_credible(SENDER), is_credible, "{named_flags:?}");
+    }
+}
+
+/// A node takes a cut run once it is no longer live, and can then push it as a silent unit's head.
+#[test]
+fn a_cut_run_that_is_live_only_by_the_listeners_clock_brings_no_blame() {
+    for (age_ms, is_taken) in [(LIVE_MS, true), (LIVE_MS - 1, false)] {
+        let (mut context, insider) = create_listener();
+        context.time.unix_ms += age_ms;
+        let update = Update {
+            slot: SLOT,
+            report: Report::default(),
+            previous: None,
+        };
+        let (_, mut item) = sign_bundle(&insider, HashedUpdate::new(&insider.certificate, update));
+        item.sender = Some(SENDER);
+        let id = item.id;
+        Intake::default().add_bundle(&mut context, item, true);
+        assert_eq!(context.store.contains(id), is_taken);
+        assert!(context.is_credible(SENDER));
     }
 }
 

@@ -1105,8 +1105,10 @@ mod tests {
                 max_frame_bytes: (OVERHEAD_BYTES + item_length + spare_length) as u16,
                 ..RadioProfile::default()
             });
+            (context.time.slot, context.time.unix_ms) = (100, 50_000);
+            let id = item.id;
             Intake::default().add_bundle(&mut context, item, false);
-            assert_eq!(context.is_credible(SENDER), is_accepted);
+            assert_eq!(context.store.contains(id), is_accepted);
         }
     }
 }

@@ -84,7 +84,8 @@ impl Intake {
             .sender
             .filter(|_| is_malformed && context.get_slot_age_ms(bundle.slot()) < LIVE_MS)
         {
-            return context.reject_data(sender, item.is_signed);
+            // No blame: an honest sender whose clock is ahead has taken it as an old bundle.
+            return context.reject_data(sender, false);
         }
         let is_useful = has_useful_run(context, &bundle);
         if bundle.slot() > context.get_max_peer_slot()
