@@ -5,6 +5,7 @@ Found by a model that tested the operator's tools at 40% loss. All neighbours ha
 **Cause.** Without GNSS time a node takes every scheduled key as effective. It then refuses its neighbours' digests and requests, so nothing repaired its one push.
 
 **Fix.** While such a node reads nothing, it offers its records for 60 fallback windows, as a retired node does, and sends the perimeter in every third.
+That alone failed on real processes: a node that has never had the mesh's time sends no broadcast. So a broadcast under the old key now counts as a vote on the time, if its time precedes the rotation.
 
 **Cost.** 20 copies of the perimeter after each submission, at up to 7% of the channel.
 
@@ -12,6 +13,6 @@ Found by a model that tested the operator's tools at 40% loss. All neighbours ha
 
 ## Open
 
-The node still receives nothing from those neighbours. If it starts among them it never gets the mesh's time, so it sends no broadcast and no perimeter.
+The node still receives no record or position from those neighbours.
 Trusting the system clock was rejected: one that is behind would accept a stolen key, and refuse the new one for good.
 Test: `node_without_gnss_time_receives_from_neighbours_with_a_scheduled_rotation`.

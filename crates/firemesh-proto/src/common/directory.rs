@@ -116,6 +116,12 @@ impl Directory {
         self.slot.is_none() && self.scheduled_units.iter().any(is_early)
     }
 
+    /// Returns the certificate that the unit used in `slot`, if a scheduled one has replaced it.
+    pub fn find_earlier_certificate(&self, unit: UnitId, slot: Slot) -> Option<&Arc<Certificate>> {
+        let key = self.find_key_at(unit, slot)?;
+        (self.get_certificate(key)).filter(|_| self.get_trust(key) == Trust::Replaced)
+    }
+
     /// Returns the units for whose keys `get_known_trust` may have changed.
     pub(super) fn set_estimated_slot(&mut self, slot: Slot) -> Vec<UnitId> {
         let previous_slot = std::mem::replace(&mut self.estimated_slot, slot);

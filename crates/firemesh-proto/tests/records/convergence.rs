@@ -179,22 +179,30 @@ fn start_beside_scheduled_units() -> Mesh {
 
 #[test]
 fn submissions_at_a_node_without_gnss_time_reach_neighbours_with_a_scheduled_rotation() {
-    let mut mesh = start_beside_scheduled_units();
-    mesh.run_for(80);
-    mesh.enroll_units(1);
-    let mut records = mesh.revoke_unit(3);
-    mesh.nodes.truncate(3);
-    records.push(mesh.authority.sign_perimeter(vec![7; 12_000]).unwrap());
-    // The first push is lost.
-    mesh.frame_loss = 1.0;
-    mesh.submit_records(2, &records);
-    mesh.run_for(3);
-    mesh.frame_loss = 0.4;
-    let has_records = |node: &Node| {
-        node.get_perimeter_version() == Some(1)
-            && node.has_event(|event| matches!(event, FeedEvent::KeyRevoked(_)))
-    };
-    assert!(mesh.run_until(40, |nodes| nodes[..2].iter().all(has_records)));
+    for is_restarted in [false, true] {
+        let mut mesh = start_beside_scheduled_units();
+        mesh.run_for(80);
+        mesh.enroll_units(1);
+        let mut records = mesh.revoke_unit(3);
+        mesh.nodes.truncate(3);
+        records.push(mesh.authority.sign_perimeter(vec![7; 12_000]).unwrap());
+        // The first push is lost.
+        mesh.frame_loss = 1.0;
+        mesh.submit_records(2, &records);
+        mesh.run_for(3);
+        if is_restarted {
+            mesh.kill_node(2);
+            mesh.nodes[2].wall_clock_error_ms = -3_600_000;
+            mesh.start_node(2);
+        }
+        mesh.frame_loss = 0.4;
+        let has_records = |node: &Node| {
+            node.get_perimeter_version() == Some(1)
+                && node.has_event(|event| matches!(event, FeedEvent::KeyRevoked(_)))
+        };
+        let has_spread = mesh.run_until(40, |nodes| nodes[..2].iter().all(has_records));
+        assert!(has_spread, "is_restarted: {is_restarted}");
+    }
 }
 
 /// Known issue "A node without GNSS time beside scheduled rotations".

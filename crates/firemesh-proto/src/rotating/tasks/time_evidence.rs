@@ -115,6 +115,26 @@ impl TimeEvidence {
     }
 }
 
+/// A node without GNSS time refuses a key whose rotation is scheduled, but needs the time of its
+/// broadcasts to send anything. It takes only times before that rotation, which a replay has too.
+pub fn observe_earlier_key(
+    context: &mut Context,
+    unit: UnitId,
+    broadcast: &Broadcast,
+    message: &[u8],
+    signature: &[u8; SIGNATURE_BYTES],
+) {
+    let (replica, time_ms) = (&mut context.replica, broadcast.time_ms);
+    let slot = replica.get_incident().to_slot(time_ms);
+    if !replica.has_gnss_time()
+        && broadcast.time_source > TimeSource::WallClock
+        && (replica.directory.find_earlier_certificate(unit, slot))
+            .is_some_and(|certificate| certificate.verify_frame(message, signature))
+    {
+        replica.observe_peer_time(context.time.now, unit, time_ms, broadcast.time_source);
+    }
+}
+
 fn authenticate_broadcast<'a>(
     context: &Context,
     unit: UnitId,
