@@ -12,7 +12,9 @@ use super::clock::{
     is_current,
 };
 use super::mesh_clock::{TimeSource, compute_offset_micros};
-use super::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS, TimeVotes, is_near};
+use super::time_votes::{
+    MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS, TimeVotes, VOTE_LIFETIME, is_near,
+};
 
 /// The first neighbours that are heard need not be a majority of all.
 const VOTING_PERIOD: Duration = Duration::from_secs(2);
@@ -89,25 +91,38 @@ impl NodeClock {
         })
     }
 
-    /// Returns whether a peer has shared the time since the last step.
+    /// Returns whether a peer has shared the time since the last step, and no majority contradicts it.
+    /// The first peer may have the same fault, so without the wall clock the others get time to vote.
     pub fn is_confirmed(&self) -> bool {
+        let now = self.last_epoch_at;
         self.agreed_at.is_some()
+            && (self.matches_wall_clock()
+                || self
+                    .first_vote_at
+                    .is_none_or(|at| now >= at + VOTE_LIFETIME))
+            && !self.is_outvoted(now)
     }
 
-    /// Returns whether no peer has shared the time, and those that are heard outnumber its sources.
+    /// Returns whether the peers that are heard with another time outnumber the sources of this one.
+    /// Once a peer has shared it, they need the wall clock too, and a later time, which no replay has.
     pub fn is_outvoted(&self, now: Monotonic) -> bool {
-        let Some(base) = self.time_base.filter(|_| !self.is_confirmed()) else {
+        let (agreed_count, dissent_count) = self.votes.get_voter_counts();
+        let Some(base) = self.time_base.filter(|_| dissent_count >= agreed_count) else {
             return false;
         };
         let base_micros = base.offset_micros;
         (self.votes.find_common_offset(now)).is_some_and(|(offset_micros, count)| {
+            let support_count = self.count_wall_clock(offset_micros, base_micros);
             // A time that is behind may have been signed before, so the wall clock does not excuse it.
-            let wall_clock_count = match offset_micros > base_micros {
-                true => 0,
-                false => self.count_wall_clock(base_micros, offset_micros),
+            let is_behind = offset_micros > base_micros;
+            let is_majority = match (self.agreed_at, is_behind) {
+                (Some(_), _) => is_behind && support_count > 0 && count >= agreed_count,
+                (None, true) => count + support_count > 1,
+                (None, false) => {
+                    count + support_count > 1 + self.count_wall_clock(base_micros, offset_micros)
+                }
             };
-            !is_near(offset_micros.saturating_sub(base_micros))
-                && count + self.count_wall_clock(offset_micros, base_micros) > 1 + wall_clock_count
+            !is_near(offset_micros.saturating_sub(base_micros)) && is_majority
         })
     }
 

@@ -16,7 +16,7 @@ pub(super) const MAX_QUEUE_DELAY_MICROS: i64 = 60_000_000;
 const REPLACEMENT_AGE: Duration = Duration::from_millis(1500);
 /// Shorter than a step's confirmation, so that peers whose receivers step together do not object.
 const OBJECTION_LIFETIME: Duration = Duration::from_secs(4);
-const VOTE_LIFETIME: Duration = Duration::from_secs(10);
+pub(super) const VOTE_LIFETIME: Duration = Duration::from_secs(10);
 /// Fixes come from the whole mesh, and support for another time only from neighbours.
 const MAX_FIX_OBJECTION_COUNT: usize = 2;
 
@@ -24,6 +24,9 @@ const MAX_FIX_OBJECTION_COUNT: usize = 2;
 pub struct TimeVotes {
     /// By unit.
     voters: Vec<Voter>,
+    /// The voters with `has_agreed`, and the others.
+    agreed_count: usize,
+    dissent_count: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -35,6 +38,7 @@ struct Voter {
     fix: Option<Vote>,
     /// It has shared the node's time since the node's last step.
     has_agreed: bool,
+    has_voted: bool,
 }
 
 /// The peer's time less the node's monotonic time.
@@ -68,15 +72,19 @@ impl TimeVotes {
             voter.frame = None;
         }
         replace_vote(&mut voter.frame, now, offset_micros);
-        voter.has_agreed |= lead_micros.is_some_and(is_near);
+        self.count_voter(unit, lead_micros.is_some_and(is_near));
         true
     }
 
     /// Takes the time of a current fix in a verified run, which is near the node's.
     pub fn add_fix(&mut self, now: Monotonic, unit: UnitId, offset_micros: i64) {
-        let voter = self.get_voter(unit);
-        replace_vote(&mut voter.fix, now, offset_micros);
-        voter.has_agreed = true;
+        replace_vote(&mut self.get_voter(unit).fix, now, offset_micros);
+        self.count_voter(unit, true);
+    }
+
+    /// Returns how many peers have shared the node's time since its last step, and how many have voted and never did.
+    pub fn get_voter_counts(&self) -> (usize, usize) {
+        (self.agreed_count, self.dissent_count)
     }
 
     /// Returns the offset of the last frames of `unit`, unless a fix has shared the node's time since.
@@ -177,6 +185,17 @@ impl TimeVotes {
         (self.voters.iter().enumerate()).filter_map(move |(index, voter)| {
             Some((index, voter, get_offset(voter.frame, now, VOTE_LIFETIME)?))
         })
+    }
+
+    fn count_voter(&mut self, unit: UnitId, is_agreeing: bool) {
+        let voter = self.get_voter(unit);
+        let previous = *voter;
+        (voter.has_voted, voter.has_agreed) = (true, previous.has_agreed || is_agreeing);
+        if !previous.has_agreed {
+            self.agreed_count += usize::from(is_agreeing);
+            self.dissent_count += usize::from(!is_agreeing);
+            self.dissent_count -= usize::from(previous.has_voted);
+        }
     }
 
     fn get_voter(&mut self, unit: UnitId) -> &mut Voter {

@@ -5,4 +5,5 @@ mod delays;
 mod jumps;
 mod listeners;
 mod mesh;
+mod outvoted;
 mod random_faults;

@@ -300,7 +300,9 @@ impl<Chains: ChainStore> Replica<Chains> {
         };
         ProtocolStatus {
             signing: match signing {
-                SigningState::Signing if self.is_outvoted(now) => SigningState::WaitingForTime,
+                SigningState::KeyRetired | SigningState::StorageFailed => signing,
+                _ if self.is_outvoted(now) => SigningState::WaitingForTime,
+                _ if self.is_time_doubted(now) => SigningState::WaitingForHopKey,
                 SigningState::Signing if self.own_log.is_withheld => SigningState::WaitingForHopKey,
                 _ => signing,
             },
@@ -333,7 +335,8 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.get_own_key(),
             self.get_incident().to_start_ms(time.slot + 1),
         );
-        if !self.directory.is_current(key) {
+        // A later boot would take the reserved slots for signed, and an update retires the stored old key.
+        if !self.directory.is_current(key) || self.is_time_doubted(time.now) {
             return next_slot_ms;
         }
         self.own_log.reserve_slots(time.unix_ms, outputs);

@@ -56,6 +56,15 @@ impl<Chains: ChainStore> Replica<Chains> {
         self.clock.is_outvoted(now)
     }
 
+    /// Returns whether the time is outvoted, or may be by the end of the hop key check. Nothing that
+    /// outlasts a restart may then depend on it.
+    pub fn is_time_doubted(&self, now: Monotonic) -> bool {
+        self.is_outvoted(now)
+            || self.has_gnss_time()
+                && self.hop_schedule.is_key_unchecked()
+                && !self.clock.matches_wall_clock()
+    }
+
     /// Returns false if the stale frames of `unit` come from its clock, and not from a full channel.
     pub fn may_share_time(&self, now: Monotonic, unit: UnitId) -> bool {
         self.clock.may_share_time(now, unit)

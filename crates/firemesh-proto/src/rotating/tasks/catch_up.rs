@@ -82,7 +82,8 @@ impl CatchUp {
     /// later the newest in the history for each unit that has not been heard since.
     pub fn take_stored_heads(&mut self, context: &Context) -> Vec<Received> {
         // Bundles from the future are dropped, so all are offered again while the time is a guess.
-        let has_mesh_time = context.replica.get_time_source() != TimeSource::WallClock;
+        let has_mesh_time = context.replica.get_time_source() != TimeSource::WallClock
+            && !context.replica.is_time_doubted(context.time.now);
         let file = self.heads_file.clone();
         if has_mesh_time && !file.is_empty() {
             (self.heads_file, self.stored_ms) = (Vec::new(), context.now_ms);

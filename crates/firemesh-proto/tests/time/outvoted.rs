@@ -1,0 +1,78 @@
+//! Nodes that boot with a wrong time in range of a correct majority.
+
+use firemesh_types::SigningState;
+
+use crate::mesh::{HOUR_MS, Mesh};
+
+const UNITS: [usize; 6] = [0, 1, 2, 3, 4, 5];
+
+fn restart_node(mesh: &mut Mesh, index: usize, receiver_error_ms: i64) {
+    mesh.kill_node(index);
+    mesh.nodes[index].receiver_error_ms = receiver_error_ms;
+    mesh.start_node(index);
+}
+
+/// Returns the mesh 15 s after nodes 0 and 1 have started on empty disks, and whether they have signed since.
+fn start_wrong_pair(error_ms: i64) -> (Mesh, bool) {
+    let mut mesh = Mesh::start(6, |_| {});
+    mesh.run_for(20);
+    for index in 0..2 {
+        mesh.nodes[index].files.clear();
+        restart_node(&mut mesh, index, error_ms);
+    }
+    let start_ms = mesh.now_ms + 1;
+    mesh.run_for(15);
+    let has_signed = mesh.list_signers(start_ms).iter().any(|index| *index < 2);
+    (mesh, has_signed)
+}
+
+#[test]
+fn two_nodes_that_start_behind_the_mesh_sign_nothing() {
+    let (mut mesh, has_signed) = start_wrong_pair(-18_000);
+    assert!(!has_signed);
+    for status in [0, 1].map(|index| mesh.get_status(index)) {
+        assert_eq!(status.signing, SigningState::WaitingForTime);
+        assert!(status.has_time_conflict);
+    }
+    (0..2).for_each(|index| mesh.nodes[index].receiver_error_ms = 0);
+    mesh.run_for(15);
+    mesh.check_for(25, |mesh| mesh.assert_live(&UNITS, 3000));
+}
+
+/// Known issue "Two nodes that start with one future time".
+#[test]
+#[should_panic(expected = "the pair has signed future slots")]
+fn two_nodes_that_start_ahead_of_the_mesh_sign_nothing() {
+    assert!(
+        !start_wrong_pair(30_000).1,
+        "the pair has signed future slots"
+    );
+}
+
+#[test]
+fn slots_of_an_outvoted_time_are_signed_after_a_restart() {
+    let mut mesh = Mesh::start(6, |_| {});
+    restart_node(&mut mesh, 0, 45_000);
+    mesh.run_for(25);
+    restart_node(&mut mesh, 0, 0);
+    mesh.run_for(10);
+    mesh.check_for(45, |mesh| mesh.assert_live(&UNITS, 3000));
+}
+
+#[test]
+fn stored_head_is_spread_after_a_boot_under_an_outvoted_time() {
+    let mut mesh = Mesh::start(6, |_| {});
+    (mesh.nodes[0].partition, mesh.nodes[5].partition) = (1, 1);
+    mesh.run_for(15);
+    mesh.kill_node(5);
+    mesh.run_for(20);
+    let expected_sequence = mesh.nodes[0].entries[&5].sequence;
+    mesh.nodes[0].partition = 0;
+    restart_node(&mut mesh, 0, -HOUR_MS);
+    mesh.run_for(12);
+    mesh.nodes[0].receiver_error_ms = 0;
+    mesh.run_for(30);
+    for node in &mesh.nodes[..5] {
+        assert_eq!(node.entries[&5].sequence, expected_sequence);
+    }
+}
