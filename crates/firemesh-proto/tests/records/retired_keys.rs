@@ -300,3 +300,24 @@ fn retired_node_without_unshared_records_offers_none() {
     // Its key requests remain.
     assert!(mesh.nodes[3].record_byte_count - byte_count < 1000);
 }
+
+/// The known issue "A perimeter at a node that is retired and out of range".
+#[test]
+#[should_panic(expected = "the perimeter does not spread")]
+fn perimeter_spreads_from_a_node_that_did_not_know_of_its_retirement() {
+    let mut mesh = Mesh::start(4);
+    mesh.nodes[3].partition = 1;
+    let revocation = mesh.revoke_unit(3);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(20);
+    assert_eq!(mesh.get_status(3).signing, SigningState::Signing);
+    let perimeter = mesh.authority.sign_perimeter(vec![1; 2000]).unwrap();
+    mesh.submit_records(3, &[perimeter]);
+    mesh.nodes[3].partition = 0;
+    mesh.run_for(20);
+    assert_eq!(mesh.get_status(3).signing, SigningState::KeyRetired);
+    assert!(
+        mesh.nodes[0].get_perimeter_version().is_some(),
+        "the perimeter does not spread"
+    );
+}
