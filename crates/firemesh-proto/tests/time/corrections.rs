@@ -24,7 +24,18 @@ fn correct_mesh_with_silent_unit(error_ms: i64, duration_s: i64) -> Mesh {
 
 #[test]
 fn fork_from_before_a_correction_is_marked_at_the_heal() {
-    for error_ms in [0, 2000, 18_000] {
+    assert_fork_is_marked(&[0, 2000, 18_000], false);
+}
+
+/// Known issue: fork evidence after a time correction.
+#[test]
+#[should_panic(expected = "error of 18000 ms")]
+fn fork_from_before_a_correction_is_marked_after_a_restart() {
+    assert_fork_is_marked(&[0, 18_000], true);
+}
+
+fn assert_fork_is_marked(errors_ms: &[i64], is_restarted: bool) {
+    for &error_ms in errors_ms {
         let mut mesh = Mesh::new(&[Crew; 8], 500);
         mesh.clone_identity(0, 7);
         (mesh.nodes[4..].iter_mut()).for_each(|node| node.partition = 1);
@@ -36,6 +47,10 @@ fn fork_from_before_a_correction_is_marked_at_the_heal() {
         mesh.run_for(3);
         set_errors(&mut mesh, 0);
         mesh.run_for(20);
+        if is_restarted {
+            (1..7).for_each(|index| mesh.start_node(index));
+            mesh.run_for(15);
+        }
         (mesh.nodes.iter_mut()).for_each(|node| node.partition = 0);
         mesh.run_for(10);
         for node in &mesh.nodes[1..7] {
