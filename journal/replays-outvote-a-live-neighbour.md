@@ -13,6 +13,7 @@ a system clock that is behind lets recordings of exactly its time win. A majorit
 **With a wrong system clock** the node still follows the two units. Recordings of four units and two live ones give it the same inputs, and need the
 opposite choice. Only a challenge that neighbours sign would separate them. So the node now verifies the bundles in stale broadcasts too, and shows each
 unit's newest update, which is right in both cases. It cannot request anything under the other time, so it misses records, lost frames, and the unsigned frames of a hopping radio.
+If it starts under the wrong time, it shows those updates flagged, from 12 s. `listener_beside_a_minority_with_a_future_time_requests_from_the_majority` is an expected failure.
 
 **Tests.** `minority_with_a_future_time_does_not_outvote_the_majority_alone`,
 `minority_with_a_future_time_does_not_outvote_the_wall_clock_and_the_majority` and

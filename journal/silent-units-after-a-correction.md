@@ -14,6 +14,7 @@ No signature covers the shift, so it never lowers what a node holds: the same he
 **Cost.** 15 bytes for each such bundle. Live traffic is unchanged. An insider can overstate a silent unit's age until an honest neighbour answers.
 
 **Limits.** A node that was off during the correction [holds the head without a shift](restart-after-a-time-that-was-ahead.md). History younger than ten times the jump
-is fork evidence only until a restart.
+is fork evidence only until a restart, because a later boot would offer its bundles as heads without a shift. Keeping it needs the abandoned
+slots on disk, which was not tried. `fork_from_before_a_correction_is_marked_after_a_restart` shows this as an expected failure.
 
 **Tests.** `firemesh-proto/tests/time/corrections.rs`.

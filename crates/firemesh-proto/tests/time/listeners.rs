@@ -124,7 +124,23 @@ fn minority_with_a_future_time_does_not_outvote_the_majority_alone() {
 
 /// Known issue: a node without GNSS time and with a wrong system clock.
 #[test]
-#[should_panic(expected = "the listener is behind")]
+#[should_panic(expected = "the last update is not shown")]
+fn listener_beside_a_minority_with_a_future_time_requests_from_the_majority() {
+    let mut mesh = start_wrong_minority(-HOUR_MS);
+    mesh.nodes[0].partition = 1;
+    mesh.run_for(3);
+    mesh.kill_node(4);
+    mesh.run_for(4);
+    mesh.nodes[0].partition = 0;
+    mesh.run_for(15);
+    assert_listener_is_current(&mesh, 1..4);
+    assert!(
+        mesh.nodes[0].entries[&4].hash == mesh.nodes[1].entries[&4].hash,
+        "the last update is not shown"
+    );
+}
+
+#[test]
 fn listener_that_starts_beside_a_minority_with_a_future_time_shows_the_majority() {
     let mut mesh = start_wrong_minority(-HOUR_MS);
     mesh.nodes[0].files.clear();
