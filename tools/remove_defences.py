@@ -90,7 +90,7 @@ DEFENCES = [
     ),
     Defence(
         "tips",
-        (Edit(f"{ROTATING}/tasks/fork_search.rs", "compare_tips", "return;"),),
+        (Edit(f"{ROTATING}/tasks/fork_search.rs", "compare_tips", "return false;"),),
         {"across-partition": "accountability"},
     ),
     Defence(
