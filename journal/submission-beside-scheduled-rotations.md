@@ -4,8 +4,8 @@ Found by a model that tested the operator's tools at 40% loss. All neighbours ha
 
 **Cause.** Without GNSS time a node takes every scheduled key as effective. It then refuses its neighbours' digests and requests, so nothing repaired its one push.
 
-**Fix.** While such a node reads nothing, it offers its records for 60 fallback windows, as a retired node does, and sends the perimeter in every third.
-That alone failed on real processes: a node that has never had the mesh's time sends no broadcast. So a broadcast under the old key now counts as a vote on the time, if its time precedes the rotation.
+**Fix.** While such a node reads nothing, or refuses frames and no digest has confirmed a submission, it offers its records for 60 fallback windows, as a retired node does, and sends the perimeter in every third.
+Reading nothing was too narrow a condition, because polls keep their valid tokens. And a node that has never had the mesh's time sends no broadcast. So a broadcast under the old key now counts as a vote on the time, if its time precedes the rotation.
 
 **Cost.** 20 copies of the perimeter after each submission, at up to 7% of the channel.
 

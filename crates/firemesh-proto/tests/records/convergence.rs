@@ -181,13 +181,13 @@ fn start_beside_scheduled_units() -> Mesh {
 fn submissions_at_a_node_without_gnss_time_reach_neighbours_with_a_scheduled_rotation() {
     for is_restarted in [false, true] {
         let mut mesh = start_beside_scheduled_units();
-        mesh.run_for(80);
+        mesh.run_for(20);
         mesh.enroll_units(1);
         let mut records = mesh.revoke_unit(3);
         mesh.nodes.truncate(3);
         records.push(mesh.authority.sign_perimeter(vec![7; 12_000]).unwrap());
-        // The first push is lost.
-        mesh.frame_loss = 1.0;
+        // Under partial loss the neighbours' polls still have valid tokens.
+        mesh.frame_loss = if is_restarted { 1.0 } else { 0.4 };
         mesh.submit_records(2, &records);
         mesh.run_for(3);
         if is_restarted {

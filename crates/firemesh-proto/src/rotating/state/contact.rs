@@ -50,6 +50,10 @@ impl Contact {
     }
 
     pub fn has_only_unreadable_traffic(&self, now_ms: Ms) -> bool {
-        self.is_isolated(now_ms) && now_ms - self.unreadable_ms < ISOLATION_MS
+        self.is_isolated(now_ms) && self.has_unreadable_traffic(now_ms)
+    }
+
+    pub fn has_unreadable_traffic(&self, now_ms: Ms) -> bool {
+        now_ms - self.unreadable_ms < ISOLATION_MS
     }
 }

@@ -197,10 +197,14 @@ impl KeySpread {
             self.schedule_active_chunks(context);
         }
         let directory = &context.replica.directory;
+        let is_isolated = contact.has_only_unreadable_traffic(context.now_ms);
+        // Polls under a refused key still have valid tokens, so only a digest ends the offers of a submission.
+        let has_unconfirmed_submission = !context.replica.submitted_ids.is_empty()
+            && contact.has_unreadable_traffic(context.now_ms);
         let is_locked_out = context.replica.blind_offer_count < MAX_BLIND_OFFER_COUNT
-            && contact.has_only_unreadable_traffic(context.now_ms)
-            && (!directory.is_current(context.replica.get_own_key())
-                || directory.has_early_replacement());
+            && (is_isolated && !directory.is_current(context.replica.get_own_key())
+                || (is_isolated || has_unconfirmed_submission)
+                    && directory.has_early_replacement());
         let due_ms = self
             .window_due_ms
             .get_or_insert_with(|| match may_offer || is_locked_out {
