@@ -23,11 +23,11 @@ group = [
 "#;
 
 fn simulate_script(script: &str, thread_count: usize) -> TempDir {
-    let scenario = Scenario::parse(
-        Path::new("test.toml"),
-        format!("{FLEET}{script}"),
-        Overrides::default(),
-    );
+    simulate_scenario(format!("{FLEET}{script}"), thread_count)
+}
+
+fn simulate_scenario(text: String, thread_count: usize) -> TempDir {
+    let scenario = Scenario::parse(Path::new("test.toml"), text, Overrides::default());
     let directory = tempfile::tempdir().unwrap();
     simulate(
         scenario.unwrap(),
@@ -128,4 +128,44 @@ fn the_real_protocol_gives_one_record_for_one_seed() {
             entry.file_name()
         );
     }
+}
+
+/// Returns the report of 11 honest units on IP radios, among `liar_count` rogues.
+fn check_crowd(kind: &str, liar_count: usize, behavior: &str) -> Report {
+    let text = format!(
+        r#"
+name = "test"
+duration_s = 22
+warmup_s = 4
+channel = {{ radio = "ip" }}
+jammer = [{{ pattern = "random", loss = 0.3 }}]
+group = [
+    {{ name = "crews", kind = "crew", count = 8, layout = {{ shape = "line", from_m = [-4000, 0], to_m = [4000, 0] }} }},
+    {{ name = "drones", kind = "drone", count = 3, layout = {{ shape = "line", from_m = [-2000, 0], to_m = [2000, 0] }} }},
+    {{ name = "liars", kind = "{kind}", count = {liar_count}, layout = {{ shape = "line", from_m = [-3000, 200], to_m = [3000, 200] }} }},
+]
+rogue = [{{ group = "liars", count = {liar_count}, start_s = 6, behavior = "{behavior}" }}]
+"#
+    );
+    check_record(simulate_scenario(text, 1).path()).unwrap()
+}
+
+#[test]
+fn lying_drones_that_outnumber_the_honest_ones_make_no_update_late() {
+    for behavior in ["blackhole", "pollute", "leech"] {
+        let report = check_crowd("drone", 6, behavior);
+        assert!(report.passed, "{behavior}\n{}", report.format_verdict());
+    }
+}
+
+/// Known issue "Many rogues".
+#[test]
+#[should_panic(expected = "the colluders have made updates late")]
+fn thirty_colluding_crews_make_no_update_late() {
+    let verdict = check_crowd("crew", 30, "leech").format_verdict();
+    let is_held = |promise: &str| {
+        (verdict.lines()).any(|line| line.split_whitespace().take(2).eq([promise, "held"]))
+    };
+    assert!(is_held("authenticity") && is_held("monotonicity"));
+    assert!(is_held("delivery"), "the colluders have made updates late");
 }

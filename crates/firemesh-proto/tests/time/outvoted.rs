@@ -54,6 +54,8 @@ fn slots_of_an_outvoted_time_are_signed_after_a_restart() {
     let mut mesh = Mesh::start(6, |_| {});
     restart_node(&mut mesh, 0, 45_000);
     mesh.run_for(25);
+    // An update under a scheduled key would make the daemon erase the key in use.
+    assert!(!mesh.nodes[0].entries.contains_key(&0));
     restart_node(&mut mesh, 0, 0);
     mesh.run_for(10);
     mesh.check_for(45, |mesh| mesh.assert_live(&UNITS, 3000));
