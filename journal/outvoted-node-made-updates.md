@@ -9,7 +9,7 @@ Found by a model that tested real processes, with one node of six whose receiver
 
 **Fix.** While its time is in doubt, a node reserves no slot and makes no update. That is while it is outvoted, and during the hop key check if the system clock disagrees.
 
-**Cost.** An outvoted node's picture lacks its own position. With a wrong system clock, the first update follows the hop key check by one disk write.
+**Cost.** An outvoted node's picture has only its own position from before the boot. With a wrong system clock, the first update follows the hop key check by one disk write.
 A node that hears no peer still signs under its receiver's time, with both effects.
 
 **Test.** `slots_of_an_outvoted_time_are_signed_after_a_restart`.

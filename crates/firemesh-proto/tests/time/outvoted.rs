@@ -52,10 +52,11 @@ fn two_nodes_that_start_ahead_of_the_mesh_sign_nothing() {
 #[test]
 fn slots_of_an_outvoted_time_are_signed_after_a_restart() {
     let mut mesh = Mesh::start(6, |_| {});
+    let last_sequence = mesh.nodes[0].entries[&0].sequence;
     restart_node(&mut mesh, 0, 45_000);
     mesh.run_for(25);
     // An update under a scheduled key would make the daemon erase the key in use.
-    assert!(!mesh.nodes[0].entries.contains_key(&0));
+    assert!(mesh.nodes[0].entries[&0].sequence <= last_sequence);
     restart_node(&mut mesh, 0, 0);
     mesh.run_for(10);
     mesh.check_for(45, |mesh| mesh.assert_live(&UNITS, 3000));
