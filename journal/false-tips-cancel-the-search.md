@@ -6,5 +6,6 @@
 - **Fix:** A notice has a 64-bit digest of each key's updates, which also covers the notice's slot. A pending tip is dropped only if the digest equals the node's own and the author is
   another unit, or if the node queues evidence. A contradicted notice does not count as a repeat of another, and a series of useless ones restarts no backoff.
 - **Failed attempt:** Ignoring only the signer's own tips. A colluder then sent them, with the same result.
-- **Cost:** 8 bytes for each key in a notice of tips. A signer that prepares a collision, with about 2^38 hashes, can still cancel tips, for the 3 s in which one planned slot's notices are valid.
+- **Cost:** 8 bytes for each key in a notice of tips. Five seeds of `hard-heal-600` had 1.09 million late pairs, against 0.96 million, and single seeds differ tenfold.
+  A signer that prepares a collision, with about 2^38 hashes, can still cancel tips, for the 3 s in which one planned slot's notices are valid.
 - **Test:** `a_colluders_tip_with_a_colliding_fingerprint_cancels_no_pending_tip`.

@@ -13,5 +13,5 @@
 
 ## Open
 
-Under congestion every node holds other bundles. Their tips would take 2 bytes for each of up to 1,200 updates a second, from each side, on a channel that is full. So inventories pause
-(`an_inventory_is_answered_under_congestion`).
+Under congestion every node holds other bundles, and the channel has no room for their tips. So inventories pause (`an_inventory_is_answered_under_congestion`).
+Later inventories of the missed slots would mark such a fork, though after its deadline. They are not built.

@@ -54,8 +54,7 @@ pub struct ForkSearch {
     tips_backoff: Backoff,
     evidence_backoff: Backoff,
     own_budget: Budget,
-    /// By author, and by whether it is for inventories, which must not use up the other.
-    author_budgets: BTreeMap<(UnitId, bool), Budget>,
+    author_budgets: BTreeMap<(UnitId, Account), Budget>,
     kind_budgets: BTreeMap<u8, Budget>,
     /// When the gaps are taken however heavy the loss is.
     gap_check_ms: Ms,
@@ -63,6 +62,14 @@ pub struct ForkSearch {
     polled_ms: Ms,
     /// The earliest time at which a poll has anything to do, unless a gap closes.
     due_ms: Ms,
+}
+
+/// An author has a budget for each, so that no step of the search uses up the next one's.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Inventory,
+    Search,
+    Evidence,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -189,7 +196,12 @@ impl ForkSearch {
                 .is_some_and(|certificate| notice.is_signed_by(certificate));
         // A short notice takes a frame of its own at each member, and parity.
         let length = item.bytes.len().max(context.load.get_coded_payload());
-        let payer = (notice.author, notice.kind == NoticeKind::Inventory);
+        let account = match notice.kind {
+            NoticeKind::Inventory => Account::Inventory,
+            NoticeKind::Evidence => Account::Evidence,
+            _ => Account::Search,
+        };
+        let payer = (notice.author, account);
         if !is_valid || !self.charge_author(context, payer, length) {
             return;
         }
@@ -250,7 +262,8 @@ impl ForkSearch {
         let is_among_first = self.author_budgets[&payer].get_spent()
             <= FIRST_NOTICE_COUNT * compute_spread_s(context, length);
         let kind_budget = self.kind_budgets.entry(notice.kind as u8).or_default();
-        kind_budget.set_rate(get_kind_share(context) / 2.0, KIND_BURST_S);
+        let idle_share = IDLE_ANSWER_FRACTION * context.load.idle_share;
+        kind_budget.set_rate(get_kind_share(context) / 2.0 + idle_share, KIND_BURST_S);
         if is_among_first
             || kind_budget.try_spend(
                 context.time.now,
@@ -483,7 +496,7 @@ impl ForkSearch {
             }
         }
         let min_length = context.load.get_max_payload();
-        self.add_tips(context, (author, false), runs, min_length);
+        self.add_tips(context, (author, Account::Search), runs, min_length);
         is_equivalent
     }
 
@@ -491,7 +504,7 @@ impl ForkSearch {
     fn add_tips(
         &mut self,
         context: &Context,
-        payer: (UnitId, bool),
+        payer: (UnitId, Account),
         mut runs: Vec<(KeyId, Slot)>,
         min_length: usize,
     ) {
@@ -592,7 +605,7 @@ impl ForkSearch {
             let mut is_needless = is_equal && key.unit != notice.author;
             if let Some((slot, bytes)) = rivals.remove(&key)
                 && self.evidence.len() < MAX_EVIDENCE_COUNT
-                && self.charge_author(context, (notice.author, false), bytes.len())
+                && self.charge_author(context, (notice.author, Account::Search), bytes.len())
             {
                 (self.evidence).insert((key, slot), (bytes, context.now_ms + SEARCH_TIMEOUT_MS));
                 is_needless = true;
@@ -666,11 +679,18 @@ impl ForkSearch {
     }
 
     /// Charges `payer` for `length` bytes of notices. Returns whether its budget allowed it.
-    fn charge_author(&mut self, context: &Context, payer: (UnitId, bool), length: usize) -> bool {
+    fn charge_author(
+        &mut self,
+        context: &Context,
+        payer: (UnitId, Account),
+        length: usize,
+    ) -> bool {
         let frame_s = compute_spread_s(context, context.load.get_max_payload());
         let budget = self.author_budgets.entry(payer).or_default();
+        // A node that was cut off alone is the only author of its side.
+        let idle_rate = context.load.get_unit_rate(context.load.idle_share);
         budget.set_rate(
-            AUTHOR_SHARE,
+            AUTHOR_SHARE + idle_rate / context.load.get_bytes_per_s(),
             AUTHOR_BURST_S.max(AUTHOR_BURST_FRAME_COUNT * frame_s),
         );
         budget.try_spend(context.time.now, compute_spread_s(context, length))
@@ -958,6 +978,47 @@ mod tests {
         };
         assert!(is_cancelled(false));
         assert!(!is_cancelled(true));
+    }
+
+    /// `SENDER` publishes a burst of coverages, and after `delay_ms` one notice of `kind`.
+    fn is_forwarded_after_burst(idle_share: f64, delay_ms: Ms, kind: NoticeKind) -> bool {
+        let (mut context, _) = create_listener(RadioProfile::default());
+        (context.load.idle_share, context.load.plan_size) = (idle_share, 4.0);
+        context.time.slot = 100;
+        context.time.unix_ms = 100 * 500;
+        let (mut search, sender) = (ForkSearch::default(), create_sender());
+        let mut send_notice = |context: &mut Context, kind, index: u8| {
+            let bytes = encode_notice(&sender, 100, kind, &[index]);
+            let Some(Item::Notice(notice)) = Item::decode(&bytes) else {
+                panic!("the notice does not decode");
+            };
+            let item = Received {
+                id: compute_item_id(&bytes),
+                bytes: bytes.as_slice().into(),
+                is_signed: true,
+                sender: Some(SENDER),
+            };
+            search.handle_notice(context, &notice, &item);
+            context.store.contains(item.id)
+        };
+        let results = Vec::from_iter(
+            (0..20).map(|index| send_notice(&mut context, NoticeKind::Coverage, index)),
+        );
+        assert!(results[0] && !results[19]);
+        context.now_ms = delay_ms;
+        context.time.now = firemesh_types::Monotonic::from_micros(1000 * delay_ms as u64);
+        send_notice(&mut context, kind, 20)
+    }
+
+    #[test]
+    fn evidence_is_forwarded_although_its_author_has_spent_its_budget_on_coverages() {
+        assert!(is_forwarded_after_burst(0.0, 0, NoticeKind::Evidence));
+    }
+
+    #[test]
+    fn an_authors_budget_refills_within_a_second_on_an_idle_channel() {
+        assert!(is_forwarded_after_burst(0.45, 1000, NoticeKind::Coverage));
+        assert!(!is_forwarded_after_burst(0.0, 0, NoticeKind::Coverage));
     }
 
     /// Known issue "Forks under congestion".
