@@ -321,3 +321,15 @@ fn perimeter_spreads_from_a_node_that_did_not_know_of_its_retirement() {
         "the perimeter does not spread"
     );
 }
+
+#[test]
+fn revocation_leaves_a_node_that_is_heard_and_hears_nothing() {
+    for deaf_duration_s in [1, 10] {
+        let mut mesh = Mesh::start(4);
+        (mesh.nodes[0].partition, mesh.one_way_partitions) = (1, Some([1, 0]));
+        mesh.run_for(deaf_duration_s);
+        let revocation = mesh.revoke_unit(3);
+        mesh.submit_records(0, &revocation);
+        assert!(mesh.run_until(10, |nodes| is_revoked(&nodes[1], 3)));
+    }
+}

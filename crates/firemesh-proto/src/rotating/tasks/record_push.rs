@@ -5,14 +5,20 @@
 
 use std::collections::BTreeSet;
 
+use firemesh_log::Record;
 use firemesh_types::UnitId;
 
 use super::records::{
     URGENT_RANK, advance_perimeter, get_rank, push_record, queue_head, queue_perimeter,
 };
-use crate::common::records::RecordKind;
+use crate::common::records::{RecordKind, compute_record_id};
 use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
+
+/// The rounds in which a node that hears no neighbour repeats a hop key, and the first of them that
+/// also has the withheld records.
+const UNCONFIRMED_PUSH_COUNT: u32 = 8;
+const FIRST_RELEASE_INDEX: u32 = 2;
 
 #[derive(Default)]
 pub struct RecordPush {
@@ -20,6 +26,9 @@ pub struct RecordPush {
     waiting_ids: BTreeSet<u64>,
     /// The new records that wait until a neighbour has their hop key.
     withheld_ids: BTreeSet<u64>,
+    /// The pushes without a confirmation since a record was last withheld, and when the next is due.
+    unconfirmed_push_count: u32,
+    unconfirmed_push_ms: Ms,
     /// When a record was last new.
     record_ms: Ms,
     next_start_ms: Ms,
@@ -56,6 +65,8 @@ impl RecordPush {
                 && context.replica.unshared_proof_ids.contains(&record.id);
             if context.replica.is_record_withheld(record.id) {
                 self.withheld_ids.insert(record.id);
+                (self.unconfirmed_push_count, self.unconfirmed_push_ms) =
+                    (0, context.now_ms + ROUND_MS);
             } else if get_rank(record) > URGENT_RANK {
                 self.waiting_ids.insert(record.id);
             } else if (is_source || is_pushing(context)) && !is_redundant {
@@ -67,6 +78,7 @@ impl RecordPush {
                 push_waiting(context, id);
             }
         }
+        self.push_unconfirmed(context);
         for id in heard_ids {
             if self.waiting_ids.remove(&id) && is_pushing(context) {
                 push_waiting(context, id);
@@ -92,6 +104,34 @@ impl RecordPush {
         }
         advance_perimeter(context);
         !records.is_empty()
+    }
+
+    /// A node that is heard and hears nothing gets no confirmation. The gate stays closed, because
+    /// the node may as well be alone.
+    fn push_unconfirmed(&mut self, context: &mut Context) {
+        if self.withheld_ids.is_empty()
+            || self.unconfirmed_push_count >= UNCONFIRMED_PUSH_COUNT
+            || context.now_ms - context.peers.heard_ms < ROUND_MS
+            || !context.is_due(self.unconfirmed_push_ms)
+        {
+            return;
+        }
+        let replica = &context.replica;
+        let newest_epoch = replica.records.get_digest().hop_key_epoch;
+        let chunks =
+            (replica.records.iter_hop_chunks()).filter(|chunk| chunk.epoch == newest_epoch);
+        let mut ids = Vec::from_iter(
+            chunks.map(|chunk| compute_record_id(&Record::HopKey(chunk.clone()).encode())),
+        );
+        if self.unconfirmed_push_count >= FIRST_RELEASE_INDEX {
+            ids.extend(&self.withheld_ids);
+        }
+        let records = ids.iter().filter_map(|id| replica.records.get(*id));
+        for record in Vec::from_iter(records.map(|record| replica.to_outgoing_record(record))) {
+            push_record(context, &record);
+        }
+        self.unconfirmed_push_count += 1;
+        self.unconfirmed_push_ms = context.now_ms + ROUND_MS;
     }
 }
 
