@@ -333,6 +333,7 @@ impl Context {
         let retired = self.store.retire_items(self.now_ms, is_head);
         self.outbox.remove_items(self.now_ms, &retired);
         // On an overloaded channel, a small bundle from afar costs the most for what it brings.
+        // Congestion alone does not show overload: bursts of uplinks raise it as high.
         if self.load.congestion > SHED_CONGESTION {
             let is_shed = |live: &LiveItem| {
                 (1..SHED_MEMBER_COUNT).contains(&live.units.len())
@@ -345,8 +346,10 @@ impl Context {
                     .filter(|(_, live)| is_shed(live))
                     .map(|(item, _)| item.id),
             );
-            self.outbox.remove_items(self.now_ms, &ids);
-            ids.into_iter().for_each(|id| self.store.end_life(id));
+            if !ids.is_empty() && !self.is_picture_fresh() {
+                self.outbox.remove_items(self.now_ms, &ids);
+                ids.into_iter().for_each(|id| self.store.end_life(id));
+            }
         }
     }
 

@@ -10,6 +10,8 @@ mod context;
 mod node;
 pub mod parameters;
 pub mod plan;
+#[cfg(test)]
+mod recovery_tests;
 mod set_cover;
 mod state;
 mod tasks;

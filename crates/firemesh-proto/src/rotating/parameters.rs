@@ -122,7 +122,7 @@ pub const MAX_YIELD_MS: Ms = 1500;
 /// After a longer wait it learns a frame's outcome before it queues the next, so that a repeat is first.
 pub const CONTENDED_WAIT_MS: Ms = 15;
 /// A bundle of this age goes before records, unless those have waited this long.
-pub const URGENT_BUNDLE_AGE_MS: Ms = 500;
+pub const URGENT_BUNDLE_AGE_MS: Ms = 200;
 pub const MAX_RECORD_WAIT_MS: Ms = 1000;
 
 /// A share that all units divide equally. Each may save up `burst_count` frames of `frame_bytes`.
@@ -255,6 +255,10 @@ pub const CONGESTED_COLLECT_MS: f64 = 15.0;
 pub const SCARCE_COLLECT_MS: f64 = 70.0;
 /// The least time between two bundles of one collector and slot.
 pub const BUNDLE_INTERVAL_MS: Ms = 250;
+/// A run that replaces a lost one is sent within this window, and bundled this long after it arrives.
+pub const RETRY_WINDOW_MS: Ms = 40;
+/// That applies while the first fix that the collector lacks has such an age.
+pub const RETRY_AGE_MS: std::ops::Range<Ms> = 1500..3000;
 /// A backup bundles a missing run this long, and this many channel delays, after the uplinks end.
 pub const BACKUP_MARGIN_MS: Ms = 200;
 pub const BACKUP_DELAY_COUNT: Ms = 3;
@@ -295,8 +299,9 @@ pub const MIN_RECEIPT_RATIO: f64 = 0.15;
 /// The longest wait for a receipt before a suspect frame is repeated: this time and this many frame times.
 pub const RECEIPT_WAIT_MS: f64 = 50.0;
 pub const RECEIPT_FRAME_COUNT: f64 = 4.0;
-/// After this long, parity goes before new bundles.
+/// After this long and this many channel delays, parity goes before new bundles.
 pub const PARITY_DEADLINE_MS: Ms = 220;
+pub const PARITY_DELAY_COUNT: Ms = 12;
 /// A frame is sent again if the chance that it arrived is below this.
 pub const REPEAT_THRESHOLD: f64 = 0.22;
 /// A suspect data frame is sent again if a clear one is this much more likely to arrive.
@@ -571,6 +576,8 @@ pub const INTRODUCTION_MS: Ms = 150;
 pub const MAX_INTRODUCTION_MS: Ms = 1200;
 /// After a key change the unit's updates have a deadline, so the wait doubles only after this many attempts.
 pub const KEY_CHANGE_ATTEMPT_COUNT: u32 = 3;
+/// It does not grow during this many, which last as long as that deadline allows.
+pub const PROMPT_ATTEMPT_COUNT: u32 = 16;
 /// Up to this many units that change their keys together do not take turns.
 pub const KEY_CHANGE_RIVAL_COUNT: f64 = 12.0;
 /// The same for units that are enrolled together.
@@ -605,6 +612,9 @@ pub const KEY_REQUEST_INTERVAL_MS: Ms = 25;
 pub const SEARCH_REQUEST_INTERVAL_MS: Ms = 80;
 /// A node answers at most this many requests for the hop key in a second.
 pub const KEY_ANSWER_RATE_HZ: f64 = 5.0;
+/// Of one unit's requests under a retired key, this rate and burst get the record that retires it.
+pub const RETIREMENT_RATE_HZ: f64 = 0.1;
+pub const RETIREMENT_BURST_COUNT: f64 = 10.0;
 /// A node that has had no authentic frame for this long suspects its keys. After a start it waits
 /// longer, because it has just asked for them.
 pub const ISOLATION_MS: Ms = 3000;

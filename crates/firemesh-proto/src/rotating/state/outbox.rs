@@ -10,7 +10,7 @@ use firemesh_types::Slot;
 
 use crate::common::budget::Budget;
 use crate::rotating::parameters::*;
-use crate::rotating::wire::item::ItemId;
+use crate::rotating::wire::item::{Item, ItemId};
 use crate::rotating::wire::parity::{
     MAX_UNKNOWN_SYMBOL_COUNT, MAX_WINDOW_ITEM_COUNT, count_symbols,
 };
@@ -91,7 +91,7 @@ pub struct Outbox {
     /// The bytes of airtime in which records go first, and the limit of that.
     pub push_credit: f64,
     pub credit_budget: Budget,
-    /// Set from when a proof is queued until no record waits. A proof does not yield.
+    /// Set from when a proof is queued until it is no longer pending. A proof does not yield.
     pub has_proof: bool,
     pub perimeter: PerimeterStream,
 }
@@ -340,6 +340,14 @@ impl Outbox {
                 .generations
                 .iter()
                 .any(|generation| generation.is_in_batch(id))
+    }
+
+    pub fn is_proof_pending(&self) -> bool {
+        let sent = (self.generations.iter()).flat_map(|generation| &generation.items);
+        self.queue.iter().chain(sent).any(|item| {
+            matches!(Item::decode(&item.bytes), Some(Item::Fragment(fragment)) if fragment.is_proof)
+                && self.is_pending(item.id)
+        })
     }
 
     pub fn is_queued(&self, id: ItemId) -> bool {

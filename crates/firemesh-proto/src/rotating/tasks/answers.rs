@@ -309,7 +309,10 @@ fn rank_holder(context: &Context, requester: UnitId, is_occasional: bool) -> Ran
     }
     let is_member = |round| planner.is_member(requester, round);
     let cost = match is_member(round) || is_member(round.saturating_sub(1)) {
-        true => FARTHER_HOLDER_COST.powi(rank.clamp(1, 2)),
+        // Where the plan has a gap, a member needs the whole stream from one holder.
+        true => {
+            FARTHER_HOLDER_COST.powi(rank.clamp(1, 2) - i32::from(context.load.idle_share > 0.0))
+        }
         // A unit that hears many members lacks little.
         false => FARTHER_HOLDER_COST.powi(rank) * f64::from(member_count - 1).max(1.0).powi(2),
     };
@@ -558,4 +561,27 @@ fn answer_heads(context: &mut Context, request: &Request, ranking: &Ranking) -> 
         .filter(|length| *length > 0)
         .take(ranking.get_max_item_count())
         .sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rotating::recovery_tests::{SLOT, create_context};
+
+    #[test]
+    fn a_member_can_pull_the_whole_stream_from_one_holder_on_an_idle_channel() {
+        let ((mut context, _), member) = (create_context(SLOT - 1), UnitId(1));
+        let (round, planner) = (context.get_round(), &mut context.planner);
+        planner.advance(SLOT, &context.replica.directory, [0; 2], false);
+        planner.topology.known.insert_range(..2);
+        planner.topology.candidates.insert(member.to_index());
+        planner.replace_members(round, &[], [member].into_iter());
+        assert!(planner.is_member(member, round));
+        let mut compute_rate = |idle_share| {
+            context.load.idle_share = idle_share;
+            context.load.get_answer_rate() / rank_holder(&context, member, true).cost
+        };
+        assert!(compute_rate(0.3) >= 1.0, "{}", compute_rate(0.3));
+        assert!(compute_rate(0.0) < 0.5);
+    }
 }

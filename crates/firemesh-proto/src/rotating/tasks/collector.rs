@@ -40,6 +40,9 @@ struct SlotState {
     waiting: Vec<Bundle>,
     /// The uplinks for which this node is the backup.
     backups: Vec<Bundle>,
+    /// When the runs of `waiting` that replace lost ones are bundled, ahead of the others.
+    /// `Ms::MAX` once they have been.
+    retry_due_ms: Option<Ms>,
     /// When `waiting` is bundled.
     due_ms: Option<Ms>,
     bundled_ms: Option<Ms>,
@@ -197,6 +200,9 @@ impl Collector {
             if !self.is_verifying && !state.backups.is_empty() {
                 due_bundles.extend(state.take_lost_backups(context, slot));
             }
+            if !self.is_verifying {
+                due_bundles.extend(state.take_retries(context));
+            }
             if !self.is_verifying && state.due_ms.is_some_and(|due_ms| context.is_due(due_ms)) {
                 (state.due_ms, state.bundled_ms) = (None, Some(context.now_ms));
                 due_bundles.extend(
@@ -289,6 +295,21 @@ impl SlotState {
         backups
     }
 
+    /// Returns the runs that have no time to wait for the other origins' repeats.
+    fn take_retries(&mut self, context: &mut Context) -> Vec<Bundle> {
+        if !(self.retry_due_ms).is_some_and(|due_ms| due_ms != Ms::MAX && context.is_due(due_ms)) {
+            return Vec::new();
+        }
+        self.retry_due_ms = Some(Ms::MAX);
+        // Otherwise the earlier runs are more likely queued than lost.
+        if !context.is_picture_fresh() {
+            return Vec::new();
+        }
+        let is_retry = |bundle: &mut Bundle| follows_lost_run(context, bundle);
+        let retries = self.waiting.extract_if(.., is_retry);
+        Vec::from_iter(retries.filter(|bundle| is_needed(context, bundle)))
+    }
+
     /// A rogue can recruit many nodes for one run, so each waits a random time for another's bundle.
     fn add_uplink(&mut self, context: &mut Context, bundle: Bundle, max_backoff_ms: Ms) {
         let (now_ms, window_ms) = (context.now_ms, context.load.get_uplink_window_ms());
@@ -319,6 +340,9 @@ impl SlotState {
         } else {
             u8::from(end_ms != NEVER)
         };
+        if max_backoff_ms == 0 && follows_lost_run(context, &bundle) {
+            self.retry_due_ms.get_or_insert(now_ms + RETRY_WINDOW_MS);
+        }
         self.seen
             .push((bundle.runs()[0].certificate.key.unit, bundle.id()));
         self.waiting.push(bundle);
@@ -334,6 +358,16 @@ impl SlotState {
 
 fn get_key(single: &Bundle) -> KeyId {
     single.runs()[0].certificate.key
+}
+
+/// Returns whether the origin's previous run is missing, and its first fix is near its deadline.
+fn follows_lost_run(context: &Context, single: &Bundle) -> bool {
+    let run = &single.runs()[0];
+    let head = context.ledger.get_head(run.certificate.key.unit);
+    head.is_some_and(|head| {
+        head.slot + (run.updates.len() as Slot) < single.slot()
+            && RETRY_AGE_MS.contains(&context.get_slot_age_ms(head.slot + 1))
+    })
 }
 
 /// Returns whether an uplink is its origin's newest run, or contradicts one.

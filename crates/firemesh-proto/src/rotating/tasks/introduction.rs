@@ -201,7 +201,10 @@ impl Introduction {
         let Some(frame) = frame else {
             return;
         };
-        let wait_ms = MAX_INTRODUCTION_MS.min(INTRODUCTION_MS << backoff_count.min(8));
+        let wait_ms = match key.epoch > 0 && attempt_count < PROMPT_ATTEMPT_COUNT {
+            true => INTRODUCTION_MS,
+            false => MAX_INTRODUCTION_MS.min(INTRODUCTION_MS << backoff_count.min(8)),
+        };
         let due_ms = now_ms
             + context
                 .replica

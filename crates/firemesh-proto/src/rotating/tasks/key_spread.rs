@@ -1,7 +1,7 @@
 //! Takes the records that come in frames of their own, and brings the hop key to nodes that have
 //! missed it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use firemesh_log::{Identity, Record};
@@ -41,6 +41,8 @@ pub struct KeySpread {
     /// When this node may next answer a request for the hop key.
     answer_ms: Ms,
     answer_budget: Budget,
+    /// For the requests of each unit that has a retired key.
+    retirement_budgets: BTreeMap<UnitId, Budget>,
     answer_suppression: Suppression,
     /// The unit and the records of the last answer, sent or not.
     answered: (UnitId, Vec<u64>),
@@ -67,6 +69,7 @@ impl KeySpread {
             window_due_ms: None,
             announcement_budget: Budget::default(),
             answer_ms: NEVER,
+            retirement_budgets: BTreeMap::new(),
             answer_budget: Budget::new(KEY_ANSWER_RATE_HZ, KEY_ANSWER_RATE_HZ),
             answer_suppression: Suppression::default(),
             answered: (UnitId(0), Vec::new()),
@@ -158,7 +161,15 @@ impl KeySpread {
         let (replica, epoch) = (&context.replica, request.key_epoch);
         let lacks_hop_key = request.hop_key_epoch < replica.records.get_active_hop_epoch();
         // A retired key can pull nothing, so its node would go on confirming submissions.
-        let retirement = replica.list_retiring_records(KeyId { unit, epoch });
+        let mut retirement = replica.list_retiring_records(KeyId { unit, epoch });
+        // A thief asks for good, and an honest node only until one answer arrives.
+        if !retirement.is_empty()
+            && !(self.retirement_budgets.entry(unit))
+                .or_insert(Budget::new(RETIREMENT_RATE_HZ, RETIREMENT_BURST_COUNT))
+                .try_spend(context.time.now, 1.0)
+        {
+            retirement.clear();
+        }
         if !lacks_hop_key && retirement.is_empty() {
             return Err(DropReason::NotAddressed);
         }
@@ -310,7 +321,7 @@ pub fn send_tagged_record(context: &mut Context, unit: UnitId, record: &[u8]) {
 #[cfg(test)]
 mod tests {
     use firemesh_log::Authority;
-    use firemesh_types::UnitKind;
+    use firemesh_types::{Monotonic, UnitKind};
 
     use super::*;
     use crate::Boot;
@@ -421,6 +432,32 @@ mod tests {
         );
         let tag = listener.compute_tag(&tagged);
         assert_eq!(listener.receive_record(&tagged, tag), Ok(()));
+    }
+
+    #[test]
+    fn a_retired_key_that_never_stops_asking_is_answered_rarely() {
+        let mut listener = Listener::new();
+        let identity = listener.authority.rotate(SENDER, 0, &[8; 32]).unwrap();
+        let record = Record::Certificate(identity.certificate).encode();
+        assert_eq!(listener.receive_record(&record, 0), Ok(()));
+        let request = KeyRequest {
+            hop_key_epoch: 0,
+            key_epoch: 0,
+            keys: Vec::new(),
+            is_announcement: false,
+        };
+        let is_answered = |second: &Ms| {
+            let context = &mut listener.context;
+            context.now_ms = second * 1000;
+            context.time.now = Monotonic::from_micros(context.now_ms as u64 * 1000);
+            (listener
+                .key_spread
+                .handle_request(context, SENDER, &request))
+            .is_ok()
+        };
+        let seconds = Vec::from_iter((1..=100).filter(is_answered));
+        assert_eq!(seconds[..10], Vec::from_iter(1..=10));
+        assert!((15..=21).contains(&seconds.len()), "{seconds:?}");
     }
 
     #[test]

@@ -324,10 +324,11 @@ impl Origin {
                 .extend(run.collector.map(|unit| (run.bundle.slot(), unit)));
         }
         self.count_failures(context);
-        let offset_ms = context
-            .replica
-            .rng
-            .random_range(0..=context.load.get_uplink_window_ms());
+        let mut window_ms = context.load.get_uplink_window_ms();
+        if is_retry && context.is_picture_fresh() {
+            window_ms = window_ms.min(RETRY_WINDOW_MS);
+        }
+        let offset_ms = context.replica.rng.random_range(0..=window_ms);
         // A member collects its own run, unless nobody has taken its last bundle. Under overload
         // the bundles of a crew yield, so its neighbours need its uplink.
         let is_own_collector = context.planner.is_on_duty(slot)
@@ -397,7 +398,9 @@ impl OwnRun {
             }
             false => {
                 age_ms >= context.load.get_uplink_end_ms()
-                    || age_ms >= context.timing.get_uplink_end_ms() && context.is_picture_fresh()
+                    || age_ms >= context.timing.get_uplink_end_ms()
+                        && (self.was_polled && context.load.congestion < MAX_RETRY_CONGESTION
+                            || context.is_picture_fresh())
             }
         };
         self.collector.is_some()
@@ -408,9 +411,11 @@ impl OwnRun {
 }
 
 /// An IP radio queues seconds of frames, so there the uplinks that no poll has asked for have a budget.
+/// It does not apply while nearly all runs arrive, because few origins then send any.
 fn try_pay_blind(context: &Context, budget: &mut Budget) -> bool {
     context.radio.profile.has_send_reports
         || context.try_spend_share(budget, BLIND_SHARE, BLIND_SHARE.frame_bytes)
+        || context.is_picture_fresh()
 }
 
 fn is_bundled(context: &Context, bundle: &VerifiedBundle) -> bool {
@@ -511,4 +516,53 @@ fn choose_collector(
             )
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::VerifyJob;
+
+    use super::*;
+    use crate::rotating::recovery_tests::{SLOT, SLOT_MS, create_context, set_slot_age, sign_run};
+
+    #[test]
+    fn blind_uplinks_have_a_budget_only_while_the_picture_is_late() {
+        let count_uplinks = |head_slot| {
+            let ((context, _), mut budget) = (create_context(head_slot), Budget::default());
+            let attempts = (0..20).map(|_| try_pay_blind(&context, &mut budget));
+            attempts.filter(|is_allowed| *is_allowed).count()
+        };
+        assert_eq!(count_uplinks(SLOT - 1), 20);
+        assert_eq!(count_uplinks(SLOT - 8), BLIND_SHARE.burst_count as usize);
+    }
+
+    #[test]
+    fn a_run_that_its_collector_lacked_is_replaced_in_the_next_slot() {
+        let (mut context, identities) = create_context(SLOT - 8);
+        set_slot_age(&mut context, SLOT_MS);
+        let job = VerifyJob {
+            bundles: vec![sign_run(&identities[0])],
+            weight_seed: Default::default(),
+        };
+        let run = OwnRun {
+            bundle: job.run().remove(0).unwrap(),
+            collector: Some(UnitId(1)),
+            failed_collector: None,
+            due_ms: Ms::MAX,
+            sent_ms: NEVER,
+            sent_count: 2,
+            timeout_count: 0,
+            is_retry: false,
+            follows_loss: false,
+            was_polled: true,
+            is_sparse: false,
+            is_prompted: false,
+            was_clear: false,
+            is_acknowledged: false,
+        };
+        for (congestion, is_lost) in [(3.0, true), (MAX_RETRY_CONGESTION, false)] {
+            context.load.congestion = congestion;
+            assert_eq!(run.is_lost(&context, &Puller::default()), is_lost);
+        }
+    }
 }

@@ -290,10 +290,10 @@ impl Puller {
         let is_finished = |offer: &Offer| offer.holder == holder && now_ms >= offer.finished_ms;
         let is_independent = context.peers.get_unsensed_loss() > INDEPENDENT_LOSS
             && (context.load.get_pressure() < 0.7
-                || self
-                    .missing
-                    .iter()
-                    .any(|missing| missing.offers.iter().any(is_finished)));
+                || self.missing.iter().any(|missing| {
+                    missing.request_count >= OPEN_REQUEST_COUNT
+                        || missing.offers.iter().any(is_finished)
+                }));
         let min_count = if is_independent {
             URGENT_REQUEST_COUNT
         } else {

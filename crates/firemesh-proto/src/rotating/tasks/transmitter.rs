@@ -220,6 +220,7 @@ impl Transmitter {
             (context.outbox.push_credit, context.outbox.has_proof) = (0.0, false);
             self.record_wait_start_ms = context.now_ms;
         }
+        context.outbox.has_proof = context.outbox.has_proof && context.outbox.is_proof_pending();
         // Records have more time than a bundle that has waited already.
         let is_record_first = match !context.outbox.has_proof
             && context.outbox.has_work_before(
@@ -265,8 +266,11 @@ impl Transmitter {
                 Some((due_ms, generation.get_deadline_ms(), index, count))
             })
             .min();
+        // Where each frame waits for the air, a batch would end after one or two, and parity for so
+        // few frames is as long as they are.
+        let extension_ms = PARITY_DELAY_COUNT * context.peers.delay_ms;
         let is_parity_first = parity
-            .is_some_and(|(_, deadline_ms, ..)| context.now_ms >= deadline_ms)
+            .is_some_and(|(_, deadline_ms, ..)| context.now_ms >= deadline_ms + extension_ms)
             && context
                 .outbox
                 .queue
@@ -583,5 +587,79 @@ fn report_old_bundle(context: &mut Context, item: &[u8]) {
         context
             .outputs
             .push(Output::Feed(FeedEvent::RelayedOld(updates.collect())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rotating::recovery_tests::{ITEM_ID, SLOT, SLOT_MS, create_context, set_slot_age};
+    use crate::rotating::state::outbox::GenerationId;
+    use crate::rotating::wire::item::{ItemId, encode_fragments};
+
+    /// A member that has sent one bundle at the start of `SLOT`, and has queued another 300 ms later.
+    struct Member {
+        context: Context,
+        transmitter: Transmitter,
+    }
+
+    impl Member {
+        fn new(delivery_ratios: [f64; 2], delay_ms: Ms) -> Self {
+            let (mut context, _) = create_context(SLOT - 1);
+            (context.peers.delivery_ratios, context.peers.delay_ms) = (delivery_ratios, delay_ms);
+            context.planner.forced_round = u64::MAX;
+            let mut member = Self {
+                context,
+                transmitter: Transmitter::default(),
+            };
+            member.queue_item(ITEM_ID + 1, vec![0; 400], true);
+            member.send_frame();
+            assert!(member.context.outbox.queue.is_empty());
+            set_slot_age(&mut member.context, 300);
+            member.queue_item(ITEM_ID, vec![0; 400], true);
+            member
+        }
+
+        fn queue_item(&mut self, id: ItemId, bytes: Vec<u8>, is_live: bool) {
+            self.context.outbox.push_item(Outgoing {
+                id,
+                bytes: bytes.into(),
+                generation: GenerationId {
+                    slot: SLOT,
+                    is_live,
+                },
+                rank: 1,
+                expiry_ms: SLOT as Ms * SLOT_MS + LIVE_MS,
+                sends: Default::default(),
+            });
+        }
+
+        /// Returns whether the second bundle has been sent.
+        fn send_frame(&mut self) -> bool {
+            let context = &mut self.context;
+            self.transmitter.set_rates(context);
+            let payload = self.transmitter.choose_payload(context);
+            assert!(payload.is_some());
+            (self.transmitter).send_broadcast(context, &Surveyor::default(), payload, false);
+            !context.outbox.is_queued(ITEM_ID)
+        }
+    }
+
+    #[test]
+    fn parity_waits_for_new_bundles_while_frames_wait_for_the_air() {
+        assert!(!Member::new([0.7; 2], 0).send_frame());
+        assert!(Member::new([0.7; 2], 40).send_frame());
+    }
+
+    #[test]
+    fn only_a_pending_proof_goes_before_a_bundle_that_has_waited() {
+        for (is_proof, had_proof) in [(false, false), (false, true), (true, true)] {
+            let mut member = Member::new([1.0, 0.1], 40);
+            let fragment = encode_fragments(is_proof, &[1; 300], FRAGMENT_BYTES).remove(0);
+            member.queue_item(ITEM_ID + 2, fragment, false);
+            let outbox = &mut member.context.outbox;
+            (outbox.has_proof, outbox.push_credit) = (had_proof, 1000.0);
+            assert_eq!(member.send_frame(), !is_proof, "had_proof = {had_proof}");
+        }
     }
 }

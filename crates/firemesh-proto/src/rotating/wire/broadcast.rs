@@ -12,7 +12,7 @@ use super::item::ItemId;
 use super::parity::{MAX_WINDOW_ITEM_COUNT, Parity, SYMBOL_BYTES};
 use super::{
     FrameKind, HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp, compute_mac, expand_slot,
-    expand_time, mix_pair,
+    expand_time,
 };
 use crate::common::mesh_clock::TimeSource;
 use crate::common::records::RecordDigest;
@@ -37,9 +37,10 @@ pub fn is_unsigned(frame: &[u8]) -> bool {
     frame.get(HEADER_BYTES + Stamp::BYTES) == Some(&UNSIGNED_MARKER)
 }
 
-/// Names a frame in few bits. A collision only hides one loss from its sender.
+/// Names a frame in few bits. A collision hides one loss from its sender, so a sender's last 64 frames
+/// share no receipt with each other, nor with those of a unit whose id differs by less than 1024.
 pub fn compute_receipt(sender: UnitId, sequence: u16) -> u16 {
-    mix_pair(sender.0.into(), sequence.into()) as u16
+    (sender.0 << 6) | (sequence % 64)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

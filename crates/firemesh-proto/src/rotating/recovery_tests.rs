@@ -1,0 +1,184 @@
+//! The steps that recover a lost run or bundle before its deadline, on a busy channel.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
+use firemesh_types::{FrameType, Monotonic, RadioProfile, Report, Slot, UnitId, UnitKind};
+
+use super::context::Context;
+use super::parameters::*;
+use super::state::ledger::{Head, HeadItem};
+use super::state::store::LiveItem;
+use super::tasks::collector::Collector;
+use super::tasks::decoder::Decoder;
+use super::tasks::puller::Puller;
+use super::tasks::transmitter::Transmitter;
+use super::wire::broadcast::{Broadcast, Digest, compute_receipt};
+use super::wire::item::ItemId;
+use super::wire::uplink::Uplink;
+use crate::{Boot, Output};
+
+pub const SLOT_MS: Ms = 500;
+pub const SLOT: Slot = 100;
+pub const ITEM_ID: ItemId = 2;
+const UNIT_COUNT: u8 = 20;
+
+/// Returns the context of unit 0 at the start of `SLOT`, and all identities. The node has an IP
+/// radio, predicts the load of 600 units, and holds each unit's run of `head_slot`.
+pub fn create_context(head_slot: Slot) -> (Context, Vec<Arc<Identity>>) {
+    let mut authority = Authority::new(&[1; 32], SLOT_MS as _);
+    let enroll_unit = |index| {
+        let identity = authority.enroll(&format!("unit-{index}"), UnitKind::Crew, &[index; 32]);
+        Arc::new(identity.unwrap())
+    };
+    let identities = Vec::from_iter((2..2 + UNIT_COUNT).map(enroll_unit));
+    let mut context = Context::new(&Boot {
+        identity: identities[0].clone(),
+        roster: Arc::new(authority.build_roster()),
+        radio: RadioProfile {
+            has_send_reports: false,
+            frame_overhead_bytes: 71,
+            ..RadioProfile::default()
+        },
+        may_relay: true,
+        seed: [0; 32],
+        now: Default::default(),
+        wall_clock_ms: 0,
+        stored: Default::default(),
+    });
+    context.load.update(600, 600, 7.0, [1.0, 0.1], 0.4, false);
+    context.load.cadence = 3;
+    set_slot_age(&mut context, 0);
+    for identity in &identities {
+        set_head(&mut context, identity, head_slot);
+    }
+    (context, identities)
+}
+
+pub fn set_slot_age(context: &mut Context, age_ms: Ms) {
+    context.now_ms = SLOT as Ms * SLOT_MS + age_ms;
+    context.time.now = Monotonic::from_micros(context.now_ms as u64 * 1000);
+    context.time.unix_ms = context.replica.get_incident().to_start_ms(SLOT) + age_ms;
+    context.time.slot = SLOT + (age_ms / SLOT_MS) as Slot;
+}
+
+fn set_head(context: &mut Context, identity: &Identity, slot: Slot) {
+    context.ledger.set_head(Head {
+        key: identity.certificate.key,
+        slot,
+        run_length: 3,
+        hash: Default::default(),
+        item: Arc::new(HeadItem {
+            id: ITEM_ID,
+            member_count: 1,
+            bytes: [].into(),
+        }),
+    });
+}
+
+/// Returns a run of one fix in `SLOT`.
+pub fn sign_run(origin: &Identity) -> Bundle {
+    let update = HashedUpdate::open_run(&origin.certificate, SLOT, Report::default(), None);
+    let seal = origin.sign_update(Scheme::Aggregate, &update);
+    let run = Run {
+        certificate: origin.certificate.clone(),
+        updates: [update].into_iter().collect(),
+        preamble: None,
+    };
+    Bundle::new(SLOT, vec![run], seal).unwrap()
+}
+
+#[test]
+fn a_small_far_bundle_is_shed_only_while_the_picture_is_late() {
+    let is_forwarded = |head_slot| {
+        let (mut context, _) = create_context(head_slot);
+        context.load.congestion = 2.0 * SHED_CONGESTION;
+        (context.store).insert(context.now_ms, ITEM_ID, &[0; 80].into());
+        context.store.get_mut(ITEM_ID).unwrap().live = Some(LiveItem {
+            slot: SLOT - 3,
+            expiry_ms: context.now_ms + ROUND_MS,
+            units: vec![UnitId(1)],
+            distance_m: 2.0 * SHED_DISTANCE_M,
+            is_pushed: false,
+        });
+        context.push_item(ITEM_ID, false);
+        context.retire_items();
+        context.outbox.is_queued(ITEM_ID)
+    };
+    assert!(is_forwarded(SLOT - 3));
+    assert!(!is_forwarded(SLOT - 8));
+}
+
+/// Returns the slot ages at which the node asks for an item that a holder lists and never sends.
+fn list_request_ages_ms(context: &mut Context) -> Vec<Ms> {
+    let (mut puller, holder) = (Puller::default(), UnitId(1));
+    let broadcast = Broadcast {
+        duty_mask: 0xf,
+        ..Broadcast::default()
+    };
+    let digest = Digest {
+        items: vec![(ITEM_ID, false)],
+        ..Digest::default()
+    };
+    let is_request = |output: Output| matches!(output, Output::Transmit { frame_type, .. } if frame_type == FrameType::Pull);
+    let sends_request = |&age_ms: &Ms| {
+        set_slot_age(context, age_ms);
+        let (now_ms, round) = (context.now_ms, context.get_round());
+        (context.peers).observe_broadcast(now_ms, holder, age_ms as u16, &broadcast, 0, round);
+        // The holder delivers other items, so it is not given up.
+        context.peers.get_mut(holder).unwrap().unanswered_count = 0;
+        puller.observe_digest(context, holder, &digest);
+        puller.poll(context, &Decoder::default());
+        context.outputs.drain(..).any(is_request)
+    };
+    (0..2 * ROUND_MS).filter(sends_request).collect()
+}
+
+#[test]
+fn a_fading_listener_that_asks_in_vain_stops_backing_off() {
+    let (mut context, _) = create_context(SLOT - 1);
+    (context.peers.delivery_ratios, context.load.congestion) = ([0.6; 2], 1.6);
+    let ages_ms = list_request_ages_ms(&mut context);
+    let index = usize::from(OPEN_REQUEST_COUNT);
+    assert!(
+        ages_ms[index + 1] - ages_ms[index] < RETRY_MS,
+        "{ages_ms:?}"
+    );
+}
+
+/// Returns the age at which a member bundles a run of one fix that arrives as its slot begins.
+fn find_bundle_age_ms(origin_head_slot: Slot, other_head_slot: Slot) -> Option<Ms> {
+    let (mut context, identities) = create_context(other_head_slot);
+    let (origin, certificate) = (&identities[1], &identities[1].certificate);
+    set_head(&mut context, origin, origin_head_slot);
+    context.planner.forced_round = u64::MAX;
+    let key = context.get_receive_key(certificate.key.unit).unwrap();
+    let frame = Uplink::encode(&sign_run(origin), false, &[key]);
+    let mut collector = Collector::new(Arc::new(Authority::new(&[1; 32], 500).build_roster()));
+    (collector.handle_uplink(&mut context, certificate.key.unit, &frame)).unwrap();
+    (0..ROUND_MS).find(|age_ms| {
+        set_slot_age(&mut context, *age_ms);
+        collector.poll(&mut context, &mut Transmitter::default());
+        (context.outputs.drain(..)).any(|output| matches!(output, Output::Verify { .. }))
+    })
+}
+
+#[test]
+fn a_run_that_replaces_a_lost_one_does_not_wait_for_the_other_origins() {
+    let usual_age_ms = find_bundle_age_ms(SLOT - 1, SLOT - 1).unwrap();
+    assert!(usual_age_ms > 400, "{usual_age_ms}");
+    assert_eq!(
+        find_bundle_age_ms(SLOT - 4, SLOT - 1),
+        Some(RETRY_WINDOW_MS)
+    );
+    // While all runs are late, more bundles would add to the cause.
+    assert_eq!(find_bundle_age_ms(SLOT - 4, SLOT - 8), Some(usual_age_ms));
+}
+
+#[test]
+fn no_frame_of_a_full_fleet_has_the_receipt_of_another_recent_one() {
+    let frames = (0..1024).flat_map(|unit| (1000..1064).map(move |sequence| (unit, sequence)));
+    let receipts = frames.map(|(unit, sequence)| compute_receipt(UnitId(unit), sequence));
+    assert_eq!(BTreeSet::from_iter(receipts).len(), 1024 * 64);
+}

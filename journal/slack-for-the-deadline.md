@@ -1,0 +1,34 @@
+# The search for slack in the 600-unit scenarios
+
+The mesh model had lost far fewer pairs with three fixes per signature and parity from 8% of unsensed loss. Figures here are late pairs under `sim`.
+**H** is `hard-heal-600` compressed to 31 s, and **R** is `rogues-600` compressed to 38 s. Seeds differ about threefold, so single runs show only large effects.
+
+## The model's slack was already spent
+
+Parity already starts at 8%. `ip-radio-600`, `fading-600` and `hard-heal-600` run at three fixes per signature throughout, `rogues-600` wherever it is late, and
+`terrain-600` and `power-on-600` at three or four.
+
+| Tried and removed | Result |
+| --- | --- |
+| Three fixes per signature from 50% predicted load | `incident-600`: 50% airtime in place of 63%, and a p99 of 1,431 ms in place of 947. R: 98,000 against 107,000. `hard-heal-600`: 35,000 against 70,000. One seed each. The next run then no longer replaces a lost one in time |
+| One request for live items is always affordable | H: 205,000 and 250,000 against 83,000 and 172,000, together with other changes |
+| Half the congestion on IP radios | 160 against 96 |
+| One frame for a signed request under pressure | R: 196,000 and 229,000 against 107,000, together with other changes |
+| All drones are candidates for a plan of over 11 | `terrain-600`, 35 s: 16 members in place of 19, a channel as full, and 1.0 million against 0.7 million |
+| A node that lacks up to 24 certificates asks as urgently as for a key change | `staggered-start`: 289, 565 and 271 against 241, 338 and 529 |
+
+## What the traces showed
+
+Each late pair was assigned to its run's uplink, to a late bundle, or to that bundle's path. The single causes have their own entries:
+[shedding](small-bundles-shed-without-overload.md), [replacement runs](replacement-run-too-late.md), [receipts](colliding-receipts.md),
+[fading](fading-listener-backs-off.md), [new certificates](new-certificate-repeated-too-slowly.md), [retired keys](retired-keys-draw-answers.md),
+[the order of a member's frames](bundles-behind-parity-and-records.md) and [idle channels](member-throttled-on-an-idle-channel.md).
+
+## Open
+
+- **`rogues-600`:** 97% of the late pairs come once the leeches run. The rogues then send 46% of the channel, and a member gets about 6 kB/s through for a stream of 5.5.
+- **`hard-heal-600`:** for about 6 s, the members of three rounds drain their queues together, each with about 2% of the channel.
+- **`terrain-600`:** 19 members each send 5.5 kB/s, of which a third is the headers of 28 bundles a second. The plan has that size only from 15 s on.
+- **`ip-radio-600`:** in seeds with 8 or 9 members, congestion passes 4, and origins then replace no lost run.
+- **`power-on-600`** and the small fleets in `regressions/`: a region without a working member takes 1 to 2 s to pull from another holder.
+- **`mutual-aid-600`** and **`grounded-600`** [exceed the channel](../docs/protocol.md#airtime). The enrolment takes 25 s where its floor is 6.3.
