@@ -22,7 +22,7 @@ Parity already starts at 8%. `ip-radio-600`, `fading-600` and `hard-heal-600` ru
 Each late pair was assigned to its run's uplink, to a late bundle, or to that bundle's path. The single causes have their own entries:
 [shedding](small-bundles-shed-without-overload.md), [replacement runs](replacement-run-too-late.md), [receipts](colliding-receipts.md),
 [fading](fading-listener-backs-off.md), [new certificates](new-certificate-repeated-too-slowly.md), [retired keys](retired-keys-draw-answers.md),
-[the order of a member's frames](bundles-behind-parity-and-records.md) and [idle channels](member-throttled-on-an-idle-channel.md).
+[a fourth fix](fourth-fix-after-congestion.md), [the order of a member's frames](bundles-behind-parity-and-records.md) and [idle channels](member-throttled-on-an-idle-channel.md).
 
 ## Open
 

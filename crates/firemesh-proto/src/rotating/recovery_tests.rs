@@ -9,7 +9,9 @@ use firemesh_types::{FrameType, Monotonic, RadioProfile, Report, Slot, UnitId, U
 use super::context::Context;
 use super::parameters::*;
 use super::state::ledger::{Head, HeadItem};
+use super::state::load::Load;
 use super::state::store::LiveItem;
+use super::state::timing::Timing;
 use super::tasks::collector::Collector;
 use super::tasks::decoder::Decoder;
 use super::tasks::puller::Puller;
@@ -181,4 +183,16 @@ fn no_frame_of_a_full_fleet_has_the_receipt_of_another_recent_one() {
     let frames = (0..1024).flat_map(|unit| (1000..1064).map(move |sequence| (unit, sequence)));
     let receipts = frames.map(|(unit, sequence)| compute_receipt(UnitId(unit), sequence));
     assert_eq!(BTreeSet::from_iter(receipts).len(), 1024 * 64);
+}
+
+#[test]
+fn congestion_adds_no_fix_once_the_predicted_cadence_has_risen() {
+    let mut load = Load::new(RadioProfile::default(), Timing { slot_ms: SLOT_MS });
+    for (slot, is_near_flood) in (0..).zip([false, false, false, true]) {
+        load.update(600, 600, 7.0, [1.0, 0.1], 0.4, is_near_flood);
+        load.update_cadence(slot, slot as Ms * SLOT_MS, 100.0, Vec::new(), false);
+        assert!(load.proposed_cadence <= 3, "slot {slot}");
+    }
+    assert!(load.congestion > CADENCE_CONGESTION);
+    assert_eq!(load.proposed_cadence, 3);
 }

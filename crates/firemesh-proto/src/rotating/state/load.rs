@@ -220,8 +220,8 @@ impl Load {
         self.recent_congestion[slot as usize % 4] = self.congestion;
 
         // Each further fix takes half a second from the deadline, and saves less airtime.
-        let is_congested = self.congestion > CADENCE_CONGESTION
-            && self.get_period_s(self.predicted_cadence) <= 1.0;
+        let may_increase = self.get_period_s(self.predicted_cadence) <= 1.0;
+        let is_congested = self.congestion > CADENCE_CONGESTION && may_increase;
         let calm_ms = now_ms - self.congested_ms;
         if is_congested && calm_ms > self.hold_ms + ROUND_MS {
             // Congestion that returns with the lower cadence has a cause that the prediction lacks.
@@ -233,7 +233,7 @@ impl Load {
         if is_congested {
             self.congested_ms = now_ms;
         }
-        let increase = u64::from(now_ms - self.congested_ms < self.hold_ms);
+        let increase = u64::from(may_increase && now_ms - self.congested_ms < self.hold_ms);
         self.proposed_cadence =
             (self.predicted_cadence + increase).min(self.timing.get_max_cadence());
         proposals.push(self.proposed_cadence);
