@@ -24,6 +24,15 @@ Each late pair was assigned to its run's uplink, to a late bundle, or to that bu
 [fading](fading-listener-backs-off.md), [new certificates](new-certificate-repeated-too-slowly.md), [retired keys](retired-keys-draw-answers.md),
 [a fourth fix](fourth-fix-after-congestion.md), [the order of a member's frames](bundles-behind-parity-and-records.md) and [idle channels](member-throttled-on-an-idle-channel.md).
 
+| Seeds that no change was chosen on, without the fix of the cadence | Before | After |
+| --- | --- | --- |
+| H, seeds 21 and 22 | 48,207 and 213,470 | 35,294 and 78,253 |
+| `ip-radio-600` for 35 s, seeds 21 and 22 | 264 and 0 | 13 and 0 |
+| Scenario 3 of the sweep, seeds 3 to 6 | 95, 1,178, 153 and 930 | 16, 1,016, 2 and 115 |
+
+The slowest mark in H took 3.5 and 3.3 s before, and 3.5 and 7.7 s after. `ip-radio-600` with seed 13 had 5,503 late pairs before, and 246 to 11,331 in three
+versions of these changes. `incident-600` keeps its p99 of 950 ms.
+
 ## Open
 
 - **`rogues-600`:** 97% of the late pairs come once the leeches run. The rogues then send 46% of the channel, and a member gets about 6 kB/s through for a stream of 5.5.
