@@ -7,5 +7,5 @@ Found by a model that did not write the code, and reproduced on an unchanged nod
 - **Fix:** After another datum, a new connection has no fix until a datum is declared, or for 65 s of positions. Keeping the old offsets
   would be wrong for good if the receiver had been replaced by one that sends no DTM.
 - **Cost:** Such a unit has no fix for up to 30 s after a reconnection, and for 65 s after that replacement.
-- **Limit:** A node that has just started cannot know of a declaration that is still to come.
+- **See also:** [the same at a restart](datum-lost-at-a-restart.md).
 - **Test:** `positions_await_the_datum_after_a_reconnection`.

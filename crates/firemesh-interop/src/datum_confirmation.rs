@@ -11,8 +11,8 @@ const TIMEOUT_MS: i64 = 65_000;
 const MAX_STEP_MS: i64 = 2000;
 
 pub(crate) const PENDING_WARNING: &str = "the receiver's positions are refused until it declares \
-    its datum again, or for 65 s, because it was not on WGS 84 before the link was reopened; set \
-    the receiver to WGS 84";
+    its datum again, or for 65 s, because its link has named another datum than WGS 84; set every \
+    receiver on that link to WGS 84";
 
 #[derive(Debug, Default)]
 pub(crate) struct DatumConfirmation {

@@ -21,9 +21,14 @@ pub const WATCH_REQUEST: &[u8] = b"?WATCH={\"enable\":true,\"json\":true,\"nmea\
 const SETTLING_FIX_COUNT: u8 = 3;
 /// Sentences name no device, so they count only this many reports after another device's last.
 const SHARED_STREAM_REPORT_COUNT: u8 = 30;
+/// Until then, any device's GSA of a 2D fix withdraws the heights for this long.
+const SHARED_2D_TIMEOUT_MS: u64 = 5000;
 const MODE_UNKNOWN: u8 = 0;
 const MODE_2D: u8 = 2;
 const MODE_3D: u8 = 3;
+/// GNSS with dead reckoning. Only a binary receiver has it, whose sentences gpsd makes up, and
+/// gpsd 3.22 calls that fix "estimated" in them.
+const STATUS_SENSOR_FUSION: u8 = 6;
 /// Dead reckoning, surveyed or entered by hand, and simulated.
 const UNMEASURED_STATUSES: [u8; 3] = [5, 7, 8];
 /// gpsd names a receiver's datum and does not convert it. PZ-90 and NAD83, whose code in DTM is
@@ -53,6 +58,10 @@ struct Receiver {
     no_fix_time_ms: Option<UnixMs>,
     /// Reports until `sentences` are this device's alone.
     shared_report_count: u8,
+    /// Whether a GSA of a 2D fix has come since this device's last report.
+    has_new_2d_gsa: bool,
+    /// The time of the report that followed the latest such GSA.
+    last_2d_time_ms: Option<UnixMs>,
     /// From the latest sky view that has one.
     used_satellite_count: Option<u16>,
 }
@@ -68,9 +77,20 @@ impl GpsdDecoder {
 
     /// Starts a new connection. What is known of gpsd's devices stays.
     pub fn reset_receiver(&mut self) {
-        let previous = std::mem::take(&mut self.receiver);
-        (self.datum_confirmation)
-            .restart(previous.other_datum.is_some() || previous.sentences.has_other_datum());
+        self.datum_confirmation.restart(self.expects_other_datum());
+        self.receiver = Receiver::default();
+    }
+
+    /// Refuses positions until a datum is declared, as after a reconnection that follows another.
+    pub fn await_datum(&mut self) {
+        self.datum_confirmation.restart(true);
+    }
+
+    /// Returns whether the receiver was last known to use another datum than WGS 84.
+    pub fn expects_other_datum(&self) -> bool {
+        self.datum_confirmation.is_pending()
+            || self.receiver.other_datum.is_some()
+            || self.receiver.sentences.has_other_datum()
     }
 
     /// Returns the epochs that `line` completes. Other classes and malformed lines are skipped.
@@ -80,6 +100,11 @@ impl GpsdDecoder {
             for ReceiverEpoch { epoch, .. } in self.receiver.sentences.decode_line(line) {
                 self.receiver.no_fix_time_ms = epoch.fix.is_none().then_some(epoch.time_ms);
             }
+            // Whichever device sent them, these may be about the one that is read.
+            if self.receiver.sentences.has_other_datum() {
+                self.datum_confirmation.restart(true);
+            }
+            self.receiver.has_new_2d_gsa |= self.receiver.sentences.take_2d_gsa();
             if let Some(velocity_mps) = self.receiver.sentences.take_vtg_velocity_mps()
                 && self.receiver.shared_report_count == 0
             {
@@ -141,9 +166,15 @@ impl GpsdDecoder {
             ));
         }
         let mut is_invalid = receiver.other_datum.is_some();
+        if time_ms.is_some() && std::mem::take(&mut receiver.has_new_2d_gsa) {
+            receiver.last_2d_time_ms = time_ms;
+        }
         let is_height_assumed = if receiver.shared_report_count > 0 {
             receiver.shared_report_count -= 1;
             matches!(receiver.used_satellite_count, Some(1..=3))
+                || (receiver.last_2d_time_ms.zip(time_ms)).is_some_and(|(last_ms, now_ms)| {
+                    now_ms.abs_diff(last_ms) <= SHARED_2D_TIMEOUT_MS
+                })
         } else {
             if receiver.sentences.has_other_datum() {
                 is_invalid = true;
@@ -153,11 +184,15 @@ impl GpsdDecoder {
                         .into()
                 });
             }
-            is_invalid |= receiver.no_fix_time_ms == time_ms;
+            let is_withdrawn = receiver.no_fix_time_ms == time_ms
+                || time_ms.is_some_and(|time_ms| receiver.sentences.has_invalid_sentence(time_ms));
+            is_invalid |= is_withdrawn && report.status != Some(STATUS_SENSOR_FUSION);
             receiver.sentences.is_height_assumed()
         };
         if report.datum.is_some()
-            || receiver.shared_report_count == 0 && receiver.sentences.has_declared_datum()
+            || receiver.shared_report_count == 0
+                && receiver.sentences.has_declared_datum()
+                && !receiver.sentences.has_other_datum()
         {
             self.datum_confirmation.confirm();
         } else if let Some(time_ms) = time_ms.filter(|_| report.mode >= MODE_2D) {

@@ -33,8 +33,12 @@ pub struct NmeaDecoder {
     is_fix_3d: Option<bool>,
     /// Whether one of the GSAs since the last other sentence lists the satellites of a 3D fix.
     has_3d_geometry: bool,
+    /// Whether a GSA has reported a 2D fix, until that is taken.
+    has_2d_gsa: bool,
     /// What the latest GGA or GNS said.
     has_too_few_satellites: bool,
+    /// The time of day of the latest sentence without a fix. No epoch shows one before the first fix.
+    invalid_time_of_day_ms: Option<i64>,
     datum: Datum,
     /// A DTM prevails over a PGRMM, because it describes the sentences and not the display.
     has_dtm: bool,
@@ -91,6 +95,16 @@ impl NmeaDecoder {
         self.datum_confirmation = previous.datum_confirmation;
     }
 
+    /// Refuses positions until a datum is declared, as after a reconnection that follows another.
+    pub fn await_datum(&mut self) {
+        self.datum_confirmation.restart(true);
+    }
+
+    /// Returns whether the receiver was last known to use another datum than WGS 84.
+    pub fn expects_other_datum(&self) -> bool {
+        self.datum_confirmation.is_pending() || self.has_other_datum()
+    }
+
     /// Returns the epochs that `line` completes. Sentences with a bad checksum are skipped.
     pub fn decode_line(&mut self, line: &[u8]) -> Vec<ReceiverEpoch> {
         let mut epochs = Vec::new();
@@ -108,6 +122,7 @@ impl NmeaDecoder {
                     (self.datum, self.has_pgrmm) = (sentence.convert_pgrmm(), true);
                 }
                 Some("GSA") => {
+                    self.has_2d_gsa |= sentence.get_field(2) == "2" && !self.has_3d_geometry;
                     self.is_fix_3d = match sentence.get_field(2) {
                         "3" => Some(true),
                         // Quectel's and Telit's modems send this mode for 3D fixes too.
@@ -156,6 +171,14 @@ impl NmeaDecoder {
         self.vtg_velocity_mps.take()
     }
 
+    pub(crate) fn has_invalid_sentence(&self, time_ms: i64) -> bool {
+        self.invalid_time_of_day_ms == Some(time_ms.rem_euclid(DAY_MS))
+    }
+
+    pub(crate) fn take_2d_gsa(&mut self) -> bool {
+        std::mem::take(&mut self.has_2d_gsa)
+    }
+
     pub(crate) fn has_other_datum(&self) -> bool {
         !matches!(self.datum, Datum::Wgs84)
     }
@@ -173,6 +196,7 @@ impl NmeaDecoder {
             return;
         }
         if observation.is_invalid {
+            self.invalid_time_of_day_ms = Some(observation.time_of_day_ms);
             // The next fix may be 2D, and its GSA may follow it.
             self.is_fix_3d = self.is_fix_3d.and(Some(false));
         }

@@ -169,6 +169,37 @@ fn sudden_height_difference_is_unknown_until_it_has_lasted() {
 }
 
 #[test]
+fn receiver_error_after_an_outage_leaves_the_height_unknown() {
+    for (outage_ms, is_reconnected) in [(0, false), (3000, false), (30_000, true)] {
+        let mut decoder = MavlinkDecoder::new(1);
+        let error_range_ms = 5000 + outage_ms..15_000 + outage_ms;
+        for elapsed_ms in (0..5000).chain(error_range_ms.start..60_000).step_by(200) {
+            if is_reconnected && elapsed_ms == error_range_ms.start {
+                decoder.reset_receiver();
+            }
+            let is_wrong = error_range_ms.contains(&elapsed_ms);
+            let mut raw = make_raw(elapsed_ms);
+            raw.alt += 60_000 * i32::from(is_wrong);
+            raw.alt_ellipsoid = raw.alt - 33_000;
+            let messages = [MavMessage::GPS_RAW_INT(raw), make_estimate(elapsed_ms)];
+            let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+            let altitude_m = epoch.fix.unwrap().altitude_hae_m;
+            assert_eq!(
+                altitude_m,
+                (!is_wrong).then_some(967.0),
+                "at {elapsed_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn height_is_right_as_soon_as_both_sources_agree() {
+    let altitudes_m = decode_altitudes_m(2000, |ms| vec![if ms < 1000 { 19.0 } else { 0.0 }]);
+    assert_eq!(altitudes_m[5..], [Some(967.0); 5]);
+}
+
+#[test]
 fn median_of_two_receivers_and_the_estimate_is_signed() {
     for (offsets_m, expected_m) in [
         ([110.0, 0.0], 967.0),

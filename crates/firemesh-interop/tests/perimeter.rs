@@ -359,6 +359,22 @@ fn shape_is_left_out_only_as_an_obscured_area_of_an_infrared_product() {
 }
 
 #[test]
+fn obscured_area_is_no_perimeter_unless_selected() {
+    let mut heat_point = make_feature(json!({"name": "Isolated Heat"}), 0.1);
+    heat_point["geometry"] = json!({"type": "Point", "coordinates": [-119, 37]});
+    let [cloud, named_cloud] =
+        ["Cloud Cover", "Oak_CloudCover"].map(|name| make_feature(json!({"name": name}), 0.0));
+    let file = encode_collection(&[heat_point.clone(), cloud.clone()]);
+    assert!(PerimeterFile::parse_selection(file.as_ref(), Selection::All).is_err());
+    for features in [&[cloud][..], &[heat_point, named_cloud]] {
+        let file = encode_collection(features);
+        let error = count_squares(&file, &[]).unwrap_err();
+        assert!(error.contains("could not see"), "{error}");
+        assert_eq!(count_squares(&file, &["#1"]), Ok(1.0));
+    }
+}
+
+#[test]
 fn vertex_limit_counts_the_selected_fire_only() {
     let mut large_fire = make_feature(json!({"name": "Large"}), 1.0);
     large_fire["geometry"]["coordinates"] = json!([vec![[-119, 37]; 850_000]]);

@@ -626,6 +626,41 @@ fn gpsd_fix_counts_only_as_far_as_the_receivers_sentences_agree() {
 }
 
 #[test]
+fn datum_and_2d_fix_count_while_gpsd_serves_several_receivers() {
+    let other_device = r#"{"class":"TPV","device":"/dev/b","mode":1}"#;
+    for (sentence, expected) in [
+        (NAD27_DTM, None),
+        ("PGRMM,NAD27 CONUS", None),
+        ("GPDTM,W84,,0.0,N,0.0,E,0.0,W84", Some(true)),
+        ("GPGSA,A,2,01,02,03,04,,,,,,,,,2.0,1.0,1.7", Some(false)),
+        ("GPGSA,A,1,,,,,,,,,,,,,,,", Some(true)),
+    ] {
+        let lines = [sentence, other_device, GGA, RMC];
+        assert_eq!(decode_gpsd_stream(&lines), expected, "{sentence}");
+    }
+}
+
+#[test]
+fn gpsd_fix_with_sensor_fusion_outranks_the_gga_that_gpsd_makes_up() {
+    let mut fields = Vec::from_iter(GGA.split(','));
+    fields[6] = "6";
+    let estimated_gga = fields.join(",");
+    for (status, expected_has_fix) in [(6, true), (5, false), (1, false)] {
+        let mut decoder = GpsdDecoder::default();
+        let mut epochs = Vec::new();
+        for time_ms in (0..8000).step_by(1000) {
+            for body in [&estimated_gga, RMC] {
+                decoder.decode_line(&append_checksum(retime_sentence(body, time_ms).as_bytes()));
+            }
+            let report = format_tpv(time_ms).replace('}', &format!(r#","status":{status}}}"#));
+            epochs.extend(decoder.decode_line(report.as_bytes()));
+        }
+        let has_fix = epochs.iter().any(|epoch| epoch.epoch.fix.is_some());
+        assert_eq!(has_fix, expected_has_fix, "status {status}");
+    }
+}
+
+#[test]
 fn gpsd_positions_in_another_datum_are_refused() {
     for (datum, expected_has_fix) in [
         ("WGS84", true),
@@ -876,6 +911,31 @@ fn positions_await_the_datum_after_a_reconnection() {
             "{dtm_seconds:?}"
         );
     }
+}
+
+/// Known issue: "A datum that is not yet declared".
+#[test]
+#[should_panic(expected = "a NAD27 position counted as WGS 84")]
+fn positions_await_the_first_datum_of_a_receiver() {
+    let mut decoder = NmeaDecoder::default();
+    let mut latitudes_deg = Vec::new();
+    for second in 0..30 {
+        for body in (second == 20)
+            .then_some(NAD27_DTM)
+            .into_iter()
+            .chain([GGA, RMC])
+        {
+            let line = append_checksum(retime_sentence(body, second * 1000).as_bytes());
+            let fixes =
+                (decoder.decode_line(&line).into_iter()).filter_map(|epoch| epoch.epoch.fix);
+            latitudes_deg.extend(fixes.map(|fix| fix.latitude_deg));
+        }
+    }
+    let expected_deg = latitudes_deg.pop().unwrap();
+    assert_eq!(
+        latitudes_deg[0], expected_deg,
+        "a NAD27 position counted as WGS 84"
+    );
 }
 
 #[test]

@@ -165,8 +165,8 @@ fn start_services(
     archive: Arc<Archive>,
 ) -> anyhow::Result<api::Server> {
     let alerts = AlertEvaluator::new(config.api.alerts, handle.clone())?;
-    start_alert_log(&alerts, archive)?;
-    let source = position::start_source(config.position.as_ref(), handle)?;
+    start_alert_log(&alerts, Arc::clone(&archive))?;
+    let source = position::start_source(config.position.as_ref(), handle, archive.get_directory())?;
     output::start_outputs(&config.output, handle, &alerts, source)?;
     let server = api::bind(&config.api, handle.clone(), alerts.clone())?;
     alerts.start_passes()?;

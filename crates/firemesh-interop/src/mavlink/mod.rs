@@ -1,6 +1,7 @@
 //! MAVLink: an autopilot's position in, and traffic reports out.
 
 mod estimate;
+mod height_drift;
 mod position;
 mod streams;
 mod traffic;

@@ -14,6 +14,7 @@ use mavlink::dialects::common::{
     MavMessage, SYSTEM_TIME_DATA,
 };
 
+use super::height_drift::HeightDrift;
 use super::is_from_autopilot;
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_m, is_plausible};
 
@@ -30,10 +31,6 @@ const MAX_UPTIME_LAG_MS: i64 = 2000;
 const MAX_ESTIMATE_ERROR_M: f64 = 25.0;
 /// The same vertically, before the drift is removed. Barometric heights drift by up to 20 m an hour.
 const MAX_HEIGHT_DRIFT_M: f64 = 100.0;
-/// The same after the drift is removed. A sudden difference may be an error of either source.
-const MAX_HEIGHT_ERROR_M: f64 = 20.0;
-/// Of the low-pass filter that separates the drift from sudden differences.
-const DRIFT_TIME_CONSTANT: Duration = Duration::from_secs(20);
 /// The age of a fix when the autopilot reports it, at most.
 const RECEIVER_LATENCY: Duration = Duration::from_millis(500);
 /// The years 1980 to 2200. A smaller timestamp is an uptime.
@@ -47,6 +44,8 @@ pub struct MavlinkDecoder {
     assembler: EpochAssembler,
     /// Of the first and the second receiver.
     gnss_statuses: [Option<GnssStatus>; 2],
+    /// From each receiver. They outlast its status, because a first fix after an outage may be wrong.
+    height_drifts: [Option<HeightDrift>; 2],
     /// Unix time of the autopilot's boot, according to SYSTEM_TIME.
     boot_time_ms: Option<UnixMs>,
     /// The same according to the receiver, oldest first. A delay can only make a sample too early.
@@ -66,8 +65,6 @@ struct GnssStatus {
     geoid_separation_m: Option<f64>,
     /// `None` once it has been compared with the estimate.
     measurement: Option<Measurement>,
-    /// When it was last updated, and the filtered height of the estimate above this receiver's.
-    height_drift: Option<(Monotonic, f64)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +76,12 @@ struct Measurement {
 
 impl GnssStatus {
     /// Lowers `dimension_count` to the dimensions in which the next `estimate` agrees with the fix.
-    fn compare_estimate(&mut self, now: Monotonic, estimate: &GLOBAL_POSITION_INT_DATA) {
+    fn compare_estimate(
+        &mut self,
+        now: Monotonic,
+        estimate: &GLOBAL_POSITION_INT_DATA,
+        height_drift: &mut Option<HeightDrift>,
+    ) {
         let Some(measurement) = self.measurement.take() else {
             return;
         };
@@ -99,24 +101,14 @@ impl GnssStatus {
         } else if self.dimension_count == 3 {
             let climb_mps = to_mps(estimate.vz);
             let is_height_confirmed =
-                is_within_tolerance(height_error_m, MAX_HEIGHT_DRIFT_M, climb_mps) && {
-                    let drift_m = self.update_height_drift(now, height_error_m);
-                    is_within_tolerance(height_error_m - drift_m, MAX_HEIGHT_ERROR_M, climb_mps)
-                };
+                is_within_tolerance(height_error_m, MAX_HEIGHT_DRIFT_M, climb_mps)
+                    && height_drift
+                        .get_or_insert(HeightDrift::new(now, height_error_m))
+                        .accept_sample(now, height_error_m, climb_mps.abs() * age_s);
             if !is_height_confirmed {
                 self.dimension_count = 2;
             }
         }
-    }
-
-    /// Returns the new drift in metres.
-    fn update_height_drift(&mut self, now: Monotonic, error_m: f64) -> f64 {
-        let drift_m = self.height_drift.map_or(error_m, |(updated_at, drift_m)| {
-            let decay = (-(now - updated_at).div_duration_f64(DRIFT_TIME_CONSTANT)).exp();
-            error_m + (drift_m - error_m) * decay
-        });
-        self.height_drift = Some((now, drift_m));
-        drift_m
     }
 }
 
@@ -128,10 +120,19 @@ impl MavlinkDecoder {
             autopilot: None,
             assembler: EpochAssembler::default(),
             gnss_statuses: [None; 2],
+            height_drifts: [None; 2],
             boot_time_ms: None,
             receiver_boot_times_ms: VecDeque::new(),
             last_uptime: None,
         }
+    }
+
+    /// Starts a new connection. The height's drift stays.
+    pub fn reset_receiver(&mut self) {
+        *self = Self {
+            height_drifts: self.height_drifts,
+            ..Self::new(self.system_id)
+        };
     }
 
     /// Returns the epochs that `message` completes.
@@ -156,8 +157,10 @@ impl MavlinkDecoder {
             MavMessage::GLOBAL_POSITION_INT(position) => {
                 self.observe_uptime(now, position.time_boot_ms);
                 self.sample_receiver_time(now, position.time_boot_ms.into());
-                for status in self.gnss_statuses.iter_mut().flatten() {
-                    status.compare_estimate(now, position);
+                for (status, drift) in self.gnss_statuses.iter_mut().zip(&mut self.height_drifts) {
+                    if let Some(status) = status {
+                        status.compare_estimate(now, position, drift);
+                    }
                 }
                 if let Some(observation) = self.convert_position(position) {
                     self.assembler.push(observation, &mut epochs);
@@ -171,7 +174,6 @@ impl MavlinkDecoder {
     fn handle_gps_raw(&mut self, now: Monotonic, receiver_index: usize, raw: &GPS_RAW_INT_DATA) {
         self.gnss_statuses[receiver_index] = Some(GnssStatus {
             uptime_ms: self.extrapolate_uptime_ms(now),
-            height_drift: self.gnss_statuses[receiver_index].and_then(|status| status.height_drift),
             ..convert_gps_raw(now, raw, self.autopilot)
         });
     }
@@ -238,13 +240,9 @@ impl MavlinkDecoder {
 
     /// With two receivers, the median of their heights and the estimate counts.
     fn compute_height_drift_m(&self) -> f64 {
-        let drifts_m = (self.gnss_statuses).map(|status| {
-            Some(
-                status
-                    .filter(|status| status.dimension_count == 3)?
-                    .height_drift?
-                    .1,
-            )
+        let drifts_m = [0, 1].map(|index| {
+            self.gnss_statuses[index].filter(|status| status.dimension_count == 3)?;
+            Some(self.height_drifts[index]?.get_correction_m())
         });
         match drifts_m {
             [Some(first_m), Some(second_m)] => {
@@ -317,7 +315,6 @@ fn convert_gps_raw(
         },
         time_ms: to_unix_ms(raw.time_usec),
         is_time_sampled: false,
-        height_drift: None,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
             .then(|| to_metres(raw.alt_ellipsoid) - to_metres(raw.alt)),

@@ -95,7 +95,13 @@ impl PerimeterFile {
 /// Removes the obscured areas if `features` are an infrared product, and returns their count.
 pub(super) fn remove_obscured_areas(features: &mut Vec<Feature>) -> usize {
     let is_infrared = features.iter().any(|feature| feature.layer_name.is_some());
-    (features.extract_if(.., |feature| is_infrared && feature.is_obscured)).count()
+    (features.extract_if(.., |feature| is_infrared && feature.is_obscured))
+        .filter(|feature| !feature.rings.is_empty())
+        .count()
+}
+
+pub(super) fn has_obscured_phrase(feature: &Feature) -> bool {
+    (feature.category.as_deref()).is_some_and(|label| contains_phrase(label, &OBSCURED_PHRASES))
 }
 
 /// Gives the heat details the name of the heat perimeters, if those all have the same.

@@ -123,6 +123,11 @@ pub enum ImportError {
         "the file holds several fires or kinds of shape; select with --fire, which may repeat:{0}"
     )]
     SeveralFires(CandidateList),
+    #[error(
+        "the only shape's label suggests an area that the sensor could not see; \
+         if it is burned ground, select it with --fire:{0}"
+    )]
+    PossiblyObscured(CandidateList),
     #[error("no fire has the name or identifier {0:?}; the file holds:{1}")]
     UnknownFire(String, CandidateList),
     #[error("{0:?} matches several; give --fire an identifier or a '#NUMBER':{1}")]
@@ -156,8 +161,9 @@ impl PerimeterFile {
             feature.rings.retain(|ring| !ring.0.is_empty());
             feature.rings.iter_mut().for_each(LineString::close);
         }
-        file.features.retain(|feature| !feature.rings.is_empty());
+        // A product's heat layers may hold only points.
         file.obscured_area_count = attributes::remove_obscured_areas(&mut file.features);
+        file.features.retain(|feature| !feature.rings.is_empty());
         file.features = selection::select_features(file.features, selection)?;
         file.validate()?;
         Ok(file)

@@ -6,7 +6,7 @@ use std::fmt;
 use geo::{BoundingRect, Distance, Euclidean, MultiPoint, Rect};
 use unicode_normalization::UnicodeNormalization;
 
-use super::attributes::name_heat_details;
+use super::attributes::{has_obscured_phrase, name_heat_details};
 use super::outline::METRES_PER_DEGREE;
 use super::{Feature, ImportError};
 
@@ -19,7 +19,7 @@ const MAX_LISTED_CANDIDATE_COUNT: usize = 40;
 /// Which of a file's candidates are the burned ground.
 #[derive(Clone, Copy, Debug)]
 pub enum Selection<'a> {
-    /// The file must have one candidate.
+    /// The file must have one candidate, whose label does not suggest an obscured area.
     Only,
     /// Each is the name, an identifier or the `#NUMBER` of exactly one candidate.
     Listed(&'a [String]),
@@ -43,10 +43,14 @@ pub(super) fn select_features(
     selection: Selection,
 ) -> Result<Vec<Feature>, ImportError> {
     name_heat_details(&mut features);
+    let may_be_obscured = features.iter().any(has_obscured_phrase);
     let mut candidates = group_features(features);
     match selection {
         Selection::Only if candidates.len() > 1 => {
             return Err(ImportError::SeveralFires(list_candidates(&candidates)));
+        }
+        Selection::Only if may_be_obscured => {
+            return Err(ImportError::PossiblyObscured(list_candidates(&candidates)));
         }
         Selection::Listed(selectors) => {
             let numbers = selectors.iter().map(|text| find_number(&candidates, text));

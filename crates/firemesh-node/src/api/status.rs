@@ -10,7 +10,7 @@ use super::{Condition, Picture};
 use crate::alerts::{AlertEvaluator, PerimeterSummary};
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
-use crate::position::{SourceStatus, find_unsigned_fix};
+use crate::position::{SourceStatus, find_unsigned_fix, is_newest_fix_misdated};
 use crate::radio::BroadcastRepeater;
 use crate::submission::describe_conflict;
 
@@ -89,7 +89,9 @@ impl Status {
             callsign: find_callsign(snapshot.own_unit),
             position_source: node.read_state(|state| {
                 let now = read_monotonic_clock();
-                let unsigned_fix = find_unsigned_fix(state, now).map(|unsigned| unsigned.aged_fix);
+                let unsigned_fix = find_unsigned_fix(state, now)
+                    .filter(|_| !is_newest_fix_misdated(state, now))
+                    .map(|unsigned| unsigned.aged_fix);
                 Some(
                     state
                         .position_source

@@ -36,10 +36,12 @@ impl Autopilot {
         let silence_timeout = sink.as_ref().map(|_| SOURCE_SILENCE_TIMEOUT);
         let requester = Arc::new(Mutex::new(None));
         let reader_requester = Arc::clone(&requester);
+        let mut decoder = MavlinkDecoder::new(system_id.get());
         let link = Link::start(address, silence_timeout, move |_, reader| {
             read_positions(
                 reader,
                 system_id,
+                &mut decoder,
                 &own_position,
                 sink.as_mut(),
                 &reader_requester,
@@ -83,6 +85,7 @@ fn lock_requester(
 fn read_positions(
     reader: LinkReader<'_>,
     system_id: NonZeroU8,
+    decoder: &mut MavlinkDecoder,
     own_position: &OwnPosition,
     mut sink: Option<&mut EpochSink>,
     requester: &Mutex<Option<StreamRequester>>,
@@ -91,7 +94,7 @@ fn read_positions(
         .is_some()
         .then(|| StreamRequester::new(system_id.get()));
     let mut reader = MavlinkReader::new(reader);
-    let mut decoder = MavlinkDecoder::new(system_id.get());
+    decoder.reset_receiver();
     loop {
         let (header, message) = match reader.read_any_message() {
             Ok(frame) => frame,

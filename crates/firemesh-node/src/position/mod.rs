@@ -1,6 +1,7 @@
 //! Position input: an NMEA receiver, gpsd or a MAVLink autopilot.
 
 mod autopilot;
+mod datum_flag;
 mod health;
 mod own_position;
 mod replay;
@@ -20,11 +21,12 @@ use crate::handle::NodeHandle;
 use crate::link::{Link, LinkAddress};
 use crate::warning::ThrottledWarning;
 pub(crate) use autopilot::Autopilot;
+use datum_flag::DatumFlag;
 pub use health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
-pub(crate) use unsigned::find_unsigned_fix;
+pub(crate) use unsigned::{find_unsigned_fix, is_newest_fix_misdated};
 
 /// gpsd's longest line is 10,240 bytes. A longer one is read in pieces, which do not parse.
 const MAX_LINE_BYTES: u64 = 16_384;
@@ -87,6 +89,7 @@ pub struct PositionSource {
 pub(crate) fn start_source(
     config: Option<&PositionConfig>,
     handle: &NodeHandle,
+    state_directory: &Path,
 ) -> anyhow::Result<PositionSource> {
     let mut source = PositionSource::default();
     handle.update_state(|state| {
@@ -100,6 +103,10 @@ pub(crate) fn start_source(
         None => {}
         Some(PositionConfig::Nmea { link }) => {
             let mut decoder = NmeaDecoder::default();
+            let mut datum_flag = DatumFlag::open(state_directory)?;
+            if datum_flag.is_set() {
+                decoder.await_datum();
+            }
             let mut warning = ThrottledWarning::default();
             Link::start(
                 link.clone(),
@@ -112,6 +119,7 @@ pub(crate) fn start_source(
                     decoder.reset_receiver();
                     read_sentences(reader, |sentence| {
                         sink.send_epochs(decoder.decode_line(sentence));
+                        datum_flag.set_value(decoder.expects_other_datum());
                         if let Some(message) = decoder.describe_refusal() {
                             warning.print(message);
                         }
@@ -124,6 +132,10 @@ pub(crate) fn start_source(
         }
         Some(PositionConfig::Gpsd { link, device }) => {
             let mut decoder = GpsdDecoder::new(device.clone());
+            let mut datum_flag = DatumFlag::open(state_directory)?;
+            if datum_flag.is_set() {
+                decoder.await_datum();
+            }
             let mut warning = ThrottledWarning::default();
             Link::start(
                 link.clone(),
@@ -133,6 +145,7 @@ pub(crate) fn start_source(
                     decoder.reset_receiver();
                     read_lines(reader, |line| {
                         sink.send_epochs(decoder.decode_line(line));
+                        datum_flag.set_value(decoder.expects_other_datum());
                         if let Some(message) = decoder.take_warning() {
                             warning.print(message);
                         }

@@ -7,8 +7,23 @@ use crate::shared::NodeState;
 
 /// A fix is signed within this time and two slots.
 const MAX_SIGNING_DELAY_MS: u64 = 2000;
+/// From a fix's time until it is read, at most.
+const MAX_SOURCE_DELAY_MS: u64 = 3000;
 /// Two fixes this close, beyond the way travelled between them, are one device's.
 const SAME_POSITION_RADIUS_M: f64 = 10.0;
+
+/// Returns whether the newest fix's time contradicts the node's, as a faulty or spoofed receiver's
+/// does. Such a fix may raise an alert, but neither clears one nor moves the unit on the map.
+pub(crate) fn is_newest_fix_misdated(state: &NodeState, now: Monotonic) -> bool {
+    let newest_fix = state
+        .position_source
+        .as_ref()
+        .and_then(|health| health.newest_fix);
+    (newest_fix.zip(state.get_gnss_time_ms(now))).is_some_and(|((read_at, fix), now_ms)| {
+        let read_time_ms = now_ms - (now - read_at).as_millis() as i64;
+        read_time_ms.abs_diff(fix.time_ms) > MAX_SOURCE_DELAY_MS
+    })
+}
 
 pub(crate) fn find_unsigned_fix(state: &NodeState, now: Monotonic) -> Option<UnsignedFix> {
     let (read_at, fix) = state.position_source.as_ref()?.newest_fix?;
@@ -35,6 +50,8 @@ pub(crate) fn find_unsigned_fix(state: &NodeState, now: Monotonic) -> Option<Uns
     });
     (!is_shown).then(|| UnsignedFix {
         aged_fix: AgedFix { fix, age_ms },
-        supersedes_entry: is_own_entry && signed.is_none_or(|signed| age_ms < signed.age_ms),
+        supersedes_entry: is_own_entry
+            && !is_newest_fix_misdated(state, now)
+            && signed.is_none_or(|signed| age_ms < signed.age_ms),
     })
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Instant;
 
 use firemesh_node::history::read_alert_log;
 
@@ -58,4 +59,41 @@ fn alert_that_ended_while_the_node_was_down_is_cancelled() {
     });
     let _alpha = fleet.start_configured_node("units/0000-alpha", &config);
     wait_for_type("b-a-o-can");
+}
+
+#[test]
+fn restart_cancels_no_alert_of_a_kind_that_is_not_sent() {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(STARTUP_TIMEOUT)).unwrap();
+    let receivers = [OUTSIDE_MINUTES, INSIDE_MINUTES].map(Receiver::start_stationary);
+    let fleet = Fleet::enroll();
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let _charlie = fleet.start_node("units/0002-charlie", &receivers[1]);
+    alpha.wait_until_live("Charlie");
+    submit_fire(&fleet, &alpha);
+    wait_until("the alert is logged", STARTUP_TIMEOUT, || {
+        let log = read_alert_log(&fleet.get_path("units/0000-alpha/state"), |_| true);
+        log.unwrap().0.pop()
+    });
+    drop(alpha);
+
+    let config = format!(
+        "{}\noutput.cot.udp_destination = '{}'\noutput.cot.alert_kinds = ['drone_conflict']",
+        receivers[0].format_config(),
+        socket.local_addr().unwrap()
+    );
+    let _alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    // The earlier boot's gaps are cancelled with its alerts, three times each.
+    let mut cancellation_count = 0;
+    let deadline = Instant::now() + 2 * STARTUP_TIMEOUT;
+    while cancellation_count < 3 {
+        assert!(Instant::now() < deadline, "no gap was cancelled");
+        let mut datagram = [0; 65_536];
+        let length = socket.recv(&mut datagram).unwrap();
+        let event = CotEvent(String::from_utf8(datagram[..length].to_vec()).unwrap());
+        let [uid, event_type] = ["uid", "type"].map(|name| event.get_attribute(name));
+        assert_ne!(uid, "firemesh-inside_burned_ground-2");
+        cancellation_count +=
+            u8::from(uid == "firemesh-catching_up-0" && event_type == "b-a-o-can");
+    }
 }

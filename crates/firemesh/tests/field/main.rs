@@ -5,6 +5,7 @@ mod autopilot;
 mod clients;
 mod clock_faults;
 mod cot_restart;
+mod datum;
 mod fleet;
 mod history;
 mod key_changes;

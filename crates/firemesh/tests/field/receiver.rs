@@ -129,7 +129,7 @@ fn find_date(epoch: &Epoch) -> Option<String> {
     Some(fields[9].clone())
 }
 
-fn format_sentence(body: &str) -> String {
+pub fn format_sentence(body: &str) -> String {
     let checksum = body.bytes().fold(0, |checksum, byte| checksum ^ byte);
     format!("${body}*{checksum:02X}\r\n")
 }

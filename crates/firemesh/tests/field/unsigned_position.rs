@@ -1,10 +1,12 @@
 //! A node that cannot sign still alerts its own unit, from its receiver's fix.
 
+use std::time::Duration;
+
 use firemesh_node::alerts::AlertKind;
 
 use crate::alerts::{find_alert, wait_for_alert};
 use crate::clients::CotClient;
-use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
+use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
 use crate::perimeters::{INSIDE_MINUTES, OUTSIDE_MINUTES, submit_fire};
 use crate::receiver::{Receiver, format_epoch};
 
@@ -48,6 +50,30 @@ fn crew_that_cannot_sign_is_alerted_in_burned_ground() {
     wait_until("the alert ends", STARTUP_TIMEOUT, || {
         find_alert(&charlie, INSIDE).is_none().then_some(())
     });
+}
+
+#[test]
+fn fix_whose_time_is_refused_clears_no_alert() {
+    let fleet = Fleet::enroll();
+    let receivers = [OUTSIDE_MINUTES, 8.0, INSIDE_MINUTES].map(Receiver::start_stationary);
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let _bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
+    let config = receivers[2].format_config() + "\napi.alerts.clear_delay_s = 1";
+    let charlie = fleet.start_configured_node("units/0002-charlie", &config);
+    for callsign in ["Alpha", "Bravo", "Charlie"] {
+        charlie.wait_until_live(callsign);
+    }
+    submit_fire(&fleet, &alpha);
+    wait_for_alert(&charlie, INSIDE);
+
+    receivers[2].set_script(|time_ms| format_epoch(time_ms + 3_600_000, OUTSIDE_MINUTES));
+    wait_until("the time is refused", STARTUP_TIMEOUT, || {
+        (charlie.get_mesh_status("has_time_conflict") == true).then_some(())
+    });
+    check_repeatedly(Duration::from_secs(8), || {
+        assert!(find_alert(&charlie, INSIDE).is_some());
+    });
+    assert!(charlie.get_json("/v1/status")["position_source"]["unsigned_position"].is_null());
 }
 
 #[test]

@@ -74,6 +74,8 @@ impl AlertStream {
             let receiver = self.earlier_alert_receiver.as_ref();
             if let Some(alerts) = receiver.and_then(|receiver| receiver.try_recv().ok()) {
                 self.earlier_alerts = alerts;
+                // Other kinds were never sent, and may be active at the client from another node.
+                (self.earlier_alerts).retain(|alert| source.alert_kinds.contains(&alert.kind));
                 adopted.extend(IncompleteReason::ALL.map(|gap| convert_gap(gap, state.own_unit)));
             }
             let is_heard = |id: &UnitId| {

@@ -1,0 +1,45 @@
+//! A receiver on another datum than WGS 84 may declare it only now and then.
+
+use std::time::Duration;
+
+use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
+use crate::receiver::{Receiver, format_epoch, format_sentence};
+
+const NAD27_DTM: &str = "GPDTM,NAS,,0.0,N,0.0600,E,0.0,W84";
+
+fn declare_datum(receiver: &Receiver, dtm: &'static str) {
+    receiver.set_script(move |time_ms| format_sentence(dtm) + &format_epoch(time_ms, 4.0));
+}
+
+/// Returns whether the first positions that `node` reads count as fixes.
+fn wait_for_positions(node: &Node) -> bool {
+    let get_state = || node.get_json("/v1/status")["position_source"]["state"].clone();
+    wait_until("positions arrive", STARTUP_TIMEOUT, || {
+        (get_state() != "no_data").then_some(())
+    });
+    let mut has_fix = false;
+    check_repeatedly(Duration::from_secs(3), || has_fix |= get_state() == "fix");
+    has_fix
+}
+
+#[test]
+fn positions_await_the_datum_after_a_restart() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_silent());
+    let wait_for_flag = |expected: bool| {
+        let path = fleet.get_path("units/0000-alpha/state/other-datum");
+        wait_until("the datum is stored", STARTUP_TIMEOUT, || {
+            (path.exists() == expected).then_some(())
+        })
+    };
+    declare_datum(&receiver, NAD27_DTM);
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    wait_for_flag(true);
+    drop(alpha);
+
+    receiver.set_script(|time_ms| format_epoch(time_ms, 4.0));
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    assert!(!wait_for_positions(&alpha));
+    declare_datum(&receiver, "GPDTM,W84,,0.0,N,0.0,E,0.0,W84");
+    wait_for_flag(false);
+    alpha.wait_until_live("Alpha");
+}
