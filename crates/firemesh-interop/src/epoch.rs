@@ -90,6 +90,8 @@ struct Part {
     skipped_count: u32,
     /// Epochs without this part between the latest two with it.
     expected_skipped_count: u32,
+    /// Whether this part has ever come before the other within an epoch.
+    has_come_first: bool,
 }
 
 impl Part {
@@ -124,6 +126,10 @@ impl EpochAssembler {
     pub fn push(&mut self, mut observation: Observation, epochs: &mut Vec<ReceiverEpoch>) {
         match &mut self.current {
             Some(current) if current.time_of_day_ms == observation.time_of_day_ms => {
+                if current.parts == observation.parts.map(|is_present| !is_present) {
+                    self.parts[0].has_come_first |= current.parts == [true, false];
+                    self.parts[1].has_come_first |= current.parts == [false, true];
+                }
                 current.merge(observation);
                 observation = *current;
             }
@@ -189,7 +195,11 @@ impl EpochAssembler {
         let current = self.current?;
         let has_due_parts = (self.parts.iter().zip(current.parts))
             .all(|(part, is_present)| is_present || !part.is_due());
-        (current.is_invalid || has_due_parts).then(|| self.emit(&current))?
+        // A part that has always come first is lost if the other is here without it.
+        let first_parts = self.parts.each_ref().map(|part| part.has_come_first);
+        let is_first_part_lost = first_parts[0] != first_parts[1]
+            && current.parts == first_parts.map(|is_first| !is_first);
+        (current.is_invalid || has_due_parts || is_first_part_lost).then(|| self.emit(&current))?
     }
 
     fn emit(&mut self, observation: &Observation) -> Option<ReceiverEpoch> {

@@ -661,6 +661,32 @@ fn gpsd_fix_with_sensor_fusion_outranks_the_gga_that_gpsd_makes_up() {
 }
 
 #[test]
+fn epoch_that_loses_its_first_sentence_ends_with_its_last() {
+    for [first, last] in [[GGA, RMC], [RMC, GGA]] {
+        let mut decoder = NmeaDecoder::default();
+        let mut decode_times_ms = |body, elapsed_ms| {
+            let line = append_checksum(retime_sentence(body, elapsed_ms).as_bytes());
+            let epochs = decoder.decode_line(&line).into_iter();
+            Vec::from_iter(epochs.map(|epoch| epoch.epoch.time_ms - NOON_MS))
+        };
+        for elapsed_ms in (0..20_000).step_by(1000) {
+            if elapsed_ms % 5000 != 4000 {
+                assert!(decode_times_ms(first, elapsed_ms).is_empty());
+            }
+            assert_eq!(decode_times_ms(last, elapsed_ms), [elapsed_ms]);
+        }
+        // Once the order has varied, an epoch waits for both.
+        decode_times_ms(last, 20_000);
+        decode_times_ms(first, 20_000);
+        for elapsed_ms in [21_000, 22_000] {
+            decode_times_ms(last, elapsed_ms);
+            decode_times_ms(first, elapsed_ms);
+        }
+        assert!(decode_times_ms(last, 23_000).is_empty());
+    }
+}
+
+#[test]
 fn gpsd_positions_in_another_datum_are_refused() {
     for (datum, expected_has_fix) in [
         ("WGS84", true),

@@ -303,10 +303,12 @@ fn receiver_that_reports_every_2_s_keeps_its_fix() {
 /// An expected failure of the README's known issue "A brief false `no_fix`".
 #[test]
 #[should_panic(expected = "the unit reads no_fix")]
-fn epoch_that_loses_its_gga_keeps_its_fix() {
+fn epoch_that_loses_its_last_sentence_keeps_its_fix() {
     assert_always_live(|time_ms| {
         let epoch = format_epoch(time_ms, 4.0);
         let sentences = epoch.split_inclusive('\n');
-        sentences.skip(usize::from(time_ms % 5000 == 0)).collect()
+        sentences
+            .take(2 - usize::from(time_ms % 5000 == 0))
+            .collect()
     });
 }
