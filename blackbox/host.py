@@ -146,7 +146,7 @@ class Host:
         if disk == "old":
             shutil.copytree(device.directory / "state.old", device.state_directory)
         if disk == "damaged":
-            for path in sorted(device.state_directory.iterdir()):
+            for path in sorted(device.state_directory.glob("*")):
                 if path.name != "version":
                     content = path.read_bytes()
                     length = self.random.randint(0, len(content))

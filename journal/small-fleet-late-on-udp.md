@@ -1,22 +1,26 @@
-# A small fleet is late on the UDP radio (open)
+# Replays made a small fleet late on the UDP radio
 
-**Found** by CI: the 15-unit black box passed in one run and failed `delivery` in the next. Eleven more runs all failed.
+**Found** by CI: the 15-unit black box failed `delivery` in 12 of 13 runs, with up to 439 late checks of 53,000 and ages up to 13 s.
 
-| Delays of over 50 ms in the checker's forwarder | Runs | Late, of 53,000 checks | Greatest age |
-| --- | --- | --- | --- |
-| 2, at commit 676bcc7 | 1 | 0 | 1.8 s |
-| 0 and 3, at 193dbf8 on two and four cores | 2 | 1 and 39 | 4.8 s |
-| 40, at 193dbf8 | 1 | 25 | 7.0 s |
-| About 200, of up to 280 ms, at five commits from 36e9d37 to 193dbf8 | 9 | 98 to 439 | 13 s |
+**Cause.** The black box repeats each datagram to a random node. Any frame in a unit's name counted as a link, however old it was. Among 15 units one far name moves
+the estimated range, so crews took their 1.5 km for 5 km, and the plan shrank to one drone. Far units then lived on pulls, and any further fault or delay made them late.
+Old frames also hid that a relay had died.
 
-Two of the last nine also failed `silent_units`. No other check failed in any run.
+**Fix.** Only an uplink, a broadcast or a poll with a current time is evidence of a link or of a running unit. On an idle channel with fewer than 32 units, a range comes only from steady
+links of signed frames. A range that is too short adds members, whose frames then correct it.
 
-**Cause, not traced.** A node estimates an IP radio's queue from its neighbours' delays, so it probably takes these for congestion and sends less. That does not explain
-the runs without delays, which were late between 24 and 28 s. Whether those are a regression since 676bcc7 is unknown, because it has one such run.
+| Simulation of that fleet, with the same replays and global stalls of up to 200 ms | Seeds with a late pair |
+| --- | --- |
+| Before | 10 of 12 |
+| Current frames only | 9 of 12 |
+| Both rules | 0 of 12, and 0 of 12 new seeds |
+| Both rules, with relays killed and paused, and stalls of up to 280 ms | 2 of 28 new seeds, with 1 and 3 pairs |
 
-**Failed attempt.** Pinning the checker to a few cores removed most delays, but not the late updates.
+**Failed attempts.** Pinning the checker to a few cores changed nothing. The estimate of the radio's queue was suspected, but stalls alone made no pair late.
+Signed ranges on every idle channel recruited forwarders under loss among 48 units, and cut a chain with slots of 10 s.
 
-**Not fixed.** CI runs the check unchanged, prints its result, and accepts up to 3% of failures in those two checks alone.
+**Cost.** A small fleet has more members in its first seconds.
 
-**Review.** A model that did not write this found that `silent_units` also counted a unit that disappears, so that now counts under `monotonicity`, which binds.
-The 3% has no limit on an age, and includes deadlines that were missed after a stall of the checker.
+**Open.** A stall of the host that meets a failed relay can still make a few updates late. CI accepts 0.3% in `delivery` and `silent_units`, and every other check binds.
+
+**Test.** `replays_from_afar_do_not_delay_updates`, and `.ci/checks/blackbox`.

@@ -132,12 +132,12 @@ impl Log {
             / capacity_bytes as f64
     }
 
-    /// Returns the mean number of nodes that send data within one second.
-    fn count_forwarders(&self, window_s: Range<i64>) -> f64 {
-        let relayed =
-            (self.iter_window(window_s.clone())).filter(|sent| sent.frame_type == FrameType::Relay);
-        let senders = BTreeSet::from_iter(relayed.map(|sent| (sent.time_ms / 1000, sent.unit)));
-        senders.len() as f64 / window_s.count() as f64
+    /// Returns the nodes that send data, once for each second in which they do.
+    fn list_forwarders(&self, window_s: Range<i64>) -> BTreeSet<(i64, UnitId)> {
+        (self.iter_window(window_s))
+            .filter(|sent| sent.frame_type == FrameType::Relay)
+            .map(|sent| (sent.time_ms / 1000, sent.unit))
+            .collect()
     }
 }
 
@@ -186,20 +186,25 @@ fn nodes_that_start_with_empty_disks_need_no_more_bytes_than_current_ones() {
     assert!(report.passed, "{}", report.format_verdict());
     let compute_load = |log: &Log| log.compute_offered_load(RECOVERY_S, 0, |_| true);
     assert_at_most(compute_load(&log), 1.25 * compute_load(&UNDISTURBED.1));
-    assert!(
-        log.old_bundle_times_ms
-            .iter()
-            .all(|time_ms| *time_ms < RECOVERY_S.start * 1000)
-    );
+}
+
+/// No unit is off for long enough to count as silent, whose last bundle would rightly be sent.
+#[test]
+fn nodes_that_start_with_empty_disks_get_no_old_bundle() {
+    let event = r#"{ at_s = 14, action = "kill", group = "crews", count = 20, duration_s = 0.5, disk = "empty" }"#;
+    let (report, log) = simulate_fleet("", 0.0, event);
+    assert!(report.passed, "{}", report.format_verdict());
+    assert_eq!(log.old_bundle_times_ms, Vec::<UnixMs>::new());
 }
 
 #[test]
 fn loss_recruits_no_forwarder_and_keeps_requests_within_their_shares() {
     let (_, log) = simulate_fleet("", 0.4, "");
-    assert_at_most(
-        log.count_forwarders(TROUBLE_S),
-        UNDISTURBED.1.count_forwarders(TROUBLE_S) + 1.0,
-    );
+    // The members of adjacent rounds also send more, as backups and in repeats, and are no recruits.
+    let members = UNDISTURBED.1.list_forwarders(TROUBLE_S);
+    let mut recruits = log.list_forwarders(TROUBLE_S);
+    recruits.retain(|(_, unit)| members.iter().all(|(_, member)| member != unit));
+    assert_at_most(recruits.len() as f64 / TROUBLE_S.count() as f64, 1.0);
     let (_, log) = simulate_fleet("", 0.8, "");
     let request_load =
         log.compute_offered_load(TROUBLE_S, 16, |frame_type| frame_type == FrameType::Pull);
@@ -237,4 +242,15 @@ fn deadline_and_load_are_normal_as_soon_as_a_blackout_ends() {
         let compute_load = |log: &Log| log.compute_offered_load(later_s.clone(), 0, |_| true);
         assert_at_most(compute_load(&log), 1.25 * compute_load(&UNDISTURBED.1));
     }
+}
+
+#[test]
+fn fleet_that_waits_for_its_first_fix_sends_no_certificates() {
+    let events = ["crews", "drones"].map(|group| {
+        format!(r#"{{ at_s = 0, action = "gnss_loss", group = "{group}", duration_s = 12 }}"#)
+    });
+    let (_, log) = simulate_fleet("", 0.0, &events.join(", "));
+    // The first seconds have the requests for the hop key.
+    let is_record = |frame_type| frame_type == FrameType::Record;
+    assert_at_most(log.compute_offered_load(5..12, 16, is_record), 0.05);
 }

@@ -35,7 +35,8 @@ use super::wire::acknowledgement::{decode_acknowledgement, get_code};
 use super::wire::broadcast::{Broadcast, is_unsigned};
 use super::wire::item::{Fragment, Item, compute_item_id};
 use super::wire::key_request::KeyRequest;
-use super::wire::{FrameKind, Header, Stamp};
+use super::wire::uplink::Uplink;
+use super::wire::{FrameKind, HEADER_BYTES, Header, Stamp, expand_time};
 use crate::common::drops::DropReason;
 use crate::common::replica::TimeCorrection;
 use crate::{Boot, Input, Output, Protocol, StateFile, WireFormat};
@@ -125,7 +126,7 @@ impl RotatingNode {
         if !context.replica.directory.has_current(sender) || sender == context.get_own_unit() {
             return Err(DropReason::UnknownSender);
         }
-        self.surveyor.observe_sender(context.now_ms, sender);
+        (self.surveyor).observe_sender(context, sender, has_current_time(context, kind, frame));
         match kind {
             FrameKind::Acknowledgement => {
                 let code = decode_acknowledgement(body).ok_or(DropReason::Malformed)?;
@@ -194,7 +195,7 @@ impl RotatingNode {
             return Err(DropReason::UnknownSender);
         }
         match self.context.replica.directory.has_current(sender) {
-            true => self.surveyor.observe_sender(self.context.now_ms, sender),
+            true => self.surveyor.observe_sender(&self.context, sender, false),
             false => self.observe_unverified_sender(sender),
         }
         let context = &mut self.context;
@@ -642,6 +643,18 @@ impl RotatingNode {
         }
         self.tasks_due_ms = context.wake_ms;
     }
+}
+
+/// Returns whether `frame` states a time, and that is too recent for it to be refused as a replay.
+fn has_current_time(context: &Context, kind: FrameKind, frame: &[u8]) -> bool {
+    let age_ms = match kind {
+        FrameKind::Uplink => Uplink::decode(frame, context.time.slot)
+            .map(|uplink| context.get_slot_age_ms(uplink.slot + 1).max(0)),
+        FrameKind::Broadcast | FrameKind::Poll => Stamp::decode(&frame[HEADER_BYTES..])
+            .map(|(stamp, _)| context.time.unix_ms - expand_time(stamp.time, context.time.unix_ms)),
+        _ => None,
+    };
+    age_ms.is_some_and(|age_ms| age_ms.abs() <= FRAME_AGE_MS)
 }
 
 fn audit_pushes(context: &mut Context, sender: UnitId, broadcast: &Broadcast) {

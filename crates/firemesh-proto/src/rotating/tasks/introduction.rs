@@ -24,6 +24,8 @@ pub struct Introduction {
     backoff: Option<(Ms, u32)>,
     /// When a digest last showed that its sender may lack this node's certificate.
     doubt_ms: Ms,
+    /// When the node made its first update.
+    signing_start_ms: Option<Ms>,
     /// The recent new records, decaying, as of that time. Many mean that many units are introducing themselves.
     record_load: (f64, Ms),
     /// For introductions that rest on a doubt, which a liar can cause.
@@ -45,6 +47,7 @@ impl Introduction {
             sent_epoch: None,
             backoff: None,
             doubt_ms: NEVER,
+            signing_start_ms: None,
             record_load: (0.0, 0),
             budget: Budget::new(DOUBT_RATE_HZ, DOUBT_BURST_COUNT),
             stamp_search: StampSearch::default(),
@@ -143,10 +146,14 @@ impl Introduction {
             self.is_requested = false;
             context.transmit(frame, FrameType::Record, Ticket::None);
         }
-        // A neighbour that knows none of the units around it sends no digest.
+        if !context.replica.own_log.get_segment().is_empty() {
+            self.signing_start_ms.get_or_insert(now_ms);
+        }
+        // A neighbour that knows none of the units around it sends no digest. A node that waits for
+        // its first fix has no head either, and a whole fleet can wait together.
         let is_ignored = || {
             context.ledger.get_head(key.unit).is_none()
-                && context.get_uptime_ms() >= SILENCE_MS
+                && (self.signing_start_ms).is_some_and(|start_ms| now_ms - start_ms >= SILENCE_MS)
                 && !context.is_congested()
                 && (context.replica.directory.iter_current())
                     .any(|unit| now_ms - surveyor.get_overheard_ms(unit) < LIVE_MS)

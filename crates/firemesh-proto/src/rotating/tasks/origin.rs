@@ -164,7 +164,7 @@ impl Origin {
                 };
                 run.failed_collector.is_some()
                     && !context.is_congested()
-                    && context.now_ms - surveyor.get_overheard_ms(unit) > timeout_ms
+                    && context.now_ms - surveyor.get_current_frame_ms(unit) > timeout_ms
             };
             choose_collector(context, surveyor, slot, |unit| {
                 run.failed_collector == Some(unit)
@@ -474,7 +474,7 @@ fn choose_collector(
     // A member's claim may have been lost, or shut out by a flood.
     let unheard = planner.iter_members(round).filter(|unit| {
         context.peers.get(*unit).filter(is_heard).is_none()
-            && context.now_ms - surveyor.get_overheard_ms(*unit) < LIVE_MS
+            && context.now_ms - surveyor.get_current_frame_ms(*unit) < LIVE_MS
             && planner
                 .topology
                 .is_linked(own_unit.to_index(), unit.to_index())

@@ -19,6 +19,7 @@ const SPARSE_NEIGHBOUR_COUNT: usize = 24;
 const SUFFICIENT_DRONE_COUNT: usize = 3;
 const OVERHEARD_MS: Ms = 3000;
 const OVERHEARD_SLOT_COUNT: Ms = 3;
+const MIN_OVERHEARD_RANGE_UNIT_COUNT: usize = 32;
 
 #[derive(Default)]
 pub struct Surveyor {
@@ -46,6 +47,8 @@ pub struct Surveyor {
 struct Link {
     /// When a frame last claimed to be from the unit. Nothing authenticates that.
     overheard_ms: Ms,
+    /// The same for a frame with a current time. Anyone can replay older ones, out of range too.
+    current_frame_ms: Ms,
     head_slot: Slot,
     /// A bit for each of the unit's last runs, newest lowest: whether a frame of it was overheard.
     heard_mask: u16,
@@ -59,6 +62,7 @@ struct Link {
 impl Link {
     const NEW: Self = Self {
         overheard_ms: NEVER,
+        current_frame_ms: NEVER,
         head_slot: 0,
         heard_mask: 0,
         run_count: 0,
@@ -80,7 +84,7 @@ impl Link {
         if 3 * self.count_heard(sample_count) >= 2 * sample_count {
             self.confirmed_ms = now_ms;
         }
-        let silent_count = silent_count - u32::from(self.overheard_ms == NEVER);
+        let silent_count = silent_count - u32::from(self.current_frame_ms == NEVER);
         self.is_unheard = match self.is_unheard {
             true => self.count_heard(3) < 2,
             false => self.run_count >= silent_count && self.count_heard(silent_count) == 0,
@@ -89,12 +93,23 @@ impl Link {
 }
 
 impl Surveyor {
-    pub fn observe_sender(&mut self, now_ms: Ms, unit: UnitId) {
+    /// Only a frame with a current time is evidence of a link, and of a sender that still runs. A long
+    /// slot has too few frames to leave any out.
+    pub fn observe_sender(&mut self, context: &Context, unit: UnitId, has_current_time: bool) {
+        let now_ms = context.now_ms;
+        self.get_link(unit).overheard_ms = now_ms;
+        if !has_current_time && !context.timing.has_long_slots() {
+            return;
+        }
         if now_ms - std::mem::replace(&mut self.overheard_ms, now_ms) > ROUND_MS {
             self.silence_end_ms = now_ms;
         }
         let link = self.get_link(unit);
-        (link.overheard_ms, link.is_newly_overheard) = (now_ms, true);
+        (link.current_frame_ms, link.is_newly_overheard) = (now_ms, true);
+    }
+
+    pub fn get_current_frame_ms(&self, unit: UnitId) -> Ms {
+        (self.links.get(unit.to_index())).map_or(NEVER, |link| link.current_frame_ms)
     }
 
     pub fn get_overheard_ms(&self, unit: UnitId) -> Ms {
@@ -203,7 +218,7 @@ impl Surveyor {
             let has_declined = |peer: &Peer| peer.knows_round(round) && !peer.claims_duty(round);
             // A blackout silences all units alike.
             is_calm(context)
-                && self.overheard_ms - self.get_overheard_ms(*unit).max(self.silence_end_ms)
+                && self.overheard_ms - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
                     > timeout_ms
                 || context.now_ms - context.joined_ms >= JOIN_MS
                     && planner.is_member(*unit, round)
@@ -323,6 +338,11 @@ impl Surveyor {
         }
         context.planner.is_measuring =
             context.get_uptime_ms() < STARTUP_MS && self.joined_codes[0].is_none();
+        // Among few units one replayed name moves the estimate, and a range that is too short costs
+        // only idle airtime. Long slots have too few signed frames.
+        let needs_signed_range = context.load.idle_share > 0.0
+            && !context.timing.has_long_slots()
+            && context.planner.topology.known.count_ones(..) < MIN_OVERHEARD_RANGE_UNIT_COUNT;
         let is_round_start = context.time.slot == context.timing.to_first_slot(context.get_round());
         [0, 1].map(|kind| {
             let signed_code = self.signed_codes[kind].into_iter().max().unwrap_or(0);
@@ -333,8 +353,9 @@ impl Surveyor {
                 self.overheard_codes[kind] =
                     encode_range(range_m).min(self.joined_codes[kind].unwrap_or(u8::MAX));
             }
-            if self.first_signed_ms[kind]
-                .is_some_and(|signed_ms| context.now_ms - signed_ms >= OVERHEARD_RANGE_MS)
+            if needs_signed_range
+                || self.first_signed_ms[kind]
+                    .is_some_and(|signed_ms| context.now_ms - signed_ms >= OVERHEARD_RANGE_MS)
             {
                 return signed_code;
             }
@@ -350,7 +371,7 @@ impl Surveyor {
                 let (_, distance_m) = locate_unit(context, unit)
                     .filter(|(other, _)| *other == kind && unit != context.get_own_unit())?;
                 let heard_ms = if link.run_count == 0 {
-                    link.overheard_ms
+                    link.current_frame_ms
                 } else {
                     link.confirmed_ms
                 };
