@@ -11,11 +11,12 @@ ones a replay. Now the system clock's time prevails if at least two units share 
 a system clock that is behind lets recordings of exactly its time win. A majority alone cannot decide, because replays can make one.
 
 **With a wrong system clock** the node still follows the two units. Recordings of four units and two live ones give it the same inputs, and need the
-opposite choice. Only a challenge that neighbours sign would separate them. So the node now verifies the bundles in stale broadcasts too, and shows each
-unit's newest update, which is right in both cases. It cannot request anything under the other time, so it misses records, lost frames, and the unsigned frames of a hopping radio.
-If it starts under the wrong time, it shows those updates flagged, from 12 s. `listener_beside_a_minority_with_a_future_time_requests_from_the_majority` is an expected failure.
+opposite choice. Only a challenge that neighbours sign would separate them. `minority_with_a_future_time_does_not_outvote_the_majority_alone` is an expected failure.
 
-**Tests.** `minority_with_a_future_time_does_not_outvote_the_majority_alone`,
+**Failed attempt**, found the same way: showing the newer updates in stale broadcasts. An outsider's replay at that node then changed entries at every node, and
+after a time correction showed an older position as too young. The node cannot tell such a replay from the correct units, so the change was undone.
+
+**Tests.** `replay_at_a_listener_changes_no_entry`,
 `minority_with_a_future_time_does_not_outvote_the_wall_clock_and_the_majority` and
 `replays_of_several_units_do_not_outvote_one_live_forwarder`. The test beside it covers a system clock that is 30 days off and the state of
 an incident with another slot length, which the 43-bit time of `rotating` had already fixed.

@@ -716,10 +716,6 @@ impl Protocol for RotatingNode {
             Input::Frame(frame) => {
                 let result = self.handle_frame(frame);
                 self.update_contact(frame, result);
-                for item in std::mem::take(&mut self.admission.time_evidence.stale_bundles) {
-                    self.intake.add_bundle(&mut self.context, item, true);
-                    self.tasks_due_ms = NEVER;
-                }
                 let (context, is_authentic) = (&mut self.context, result == Ok(true));
                 let header = Header::decode(frame).filter(|_| is_authentic);
                 let is_witness = header.is_some_and(|(header, _)| check_witness(context, header));

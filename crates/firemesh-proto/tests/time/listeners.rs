@@ -116,37 +116,25 @@ fn minority_with_a_future_time_does_not_outvote_the_wall_clock_and_the_majority(
     }
 }
 
+/// Known issue: a node without GNSS time and with a wrong system clock.
 #[test]
+#[should_panic(expected = "the listener is behind")]
 fn minority_with_a_future_time_does_not_outvote_the_majority_alone() {
     let mut mesh = start_wrong_minority(-HOUR_MS);
     mesh.check_for(40, |mesh| assert_listener_is_current(mesh, 1..5));
 }
 
-/// Known issue: a node without GNSS time and with a wrong system clock.
 #[test]
-#[should_panic(expected = "the last update is not shown")]
-fn listener_beside_a_minority_with_a_future_time_requests_from_the_majority() {
-    let mut mesh = start_wrong_minority(-HOUR_MS);
-    mesh.nodes[0].partition = 1;
-    mesh.run_for(3);
-    mesh.kill_node(4);
-    mesh.run_for(4);
-    mesh.nodes[0].partition = 0;
-    mesh.run_for(15);
-    assert_listener_is_current(&mesh, 1..4);
-    assert!(
-        mesh.nodes[0].entries[&4].hash == mesh.nodes[1].entries[&4].hash,
-        "the last update is not shown"
-    );
-}
-
-#[test]
-fn listener_that_starts_beside_a_minority_with_a_future_time_shows_the_majority() {
-    let mut mesh = start_wrong_minority(-HOUR_MS);
-    mesh.nodes[0].files.clear();
-    mesh.start_node(0);
-    mesh.run_for(15);
-    mesh.check_for(40, |mesh| assert_listener_is_current(mesh, 1..5));
+fn replay_at_a_listener_changes_no_entry() {
+    let mut mesh = Mesh::start(5, |nodes| nodes[0].has_gnss = false);
+    (mesh.nodes[3..].iter_mut()).for_each(|node| node.partition = 1);
+    mesh.run_for(20);
+    (3..5).for_each(|index| mesh.kill_node(index));
+    mesh.run_for(25);
+    let list_hashes = |mesh: &Mesh| [0, 1].map(|observer| mesh.nodes[observer].entries[&3].hash);
+    let hashes = list_hashes(&mesh);
+    mesh.check_for(20, |mesh| mesh.replay_frames(0, &[3, 4], 42_000));
+    assert_eq!(list_hashes(&mesh), hashes);
 }
 
 #[test]

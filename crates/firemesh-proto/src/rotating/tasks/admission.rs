@@ -32,7 +32,7 @@ pub struct Admission {
     shared_budget: Budget,
     /// The tokens of the frames that a tag has admitted. A copy with any body gets no second check.
     tagged_tokens: VecDeque<Token>,
-    pub time_evidence: TimeEvidence,
+    time_evidence: TimeEvidence,
 }
 
 struct Sender {
@@ -141,9 +141,8 @@ impl Admission {
             );
         }
         check_time(context, unit, broadcast.time_ms).inspect_err(|_| {
-            (self.time_evidence).observe_bundles(context, unit, &broadcast);
             self.time_evidence
-                .keep_stale_bundles(context, unit, &broadcast);
+                .observe_bundles(context, unit, &broadcast)
         })?;
         if broadcast.time_source == TimeSource::Gnss {
             context.replica.hop_schedule.confirm_time(broadcast.time_ms);

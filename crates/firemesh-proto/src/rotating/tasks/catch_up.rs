@@ -262,9 +262,8 @@ impl CatchUp {
         // A head is shown flagged if nobody could have objected, or if the objections do not end.
         let has_contact = self.has_contact(now_ms);
         for (bundle, run_index, arrival_ms) in self.held_back.values() {
-            // If the node follows a time that is ahead, live units' heads seem to be from before the boot.
-            let is_overdue = uptime_ms >= MAX_CATCH_UP_MS
-                && (now_ms - arrival_ms >= MAX_OBJECTION_MS || !context.replica.has_gnss_time());
+            let is_overdue =
+                uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_OBJECTION_MS;
             if is_overdue || !has_contact && is_confirmed(*arrival_ms) {
                 (context.replica).restore_run(
                     context.time,

@@ -1,15 +1,15 @@
-//! Reads the time from broadcasts that admission refuses as stale, and at a node without GNSS time
-//! their newer updates. The node's own time may be the wrong one.
+//! Reads the time, and nothing else, from broadcasts that admission refuses as stale. The node's own
+//! time may be the wrong one.
 
-use firemesh_log::{Run, VerifyJob};
+use firemesh_log::VerifyJob;
 use firemesh_types::UnitId;
 use rand::Rng;
 
 use crate::common::budget::Budget;
 use crate::common::mesh_clock::TimeSource;
-use crate::rotating::context::{Context, Received};
+use crate::rotating::context::Context;
 use crate::rotating::wire::broadcast::{Broadcast, ReceiverTags};
-use crate::rotating::wire::item::{Item, compute_item_id};
+use crate::rotating::wire::item::Item;
 use crate::rotating::wire::{HEADER_BYTES, SIGNATURE_BYTES, Stamp};
 
 const FRAME_CHECK_RATE_HZ: f64 = 20.0;
@@ -18,8 +18,6 @@ const BUNDLE_CHECK_RATE_HZ: f64 = 1.0;
 pub struct TimeEvidence {
     frame_budget: Budget,
     bundle_budget: Budget,
-    /// From the last stale broadcast, for the node to verify.
-    pub stale_bundles: Vec<Received>,
 }
 
 impl Default for TimeEvidence {
@@ -27,7 +25,6 @@ impl Default for TimeEvidence {
         Self {
             frame_budget: Budget::new(FRAME_CHECK_RATE_HZ, FRAME_CHECK_RATE_HZ),
             bundle_budget: Budget::new(BUNDLE_CHECK_RATE_HZ, BUNDLE_CHECK_RATE_HZ),
-            stale_bundles: Vec::new(),
         }
     }
 }
@@ -47,32 +44,6 @@ impl TimeEvidence {
                 broadcast.time_source,
             );
         }
-    }
-
-    /// Takes an authentic broadcast. A node without GNSS time cannot tell a replay from a neighbour
-    /// whose earlier time is right. A unit's newest update is worth showing in both cases.
-    pub fn keep_stale_bundles(&mut self, context: &Context, sender: UnitId, broadcast: &Broadcast) {
-        if context.replica.has_gnss_time() || broadcast.time_ms > context.time.unix_ms {
-            return;
-        }
-        let is_newer = |run: &Run| {
-            let head = context.ledger.get_head(run.certificate.key.unit);
-            head.is_none_or(|head| head.slot < run.head().slot())
-        };
-        let items = (broadcast.items.iter()).filter(|bytes| match Item::decode(bytes) {
-            Some(Item::Bundle(encoded)) => (context.decode_bundle(encoded))
-                .is_ok_and(|bundle| bundle.runs().iter().any(is_newer)),
-            _ => false,
-        });
-        let received = items.map(|bytes| Received {
-            id: compute_item_id(bytes),
-            bytes: (*bytes).into(),
-            sender: Some(sender),
-            is_signed: true,
-        });
-        self.stale_bundles = received
-            .filter(|item| !context.store.contains(item.id))
-            .collect();
     }
 
     /// Takes an authentic broadcast. Replays of two units outvote one live neighbour at a node without
