@@ -11,7 +11,7 @@ These were the two faults of the [earlier attempt](future-update-passed-on-later
 
 No signature covers the shift, so it never lowers what a node holds: the same head without one wins, and the entry is flagged and has no `sequence`.
 
-**Cost.** 15 bytes for each such bundle. Live traffic is unchanged. An insider can overstate a silent unit's age until an honest neighbour answers.
+**Cost.** 23 bytes for each such bundle. Live traffic is unchanged. An insider can overstate a silent unit's age until an honest neighbour answers.
 
 **Limits.** A node that was off during the correction [holds the head without a shift](restart-after-a-time-that-was-ahead.md). History younger than ten times the jump
 is fork evidence only until a restart, because a later boot would offer its bundles as heads without a shift. Keeping it needs the abandoned

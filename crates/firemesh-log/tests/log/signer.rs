@@ -282,6 +282,21 @@ fn every_slot_can_be_signed_on_a_disk_whose_writes_take_seconds() {
     }
 }
 
+/// Known issue: one slow disk sync.
+#[test]
+#[should_panic(expected = "signing is paused")]
+fn one_slow_write_does_not_pause_signing() {
+    let unit = &Fleet::new(1).units[0];
+    let mut signer = Signer::new(unit.clone(), &[], Scheme::Ed25519);
+    for slot in 100..130 {
+        signer.request_reservation(slot);
+        if !(110..116).contains(&slot) {
+            signer.confirm_reservation(true);
+        }
+        assert!(signer.can_sign(slot), "signing is paused in slot {slot}");
+    }
+}
+
 #[test]
 fn one_stalled_write_does_not_lengthen_the_silence_of_a_later_restart() {
     let unit = &Fleet::new(1).units[0];

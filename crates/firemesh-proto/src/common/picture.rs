@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
+use std::ops::Range;
 
 use firemesh_log::HashedUpdate;
 use firemesh_types::{
@@ -174,11 +175,12 @@ impl Picture {
 
     /// Shows a verified `update` like a stored entry, `shift` slots earlier than it was signed. A
     /// neighbour may have invented the shift, so the same update without it replaces the entry, and
-    /// only a shift `is_from_disk` lowers the stored entry of that update.
+    /// only a shift `is_from_disk` lowers the stored entry of that update. An entry of `key` in
+    /// `replaced_slots` is older than `update`.
     pub(super) fn restore_shifted_update(
         &mut self,
         (key, update): (KeyId, &HashedUpdate),
-        (shift, slot_ms): (Slot, u32),
+        (shift, replaced_slots, slot_ms): (Slot, &Range<Slot>, u32),
         trust: Trust,
         is_from_disk: bool,
         outputs: &mut Vec<Output>,
@@ -191,7 +193,11 @@ impl Picture {
                 && shown.entry.hash == *update.hash()
         });
         let is_superseded = before.is_some_and(|shown| {
-            slot <= shown.entry.sequence.max(shown.min_slot) || shown.has_moved(update)
+            let is_replaced = shown.entry.key == key
+                && shown.shift.is_none()
+                && replaced_slots.contains(&shown.entry.sequence);
+            !is_replaced && slot <= shown.entry.sequence.max(shown.min_slot)
+                || shown.has_moved(update)
         });
         if is_superseded && stored.is_none() {
             return;

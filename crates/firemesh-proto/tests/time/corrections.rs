@@ -274,6 +274,123 @@ fn head_without_a_shift_replaces_the_same_head_with_one() {
     assert_eq!(mesh.nodes[4].entries[&3], entry);
 }
 
+/// Node 4 is switched off 12 s before unit 3, and holds its older head without a shift.
+#[test]
+fn older_head_of_the_abandoned_time_does_not_replace_a_shifted_one() {
+    let mut mesh = Mesh::start(5, |nodes| {
+        for node in nodes {
+            (node.receiver_error_ms, node.picture_file) = (20_000, Some(BTreeMap::new()));
+        }
+    });
+    mesh.kill_node(4);
+    mesh.run_for(12);
+    mesh.kill_node(3);
+    mesh.run_for(8);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    set_errors(&mut mesh, 0);
+    mesh.run_for(24);
+    for indexes in [4..5, 0..3, 4..5] {
+        indexes.for_each(|index| mesh.start_node(index));
+        mesh.check_for(20, |mesh| {
+            let entry = mesh.nodes[0].entries.get(&3);
+            assert!(entry.is_none_or(|entry| entry.hash == hash), "{entry:?}");
+        });
+        for observer in [0, 1, 2, 4] {
+            assert_shows_last_position(&mesh, observer, 0);
+        }
+    }
+}
+
+/// The unit's last corrected update directly precedes the slots that it signed while it was ahead.
+#[test]
+fn corrected_update_before_the_abandoned_slots_replaces_a_shifted_head() {
+    let mut mesh = Mesh::start(5, |nodes| {
+        (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 25_000);
+    });
+    (mesh.nodes[3..].iter_mut()).for_each(|node| node.partition = 1);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(22);
+    mesh.kill_node(2);
+    mesh.run_for(30);
+    let hash = mesh.nodes[0].entries[&2].hash;
+    (mesh.nodes.iter_mut()).for_each(|node| node.partition = 0);
+    mesh.run_for(20);
+    for observer in [0, 1, 3, 4] {
+        assert_eq!(mesh.nodes[observer].entries[&2].hash, hash);
+        mesh.assert_age_is_true(observer, 2, 500);
+    }
+}
+
+/// Nodes 0 and 1 alone hold unit 3's last update. Their time is set back until they restart and rejoin.
+fn restart_pair_after_a_time_that_was_behind() -> Mesh {
+    let mut mesh = Mesh::start(5, |nodes| {
+        (nodes.iter_mut()).for_each(|node| node.picture_file = Some(BTreeMap::new()));
+    });
+    for index in [2, 4] {
+        mesh.nodes[index].partition = 1;
+    }
+    mesh.run_for(15);
+    mesh.kill_node(3);
+    mesh.run_for(5);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    (mesh.nodes[..2].iter_mut()).for_each(|node| node.receiver_error_ms = -HOUR_MS);
+    mesh.run_for(30);
+    set_errors(&mut mesh, 0);
+    (0..2).for_each(|index| mesh.start_node(index));
+    mesh.run_for(15);
+    (mesh.nodes.iter_mut()).for_each(|node| node.partition = 0);
+    mesh.run_for(20);
+    for observer in [0, 1, 2, 4] {
+        assert_eq!(mesh.nodes[observer].entries[&3].hash, hash);
+    }
+    mesh
+}
+
+#[test]
+fn last_position_survives_a_restart_after_a_time_that_was_behind() {
+    restart_pair_after_a_time_that_was_behind();
+}
+
+/// Known issue: a restart after a time that was behind.
+#[test]
+#[should_panic(expected = "0 states")]
+fn restart_after_a_time_that_was_behind_states_true_ages() {
+    restart_pair_after_a_time_that_was_behind().assert_age_is_true(0, 3, 200);
+}
+
+#[test]
+fn shifted_head_of_a_revoked_unit_survives_a_restart_and_reaches_a_later_node() {
+    let mut mesh = Mesh::new(&[Crew; 5], 500);
+    set_errors(&mut mesh, 20_000);
+    (mesh.nodes.iter_mut()).for_each(|node| node.picture_file = Some(BTreeMap::new()));
+    (0..4).for_each(|index| mesh.start_node(index));
+    mesh.run_for(12);
+    mesh.kill_node(3);
+    mesh.run_for(6);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    mesh.revoke_in_roster(3);
+    for indexes in [0..3, 4..5] {
+        let observer = indexes.start;
+        indexes.for_each(|index| mesh.start_node(index));
+        mesh.run_for(15);
+        assert_shows_last_position(&mesh, observer, 0);
+    }
+}
+
+/// Known issue: a start during a time that was ahead.
+#[test]
+#[should_panic(expected = "4 states")]
+fn node_that_starts_before_a_correction_states_true_ages() {
+    let mut mesh = correct_mesh_with_silent_unit(20_000, 12);
+    set_errors(&mut mesh, 20_000);
+    mesh.start_node(4);
+    mesh.run_for(30);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    assert_shows_last_position(&mesh, 4, 200);
+}
+
 /// Known issue: a restart between a wrong time and its correction.
 #[test]
 #[should_panic(expected = "0 states")]

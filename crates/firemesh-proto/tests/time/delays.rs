@@ -26,6 +26,19 @@ fn late_source_takes_the_time_of_its_peers() {
     }
 }
 
+/// Known issue: ages after a start with a late source.
+#[test]
+#[should_panic(expected = "0 states")]
+fn late_source_lowers_no_age_after_a_restart() {
+    let mut mesh = Mesh::start(4, |nodes| nodes[0].receiver_delay_ms = 450);
+    mesh.start_node(0);
+    mesh.check_for(8, |mesh| {
+        if mesh.nodes[0].time_base.is_some() {
+            mesh.assert_age_is_true(0, 1, 200);
+        }
+    });
+}
+
 #[test]
 fn late_majority_accepts_a_prompt_peer() {
     for delay_ms in [400, 850, 1200] {

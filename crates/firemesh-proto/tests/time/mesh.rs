@@ -10,7 +10,7 @@ use firemesh_proto::rotating::wire::{FrameKind, Header};
 use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
 use firemesh_types::{
     FeedEvent, GnssEpoch, GnssFix, Monotonic, PictureEntry, ProtocolStatus, RadioProfile, TimeBase,
-    UnitKind, UnixMs,
+    UnitId, UnitKind, UnixMs,
 };
 
 pub const HOUR_MS: i64 = 3_600_000;
@@ -27,6 +27,7 @@ pub struct Mesh {
     /// If true, only nodes with adjacent indexes hear each other.
     pub is_chain: bool,
     roster: Arc<Roster>,
+    authority: Authority,
 }
 
 pub struct Node {
@@ -82,6 +83,7 @@ impl Mesh {
             now_ms: 0,
             is_chain: false,
             roster: Arc::new(authority.build_roster()),
+            authority,
         }
     }
 
@@ -98,6 +100,15 @@ impl Mesh {
         self.nodes[clone].identity = self.nodes[original].identity.clone();
         self.nodes[clone].longitude_deg += 0.001;
         (self.nodes.iter_mut()).for_each(|node| node.forked_unit = Some(original));
+    }
+
+    /// Revokes the unit at each node's next start. The new hop key stays pending.
+    pub fn revoke_in_roster(&mut self, unit: u16) {
+        (self
+            .authority
+            .revoke(&[UnitId(unit)], START_MS + HOUR_MS, &[9; 32]))
+        .unwrap();
+        self.roster = Arc::new(self.authority.build_roster());
     }
 
     pub fn start_nodes(&mut self) {

@@ -1,5 +1,7 @@
 //! Shows verified runs, for a protocol that compares them with each other itself.
 
+use std::ops::Range;
+
 use firemesh_log::{Run, VerifiedBundle};
 use firemesh_types::{FeedEvent, Slot, Trust};
 
@@ -94,18 +96,25 @@ impl<Chains: ChainStore> Replica<Chains> {
     }
 
     /// Shows the head of a run that was signed under a time `shift` slots ahead, flagged.
+    /// It replaces an entry of its key in `replaced_slots`.
     pub fn restore_shifted_run(
         &mut self,
         run: &Run,
-        shift: Slot,
+        (shift, replaced_slots): (Slot, &Range<Slot>),
         is_from_disk: bool,
         outputs: &mut Vec<Output>,
     ) {
         let (key, slot_ms) = (run.certificate.key, self.get_incident().slot_ms);
+        // A retired key moves no entry, but its last position is better than none.
+        let is_last_position = self.directory.get_trust(key) != Trust::Trusted
+            && (is_from_disk || !self.picture.has_entry(key.unit));
+        if !self.directory.is_current(key) && !is_last_position {
+            return;
+        }
         let trust = self.get_shown_trust(key);
         (self.picture).restore_shifted_update(
             (key, run.head()),
-            (shift, slot_ms),
+            (shift, replaced_slots, slot_ms),
             trust,
             is_from_disk,
             outputs,

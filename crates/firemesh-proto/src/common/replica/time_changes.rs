@@ -80,6 +80,11 @@ impl<Chains: ChainStore> Replica<Chains> {
         self.clock.is_confirmed() && !self.has_unconfirmed_step()
     }
 
+    /// Returns the first slot that the node may have received under its present time.
+    pub fn get_time_start_slot(&self) -> Slot {
+        self.time_start_slot
+    }
+
     pub fn has_unconfirmed_step(&self) -> bool {
         self.abandoned_time.is_some_and(|time| !time.is_confirmed)
     }

@@ -20,6 +20,8 @@ const MAX_LAG: u64 = 1 << 24;
 pub struct Head {
     pub key: KeyId,
     pub slot: Slot,
+    /// The slot of the key's first head under the node's present time.
+    pub first_slot: Slot,
     pub run_length: u8,
     pub hash: UpdateHash,
     /// The largest bundle that holds the run.

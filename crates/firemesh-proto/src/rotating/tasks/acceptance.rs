@@ -6,6 +6,7 @@ use firemesh_log::{Run, VerifiedBundle};
 use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 
 use super::catch_up::CatchUp;
+use super::catch_up::shifted_heads::is_before_shifted_head;
 use super::fork_search::compare_with_history;
 use super::stored_spans::StoredSpans;
 use crate::rotating::context::{Context, Received};
@@ -65,18 +66,24 @@ impl Acceptance {
             let comparison = context.ledger.compare_run(run);
             let is_marked = comparison == Comparison::Rival
                 && context.replica.directory.get_proof(key).is_some();
+            let is_abandoned = is_before_shifted_head(context, run);
             if comparison != Comparison::Known && !is_marked {
                 has_new_run = true;
                 needs_history |= comparison == Comparison::Rival;
                 forks.extend(context.ledger.insert_run(run).map(|runs| (key, runs)));
-                context
-                    .replica
-                    .show_run(context.time, bundle, run_index, &mut context.outputs);
+                if !is_abandoned {
+                    (context.replica).show_run(
+                        context.time,
+                        bundle,
+                        run_index,
+                        &mut context.outputs,
+                    );
+                }
             }
             if age_ms < LIVE_MS {
                 context.observe_live_unit(key.unit);
             }
-            if self.update_head(context, run, &head_item) {
+            if !is_abandoned && self.update_head(context, run, &head_item) {
                 head_units.push(key.unit);
                 self.catch_up.observe_head(context, bundle, run_index);
             }
@@ -123,9 +130,15 @@ impl Acceptance {
         if previous.is_none_or(|head| head.slot < update.slot()) {
             context.planner.observe_run(run);
         }
+        let first_slot = previous
+            .filter(|head| {
+                head.key == key && head.first_slot >= context.replica.get_time_start_slot()
+            })
+            .map_or(Slot::MAX, |head| head.first_slot);
         context.ledger.set_head(Head {
             key,
             slot: update.slot(),
+            first_slot: first_slot.min(update.slot()),
             run_length: run.updates.len() as u8,
             hash: *update.hash(),
             item: item.clone(),

@@ -12,6 +12,7 @@ use firemesh_log::{VerifiedBundle, archive, decode_bundle_header, decode_bundle_
 use firemesh_types::{Slot, TimeBase, UnitId};
 
 use self::shifted_bundle::{shift_bundle_item, split_bundle_item};
+use self::shifted_heads::is_before_shifted_head;
 use super::surveyor::Surveyor;
 use crate::common::mesh_clock::TimeSource;
 use crate::rotating::context::{Context, Received};
@@ -26,9 +27,9 @@ pub struct CatchUp {
     /// The file of the last boot, until GNSS or a neighbour has given the time.
     heads_file: Vec<u8>,
     has_read_history: bool,
-    /// The items of the heads that a jump back has removed, each with the time that it was held under.
-    /// They stay on disk while the jump may be undone.
-    suspended_heads: BTreeMap<ItemId, (Arc<[u8]>, TimeBase)>,
+    /// The items of the heads that a jump back has removed, each with the time that it was held under
+    /// and the latest `first_slot` of its heads. They stay on disk while the jump may be undone.
+    suspended_heads: BTreeMap<ItemId, (Arc<[u8]>, TimeBase, Slot)>,
     /// Items with a shift, until their shifted slots are silent. Until then they would compete with live runs.
     shifted_heads: BTreeMap<ItemId, Arc<[u8]>>,
     /// For each unit with a shift in the file of the last boot: the slot in which it signed that run.
@@ -134,23 +135,25 @@ impl CatchUp {
     /// Call it when time has stepped back, before the heads from `first_slot` on are removed.
     pub fn suspend_heads(&mut self, context: &Context, first_slot: Slot, abandoned: TimeBase) {
         let heads = (context.ledger.iter_heads()).filter(|head| head.slot >= first_slot);
-        let items = heads.map(|head| (head.item.id, head.item.bytes.clone()));
-        for (id, bytes) in items.chain(std::mem::take(&mut self.shifted_heads)) {
-            self.suspended_heads.insert(id, (bytes, abandoned));
+        let items = heads.map(|head| (head.item.id, head.item.bytes.clone(), head.first_slot));
+        let shifted = std::mem::take(&mut self.shifted_heads).into_iter();
+        for (id, bytes, slot) in items.chain(shifted.map(|(id, bytes)| (id, bytes, 0))) {
+            let other_slot = self.suspended_heads.get(&id).map_or(0, |(.., slot)| *slot);
+            (self.suspended_heads).insert(id, (bytes, abandoned, slot.max(other_slot)));
         }
         (self.held_back).retain(|_, (bundle, ..)| bundle.slot() < first_slot);
     }
 
     pub fn take_suspended_heads(&mut self) -> impl Iterator<Item = Received> + use<> {
         let items = std::mem::take(&mut self.suspended_heads).into_values();
-        items.map(|(bytes, _)| to_own_item(bytes))
+        items.map(|(bytes, ..)| to_own_item(bytes))
     }
 
     /// Call it when the jump back is confirmed. Returns the suspended heads as they were.
     pub fn shift_suspended_heads(&mut self, context: &mut Context) -> Vec<Received> {
-        for (bytes, abandoned) in self.suspended_heads.values() {
+        for (bytes, abandoned, first_slot) in self.suspended_heads.values() {
             let shift = context.replica.compute_shift(context.time.now, *abandoned);
-            let item = shift_bundle_item(bytes, shift);
+            let item = shift_bundle_item(bytes, shift, *first_slot);
             (self.shifted_heads).insert(compute_item_id(&item), item.into());
         }
         let items = self.take_suspended_heads().collect();
@@ -259,6 +262,13 @@ impl CatchUp {
         if is_confirmed(now_ms - uptime_ms) {
             context.replica.picture.finish_catching_up();
         }
+        self.held_back.retain(|unit, (bundle, run_index, _)| {
+            let is_abandoned = is_before_shifted_head(context, &bundle.runs()[*run_index]);
+            if is_abandoned {
+                context.replica.picture.remove_held_back(*unit);
+            }
+            !is_abandoned
+        });
         // A head is shown flagged if nobody could have objected, or if the objections do not end.
         let has_contact = self.has_contact(now_ms);
         for (bundle, run_index, arrival_ms) in self.held_back.values() {
@@ -342,7 +352,7 @@ impl CatchUp {
             .iter_heads()
             .filter(|head| head.slot < cutoff);
         let mut items = BTreeMap::from_iter(silent.map(|head| (head.item.id, &head.item.bytes)));
-        items.extend((self.suspended_heads.iter()).map(|(id, (bytes, _))| (*id, bytes)));
+        items.extend((self.suspended_heads.iter()).map(|(id, (bytes, ..))| (*id, bytes)));
         items.extend(self.shifted_heads.iter().map(|(id, bytes)| (*id, bytes)));
         if std::mem::take(&mut context.replica.has_heads_store_failed)
             || !items.keys().eq(&self.stored_ids)

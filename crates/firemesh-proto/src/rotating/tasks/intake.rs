@@ -1,12 +1,15 @@
 //! Decodes received bundles, and has them verified in batches.
 
 use firemesh_log::{Bundle, CodecError, Run, Verdict};
-use firemesh_types::{Slot, UnitId};
+use firemesh_types::UnitId;
 
 use super::acceptance::{Acceptance, Source};
 use super::catch_up::shifted_bundle::split_bundle_item;
-use super::catch_up::shifted_heads::{accept_shifted_bundle, has_newer_shifted_run};
+use super::catch_up::shifted_heads::{
+    accept_shifted_bundle, has_newer_shifted_run, is_before_shifted_head,
+};
 use super::fork_search::compare_with_history;
+use super::records::queue_head;
 use crate::rotating::context::{Context, Received, Verifier};
 use crate::rotating::parameters::*;
 use crate::rotating::state::ledger::Comparison;
@@ -72,8 +75,9 @@ impl Intake {
                 .for_each(|unit| context.reject_data(unit, item.is_signed));
         }
         if shift > 0 {
-            return self.add_shifted_bundle(context, item, bundle, shift);
+            return self.add_shifted_bundle(context, item, bundle);
         }
+        answer_abandoned_runs(context, &item, &bundle);
         // A forwarder could cut the runs' checkpoints and surveys, or make a bundle that fits no notice
         // of evidence. Collectors leave room for that.
         let is_malformed = item.bytes.len() + NOTICE_OVERHEAD_BYTES
@@ -135,15 +139,9 @@ impl Intake {
     }
 
     /// A rogue can give one bundle ever smaller shifts, so each is charged to its sender.
-    fn add_shifted_bundle(
-        &mut self,
-        context: &mut Context,
-        item: Received,
-        bundle: Bundle,
-        shift: Slot,
-    ) {
+    fn add_shifted_bundle(&mut self, context: &mut Context, item: Received, bundle: Bundle) {
         if item.is_signed
-            && has_newer_shifted_run(context, &bundle, shift)
+            && has_newer_shifted_run(context, &bundle, &item)
             && item.sender.is_none_or(|sender| {
                 self.pending.len() < MAX_WAITING_COUNT && pay_sender(context, sender, 1.0)
             })
@@ -251,6 +249,22 @@ impl Intake {
             .map(|(_, bundle)| bundle.runs().len())
             .sum();
         pending_count * 100 >= expected_count * 95 && pending_count >= SMALL_MEMBER_COUNT
+    }
+}
+
+/// The sender of such a run seems to be ahead and so requests nothing. The nodes that have asked it
+/// send their shifted heads.
+fn answer_abandoned_runs(context: &mut Context, item: &Received, bundle: &Bundle) {
+    let was_asked = |unit: &UnitId| {
+        (context.peers.get(*unit)).is_some_and(|peer| peer.unanswered_sync_count > 0)
+    };
+    let Some(sender) = item.sender.filter(was_asked) else {
+        return;
+    };
+    for run in bundle.runs() {
+        if is_before_shifted_head(context, run) && pay_sender(context, sender, 1.0) {
+            queue_head(context, run.certificate.key.unit);
+        }
     }
 }
 

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use firemesh_types::{Slot, UnitId};
 use rand::Rng;
 
-use super::catch_up::shifted_bundle::split_bundle_item;
 use super::puller::send_request;
 use super::records::{offer_records_in_frames, push_record};
 use super::surveyor::Surveyor;
@@ -559,9 +558,8 @@ pub fn summarize_heads(context: &Context, cutoff: Slot) -> (u16, u64) {
 pub fn get_compared_slot(context: &Context, unit: UnitId) -> Slot {
     match context.ledger.get_head(unit) {
         Some(head) if context.replica.directory.is_current(head.key) => head.slot,
-        // No node takes a shifted run under a retired key.
-        Some(head) if split_bundle_item(&head.item.bytes).0 == 0 => RETIRED_HEAD_SLOT,
-        _ => 0,
+        Some(_) => RETIRED_HEAD_SLOT,
+        None => 0,
     }
 }
 

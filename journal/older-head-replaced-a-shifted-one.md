@@ -1,0 +1,22 @@
+# An older head replaced a shifted one
+
+Found with real processes by a model that did not write the code. After a correction of 20 s, a node that had been off brought a silent crew's older update.
+It replaced the last one everywhere, 20 s too young. The same happened when nodes restarted after a time that was behind, which was a regression of the
+[shift](silent-units-after-a-correction.md). And a shifted head of a revoked unit reached no later node, and lost its shift at a restart.
+
+**Cause.** A shifted head counts as its signed slot less the shift, so the unit's earlier runs without a shift lay above it. A shift was taken only under a current key.
+
+**Fix.** A shifted head names its abandoned slots: from the unit's first head that the node held under that time, to the signed slot. No slot is signed twice, so a
+silent run in them is older. It is refused, and its sender gets the shifted head, which replaces it. A shifted head under a retired key is treated like a plain one.
+
+**Cost.** 8 more bytes for each such bundle. An insider can overstate a silent unit's age at a node that lacks only its last update.
+
+**Open**, each with an expected failure:
+
+- A run from before the holder's own start is outside the abandoned slots, and a head from before it gets no shift. The node cannot know under which time they were
+  signed, and shifting them would overstate every silent unit's age after a start with one wrong receiver. `node_that_starts_before_a_correction_states_true_ages`.
+- A stored shift stays when the step back was the error. A system clock that was set from a receiver that was ahead gives the same disk and boot, and
+  needs the shift. Too old is the safer error. `restart_after_a_time_that_was_behind_states_true_ages`.
+
+**Tests.** `older_head_of_the_abandoned_time_does_not_replace_a_shifted_one`, `last_position_survives_a_restart_after_a_time_that_was_behind`,
+`shifted_head_of_a_revoked_unit_survives_a_restart_and_reaches_a_later_node`, and for the opposite order `corrected_update_before_the_abandoned_slots_replaces_a_shifted_head`.
