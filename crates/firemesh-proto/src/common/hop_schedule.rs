@@ -75,8 +75,6 @@ pub struct HopSchedule {
     /// The keys that have been in use since a peer last confirmed the time, oldest first and the current
     /// one last. A change that only this node made, under a time that was ahead, can be undone.
     undo_keys: Vec<ScheduledHopKey>,
-    /// The keys before `undo_keys`, oldest first.
-    replaced_keys: Vec<ScheduledHopKey>,
     /// How far steps have moved the time ahead of the earliest that the node has kept.
     lead_ms: i64,
     /// The last poll's time.
@@ -196,12 +194,12 @@ impl HopSchedule {
     }
 
     /// Takes a time that a peer has signed, and that agrees with the node's. A key that was replaced by
-    /// then comes back only through `reopen_changes`, because a revoked device may hold it. The peer
-    /// may share a wrong step ahead, so that does not count.
+    /// then never comes back, because a revoked device may hold it. The peer may share a wrong step
+    /// ahead, so that does not count.
     pub fn confirm_time(&mut self, time_ms: UnixMs) {
         let time_ms = time_ms - self.lead_ms;
         let index = (self.undo_keys.iter()).rposition(|key| key.activation_ms <= time_ms);
-        (self.replaced_keys).extend(self.undo_keys.drain(..index.unwrap_or(0)));
+        self.undo_keys.drain(..index.unwrap_or(0));
     }
 
     pub fn observe_other_key(&mut self) {
@@ -236,7 +234,6 @@ impl HopSchedule {
                 key,
                 activation_ms: UnixMs::MIN,
             }],
-            replaced_keys: Vec::new(),
             lead_ms: 0,
             now_ms: 0,
             loaded_key: None,
@@ -302,11 +299,6 @@ impl HopSchedule {
 
     pub(super) fn add_time_step(&mut self, step_ms: i64) {
         self.lead_ms = self.lead_ms.saturating_add(step_ms).max(0);
-    }
-
-    /// Lets `undo_early_changes` undo the changes that a peer has confirmed, under a time that it shared.
-    pub(super) fn reopen_changes(&mut self) {
-        self.undo_keys.splice(..0, self.replaced_keys.drain(..));
     }
 
     /// Call it when time steps back. The keys whose time has not come become pending again.

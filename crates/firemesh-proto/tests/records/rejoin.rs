@@ -335,20 +335,34 @@ fn early_hop_key_is_undone_after_a_jump_that_two_nodes_shared() {
     assert_rejoin(&mut mesh, 4);
 }
 
-#[test]
-fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
-    let (mut mesh, epoch) = share_wrong_time(true, 0);
-    assert_eq!(epoch, 0);
-    assert_rejoin(&mut mesh, 4);
-}
-
 /// The known issue "Nodes that start together on a future time". A spoofer would cause the same inputs.
 #[test]
 #[should_panic(expected = "the early hop key is kept")]
-fn early_hop_key_is_undone_after_two_nodes_started_with_wrong_receivers_and_wall_clocks() {
-    assert!(
-        share_wrong_time(true, HOUR_MS).1 == 0,
-        "the early hop key is kept"
+fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
+    let epochs =
+        [0, HOUR_MS].map(|wall_clock_error_ms| share_wrong_time(true, wall_clock_error_ms).1);
+    assert!(epochs == [0, 0], "the early hop key is kept");
+}
+
+#[test]
+fn fleet_keeps_its_hop_key_after_a_correction() {
+    let mut mesh = Mesh::start(5);
+    mesh.kill_node(3);
+    mesh.nodes[4].wall_clock_error_ms = -HOUR_MS;
+    for index in [0, 1, 2, 4] {
+        mesh.nodes[index].gnss_error_ms = HOUR_MS;
+        mesh.kill_node(index);
+        mesh.start_node(index);
+    }
+    mesh.run_for(15);
+    let records = revoke_units(&mut mesh, 3..4, HOUR_MS + 3000);
+    mesh.submit_records(0, &records);
+    mesh.run_for(10);
+    (mesh.nodes.iter_mut()).for_each(|node| node.gnss_error_ms = 0);
+    mesh.run_for(15);
+    assert_eq!(
+        [0, 1, 2, 4].map(|index| mesh.get_status(index).hop_key_epoch),
+        [1; 4]
     );
 }
 

@@ -229,9 +229,6 @@ impl<Chains: ChainStore> Replica<Chains> {
         }
         let has_stepped_back = has_jumped && step_micros < 0;
         if has_stepped_back {
-            if self.clock.matches_wall_clock() {
-                self.hop_schedule.reopen_changes();
-            }
             self.hop_schedule.undo_early_changes(base.to_unix_ms(now));
         }
         self.has_time_stepped_back |= has_stepped_back;
