@@ -13,8 +13,8 @@ silent run in them is older. It is refused, and its sender gets the shifted head
 
 **Open**, each with an expected failure:
 
-- A run from before the holder's own start is outside the abandoned slots, and a head from before it gets no shift. The node cannot know under which time they were
-  signed, and shifting them would overstate every silent unit's age after a start with one wrong receiver. `node_that_starts_before_a_correction_states_true_ages`.
+- A run from before the holder's own start is outside the abandoned slots, and a stored head from before it gets no shift. The node cannot know under which time they were
+  signed, and shifting them would overstate every silent unit's age after a start with one wrong receiver. `node_that_restarts_before_a_correction_states_true_ages`.
 - A stored shift stays when the step back was the error. A system clock that was set from a receiver that was ahead gives the same disk and boot, and
   needs the shift. Too old is the safer error. `restart_after_a_time_that_was_behind_states_true_ages`.
 

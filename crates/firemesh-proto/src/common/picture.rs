@@ -175,7 +175,7 @@ impl Picture {
 
     /// Shows a verified `update` like a stored entry, `shift` slots earlier than it was signed. A
     /// neighbour may have invented the shift, so the same update without it replaces the entry, and
-    /// only a shift `is_from_disk` lowers the stored entry of that update. An entry of `key` in
+    /// only a shift `is_from_disk`, which is the node's own, lowers the entry of that update. An entry of `key` in
     /// `replaced_slots` is older than `update`.
     pub(super) fn restore_shifted_update(
         &mut self,
@@ -187,10 +187,7 @@ impl Picture {
     ) {
         let (before, slot) = (self.get_lower_bound(key.unit), update.slot() - shift);
         let stored = before.filter(|shown| {
-            is_from_disk
-                && shown.entry.is_from_before_restart
-                && shown.shift.is_none()
-                && shown.entry.hash == *update.hash()
+            is_from_disk && shown.shift.is_none() && shown.entry.hash == *update.hash()
         });
         let is_superseded = before.is_some_and(|shown| {
             let is_replaced = shown.entry.key == key

@@ -67,6 +67,8 @@ pub fn set_slot_age(context: &mut Context, age_ms: Ms) {
 
 fn set_head(context: &mut Context, identity: &Identity, slot: Slot) {
     context.ledger.set_head(Head {
+        first_slot: 0,
+        received_slot: 0,
         key: identity.certificate.key,
         slot,
         run_length: 3,

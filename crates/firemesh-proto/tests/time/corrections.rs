@@ -378,17 +378,34 @@ fn shifted_head_of_a_revoked_unit_survives_a_restart_and_reaches_a_later_node() 
     }
 }
 
-/// Known issue: a start during a time that was ahead.
 #[test]
-#[should_panic(expected = "4 states")]
 fn node_that_starts_before_a_correction_states_true_ages() {
+    for was_time_right in [false, true] {
+        let mut mesh = correct_mesh_with_silent_unit(if was_time_right { 0 } else { 20_000 }, 12);
+        set_errors(&mut mesh, 20_000);
+        mesh.run_for(10);
+        mesh.start_node(4);
+        mesh.run_for(30);
+        set_errors(&mut mesh, 0);
+        mesh.run_for(20);
+        for observer in [0, 4] {
+            assert_shows_last_position(&mesh, observer, 200);
+        }
+    }
+}
+
+/// Known issue: a restart during a time that was ahead.
+#[test]
+#[should_panic(expected = "0 states")]
+fn node_that_restarts_before_a_correction_states_true_ages() {
     let mut mesh = correct_mesh_with_silent_unit(20_000, 12);
     set_errors(&mut mesh, 20_000);
-    mesh.start_node(4);
+    mesh.run_for(10);
+    mesh.start_node(0);
     mesh.run_for(30);
     set_errors(&mut mesh, 0);
     mesh.run_for(20);
-    assert_shows_last_position(&mesh, 4, 200);
+    assert_shows_last_position(&mesh, 0, 200);
 }
 
 /// Known issue: a restart between a wrong time and its correction.

@@ -22,6 +22,8 @@ pub struct Head {
     pub slot: Slot,
     /// The slot of the key's first head under the node's present time.
     pub first_slot: Slot,
+    /// When a neighbour sent it without a shift, or else 0.
+    pub received_slot: Slot,
     pub run_length: u8,
     pub hash: UpdateHash,
     /// The largest bundle that holds the run.
@@ -77,7 +79,7 @@ impl Ledger {
         head.map_or(0, |head| head.slot)
     }
 
-    pub fn iter_heads(&self) -> impl Iterator<Item = &Head> {
+    pub fn iter_heads(&self) -> impl Iterator<Item = &Head> + Clone {
         self.heads.iter().flatten()
     }
 
@@ -87,6 +89,12 @@ impl Ledger {
             self.heads.resize(index + 1, None);
         }
         self.heads[index] = Some(head);
+    }
+
+    /// Forgets the unit's head and runs.
+    pub fn remove_unit(&mut self, unit: UnitId) {
+        self.heads.get_mut(unit.to_index()).map(Option::take);
+        self.runs.get_mut(unit.to_index()).map(std::mem::take);
     }
 
     /// Forgets the heads above `slot`, which were accepted under a time that was ahead.

@@ -83,7 +83,7 @@ impl Acceptance {
             if age_ms < LIVE_MS {
                 context.observe_live_unit(key.unit);
             }
-            if !is_abandoned && self.update_head(context, run, &head_item) {
+            if !is_abandoned && self.update_head(context, run, &head_item, source) {
                 head_units.push(key.unit);
                 self.catch_up.observe_head(context, bundle, run_index);
             }
@@ -117,7 +117,13 @@ impl Acceptance {
 
     /// Returns whether the bundle is now the unit's head. Of two with the same run the larger is,
     /// so that nobody forwards both.
-    fn update_head(&mut self, context: &mut Context, run: &Run, item: &Arc<HeadItem>) -> bool {
+    fn update_head(
+        &mut self,
+        context: &mut Context,
+        run: &Run,
+        item: &Arc<HeadItem>,
+        source: Source,
+    ) -> bool {
         let (key, update) = (run.certificate.key, run.head());
         let previous = context.ledger.get_head(key.unit);
         let get_order =
@@ -139,6 +145,10 @@ impl Acceptance {
             key,
             slot: update.slot(),
             first_slot: first_slot.min(update.slot()),
+            received_slot: match source {
+                Source::Neighbour => context.time.slot,
+                Source::Collector | Source::Disk => 0,
+            },
             run_length: run.updates.len() as u8,
             hash: *update.hash(),
             item: item.clone(),

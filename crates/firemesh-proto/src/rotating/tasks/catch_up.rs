@@ -133,8 +133,13 @@ impl CatchUp {
     }
 
     /// Call it when time has stepped back, before the heads from `first_slot` on are removed.
-    pub fn suspend_heads(&mut self, context: &Context, first_slot: Slot, abandoned: TimeBase) {
-        let heads = (context.ledger.iter_heads()).filter(|head| head.slot >= first_slot);
+    /// It removes the earlier heads that arrived since. They may be of the abandoned time too, and
+    /// otherwise a neighbour sends them again without a shift.
+    pub fn suspend_heads(&mut self, context: &mut Context, first_slot: Slot, abandoned: TimeBase) {
+        let heads = (context.ledger.iter_heads())
+            .filter(|head| head.slot.max(head.received_slot) >= first_slot);
+        let earlier = heads.clone().filter(|head| head.slot < first_slot);
+        let units = Vec::from_iter(earlier.map(|head| head.key.unit));
         let items = heads.map(|head| (head.item.id, head.item.bytes.clone(), head.first_slot));
         let shifted = std::mem::take(&mut self.shifted_heads).into_iter();
         for (id, bytes, slot) in items.chain(shifted.map(|(id, bytes)| (id, bytes, 0))) {
@@ -142,6 +147,10 @@ impl CatchUp {
             (self.suspended_heads).insert(id, (bytes, abandoned, slot.max(other_slot)));
         }
         (self.held_back).retain(|_, (bundle, ..)| bundle.slot() < first_slot);
+        for unit in units {
+            context.ledger.remove_unit(unit);
+            self.held_back.remove(&unit);
+        }
     }
 
     pub fn take_suspended_heads(&mut self) -> impl Iterator<Item = Received> + use<> {

@@ -40,6 +40,7 @@ pub fn accept_shifted_bundle(
                 key: run.certificate.key,
                 slot: bundle.slot() - shift,
                 first_slot: bundle.slot(),
+                received_slot: 0,
                 run_length: run.updates.len() as u8,
                 hash: *run.head().hash(),
                 item: head_item.clone(),

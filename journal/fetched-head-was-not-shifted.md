@@ -1,0 +1,12 @@
+# A fetched head was not shifted
+
+Found with real processes by a model that did not write the code. A node started while the fleet was 20 s ahead, fetched a silent crew's head, and ran through
+the correction. It read the crew 20 s too young, and passed that on.
+
+**Cause.** Only heads from the node's own start on got a [shift](silent-units-after-a-correction.md).
+
+**Fix.** So does every head that a neighbour sent under the abandoned time. If it was signed before that time, its other holders keep it without a shift, which wins.
+
+**Cost.** Such a head reads too old until they answer. A [stored head](older-head-replaced-a-shifted-one.md) still gets no shift.
+
+**Test.** `node_that_starts_before_a_correction_states_true_ages`.
