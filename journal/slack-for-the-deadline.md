@@ -33,8 +33,11 @@ Each late pair was assigned to its run's uplink, to a late bundle, or to that bu
 The slowest mark in H took 3.5 and 3.3 s before, and 3.5 and 7.7 s after. `ip-radio-600` with seed 13 had 5,503 late pairs before, and 246 to 11,331 in three
 versions of these changes. `incident-600` keeps its p99 of 950 ms.
 
+With their own seeds, `ip-radio-600` went from 608 late pairs to 0, `crash-600` from 372 to 652, and `fading-600` from 164 to 295. Other changes of the same day lie between those runs.
+
 ## Open
 
+- **`crash-600`** is still late when ten keys change, and **`fading-600`** in three of its seconds. Neither was traced again.
 - **`rogues-600`:** 97% of the late pairs come once the leeches run. The rogues then send 46% of the channel, and a member gets about 6 kB/s through for a stream of 5.5.
 - **`hard-heal-600`:** for about 6 s, the members of three rounds drain their queues together, each with about 2% of the channel.
 - **`terrain-600`:** 19 members each send 5.5 kB/s, of which a third is the headers of 28 bundles a second. The plan has that size only from 15 s on.

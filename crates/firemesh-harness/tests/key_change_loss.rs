@@ -2,11 +2,12 @@
 
 mod support;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::sim::SimOptions;
+use firemesh_proto::rotating::parameters::MIN_RECORD_BYTES;
 use firemesh_proto::{Input, Output, Protocol};
 use firemesh_types::{FrameType, KeyId, Monotonic, ProtocolStatus};
 use support::simulate_with_options;
@@ -17,18 +18,21 @@ struct RecordLoss {
     inner: Box<dyn Protocol>,
     /// The frames of `FrameType::Record` that are still to be lost.
     remaining_count: usize,
+    loss_times: Arc<Mutex<Vec<Monotonic>>>,
 }
 
 impl RecordLoss {
     /// A lost frame keeps its airtime and its send report, and no receiver can decode it.
-    fn corrupt_records(&mut self, outputs: &mut [Output]) {
+    fn corrupt_records(&mut self, now: Monotonic, outputs: &mut [Output]) {
         for output in outputs {
             if let Output::Transmit { frame, frame_type } = output
                 && *frame_type == FrameType::Record
+                && frame.len() >= MIN_RECORD_BYTES
                 && self.remaining_count > 0
             {
                 frame.fill(u8::MAX);
                 self.remaining_count -= 1;
+                self.loss_times.lock().unwrap().push(now);
             }
         }
     }
@@ -41,13 +45,13 @@ impl Protocol for RecordLoss {
         }
         let first_index = outputs.len();
         self.inner.handle_input(now, input, outputs);
-        self.corrupt_records(&mut outputs[first_index..]);
+        self.corrupt_records(now, &mut outputs[first_index..]);
     }
 
     fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
         let first_index = outputs.len();
         let next_poll = self.inner.poll(now, outputs);
-        self.corrupt_records(&mut outputs[first_index..]);
+        self.corrupt_records(now, &mut outputs[first_index..]);
         next_poll
     }
 
@@ -67,11 +71,14 @@ impl Protocol for RecordLoss {
 #[test]
 fn updates_stay_on_time_although_nine_copies_of_a_new_certificate_are_lost() {
     for seed in 1..=3 {
+        let loss_times = Arc::<Mutex<Vec<Monotonic>>>::default();
+        let shared_times = loss_times.clone();
         let options = SimOptions {
-            factory: Arc::new(|boot| {
+            factory: Arc::new(move |boot| {
                 Box::new(RecordLoss {
                     inner: ProtocolKind::Rotating.start(boot),
                     remaining_count: 0,
+                    loss_times: shared_times.clone(),
                 })
             }),
             ..SimOptions::new(ProtocolKind::Rotating, Some(1))
@@ -86,5 +93,9 @@ fn updates_stay_on_time_although_nine_copies_of_a_new_certificate_are_lost() {
         );
         let report = simulate_with_options(&text, options);
         assert!(report.passed, "{}", report.format_verdict());
+        // The old key's thief meets the deadline too, so the verdict alone does not show a delay.
+        let loss_times = loss_times.lock().unwrap();
+        let duration = loss_times[LOST_FRAME_COUNT - 1] - loss_times[0];
+        assert!(duration < Duration::from_secs(2), "{duration:?}");
     }
 }

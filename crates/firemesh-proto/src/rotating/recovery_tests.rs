@@ -191,7 +191,8 @@ fn no_frame_of_a_full_fleet_has_the_receipt_of_another_recent_one() {
 fn congestion_adds_no_fix_once_the_predicted_cadence_has_risen() {
     let mut load = Load::new(RadioProfile::default(), Timing { slot_ms: SLOT_MS });
     for (slot, is_near_flood) in (0..).zip([false, false, false, true]) {
-        load.update(600, 600, 7.0, [1.0, 0.1], 0.4, is_near_flood);
+        let clear_ratio = if is_near_flood { 0.8 } else { 1.0 };
+        load.update(600, 600, 7.0, [clear_ratio, 0.1], 0.4, is_near_flood);
         load.update_cadence(slot, slot as Ms * SLOT_MS, 100.0, Vec::new(), false);
         assert!(load.proposed_cadence <= 3, "slot {slot}");
     }
