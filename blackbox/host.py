@@ -146,6 +146,7 @@ class Host:
         if disk == "old":
             shutil.copytree(device.directory / "state.old", device.state_directory)
         if disk == "damaged":
+            # A node that has just restarted on an empty disk may not have made the directory yet.
             for path in sorted(device.state_directory.glob("*")):
                 if path.name != "version":
                     content = path.read_bytes()

@@ -10,7 +10,9 @@ use firemesh_alternatives::ProtocolKind;
 use firemesh_check::{Report, check_record};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
-use firemesh_proto::rotating::parameters::{REQUEST_SHARE, ROUND_MS, SYNC_SHARE};
+use firemesh_proto::rotating::parameters::{
+    MAX_SIGNATURE_INTERVAL_MS, REQUEST_SHARE, ROUND_MS, SYNC_SHARE,
+};
 use firemesh_proto::{Input, Output, Protocol};
 use firemesh_types::{FeedEvent, FrameType, KeyId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
@@ -23,6 +25,7 @@ group = [
     { name = "drones", kind = "drone", count = 18, layout = { shape = "line", from_m = [-9000, 0], to_m = [9000, 0] } },
 ]
 "#;
+const SLOT_MS: UnixMs = 500;
 const BITRATE_BPS: usize = 600_000;
 /// The seconds in which a script disturbs the fleet, and those after it.
 const TROUBLE_S: Range<i64> = 14..22;
@@ -43,8 +46,8 @@ struct Transmission {
 struct Log {
     start_ms: Option<UnixMs>,
     transmissions: Vec<Transmission>,
-    /// When each bundle was sent that is older than any live one.
-    old_bundle_times_ms: Vec<UnixMs>,
+    /// When each bundle was sent that is older than any live one, with its units and their fix times.
+    old_bundles: Vec<(UnixMs, Vec<(UnitId, UnixMs)>)>,
 }
 
 /// Logs what the protocol inside transmits.
@@ -60,7 +63,8 @@ impl Meter {
     fn log_outputs(&mut self, now: Monotonic, outputs: &[Output]) {
         let mut log = self.log.lock().unwrap();
         let unix_ms = self.clock_offset_ms + now.micros as UnixMs / 1000;
-        let time_ms = unix_ms - *log.start_ms.get_or_insert(unix_ms);
+        let start_ms = *log.start_ms.get_or_insert(unix_ms);
+        let time_ms = unix_ms - start_ms;
         for output in outputs {
             match output {
                 Output::Transmit { frame, frame_type } => {
@@ -73,7 +77,11 @@ impl Meter {
                         queue_delay: now - self.queued_times[0],
                     });
                 }
-                Output::Feed(FeedEvent::RelayedOld(_)) => log.old_bundle_times_ms.push(time_ms),
+                Output::Feed(FeedEvent::RelayedOld(updates)) => {
+                    let updates = (updates.iter())
+                        .map(|&(unit, slot)| (unit, slot as UnixMs * SLOT_MS - start_ms));
+                    log.old_bundles.push((time_ms, updates.collect()));
+                }
                 _ => {}
             }
         }
@@ -186,6 +194,18 @@ fn nodes_that_start_with_empty_disks_need_no_more_bytes_than_current_ones() {
     assert!(report.passed, "{}", report.format_verdict());
     let compute_load = |log: &Log| log.compute_offered_load(RECOVERY_S, 0, |_| true);
     assert_at_most(compute_load(&log), 1.25 * compute_load(&UNDISTURBED.1));
+    // The killed units are silent until they sign again, so their last updates are due.
+    let is_last_update = |&(unit, fix_ms): &(UnitId, UnixMs)| {
+        log.iter_window(0..TROUBLE_S.end - 1)
+            .filter(|sent| sent.unit == unit)
+            .all(|sent| sent.time_ms < fix_ms + MAX_SIGNATURE_INTERVAL_MS)
+    };
+    for (time_ms, updates) in &log.old_bundles {
+        assert!(
+            *time_ms < RECOVERY_S.start * 1000 || updates.iter().any(is_last_update),
+            "an old bundle at {time_ms} ms has no last update: {updates:?}"
+        );
+    }
 }
 
 /// No unit is off for long enough to count as silent, whose last bundle would rightly be sent.
@@ -194,7 +214,7 @@ fn nodes_that_start_with_empty_disks_get_no_old_bundle() {
     let event = r#"{ at_s = 14, action = "kill", group = "crews", count = 20, duration_s = 0.5, disk = "empty" }"#;
     let (report, log) = simulate_fleet("", 0.0, event);
     assert!(report.passed, "{}", report.format_verdict());
-    assert_eq!(log.old_bundle_times_ms, Vec::<UnixMs>::new());
+    assert!(log.old_bundles.is_empty(), "{:?}", log.old_bundles);
 }
 
 #[test]
@@ -203,7 +223,9 @@ fn loss_recruits_no_forwarder_and_keeps_requests_within_their_shares() {
     // The members of adjacent rounds also send more, as backups and in repeats, and are no recruits.
     let members = UNDISTURBED.1.list_forwarders(TROUBLE_S);
     let mut recruits = log.list_forwarders(TROUBLE_S);
-    recruits.retain(|(_, unit)| members.iter().all(|(_, member)| member != unit));
+    recruits.retain(|&(second, unit)| {
+        (second - 1..=second + 1).all(|second| !members.contains(&(second, unit)))
+    });
     assert_at_most(recruits.len() as f64 / TROUBLE_S.count() as f64, 1.0);
     let (_, log) = simulate_fleet("", 0.8, "");
     let request_load =
