@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use firemesh_log::{
-    Authority, Bundle, HashedUpdate, Identity, Run, Scheme, Update, VerifiedBundle, VerifyJob,
-    encode_bundle,
+    Authority, Bundle, HashedUpdate, Identity, Record, Run, Scheme, Update, VerifiedBundle,
+    VerifyJob, encode_bundle,
 };
 use firemesh_types::{Report, Slot, UnitId, UnitKind};
 
@@ -14,7 +14,7 @@ use super::tasks::acceptance::{Acceptance, Source};
 use super::tasks::intake::Intake;
 use super::tasks::records::Assembler;
 use super::wire::item::{Item, compute_item_id, encode_bundle_item, encode_fragments};
-use crate::Boot;
+use crate::{Boot, Output};
 
 const SLOT: Slot = 100;
 const SENDER: UnitId = UnitId(1);
@@ -112,6 +112,44 @@ fn a_cut_run_that_is_live_only_by_the_listeners_clock_brings_no_blame() {
         Intake::default().add_bundle(&mut context, item, true);
         assert_eq!(context.store.contains(id), is_taken);
         assert!(context.is_credible(SENDER));
+    }
+}
+
+/// A second copy of the authority has given the insider's id to another unit.
+#[test]
+fn a_bundle_with_a_conflicting_id_brings_blame_only_if_neither_certificate_verifies_it() {
+    for (kind, is_forged) in [UnitKind::Crew, UnitKind::Drone]
+        .into_iter()
+        .flat_map(|kind| [(kind, false), (kind, true)])
+    {
+        let (mut context, _) = create_listener();
+        let enroll_third = |last_seed| {
+            let mut authority = Authority::new(&[1; 32], 500);
+            let [.., identity] = [2, 3, last_seed].map(|seed| {
+                (authority.enroll(&format!("Unit {seed}"), kind, &[seed; 32])).unwrap()
+            });
+            identity
+        };
+        let (other, forger) = (enroll_third(7), enroll_third(8));
+        let record = Record::Certificate(other.certificate.clone());
+        context.add_record(false, &record.encode()).unwrap();
+        let signer = if is_forged { &forger } else { &other };
+        let update = HashedUpdate::open_run(&signer.certificate, SLOT, Report::default(), None);
+        let (_, mut item) = sign_bundle(signer, update);
+        item.sender = Some(SENDER);
+        let mut intake = Intake::default();
+        intake.add_bundle(&mut context, item, true);
+        for _ in 0..2 {
+            context.now_ms += LIVE_MS;
+            intake.poll(&mut context);
+            for output in std::mem::take(&mut context.outputs) {
+                if let Output::Verify { job, .. } = output {
+                    intake.handle_verdicts(&mut context, &mut Acceptance::new(&[]), job.run());
+                }
+            }
+        }
+        assert_eq!(context.is_credible(SENDER), !is_forged, "{kind:?}");
+        assert_eq!(context.ledger.iter_heads().count(), 0);
     }
 }
 

@@ -384,8 +384,27 @@ impl Context {
         decode_received_bundle(bytes, |key| self.replica.directory.get_certificate(key))
     }
 
+    /// Decodes `bytes` as a node does that holds the refused certificates, if the bundle has such a key.
+    pub fn decode_with_refused_certificates(&self, bytes: &[u8]) -> Option<Bundle> {
+        let refused = Some(&self.replica.refused_certificates).filter(|map| !map.is_empty())?;
+        let resolve = |key| (refused.get(&key)).or(self.replica.directory.get_certificate(key));
+        let bundle = decode_received_bundle(bytes, resolve).ok()?;
+        self.has_refused_certificate(&bundle).then_some(bundle)
+    }
+
+    pub fn has_refused_certificate(&self, bundle: &Bundle) -> bool {
+        let refused = &self.replica.refused_certificates;
+        (bundle.runs().iter())
+            .any(|run| refused.get(&run.certificate.key) == Some(&run.certificate))
+    }
+
     pub fn add_record(&mut self, is_proof: bool, bytes: &[u8]) -> Result<(), RecordError> {
+        let refused_count = self.replica.refused_certificates.len();
         (self.replica).add_held_record(self.time.now, is_proof, bytes, &mut self.outputs)?;
+        // A blamed sender may have verified its bundle with this certificate.
+        if self.replica.refused_certificates.len() > refused_count {
+            self.ignored_until_ms.clear();
+        }
         (self.replica.retirement_gate).remove_record(compute_record_id(bytes));
         Ok(())
     }
@@ -463,6 +482,7 @@ impl Context {
 }
 
 /// A shared item, with the neighbour that vouched for it.
+#[derive(Clone)]
 pub struct Received {
     pub id: ItemId,
     pub bytes: Arc<[u8]>,

@@ -1,6 +1,6 @@
 //! Connected nodes end with the same records and last positions.
 
-use firemesh_log::Record;
+use firemesh_log::{Authority, Record};
 use firemesh_types::{FeedEvent, PictureEntry, Trust, UnitId};
 
 use crate::mesh::{Mesh, Node};
@@ -220,4 +220,37 @@ fn node_without_gnss_time_receives_from_neighbours_with_a_scheduled_rotation() {
         Some(1),
         "the node without GNSS time lacks the perimeter"
     );
+}
+
+/// Each side's bundles with that id are invalid for the other.
+#[test]
+fn two_running_units_with_one_id_do_not_separate_the_others() {
+    check_connection_with_conflicting_ids(1);
+}
+
+#[test]
+fn three_conflicting_ids_do_not_separate_the_others() {
+    check_connection_with_conflicting_ids(3);
+}
+
+fn check_connection_with_conflicting_ids(id_count: usize) {
+    let mut mesh = Mesh::start(6);
+    let backup = Authority::decode(&mesh.authority.encode()).unwrap();
+    let first = mesh.enroll_units(id_count);
+    mesh.authority = backup;
+    let second = mesh.enroll_units(id_count);
+    for index in (3..6).chain(6 + id_count..6 + 2 * id_count) {
+        mesh.nodes[index].partition = 1;
+    }
+    mesh.submit_records(0, &first);
+    mesh.submit_records(3, &second);
+    (6..6 + 2 * id_count).for_each(|index| mesh.start_node(index));
+    mesh.run_for(20);
+    (mesh.nodes.iter_mut()).for_each(|node| node.partition = 0);
+    mesh.run_for(30);
+    // Near units overhear each other's positions, so only a record shows that they are connected.
+    let record = mesh.authority.sign_perimeter(vec![7; 1000]).unwrap();
+    mesh.submit_records(0, &[record]);
+    let has_perimeter = |node: &Node| node.get_perimeter_version() == Some(1);
+    assert!(mesh.run_until(20, |nodes| nodes[..6].iter().all(has_perimeter)));
 }

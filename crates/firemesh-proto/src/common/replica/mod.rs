@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Identity, Incident, Proof, Record, Scheme};
+use firemesh_log::{Certificate, Identity, Incident, Proof, Record, Scheme};
 use firemesh_types::{KeyId, Monotonic, ProtocolStatus, SigningState, Slot, TimeBase, UnixMs};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -83,8 +83,8 @@ pub struct Replica<Chains = ()> {
     /// How often the node has offered its records without a digest, since the last submission.
     pub blind_offer_count: u32,
     pub retirement_gate: retirement_gate::RetirementGate,
-    /// Set once the node has refused a second first certificate of a unit.
-    pub has_certificate_conflict: bool,
+    /// For each key id that the authority has certified twice, the certificate that is not in the directory.
+    pub refused_certificates: BTreeMap<KeyId, Arc<Certificate>>,
     pub peer_time_check: PeerTimeCheck,
     /// Set when time is corrected backwards. The protocol clears it and restarts its schedules.
     pub has_time_stepped_back: bool,
@@ -131,7 +131,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             blind_offer_count: 0,
             retirement_gate: Default::default(),
             retiring_ids: BTreeMap::new(),
-            has_certificate_conflict: false,
+            refused_certificates: BTreeMap::new(),
             peer_time_check: PeerTimeCheck::default(),
             has_time_stepped_back: false,
             has_heads_store_failed: false,

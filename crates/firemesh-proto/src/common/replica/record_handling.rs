@@ -202,7 +202,9 @@ impl<Chains: ChainStore> Replica<Chains> {
         outputs: &mut Vec<Output>,
     ) {
         if let Some(description) = self.describe_conflict(record) {
-            self.has_certificate_conflict |= get_enrolled_unit(record).is_some();
+            if let Record::Certificate(certificate) = record {
+                (self.refused_certificates.entry(certificate.key)).or_insert(certificate.clone());
+            }
             return outputs.push(Output::Feed(FeedEvent::RecordRefused(description)));
         }
         let (kind, version) = match record {

@@ -44,6 +44,10 @@ impl Intake {
         let bundle = match context.decode_bundle(encoded) {
             Ok(bundle) => bundle,
             Err(CodecError::Malformed) => {
+                if item.is_signed && self.try_queue_with_refused_certificates(context, &item) {
+                    context.store.insert(context.now_ms, item.id, &item.bytes);
+                    return;
+                }
                 return item
                     .sender
                     .into_iter()
@@ -208,6 +212,11 @@ impl Intake {
             .zip(verdicts)
         {
             match (verdict, item.sender) {
+                // The sender is honest, but this node trusts another certificate of a member's id.
+                (Ok(bundle), _) if context.has_refused_certificate(&bundle) => {}
+                (Err(bundle), _)
+                    if !context.has_refused_certificate(&bundle)
+                        && self.try_queue_with_refused_certificates(context, &item) => {}
                 (Ok(bundle), sender) if split_bundle_item(&item.bytes).0 > 0 => {
                     let unit = accept_shifted_bundle(context, &bundle, &item);
                     acceptance.new_silent_heads.extend(sender.zip(unit));
@@ -235,6 +244,21 @@ impl Intake {
                 }
             }
         }
+    }
+
+    /// Returns true if the sender may have verified `item` with a refused certificate. The next verdict shows whether it did.
+    fn try_queue_with_refused_certificates(&mut self, context: &Context, item: &Received) -> bool {
+        let encoded = split_bundle_item(&item.bytes).1;
+        let Some(bundle) = context.decode_with_refused_certificates(encoded) else {
+            return false;
+        };
+        if self.pending.is_empty() {
+            self.pending_since_ms = context.now_ms;
+        }
+        if self.pending.len() < MAX_WAITING_COUNT {
+            self.pending.push((item.clone(), bundle));
+        }
+        true
     }
 
     fn holds_expected_runs(&self, context: &Context) -> bool {

@@ -329,8 +329,7 @@ impl Synchronizer {
     /// `holder` claims other first certificates for the same units. Only one that verifies is reported.
     fn request_conflicting_certificate(&mut self, context: &mut Context, holder: UnitId) {
         let search = &mut self.conflict_search;
-        if !context.replica.has_certificate_conflict
-            && search.is_won(context, 0)
+        if search.is_won(context, 0)
             && context.try_spend_share(
                 &mut search.budget,
                 CONFLICT_SHARE,
@@ -338,7 +337,11 @@ impl Synchronizer {
             )
         {
             let certificates = context.replica.directory.iter_first_certificates();
-            let ids = Vec::from_iter(certificates.map(|certificate| certificate.get_fingerprint()));
+            let ids = (certificates.map(|certificate| certificate.get_fingerprint())).chain(
+                (context.replica.refused_certificates.values())
+                    .map(|certificate| certificate.get_fingerprint()),
+            );
+            let ids = Vec::from_iter(ids);
             let request = Request {
                 certificates: Some(RecordFilter::new(&ids, context.replica.rng.random())),
                 ..Request::default()

@@ -1,0 +1,17 @@
+# Two running units with one id split the mesh
+
+Found by a model that read every call of `reject_data`, and shown in virtual time. Two copies of the authority each enrolled a unit under one id. When the two groups met,
+each ignored the other's forwarders, and a perimeter did not cross.
+
+**Cause.** A bundle with that id verifies under one certificate only, so the other side blamed its honest sender.
+
+**Fix.** A node keeps each certificate that it refuses, and checks a failed bundle again with those. If it verifies, the bundle is dropped without blame. Each newly refused
+certificate ends all blames. A node asks for further conflicting certificates for as long as a neighbour's checksum differs.
+
+**Rejected.** Blaming nobody after a conflict, or nobody for a bundle with that id. Either lets any insider send invalid bundles.
+
+**Cost.** Those requests take up to 0.5% of the channel, and such a bundle is verified twice. Its other members' runs are dropped too, so they can be late on the other side.
+An honest sender is still blamed if it holds a third certificate of an id, or some but not all of the refused ones of one bundle.
+
+**Tests.** `two_running_units_with_one_id_do_not_separate_the_others`, `three_conflicting_ids_do_not_separate_the_others`,
+`a_bundle_with_a_conflicting_id_brings_blame_only_if_neither_certificate_verifies_it`.
