@@ -18,3 +18,4 @@ The tests are `unit_that_loses_its_state_signs_until_its_scheduled_rotation` and
 **Follow-up.** A model that tested this on real processes found that a device which was off at the scheduled time lost its waiting key to the next rotation's file, and that a node
 without GNSS stored no identity at all. Both copies now hold the identity in use and the waiting one, from the start on. The waiting one is in use if the new file's time is later than its own.
 The test is `waiting_identity_outlasts_the_file_of_a_later_rotation`. A file that is overwritten before any node has read it cannot be recovered, because the authority keeps no unit's secret.
+`identity_that_no_node_has_read_outlasts_the_file_of_a_later_rotation` is the expected failure.

@@ -233,6 +233,30 @@ mod tests {
         }
     }
 
+    /// Known issue "An identity file that is overwritten unread".
+    #[test]
+    #[should_panic(expected = "the unread identity is lost")]
+    fn identity_that_no_node_has_read_outlasts_the_file_of_a_later_rotation() {
+        let mut authority = Authority::new(&[1; 32], 500);
+        let first = authority.enroll("Alpha", UnitKind::Crew, &[2; 32]).unwrap();
+        let unit = first.certificate.key.unit;
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("identity.key");
+        fs::write(&path, first.encode()).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+        let mut credentials = Credentials::load(&path).unwrap();
+        credentials.restore_previous_identity(&[], Some([3; 32]));
+        let stored = credentials.take_identity_to_store(Monotonic::default());
+        for (first_slot, seed) in [(100, 4), (200, 5)] {
+            let identity = authority.rotate(unit, first_slot, &[seed; 32]).unwrap();
+            fs::write(&path, identity.encode()).unwrap();
+        }
+        let mut credentials = Credentials::load(&path).unwrap();
+        let previous = credentials.restore_previous_identity(&stored.unwrap(), Some([3; 32]));
+        let epoch = previous.map(|identity| identity.certificate.key.epoch);
+        assert_eq!(epoch, Some(1), "the unread identity is lost");
+    }
+
     #[test]
     fn failed_store_of_the_identity_is_repeated() {
         let identity = Authority::new(&[1; 32], 500).enroll("Alpha", UnitKind::Crew, &[2; 32]);

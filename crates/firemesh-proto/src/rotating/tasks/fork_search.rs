@@ -1023,6 +1023,16 @@ mod tests {
 
     /// Known issue "Forks under congestion".
     #[test]
+    #[should_panic(expected = "a witness's notice is dropped on a busy channel")]
+    fn an_authors_budget_refills_within_a_second_on_a_busy_channel() {
+        assert!(
+            is_forwarded_after_burst(0.0, 1000, NoticeKind::Coverage),
+            "a witness's notice is dropped on a busy channel"
+        );
+    }
+
+    /// Known issue "Forks under congestion".
+    #[test]
     #[should_panic(expected = "an unlisted run gets no tip under congestion")]
     fn an_inventory_is_answered_under_congestion() {
         let count_tips = |congestion| {
