@@ -6,7 +6,7 @@
 the estimated range, so crews took their 1.5 km for 5 km, and the plan shrank to one drone. Far units then lived on pulls, and any further fault or delay made them late.
 Old frames also hid that a relay had died.
 
-**Fix.** Only an uplink, a broadcast or a poll with a current time is evidence of a link or of a running unit. On an idle channel with fewer than 32 units, a range comes only from steady
+**Fix.** On an idle channel, only an uplink, a broadcast or a poll with a current time is evidence of a link or of a running unit. With fewer than 32 units, a range there comes only from steady
 links of signed frames. A range that is too short adds members, whose frames then correct it.
 
 | Simulation of that fleet, with the same replays and global stalls of up to 200 ms | Seeds with a late pair |
@@ -17,7 +17,8 @@ links of signed frames. A range that is too short adds members, whose frames the
 | Both rules, with relays killed and paused, and stalls of up to 280 ms | 2 of 28 new seeds, with 1 and 3 pairs |
 
 **Failed attempts.** Pinning the checker to a few cores changed nothing. The estimate of the radio's queue was suspected, but stalls alone made no pair late.
-Signed ranges on every idle channel recruited forwarders under loss among 48 units, and cut a chain with slots of 10 s.
+Signed ranges on every idle channel recruited forwarders under loss among 48 units, and cut a chain with slots of 10 s. Current frames on a busy channel too
+raised the late pairs of `staggered-start` from a mean of 390 to 680 in six seeds.
 
 **Cost.** A small fleet has more members in its first seconds.
 

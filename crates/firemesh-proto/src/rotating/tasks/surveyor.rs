@@ -94,11 +94,11 @@ impl Link {
 
 impl Surveyor {
     /// Only a frame with a current time is evidence of a link, and of a sender that still runs. A long
-    /// slot has too few frames to leave any out.
+    /// slot has too few frames to leave any out, and a busy channel delays real ones.
     pub fn observe_sender(&mut self, context: &Context, unit: UnitId, has_current_time: bool) {
         let now_ms = context.now_ms;
         self.get_link(unit).overheard_ms = now_ms;
-        if !has_current_time && !context.timing.has_long_slots() {
+        if !has_current_time && is_channel_prompt(context) {
             return;
         }
         if now_ms - std::mem::replace(&mut self.overheard_ms, now_ms) > ROUND_MS {
@@ -340,8 +340,7 @@ impl Surveyor {
             context.get_uptime_ms() < STARTUP_MS && self.joined_codes[0].is_none();
         // Among few units one replayed name moves the estimate, and a range that is too short costs
         // only idle airtime. Long slots have too few signed frames.
-        let needs_signed_range = context.load.idle_share > 0.0
-            && !context.timing.has_long_slots()
+        let needs_signed_range = is_channel_prompt(context)
             && context.planner.topology.known.count_ones(..) < MIN_OVERHEARD_RANGE_UNIT_COUNT;
         let is_round_start = context.time.slot == context.timing.to_first_slot(context.get_round());
         [0, 1].map(|kind| {
@@ -499,6 +498,11 @@ fn is_calm(context: &Context) -> bool {
     context.load.congestion < DISTURBED_CONGESTION
         && context.peers.frame_loss <= Some(MAX_REPLACEMENT_LOSS)
         && context.now_ms - context.joined_ms >= JOIN_MS
+}
+
+/// Returns whether each neighbour sends several frames a second, which do not wait for the air.
+fn is_channel_prompt(context: &Context) -> bool {
+    context.load.idle_share > 0.0 && !context.timing.has_long_slots()
 }
 
 fn get_kind_index(context: &Context, unit: UnitId) -> usize {
