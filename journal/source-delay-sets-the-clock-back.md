@@ -11,6 +11,7 @@ late, they hold an early run until its slot is next, unless their system clock c
 
 That was not enough for the prompt node of a late majority: on an IP radio it took the others' lag for a queue, and sent two frames a
 second. A receipt now bounds a broadcast's wait by its round trip. Moving a quarter of the excess each time took 25 s; two receipts now move all of it.
+One peer's receipts come only once in many rounds, so the first lag of 200 ms or more also applies to the other peers, until their frames show a lower one.
 
 A follower gives its correction up after 2 s behind a majority. With 7 s, random mixes of faults took up to 14.5 s to end.
 

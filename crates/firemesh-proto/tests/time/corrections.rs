@@ -408,6 +408,21 @@ fn node_that_restarts_before_a_correction_states_true_ages() {
     assert_shows_last_position(&mesh, 0, 200);
 }
 
+/// Known issue: an insider's false time correction. The neighbours send the shift that an insider would.
+#[test]
+#[should_panic(expected = "4 states")]
+fn neighbour_alone_cannot_overstate_the_age_of_a_silent_unit() {
+    let mut mesh = correct_mesh_with_silent_unit(0, 12);
+    set_errors(&mut mesh, -3000);
+    mesh.run_for(20);
+    set_errors(&mut mesh, 0);
+    (0..3).for_each(|index| mesh.start_node(index));
+    mesh.run_for(10);
+    mesh.start_node(4);
+    mesh.run_for(10);
+    mesh.assert_age_is_true(4, 3, 200);
+}
+
 /// Known issue: a restart between a wrong time and its correction.
 #[test]
 #[should_panic(expected = "0 states")]

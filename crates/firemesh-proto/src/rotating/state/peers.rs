@@ -15,6 +15,8 @@ use crate::rotating::wire::broadcast::{Broadcast, REPORT_COUNT};
 const RETENTION_MS: Ms = 10_000;
 /// How far behind a sender's clock is taken to be at most, until its frames show otherwise.
 const INITIAL_OFFSET_MS: Ms = 10;
+/// A clock that a round trip shows to be this far behind has a late position source.
+const LATE_SOURCE_MS: Ms = 200;
 /// A sender that is further ahead does not stay so.
 const MAX_LEAD_MS: Ms = 100;
 const MAX_DELAY_MS: Ms = 300;
@@ -74,6 +76,8 @@ pub struct Peers {
     peers: Vec<Peer>,
     /// By unit: the least difference between this node's time and a frame's, which is the clocks' offset.
     min_offsets_ms: Vec<Ms>,
+    /// The offset of the units whose frames have shown no lower one.
+    initial_offset_ms: Ms,
     /// The chance that a frame arrives if its sender found the dwell clear, and if it did not.
     pub delivery_ratios: [f64; 2],
     /// The samples of each so far.
@@ -164,6 +168,7 @@ impl Peers {
         Self {
             peers: Vec::new(),
             min_offsets_ms: Vec::new(),
+            initial_offset_ms: INITIAL_OFFSET_MS,
             delivery_ratios: [if is_channel_slow { 0.93 } else { 0.9 }, 0.3],
             sample_counts: [0.0; 2],
             delay_ms: 0,
@@ -263,7 +268,7 @@ impl Peers {
         }
         if self.min_offsets_ms.len() <= unit.to_index() {
             self.min_offsets_ms
-                .resize(unit.to_index() + 1, INITIAL_OFFSET_MS);
+                .resize(unit.to_index() + 1, self.initial_offset_ms);
         }
         let min_offset_ms = &mut self.min_offsets_ms[unit.to_index()];
         // The sender was ahead, and one of the two clocks has been corrected.
@@ -328,6 +333,12 @@ impl Peers {
         peer.round_trip = (departed_ms, excess_ms - confirmed_ms);
         peer.delay_ms -= confirmed_ms;
         self.min_offsets_ms[unit.to_index()] += confirmed_ms;
+        // Other sources are likely as late, and each peer's receipts come only once in many rounds.
+        if confirmed_ms >= LATE_SOURCE_MS && self.initial_offset_ms == INITIAL_OFFSET_MS {
+            self.initial_offset_ms = self.min_offsets_ms[unit.to_index()];
+            // Each peer's next frame lowers an offset that is too high.
+            self.min_offsets_ms.fill(self.initial_offset_ms);
+        }
     }
 
     /// Returns how long a frame of `unit` has waited, if this node's time is `offset_ms` past the frame's.
