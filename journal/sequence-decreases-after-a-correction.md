@@ -10,4 +10,4 @@ and condition, and a null `sequence`.
 
 **Cost.** After a shared error of an hour, `sequence` is null for an hour, so a client must judge freshness by `age_ms`. Each copy in the picture file grows by 16 bytes.
 
-**Tests.** `sequence_number_does_not_decrease_after_a_correction` in `firemesh-node/tests/stored_ages.rs`, and `last_entries_are_read_back_in_their_own_incident_only`.
+**Tests.** `picture_has_no_lower_sequence_after_a_correction_or_a_restart`, `sequence_number_does_not_decrease_after_a_correction` in `firemesh-node/tests/stored_ages.rs`, and `last_entries_are_read_back_in_their_own_incident_only`.

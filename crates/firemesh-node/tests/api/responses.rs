@@ -9,7 +9,7 @@ use firemesh_interop::time::parse_time;
 use firemesh_node::alerts::{AlertChange, AlertEvaluator, AlertKind};
 use firemesh_node::api::{Condition, Picture};
 use firemesh_node::tracks::MAX_TRACK_POINT_COUNT;
-use firemesh_types::{FeedEvent, Trust, UnitId};
+use firemesh_types::{FeedEvent, PictureEntry, Trust, UnitId};
 use serde_json::{Value, json};
 
 use crate::Server;
@@ -352,4 +352,31 @@ fn subscriber_gets_each_transition_without_any_request() {
         state.apply_event(&FeedEvent::Shown(entry));
     });
     assert_eq!(receive_transition(), (AlertChange::Cleared, callsigns));
+}
+
+#[test]
+fn picture_has_no_lower_sequence_after_a_correction_or_a_restart() {
+    let server = Server::start(2, "").unwrap();
+    let entry = (server.node).read_state(|state| state.units[1].as_ref().unwrap().entry.unwrap());
+    let (sequence, profile) = (
+        entry.sequence,
+        (server.node).read_state(|state| (*state.units[1].as_ref().unwrap().profile).clone()),
+    );
+    for is_restarted in [false, true] {
+        for (sequence, expected) in [(sequence - 1, None), (sequence, Some(sequence))] {
+            server.node.update_state(|state| {
+                if is_restarted {
+                    state.units[1] = None;
+                    (state.stored_max_sequences).insert(UnitId(1), entry.sequence);
+                    state.apply_event(&FeedEvent::Enrolled(profile.clone()));
+                }
+                state.apply_event(&FeedEvent::Shown(PictureEntry { sequence, ..entry }));
+            });
+            let unit = &server.get_json("/v1/picture")["units"][1];
+            assert_eq!(
+                (unit["id"].as_u64(), unit["sequence"].as_u64()),
+                (Some(1), expected)
+            );
+        }
+    }
 }
