@@ -21,3 +21,5 @@ Never overruling half of the senders. It saved none of 40 new seeds, and made si
 Counting no agreement while live units are late left 4 of 30 seeds failing against 7, and its cost in a full fleet was not measured.
 
 **Tests.** `a_brief_agreement_after_a_long_disagreement_releases_no_head`, `nodes_that_are_cut_off_together_wait_for_newer_heads`, and `neighbours_that_all_lack_a_head_do_not_confirm_an_older_one` as an expected failure.
+
+Seed 128 of `an_objector_is_not_overruled_while_congestion_prevents_requests` is among the seeds that fail since links count every frame on a busy channel. It is marked as an expected failure too.

@@ -44,3 +44,5 @@ With their own seeds, `ip-radio-600` went from 608 late pairs to 0, `crash-600` 
 - **`ip-radio-600`:** in seeds with 8 or 9 members, congestion passes 4, and origins then replace no lost run.
 - **`power-on-600`** and the small fleets in `regressions/`: a region without a working member takes 1 to 2 s to pull from another holder.
 - **`mutual-aid-600`** and **`grounded-600`** [exceed the channel](../docs/protocol.md#airtime). The enrolment takes 25 s where its floor is 6.3.
+- **The cost of the fixes between 85ba515 and baf1795**, on the scenarios' own seeds and not traced to single changes: `terrain-600` rose from 4.4 to 6.6 million late pairs, `mutual-aid-600` from 2.8 to 3.7 million,
+  `rogues-600` from 183,277 to 363,408, `hard-heal-600` from 70,271 to 101,897 and `power-on-600` from 7,052 to 14,444. They include the inventories that mark hidden forks.

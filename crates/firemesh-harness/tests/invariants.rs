@@ -196,9 +196,11 @@ fn nodes_that_start_with_empty_disks_need_no_more_bytes_than_current_ones() {
     assert_at_most(compute_load(&log), 1.25 * compute_load(&UNDISTURBED.1));
     // The killed units are silent until they sign again, so their last updates are due.
     let is_last_update = |&(unit, fix_ms): &(UnitId, UnixMs)| {
-        log.iter_window(0..TROUBLE_S.end - 1)
-            .filter(|sent| sent.unit == unit)
-            .all(|sent| sent.time_ms < fix_ms + MAX_SIGNATURE_INTERVAL_MS)
+        fix_ms <= TROUBLE_S.start * 1000
+            && log
+                .iter_window(0..TROUBLE_S.end - 1)
+                .filter(|sent| sent.unit == unit)
+                .all(|sent| sent.time_ms < fix_ms + MAX_SIGNATURE_INTERVAL_MS)
     };
     for (time_ms, updates) in &log.old_bundles {
         assert!(

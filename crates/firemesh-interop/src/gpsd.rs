@@ -101,7 +101,7 @@ impl GpsdDecoder {
                 self.receiver.no_fix_time_ms = epoch.fix.is_none().then_some(epoch.time_ms);
             }
             // Whichever device sent them, these may be about the one that is read.
-            if self.receiver.sentences.has_other_datum() {
+            if self.receiver.sentences.take_new_other_datum() {
                 self.datum_confirmation.restart(true);
             }
             self.receiver.has_new_2d_gsa |= self.receiver.sentences.take_2d_gsa();
@@ -171,6 +171,10 @@ impl GpsdDecoder {
         }
         let is_height_assumed = if receiver.shared_report_count > 0 {
             receiver.shared_report_count -= 1;
+            // What the other device sent after its last report must not count as this one's.
+            if receiver.shared_report_count == 0 {
+                receiver.sentences = NmeaDecoder::default();
+            }
             matches!(receiver.used_satellite_count, Some(1..=3))
                 || (receiver.last_2d_time_ms.zip(time_ms)).is_some_and(|(last_ms, now_ms)| {
                     now_ms.abs_diff(last_ms) <= SHARED_2D_TIMEOUT_MS

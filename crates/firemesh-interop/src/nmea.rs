@@ -44,6 +44,10 @@ pub struct NmeaDecoder {
     has_dtm: bool,
     has_pgrmm: bool,
     datum_confirmation: DatumConfirmation,
+    /// Pending while `datum` is another than WGS 84. A receiver that is set to WGS 84 may stop declaring it.
+    datum_timeout: DatumConfirmation,
+    /// Whether another datum has been declared, until that is taken.
+    has_new_other_datum: bool,
     /// From the latest VTG, until it is taken.
     vtg_velocity_mps: Option<[f64; 2]>,
     /// In the order of [`Observation::parts`].
@@ -117,9 +121,13 @@ impl NmeaDecoder {
             self.has_3d_geometry = sentence_type == Some("GSA")
                 && (self.has_3d_geometry || sentence.has_3d_geometry());
             match sentence_type {
-                Some("DTM") => (self.datum, self.has_dtm) = (sentence.convert_dtm(), true),
+                Some("DTM") => {
+                    self.has_dtm = true;
+                    self.set_datum(sentence.convert_dtm());
+                }
                 Some("RMM") if sentence.get_field(0) == "PGRMM" && !self.has_dtm => {
-                    (self.datum, self.has_pgrmm) = (sentence.convert_pgrmm(), true);
+                    self.has_pgrmm = true;
+                    self.set_datum(sentence.convert_pgrmm());
                 }
                 Some("GSA") => {
                     self.has_2d_gsa |= sentence.get_field(2) == "2" && !self.has_3d_geometry;
@@ -179,6 +187,10 @@ impl NmeaDecoder {
         std::mem::take(&mut self.has_2d_gsa)
     }
 
+    pub(crate) fn take_new_other_datum(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_other_datum)
+    }
+
     pub(crate) fn has_other_datum(&self) -> bool {
         !matches!(self.datum, Datum::Wgs84)
     }
@@ -186,6 +198,12 @@ impl NmeaDecoder {
     /// Returns whether the latest sentences say that the height is held, and not measured.
     pub(crate) fn is_height_assumed(&self) -> bool {
         self.is_fix_3d == Some(false) || self.has_too_few_satellites
+    }
+
+    fn set_datum(&mut self, datum: Datum) {
+        self.datum = datum;
+        self.has_new_other_datum |= self.has_other_datum();
+        self.datum_timeout.restart(self.has_other_datum());
     }
 
     fn push_position(&mut self, sentence: &Sentence<'_>, epochs: &mut Vec<ReceiverEpoch>) {
@@ -209,6 +227,10 @@ impl NmeaDecoder {
         }
         if !observation.is_invalid {
             (self.datum_confirmation).count_position(observation.time_of_day_ms);
+            (self.datum_timeout).count_position(observation.time_of_day_ms);
+        }
+        if self.has_other_datum() && !self.datum_timeout.is_pending() {
+            (self.datum, self.has_dtm, self.has_pgrmm) = (Datum::Wgs84, false, false);
         }
         match self.datum {
             Datum::Wgs84 => observation.is_invalid |= self.datum_confirmation.is_pending(),

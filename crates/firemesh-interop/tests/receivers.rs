@@ -939,6 +939,50 @@ fn positions_await_the_datum_after_a_reconnection() {
     }
 }
 
+#[test]
+fn datum_that_is_no_longer_declared_expires_on_an_open_link() {
+    let (mut nmea, mut gpsd) = (NmeaDecoder::default(), GpsdDecoder::default());
+    let (mut nmea_longitudes_deg, mut gpsd_fix_seconds) = (Vec::new(), Vec::new());
+    for second in 0..110 {
+        let dtm = [5, 35].contains(&second).then_some(NAD27_DTM);
+        for body in dtm.into_iter().chain([GGA, RMC]) {
+            let line = append_checksum(retime_sentence(body, second * 1000).as_bytes());
+            let epochs = nmea.decode_line(&line).into_iter();
+            nmea_longitudes_deg.extend(epochs.map(|epoch| epoch.epoch.fix.unwrap().longitude_deg));
+            gpsd.decode_line(&line);
+        }
+        let report = format_tpv(second * 1000).replace('}', r#","speed":0}"#);
+        let epochs = gpsd.decode_line(report.as_bytes()).into_iter();
+        gpsd_fix_seconds.extend(epochs.filter_map(|epoch| epoch.epoch.fix.map(|_| second)));
+    }
+    let is_converted = |second: usize| nmea_longitudes_deg[second] != nmea_longitudes_deg[1];
+    assert!((6..99).all(is_converted));
+    assert!(!(101..109).any(is_converted));
+    gpsd_fix_seconds.retain(|second| *second > 5);
+    assert_eq!(gpsd_fix_seconds, Vec::from_iter(100..110));
+}
+
+#[test]
+fn gpsd_forgets_the_sentences_of_an_unplugged_receiver() {
+    let mut decoder = GpsdDecoder::default();
+    let mut last_fix = None;
+    for second in 0..50 {
+        if second == 5 {
+            decoder.decode_line(br#"{"class":"TPV","device":"/dev/b","mode":1}"#);
+            decoder.decode_line(&append_checksum(b"GPGSA,A,1,,,,,,,,,,,,,,,"));
+        }
+        for body in [GGA, RMC] {
+            let line = append_checksum(retime_sentence(body, second * 1000).as_bytes());
+            decoder.decode_line(&line);
+        }
+        let report = format_tpv(second * 1000).replace('}', r#","speed":0}"#);
+        for epoch in decoder.decode_line(report.as_bytes()) {
+            last_fix = epoch.epoch.fix;
+        }
+    }
+    assert!(last_fix.unwrap().altitude_hae_m.is_some());
+}
+
 /// Known issue: "A datum that is not yet declared".
 #[test]
 #[should_panic(expected = "a NAD27 position counted as WGS 84")]
