@@ -9,4 +9,7 @@ the correction. It read the crew 20 s too young, and passed that on.
 
 **Cost.** Such a head reads too old until they answer. A [stored head](older-head-replaced-a-shifted-one.md) still gets no shift.
 
-**Test.** `node_that_starts_before_a_correction_states_true_ages`.
+**Regression.** Another model found that an older update then replaced such a head, and moved a crew 100 m back. Its shift now supersedes every earlier slot of its key.
+
+**Tests.** `node_that_starts_before_a_correction_states_true_ages`, `older_update_does_not_replace_a_head_that_was_fetched_before_a_correction`, and
+`head_that_was_fetched_before_a_correction_keeps_its_true_age` as an expected failure.

@@ -394,6 +394,44 @@ fn node_that_starts_before_a_correction_states_true_ages() {
     }
 }
 
+/// Unit 3 falls silent under the true time. Node 4 fetches its last update under a time that is
+/// ahead, and is its only holder when node 2 returns with an older one.
+fn return_older_holder_after_a_correction() -> (Mesh, firemesh_types::UpdateHash) {
+    let mut mesh = Mesh::start(5, |nodes| {
+        (nodes.iter_mut()).for_each(|node| node.picture_file = Some(BTreeMap::new()));
+    });
+    mesh.kill_node(4);
+    mesh.nodes[2].partition = 1;
+    mesh.run_for(10);
+    mesh.kill_node(3);
+    mesh.run_for(8);
+    let last_hash = mesh.nodes[0].entries[&3].hash;
+    set_errors(&mut mesh, 60_000);
+    mesh.run_for(10);
+    mesh.start_node(4);
+    mesh.run_for(30);
+    (0..2).for_each(|index| mesh.kill_node(index));
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    mesh.nodes[2].partition = 0;
+    mesh.run_for(20);
+    (mesh, last_hash)
+}
+
+#[test]
+fn older_update_does_not_replace_a_head_that_was_fetched_before_a_correction() {
+    let (mesh, last_hash) = return_older_holder_after_a_correction();
+    assert_eq!(mesh.nodes[4].entries[&3].hash, last_hash);
+}
+
+/// Known issue: a start during a time that was ahead.
+#[test]
+#[should_panic(expected = "4 states")]
+fn head_that_was_fetched_before_a_correction_keeps_its_true_age() {
+    let (mesh, _) = return_older_holder_after_a_correction();
+    mesh.assert_age_is_true(4, 3, 500);
+}
+
 /// Known issue: a restart during a time that was ahead.
 #[test]
 #[should_panic(expected = "0 states")]

@@ -17,6 +17,7 @@ use super::surveyor::Surveyor;
 use crate::common::mesh_clock::TimeSource;
 use crate::rotating::context::{Context, Received};
 use crate::rotating::parameters::*;
+use crate::rotating::state::ledger::Head;
 use crate::rotating::wire::item::{ItemId, compute_item_id, encode_bundle_item};
 use crate::{Output, StateFile};
 
@@ -140,7 +141,15 @@ impl CatchUp {
             .filter(|head| head.slot.max(head.received_slot) >= first_slot);
         let earlier = heads.clone().filter(|head| head.slot < first_slot);
         let units = Vec::from_iter(earlier.map(|head| head.key.unit));
-        let items = heads.map(|head| (head.item.id, head.item.bytes.clone(), head.first_slot));
+        // An earlier head may be of the true time, so its shift must not let an older run replace it.
+        let get_first_slot = |head: &Head| {
+            if head.slot < first_slot {
+                0
+            } else {
+                head.first_slot
+            }
+        };
+        let items = heads.map(|head| (head.item.id, head.item.bytes.clone(), get_first_slot(head)));
         let shifted = std::mem::take(&mut self.shifted_heads).into_iter();
         for (id, bytes, slot) in items.chain(shifted.map(|(id, bytes)| (id, bytes, 0))) {
             let other_slot = self.suspended_heads.get(&id).map_or(0, |(.., slot)| *slot);
