@@ -19,3 +19,7 @@ The tests are `unit_that_loses_its_state_signs_until_its_scheduled_rotation` and
 without GNSS stored no identity at all. Both copies now hold the identity in use and the waiting one, from the start on. The waiting one is in use if the new file's time is later than its own.
 The test is `waiting_identity_outlasts_the_file_of_a_later_rotation`. A file that is overwritten before any node has read it cannot be recovered, because the authority keeps no unit's secret.
 `identity_that_no_node_has_read_outlasts_the_file_of_a_later_rotation` is the expected failure.
+
+No rule at the node can close that gap. Its files are the same if the unread identity went to a second device, which is the unit until the later time.
+If the first device then signed with that key, sealed to its old one inside the later file, an honest key would be marked. If it used the later key early, it would silence the second device.
+Naming each file by its epoch would help only with a new installation procedure, and a copied directory would then sign with the earlier key.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use firemesh_log::{Authority, Record, decode_record_file};
+use firemesh_log::{Authority, MAX_PERIMETER_BYTES, Record, decode_record_file};
 use firemesh_proto::StateFile;
+use firemesh_proto::rotating::wire::record::PerimeterFrame;
 use firemesh_types::{FeedEvent, SigningState, Trust, UnitId};
 
 use crate::mesh::{Mesh, Node};
@@ -301,9 +302,7 @@ fn retired_node_without_unshared_records_offers_none() {
     assert!(mesh.nodes[3].record_byte_count - byte_count < 1000);
 }
 
-/// The known issue "A perimeter at a node that is retired and out of range".
 #[test]
-#[should_panic(expected = "the perimeter does not spread")]
 fn perimeter_spreads_from_a_node_that_did_not_know_of_its_retirement() {
     let mut mesh = Mesh::start(4);
     mesh.nodes[3].partition = 1;
@@ -320,6 +319,64 @@ fn perimeter_spreads_from_a_node_that_did_not_know_of_its_retirement() {
         mesh.nodes[0].get_perimeter_version().is_some(),
         "the perimeter does not spread"
     );
+}
+
+#[test]
+fn largest_perimeter_leaves_a_retired_node_after_a_restart_and_under_loss() {
+    for kind in [RadioKind::Udp, RadioKind::Hopping] {
+        for is_rotation in [false, true] {
+            let mut mesh = Mesh::start_on_radio(4, kind);
+            mesh.nodes[3].partition = 1;
+            let records = match is_rotation {
+                true => rotate_with_hop_key(&mut mesh, 15_000),
+                false => mesh.revoke_unit(3),
+            };
+            mesh.submit_records(0, &records);
+            let perimeter = mesh.authority.sign_perimeter(vec![1; MAX_PERIMETER_BYTES]);
+            mesh.submit_records(3, &[perimeter.unwrap()]);
+            mesh.run_for(20);
+            mesh.kill_node(3);
+            mesh.start_node(3);
+            (mesh.links, mesh.frame_loss) = (vec![[2, 3]], 0.4);
+            let is_spread = mesh.run_until(60, |nodes| nodes[0].get_perimeter_version().is_some());
+            assert!(is_spread, "{kind:?}, is_rotation: {is_rotation}");
+        }
+    }
+}
+
+#[test]
+fn large_perimeter_leaves_a_retired_node_that_still_has_the_hop_key() {
+    for kind in [RadioKind::Udp, RadioKind::Hopping] {
+        let mut mesh = Mesh::start_on_radio(4, kind);
+        mesh.nodes[3].partition = 1;
+        let (activation_ms, seed) = (mesh.get_unix_ms() + 3_600_000, mesh.make_seed());
+        let records = mesh.authority.revoke(&[UnitId(3)], activation_ms, &seed);
+        mesh.submit_records(0, &records.unwrap());
+        mesh.run_for(10);
+        let perimeter = mesh.authority.sign_perimeter(vec![1; MAX_PERIMETER_BYTES]);
+        mesh.submit_records(3, &[perimeter.unwrap()]);
+        (mesh.nodes[3].partition, mesh.frame_loss) = (0, 0.4);
+        let is_spread = mesh.run_until(30, |nodes| nodes[0].get_perimeter_version().is_some());
+        assert!(is_spread, "{kind:?}");
+    }
+}
+
+#[test]
+fn forged_requests_draw_no_perimeter_onto_the_fallback_key() {
+    let mut mesh = Mesh::start(2);
+    let perimeter = mesh.authority.sign_perimeter(vec![1; 5000]).unwrap();
+    mesh.nodes[0].partition = 1;
+    mesh.submit_records(0, &[perimeter]);
+    let request = PerimeterFrame::Request {
+        holder: UnitId(0),
+        missing_ids: Vec::new(),
+    };
+    let byte_count = mesh.nodes[0].record_byte_count;
+    for _ in 0..400 {
+        mesh.inject_frame(&request.encode(UnitId(1)));
+        mesh.run_step();
+    }
+    assert!(mesh.nodes[0].record_byte_count - byte_count < 500);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Takes the records that come in frames of their own, and brings the hop key to nodes that have
 //! missed it.
 
+pub mod perimeter_transfer;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use firemesh_types::{FrameType, KeyId, UnitId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use self::perimeter_transfer::{PerimeterTransfer, offer_perimeter};
 use super::records::{MAX_BLIND_OFFER_COUNT, offer_records_blindly};
 use super::suppression::Suppression;
 use super::surveyor::Surveyor;
@@ -22,7 +25,9 @@ use crate::rotating::parameters::*;
 use crate::rotating::state::contact::Contact;
 use crate::rotating::state::radio::Ticket;
 use crate::rotating::wire::key_request::KeyRequest;
-use crate::rotating::wire::record::{compute_record_tag, decode_record_body, encode_record_frame};
+use crate::rotating::wire::record::{
+    PerimeterFrame, compute_record_tag, decode_record_body, encode_record_frame,
+};
 
 /// For the announcements of the hop key's epoch.
 const EPOCH_SHARE: Share = Share {
@@ -59,6 +64,7 @@ pub struct KeySpread {
     stamp_refusals_ms: [Ms; STAMP_LEVEL_COUNT],
     /// The records with a credential that added nothing, so that a copy costs no second check.
     useless_ids: BTreeSet<u64>,
+    perimeter_transfer: PerimeterTransfer,
 }
 
 impl KeySpread {
@@ -80,6 +86,7 @@ impl KeySpread {
             stamp_budgets: [check_budget; STAMP_LEVEL_COUNT],
             stamp_refusals_ms: [NEVER; STAMP_LEVEL_COUNT],
             useless_ids: BTreeSet::new(),
+            perimeter_transfer: PerimeterTransfer::default(),
         }
     }
 
@@ -102,7 +109,18 @@ impl KeySpread {
         sender: UnitId,
         body: &[u8],
     ) -> Result<(), DropReason> {
-        let (bytes, credential) = decode_record_body(body)
+        let perimeter;
+        let record = match PerimeterFrame::decode(sender, body) {
+            Some(frame) => {
+                perimeter = (self.perimeter_transfer).handle_frame(context, sender, frame)?;
+                let Some(bytes) = &perimeter else {
+                    return Ok(());
+                };
+                Some((&bytes[..], 0))
+            }
+            None => decode_record_body(body),
+        };
+        let (bytes, credential) = record
             .filter(|(bytes, _)| bytes.len() >= MIN_RECORD_BYTES)
             .ok_or(DropReason::Malformed)?;
         let id = compute_record_id(bytes);
@@ -216,16 +234,22 @@ impl KeySpread {
             && (is_isolated && !directory.is_current(context.replica.get_own_key())
                 || (is_isolated || has_unconfirmed_submission)
                     && directory.has_early_replacement());
-        let due_ms = self
-            .window_due_ms
-            .get_or_insert_with(|| match may_offer || is_locked_out {
-                true => context.now_ms + context.replica.rng.random_range(5..WINDOW_SPREAD_MS),
-                false => Ms::MAX,
-            });
+        let has_perimeter_offer = contact.is_isolated(context.now_ms)
+            && !directory.is_current(context.replica.get_own_key())
+            && context.replica.records.get_digest().perimeter_version > 0;
+        let has_frames = may_offer || is_locked_out || has_perimeter_offer;
+        let due_ms = self.window_due_ms.get_or_insert_with(|| match has_frames {
+            true => context.now_ms + context.replica.rng.random_range(5..WINDOW_SPREAD_MS),
+            false => Ms::MAX,
+        });
         if context.is_due(*due_ms) {
             *due_ms = Ms::MAX;
+            if has_perimeter_offer {
+                offer_perimeter(context);
+            }
             match is_locked_out {
                 true => offer_records_blindly(context),
+                false if has_perimeter_offer && !may_offer => {}
                 false => offer_hop_key(context, surveyor, &mut self.announcement_budget),
             }
         }

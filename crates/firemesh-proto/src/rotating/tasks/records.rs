@@ -8,6 +8,7 @@ use firemesh_types::{FrameType, UnitId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::key_spread::perimeter_transfer::offer_perimeter;
 use crate::common::budget::Budget;
 use crate::common::records::{HeldRecord, RecordKind, compute_record_id};
 use crate::common::replica::{RecordError, Replica};
@@ -133,6 +134,23 @@ pub fn queue_perimeter(
     {
         return 0;
     }
+    let fragments = select_perimeter_fragments(context, record, request_ids);
+    let byte_count = fragments.iter().map(Vec::len).sum();
+    context.outbox.perimeter.fragments = fragments.into_iter().map(Arc::from).collect();
+    byte_count
+}
+
+pub fn get_perimeter(context: &Context) -> Option<HeldRecord> {
+    let mut records = context.replica.records.iter();
+    (records.find(|record| record.kind == RecordKind::Perimeter)).cloned()
+}
+
+/// Returns the fragments in `request_ids`, or all if it has none.
+pub fn select_perimeter_fragments(
+    context: &mut Context,
+    record: &HeldRecord,
+    request_ids: &[ItemId],
+) -> Vec<Vec<u8>> {
     let mut fragments = encode_record_fragments(context, record);
     let checksum = compute_item_id(&record.bytes);
     let is_requested = |bytes: &Vec<u8>| {
@@ -145,9 +163,7 @@ pub fn queue_perimeter(
     // An interrupted stream would otherwise repeat the same fragments.
     let start = context.replica.rng.random_range(0..fragments.len());
     fragments.rotate_left(start);
-    let byte_count = fragments.iter().map(Vec::len).sum();
-    context.outbox.perimeter.fragments = fragments.into_iter().map(Arc::from).collect();
-    byte_count
+    fragments
 }
 
 /// Queues the next fragment of the perimeter when it is due.
@@ -193,10 +209,14 @@ pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &
             (RecordKind::Perimeter, _) => own.perimeter_version > other.perimeter_version,
             _ => !replica.is_record_withheld(record.id),
         };
-    if own != other
-        && budget.has_balance(context.time.now)
-        && send_random_record(context, is_missing)
-    {
+    if own == other || !budget.has_balance(context.time.now) {
+        return;
+    }
+    let has_newer_perimeter = own.perimeter_version > other.perimeter_version;
+    if has_newer_perimeter {
+        offer_perimeter(context);
+    }
+    if send_random_record(context, is_missing) || has_newer_perimeter {
         budget.charge(1.0);
     }
 }
@@ -220,10 +240,9 @@ pub fn offer_records_blindly(context: &mut Context) {
         send_random_record(context, is_offered);
     }
     let replica = &context.replica;
-    let perimeter = (replica.records.iter()).find(|record| record.kind == RecordKind::Perimeter);
     if replica.directory.is_current(replica.get_own_key())
         && (replica.blind_offer_count).is_multiple_of(BLIND_PERIMETER_INTERVAL)
-        && let Some(record) = perimeter.cloned()
+        && let Some(record) = get_perimeter(context)
     {
         queue_perimeter(context, &record, &[]);
     }

@@ -1,8 +1,80 @@
 //! A frame with one record that the authority has signed, for a node that can use no other frame.
 
-use firemesh_types::UnitId;
+use firemesh_types::{KeyId, UnitId};
 
+use super::item::{Item, ItemId};
 use super::{FrameKind, Header, compute_mac};
+
+/// These replace a record's first byte, which is its version.
+const PERIMETER_OFFER: u8 = 0x82;
+const PERIMETER_REQUEST: u8 = 0x83;
+const PERIMETER_FRAGMENT: u8 = 0x84;
+const MAX_MISSING_ID_BYTES: usize = 64;
+
+/// A step in the transfer of a perimeter from a node whose broadcasts are dropped. Nothing authenticates it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PerimeterFrame<'a> {
+    /// `key` is the sender's.
+    Offer { key: KeyId, version: u32 },
+    /// Without `missing_ids`, it is for all fragments.
+    Request {
+        holder: UnitId,
+        missing_ids: Vec<ItemId>,
+    },
+    /// An encoded item.
+    Fragment(&'a [u8]),
+}
+
+impl<'a> PerimeterFrame<'a> {
+    pub fn encode(&self, sender: UnitId) -> Vec<u8> {
+        let kind = FrameKind::Record;
+        let mut frame = Header { kind, sender }.encode().to_vec();
+        match self {
+            Self::Offer { key, version } => {
+                frame.push(PERIMETER_OFFER);
+                frame.extend(key.epoch.to_be_bytes());
+                frame.extend(version.to_be_bytes());
+            }
+            Self::Request {
+                holder,
+                missing_ids,
+            } => {
+                frame.push(PERIMETER_REQUEST);
+                frame.extend(holder.0.to_be_bytes());
+                frame.extend(missing_ids.iter().flat_map(|id| id.to_be_bytes()));
+            }
+            Self::Fragment(item) => {
+                frame.push(PERIMETER_FRAGMENT);
+                frame.extend(*item);
+            }
+        }
+        frame
+    }
+
+    /// `body` follows the header. Returns `None` for any other record frame.
+    pub fn decode(sender: UnitId, body: &'a [u8]) -> Option<Self> {
+        match body {
+            [PERIMETER_OFFER, high, low, version @ ..] => Some(Self::Offer {
+                key: KeyId {
+                    unit: sender,
+                    epoch: u16::from_be_bytes([*high, *low]),
+                },
+                version: u32::from_be_bytes(version.try_into().ok()?),
+            }),
+            [PERIMETER_REQUEST, high, low, ids @ ..] if ids.len() <= MAX_MISSING_ID_BYTES => {
+                let (ids, rest) = ids.as_chunks();
+                rest.is_empty().then(|| Self::Request {
+                    holder: UnitId(u16::from_be_bytes([*high, *low])),
+                    missing_ids: ids.iter().copied().map(ItemId::from_be_bytes).collect(),
+                })
+            }
+            [PERIMETER_FRAGMENT, item @ ..] => {
+                matches!(Item::decode(item)?, Item::Fragment(_)).then_some(Self::Fragment(item))
+            }
+            _ => None,
+        }
+    }
+}
 
 /// `credential` earns the record a signature check during a flood. It is a work stamp, the result
 /// of [`compute_record_tag`], or zero.
