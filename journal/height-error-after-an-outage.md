@@ -7,5 +7,5 @@ Found by a model that did not write the code, on unchanged nodes. It was a regre
 - **Cause:** The drift expired with the receiver's status and restarted from one sample, and rejected samples moved it.
 - **Fix:** The drift outlasts outages and reconnections, and a sample counts for at most 1 s. Rejected samples move only a candidate, which is adopted if they last.
   The corrected height always lies between the two sources.
-- **Limit:** The first difference after the node's start counts as the drift, so a receiver's error at that time is signed, as it is from NMEA.
+- **See also:** [the same at a start](height-error-at-the-start.md).
 - **Tests:** `receiver_error_after_an_outage_leaves_the_height_unknown`, `height_is_right_as_soon_as_both_sources_agree`.

@@ -145,7 +145,11 @@ fn decode_altitudes_m(
 fn drift_of_the_height_estimate_is_removed_without_a_step() {
     for up_m in (-120..=120).map(f64::from) {
         let expected_m = (up_m.abs() <= 100.0).then_some(967.0 + up_m);
-        assert_eq!(decode_altitudes_m(400, |_| vec![up_m]), [expected_m; 2]);
+        let altitudes_m = decode_altitudes_m(20_400, |_| vec![up_m]);
+        let unconfirmed_count = if up_m.abs() <= 20.0 { 0 } else { 100 };
+        let mut expected_m = [expected_m; 102];
+        expected_m[..unconfirmed_count].fill(None);
+        assert_eq!(altitudes_m, expected_m, "{up_m} m");
     }
     // A drift of 90 m in an hour.
     let altitudes_m = decode_altitudes_m(3_600_000, |ms| vec![f64::from(ms) / 40_000.0]);
@@ -200,6 +204,48 @@ fn height_is_right_as_soon_as_both_sources_agree() {
 }
 
 #[test]
+fn receiver_error_at_the_start_leaves_the_height_unknown() {
+    for error_m in [-60.0, 25.0, 60.0] {
+        let altitudes_m =
+            decode_altitudes_m(30_000, |ms| vec![if ms < 15_000 { error_m } else { 0.0 }]);
+        assert_eq!(altitudes_m[..75], [None; 75]);
+        assert_eq!(altitudes_m[75..], [Some(967.0); 75]);
+    }
+}
+
+#[test]
+fn agreement_after_a_drift_counts_only_if_the_estimate_moved() {
+    // The estimate is 60 m high for 30 s. Then it is reset, or the receiver becomes as wrong.
+    for (outage_ms, later_error_mm, expected_m) in [
+        (0, 0, Some(967.0)),
+        (12_000, 0, Some(967.0)),
+        (0, 60_000, None),
+        (12_000, 60_000, None),
+    ] {
+        let mut decoder = MavlinkDecoder::new(1);
+        let mut decode_altitude_m = |elapsed_ms, estimate_error_mm, receiver_error_mm| {
+            let mut raw = make_raw(elapsed_ms);
+            raw.alt += receiver_error_mm;
+            raw.alt_ellipsoid += receiver_error_mm;
+            let mut messages = [MavMessage::GPS_RAW_INT(raw), make_estimate(elapsed_ms)];
+            if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[1] {
+                estimate.alt += estimate_error_mm;
+            }
+            let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+            epoch.fix.unwrap().altitude_hae_m
+        };
+        let drifted_m =
+            Vec::from_iter((0..150).map(|index| decode_altitude_m(index * 200, 60_000, 0)));
+        assert_eq!(drifted_m[149], Some(967.0));
+        for elapsed_ms in (30_000..40_000).step_by(200) {
+            let altitude_m =
+                decode_altitude_m(elapsed_ms + outage_ms, later_error_mm, later_error_mm);
+            assert_eq!(altitude_m, expected_m, "at {elapsed_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn median_of_two_receivers_and_the_estimate_is_signed() {
     for (offsets_m, expected_m) in [
         ([110.0, 0.0], 967.0),
@@ -207,8 +253,10 @@ fn median_of_two_receivers_and_the_estimate_is_signed() {
         ([-5.0, 5.0], 967.0),
         ([-42.0, -38.0], 929.0),
     ] {
-        let altitudes_m = decode_altitudes_m(200, |_| offsets_m.to_vec());
-        assert_eq!(altitudes_m, [Some(expected_m)], "{offsets_m:?}");
+        let altitudes_m = decode_altitudes_m(20_200, |_| offsets_m.to_vec());
+        let first_m = (offsets_m[1].abs() <= 20.0).then_some(expected_m);
+        assert_eq!(altitudes_m[0], first_m, "{offsets_m:?}");
+        assert_eq!(altitudes_m[100], Some(expected_m), "{offsets_m:?}");
     }
 }
 

@@ -10,6 +10,21 @@ const MAX_HEIGHT_ERROR_M: f64 = 20.0;
 const TIME_CONSTANT: Duration = Duration::from_secs(20);
 /// The first sample after an outage counts for no longer than this.
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The estimate has been reset if it moved this much further than the receiver's height did.
+const MIN_RESET_STEP_M: f64 = MAX_HEIGHT_ERROR_M / 2.0;
+
+/// The sea-level heights of the two sources at one time.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct HeightPair {
+    pub estimate_m: f64,
+    pub receiver_m: f64,
+}
+
+impl HeightPair {
+    pub fn compute_difference_m(self) -> f64 {
+        self.estimate_m - self.receiver_m
+    }
+}
 
 /// Each value is a height of the estimate above one receiver's.
 #[derive(Clone, Copy, Debug)]
@@ -19,33 +34,53 @@ pub(super) struct HeightDrift {
     drift_m: f64,
     /// `drift_m` with the samples that were rejected since. It is adopted if they last.
     candidate_m: f64,
+    accepted_heights: HeightPair,
+    /// How much longer a first difference must last, because it may be the receiver's error.
+    unconfirmed_duration: Duration,
 }
 
 impl HeightDrift {
-    pub fn new(now: Monotonic, sample_m: f64) -> Self {
+    pub fn new(now: Monotonic, heights: HeightPair) -> Self {
+        let sample_m = heights.compute_difference_m();
         Self {
             sampled_at: now,
             latest_sample_m: sample_m,
             drift_m: sample_m,
             candidate_m: sample_m,
+            accepted_heights: heights,
+            unconfirmed_duration: TIME_CONSTANT,
         }
     }
 
-    /// Returns whether `sample_m` agrees with the drift. `margin_m` widens the tolerance.
-    pub fn accept_sample(&mut self, now: Monotonic, sample_m: f64, margin_m: f64) -> bool {
+    /// Returns whether `heights` agree with the drift. `margin_m` widens the tolerance.
+    pub fn accept_sample(&mut self, now: Monotonic, heights: HeightPair, margin_m: f64) -> bool {
+        let sample_m = heights.compute_difference_m();
+        let agrees_with =
+            |drift_m: f64| (sample_m - drift_m).abs() <= MAX_HEIGHT_ERROR_M + margin_m;
+        // Agreement alone shows no reset, because a receiver's error may equal the drift.
+        let is_reset = agrees_with(0.0)
+            && (heights.estimate_m - self.accepted_heights.estimate_m).abs()
+                > (heights.receiver_m - self.accepted_heights.receiver_m).abs() + MIN_RESET_STEP_M;
+        if !agrees_with(self.drift_m) && (is_reset || !self.unconfirmed_duration.is_zero()) {
+            *self = Self::new(now, heights);
+        }
         let interval = (now - self.sampled_at).min(MAX_SAMPLE_INTERVAL);
         let decay = (-interval.div_duration_f64(TIME_CONSTANT)).exp();
         let filtered_m =
             [self.drift_m, self.candidate_m].map(|old_m| sample_m + (old_m - sample_m) * decay);
-        let accepted_m = (filtered_m.into_iter())
-            .find(|drift_m| (sample_m - drift_m).abs() <= MAX_HEIGHT_ERROR_M + margin_m);
+        let accepted_m = filtered_m.into_iter().find(|&drift_m| agrees_with(drift_m));
         *self = Self {
             sampled_at: now,
             latest_sample_m: sample_m,
             drift_m: accepted_m.unwrap_or(self.drift_m),
             candidate_m: accepted_m.unwrap_or(filtered_m[1]),
+            accepted_heights: accepted_m.map_or(self.accepted_heights, |_| heights),
+            unconfirmed_duration: match self.drift_m.abs() <= MAX_HEIGHT_ERROR_M + margin_m {
+                true => Duration::ZERO,
+                false => self.unconfirmed_duration.saturating_sub(interval),
+            },
         };
-        accepted_m.is_some()
+        accepted_m.is_some() && self.unconfirmed_duration.is_zero()
     }
 
     /// Returns what to subtract from the estimate. The result lies between the two sources' heights,

@@ -14,7 +14,7 @@ use mavlink::dialects::common::{
     MavMessage, SYSTEM_TIME_DATA,
 };
 
-use super::height_drift::HeightDrift;
+use super::height_drift::{HeightDrift, HeightPair};
 use super::is_from_autopilot;
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_m, is_plausible};
 
@@ -95,16 +95,21 @@ impl GnssStatus {
         );
         let speed_mps =
             (measurement.speed_mps).unwrap_or(to_mps(estimate.vx).hypot(to_mps(estimate.vy)));
-        let height_error_m = to_metres(estimate.alt) - measurement.altitude_msl_m;
+        let heights = HeightPair {
+            estimate_m: to_metres(estimate.alt),
+            receiver_m: measurement.altitude_msl_m,
+        };
         if !is_within_tolerance(distance_m, MAX_ESTIMATE_ERROR_M, speed_mps) {
             self.dimension_count = 0;
         } else if self.dimension_count == 3 {
             let climb_mps = to_mps(estimate.vz);
-            let is_height_confirmed =
-                is_within_tolerance(height_error_m, MAX_HEIGHT_DRIFT_M, climb_mps)
-                    && height_drift
-                        .get_or_insert(HeightDrift::new(now, height_error_m))
-                        .accept_sample(now, height_error_m, climb_mps.abs() * age_s);
+            let is_height_confirmed = is_within_tolerance(
+                heights.compute_difference_m(),
+                MAX_HEIGHT_DRIFT_M,
+                climb_mps,
+            ) && height_drift
+                .get_or_insert(HeightDrift::new(now, heights))
+                .accept_sample(now, heights, climb_mps.abs() * age_s);
             if !is_height_confirmed {
                 self.dimension_count = 2;
             }
