@@ -15,6 +15,16 @@ use crate::receiver::{Receiver, format_epoch};
 
 #[test]
 fn alert_that_ended_while_the_node_was_down_is_cancelled() {
+    assert_cancellation_after_restart("");
+}
+
+#[test]
+fn alert_of_a_kind_that_is_no_longer_sent_is_cancelled() {
+    assert_cancellation_after_restart("output.cot.alert_kinds = []");
+}
+
+/// The second boot has `added_config` too.
+fn assert_cancellation_after_restart(added_config: &str) {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let receivers = [OUTSIDE_MINUTES, INSIDE_MINUTES].map(Receiver::start_stationary);
     let config = format!(
@@ -57,6 +67,7 @@ fn alert_that_ended_while_the_node_was_down_is_cancelled() {
     charlie.wait_for_unit("Charlie", STARTUP_TIMEOUT, |unit| {
         unit.latitude_deg < 44.0 + 4.0 / 60.0
     });
+    let config = format!("{config}\n{added_config}");
     let _alpha = fleet.start_configured_node("units/0000-alpha", &config);
     wait_for_type("b-a-o-can");
 }

@@ -68,22 +68,32 @@ impl AlertStream {
 
     /// Counts earlier alerts as sent, so that those which are not active get cancelled. Only a
     /// node that can judge may call it.
-    fn adopt_earlier_alerts(&mut self, source: &EventSource, now: Instant) {
+    fn adopt_earlier_alerts(&mut self, source: &EventSource, report: &AlertReport, now: Instant) {
         let mut adopted = Vec::new();
         source.handle.read_state(|state| {
             let receiver = self.earlier_alert_receiver.as_ref();
             if let Some(alerts) = receiver.and_then(|receiver| receiver.try_recv().ok()) {
                 self.earlier_alerts = alerts;
-                // Other kinds were never sent, and may be active at the client from another node.
-                (self.earlier_alerts).retain(|alert| source.alert_kinds.contains(&alert.kind));
-                adopted.extend(IncompleteReason::ALL.map(|gap| convert_gap(gap, state.own_unit)));
+                if !source.alert_kinds.is_empty() {
+                    adopted
+                        .extend(IncompleteReason::ALL.map(|gap| convert_gap(gap, state.own_unit)));
+                }
             }
             let is_heard = |id: &UnitId| {
                 (state.units.get(id.to_index()).and_then(Option::as_ref))
                     .is_some_and(|unit| unit.entry.is_some())
             };
-            let alerts =
-                (self.earlier_alerts).extract_if(.., |alert| alert.unit_ids.iter().all(is_heard));
+            // The earlier boot may have sent a kind that this one leaves out. Such an alert is
+            // cancelled only once it has ended, because another node may be sending it.
+            let is_active_and_filtered = |alert: &Alert| {
+                !source.alert_kinds.contains(&alert.kind)
+                    && (report.alerts.iter().flatten()).any(|active| {
+                        (active.kind, &active.unit_ids) == (alert.kind, &alert.unit_ids)
+                    })
+            };
+            let alerts = self.earlier_alerts.extract_if(.., |alert| {
+                alert.unit_ids.iter().all(is_heard) && !is_active_and_filtered(alert)
+            });
             adopted.extend(alerts.map(|alert| (locate_alert(&alert), convert_alert(&alert))));
         });
         for (location, alert) in adopted {
@@ -94,12 +104,9 @@ impl AlertStream {
 
     /// Call it about once a second.
     pub fn encode_due_events(&mut self, source: &EventSource) -> Vec<String> {
-        if source.alert_kinds.is_empty() {
-            return Vec::new();
-        }
         let (now, report) = (Instant::now(), source.alerts.build_report());
         if report.incomplete_reasons.is_empty() {
-            self.adopt_earlier_alerts(source, now);
+            self.adopt_earlier_alerts(source, &report, now);
         }
         let mut active_alerts: BTreeMap<_, _> = (list_alerts(source, &report).into_iter())
             .map(|(location, alert)| (alert.id.clone(), (location, alert)))
@@ -166,6 +173,9 @@ impl SentAlert {
 
 /// Returns each alert with its location.
 fn list_alerts(source: &EventSource, report: &AlertReport) -> Vec<(Location, CotAlert)> {
+    if source.alert_kinds.is_empty() {
+        return Vec::new();
+    }
     let own_unit = source.handle.read_state(|state| state.own_unit);
     // A client that lists no alert reads as "all clear", so a lasting gap is an alert too.
     let gaps = (report.incomplete_reasons.iter())
