@@ -5,6 +5,8 @@
 //! what it does. Each uses only those before it.
 
 #[cfg(test)]
+mod announcement_tests;
+#[cfg(test)]
 mod blame_tests;
 mod context;
 mod node;
