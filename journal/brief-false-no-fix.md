@@ -1,10 +1,12 @@
-# A lost sentence or a slow receiver reads `no_fix`
+# A lost sentence or a slow receiver read `no_fix`
 
-Found by a model that did not write the code, on running nodes. It is partly open, and errs on the safe side.
+Found by a model that did not write the code, on running nodes.
 
-- **Symptom:** A unit reads `no_fix` for half a second after a lost sentence at 1 Hz, and between epochs that are 2 s apart.
-- **Cause:** A fix lasts 1.5 s. An epoch that lacks a sentence is handed on only when the next begins.
-- **Fix of one half:** An epoch whose first sentence is lost ends with its last, if the receiver has always kept that order.
-- **Designs that were read against the code, and not built:** A timeout of 2.5 s cures both, but peers must see a silent source's `no_fix` within 3 s, and
-  signing and spreading it can take over a second. Ending an epoch by a timer needs a read timeout well under 0.5 s in every link.
-- **Tests:** `epoch_that_loses_its_first_sentence_ends_with_its_last`, and the expected failures `epoch_that_loses_its_last_sentence_keeps_its_fix` and `receiver_that_reports_every_2_s_keeps_its_fix`.
+- **Symptom:** A unit read `no_fix` for half a second after a lost sentence at 1 Hz, and between epochs that are 2 s apart.
+- **Cause:** A fix lasted 1.5 s. An epoch that lacked a sentence was handed on only when the next began.
+- **Fix:** An epoch whose first sentence is lost ends with its last, if the receiver has always kept that order. Any incomplete epoch is handed on when it is 250 ms overdue,
+  also through gpsd. After two intervals of over 1.5 s in a row, a fix lasts 2.1 s.
+- **Rejected:** A timeout of 2.5 s for all receivers, because peers must see a silent source's `no_fix` within 3 s.
+- **Cost:** A silent 2 s receiver reads `no_fix` half a second later than before. A position link calls `poll` before each read.
+- **Tests:** `epoch_that_loses_its_first_sentence_ends_with_its_last`, `flushed_epoch_is_complete_and_is_emitted_once`, `epoch_that_loses_its_last_sentence_keeps_its_fix`,
+  `receiver_that_reports_every_2_s_keeps_its_fix`. The last two require 15 s without `no_fix`, which span three faults or more, and start over after a stall of the host.

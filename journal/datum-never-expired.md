@@ -9,6 +9,6 @@ receiver stayed `live` and 80 m off. A second receiver without a fix cost the fi
 
 **Fix.** A datum expires after 65 s of positions without a declaration, and only a declaration restarts the wait. The sentences' state is reset when the stream stops being shared.
 
-**Cost.** A receiver that declares another datum less often than that is taken for WGS 84 in between. A repaired one that is read directly is still off for those 65 s.
+**Cost.** A receiver that declares another datum less often than that is taken for WGS 84 in between. A repaired one that is read directly is still off for those 65 s. [Both are fixed](datum-assumed-after-a-timeout.md).
 
-**Tests.** `datum_that_is_no_longer_declared_expires_on_an_open_link` and `gpsd_forgets_the_sentences_of_an_unplugged_receiver`.
+**Test.** `gpsd_forgets_the_sentences_of_an_unplugged_receiver`.

@@ -191,6 +191,11 @@ impl EpochAssembler {
         epoch
     }
 
+    /// Returns the current epoch unless it was already emitted. Later messages still merge into it.
+    pub fn flush_epoch(&mut self) -> Option<ReceiverEpoch> {
+        self.emit(&self.current?)
+    }
+
     fn emit_if_complete(&mut self) -> Option<ReceiverEpoch> {
         let current = self.current?;
         let has_due_parts = (self.parts.iter().zip(current.parts))

@@ -7,15 +7,27 @@
 use firemesh_types::UnixMs;
 use serde::Deserialize;
 
-use crate::datum_confirmation::{DatumConfirmation, PENDING_WARNING};
+use crate::datum_confirmation::{REMEDY, describe_unknown_datum};
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
 use crate::gpsd_selection::DeviceSelector;
 use crate::nmea::NmeaDecoder;
 use crate::time::parse_time;
 use crate::velocity::to_ground_velocity_mps;
 
-/// What a client sends after connecting, to receive reports.
-pub const WATCH_REQUEST: &[u8] = b"?WATCH={\"enable\":true,\"json\":true,\"nmea\":true};\n";
+/// Returns what a client sends after connecting, to receive reports. With `device`, gpsd sends no
+/// other receiver's sentences, which could not be told from that one's.
+pub fn format_watch_request(device: Option<&str>) -> String {
+    const OPTIONS: &str = r#""enable":true,"json":true,"nmea":true"#;
+    // A name with `#` is of a receiver behind another gpsd, and is not one that gpsd can watch.
+    match device.filter(|device| !device.contains('#')) {
+        None => format!("?WATCH={{{OPTIONS}}};\n"),
+        Some(device) => {
+            let name = serde_json::Value::from(device);
+            // gpsd omits its list if it lacks the device.
+            format!("?WATCH={{{OPTIONS},\"device\":{name}}};?DEVICES;\n")
+        }
+    }
+}
 
 /// gpsd's manual says that time may be wrong until this many consecutive 3D fixes.
 const SETTLING_FIX_COUNT: u8 = 3;
@@ -40,7 +52,8 @@ const WGS84_DATUM_NAMES: [&str; 7] = ["WGS84", "WGS 84", "W84", "PE90", "P90", "
 pub struct GpsdDecoder {
     selector: DeviceSelector,
     receiver: Receiver,
-    datum_confirmation: DatumConfirmation,
+    /// From any declaration of another datum until the receiver is known to be on WGS 84.
+    expects_other_datum: bool,
     warning: Option<String>,
 }
 
@@ -48,8 +61,6 @@ pub struct GpsdDecoder {
 #[derive(Debug, Default)]
 struct Receiver {
     device: String,
-    /// The latest that a report named, unless it is WGS 84.
-    other_datum: Option<String>,
     assembler: EpochAssembler,
     consecutive_fix_count: u8,
     last_counted_ms: UnixMs,
@@ -77,20 +88,17 @@ impl GpsdDecoder {
 
     /// Starts a new connection. What is known of gpsd's devices stays.
     pub fn reset_receiver(&mut self) {
-        self.datum_confirmation.restart(self.expects_other_datum());
         self.receiver = Receiver::default();
     }
 
     /// Refuses positions until a datum is declared, as after a reconnection that follows another.
     pub fn await_datum(&mut self) {
-        self.datum_confirmation.restart(true);
+        self.expects_other_datum = true;
     }
 
     /// Returns whether the receiver was last known to use another datum than WGS 84.
     pub fn expects_other_datum(&self) -> bool {
-        self.datum_confirmation.is_pending()
-            || self.receiver.other_datum.is_some()
-            || self.receiver.sentences.has_other_datum()
+        self.expects_other_datum
     }
 
     /// Returns the epochs that `line` completes. Other classes and malformed lines are skipped.
@@ -101,9 +109,7 @@ impl GpsdDecoder {
                 self.receiver.no_fix_time_ms = epoch.fix.is_none().then_some(epoch.time_ms);
             }
             // Whichever device sent them, these may be about the one that is read.
-            if self.receiver.sentences.take_new_other_datum() {
-                self.datum_confirmation.restart(true);
-            }
+            self.expects_other_datum |= self.receiver.sentences.take_new_other_datum();
             self.receiver.has_new_2d_gsa |= self.receiver.sentences.take_2d_gsa();
             if let Some(velocity_mps) = self.receiver.sentences.take_vtg_velocity_mps()
                 && self.receiver.shared_report_count == 0
@@ -136,6 +142,11 @@ impl GpsdDecoder {
         epochs
     }
 
+    /// Returns the current epoch without the report that it still waits for.
+    pub fn flush_epoch(&mut self) -> Option<ReceiverEpoch> {
+        self.receiver.assembler.flush_epoch()
+    }
+
     /// Returns what the last line showed to be wrong with the setup.
     pub fn take_warning(&mut self) -> Option<String> {
         self.warning.take().or(self.selector.warning.take())
@@ -156,20 +167,36 @@ impl GpsdDecoder {
             self.receiver.device.clone_from(&report.device);
         }
         let receiver = &mut self.receiver;
-        if let Some(datum) = &report.datum {
-            receiver.other_datum = (!WGS84_DATUM_NAMES.contains(&&**datum)).then(|| datum.clone());
-        }
-        if let Some(datum) = &receiver.other_datum {
+        let has_own_sentences = receiver.shared_report_count == 0;
+        if let Some(datum) = report.datum.as_deref()
+            && !WGS84_DATUM_NAMES.contains(&datum)
+        {
+            self.expects_other_datum = true;
             self.warning = Some(format!(
-                "the receiver's positions are refused: gpsd names their datum {datum:?}; set the \
-                 receiver to WGS 84"
+                "the receiver's positions are refused: gpsd names their datum {datum:?}; {REMEDY}"
             ));
+        } else if has_own_sentences && receiver.sentences.has_other_datum() {
+            self.expects_other_datum = true;
+            self.warning = Some(format!(
+                "the receiver's positions are refused: its sentences have named another datum, \
+                 which gpsd does not convert; {REMEDY}"
+            ));
+        } else if report.datum.is_some()
+            || has_own_sentences && receiver.sentences.has_declared_datum()
+        {
+            self.expects_other_datum = false;
+        } else if self.expects_other_datum {
+            let hint = match has_own_sentences {
+                true => "",
+                false => "; if another receiver named it, first set device in [position.gpsd]",
+            };
+            self.warning = Some(describe_unknown_datum() + hint);
         }
-        let mut is_invalid = receiver.other_datum.is_some();
+        let mut is_invalid = self.expects_other_datum;
         if time_ms.is_some() && std::mem::take(&mut receiver.has_new_2d_gsa) {
             receiver.last_2d_time_ms = time_ms;
         }
-        let is_height_assumed = if receiver.shared_report_count > 0 {
+        let is_height_assumed = if !has_own_sentences {
             receiver.shared_report_count -= 1;
             // What the other device sent after its last report must not count as this one's.
             if receiver.shared_report_count == 0 {
@@ -180,32 +207,11 @@ impl GpsdDecoder {
                     now_ms.abs_diff(last_ms) <= SHARED_2D_TIMEOUT_MS
                 })
         } else {
-            if receiver.sentences.has_other_datum() {
-                is_invalid = true;
-                self.warning.get_or_insert_with(|| {
-                    "the receiver's positions are refused: its sentences name another datum, which \
-                     gpsd does not convert; set the receiver to WGS 84"
-                        .into()
-                });
-            }
             let is_withdrawn = receiver.no_fix_time_ms == time_ms
                 || time_ms.is_some_and(|time_ms| receiver.sentences.has_invalid_sentence(time_ms));
             is_invalid |= is_withdrawn && report.status != Some(STATUS_SENSOR_FUSION);
             receiver.sentences.is_height_assumed()
         };
-        if report.datum.is_some()
-            || receiver.shared_report_count == 0
-                && receiver.sentences.has_declared_datum()
-                && !receiver.sentences.has_other_datum()
-        {
-            self.datum_confirmation.confirm();
-        } else if let Some(time_ms) = time_ms.filter(|_| report.mode >= MODE_2D) {
-            self.datum_confirmation.count_position(time_ms);
-        }
-        if self.datum_confirmation.is_pending() {
-            is_invalid = true;
-            self.warning.get_or_insert_with(|| PENDING_WARNING.into());
-        }
         // gpsd may split an epoch into several reports, and the first may not know the mode yet.
         if report.mode != MODE_UNKNOWN
             && let Some(time_ms) = time_ms

@@ -44,6 +44,14 @@ impl DeviceSelector {
 
     /// Takes gpsd's list of devices, which also holds sources of corrections and of time pulses.
     pub fn set_listed_devices(&mut self, devices: &[&str]) {
+        if let Some(configured) = &self.configured_device
+            && !configured.contains('#')
+            && !devices.contains(&configured.as_str())
+        {
+            self.warning = Some(format!(
+                "gpsd lists {devices:?}, and not device = {configured:?}"
+            ));
+        }
         // An attached receiver that has reported may be unplugged, and is still the unit's own.
         self.receivers.retain(|device, has_reported| {
             devices.contains(&device.as_str()) || *has_reported && !is_remote(device)

@@ -6,7 +6,7 @@
 
 use jiff::civil::{Date, Time};
 
-use crate::datum_confirmation::{DatumConfirmation, PENDING_WARNING};
+use crate::datum_confirmation::{Datum, DatumConfirmation, REMEDY, describe_unknown_datum};
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, is_plausible};
 use crate::time::DAY_MS;
 use crate::velocity::to_ground_velocity_mps;
@@ -39,30 +39,16 @@ pub struct NmeaDecoder {
     has_too_few_satellites: bool,
     /// The time of day of the latest sentence without a fix. No epoch shows one before the first fix.
     invalid_time_of_day_ms: Option<i64>,
-    datum: Datum,
     /// A DTM prevails over a PGRMM, because it describes the sentences and not the display.
     has_dtm: bool,
     has_pgrmm: bool,
     datum_confirmation: DatumConfirmation,
-    /// Pending while `datum` is another than WGS 84. A receiver that is set to WGS 84 may stop declaring it.
-    datum_timeout: DatumConfirmation,
     /// Whether another datum has been declared, until that is taken.
     has_new_other_datum: bool,
     /// From the latest VTG, until it is taken.
     vtg_velocity_mps: Option<[f64; 2]>,
     /// In the order of [`Observation::parts`].
     empty_sentence_filters: [EmptySentenceFilter; 2],
-}
-
-/// What the latest DTM or PGRMM said.
-#[derive(Debug, Default)]
-enum Datum {
-    #[default]
-    Wgs84,
-    /// The receiver's latitude and longitude minus those on WGS 84, in degrees.
-    Offset([f64; 2]),
-    /// The code of a datum that is given without offsets from WGS 84.
-    Unconvertible(String),
 }
 
 /// Drops the empty sentences of a second receiver that has no fix. They show by alternating with
@@ -95,18 +81,18 @@ impl NmeaDecoder {
     /// Starts a new connection. After another datum than WGS 84, positions await a declaration.
     pub fn reset_receiver(&mut self) {
         let mut previous = std::mem::take(self);
-        (previous.datum_confirmation).restart(previous.has_other_datum());
+        previous.datum_confirmation.restart();
         self.datum_confirmation = previous.datum_confirmation;
     }
 
     /// Refuses positions until a datum is declared, as after a reconnection that follows another.
     pub fn await_datum(&mut self) {
-        self.datum_confirmation.restart(true);
+        self.datum_confirmation.set_datum(Datum::Unknown);
     }
 
     /// Returns whether the receiver was last known to use another datum than WGS 84.
     pub fn expects_other_datum(&self) -> bool {
-        self.datum_confirmation.is_pending() || self.has_other_datum()
+        self.has_other_datum()
     }
 
     /// Returns the epochs that `line` completes. Sentences with a bad checksum are skipped.
@@ -153,22 +139,25 @@ impl NmeaDecoder {
                 }
                 _ => self.push_position(&sentence, &mut epochs),
             }
-            if self.has_declared_datum() {
-                self.datum_confirmation.confirm();
-            }
         }
         epochs
     }
 
     /// Returns why the receiver's positions are refused, if they are.
     pub fn describe_refusal(&self) -> Option<String> {
-        let Datum::Unconvertible(code) = &self.datum else {
-            return (self.datum_confirmation.is_pending()).then(|| PENDING_WARNING.to_owned());
-        };
-        Some(format!(
-            "the receiver's positions are refused: it names the datum {code:?} \
-             without offsets from WGS 84; set the receiver to WGS 84"
-        ))
+        match self.datum_confirmation.get_datum() {
+            Datum::Wgs84 | Datum::Offset(_) => None,
+            Datum::Reverting => Some(
+                "the receiver's positions have jumped by its datum's offsets, and are refused \
+                 until it declares a datum, or for 65 s"
+                    .into(),
+            ),
+            Datum::Unknown => Some(describe_unknown_datum()),
+            Datum::Unconvertible(code) => Some(format!(
+                "the receiver's positions are refused: it names the datum {code:?} \
+                 without offsets from WGS 84; {REMEDY}"
+            )),
+        }
     }
 
     pub(crate) fn has_declared_datum(&self) -> bool {
@@ -192,7 +181,7 @@ impl NmeaDecoder {
     }
 
     pub(crate) fn has_other_datum(&self) -> bool {
-        !matches!(self.datum, Datum::Wgs84)
+        *self.datum_confirmation.get_datum() != Datum::Wgs84
     }
 
     /// Returns whether the latest sentences say that the height is held, and not measured.
@@ -201,9 +190,8 @@ impl NmeaDecoder {
     }
 
     fn set_datum(&mut self, datum: Datum) {
-        self.datum = datum;
+        self.datum_confirmation.set_datum(datum);
         self.has_new_other_datum |= self.has_other_datum();
-        self.datum_timeout.restart(self.has_other_datum());
     }
 
     fn push_position(&mut self, sentence: &Sentence<'_>, epochs: &mut Vec<ReceiverEpoch>) {
@@ -225,15 +213,13 @@ impl NmeaDecoder {
         if sentence.has_too_few_satellites() {
             (observation.altitude_msl_m, observation.altitude_hae_m) = (None, None);
         }
-        if !observation.is_invalid {
-            (self.datum_confirmation).count_position(observation.time_of_day_ms);
-            (self.datum_timeout).count_position(observation.time_of_day_ms);
-        }
-        if self.has_other_datum() && !self.datum_timeout.is_pending() {
-            (self.datum, self.has_dtm, self.has_pgrmm) = (Datum::Wgs84, false, false);
-        }
-        match self.datum {
-            Datum::Wgs84 => observation.is_invalid |= self.datum_confirmation.is_pending(),
+        self.datum_confirmation.observe_position(
+            observation.time_of_day_ms,
+            (observation.position_deg)
+                .filter(|&value| !observation.is_invalid && is_plausible(value)),
+        );
+        match *self.datum_confirmation.get_datum() {
+            Datum::Wgs84 => {}
             Datum::Offset([north_deg, east_deg]) => {
                 let position_deg = observation
                     .position_deg
@@ -247,9 +233,16 @@ impl NmeaDecoder {
                 // The separation is from the other datum's ellipsoid.
                 observation.altitude_hae_m = None;
             }
-            Datum::Unconvertible(_) => observation.is_invalid = true,
+            Datum::Unconvertible(_) | Datum::Reverting | Datum::Unknown => {
+                observation.is_invalid = true
+            }
         }
         self.assembler.push(observation, epochs);
+    }
+
+    /// Returns the current epoch without the sentence that it still waits for.
+    pub fn flush_epoch(&mut self) -> Option<ReceiverEpoch> {
+        self.assembler.flush_epoch()
     }
 
     /// Returns the last epoch of a log, if it was incomplete.

@@ -4,7 +4,7 @@ mod samples;
 
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::geoid::Geoid;
-use firemesh_interop::gpsd::GpsdDecoder;
+use firemesh_interop::gpsd::{GpsdDecoder, format_watch_request};
 use firemesh_interop::nmea::NmeaDecoder;
 use firemesh_interop::time::{WEEK_ROLLOVER_MS, format_time, parse_time};
 use firemesh_types::GnssEpoch;
@@ -901,11 +901,11 @@ fn format_tpv(elapsed_ms: i64) -> String {
 
 #[test]
 fn positions_await_the_datum_after_a_reconnection() {
-    // The link is reopened before second 10. The last two cases are a replaced receiver and WGS 84.
+    // The link is reopened before second 10. The last two cases are a single declaration and WGS 84.
     for (dtm_seconds, expected_nmea_second, expected_gpsd_second) in [
-        (&[5, 35, 65][..], 35, None),
-        (&[5], 75, Some(75)),
-        (&[], 10, Some(12)),
+        (&[5, 35, 65][..], Some(35), None),
+        (&[5], None, None),
+        (&[], Some(10), Some(12)),
     ] {
         let (mut nmea, mut gpsd) = (NmeaDecoder::default(), GpsdDecoder::default());
         let mut first_fix_seconds = [None; 2];
@@ -933,33 +933,130 @@ fn positions_await_the_datum_after_a_reconnection() {
         }
         assert_eq!(
             first_fix_seconds,
-            [Some(expected_nmea_second), expected_gpsd_second],
+            [expected_nmea_second, expected_gpsd_second],
             "{dtm_seconds:?}"
         );
     }
 }
 
-#[test]
-fn datum_that_is_no_longer_declared_expires_on_an_open_link() {
+/// Returns the seconds from 6 on with a fix, read directly and through gpsd, and requires that each is
+/// right. The receiver moves east by 13 m/s, and is on NAD27 until `repair_second`.
+fn decode_fix_seconds(
+    dtm_seconds: &[i64],
+    repair_second: i64,
+    outage_seconds: std::ops::Range<i64>,
+    reconnection_seconds: &[i64],
+) -> [Vec<i64>; 2] {
     let (mut nmea, mut gpsd) = (NmeaDecoder::default(), GpsdDecoder::default());
-    let (mut nmea_longitudes_deg, mut gpsd_fix_seconds) = (Vec::new(), Vec::new());
-    for second in 0..110 {
-        let dtm = [5, 35].contains(&second).then_some(NAD27_DTM);
+    let mut fix_seconds = [Vec::new(), Vec::new()];
+    for second in (0..150).filter(|second| !outage_seconds.contains(second)) {
+        if reconnection_seconds.contains(&second) {
+            nmea.reset_receiver();
+        }
+        let west_minutes = 18.8515 - 0.01 * second as f64;
+        let offset_minutes = if second < repair_second { 0.06 } else { 0.0 };
+        let longitude = format!("121{:07.4}", west_minutes - offset_minutes);
+        let dtm = dtm_seconds.contains(&second).then_some(NAD27_DTM);
         for body in dtm.into_iter().chain([GGA, RMC]) {
-            let line = append_checksum(retime_sentence(body, second * 1000).as_bytes());
-            let epochs = nmea.decode_line(&line).into_iter();
-            nmea_longitudes_deg.extend(epochs.map(|epoch| epoch.epoch.fix.unwrap().longitude_deg));
+            let body = retime_sentence(body, second * 1000).replace("12118.8515", &longitude);
+            let line = append_checksum(body.as_bytes());
+            for epoch in nmea.decode_line(&line) {
+                if let Some(fix) = epoch.epoch.fix.filter(|_| second > 5) {
+                    let error_deg = fix.longitude_deg + 121.0 + west_minutes / 60.0;
+                    assert!(error_deg.abs() < 1e-6, "{error_deg} degrees at {second} s");
+                    fix_seconds[0].push(second);
+                }
+            }
             gpsd.decode_line(&line);
         }
         let report = format_tpv(second * 1000).replace('}', r#","speed":0}"#);
-        let epochs = gpsd.decode_line(report.as_bytes()).into_iter();
-        gpsd_fix_seconds.extend(epochs.filter_map(|epoch| epoch.epoch.fix.map(|_| second)));
+        let epochs = gpsd.decode_line(report.as_bytes());
+        if second > 5 && epochs.iter().any(|epoch| epoch.epoch.fix.is_some()) {
+            fix_seconds[1].push(second);
+        }
     }
-    let is_converted = |second: usize| nmea_longitudes_deg[second] != nmea_longitudes_deg[1];
-    assert!((6..99).all(is_converted));
-    assert!(!(101..109).any(is_converted));
-    gpsd_fix_seconds.retain(|second| *second > 5);
-    assert_eq!(gpsd_fix_seconds, Vec::from_iter(100..110));
+    fix_seconds
+}
+
+#[test]
+fn datum_that_is_not_repeated_never_counts_as_wgs84() {
+    let [nmea_seconds, gpsd_seconds] = decode_fix_seconds(&[5, 130], 150, 0..0, &[]);
+    assert_eq!(nmea_seconds, Vec::from_iter((6..70).chain(130..150)));
+    assert_eq!(gpsd_seconds, [0; 0]);
+}
+
+#[test]
+fn receiver_that_is_set_to_wgs84_loses_its_offsets_at_once() {
+    let [nmea_seconds, gpsd_seconds] = decode_fix_seconds(&[5, 35], 40, 0..0, &[]);
+    assert_eq!(nmea_seconds, Vec::from_iter((6..40).chain(105..150)));
+    assert_eq!(gpsd_seconds, Vec::from_iter(105..150));
+}
+
+#[test]
+fn offsets_do_not_outlast_an_outage() {
+    let repaired_seconds = decode_fix_seconds(&[5, 35], 42, 40..45, &[]);
+    assert_eq!(repaired_seconds, [Vec::from_iter(6..40), Vec::new()]);
+    let [unchanged_seconds, _] = decode_fix_seconds(&[5, 35, 65, 95, 125], 150, 40..45, &[]);
+    assert_eq!(unchanged_seconds, Vec::from_iter((6..40).chain(65..150)));
+}
+
+#[test]
+fn wait_for_a_datum_continues_across_reconnections() {
+    let [fix_seconds, _] = decode_fix_seconds(&[5, 35], 40, 0..0, &[60, 80, 100, 120, 140]);
+    assert_eq!(fix_seconds, Vec::from_iter((6..40).chain(105..150)));
+}
+
+#[test]
+fn gpsd_is_asked_only_for_the_configured_device() {
+    let parse_device = |device| {
+        let request = format_watch_request(device);
+        let options = request.strip_prefix("?WATCH=").unwrap().split(';').next();
+        let options: serde_json::Value = serde_json::from_str(options.unwrap()).unwrap();
+        assert_eq!(options["nmea"], true);
+        options["device"].as_str().map(str::to_owned)
+    };
+    assert_eq!(parse_device(Some("/dev/\"a")).unwrap(), "/dev/\"a");
+    assert_eq!(parse_device(Some("gpsd://engine-7#/dev/a")), None);
+    assert_eq!(parse_device(None), None);
+
+    let mut decoder = GpsdDecoder::new(Some("/dev/misspelled".into()));
+    decoder.decode_line(br#"{"class":"DEVICES","devices":[{"path":"/dev/a"}]}"#);
+    assert!(decoder.take_warning().unwrap().contains(r#"["/dev/a"]"#));
+}
+
+/// Known issue: "A second receiver on gpsd".
+#[test]
+#[should_panic(expected = "another receiver's 2D fix cost the height")]
+fn second_receiver_costs_no_height_without_a_configured_device() {
+    let lines = [
+        "GPGSA,A,2,01,02,03,,,,,,,,,,5.0,1.0,1.7",
+        r#"{"class":"TPV","device":"/dev/b","mode":2}"#,
+        GGA,
+        RMC,
+    ];
+    let has_height = decode_gpsd_stream(&lines).unwrap();
+    assert!(has_height, "another receiver's 2D fix cost the height");
+}
+
+#[test]
+fn flushed_epoch_is_complete_and_is_emitted_once() {
+    let mut decoder = NmeaDecoder::default();
+    for body in [GGA, RMC] {
+        decode_sentence(&mut decoder, &retime_sentence(body, 0));
+    }
+    assert_eq!(decoder.flush_epoch(), None);
+    assert_eq!(
+        decode_sentence(&mut decoder, &retime_sentence(GGA, 1000)),
+        []
+    );
+    let epoch = decoder.flush_epoch().unwrap().epoch;
+    assert_eq!(epoch.time_ms, NOON_MS + 1000);
+    assert!(epoch.fix.unwrap().ground_velocity_mps.is_some());
+    assert_eq!(
+        decode_sentence(&mut decoder, &retime_sentence(RMC, 1000)),
+        []
+    );
+    assert_eq!(decoder.finish(), None);
 }
 
 #[test]

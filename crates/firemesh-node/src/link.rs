@@ -3,6 +3,7 @@
 use std::fmt;
 use std::io::{self, BufReader, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, ToSocketAddrs, UdpSocket};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
@@ -288,6 +289,23 @@ impl Connection {
 pub(crate) struct ConnectionReader<'a> {
     connection: &'a Connection,
     silence_timeout: Option<Duration>,
+}
+
+impl ConnectionReader<'_> {
+    /// Returns false if `timeout` passes with nothing to read.
+    pub fn wait_for_data(&self, timeout: Duration) -> io::Result<bool> {
+        let descriptor = match self.connection {
+            Connection::Serial(port) => port.as_fd(),
+            Connection::Tcp(stream) => stream.as_fd(),
+            Connection::UdpIn(socket, _) => socket.as_fd(),
+            Connection::UdpOut(sockets) => sockets.get_socket().as_fd(),
+        };
+        let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+        Ok(poll(
+            &mut [PollFd::new(&descriptor, PollFlags::IN)],
+            Some(&timeout),
+        )? > 0)
+    }
 }
 
 impl Read for ConnectionReader<'_> {

@@ -2,18 +2,20 @@
 
 mod autopilot;
 mod datum_flag;
+mod flushing_reader;
 mod health;
 mod own_position;
 mod replay;
 mod sink;
 mod unsigned;
 
+use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use firemesh_interop::gpsd::{GpsdDecoder, WATCH_REQUEST};
+use firemesh_interop::gpsd::{GpsdDecoder, format_watch_request};
 use firemesh_interop::nmea::NmeaDecoder;
 use serde::Deserialize;
 
@@ -22,6 +24,7 @@ use crate::link::{Link, LinkAddress};
 use crate::warning::ThrottledWarning;
 pub(crate) use autopilot::Autopilot;
 use datum_flag::DatumFlag;
+use flushing_reader::FlushingReader;
 pub use health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
@@ -98,7 +101,7 @@ pub(crate) fn start_source(
             ..SourceHealth::default()
         });
     });
-    let mut sink = EpochSink::new(handle.clone(), &source);
+    let sink = EpochSink::new(handle.clone(), &source);
     match config {
         None => {}
         Some(PositionConfig::Nmea { link }) => {
@@ -108,6 +111,7 @@ pub(crate) fn start_source(
                 decoder.await_datum();
             }
             let mut warning = ThrottledWarning::default();
+            let (decoder, sink) = (RefCell::new(decoder), RefCell::new(sink));
             Link::start(
                 link.clone(),
                 Some(SOURCE_SILENCE_TIMEOUT),
@@ -116,9 +120,12 @@ pub(crate) fn start_source(
                     if matches!(link.address, LinkAddress::UdpOut(_)) {
                         link.send_bytes(b"\r\n");
                     }
-                    decoder.reset_receiver();
+                    decoder.borrow_mut().reset_receiver();
+                    let flush_epoch = || decoder.borrow_mut().flush_epoch();
+                    let reader = FlushingReader::wrap_reader(reader, &sink, flush_epoch);
                     read_sentences(reader, |sentence| {
-                        sink.send_epochs(decoder.decode_line(sentence));
+                        let mut decoder = decoder.borrow_mut();
+                        sink.borrow_mut().send_epochs(decoder.decode_line(sentence));
                         datum_flag.set_value(decoder.expects_other_datum());
                         if let Some(message) = decoder.describe_refusal() {
                             warning.print(message);
@@ -131,20 +138,25 @@ pub(crate) fn start_source(
             replay::start_playback(path, *shift_to_now, sink)?;
         }
         Some(PositionConfig::Gpsd { link, device }) => {
+            let watch_request = format_watch_request(device.as_deref());
             let mut decoder = GpsdDecoder::new(device.clone());
             let mut datum_flag = DatumFlag::open(state_directory)?;
             if datum_flag.is_set() {
                 decoder.await_datum();
             }
             let mut warning = ThrottledWarning::default();
+            let (decoder, sink) = (RefCell::new(decoder), RefCell::new(sink));
             Link::start(
                 link.clone(),
                 Some(SOURCE_SILENCE_TIMEOUT),
                 move |link, reader| {
-                    link.send_bytes(WATCH_REQUEST);
-                    decoder.reset_receiver();
+                    link.send_bytes(watch_request.as_bytes());
+                    decoder.borrow_mut().reset_receiver();
+                    let flush_epoch = || decoder.borrow_mut().flush_epoch();
+                    let reader = FlushingReader::wrap_reader(reader, &sink, flush_epoch);
                     read_lines(reader, |line| {
-                        sink.send_epochs(decoder.decode_line(line));
+                        let mut decoder = decoder.borrow_mut();
+                        sink.borrow_mut().send_epochs(decoder.decode_line(line));
                         datum_flag.set_value(decoder.expects_other_datum());
                         if let Some(message) = decoder.take_warning() {
                             warning.print(message);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, format_time};
-use firemesh_types::Fix;
+use firemesh_types::{Fix, UnixMs};
 
 use super::{OwnPosition, PositionSource};
 use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
@@ -13,6 +13,11 @@ use crate::handle::{Command, NodeHandle};
 use crate::warning::ThrottledWarning;
 
 const UNUSABLE_INPUT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Half of the time by which a fix outlasts a 1 Hz receiver's interval.
+const EPOCH_GRACE_PERIOD: Duration = Duration::from_millis(250);
+/// The next epoch of a faster receiver ends an incomplete one in time.
+const MIN_EPOCH_INTERVAL_MS: u64 = 1000;
+const MAX_EPOCH_INTERVAL_MS: u64 = 2000;
 
 /// The latest geoid separation that the unit's own receiver used.
 #[derive(Clone, Default)]
@@ -33,6 +38,9 @@ pub(crate) struct EpochSink {
     geoid_separation: GeoidSeparation,
     own_position: OwnPosition,
     last_epoch_at: Instant,
+    last_epoch_ms: UnixMs,
+    /// When the next epoch is overdue, and no longer waits for a missing message.
+    pub(super) epoch_deadline: Option<Instant>,
     warning: ThrottledWarning,
 }
 
@@ -43,6 +51,8 @@ impl EpochSink {
             geoid_separation: source.geoid_separation.clone(),
             own_position: source.own_position.clone(),
             last_epoch_at: Instant::now(),
+            last_epoch_ms: 0,
+            epoch_deadline: None,
             warning: ThrottledWarning::default(),
         }
     }
@@ -58,6 +68,11 @@ impl EpochSink {
         {
             self.last_epoch_at = Instant::now();
             let reported_ms = epoch.time_ms;
+            let interval_ms = (reported_ms.abs_diff(self.last_epoch_ms))
+                .clamp(MIN_EPOCH_INTERVAL_MS, MAX_EPOCH_INTERVAL_MS);
+            self.last_epoch_ms = reported_ms;
+            self.epoch_deadline =
+                Some(self.last_epoch_at + Duration::from_millis(interval_ms) + EPOCH_GRACE_PERIOD);
             if reported_ms < EARLIEST_LIVE_TIME_MS {
                 // The system clock only selects the 19.6-year period. It never supplies the time.
                 epoch.time_ms = correct_week_rollover(reported_ms, read_wall_clock_ms());

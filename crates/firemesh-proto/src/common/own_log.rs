@@ -13,6 +13,8 @@ use crate::{Output, StateFile};
 
 /// A position that arrived this long ago is reported as "no fix". It spans a 1 Hz receiver's interval.
 const FIX_TIMEOUT_MS: i64 = 1500;
+/// The same for a receiver that reports every 2 s. Peers must see its silence within 3 s too.
+const SLOW_FIX_TIMEOUT_MS: i64 = 2100;
 
 pub struct OwnLog {
     identity: Arc<Identity>,
@@ -24,6 +26,7 @@ pub struct OwnLog {
     delay_ms: i64,
     last_epoch_ms: UnixMs,
     epoch_interval_ms: i64,
+    fix_timeout_ms: i64,
     /// The newest updates of the current segment. Their slots are consecutive.
     segment: Vec<HashedUpdate>,
     signed: Option<VerifiedBundle>,
@@ -44,6 +47,7 @@ impl OwnLog {
             delay_ms: 0,
             last_epoch_ms: 0,
             epoch_interval_ms: 0,
+            fix_timeout_ms: FIX_TIMEOUT_MS,
             segment: Vec::new(),
             signed: None,
             has_storage_failed: false,
@@ -145,7 +149,13 @@ impl OwnLog {
             return;
         }
         (self.previous_report, self.delay_ms) = (self.report, delay_ms.clamp(0, max_delay_ms));
-        self.epoch_interval_ms = epoch.time_ms - self.last_epoch_ms;
+        let interval_ms = epoch.time_ms - self.last_epoch_ms;
+        // One long interval is a lost epoch.
+        self.fix_timeout_ms = match interval_ms.min(self.epoch_interval_ms) > FIX_TIMEOUT_MS {
+            true => SLOW_FIX_TIMEOUT_MS,
+            false => FIX_TIMEOUT_MS,
+        };
+        self.epoch_interval_ms = interval_ms;
         self.last_epoch_ms = epoch.time_ms;
         let fix = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix));
         self.report = Report {
@@ -219,7 +229,7 @@ impl OwnLog {
         let reports = [self.report, self.previous_report];
         let mut report = reports.into_iter().find(is_past).unwrap_or_default();
         report.has_fix &= report.fix.is_some_and(|fix| {
-            incident.to_start_ms(slot) - fix.time_ms < FIX_TIMEOUT_MS + self.delay_ms
+            incident.to_start_ms(slot) - fix.time_ms < self.fix_timeout_ms + self.delay_ms
         });
         let certificate = &self.identity.certificate;
         let update = match &self.checkpoints {

@@ -1,0 +1,51 @@
+//! Hands on an epoch whose last message is lost, before the previous fix times out.
+
+use std::cell::RefCell;
+use std::io::{self, BufReader, Read};
+use std::time::Instant;
+
+use firemesh_interop::ReceiverEpoch;
+
+use super::sink::EpochSink;
+use crate::link::{ConnectionReader, LinkReader};
+
+pub(super) struct FlushingReader<'a, F> {
+    connection: ConnectionReader<'a>,
+    sink: &'a RefCell<EpochSink>,
+    /// Returns the decoder's incomplete epoch.
+    flush_epoch: F,
+}
+
+impl<'a, F: FnMut() -> Option<ReceiverEpoch>> FlushingReader<'a, F> {
+    /// `reader` must be unread.
+    pub fn wrap_reader(
+        reader: LinkReader<'a>,
+        sink: &'a RefCell<EpochSink>,
+        flush_epoch: F,
+    ) -> BufReader<Self> {
+        sink.borrow_mut().epoch_deadline = None;
+        let capacity = reader.capacity();
+        let reader = Self {
+            connection: reader.into_inner(),
+            sink,
+            flush_epoch,
+        };
+        BufReader::with_capacity(capacity, reader)
+    }
+}
+
+impl<F: FnMut() -> Option<ReceiverEpoch>> Read for FlushingReader<'_, F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut sink = self.sink.borrow_mut();
+        if let Some(deadline) = sink.epoch_deadline {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            if timeout.is_zero() || !self.connection.wait_for_data(timeout)? {
+                sink.epoch_deadline = None;
+                if let Some(epoch) = (self.flush_epoch)() {
+                    sink.send_epochs([epoch]);
+                }
+            }
+        }
+        self.connection.read(buffer)
+    }
+}
