@@ -130,6 +130,13 @@ impl Picture {
         self.get_lower_bound(unit).is_some()
     }
 
+    /// Returns whether the unit has an entry, and `update` is neither that entry's nor older.
+    pub(super) fn is_ahead_of_entry(&self, unit: UnitId, update: &HashedUpdate) -> bool {
+        self.get_lower_bound(unit).is_some_and(|shown| {
+            update.slot() >= shown.entry.sequence && *update.hash() != shown.entry.hash
+        })
+    }
+
     pub(super) fn set_boot_slot(&mut self, boot_slot: Slot, is_gnss_time: bool) {
         // The earlier boot accepted updates one slot ahead of its time.
         self.first_safe_slot = boot_slot + 2;

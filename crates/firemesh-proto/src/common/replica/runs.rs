@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use firemesh_log::{Run, VerifiedBundle};
-use firemesh_types::{FeedEvent, Slot, Trust};
+use firemesh_log::{HashedUpdate, Run, VerifiedBundle};
+use firemesh_types::{FeedEvent, KeyId, Slot, Trust};
 
 use super::{ChainStore, Replica, Time};
 use crate::Output;
@@ -119,6 +119,14 @@ impl<Chains: ChainStore> Replica<Chains> {
             is_from_disk,
             outputs,
         );
+    }
+
+    /// Returns whether `update` may replace the head that the node passes on. A thief can sign any slot
+    /// under a retired key, so that head does not advance past the entry, which such a key never moves.
+    pub fn may_replace_head(&self, key: KeyId, update: &HashedUpdate) -> bool {
+        self.directory.is_current(key)
+            || self.directory.get_known_trust(key) == Trust::Trusted
+            || !self.picture.is_ahead_of_entry(key.unit, update)
     }
 
     /// One update from the far future would freeze its unit's entry.

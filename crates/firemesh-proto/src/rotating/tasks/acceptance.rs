@@ -130,6 +130,7 @@ impl Acceptance {
             |key: KeyId, slot: Slot, item: &HeadItem| (key.epoch, slot, item.member_count);
         if previous.is_some_and(|head| {
             get_order(head.key, head.slot, &head.item) >= get_order(key, update.slot(), item)
+                || !(context.replica).may_replace_head(key, update)
         }) {
             return false;
         }
@@ -218,5 +219,127 @@ fn prove_fork(context: &mut Context, key: KeyId, runs: &[(Slot, UpdateHash)]) {
         && let Some(bundles) = runs.iter().map(find_bundle).collect::<Option<Vec<_>>>()
     {
         context.try_prove(key, &Vec::from_iter(bundles.iter().map(Vec::as_slice)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::{
+        Authority, Bundle, HashedUpdate, Identity, Scheme, VerifyJob, encode_bundle,
+    };
+    use firemesh_types::{FeedEvent, Report, UnitKind};
+
+    use super::*;
+    use crate::rotating::recovery_tests::{SLOT, set_slot_age};
+    use crate::rotating::wire::item::{compute_item_id, encode_bundle_item};
+    use crate::{Boot, Output};
+
+    /// A node, and a unit whose key is revoked after its last update.
+    struct Observer {
+        authority: Authority,
+        context: Context,
+        acceptance: Acceptance,
+        lost_identity: Identity,
+    }
+
+    const LAST_SLOT: Slot = SLOT - 50;
+
+    impl Observer {
+        fn new() -> Self {
+            let mut authority = Authority::new(&[1; 32], 500);
+            let [own, lost_identity, ..] = [2, 3, 4, 5, 6].map(|seed| {
+                (authority.enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32])).unwrap()
+            });
+            let mut context = Context::new(&Boot {
+                identity: Arc::new(own),
+                roster: Arc::new(authority.build_roster()),
+                radio: Default::default(),
+                may_relay: true,
+                seed: [7; 32],
+                now: Default::default(),
+                wall_clock_ms: 0,
+                stored: Default::default(),
+            });
+            set_slot_age(&mut context, 0);
+            Self {
+                authority,
+                context,
+                acceptance: Acceptance::new(&[]),
+                lost_identity,
+            }
+        }
+
+        fn revoke_key(&mut self) {
+            for record in self.authority.revoke(&[UnitId(1)], 0, &[8; 32]).unwrap() {
+                self.context.add_record(false, &record.encode()).unwrap();
+            }
+        }
+
+        /// Takes a run of `slot` from `sender` or the disk, and releases it as the catch-up does.
+        fn receive_run(&mut self, slot: Slot, sender: Option<u16>) {
+            let certificate = self.lost_identity.certificate.clone();
+            let update = HashedUpdate::open_run(&certificate, slot, Report::default(), None);
+            let seal = self.lost_identity.sign_update(Scheme::Aggregate, &update);
+            let run = Run {
+                certificate,
+                updates: [update].into_iter().collect(),
+                preamble: None,
+            };
+            let job = VerifyJob {
+                bundles: vec![Bundle::new(slot, vec![run], seal).unwrap()],
+                weight_seed: [9; 32],
+            };
+            let bundle = job.run().remove(0).unwrap();
+            let bytes = encode_bundle_item(&encode_bundle(&bundle));
+            let item = Received {
+                id: compute_item_id(&bytes),
+                bytes: bytes.into(),
+                sender: sender.map(UnitId),
+                is_signed: true,
+            };
+            let source = sender.map_or(Source::Disk, |_| Source::Neighbour);
+            let context = &mut self.context;
+            (self.acceptance).accept_bundle(context, &bundle, &item, source);
+            if context.ledger.get_head(UnitId(1)).unwrap().slot == slot {
+                (context.replica).release_run(context.time, &bundle, 0, &mut context.outputs);
+            }
+        }
+
+        /// Returns the slot of the head that the node serves to others, and of the entry that it shows.
+        fn get_slots(&self) -> [Slot; 2] {
+            let entry = (self.context.outputs.iter().rev()).find_map(|output| match output {
+                Output::Feed(FeedEvent::Shown(entry) | FeedEvent::Restored(entry)) => Some(entry),
+                _ => None,
+            });
+            let head = self.context.ledger.get_head(UnitId(1));
+            [head.unwrap().slot, entry.unwrap().sequence]
+        }
+    }
+
+    #[test]
+    fn retired_key_does_not_replace_the_last_position_that_a_node_passes_on() {
+        // A bundle in the history comes from the disk after a restart.
+        for (slot, sender) in [(SLOT, Some(2)), (SLOT - 20, Some(2)), (SLOT - 20, None)] {
+            let mut observer = Observer::new();
+            observer.receive_run(LAST_SLOT, Some(3));
+            observer.revoke_key();
+            observer.receive_run(slot, sender);
+            assert_eq!(observer.get_slots(), [LAST_SLOT; 2], "{slot}, {sender:?}");
+            assert_eq!(observer.context.store.iter_live().count(), 0);
+        }
+    }
+
+    /// The known issue "Lies without a proof".
+    #[test]
+    #[should_panic(expected = "the insider's position is shown")]
+    fn insider_cannot_choose_the_first_position_under_a_retired_key() {
+        let mut observer = Observer::new();
+        observer.revoke_key();
+        observer.receive_run(LAST_SLOT + 1, Some(2));
+        for sender in [3, 4] {
+            observer.receive_run(LAST_SLOT, Some(sender));
+        }
+        let [_, shown_slot] = observer.get_slots();
+        assert_eq!(shown_slot, LAST_SLOT, "the insider's position is shown");
     }
 }
