@@ -75,6 +75,8 @@ pub struct HopSchedule {
     /// The keys that have been in use since a peer last confirmed the time, oldest first and the current
     /// one last. A change that only this node made, under a time that was ahead, can be undone.
     undo_keys: Vec<ScheduledHopKey>,
+    /// The keys before `undo_keys`, oldest first.
+    replaced_keys: Vec<ScheduledHopKey>,
     /// How far steps have moved the time ahead of the earliest that the node has kept.
     lead_ms: i64,
     /// The last poll's time.
@@ -194,12 +196,12 @@ impl HopSchedule {
     }
 
     /// Takes a time that a peer has signed, and that agrees with the node's. A key that was replaced by
-    /// then never comes back, because a revoked device may hold it. The peer may share a wrong step
-    /// ahead, so that does not count.
+    /// then does not come back with a step, because a revoked device may hold it. The peer may share
+    /// a wrong step ahead, so that does not count.
     pub fn confirm_time(&mut self, time_ms: UnixMs) {
         let time_ms = time_ms - self.lead_ms;
         let index = (self.undo_keys.iter()).rposition(|key| key.activation_ms <= time_ms);
-        self.undo_keys.drain(..index.unwrap_or(0));
+        (self.replaced_keys).extend(self.undo_keys.drain(..index.unwrap_or(0)));
     }
 
     pub fn observe_other_key(&mut self) {
@@ -234,6 +236,7 @@ impl HopSchedule {
                 key,
                 activation_ms: UnixMs::MIN,
             }],
+            replaced_keys: Vec::new(),
             lead_ms: 0,
             now_ms: 0,
             loaded_key: None,
@@ -313,6 +316,23 @@ impl HopSchedule {
             let (key, due_ms) = (early, early.activation_ms);
             self.pending.insert(key.epoch, PendingKey { key, due_ms });
             (self.epoch, self.key) = (previous.epoch, previous.key);
+        }
+    }
+
+    /// Returns whether the key in use replaced a known one, and takes effect after `time_ms`.
+    pub(super) fn is_key_early(&self, time_ms: UnixMs) -> bool {
+        (self.undo_keys.last()).is_some_and(|key| key.activation_ms > time_ms)
+    }
+
+    /// As `undo_early_changes`, also for the changes that a peer has confirmed.
+    pub(super) fn undo_confirmed_changes(&mut self, now_ms: UnixMs) {
+        while self.undo_keys[0].activation_ms > now_ms
+            && let Some(key) = self.replaced_keys.pop()
+        {
+            self.undo_keys.insert(0, key);
+        }
+        if self.is_key_early(now_ms) {
+            self.undo_early_changes(now_ms);
         }
     }
 

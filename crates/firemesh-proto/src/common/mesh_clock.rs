@@ -8,6 +8,7 @@ use firemesh_types::{Monotonic, TimeBase, UnitId, UnixMs};
 use strum::FromRepr;
 
 use super::clock::JUMP_LIMIT_MICROS;
+use super::live_times::{DISSENT_LIFETIME, LiveMajority, is_same_time};
 use super::node_clock::WALL_CLOCK_RATIO;
 use super::time_votes::MAX_DELAY_MICROS;
 
@@ -50,6 +51,12 @@ pub struct MeshClock {
     wall_clock_witnesses: BTreeMap<UnitId, Monotonic>,
     /// The time that the node left with its first jump.
     first_offset_micros: Option<i64>,
+    /// While it is recent, no other time gets a vote.
+    live_majority: Option<LiveMajority>,
+    /// When a unit that does not share the time was last heard with an earlier one.
+    earlier_dissent_at: Option<Monotonic>,
+    /// When a later time last lost its vote to `live_majority`.
+    later_dissent_at: Option<Monotonic>,
 }
 
 impl MeshClock {
@@ -65,6 +72,9 @@ impl MeshClock {
             witnesses: [None; 2],
             wall_clock_witnesses: BTreeMap::new(),
             first_offset_micros: None,
+            live_majority: None,
+            earlier_dissent_at: None,
+            later_dissent_at: None,
         }
     }
 
@@ -95,6 +105,26 @@ impl MeshClock {
         })
     }
 
+    /// Returns whether units are heard with an earlier time, and the wall clock does not have the node's.
+    pub fn has_dissent(&self, now: Monotonic) -> bool {
+        (self.earlier_dissent_at).is_some_and(|at| now - at < DISSENT_LIFETIME)
+            && !is_near_wall_clock(self.wall_clock, self.get_time_base().offset_micros)
+    }
+
+    pub fn has_later_dissent(&self, now: Monotonic) -> bool {
+        (self.later_dissent_at).is_some_and(|at| now - at < WITNESS_LIFETIME)
+    }
+
+    /// Returns whether the node follows `majority`, which must outnumber the votes for other times too.
+    pub fn set_live_majority(&mut self, majority: Option<LiveMajority>) -> bool {
+        self.live_majority = majority.filter(|majority| {
+            let offsets = self.votes.values().map(|(offset, _)| *offset);
+            let others = offsets.filter(|offset| !is_same_time(*offset, majority.offset_micros));
+            majority.unit_count > others.count()
+        });
+        self.live_majority.is_some()
+    }
+
     /// Takes a time that `unit` has signed in any form. Votes from before the time of two witnesses
     /// are replays, however many units they name, unless the wall clock shares their time.
     pub fn add_witness(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
@@ -122,9 +152,18 @@ impl MeshClock {
     /// Takes the time in a frame that `unit` has signed.
     pub fn add_vote(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs, source: TimeSource) {
         let offset_micros = compute_offset_micros(now, time_ms);
-        let (min_micros, vote_count) = (self.get_min_offset_micros(now), self.votes.len());
-        let wall_clock = self.wall_clock;
-        let is_valid = |offset: i64| offset >= min_micros || is_near_wall_clock(wall_clock, offset);
+        let live_micros = (self.live_majority)
+            .filter(|majority| majority.is_recent(now))
+            .map(|majority| majority.offset_micros);
+        if source == TimeSource::Gnss {
+            self.note_dissent(now, unit, offset_micros, live_micros);
+        }
+        let min_micros = live_micros.map_or(self.get_min_offset_micros(now), |_| i64::MIN);
+        let (wall_clock, vote_count) = (self.wall_clock, self.votes.len());
+        let is_valid = |offset: i64| match live_micros {
+            Some(live_micros) => is_same_time(offset, live_micros),
+            None => offset >= min_micros || is_near_wall_clock(wall_clock, offset),
+        };
         if !is_valid(offset_micros) {
             return;
         }
@@ -172,6 +211,23 @@ impl MeshClock {
             .is_none_or(|base| base.offset_micros.abs_diff(offset_micros) > MIN_CORRECTION_MICROS)
         {
             self.time_base = Some(TimeBase { offset_micros });
+        }
+    }
+
+    fn note_dissent(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        offset_micros: i64,
+        live_micros: Option<i64>,
+    ) {
+        let base_micros = self.get_time_base().offset_micros;
+        let has_agreed =
+            (self.votes.get(&unit)).is_some_and(|(offset, _)| is_same_time(*offset, base_micros));
+        if offset_micros < base_micros - MAX_DELAY_MICROS && !has_agreed {
+            self.earlier_dissent_at = Some(now);
+        } else if live_micros.is_some_and(|live| offset_micros > live + MAX_DELAY_MICROS) {
+            self.later_dissent_at = Some(now);
         }
     }
 

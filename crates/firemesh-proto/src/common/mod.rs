@@ -6,6 +6,7 @@ pub mod clock;
 pub mod directory;
 pub mod drops;
 pub mod hop_schedule;
+pub mod live_times;
 pub mod mesh_clock;
 pub mod node_clock;
 pub mod own_log;

@@ -11,6 +11,7 @@ use super::clock::{
     CONFLICT_MICROS, GnssClock, JUMP_LIMIT_MICROS, PRECISION_MICROS, compute_drift_micros,
     is_current,
 };
+use super::live_times::{DISSENT_LIFETIME, LiveMajority};
 use super::mesh_clock::{TimeSource, compute_offset_micros};
 use super::time_votes::{
     MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS, TimeVotes, VOTE_LIFETIME, is_near,
@@ -38,6 +39,11 @@ pub struct NodeClock {
     wall_clock_micros: i64,
     /// The time that the node left with this boot's first step.
     first_offset_micros: Option<i64>,
+    /// When the receiver first gave the time.
+    time_set_at: Option<Monotonic>,
+    /// Of the recent frames with another time, the offset nearest to the wall clock's, and its arrival.
+    dissent: Option<(i64, Monotonic)>,
+    live_majority: Option<LiveMajority>,
 }
 
 impl NodeClock {
@@ -53,11 +59,19 @@ impl NodeClock {
             last_epoch_at: now,
             wall_clock_micros: compute_offset_micros(now, wall_clock_ms),
             first_offset_micros: None,
+            time_set_at: None,
+            dissent: None,
+            live_majority: None,
         }
     }
 
     pub fn get_time_base(&self) -> Option<TimeBase> {
         self.time_base
+    }
+
+    pub fn get_wall_clock_ms(&self, now: Monotonic) -> UnixMs {
+        let offset_micros = self.wall_clock_micros;
+        TimeBase { offset_micros }.to_unix_ms(now)
     }
 
     /// Returns whether the receiver contradicts the time.
@@ -104,8 +118,14 @@ impl NodeClock {
     }
 
     /// Returns whether the peers that are heard with another time outnumber the sources of this one.
-    /// Once a peer has shared it, they need the wall clock too, and a later time, which no replay has.
+    /// Once a peer has shared it, they need the wall clock too, and a later time or answers to a
+    /// challenge, which no replay has. The first challenges get `VOTING_PERIOD`.
     pub fn is_outvoted(&self, now: Monotonic) -> bool {
+        if self.is_outvoted_by_answers(now)
+            || self.time_set_at.is_some_and(|at| now - at < VOTING_PERIOD) && self.has_dissent(now)
+        {
+            return true;
+        }
         let (agreed_count, dissent_count) = self.votes.get_voter_counts();
         let Some(base) = self.time_base.filter(|_| dissent_count >= agreed_count) else {
             return false;
@@ -123,6 +143,33 @@ impl NodeClock {
                 }
             };
             !is_near(offset_micros.saturating_sub(base_micros)) && is_majority
+        })
+    }
+
+    pub fn is_outvoted_by_answers(&self, now: Monotonic) -> bool {
+        self.live_majority.is_some_and(|majority| {
+            majority.is_recent(now)
+                && majority.unit_count > self.votes.get_voter_counts().0
+                && self.is_supported_alternative(majority.offset_micros)
+        })
+    }
+
+    /// Returns whether a peer that has never shared the node's time is heard with the wall clock's.
+    pub fn has_dissent(&self, now: Monotonic) -> bool {
+        self.dissent.is_some_and(|(offset_micros, at)| {
+            now - at < DISSENT_LIFETIME && self.is_supported_alternative(offset_micros)
+        })
+    }
+
+    pub fn set_live_majority(&mut self, majority: Option<LiveMajority>) {
+        self.live_majority = majority;
+    }
+
+    /// Returns whether `offset_micros` is not the node's time, and the wall clock supports it.
+    fn is_supported_alternative(&self, offset_micros: i64) -> bool {
+        self.time_base.is_some_and(|base| {
+            !is_near(offset_micros.saturating_sub(base.offset_micros))
+                && self.count_wall_clock(offset_micros, base.offset_micros) > 0
         })
     }
 
@@ -166,7 +213,19 @@ impl NodeClock {
         {
             self.agreed_at = Some(now);
         }
-        (self.votes).add_frame(now, unit, (offset_micros, source), base_micros)
+        let is_vote = (self.votes).add_frame(now, unit, (offset_micros, source), base_micros);
+        let compute_error = |offset: i64| offset.abs_diff(self.wall_clock_micros);
+        if is_vote
+            && source == TimeSource::Gnss
+            && (base_micros.is_none() || self.is_supported_alternative(offset_micros))
+            && self.dissent.is_none_or(|(held_micros, at)| {
+                now - at >= VOTING_PERIOD
+                    || compute_error(offset_micros) <= compute_error(held_micros)
+            })
+        {
+            self.dissent = Some((offset_micros, now));
+        }
+        is_vote
     }
 
     /// Takes the time of a current fix in a verified run of another unit.
@@ -194,12 +253,14 @@ impl NodeClock {
         let Some(receiver_micros) = self.receiver.get_offset_micros() else {
             return;
         };
+        self.time_set_at.get_or_insert(now);
         let is_far =
             |base: TimeBase| base.offset_micros.abs_diff(receiver_micros) > CONFLICT_MICROS as u64;
         if has_stepped && self.time_base.is_some_and(is_far) {
             let previous_micros = self.time_base.map(|base| base.offset_micros);
             self.first_offset_micros = self.first_offset_micros.or(previous_micros);
             self.votes = TimeVotes::default();
+            (self.dissent, self.live_majority) = (None, None);
             (self.peer_offset_micros, self.first_vote_at, self.agreed_at) = (None, None, None);
         }
         self.measure_delay(now, receiver_micros);

@@ -278,7 +278,7 @@ impl Context {
         is_allowed
     }
 
-    /// Every frame leaves through here.
+    /// Drops the frame if an IP radio's queue is estimated to be full.
     pub fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
         if !self.radio.profile.has_send_reports {
             // Broadcasts wait for room. The other frames are repeated by their tasks.
@@ -289,6 +289,11 @@ impl Context {
                 .backlog
                 .add_frame(self.now_ms, self.peers.delay_ms, self.peers.heard_ms);
         }
+        self.transmit_at_once(frame, frame_type, ticket);
+    }
+
+    /// As `transmit`, whatever the estimate of an IP radio's queue is.
+    pub fn transmit_at_once(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
         tracing::debug!(
             ?frame_type,
             length = frame.len(),

@@ -30,6 +30,7 @@ use super::tasks::record_push::RecordPush;
 use super::tasks::records::Assembler;
 use super::tasks::surveyor::Surveyor;
 use super::tasks::synchronizer::Synchronizer;
+use super::tasks::time_challenger::TimeChallenger;
 use super::tasks::transmitter::Transmitter;
 use super::wire::acknowledgement::{decode_acknowledgement, get_code};
 use super::wire::broadcast::{Broadcast, is_unsigned};
@@ -61,6 +62,7 @@ pub struct RotatingNode {
     contact: Contact,
     key_requester: KeyRequester,
     key_spread: KeySpread,
+    time_challenger: TimeChallenger,
     introduction: Introduction,
     transmitter: Transmitter,
     /// The heads of the last confirmed step as they were before it, until it is undone.
@@ -94,6 +96,7 @@ impl RotatingNode {
             contact: Contact::new((boot.now.micros / 1000) as Ms),
             key_requester: KeyRequester::default(),
             key_spread: KeySpread::new(boot.identity.clone()),
+            time_challenger: TimeChallenger::default(),
             introduction: Introduction::new(boot.roster.clone()),
             transmitter: Transmitter::default(),
             withheld_heads: Vec::new(),
@@ -190,7 +193,9 @@ impl RotatingNode {
 
     /// The sender may be a unit whose certificate this node lacks.
     fn handle_key_request(&mut self, sender: UnitId, body: &[u8]) -> Result<(), DropReason> {
-        let request = KeyRequest::decode(body).ok_or(DropReason::Malformed)?;
+        let Some(request) = KeyRequest::decode(body) else {
+            return (self.time_challenger).handle_frame(&mut self.context, sender, body);
+        };
         if sender == self.context.get_own_unit() {
             return Err(DropReason::UnknownSender);
         }
@@ -199,6 +204,7 @@ impl RotatingNode {
             false => self.observe_unverified_sender(sender),
         }
         let context = &mut self.context;
+        (self.time_challenger).observe_key_request(context, &request);
         (self.key_requester).observe_request(context, sender, &request);
         let is_addressed = self.introduction.observe_request(context, &request.keys);
         let result = (self.key_spread).handle_request(context, sender, &request);
@@ -641,6 +647,7 @@ impl RotatingNode {
         if !(self.origin.is_awaiting_crew() && context.load.get_peak_congestion() > 1.0) {
             self.transmitter.poll(context, &self.surveyor);
         }
+        self.time_challenger.poll(context);
         self.tasks_due_ms = context.wake_ms;
     }
 }

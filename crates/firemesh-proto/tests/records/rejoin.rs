@@ -335,13 +335,39 @@ fn early_hop_key_is_undone_after_a_jump_that_two_nodes_shared() {
     assert_rejoin(&mut mesh, 4);
 }
 
+#[test]
+fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
+    let (mut mesh, epoch) = share_wrong_time(true, 0);
+    assert_eq!(epoch, 0);
+    assert_rejoin(&mut mesh, 4);
+}
+
 /// The known issue "Nodes that start together on a future time". A spoofer would cause the same inputs.
 #[test]
 #[should_panic(expected = "the early hop key is kept")]
-fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
-    let epochs =
-        [0, HOUR_MS].map(|wall_clock_error_ms| share_wrong_time(true, wall_clock_error_ms).1);
-    assert!(epochs == [0, 0], "the early hop key is kept");
+fn early_hop_key_is_undone_although_the_wall_clocks_were_ahead_too() {
+    let (_, epoch) = share_wrong_time(true, HOUR_MS);
+    assert!(epoch == 0, "the early hop key is kept");
+}
+
+#[test]
+fn time_that_is_set_back_to_slow_wall_clocks_brings_no_hop_key_back() {
+    let mut mesh = Mesh::start(6);
+    for index in 0..6 {
+        mesh.nodes[index].wall_clock_error_ms = -120_000;
+        mesh.start_node(index);
+    }
+    mesh.run_for(8);
+    change_hop_key(&mut mesh, 3);
+    (mesh.nodes.iter_mut()).for_each(|node| node.gnss_error_ms = -120_000);
+    // A start under that time selects the earlier key, as the revoked device does.
+    mesh.start_node(5);
+    mesh.run_for(30);
+    assert_eq!(mesh.get_status(5).hop_key_epoch, 0);
+    assert_eq!(
+        [0, 1, 2, 4].map(|index| mesh.get_status(index).hop_key_epoch),
+        [1; 4]
+    );
 }
 
 #[test]

@@ -116,12 +116,12 @@ fn minority_with_a_future_time_does_not_outvote_the_wall_clock_and_the_majority(
     }
 }
 
-/// Known issue: a node without GNSS time and with a wrong system clock.
 #[test]
-#[should_panic(expected = "the listener is behind")]
 fn minority_with_a_future_time_does_not_outvote_the_majority_alone() {
-    let mut mesh = start_wrong_minority(-HOUR_MS);
-    mesh.check_for(40, |mesh| assert_listener_is_current(mesh, 1..5));
+    for wall_clock_error_ms in [-HOUR_MS, HOUR_MS] {
+        let mut mesh = start_wrong_minority(wall_clock_error_ms);
+        mesh.check_for(60, |mesh| assert_listener_is_current(mesh, 1..5));
+    }
 }
 
 #[test]

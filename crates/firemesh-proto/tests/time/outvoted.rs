@@ -39,14 +39,57 @@ fn two_nodes_that_start_behind_the_mesh_sign_nothing() {
     mesh.check_for(25, |mesh| mesh.assert_live(&UNITS, 3000));
 }
 
-/// Known issue "Two nodes that start with one future time".
+#[test]
+fn two_nodes_that_start_ahead_of_the_mesh_sign_nothing() {
+    let (mut mesh, has_signed) = start_wrong_pair(30_000);
+    assert!(!has_signed, "the pair has signed future slots");
+    let start_ms = mesh.now_ms;
+    mesh.check_for(60, |mesh| mesh.assert_live(&UNITS[2..], 3000));
+    assert!(mesh.list_signers(start_ms).iter().all(|index| *index >= 2));
+    (0..2).for_each(|index| mesh.nodes[index].receiver_error_ms = 0);
+    mesh.run_for(10);
+    mesh.check_for(35, |mesh| mesh.assert_live(&UNITS, 3000));
+}
+
+#[test]
+fn minority_with_the_time_of_the_wall_clocks_stops_no_node() {
+    let mut mesh = Mesh::start(5, |nodes| {
+        (nodes.iter_mut()).for_each(|node| node.wall_clock_error_ms = -30_000);
+        (nodes[3..].iter_mut()).for_each(|node| node.receiver_error_ms = -30_000);
+    });
+    mesh.check_for(40, |mesh| mesh.assert_live(&UNITS[..3], 3000));
+}
+
+/// Known issue "Two nodes with one future time at a common start".
 #[test]
 #[should_panic(expected = "the pair has signed future slots")]
-fn two_nodes_that_start_ahead_of_the_mesh_sign_nothing() {
-    assert!(
-        !start_wrong_pair(30_000).1,
-        "the pair has signed future slots"
-    );
+fn two_nodes_that_are_ahead_at_a_common_start_sign_nothing() {
+    let mut mesh = Mesh::start(6, |nodes| {
+        (nodes[..2].iter_mut()).for_each(|node| node.receiver_error_ms = 30_000);
+    });
+    mesh.run_for(20);
+    let has_signed = |start_ms| mesh.list_signers(start_ms).iter().any(|index| *index < 2);
+    assert!(!has_signed(6000));
+    assert!(!has_signed(0), "the pair has signed future slots");
+}
+
+#[test]
+fn recorded_answers_stop_no_node() {
+    let (mut mesh, has_signed) = start_wrong_pair(30_000);
+    assert!(!has_signed);
+    mesh.run_for(15);
+    (0..6).for_each(|index| mesh.kill_node(index));
+    for index in 0..2 {
+        mesh.nodes[index].wall_clock_error_ms = -30_000;
+        restart_node(&mut mesh, index, 0);
+    }
+    let replay =
+        |mesh: &mut Mesh| (0..2).for_each(|index| mesh.replay_frames(index, &UNITS[2..], 30_000));
+    mesh.check_for(8, replay);
+    mesh.check_for(20, |mesh| {
+        replay(mesh);
+        mesh.assert_live(&[0, 1], 3000);
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod announced_perimeter;
 mod chain_store;
 mod key_changes;
+mod live_majority;
 mod record_handling;
 mod record_store;
 mod retirement_gate;

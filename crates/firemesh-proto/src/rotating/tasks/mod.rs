@@ -24,5 +24,6 @@ mod suppression;
 pub mod surveyor;
 pub mod synchronizer;
 mod tagger;
+pub mod time_challenger;
 pub mod time_evidence;
 pub mod transmitter;

@@ -10,6 +10,7 @@ pub mod parity;
 pub mod poll;
 pub mod record;
 pub mod request;
+pub mod time_challenge;
 pub mod tip_digests;
 pub mod uplink;
 
@@ -37,7 +38,7 @@ pub enum FrameKind {
     Request,
     /// See [`record`].
     Record,
-    /// See [`key_request`].
+    /// See [`key_request`] and [`time_challenge`].
     KeyRequest,
 }
 
