@@ -122,6 +122,15 @@ impl Directory {
         (self.get_certificate(key)).filter(|_| self.get_trust(key) == Trust::Replaced)
     }
 
+    /// Returns the certificate for the unit's frames and tags, which prove no position. Without GNSS
+    /// time that is the one of the neighbours' time, so that units with a scheduled rotation can forward.
+    pub fn get_link_certificate(&self, unit: UnitId) -> Option<&Arc<Certificate>> {
+        let current = self.get_current(unit)?;
+        let earlier = (self.slot.is_none() && self.estimated_slot > 0)
+            .then(|| self.find_earlier_certificate(unit, self.estimated_slot));
+        Some(earlier.flatten().unwrap_or(current))
+    }
+
     /// Returns the units for whose keys `get_known_trust` may have changed.
     pub(super) fn set_estimated_slot(&mut self, slot: Slot) -> Vec<UnitId> {
         let previous_slot = std::mem::replace(&mut self.estimated_slot, slot);

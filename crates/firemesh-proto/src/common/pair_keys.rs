@@ -14,7 +14,7 @@ pub struct PairKeyCache {
 impl PairKeyCache {
     /// Returns `None` for a unit that is unknown or revoked.
     pub fn get(&mut self, replica: &Replica<impl ChainStore>, unit: UnitId) -> Option<&PairKeys> {
-        let certificate = replica.directory.get_current(unit)?;
+        let certificate = replica.directory.get_link_certificate(unit)?;
         if self.entries.len() <= unit.to_index() {
             self.entries.resize_with(unit.to_index() + 1, || None);
         }

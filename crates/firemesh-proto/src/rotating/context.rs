@@ -443,7 +443,8 @@ impl Context {
             self.ignored_until_ms
                 .resize(unit.to_index() + 1, (NEVER, None));
         }
-        let key = (self.replica.directory.get_current(unit)).map(|certificate| certificate.key);
+        let certificate = self.replica.directory.get_link_certificate(unit);
+        let key = certificate.map(|certificate| certificate.key);
         self.ignored_until_ms[unit.to_index()] = (self.now_ms + BLAME_MS, key);
         self.peers.remove(unit);
     }

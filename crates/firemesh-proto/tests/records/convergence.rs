@@ -205,9 +205,7 @@ fn submissions_at_a_node_without_gnss_time_reach_neighbours_with_a_scheduled_rot
     }
 }
 
-/// Known issue "A node without GNSS time beside scheduled rotations".
 #[test]
-#[should_panic(expected = "the node without GNSS time lacks the perimeter")]
 fn node_without_gnss_time_receives_from_neighbours_with_a_scheduled_rotation() {
     let mut mesh = start_beside_scheduled_units();
     mesh.run_for(10);
@@ -219,6 +217,33 @@ fn node_without_gnss_time_receives_from_neighbours_with_a_scheduled_rotation() {
         mesh.nodes[2].get_perimeter_version(),
         Some(1),
         "the node without GNSS time lacks the perimeter"
+    );
+}
+
+#[test]
+fn neighbours_with_a_scheduled_rotation_forward_to_a_node_without_gnss_time() {
+    let mut mesh = start_beside_scheduled_units();
+    let records = mesh.enroll_units(1);
+    mesh.nodes[3].partition = 1;
+    mesh.links.extend([[0, 3], [1, 3]]);
+    mesh.submit_records(0, &records);
+    mesh.start_node(3);
+    mesh.frame_loss = 0.2;
+    mesh.run_for(30);
+    let get_sequence = |index: usize| mesh.nodes[index].get_entry(3).map(|entry| entry.sequence);
+    assert!(get_sequence(2).is_some_and(|sequence| sequence + 6 >= get_sequence(3).unwrap()));
+}
+
+/// Known issue "A node without GNSS time beside scheduled rotations".
+#[test]
+#[should_panic(expected = "the unit with a scheduled rotation is not shown")]
+fn node_without_gnss_time_shows_units_with_a_scheduled_rotation() {
+    let mut mesh = start_beside_scheduled_units();
+    mesh.run_for(20);
+    let [own, shown] = [0, 2].map(|index| mesh.nodes[index].get_entry(0).unwrap().sequence);
+    assert!(
+        shown + 6 >= own,
+        "the unit with a scheduled rotation is not shown"
     );
 }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use firemesh_types::{UnitId, UnixMs};
 
-use super::time_evidence::{TimeEvidence, observe_earlier_key};
+use super::time_evidence::{TimeEvidence, verify_with_earlier_key};
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 use crate::common::mesh_clock::TimeSource;
@@ -128,8 +128,9 @@ impl Admission {
             .directory
             .get_current(unit)
             .ok_or(DropReason::UnknownSender)?;
-        if !certificate.verify_frame(message, signature) {
-            observe_earlier_key(context, unit, &broadcast, message, signature);
+        if !certificate.verify_frame(message, signature)
+            && !verify_with_earlier_key(context, unit, &broadcast, message, signature)
+        {
             return Err(DropReason::BadSignature);
         }
         if broadcast.time_source > TimeSource::WallClock {

@@ -116,6 +116,15 @@ impl Collector {
             .directory
             .get_current(origin)
             .ok_or(DropReason::UnknownSender)?;
+        // Without GNSS time the node would acknowledge a run that it does not pass on.
+        if context
+            .replica
+            .directory
+            .get_link_certificate(origin)
+            .is_none_or(|link| link.key != certificate.key)
+        {
+            return Err(DropReason::NotAddressed);
+        }
         let max_count = if context.replica.directory.get_trusted_kind(origin).is_some() {
             MAX_VERSION_COUNT
         } else {

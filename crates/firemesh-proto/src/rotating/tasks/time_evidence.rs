@@ -86,24 +86,21 @@ impl TimeEvidence {
     }
 }
 
-/// A node without GNSS time refuses a key whose rotation is scheduled, but needs the time of its
-/// broadcasts to send anything. It takes only times before that rotation, which a replay has too.
-pub fn observe_earlier_key(
-    context: &mut Context,
+/// A node without GNSS time shows no update of a key whose rotation is scheduled, but takes its
+/// broadcasts like any forwarder's. It takes only times before that rotation, which a replay has too.
+pub fn verify_with_earlier_key(
+    context: &Context,
     unit: UnitId,
     broadcast: &Broadcast,
     message: &[u8],
     signature: &[u8; SIGNATURE_BYTES],
-) {
-    let (replica, time_ms) = (&mut context.replica, broadcast.time_ms);
-    let slot = replica.get_incident().to_slot(time_ms);
-    if !replica.has_gnss_time()
+) -> bool {
+    let replica = &context.replica;
+    let slot = replica.get_incident().to_slot(broadcast.time_ms);
+    !replica.has_gnss_time()
         && broadcast.time_source > TimeSource::WallClock
         && (replica.directory.find_earlier_certificate(unit, slot))
             .is_some_and(|certificate| certificate.verify_frame(message, signature))
-    {
-        replica.observe_peer_time(context.time.now, unit, time_ms, broadcast.time_source);
-    }
 }
 
 fn authenticate_broadcast<'a>(
