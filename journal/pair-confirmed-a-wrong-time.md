@@ -11,8 +11,12 @@ A time that the system clock contradicts counts as confirmed only after 10 s of 
 
 **Test.** `two_nodes_that_start_behind_the_mesh_sign_nothing`.
 
+## A pair that is ahead
+
+It still signed, and was silent when those slots came. The same rule for an earlier time failed `replays_stop_no_node_that_has_a_neighbour`, because a correct
+majority looks like a replay to a pair whose system clocks may be behind. A [challenge](time-challenge.md) now tells them apart.
+
 ## Open
 
-A pair that is ahead still signs, and is silent when those slots come: `two_nodes_that_start_ahead_of_the_mesh_sign_nothing`. The same rule for an earlier time failed
-`replays_stop_no_node_that_has_a_neighbour`. Without a challenge, a correct majority looks like a replay to a pair whose system clocks may be behind.
-A pair that is behind also signs if its system clocks are behind too.
+When the whole fleet starts together, the pair signs until the others are heard: `two_nodes_that_are_ahead_at_a_common_start_sign_nothing`. A challenge at each start whose
+system clock disagrees was not built, as a fleet without clock batteries would send 600 at once. A pair also signs if its system clocks share its error.

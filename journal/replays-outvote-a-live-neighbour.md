@@ -10,8 +10,8 @@ broadcast as too far ahead verifies one of its bundles, once a second at most.
 ones a replay. Now the system clock's time prevails if at least two units share it within 2.6 s, and no fewer than vote for later ones. The cost:
 a system clock that is behind lets recordings of exactly its time win. A majority alone cannot decide, because replays can make one.
 
-**With a wrong system clock** the node still follows the two units. Recordings of four units and two live ones give it the same inputs, and need the
-opposite choice. Only a challenge that neighbours sign would separate them. `minority_with_a_future_time_does_not_outvote_the_majority_alone` is an expected failure.
+**With a wrong system clock** the node still followed the two units. Recordings of four units and two live ones give it the same inputs, and need the
+opposite choice. A [challenge](time-challenge.md) now separates them.
 
 **Failed attempt**, found the same way: showing the newer updates in stale broadcasts. An outsider's replay at that node then changed entries at every node, and
 after a time correction showed an older position as too young. The node cannot tell such a replay from the correct units, so the change was undone.

@@ -11,8 +11,13 @@ Reading nothing was too narrow a condition, because polls keep their valid token
 
 **Test.** `submissions_at_a_node_without_gnss_time_reach_neighbours_with_a_scheduled_rotation`.
 
+## Receiving
+
+The node still got no record or position through those neighbours. It now takes the old key for their broadcasts and pairwise tags while the neighbours' time precedes the rotation.
+A forwarder is never trusted, so a thief with that key gains only an insider's powers at that node. The cost is a second signature check for each such broadcast, and that their senders are never ignored for bad data.
+Tests: `node_without_gnss_time_receives_from_neighbours_with_a_scheduled_rotation`, `neighbours_with_a_scheduled_rotation_forward_to_a_node_without_gnss_time`.
+
 ## Open
 
-The node still receives no record or position from those neighbours.
-Trusting the system clock was rejected: one that is behind would accept a stolen key, and refuse the new one for good.
-Test: `node_without_gnss_time_receives_from_neighbours_with_a_scheduled_rotation`.
+It shows no update of those units themselves. Trusting the system clock was rejected: one that is behind would accept a stolen key, and refuse the new one for good.
+Test: `node_without_gnss_time_shows_units_with_a_scheduled_rotation`.
