@@ -9,3 +9,4 @@ mod radio;
 mod random_operations;
 mod rejoin;
 mod retired_keys;
+mod submission_backlog;

@@ -390,3 +390,51 @@ fn revocation_leaves_a_node_that_is_heard_and_hears_nothing() {
         assert!(mesh.run_until(10, |nodes| is_revoked(&nodes[1], 3)));
     }
 }
+
+/// The node's scheduled keys are not installed, and later hop keys are wrapped only for those.
+#[test]
+fn submissions_leave_a_node_that_cannot_unwrap_the_hop_key() {
+    for kind in [RadioKind::Udp, RadioKind::Hopping] {
+        let mut mesh = Mesh::start_on_radio(4, kind);
+        mesh.enroll_units(2);
+        let first_slot = (mesh.authority.incident()).to_slot(mesh.get_unix_ms() + 3_600_000);
+        let seed = mesh.make_seed();
+        let identity = mesh.authority.rotate(UnitId(3), first_slot, &seed).unwrap();
+        let mut records = mesh.revoke_unit(4);
+        records.push(Record::Certificate(identity.certificate));
+        mesh.submit_records(0, &records);
+        mesh.run_for(20);
+        assert_eq!(mesh.get_status(3).signing, SigningState::WaitingForHopKey);
+        let mut records = mesh.revoke_unit(5);
+        records.push(mesh.authority.sign_perimeter(vec![1; 4000]).unwrap());
+        mesh.submit_records(3, &records);
+        let has_records =
+            |node: &Node| is_revoked(node, 5) && node.get_perimeter_version().is_some();
+        assert!(
+            mesh.run_until(10, |nodes| has_records(&nodes[0])),
+            "{kind:?}"
+        );
+    }
+}
+
+/// The known issue "A retired unit's outdated position".
+#[test]
+#[should_panic(expected = "the position is outdated")]
+fn node_that_was_away_gets_the_last_position_of_a_revoked_unit() {
+    let mut mesh = Mesh::start(3);
+    mesh.nodes[0].partition = 1;
+    mesh.run_for(10);
+    mesh.kill_node(2);
+    mesh.run_for(6);
+    let revocation = mesh.revoke_unit(2);
+    mesh.submit_records(1, &revocation);
+    mesh.run_for(5);
+    mesh.nodes[0].partition = 0;
+    mesh.run_for(20);
+    let entries = [0, 1].map(|index| mesh.nodes[index].get_entry(2).unwrap());
+    assert_eq!(entries[0].trust, Trust::Revoked);
+    assert_eq!(
+        entries[0].report, entries[1].report,
+        "the position is outdated"
+    );
+}

@@ -92,6 +92,10 @@ impl<Chains: ChainStore> Replica<Chains> {
                 false => self.insert_record(now, record, outputs),
             }
         }
+        if let Record::HopKey(chunk) = record {
+            let newest_epoch = chunk.epoch.max(self.records.get_digest().hop_key_epoch);
+            self.retirement_gate.bind_records(newest_epoch);
+        }
         self.submitted_ids.insert(id);
         self.blind_offer_count = 0;
         self.check_hop_key_order(record, &bytes, outputs);

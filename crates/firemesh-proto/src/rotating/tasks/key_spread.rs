@@ -11,7 +11,7 @@ use firemesh_types::{FrameType, KeyId, UnitId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use self::perimeter_transfer::{PerimeterTransfer, offer_perimeter};
+use self::perimeter_transfer::{PerimeterTransfer, may_use_fallback_key, offer_perimeter};
 use super::records::{MAX_BLIND_OFFER_COUNT, offer_records_blindly};
 use super::suppression::Suppression;
 use super::surveyor::Surveyor;
@@ -226,17 +226,18 @@ impl KeySpread {
             self.schedule_active_chunks(context);
         }
         let directory = &context.replica.directory;
+        let is_excluded = !directory.is_current(context.replica.get_own_key())
+            || context.replica.has_missed_hop_key();
         let is_isolated = contact.has_only_unreadable_traffic(context.now_ms);
         // Polls under a refused key still have valid tokens, so only a digest ends the offers of a submission.
         let has_unconfirmed_submission = !context.replica.submitted_ids.is_empty()
             && contact.has_unreadable_traffic(context.now_ms);
         let is_locked_out = context.replica.blind_offer_count < MAX_BLIND_OFFER_COUNT
-            && (is_isolated && !directory.is_current(context.replica.get_own_key())
+            && (is_isolated && is_excluded
                 || (is_isolated || has_unconfirmed_submission)
                     && directory.has_early_replacement());
-        let has_perimeter_offer = contact.is_isolated(context.now_ms)
-            && !directory.is_current(context.replica.get_own_key())
-            && context.replica.records.get_digest().perimeter_version > 0;
+        let has_perimeter_offer =
+            contact.is_isolated(context.now_ms) && may_use_fallback_key(context);
         let has_frames = may_offer || is_locked_out || has_perimeter_offer;
         let due_ms = self.window_due_ms.get_or_insert_with(|| match has_frames {
             true => context.now_ms + context.replica.rng.random_range(5..WINDOW_SPREAD_MS),

@@ -67,16 +67,21 @@ impl RecordPush {
                 self.withheld_ids.insert(record.id);
                 (self.unconfirmed_push_count, self.unconfirmed_push_ms) =
                     (0, context.now_ms + ROUND_MS);
+            } else if record.kind == RecordKind::Perimeter {
+                if is_source || is_pushing(context) {
+                    // It is too long to go before bundles.
+                    queue_perimeter(context, record, &[]);
+                }
             } else if get_rank(record) > URGENT_RANK {
                 self.waiting_ids.insert(record.id);
             } else if (is_source || is_pushing(context)) && !is_redundant {
                 push_record(context, record);
             }
         }
-        if !context.replica.is_withholding_records() {
-            for id in std::mem::take(&mut self.withheld_ids) {
-                push_waiting(context, id);
-            }
+        let released =
+            (self.withheld_ids).extract_if(.., |id| !context.replica.is_record_withheld(*id));
+        for id in Vec::from_iter(released) {
+            push_waiting(context, id);
         }
         self.push_unconfirmed(context);
         for id in heard_ids {
@@ -138,11 +143,7 @@ impl RecordPush {
 /// Returns the bytes that it queued.
 fn push_waiting(context: &mut Context, id: u64) -> usize {
     let record = context.replica.records.get(id).cloned();
-    record.map_or(0, |record| match record.kind {
-        // It is too long to go before bundles.
-        RecordKind::Perimeter => queue_perimeter(context, &record, &[]),
-        _ => push_record(context, &record),
-    })
+    record.map_or(0, |record| push_record(context, &record))
 }
 
 /// What a node that has just started receives is new to no other node.

@@ -23,8 +23,9 @@ use crate::rotating::wire::record::encode_record_frame;
 
 /// Ranks among the items that are not bundles. Notices have the lowest.
 pub const URGENT_RANK: u32 = 100;
-const CERTIFICATE_RANK: u32 = 101;
-const BULK_RANK: u32 = 102;
+const PERIMETER_RANK: u32 = 101;
+const CERTIFICATE_RANK: u32 = 102;
+const BULK_RANK: u32 = 103;
 /// The share of the channel at which one holder sends a perimeter.
 const PERIMETER_SHARE: f64 = 0.07;
 /// The chances that a holder starts while another is sending, and that it stops for one of the
@@ -95,13 +96,14 @@ impl Assembler {
     }
 }
 
-/// The lowest is sent first, so that many certificates delay no proof, revocation or key change.
+/// The lowest is sent first, so that many certificates delay no proof, revocation, key change or perimeter.
 pub fn get_rank(record: &HeldRecord) -> u32 {
     match record.kind {
         RecordKind::Revocation | RecordKind::Proof => URGENT_RANK,
         RecordKind::Certificate if record.replaces_key => URGENT_RANK,
         RecordKind::Certificate => CERTIFICATE_RANK,
-        RecordKind::HopKey | RecordKind::Perimeter | RecordKind::RosterCertificate => BULK_RANK,
+        RecordKind::Perimeter => PERIMETER_RANK,
+        RecordKind::HopKey | RecordKind::RosterCertificate => BULK_RANK,
     }
 }
 
@@ -169,7 +171,7 @@ pub fn select_perimeter_fragments(
 /// Queues the next fragment of the perimeter when it is due.
 pub fn advance_perimeter(context: &mut Context) {
     if !context.outbox.perimeter.fragments.is_empty()
-        && count_queued_bytes(context, BULK_RANK) == 0
+        && count_queued_bytes(context, PERIMETER_RANK) == 0
         && context.is_due(context.outbox.perimeter.next_ms)
         && let Some(bytes) = context.outbox.perimeter.fragments.pop_front()
     {
@@ -177,7 +179,7 @@ pub fn advance_perimeter(context: &mut Context) {
         context.outbox.perimeter.next_ms =
             context.now_ms + (1000.0 * bytes.len() as f64 / rate) as Ms;
         let id = compute_item_id(&bytes);
-        queue_item(context, bytes, BULK_RANK);
+        queue_item(context, bytes, PERIMETER_RANK);
         if let Some(item) = context.outbox.queue.iter_mut().find(|item| item.id == id) {
             item.sends.is_sent_once = true;
         }
@@ -223,7 +225,7 @@ pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &
 
 /// As `offer_records_in_frames`, for one fallback window of a node that can read no digest.
 /// It sends only what no neighbour is known to have. Its key
-/// is retired, or it has no GNSS time and refuses the keys that its neighbours use until a scheduled rotation.
+/// is retired, it cannot unwrap the hop key, or it has no GNSS time and refuses the keys that its neighbours use until a scheduled rotation.
 pub fn offer_records_blindly(context: &mut Context) {
     context.replica.blind_offer_count += 1;
     let is_offered = |replica: &Replica, record: &HeldRecord| {
@@ -241,6 +243,7 @@ pub fn offer_records_blindly(context: &mut Context) {
     }
     let replica = &context.replica;
     if replica.directory.is_current(replica.get_own_key())
+        && !replica.has_missed_hop_key()
         && (replica.blind_offer_count).is_multiple_of(BLIND_PERIMETER_INTERVAL)
         && let Some(record) = get_perimeter(context)
     {

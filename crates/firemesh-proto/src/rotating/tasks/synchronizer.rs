@@ -244,7 +244,8 @@ impl Synchronizer {
         }
         // What has just arrived is likely to be followed by more, and is on its way to the sender.
         let is_idle = now_ms - self.progress_ms >= SYNC_INTERVAL_MS;
-        let is_due = match lacks_urgent || lacks_heads {
+        let perimeter_ordering = (digest.records.perimeter_version).cmp(&records.perimeter_version);
+        let is_due = match lacks_urgent || lacks_heads || perimeter_ordering.is_gt() {
             true => is_idle || now_ms - self.request.last_ms >= MAX_SYNC_INTERVAL_MS,
             false => is_idle && now_ms - self.progress_ms >= self.progress_run_ms,
         };
@@ -271,7 +272,8 @@ impl Synchronizer {
         {
             offer_records_in_frames(context, digest, &mut self.record_frame_budget);
         }
-        if comparison.is_behind && (is_idle || self.holds_own_record) {
+        if comparison.is_behind && (is_idle || self.holds_own_record || perimeter_ordering.is_lt())
+        {
             self.offer_difference(context);
         }
         if !context.planner.is_planned(sender, context.get_round()) {

@@ -1,4 +1,5 @@
-//! Takes a newer perimeter from a node whose key is retired or marked, and whose broadcasts are dropped.
+//! Takes a newer perimeter from a node whose broadcasts are dropped, because its key is retired or
+//! marked, or it cannot unwrap the hop key.
 //!
 //! That node offers its version for as long as it runs, a neighbour with an older one requests
 //! fragments, and the authority's signature is checked on the whole record.
@@ -110,9 +111,8 @@ impl PerimeterTransfer {
     fn send_fragments(&mut self, context: &mut Context, ids: &[ItemId]) -> Result<(), DropReason> {
         let (replica, key) = (&context.replica, context.replica.get_own_key());
         let record = get_perimeter(context).ok_or(DropReason::NotAddressed)?;
-        // Revoked devices can read the fallback key, so only another retired one uses it. A node
-        // with an unconfirmed submission may be retired without knowing it.
-        let frame_type = if !replica.directory.is_current(key) {
+        // A node with an unconfirmed submission may be retired without knowing it.
+        let frame_type = if may_use_fallback_key(context) {
             FrameType::Record
         } else if !replica.hop_schedule.is_on_fallback_key()
             && (replica.directory.get_proof(key).is_some()
@@ -136,9 +136,28 @@ impl PerimeterTransfer {
     }
 }
 
+/// Revoked devices can read that key. So it carries only a perimeter that a retired device holds, or
+/// a submitted one that has no other way out.
+pub fn may_use_fallback_key(context: &Context) -> bool {
+    let replica = &context.replica;
+    match replica.directory.is_current(replica.get_own_key()) {
+        true => {
+            replica.has_missed_hop_key()
+                && get_perimeter(context)
+                    .is_some_and(|record| replica.submitted_ids.contains(&record.id))
+        }
+        false => replica.records.get_digest().perimeter_version > 0,
+    }
+}
+
 pub fn offer_perimeter(context: &mut Context) {
+    let mut key = context.replica.get_own_key();
+    // Neighbours ignore the offer of a current key, whose broadcasts they expect to read.
+    if may_use_fallback_key(context) {
+        key.epoch = u16::MAX;
+    }
     let offer = PerimeterFrame::Offer {
-        key: context.replica.get_own_key(),
+        key,
         version: context.replica.records.get_digest().perimeter_version,
     };
     send_frame(context, &offer, FrameType::Record);
