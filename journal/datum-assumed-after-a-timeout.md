@@ -15,3 +15,5 @@ These were the recorded costs of [an earlier fix](datum-never-expired.md). Model
 - **Tests:** `datum_that_is_not_repeated_never_counts_as_wgs84`, `receiver_that_is_set_to_wgs84_loses_its_offsets_at_once`, `offsets_do_not_outlast_an_outage` and
   `wait_for_a_datum_continues_across_reconnections`. They replace `datum_that_is_no_longer_declared_expires_on_an_open_link`, which required the wrong position, as
   did one row of `positions_await_the_datum_after_a_reconnection`.
+
+Another model found that a datum in gpsd's reports outlasted the receiver's repair. The same evidence now ends it.

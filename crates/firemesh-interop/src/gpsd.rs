@@ -4,14 +4,16 @@
 //! own sentences are read too. They can withdraw a height or a fix, and add VTG's velocity,
 //! which gpsd reports only beside RMC.
 
+use std::collections::VecDeque;
+
 use firemesh_types::UnixMs;
 use serde::Deserialize;
 
 use crate::datum_confirmation::{REMEDY, describe_unknown_datum};
-use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
-use crate::gpsd_selection::DeviceSelector;
+use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_m};
+use crate::gpsd_selection::{DeviceFix, DeviceSelector};
 use crate::nmea::NmeaDecoder;
-use crate::time::parse_time;
+use crate::time::{DAY_MS, parse_time};
 use crate::velocity::to_ground_velocity_mps;
 
 /// Returns what a client sends after connecting, to receive reports. With `device`, gpsd sends no
@@ -35,6 +37,10 @@ const SETTLING_FIX_COUNT: u8 = 3;
 const SHARED_STREAM_REPORT_COUNT: u8 = 30;
 /// Until then, any device's GSA of a 2D fix withdraws the heights for this long.
 const SHARED_2D_TIMEOUT_MS: u64 = 5000;
+/// A sentence of a report's time is that device's if their positions differ only by rounding.
+const MAX_ROUNDING_ERROR_M: f64 = 0.5;
+/// Spans two epochs of four receivers.
+const DEGRADED_OBSERVATION_COUNT: usize = 16;
 const MODE_UNKNOWN: u8 = 0;
 const MODE_2D: u8 = 2;
 const MODE_3D: u8 = 3;
@@ -75,6 +81,14 @@ struct Receiver {
     last_2d_time_ms: Option<UnixMs>,
     /// From the latest sky view that has one.
     used_satellite_count: Option<u16>,
+    /// Without GSA, gpsd always counts zero.
+    has_counted_satellites: bool,
+    /// Any device's latest sentences without a fix, or with too few satellites for a height.
+    degraded_observations: VecDeque<Observation>,
+    /// The time and the position of the latest report that has both.
+    last_fix: Option<DeviceFix>,
+    /// A sentence has withdrawn `last_fix` after its report. It counts for the next epoch instead.
+    has_late_withdrawal: bool,
 }
 
 impl GpsdDecoder {
@@ -110,6 +124,13 @@ impl GpsdDecoder {
             }
             // Whichever device sent them, these may be about the one that is read.
             self.expects_other_datum |= self.receiver.sentences.take_new_other_datum();
+            if let Some(observation) = self.receiver.sentences.take_degraded_observation() {
+                self.receiver.has_late_withdrawal |=
+                    observation.is_invalid && is_same_fix(self.receiver.last_fix, &observation);
+                let observations = &mut self.receiver.degraded_observations;
+                observations.truncate(DEGRADED_OBSERVATION_COUNT - 1);
+                observations.push_front(observation);
+            }
             self.receiver.has_new_2d_gsa |= self.receiver.sentences.take_2d_gsa();
             if let Some(velocity_mps) = self.receiver.sentences.take_vtg_velocity_mps()
                 && self.receiver.shared_report_count == 0
@@ -136,6 +157,7 @@ impl GpsdDecoder {
             Ok(Message::Sky { device, used_count }) if device == self.receiver.device => {
                 self.receiver.used_satellite_count =
                     used_count.or(self.receiver.used_satellite_count);
+                self.receiver.has_counted_satellites |= used_count > Some(0);
             }
             Ok(Message::Device { .. } | Message::Sky { .. }) | Err(_) => {}
         }
@@ -154,8 +176,8 @@ impl GpsdDecoder {
 
     fn handle_report(&mut self, report: &TpvReport, epochs: &mut Vec<ReceiverEpoch>) {
         let time_ms = parse_time(&report.time).ok();
-        let fix = (time_ms.zip(report.get_position_deg())).filter(|_| report.mode == MODE_3D);
-        if !self.selector.accept_report(&report.device, fix) {
+        let fix = time_ms.zip(report.get_position_deg());
+        if !(self.selector).accept_report(&report.device, fix.filter(|_| report.mode == MODE_3D)) {
             if self.receiver.device != report.device {
                 self.receiver.sentences = NmeaDecoder::default();
                 self.receiver.shared_report_count = SHARED_STREAM_REPORT_COUNT;
@@ -192,7 +214,18 @@ impl GpsdDecoder {
             };
             self.warning = Some(describe_unknown_datum() + hint);
         }
-        let mut is_invalid = self.expects_other_datum;
+        // gpsd 3.22 reports a u-blox receiver's dead reckoning as a 2D fix.
+        let is_extrapolated = report.mode == MODE_2D
+            && receiver.has_counted_satellites
+            && receiver.used_satellite_count == Some(0);
+        let mut is_invalid = self.expects_other_datum || is_extrapolated;
+        if let Some((fix_ms, _)) = fix
+            && (std::mem::replace(&mut receiver.last_fix, fix))
+                .is_some_and(|(last_ms, _)| last_ms != fix_ms)
+        {
+            is_invalid |= std::mem::take(&mut receiver.has_late_withdrawal)
+                && report.status != Some(STATUS_SENSOR_FUSION);
+        }
         if time_ms.is_some() && std::mem::take(&mut receiver.has_new_2d_gsa) {
             receiver.last_2d_time_ms = time_ms;
         }
@@ -202,7 +235,14 @@ impl GpsdDecoder {
             if receiver.shared_report_count == 0 {
                 receiver.sentences = NmeaDecoder::default();
             }
-            matches!(receiver.used_satellite_count, Some(1..=3))
+            let mut own_observations = (receiver.degraded_observations.iter())
+                .filter(|observation| is_same_fix(fix, observation));
+            is_invalid |= report.status != Some(STATUS_SENSOR_FUSION)
+                && own_observations
+                    .clone()
+                    .any(|observation| observation.is_invalid);
+            own_observations.any(|observation| !observation.is_invalid)
+                || matches!(receiver.used_satellite_count, Some(1..=3))
                 || (receiver.last_2d_time_ms.zip(time_ms)).is_some_and(|(last_ms, now_ms)| {
                     now_ms.abs_diff(last_ms) <= SHARED_2D_TIMEOUT_MS
                 })
@@ -223,6 +263,13 @@ impl GpsdDecoder {
             receiver.assembler.push(observation, epochs);
         }
     }
+}
+
+fn is_same_fix(fix: Option<DeviceFix>, observation: &Observation) -> bool {
+    (fix.zip(observation.position_deg)).is_some_and(|((time_ms, own_deg), other_deg)| {
+        time_ms.rem_euclid(DAY_MS) == observation.time_of_day_ms
+            && compute_distance_m(own_deg, other_deg) <= MAX_ROUNDING_ERROR_M
+    })
 }
 
 impl Receiver {

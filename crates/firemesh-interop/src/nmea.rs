@@ -37,6 +37,10 @@ pub struct NmeaDecoder {
     has_2d_gsa: bool,
     /// What the latest GGA or GNS said.
     has_too_few_satellites: bool,
+    /// Some receivers always count zero satellites. Any other that does so is extrapolating.
+    has_counted_satellites: bool,
+    /// The latest sentence without a fix or with too few satellites for a height, until it is taken.
+    degraded_observation: Option<Observation>,
     /// The time of day of the latest sentence without a fix. No epoch shows one before the first fix.
     invalid_time_of_day_ms: Option<i64>,
     /// A DTM prevails over a PGRMM, because it describes the sentences and not the display.
@@ -172,6 +176,10 @@ impl NmeaDecoder {
         self.invalid_time_of_day_ms == Some(time_ms.rem_euclid(DAY_MS))
     }
 
+    pub(crate) fn take_degraded_observation(&mut self) -> Option<Observation> {
+        self.degraded_observation.take()
+    }
+
     pub(crate) fn take_2d_gsa(&mut self) -> bool {
         std::mem::take(&mut self.has_2d_gsa)
     }
@@ -200,6 +208,12 @@ impl NmeaDecoder {
         };
         if !self.empty_sentence_filters[usize::from(observation.parts[1])].accept(&observation) {
             return;
+        }
+        let satellite_count = sentence.parse_satellite_count();
+        self.has_counted_satellites |= satellite_count > Some(0);
+        observation.is_invalid |= self.has_counted_satellites && satellite_count == Some(0);
+        if observation.is_invalid || sentence.has_too_few_satellites() {
+            self.degraded_observation = Some(observation);
         }
         if observation.is_invalid {
             self.invalid_time_of_day_ms = Some(observation.time_of_day_ms);
@@ -331,10 +345,14 @@ impl<'a> Sentence<'a> {
         }
     }
 
-    /// A height needs four satellites. A count of zero beside a fix means that it is not reported.
+    /// A height needs four satellites.
     fn has_too_few_satellites(&self) -> bool {
-        matches!(self.get_field(0).get(2..), Some("GGA" | "GNS"))
-            && matches!(self.get_field(7).parse::<u8>(), Ok(1..=3))
+        matches!(self.parse_satellite_count(), Some(1..=3))
+    }
+
+    fn parse_satellite_count(&self) -> Option<u8> {
+        (self.get_field(7).parse().ok())
+            .filter(|_| matches!(self.get_field(0).get(2..), Some("GGA" | "GNS")))
     }
 
     fn convert_gga(&self) -> Option<Observation> {

@@ -641,6 +641,74 @@ fn datum_and_2d_fix_count_while_gpsd_serves_several_receivers() {
 }
 
 #[test]
+fn sentence_at_a_reports_position_counts_while_gpsd_serves_several_receivers() {
+    let other_device = r#"{"class":"TPV","device":"/dev/b","mode":1}"#;
+    for (sentence, expected) in [
+        (GGA.to_owned(), Some(true)),
+        (GGA.replace(",11,", ",03,"), Some(false)),
+        (GGA.replace(",W,1,", ",W,0,"), None),
+        (RMC.replace(",A,", ",V,"), None),
+    ] {
+        let sentence = sentence.replace("4404.1305,N,12118.8515", "4404.1280,N,12118.8520");
+        let lines = [&sentence, other_device];
+        assert_eq!(decode_gpsd_stream(&lines), expected, "{sentence}");
+    }
+}
+
+#[test]
+fn sentence_that_follows_its_report_withdraws_the_next_fix() {
+    let mut decoder = GpsdDecoder::default();
+    let mut fix_seconds = Vec::new();
+    for second in 0..10 {
+        let report = format_tpv(second * 1000).replace('}', r#","speed":0}"#);
+        let epochs = decoder.decode_line(report.as_bytes());
+        fix_seconds.extend(
+            epochs
+                .iter()
+                .filter_map(|epoch| epoch.epoch.fix.map(|_| second)),
+        );
+        let status = if (4..7).contains(&second) { "V" } else { "A" };
+        let rmc = retime_sentence(RMC, second * 1000).replace(
+            "A,4404.1305,N,12118.8515",
+            &format!("{status},4404.1280,N,12118.8520"),
+        );
+        decoder.decode_line(&append_checksum(rmc.as_bytes()));
+    }
+    assert_eq!(fix_seconds, [2, 3, 4, 8, 9]);
+}
+
+#[test]
+fn fix_without_satellites_is_none_from_a_receiver_that_counts_them() {
+    let gga_of_none = GGA.replace(",11,", ",00,");
+    for (first_gga, expected_has_fix) in [(GGA, false), (&gga_of_none, true)] {
+        let mut decoder = NmeaDecoder::default();
+        let mut epochs = Vec::new();
+        for (elapsed_ms, gga) in [(0, first_gga), (1000, &gga_of_none)] {
+            for body in [gga, RMC] {
+                epochs.extend(decode_sentence(
+                    &mut decoder,
+                    &retime_sentence(body, elapsed_ms),
+                ));
+            }
+        }
+        assert_eq!(epochs[1].epoch.fix.is_some(), expected_has_fix);
+    }
+    assert_eq!(decode_gpsd_stream(&[&gga_of_none, RMC]), None);
+
+    for (first_count, expected_has_fix) in [(10, false), (0, true)] {
+        let mut decoder = GpsdDecoder::default();
+        let mut epochs = Vec::new();
+        for second in 0..8 {
+            let (mode, count) = if second < 5 { (3, first_count) } else { (2, 0) };
+            let fields = format!(r#""mode":{mode},"lat":44,"speed":0"#);
+            epochs.extend(decode_tpv(&mut decoder, second, &fields));
+            decoder.decode_line(format!(r#"{{"class":"SKY","uSat":{count}}}"#).as_bytes());
+        }
+        assert_eq!(epochs.last().unwrap().epoch.fix.is_some(), expected_has_fix);
+    }
+}
+
+#[test]
 fn gpsd_fix_with_sensor_fusion_outranks_the_gga_that_gpsd_makes_up() {
     let mut fields = Vec::from_iter(GGA.split(','));
     fields[6] = "6";
