@@ -51,7 +51,9 @@ impl Coverage {
         time: PassTime,
     ) {
         // A revoked unit counts, because it may be a lost crew whose position only others hold.
-        self.never_heard_count = units.iter().filter(|unit| unit.entry.is_none()).count();
+        self.never_heard_count = (units.iter())
+            .filter(|unit| unit.entry.is_none_or(|entry| entry.report.fix.is_none()))
+            .count();
         let mut peers = (units.iter())
             .filter(|unit| unit.trust != Trust::Revoked && unit.unit != self.own_unit);
         let is_heard = |unit: &MonitoredUnit| {
@@ -125,6 +127,8 @@ mod tests {
                 is_complete,
                 "at {time_ms} ms"
             );
+            // The peer has sent no position, so it is not checked.
+            assert_eq!(coverage.never_heard_count, 1);
             assert_eq!(coverage.is_perimeter_overdue, time_ms == 60_000);
         }
     }

@@ -66,7 +66,7 @@ fn revocation_hides_neither_a_mark_nor_an_unchecked_unit() {
         marked_unit.entry.as_mut().unwrap().trust = Trust::Revoked;
     });
     let report = server.get_json("/v1/alerts");
-    assert_eq!(report["never_heard_count"], 1);
+    assert_eq!(report["never_heard_count"], 2);
     let mut alerts = report["alerts"].as_array().unwrap().iter();
     assert!(alerts.any(|alert| alert["kind"] == "untrusted" && alert["trust"] == "revoked"));
 }

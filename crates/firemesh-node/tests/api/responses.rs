@@ -171,7 +171,7 @@ fn alerts_name_their_units_and_come_most_urgent_first() {
         index.unwrap_or_else(|| panic!("no {kind} in {report}"))
     });
     assert!(indexes.is_sorted());
-    assert_eq!(report["never_heard_count"], 1);
+    assert_eq!(report["never_heard_count"], 2);
 }
 
 #[test]
