@@ -246,6 +246,32 @@ fn agreement_after_a_drift_counts_only_if_the_estimate_moved() {
 }
 
 #[test]
+fn step_of_the_estimate_is_disputed_and_then_removed_whole() {
+    let mut decoder = MavlinkDecoder::new(1);
+    for elapsed_ms in (0..30_000).step_by(200) {
+        let mut messages = [
+            MavMessage::GPS_RAW_INT(make_raw(elapsed_ms)),
+            make_estimate(elapsed_ms),
+        ];
+        if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[1] {
+            estimate.alt += 60_000 * i32::from(elapsed_ms >= 1000);
+        }
+        let fix = decode_messages(&mut decoder, elapsed_ms, &messages)
+            .unwrap()
+            .fix;
+        let expected = match elapsed_ms {
+            1000..21_000 => (None, Some(60.0)),
+            _ => (Some(967.0), None),
+        };
+        let result = (
+            fix.unwrap().altitude_hae_m,
+            decoder.get_disputed_difference_m(),
+        );
+        assert_eq!(result, expected, "at {elapsed_ms} ms");
+    }
+}
+
+#[test]
 fn median_of_two_receivers_and_the_estimate_is_signed() {
     for (offsets_m, expected_m) in [
         ([110.0, 0.0], 967.0),

@@ -57,10 +57,9 @@ impl HeightDrift {
         let sample_m = heights.compute_difference_m();
         let agrees_with =
             |drift_m: f64| (sample_m - drift_m).abs() <= MAX_HEIGHT_ERROR_M + margin_m;
-        // Agreement alone shows no reset, because a receiver's error may equal the drift.
-        let is_reset = agrees_with(0.0)
-            && (heights.estimate_m - self.accepted_heights.estimate_m).abs()
-                > (heights.receiver_m - self.accepted_heights.receiver_m).abs() + MIN_RESET_STEP_M;
+        // A difference near zero shows no reset, because a receiver's error may equal the drift.
+        let is_reset = (heights.estimate_m - self.accepted_heights.estimate_m).abs()
+            > (heights.receiver_m - self.accepted_heights.receiver_m).abs() + MIN_RESET_STEP_M;
         if !agrees_with(self.drift_m) && (is_reset || !self.unconfirmed_duration.is_zero()) {
             *self = Self::new(now, heights);
         }

@@ -65,6 +65,8 @@ struct GnssStatus {
     geoid_separation_m: Option<f64>,
     /// `None` once it has been compared with the estimate.
     measurement: Option<Measurement>,
+    /// The estimate's height above this receiver's, if it makes the height unknown.
+    disputed_difference_m: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -112,6 +114,7 @@ impl GnssStatus {
                 .accept_sample(now, heights, climb_mps.abs() * age_s);
             if !is_height_confirmed {
                 self.dimension_count = 2;
+                self.disputed_difference_m = Some(heights.compute_difference_m());
             }
         }
     }
@@ -174,6 +177,13 @@ impl MavlinkDecoder {
             _ => {}
         }
         epochs
+    }
+
+    /// Returns the estimate's height above the receiver's, while it leaves the height unknown.
+    pub fn get_disputed_difference_m(&self) -> Option<f64> {
+        let mut statuses = self.gnss_statuses.iter().flatten();
+        (statuses.find_map(|status| status.disputed_difference_m))
+            .filter(|_| self.get_dimension_count() < 3)
     }
 
     fn handle_gps_raw(&mut self, now: Monotonic, receiver_index: usize, raw: &GPS_RAW_INT_DATA) {
@@ -320,6 +330,7 @@ fn convert_gps_raw(
         },
         time_ms: to_unix_ms(raw.time_usec),
         is_time_sampled: false,
+        disputed_difference_m: None,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
             .then(|| to_metres(raw.alt_ellipsoid) - to_metres(raw.alt)),

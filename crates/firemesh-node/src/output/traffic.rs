@@ -131,10 +131,13 @@ impl TrafficSender {
     /// the vertical spacing right. Estimates drift, and receivers' geoids differ by metres.
     fn get_separation_m(&mut self, position: &GnssFix) -> f64 {
         (self.own_position.get_height_offset_m())
-            .or_else(|| self.receiver_separation.get_metres())
-            .unwrap_or_else(|| {
-                (self.geoid).compute_separation_m(position.latitude_deg, position.longitude_deg)
-            })
+            .unwrap_or_else(|| self.get_geoid_separation_m(position))
+    }
+
+    fn get_geoid_separation_m(&mut self, position: &GnssFix) -> f64 {
+        self.receiver_separation.get_metres().unwrap_or_else(|| {
+            (self.geoid).compute_separation_m(position.latitude_deg, position.longitude_deg)
+        })
     }
 
     /// Returns `own` with its last known height and that height's age, unless the height is too old.
@@ -153,7 +156,15 @@ impl TrafficSender {
         let AgedFix { fix, age_ms } = get_reportable_fix(&track)?;
         // The autopilot ignores a report without an altitude.
         let own_fix = own_fix.map_or(fix, |own| self.fill_own_altitude(own).fix);
-        let separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
+        let mut separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
+        if let Some(hae_m) = fix.altitude_hae_m {
+            let geoid_separation_m = self.get_geoid_separation_m(&own_fix.to_gnss_fix());
+            separation_m = (self.own_position).select_height_offset_m(
+                hae_m.into(),
+                separation_m,
+                geoid_separation_m,
+            );
+        }
         let report = make_adsb_vehicle(&track.profile, &fix, &own_fix, separation_m, age_ms);
         self.autopilot.send_message(&report);
         Some(())

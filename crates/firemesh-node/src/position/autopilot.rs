@@ -109,6 +109,9 @@ fn read_positions(
             continue;
         };
         let epochs = decoder.decode_message(read_monotonic_clock(), header, &message);
+        if let Some(difference_m) = decoder.get_disputed_difference_m() {
+            own_position.set_disputed_difference(difference_m);
+        }
         if let Some(requester) = &mut *lock_requester(requester) {
             let has_fix = epochs.iter().any(|epoch| epoch.epoch.fix.is_some());
             requester.count_message(read_monotonic_clock(), header, &message, has_fix);

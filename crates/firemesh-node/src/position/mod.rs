@@ -101,7 +101,8 @@ pub(crate) fn start_source(
             ..SourceHealth::default()
         });
     });
-    let sink = EpochSink::new(handle.clone(), &source);
+    let is_autopilot = matches!(config, Some(PositionConfig::Mavlink { .. }));
+    let sink = EpochSink::new(handle.clone(), &source, is_autopilot);
     match config {
         None => {}
         Some(PositionConfig::Nmea { link }) => {

@@ -19,18 +19,22 @@ struct Samples {
     fix: Option<(Monotonic, GnssFix)>,
     estimate: Option<(Monotonic, Estimate)>,
     height_offset_m: Option<f64>,
+    /// The estimate's height above the receiver's, from when they disagree until a height is known.
+    disputed_difference_m: Option<f64>,
 }
 
 impl OwnPosition {
-    pub fn set_fix(&self, read_at: Monotonic, fix: GnssFix) {
+    /// `delay` is how much longer `fix` took to arrive than the autopilot's estimates do.
+    pub fn set_fix(&self, read_at: Monotonic, delay: Duration, fix: GnssFix) {
         let mut samples = self.lock_samples();
         samples.fix = Some((read_at, fix));
         if let (Some(hae_m), Some((estimate_at, estimate))) = (fix.altitude_hae_m, samples.estimate)
             && read_at <= estimate_at + FIX_PREFERENCE
         {
-            let age_s = (read_at - estimate_at).as_secs_f64();
+            let age_s = (read_at - estimate_at).as_secs_f64() - delay.as_secs_f64();
             let gain_m = estimate.position.climb_mps.unwrap_or(0.0) * age_s;
             samples.height_offset_m = Some(hae_m - estimate.altitude_msl_m - gain_m);
+            samples.disputed_difference_m = None;
         }
     }
 
@@ -38,6 +42,31 @@ impl OwnPosition {
     /// both were last known. It is the geoid separation less the estimate's drift.
     pub fn get_height_offset_m(&self) -> Option<f64> {
         self.lock_samples().height_offset_m
+    }
+
+    pub fn set_disputed_difference(&self, difference_m: f64) {
+        self.lock_samples().disputed_difference_m = Some(difference_m);
+    }
+
+    /// Returns the height offset for a drone at `other_hae_m`. `offset_m` holds if the estimate is
+    /// right. While the receiver disputes that, the drone is as near to the own level as either allows.
+    pub fn select_height_offset_m(
+        &self,
+        other_hae_m: f64,
+        offset_m: f64,
+        geoid_separation_m: f64,
+    ) -> f64 {
+        let samples = *self.lock_samples();
+        let Some((difference_m, (_, estimate))) =
+            samples.disputed_difference_m.zip(samples.estimate)
+        else {
+            return offset_m;
+        };
+        let receiver_offset_m = geoid_separation_m - difference_m;
+        (other_hae_m - estimate.altitude_msl_m).clamp(
+            offset_m.min(receiver_offset_m),
+            offset_m.max(receiver_offset_m),
+        )
     }
 
     pub fn set_estimate(&self, read_at: Monotonic, estimate: Estimate) {
@@ -118,11 +147,36 @@ mod tests {
     }
 
     #[test]
+    fn late_fix_is_paired_with_the_estimate_at_its_own_time() {
+        let own_position = create_own_position();
+        let (read_at, delay) = (Monotonic::from_micros(500_000), Duration::from_millis(1500));
+        own_position.set_fix(read_at, delay, make_position(Some(896.0)));
+        assert_eq!(own_position.get_height_offset_m(), Some(20.0));
+    }
+
+    #[test]
+    fn traffic_is_nearest_to_the_own_level_while_the_height_is_disputed() {
+        // The own ellipsoid height is 900 m by the estimate, and 840 m by the receiver.
+        let own_position = create_own_position();
+        let get_spacing_m =
+            |hae_m| hae_m - own_position.select_height_offset_m(hae_m, 20.0, 20.0) - 880.0;
+        own_position.set_disputed_difference(60.0);
+        let spacings_m = [800.0, 840.0, 900.0, 1000.0].map(get_spacing_m);
+        assert_eq!(spacings_m, [-40.0, 0.0, 0.0, 100.0]);
+        own_position.set_fix(
+            Monotonic::default(),
+            Duration::ZERO,
+            make_position(Some(900.0)),
+        );
+        assert_eq!(get_spacing_m(840.0), -60.0);
+    }
+
+    #[test]
     fn height_offset_comes_only_from_a_fix_and_an_estimate_of_one_time() {
         let own_position = create_own_position();
         for (time_ms, altitude_hae_m) in [(500, Some(902.0)), (1000, None), (5000, Some(0.0))] {
             let read_at = Monotonic::from_micros(time_ms * 1000);
-            own_position.set_fix(read_at, make_position(altitude_hae_m));
+            own_position.set_fix(read_at, Duration::ZERO, make_position(altitude_hae_m));
             assert_eq!(own_position.get_height_offset_m(), Some(20.0));
         }
     }

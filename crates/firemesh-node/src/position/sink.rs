@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, format_time};
-use firemesh_types::{Fix, UnixMs};
+use firemesh_types::{Fix, Monotonic, UnixMs};
 
 use super::{OwnPosition, PositionSource};
 use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
@@ -18,6 +18,8 @@ const EPOCH_GRACE_PERIOD: Duration = Duration::from_millis(250);
 /// The next epoch of a faster receiver ends an incomplete one in time.
 const MIN_EPOCH_INTERVAL_MS: u64 = 1000;
 const MAX_EPOCH_INTERVAL_MS: u64 = 2000;
+/// A fix that seems later than this has a wrong time.
+const MAX_SOURCE_DELAY: Duration = Duration::from_secs(2);
 
 /// The latest geoid separation that the unit's own receiver used.
 #[derive(Clone, Default)]
@@ -37,6 +39,8 @@ pub(crate) struct EpochSink {
     handle: NodeHandle,
     geoid_separation: GeoidSeparation,
     own_position: OwnPosition,
+    /// The fixes are the autopilot's estimates, and have the same delay.
+    is_autopilot: bool,
     last_epoch_at: Instant,
     last_epoch_ms: UnixMs,
     /// When the next epoch is overdue, and no longer waits for a missing message.
@@ -45,8 +49,9 @@ pub(crate) struct EpochSink {
 }
 
 impl EpochSink {
-    pub(super) fn new(handle: NodeHandle, source: &PositionSource) -> Self {
+    pub(super) fn new(handle: NodeHandle, source: &PositionSource, is_autopilot: bool) -> Self {
         Self {
+            is_autopilot,
             handle,
             geoid_separation: source.geoid_separation.clone(),
             own_position: source.own_position.clone(),
@@ -54,6 +59,20 @@ impl EpochSink {
             last_epoch_ms: 0,
             epoch_deadline: None,
             warning: ThrottledWarning::default(),
+        }
+    }
+
+    /// Returns how much later than the autopilot's estimate for `time_ms` a fix was read.
+    fn compute_delay(&self, read_at: Monotonic, time_ms: UnixMs) -> Duration {
+        let now_ms = self
+            .handle
+            .read_state(|state| state.get_gnss_time_ms(read_at));
+        let delay_ms = now_ms.and_then(|now_ms| u64::try_from(now_ms - time_ms).ok());
+        let delay = Duration::from_millis(delay_ms.unwrap_or(0));
+        if self.is_autopilot || delay > MAX_SOURCE_DELAY {
+            Duration::ZERO
+        } else {
+            delay
         }
     }
 
@@ -93,7 +112,8 @@ impl EpochSink {
                 self.geoid_separation.set_metres(separation_m);
             }
             if let Some(fix) = epoch.fix {
-                self.own_position.set_fix(read_at, fix);
+                let delay = self.compute_delay(read_at, epoch.time_ms);
+                self.own_position.set_fix(read_at, delay, fix);
                 newest_fix = Fix::quantize(epoch.time_ms, &fix).map(|fix| (read_at, fix));
             }
             has_fix = Some(epoch.fix.is_some());
