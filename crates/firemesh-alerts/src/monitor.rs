@@ -64,6 +64,7 @@ pub struct AlertMonitor {
     /// When each heard unit without a position of known age was first seen in that state.
     unknown_age_start_ms: BTreeMap<UnitId, u64>,
     unsigned_fix: Option<(UnitId, UnsignedFix)>,
+    no_time_ages_ms: BTreeMap<UnitId, u64>,
     time: PassTime,
     transitions: Vec<Transition>,
 }
@@ -85,6 +86,7 @@ impl AlertMonitor {
             alerts: BTreeMap::new(),
             unknown_age_start_ms: BTreeMap::new(),
             unsigned_fix: None,
+            no_time_ages_ms: BTreeMap::new(),
             time: PassTime::default(),
             transitions: Vec::new(),
         }
@@ -97,6 +99,11 @@ impl AlertMonitor {
     /// Gives the following passes the own unit's position, while the node cannot sign it.
     pub fn set_unsigned_fix(&mut self, unsigned_fix: Option<(UnitId, UnsignedFix)>) {
         self.unsigned_fix = unsigned_fix;
+    }
+
+    /// Gives the following passes the units that run and can sign no update, and for how long.
+    pub fn set_no_time_ages(&mut self, ages_ms: BTreeMap<UnitId, u64>) {
+        self.no_time_ages_ms = ages_ms;
     }
 
     /// Returns the alerts of the latest pass, ordered by kind and unit.
@@ -122,6 +129,12 @@ impl AlertMonitor {
             let unit = monitored.unit;
             if monitored.is_marked {
                 self.confirm_alert(unit, Cause::Untrusted, None);
+            }
+            if monitored.entry.is_none()
+                && let Some(&age_ms) = self.no_time_ages_ms.get(&unit)
+                && let Some(cause) = self.find_overdue_cause(monitored.kind, age_ms)
+            {
+                self.confirm_alert(unit, cause, None);
             }
             let signed = monitored.entry.as_ref().and_then(|entry| {
                 let age_ms =
@@ -224,6 +237,10 @@ impl AlertMonitor {
             let last_heard_ms = compute_last_heard_ms(entry, self.slot_ms, now_ms);
             (monotonic_ms.saturating_sub(start_ms)).max(last_heard_ms.unwrap_or(0))
         };
+        self.find_overdue_cause(kind, age_ms)
+    }
+
+    fn find_overdue_cause(&self, kind: UnitKind, age_ms: u64) -> Option<Cause> {
         let overdue_s = match kind {
             UnitKind::Crew => self.config.crew_overdue_s,
             UnitKind::Drone => self.config.drone_overdue_s,

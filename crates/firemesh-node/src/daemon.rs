@@ -93,6 +93,9 @@ impl Daemon {
             stored: state.stored,
         });
         let mut outputs = Vec::new();
+        if config.position.is_some() {
+            protocol.handle_input(now, Input::PositionSourceStarted, &mut outputs);
+        }
         if previous_identity.is_some() {
             protocol.handle_input(now, Input::Identity(identity), &mut outputs);
         }

@@ -109,6 +109,8 @@ pub enum Input<'a> {
         /// The time since the driver read the epoch from the receiver.
         queue_delay: Duration,
     },
+    /// The node has a receiver, so that a lack of `Gnss` inputs is a fault.
+    PositionSourceStarted,
     /// The answer to each [`Output::Store`], in order per file.
     Stored {
         file: StateFile,

@@ -56,6 +56,10 @@ pub struct ProtocolStatus {
     /// without such an announcement. The alerts report it, so the API's status leaves it out.
     #[serde(skip)]
     pub announced_perimeter_version: Option<u32>,
+    /// For how long each unit that runs without GNSS time, and has no update, has lacked a position.
+    /// The alerts report it too.
+    #[serde(skip)]
+    pub no_time_ages_ms: BTreeMap<UnitId, u64>,
     /// Received frames that were dropped, by reason.
     pub dropped_frames: BTreeMap<String, u64>,
 }

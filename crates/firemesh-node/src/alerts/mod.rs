@@ -156,6 +156,7 @@ impl EvaluatorState {
             let now = read_monotonic_clock();
             let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
             self.monitor.set_unsigned_fix(unsigned_fix);
+            (self.monitor).set_no_time_ages(state.status.no_time_ages_ms.clone());
             PassTime {
                 monotonic_ms: now.micros / 1000,
                 gnss_ms: state.get_gnss_time_ms(now),

@@ -594,6 +594,7 @@ impl RotatingNode {
         self.synchronizer
             .look_for_unconnected(context, &self.surveyor);
         self.acceptance.catch_up.poll(context, &self.surveyor);
+        self.fork_search.publish_no_time_notice(context);
     }
 
     fn poll_tasks(&mut self) {
@@ -763,6 +764,9 @@ impl Protocol for RotatingNode {
                         file: StateFile::History(_),
                         bytes,
                     } => context.history.add_segment(bytes),
+                    Input::PositionSourceStarted => {
+                        self.fork_search.no_time_notices.has_position_source = true;
+                    }
                     Input::Identity(identity) => self.key_spread.set_identity(identity),
                     Input::Record(_) | Input::VerifiedRecord(_) => {
                         self.synchronizer.note_own_record();
@@ -822,6 +826,7 @@ impl Protocol for RotatingNode {
             is_congested: context.load.is_past_capacity,
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
+            no_time_ages_ms: self.fork_search.no_time_notices.list_ages_ms(context),
             ..context.replica.get_status(now)
         }
     }

@@ -1,6 +1,7 @@
 //! Nodes without GNSS time.
 
 use firemesh_proto::StateFile;
+use firemesh_types::UnitId;
 use firemesh_types::UnitKind::{Crew, Drone};
 
 use crate::mesh::{HOUR_MS, Mesh};
@@ -156,4 +157,31 @@ fn listener_that_returns_to_its_first_time_shows_the_corrected_units() {
     (mesh.nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 0);
     mesh.run_for(45);
     mesh.check_for(10, |mesh| assert_listener_is_current(mesh, 1..7));
+}
+
+#[test]
+fn unit_whose_receiver_gives_no_time_is_known_across_the_mesh_and_a_listener_is_not() {
+    let mut mesh = Mesh::new(&[Crew; 7], 500);
+    mesh.is_chain = true;
+    (mesh.nodes[0].has_gnss, mesh.nodes[6].has_gnss) = (false, false);
+    (0..7).for_each(|index| mesh.start_node(index));
+    (0..6).for_each(|index| mesh.start_position_source(index));
+    let assert_ages = |mesh: &Mesh| {
+        for observer in 1..6 {
+            let ages_ms = Vec::from_iter(mesh.get_status(observer).no_time_ages_ms);
+            assert!(
+                matches!(ages_ms[..], [(UnitId(0), age_ms)] if age_ms.abs_diff(mesh.now_ms as u64) < 3000),
+                "at {} ms, {observer} has {ages_ms:?}",
+                mesh.now_ms
+            );
+        }
+    };
+    mesh.run_for(25);
+    assert_ages(&mesh);
+    mesh.start_node(5);
+    mesh.run_for(65);
+    assert_ages(&mesh);
+    mesh.nodes[0].has_gnss = true;
+    mesh.run_for(8);
+    assert!((0..7).all(|observer| mesh.get_status(observer).no_time_ages_ms.is_empty()));
 }

@@ -148,6 +148,11 @@ impl Mesh {
         (node.entries, node.time_base) = Default::default();
     }
 
+    pub fn start_position_source(&mut self, index: usize) {
+        let now = self.get_now();
+        self.nodes[index].handle_input(now, Input::PositionSourceStarted);
+    }
+
     pub fn kill_node(&mut self, index: usize) {
         self.nodes[index].protocol = None;
         self.nodes[index].outputs.clear();

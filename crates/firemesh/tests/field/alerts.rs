@@ -108,9 +108,7 @@ fn list_is_empty_only_once_the_node_can_judge_and_unheard_units_are_counted() {
     );
 }
 
-/// An expected failure of the README's known issue "No fix since the start".
 #[test]
-#[should_panic(expected = "the running unit is not overdue")]
 fn running_unit_that_never_had_a_fix_becomes_overdue() {
     let fleet = Fleet::enroll();
     let receivers = [4.0, 4.2].map(Receiver::start_stationary);
@@ -119,12 +117,11 @@ fn running_unit_that_never_had_a_fix_becomes_overdue() {
     let bravo = fleet.start_node("units/0001-bravo", &Receiver::start_silent());
     bravo.wait_for_unit("Alpha", 2 * STARTUP_TIMEOUT, |_| true);
     // A drone is overdue after 10 s.
-    let mut is_overdue = false;
-    check_repeatedly(Duration::from_secs(15), || {
+    let alert = wait_until("Bravo is overdue", 3 * STARTUP_TIMEOUT, || {
         let mut alerts = get_report(&alpha).alerts.into_iter().flatten();
-        is_overdue |= alerts.any(|alert| alert.callsigns == ["Bravo"]);
+        alerts.find(|alert| alert.callsigns == ["Bravo"])
     });
-    assert!(is_overdue, "the running unit is not overdue");
+    assert!(alert.kind == AlertKind::Overdue && alert.latitude_deg.is_none());
 }
 
 #[test]

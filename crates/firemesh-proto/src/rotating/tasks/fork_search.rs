@@ -24,6 +24,7 @@ use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 use rand::Rng;
 
 use super::inventory::{InventoryCheck, is_recent_slot};
+use super::no_time_notices::NoTimeNotices;
 use crate::common::budget::Budget;
 use crate::rotating::context::{Context, Received};
 use crate::rotating::parameters::*;
@@ -38,6 +39,8 @@ use crate::rotating::wire::tip_digests::{UpdateHashes, compute_digest, encode_ti
 
 #[derive(Default)]
 pub struct ForkSearch {
+    /// They travel as the notices of the search do, within the same budgets.
+    pub no_time_notices: NoTimeNotices,
     /// The slots of closed gaps, and those of recent notices.
     gap_slots: BTreeMap<Slot, GapSlot>,
     /// The runs to publish as tips, each with its expiry.
@@ -187,6 +190,12 @@ impl ForkSearch {
         context.is_due(self.due_ms);
     }
 
+    pub fn publish_no_time_notice(&mut self, context: &mut Context) {
+        if let Some(content) = self.no_time_notices.take_due_content(context) {
+            self.publish_notice(context, NoticeKind::NoTime, &content);
+        }
+    }
+
     /// Acts on a notice and makes it live, if it is authentic and within its author's budget.
     pub fn handle_notice(&mut self, context: &mut Context, notice: &Notice, item: &Received) {
         let age_ms = context.get_slot_age_ms(notice.slot);
@@ -237,6 +246,7 @@ impl ForkSearch {
                     self.add_tips(context, payer, updates, 0);
                 }
             }
+            NoticeKind::NoTime => self.no_time_notices.observe_notice(context.now_ms, notice),
             NoticeKind::Evidence => {
                 if let Ok(bundle) = context.decode_bundle(notice.content) {
                     compare_with_history(context, &bundle, notice.content);
@@ -661,7 +671,7 @@ impl ForkSearch {
             NoticeKind::BackgroundCoverage => &mut self.background_backoff,
             NoticeKind::Tips => &mut self.tips_backoff,
             NoticeKind::Evidence => &mut self.evidence_backoff,
-            NoticeKind::Inventory => return,
+            NoticeKind::Inventory | NoticeKind::NoTime => return,
         };
         let (length, share, max_interval_ms) = match kind {
             NoticeKind::BackgroundCoverage => (

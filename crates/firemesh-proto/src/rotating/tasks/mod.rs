@@ -15,6 +15,7 @@ pub mod inventory;
 pub mod key_requester;
 pub mod key_spread;
 pub mod near_units;
+pub mod no_time_notices;
 pub mod origin;
 pub mod puller;
 pub mod record_push;

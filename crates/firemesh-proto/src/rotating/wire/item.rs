@@ -62,6 +62,8 @@ pub enum NoticeKind {
     BackgroundCoverage,
     /// [`super::inventory::Inventory`].
     Inventory,
+    /// The uptime in milliseconds of an author whose receiver has never given it the time.
+    NoTime,
 }
 
 /// Fingerprints of the last updates of some runs.
