@@ -19,8 +19,8 @@ use crate::inbox::{Inbox, Message};
 use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
-    STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key, describe_conflict,
-    describe_key_refusal, describe_store_error,
+    STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key, check_own_time,
+    describe_conflict, describe_key_refusal, describe_store_error,
 };
 use crate::verifier::Verifier;
 use crate::warning::print_warning;
@@ -238,14 +238,19 @@ impl EventLoop {
     }
 
     fn submit_records(&mut self, records: &[Record]) -> Result<SubmitReceipt, String> {
-        let signing = self.protocol.get_status(read_monotonic_clock()).signing;
+        let status = self.protocol.get_status(read_monotonic_clock());
         let receipt = self.handle.read_state(|state| {
             let time_ms = state.get_gnss_time_ms(read_monotonic_clock());
             if (self.credentials).has_only_scheduled_key(time_ms.unwrap_or_else(read_wall_clock_ms))
             {
                 return Err(describe_key_refusal("not valid yet"));
             }
-            check_own_key(&self.credentials.identity.certificate, signing, state)?;
+            check_own_key(
+                &self.credentials.identity.certificate,
+                status.signing,
+                state,
+            )?;
+            check_own_time(&status)?;
             assess_records(records, state)
         })?;
         let output_count = self.outputs.len();

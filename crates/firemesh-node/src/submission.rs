@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
 use firemesh_log::{Certificate, Incident, Record, decode_record_file};
-use firemesh_types::SigningState;
+use firemesh_types::{ProtocolStatus, SigningState};
 use serde::{Deserialize, Serialize};
 
 use crate::essential_thread::spawn_essential_thread;
@@ -80,6 +80,19 @@ pub(crate) fn check_own_key(
         return Ok(());
     };
     Err(describe_key_refusal(cause))
+}
+
+/// Refuses a node that is outvoted, or hears only units with another time. A node that keeps the
+/// mesh's time against its receiver spreads records as usual.
+pub(crate) fn check_own_time(status: &ProtocolStatus) -> Result<(), String> {
+    let is_refused =
+        status.signing == SigningState::WaitingForTime || status.heard_relay_count == 0;
+    if status.has_time_conflict && is_refused {
+        return Err(
+            "this node's time differs from its neighbours', so they ignore it; submit the file to another node".to_owned(),
+        );
+    }
+    Ok(())
 }
 
 pub(crate) fn describe_key_refusal(cause: &str) -> String {

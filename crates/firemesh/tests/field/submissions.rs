@@ -6,7 +6,7 @@ use firemesh_log::{Authority, Record, encode_record_file};
 use firemesh_types::{MAX_UNIT_COUNT, Trust, UnitKind};
 
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
-use crate::receiver::Receiver;
+use crate::receiver::{Receiver, format_epoch};
 
 const ALPHA_DIRECTORY: &str = "units/0000-alpha";
 
@@ -42,6 +42,25 @@ fn submit_succeeds_only_once_the_records_are_on_disk() {
     drop(alpha);
     let alpha = fleet.start_node(ALPHA_DIRECTORY, &receiver);
     assert_eq!(get_trust(&alpha, "Bravo"), Trust::Revoked);
+}
+
+#[test]
+fn node_with_an_outvoted_time_refuses_records() {
+    let fleet = Fleet::enroll();
+    let receivers = [4.0, 4.1, 4.2].map(Receiver::start_stationary);
+    receivers[0].set_script(|time_ms| format_epoch(time_ms + 3_600_000, 4.0));
+    let bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
+    let _charlie = fleet.start_node("units/0002-charlie", &receivers[2]);
+    bravo.wait_until_live("Charlie");
+    let alpha = fleet.start_node(ALPHA_DIRECTORY, &receivers[0]);
+    wait_until("the conflict is flagged", STARTUP_TIMEOUT, || {
+        (alpha.get_mesh_status("has_time_conflict") == true).then_some(())
+    });
+    fleet.run_command("authority revoke authority Charlie --output revoked");
+    let (code, text) = fleet.run_node_command("submit revoked/records.bin", &alpha);
+    assert!(code == 2 && text.contains("time differs"), "{text}");
+    let (code, text) = fleet.run_node_command("submit revoked/records.bin", &bravo);
+    assert_eq!(code, 0, "{text}");
 }
 
 #[test]
