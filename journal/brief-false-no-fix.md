@@ -2,7 +2,7 @@
 
 Found by a model that did not write the code, on running nodes.
 
-- **Symptom:** A unit read `no_fix` for half a second after a lost sentence at 1 Hz, and between epochs that are 2 s apart.
+- **Symptom:** A unit read `no_fix` for half a second after a lost sentence at 1 Hz, when GSV delayed its RMC at 4,800 baud, and between epochs that are 2 s apart.
 - **Cause:** A fix lasted 1.5 s. An epoch that lacked a sentence was handed on only when the next began.
 - **Fix:** An epoch whose first sentence is lost ends with its last, if the receiver has always kept that order. Any incomplete epoch is handed on when it is 250 ms overdue,
   also through gpsd. After two intervals of over 1.5 s in a row, a fix lasts 2.1 s.

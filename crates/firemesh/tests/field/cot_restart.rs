@@ -10,7 +10,7 @@ use firemesh_node::history::read_alert_log;
 
 use crate::clients::CotEvent;
 use crate::fleet::{Fleet, STARTUP_TIMEOUT, wait_until};
-use crate::perimeters::{INSIDE_MINUTES, OUTSIDE_MINUTES, submit_fire};
+use crate::perimeters::{INSIDE_MINUTES, OUTSIDE_MINUTES, submit_fire, write_fire};
 use crate::receiver::{Receiver, format_epoch};
 
 #[test]
@@ -107,4 +107,46 @@ fn restart_cancels_no_alert_of_a_kind_that_is_not_sent() {
         cancellation_count +=
             u8::from(uid == "firemesh-catching_up-0" && event_type == "b-a-o-can");
     }
+}
+
+#[test]
+fn shape_of_an_earlier_boots_perimeter_is_deleted() {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(STARTUP_TIMEOUT)).unwrap();
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(OUTSIDE_MINUTES));
+    let config = format!(
+        "{}\noutput.cot.udp_destination = '{}'",
+        receiver.format_config(),
+        socket.local_addr().unwrap()
+    );
+    let wait_for_event = |expected_uid: &str| {
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
+        let mut datagram = [0; 65_536];
+        loop {
+            assert!(Instant::now() < deadline, "no event {expected_uid}");
+            let length = socket.recv(&mut datagram).unwrap();
+            let event = CotEvent(String::from_utf8(datagram[..length].to_vec()).unwrap());
+            if event.get_attribute("uid") == expected_uid {
+                break;
+            }
+        }
+    };
+    let alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    submit_fire(&fleet, &alpha);
+    wait_for_event("firemesh-perimeter-1");
+    let count_path = fleet.get_path("units/0000-alpha/state/cot-shape-count");
+    wait_until("the count is stored", STARTUP_TIMEOUT, || {
+        count_path.metadata().ok().filter(|file| file.len() == 2)
+    });
+    drop(alpha);
+
+    // This boot stores a perimeter of one shape, and sends no CoT.
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    write_fire(&fleet, "second", 11, &[[4.0, 7.0]]);
+    fleet.run_command("authority perimeter authority second.geojson --output second");
+    alpha.submit_records(&fleet.get_path("second/records.bin"));
+    drop(alpha);
+
+    let _alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    wait_for_event("firemesh-perimeter-1-delete");
 }

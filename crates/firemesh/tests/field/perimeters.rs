@@ -14,7 +14,7 @@ pub const INSIDE_MINUTES: f64 = 4.2;
 pub const OUTSIDE_MINUTES: f64 = 3.0;
 
 /// Writes one polygon for each span of minutes north of 44 N.
-fn write_fire(fleet: &Fleet, name: &str, mapped_day: u8, spans_minutes: &[[f64; 2]]) {
+pub fn write_fire(fleet: &Fleet, name: &str, mapped_day: u8, spans_minutes: &[[f64; 2]]) {
     let polygons = Vec::from_iter(spans_minutes.iter().map(|span| {
         let [south, north] = span.map(|minutes| 44.0 + minutes / 60.0);
         [[

@@ -105,10 +105,18 @@ pub(super) fn start_output(
         let interface = config.udp_interface.clone();
         let socket = create_udp_socket(interface.as_deref())?.into();
         let (events, alerts) = (events.clone(), AlertStream::resume_from_log(&events)?);
+        let shapes = PerimeterStream::resume_from_file(&events);
         thread::Builder::new()
             .name("cot-udp".into())
             .spawn(move || {
-                send_datagrams(socket, interface.as_deref(), destination, &events, alerts)
+                send_datagrams(
+                    socket,
+                    interface.as_deref(),
+                    destination,
+                    &events,
+                    alerts,
+                    shapes,
+                )
             })?;
     }
     if let Some(address) = config.tcp_listen {
@@ -126,10 +134,10 @@ impl EventSource {
     fn send_batches(
         &self,
         mut alert_stream: AlertStream,
+        mut perimeter_stream: PerimeterStream,
         mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut deadline = Instant::now();
-        let mut perimeter_stream = PerimeterStream::default();
         let [mut alert_events, mut shape_events] = [VecDeque::new(), VecDeque::new()];
         for batch_index in (0..self.batch_count).cycle() {
             let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
@@ -173,9 +181,10 @@ fn send_datagrams(
     destination: SocketAddrV4,
     events: &EventSource,
     alert_stream: AlertStream,
+    perimeter_stream: PerimeterStream,
 ) -> io::Result<()> {
     let mut warning = ThrottledWarning::default();
-    events.send_batches(alert_stream, |batch| {
+    events.send_batches(alert_stream, perimeter_stream, |batch| {
         let send_event = |event: &String| socket.send_to(event.as_bytes(), destination).map(drop);
         if let Err(error) = batch.iter().try_for_each(send_event) {
             warning.print(format_args!("cannot send CoT to {destination}: {error}"));
@@ -223,20 +232,26 @@ fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
     socket.set_tcp_keepalive(&keepalive.with_interval(PROBE_INTERVAL))?;
     let mut request = [0; 4096];
     let (mut ping_counter, mut written_at) = (PingCounter::default(), Instant::now());
-    events.send_batches(AlertStream::default(), |mut batch| {
-        let pong_count = match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
-            // A client may close its sending side and keep reading. One that has closed both
-            // acknowledges keepalives for a minute, but answers data with a reset.
-            Ok((0, _)) => usize::from(batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL),
-            Ok((length, _)) => ping_counter.count_pings(&request[..length]),
-            Err(Errno::AGAIN | Errno::INTR) => 0,
-            Err(error) => return Err(error.into()),
-        };
-        batch.extend((0..pong_count).map(|_| encode_pong(read_wall_clock_ms())));
-        if !batch.is_empty() {
-            written_at = Instant::now();
-        }
-        stream.write_all(batch.concat().as_bytes())?;
-        stream.take_error()?.map_or(Ok(()), Err)
-    })
+    events.send_batches(
+        AlertStream::default(),
+        PerimeterStream::default(),
+        |mut batch| {
+            let pong_count = match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
+                // A client may close its sending side and keep reading. One that has closed both
+                // acknowledges keepalives for a minute, but answers data with a reset.
+                Ok((0, _)) => {
+                    usize::from(batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL)
+                }
+                Ok((length, _)) => ping_counter.count_pings(&request[..length]),
+                Err(Errno::AGAIN | Errno::INTR) => 0,
+                Err(error) => return Err(error.into()),
+            };
+            batch.extend((0..pong_count).map(|_| encode_pong(read_wall_clock_ms())));
+            if !batch.is_empty() {
+                written_at = Instant::now();
+            }
+            stream.write_all(batch.concat().as_bytes())?;
+            stream.take_error()?.map_or(Ok(()), Err)
+        },
+    )
 }

@@ -1,21 +1,62 @@
 //! When one CoT destination is due the perimeter.
 
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use super::source::EventSource;
 use crate::output::read_output_time_ms;
+use crate::warning::ThrottledWarning;
 
 /// Reaches clients that join a multicast group later, or lost a datagram.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
+/// Its length is the count, so that a write is atomic and needs no room on the disk.
+const COUNT_FILE_NAME: &str = "cot-shape-count";
+/// More shapes than fit into a perimeter. It bounds the deletions that a damaged file causes.
+const MAX_SHAPE_COUNT: u64 = 16_384;
 
 #[derive(Default)]
 pub(super) struct PerimeterStream {
     /// The version, and when it was sent.
     last_send: Option<(u32, Instant)>,
     max_shape_count: usize,
+    /// Where `max_shape_count` is kept for the next boot.
+    count_path: Option<PathBuf>,
 }
 
 impl PerimeterStream {
+    /// Also deletes the shapes of an earlier boot's perimeter, which a UDP client still shows.
+    pub fn resume_from_file(source: &EventSource) -> Self {
+        let count_path = (source.alerts.get_log_directory()).map(|path| path.join(COUNT_FILE_NAME));
+        let metadata = count_path.as_ref().and_then(|path| path.metadata().ok());
+        Self {
+            last_send: None,
+            max_shape_count: metadata.map_or(0, |file| file.len().min(MAX_SHAPE_COUNT) as usize),
+            count_path,
+        }
+    }
+
+    /// Writes on a thread of its own, because a hung disk must not delay the positions.
+    fn raise_shape_count(&mut self, shape_count: usize) {
+        self.max_shape_count = shape_count;
+        let Some(path) = self.count_path.clone() else {
+            return;
+        };
+        let warn = |error: io::Error| {
+            ThrottledWarning::default().print(format_args!(
+                "cannot store the count of CoT shapes: {error}"
+            ));
+        };
+        let store = move || extend_file(&path, shape_count as u64).unwrap_or_else(warn);
+        if let Err(error) = thread::Builder::new()
+            .name("cot-shapes".into())
+            .spawn(store)
+        {
+            warn(error);
+        }
+    }
+
     pub fn encode_due_events(&mut self, source: &EventSource) -> Vec<String> {
         let is_sent = |version| {
             (self.last_send)
@@ -28,10 +69,18 @@ impl PerimeterStream {
         self.last_send = Some((loaded.version, Instant::now()));
         let now_ms = source.handle.read_state(read_output_time_ms);
         let mut events = (source.style).encode_perimeter(&loaded.perimeter, loaded.version, now_ms);
-        self.max_shape_count = self.max_shape_count.max(events.len());
+        if events.len() > self.max_shape_count {
+            self.raise_shape_count(events.len());
+        }
         let unused_indexes = events.len()..self.max_shape_count;
         events
             .extend(unused_indexes.map(|index| source.style.encode_shape_deletion(index, now_ms)));
         events
     }
+}
+
+fn extend_file(path: &Path, length: u64) -> io::Result<()> {
+    let file = File::options().append(true).create(true).open(path)?;
+    file.set_len(length.max(file.metadata()?.len()))?;
+    file.sync_all()
 }
