@@ -7,5 +7,5 @@
 - **Result:** A chain of 7 in virtual time: 11 of 48 heals unmarked before, none of 64 after. The finder's script: 5 of 20 before, none of 23 after.
 - **Cost:** Rogues can cause more notices while the load is below 50%, and 0.3% more each above it. `leech` took 1 to 2 points more airtime in two seeds.
 - **Test:** `evidence_is_forwarded_although_its_author_has_spent_its_budget_on_coverages`, `an_authors_budget_refills_within_a_second_on_an_idle_channel`.
-- **Not done:** On a busy channel the budget can still run out, and an author does not learn that its notice was dropped.
-  `an_authors_budget_refills_within_a_second_on_a_busy_channel` is the expected failure.
+- **On a busy channel** no airtime is idle, so authors that have spent their budgets share a reserve of 1%. The budget of each kind still bounds what is forwarded.
+  Rogues can drain the reserve, which leaves an author its own 0.3%. Test: `an_authors_budget_refills_within_a_second_on_a_busy_channel`.

@@ -11,7 +11,14 @@
 - **Test:** `fork_of_one_run_is_marked_when_each_side_of_a_partition_holds_a_branch`, `fork_in_large_bundles_at_two_listeners_is_marked_on_a_busy_channel`.
   Both put the branches into the nodes' histories directly.
 
+## Under congestion
+
+Every node then holds other bundles, and the channel has no room for their tips, so inventories pause. A congested listener now answers the inventory of a steady author
+(`an_inventory_is_answered_under_congestion`). Below 50% load, the skipped slots get inventories afterwards, at twice real time, which marks the fork after its deadline
+(`fork_during_heavy_loss_is_marked_afterwards`).
+
 ## Open
 
-Under congestion every node holds other bundles, and the channel has no room for their tips. So inventories pause (`an_inventory_is_answered_under_congestion`).
-Later inventories of the missed slots would mark such a fork, though after its deadline. They are not built.
+- **A busy channel** gets no late inventories (`fork_during_heavy_loss_is_marked_afterwards_on_a_busy_channel`). By estimate, 10 s of congestion at 600 units would need 30 s of tips, which every node must compare.
+- **Colluding authors** list both branches, so neither holder publishes a tip (`an_inventory_that_lists_both_branches_draws_a_tip`). A salt does not help, since the author knows both bundles.
+  Authors that nobody can predict would, at the cost of more notices in the steady state. That was not tried.

@@ -205,9 +205,7 @@ fn a_last_update_that_only_restarted_nodes_hold_is_spread_after_a_heal() {
     ]"#]);
 }
 
-/// Known issue "A superseded last position at a heal". About one seed in eight shows it.
 #[test]
-#[should_panic(expected = "superseded updates were sent")]
 fn nodes_that_restart_at_a_heal_are_sent_no_superseded_head() {
     let report = simulate_script(&[
         JAMMER,

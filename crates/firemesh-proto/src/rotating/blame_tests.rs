@@ -11,9 +11,11 @@ use firemesh_types::{Report, Slot, UnitId, UnitKind};
 use super::context::{Context, Received};
 use super::parameters::{LIVE_MS, MAX_ASSEMBLY_BYTES};
 use super::tasks::acceptance::{Acceptance, Source};
+use super::tasks::decoder::Decoder;
 use super::tasks::intake::Intake;
 use super::tasks::records::Assembler;
 use super::wire::item::{Item, compute_item_id, encode_bundle_item, encode_fragments};
+use super::wire::parity::{Parity, SYMBOL_BYTES};
 use crate::{Boot, Output};
 
 const SLOT: Slot = 100;
@@ -157,4 +159,40 @@ fn a_bundle_with_a_conflicting_id_brings_blame_only_if_neither_certificate_verif
 fn the_longest_assembly_has_valid_fragments_on_the_shortest_frames() {
     let items = encode_fragments(false, &[0; MAX_ASSEMBLY_BYTES], 128);
     assert!(items.iter().all(|bytes| Item::decode(bytes).is_some()));
+}
+
+/// Known issue "Colliding item ids". The two items of the window each have a twin with the same id,
+/// and both pairs differ in the same bits. The listener holds the first item's twin.
+#[test]
+#[should_panic(expected = "the sender is held responsible for bytes that it did not send")]
+fn parity_yields_only_items_that_its_sender_combined() {
+    let create_item = |prefix: u8, value: u32| {
+        let mut bytes = [0; SYMBOL_BYTES];
+        bytes[1] = prefix;
+        bytes[2..6].copy_from_slice(&value.to_be_bytes());
+        bytes
+    };
+    let sent = [create_item(1, 1_280_142), create_item(2, 76_677)];
+    let twin = create_item(1, 1_280_142 ^ 1_023_625);
+    assert_eq!(compute_item_id(&twin), compute_item_id(&sent[0]));
+    let is_misattributed = |held: &[u8], seed| {
+        let (mut context, _) = create_listener();
+        (context.store).insert(0, compute_item_id(held), &held.into());
+        let mut parity = Parity {
+            window: Vec::from_iter(sent.map(|bytes| (compute_item_id(&bytes), SYMBOL_BYTES))),
+            seed,
+            symbols: vec![0; SYMBOL_BYTES],
+            ..Parity::default()
+        };
+        (sent.iter()).for_each(|bytes| parity.add_item(compute_item_id(bytes), bytes));
+        let mut decoder = Decoder::default();
+        decoder.add_parity(&context, SENDER, parity, true);
+        let (_, is_signed, items) = decoder.take_items(&context).unwrap();
+        is_signed && items.iter().any(|bytes| *bytes != sent[1])
+    };
+    assert!(!is_misattributed(&sent[0], 0));
+    assert!(
+        !(0..1000).any(|seed| is_misattributed(&twin, seed)),
+        "the sender is held responsible for bytes that it did not send"
+    );
 }

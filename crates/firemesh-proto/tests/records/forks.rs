@@ -246,16 +246,26 @@ fn sign_large_bundle(mesh: &Mesh, slot: Slot, has_fix: bool) -> Vec<u8> {
 /// Each side holds one branch of one slot, in a bundle that nobody forwards. No gap arises.
 fn assert_hidden_branches_are_marked(mut mesh: Mesh, sides: [Range<usize>; 2]) {
     mesh.run_for(8);
+    hide_branches(&mut mesh, sides);
+    assert_witnesses_mark(&mut mesh, 10);
+}
+
+fn hide_branches(mesh: &mut Mesh, sides: [Range<usize>; 2]) {
     (0..4).for_each(|index| mesh.kill_node(index));
     mesh.run_for(1);
     let slot = mesh.authority.incident().to_slot(mesh.get_unix_ms()) - 1;
     for (side, has_fix) in sides.into_iter().zip([false, true]) {
-        let encoded = sign_large_bundle(&mesh, slot, has_fix);
+        let encoded = sign_large_bundle(mesh, slot, has_fix);
         side.for_each(|index| mesh.add_to_history(index, &encoded));
     }
+}
+
+fn assert_witnesses_mark(mesh: &mut Mesh, timeout_s: u64) {
     let indices = 4..mesh.nodes.len();
     let is_marked = |node: &Node| has_mark(node, |index| index == FORKED_INDEX);
-    let is_done = mesh.run_until(10, |nodes| nodes[indices.clone()].iter().all(is_marked));
+    let is_done = mesh.run_until(timeout_s, |nodes| {
+        nodes[indices.clone()].iter().all(is_marked)
+    });
     assert!(!(mesh.nodes.iter()).any(|node| has_mark(node, |index| index != FORKED_INDEX)));
     assert!(is_done, "the fork is not marked");
 }
@@ -268,4 +278,52 @@ fn fork_of_one_run_is_marked_when_each_side_of_a_partition_holds_a_branch() {
 #[test]
 fn fork_in_large_bundles_at_two_listeners_is_marked_on_a_busy_channel() {
     assert_hidden_branches_are_marked(start_busy_mesh(12), [10..11, 11..12]);
+}
+
+/// The branches are hidden during heavy loss, which suspends the inventories of their slot.
+fn assert_marked_after_heavy_loss(mut mesh: Mesh) {
+    mesh.run_for(8);
+    mesh.frame_loss = 0.7;
+    mesh.run_for(6);
+    hide_branches(&mut mesh, [10..11, 11..12]);
+    mesh.run_for(3);
+    mesh.frame_loss = 0.0;
+    assert_witnesses_mark(&mut mesh, 40);
+}
+
+#[test]
+fn fork_during_heavy_loss_is_marked_afterwards() {
+    assert_marked_after_heavy_loss(Mesh::start(12));
+}
+
+/// Known issue "Forks under congestion".
+#[test]
+#[should_panic(expected = "the fork is not marked")]
+fn fork_during_heavy_loss_is_marked_afterwards_on_a_busy_channel() {
+    assert_marked_after_heavy_loss(start_busy_mesh(12));
+}
+
+#[test]
+fn fork_is_marked_when_one_branch_is_only_a_fetched_head() {
+    let (witness, courier) = (4..5, 5..6);
+    for is_restarted in [false, true] {
+        let mut mesh = Mesh::start(6);
+        mesh.kill_node(courier.start);
+        let mut mesh = add_fork(mesh, witness.clone());
+        set_partition(&mut mesh, courier.clone(), CLONE_PARTITION);
+        mesh.start_node(courier.start);
+        mesh.run_for(15);
+        mesh.kill_node(witness.start);
+        if is_restarted {
+            restart_nodes(&mut mesh, courier.clone(), 1);
+            mesh.run_for(8);
+        }
+        set_partition(&mut mesh, courier.clone(), 0);
+        let is_marked = |node: &Node| has_mark(node, |index| index == FORKED_INDEX);
+        let is_done = mesh.run_until(10, |nodes| nodes[1..4].iter().all(is_marked));
+        assert!(
+            is_done,
+            "the fork is not marked: is_restarted = {is_restarted}"
+        );
+    }
 }

@@ -542,6 +542,9 @@ fn answer_records(
 
 /// Live units need no answer, because their next run is on its way.
 fn answer_heads(context: &mut Context, request: &Request, ranking: &Ranking) -> usize {
+    if (context.convergence).has_outdated_heads(context.now_ms, ranking.requester) {
+        return 0;
+    }
     let cutoff = context.timing.get_silence_cutoff(context.time.slot);
     let queue_newer = |&(unit, slot): &(UnitId, u64)| {
         let head_slot = get_compared_slot(context, unit);

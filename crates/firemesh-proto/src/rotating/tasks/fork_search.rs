@@ -15,15 +15,19 @@
 //! A rogue can also hand each run to nodes that forward nothing. So a small bundle that no other
 //! sender lists is published as in step 3, and if airtime is idle any from outside the plan.
 //! Whatever that misses, or a gap of one run hides, gets tips from the [`InventoryCheck`].
+//! A run that came as a silent head is in no coverage, and gets tips from [`FetchedHeads`].
 
-use std::collections::BTreeMap;
+mod fetched_heads;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use firemesh_log::{Bundle, decode_bundle_header, is_conflict};
 use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 use rand::Rng;
 
-use super::inventory::{InventoryCheck, is_recent_slot};
+use self::fetched_heads::FetchedHeads;
+use super::inventory::{InventoryCheck, get_slot_count, is_recent_slot};
 use super::no_time_notices::NoTimeNotices;
 use crate::common::budget::Budget;
 use crate::rotating::context::{Context, Received};
@@ -35,7 +39,12 @@ use crate::rotating::wire::inventory::Inventory;
 use crate::rotating::wire::item::{
     ItemId, NOTICE_OVERHEAD_BYTES, Notice, NoticeKind, Tips, compute_item_id, encode_notice,
 };
-use crate::rotating::wire::tip_digests::{UpdateHashes, compute_digest, encode_tips, read_digests};
+use crate::rotating::wire::tip_digests::{
+    SHORT_DIGEST_BYTES, TipDigest, UpdateHashes, compute_digest, encode_tips, read_digests,
+};
+
+/// The share of the channel that all authors together may take beyond their own budgets.
+const RESERVE_SHARE: f64 = NOTICE_KIND_SHARE / 2.0;
 
 #[derive(Default)]
 pub struct ForkSearch {
@@ -52,15 +61,19 @@ pub struct ForkSearch {
     /// What the notices that the node has just made live are about, each with its expiry.
     forwarded: BTreeMap<Subject, Ms>,
     inventory_check: InventoryCheck,
+    fetched_heads: FetchedHeads,
     coverage_backoff: Backoff,
     background_backoff: Backoff,
     tips_backoff: Backoff,
     evidence_backoff: Backoff,
     own_budget: Budget,
     author_budgets: BTreeMap<(UnitId, Account), Budget>,
+    reserve_budget: Budget,
     kind_budgets: BTreeMap<u8, Budget>,
     /// When the gaps are taken however heavy the loss is.
     gap_check_ms: Ms,
+    /// When the node last had heard no neighbour for a round.
+    blackout_ms: Option<Ms>,
     /// When the backoffs were last checked.
     polled_ms: Ms,
     /// The earliest time at which a poll has anything to do, unless a gap closes.
@@ -117,10 +130,24 @@ impl ForkSearch {
             self.open_gaps(context);
         }
         let max_length = get_max_content_length(context);
-        if let Some(content) = self.inventory_check.take_inventory(context, max_length)
-            && is_steady(context)
+        let is_steady = is_steady(context);
+        if let Some(inventory) =
+            (self.inventory_check).take_inventory(context, max_length, is_steady)
+            && self.publish_notice(context, NoticeKind::Inventory, &inventory.encode())
         {
-            self.publish_notice(context, NoticeKind::Inventory, &content);
+            self.inventory_check.remove_skipped(&inventory.slots);
+        }
+        self.fetched_heads.observe_heads(context);
+        while is_steady
+            && self.tips.len() < MAX_TIP_COUNT
+            && let Some(update) = self.fetched_heads.superseded.pop_first()
+        {
+            self.tips.insert(update, now_ms + SEARCH_TIMEOUT_MS);
+            self.due_ms = now_ms;
+        }
+        let is_blackout = now_ms - context.peers.heard_ms >= ROUND_MS;
+        if is_blackout {
+            self.blackout_ms = Some(now_ms);
         }
         if !context.is_due(self.due_ms) {
             return;
@@ -140,7 +167,6 @@ impl ForkSearch {
         (self.evidence).retain(|(key, _), (_, expiry_ms)| is_open(*key, *expiry_ms));
         // In a blackout no notice silences the others, so every node would publish one in vain.
         let elapsed_ms = now_ms - std::mem::replace(&mut self.polled_ms, now_ms);
-        let is_blackout = now_ms - context.peers.heard_ms >= ROUND_MS;
         if is_blackout {
             self.tips_backoff.postpone_by(elapsed_ms);
             self.coverage_backoff.postpone_by(elapsed_ms);
@@ -235,9 +261,11 @@ impl ForkSearch {
                 }
             }
             NoticeKind::Inventory => {
-                if let Some(inventory) = Inventory::decode(notice.content)
-                    && is_steady(context)
-                {
+                // Its author is steady and lacks few runs, so the answer is short on any channel.
+                if let Some(inventory) = Inventory::decode(notice.content) {
+                    if (context.planner).is_planned(notice.author, context.get_round()) {
+                        self.inventory_check.remove_skipped(&inventory.slots);
+                    }
                     let updates = (self.inventory_check).find_unlisted_updates(
                         context,
                         notice.author,
@@ -552,7 +580,8 @@ impl ForkSearch {
         visit_updates(context, &chosen, |key, slot, (hash, suffixes), _| {
             updates.insert((key, slot), (*hash, suffixes));
         });
-        let mut content = encode_tips(context.time.slot, salt, &updates);
+        let digest_length = self.get_digest_length(context);
+        let mut content = encode_tips(context.time.slot, salt, &updates, digest_length);
         while content.len() > max_length {
             updates = updates
                 .clone()
@@ -560,10 +589,21 @@ impl ForkSearch {
                 .take(updates.len() * 9 / 10)
                 .collect();
             chosen.retain(|run| Some(run) <= updates.keys().next_back());
-            content = encode_tips(context.time.slot, salt, &updates);
+            content = encode_tips(context.time.slot, salt, &updates, digest_length);
         }
         if self.publish_notice(context, NoticeKind::Tips, &content) {
             self.remove_tips(context, &chosen);
+        }
+    }
+
+    /// Returns the bytes of a tip's digest that the node sends, and needs to drop a tip of its own.
+    /// A blackout leaves as many gaps as congestion, and no measurement shows it.
+    fn get_digest_length(&self, context: &Context) -> usize {
+        let had_blackout =
+            (self.blackout_ms).is_some_and(|end_ms| context.now_ms - end_ms <= SEARCH_TIMEOUT_MS);
+        match is_steady(context) && !had_blackout {
+            true => size_of::<TipDigest>(),
+            false => SHORT_DIGEST_BYTES,
         }
     }
 
@@ -571,6 +611,7 @@ impl ForkSearch {
         self.inventory_check.observe_tips(context, runs);
         for run in runs {
             self.tips.remove(run);
+            self.fetched_heads.superseded.remove(run);
         }
     }
 
@@ -588,9 +629,17 @@ impl ForkSearch {
                 || is_recent_slot(context, run.1)
                 || self.tips.contains_key(run)
         };
+        // The tips of a fetched head or a late inventory can name any slot, but only a few in a row.
+        let is_brief = |runs: &[(KeyId, Slot)]| {
+            runs[runs.len() - 1].1 - runs[0].1 < get_slot_count(context)
+                && (runs.iter()).any(|(key, slot)| {
+                    !context.history.coverage.is_in_gap(key.unit, *slot)
+                        || self.fetched_heads.superseded.contains(&(*key, *slot))
+                })
+        };
         let by_key = Vec::from_iter(
             (listed.chunk_by(|first, second| first.0 == second.0))
-                .filter(|runs| runs.iter().any(is_expected)),
+                .filter(|runs| runs.iter().any(is_expected) || is_brief(runs)),
         );
         let (mut held, mut rivals) = (UpdateHashes::new(), BTreeMap::new());
         visit_updates(
@@ -608,11 +657,13 @@ impl ForkSearch {
         let (digests, mut is_consistent) = (read_digests(tips, notice.content), true);
         for runs in by_key {
             let key = runs[0].0;
-            let is_equal =
-                digests.get(&key) == Some(&compute_digest(notice.slot, tips.salt, key, &held));
+            let own_digest = compute_digest(notice.slot, tips.salt, key, &held);
+            let digest = (digests.get(&key)).filter(|digest| own_digest.starts_with(digest));
+            let is_equal = digest.is_some();
             is_consistent &= is_equal || !runs.iter().all(|run| held.contains_key(run));
             // An equivocator could hand each side the tip that it expects.
-            let mut is_needless = is_equal && key.unit != notice.author;
+            let mut is_needless = key.unit != notice.author
+                && digest.is_some_and(|digest| digest.len() >= self.get_digest_length(context));
             if let Some((slot, bytes)) = rivals.remove(&key)
                 && self.evidence.len() < MAX_EVIDENCE_COUNT
                 && self.charge_author(context, (notice.author, Account::Search), bytes.len())
@@ -703,7 +754,11 @@ impl ForkSearch {
             AUTHOR_SHARE + idle_rate / context.load.get_bytes_per_s(),
             AUTHOR_BURST_S.max(AUTHOR_BURST_FRAME_COUNT * frame_s),
         );
-        budget.try_spend(context.time.now, compute_spread_s(context, length))
+        let (now, cost) = (context.time.now, compute_spread_s(context, length));
+        // On a busy channel that part is 0, so such an author draws on a reserve that all share.
+        self.reserve_budget.set_rate(RESERVE_SHARE, frame_s);
+        budget.try_spend(now, cost)
+            || payer.1 != Account::Inventory && self.reserve_budget.try_spend(now, cost)
     }
 }
 
@@ -793,24 +848,42 @@ fn get_max_content_length(context: &Context) -> usize {
     context.load.get_max_payload() - NOTICE_OVERHEAD_BYTES
 }
 
-/// Calls `visit` with each held update that `updates` names, and with its encoded bundle.
+/// Calls `visit` with each held update that `updates` names, and with its encoded bundle. It decodes a
+/// bundle once at most, so that the longer notices of a late mesh cost no more than their bundles.
 fn visit_updates(
     context: &Context,
     updates: &[(KeyId, Slot)],
     mut visit: impl FnMut(KeyId, Slot, (&UpdateHash, u128), &[u8]),
 ) {
-    let mut keys_by_slot: BTreeMap<Slot, Vec<KeyId>> = BTreeMap::new();
-    for &(key, slot) in updates {
-        keys_by_slot.entry(slot).or_default().push(key);
-    }
-    for (slot, keys) in keys_by_slot {
-        for (bytes, bundle) in find_bundles(context, slot, slot, |key| keys.contains(&key)) {
-            for run in keys.iter().filter_map(|key| bundle.find_run(*key)) {
-                if let Some(update) = run.updates.iter().find(|update| update.slot() == slot) {
-                    let hashes = (update.hash(), run.combine_hash_suffixes(slot));
-                    visit(run.certificate.key, slot, hashes, bytes);
+    let max_lag = firemesh_log::MAX_RUN_LENGTH as Slot - 1;
+    let slots = BTreeSet::from_iter(updates.iter().map(|(_, slot)| *slot));
+    let bundle_slots = BTreeSet::from_iter(
+        (slots.into_iter()).flat_map(|slot| slot..=slot.saturating_add(max_lag)),
+    );
+    let mut pending = BTreeSet::from_iter(updates.iter().copied());
+    for slot in bundle_slots {
+        let to_range = |key| (key, slot.saturating_sub(max_lag))..=(key, slot);
+        let mut visited = Vec::new();
+        for bytes in context.history.iter_bundles(slot..=slot) {
+            let is_pending = |key: &KeyId| pending.range(to_range(*key)).next().is_some();
+            if decode_bundle_header(bytes).is_some_and(|header| header.keys.iter().any(is_pending))
+                && let Ok(bundle) = context.decode_bundle(bytes)
+            {
+                for run in bundle.runs() {
+                    let key = run.certificate.key;
+                    for update in &run.updates {
+                        if pending.contains(&(key, update.slot())) {
+                            let hashes = (update.hash(), run.combine_hash_suffixes(update.slot()));
+                            visit(key, update.slot(), hashes, bytes);
+                            visited.push((key, update.slot()));
+                        }
+                    }
                 }
             }
+        }
+        visited.iter().for_each(|update| _ = pending.remove(update));
+        if pending.is_empty() {
+            break;
         }
     }
 }
@@ -954,40 +1027,63 @@ mod tests {
         assert_eq!(search.unwitnessed.len(), 1);
     }
 
+    /// `SENDER` publishes a tip whose fingerprint is that of the held update, which has no fix.
+    fn is_tip_cancelled(has_fix: bool, digest_length: usize, congestion: f64) -> bool {
+        let (mut context, item) = create_listener(RadioProfile::default());
+        context.load.congestion = congestion;
+        (context.history).append_item(100, 100, &item.bytes, &mut Vec::new());
+        (context.time.slot, context.time.unix_ms) = (200, 200 * 500);
+        let certificate = context.replica.directory.get_current(UnitId(2)).unwrap();
+        let run = (certificate.key, 100);
+        let [held, listed] = [false, has_fix].map(|has_fix| {
+            let update =
+                HashedUpdate::open_run(certificate, 100, Report { fix: None, has_fix }, None);
+            let run = Run {
+                certificate: certificate.clone(),
+                updates: [update].into_iter().collect(),
+                preamble: None,
+            };
+            (*update.hash(), run.combine_hash_suffixes(100))
+        });
+        let salt = (0..).find(|salt| {
+            Tips::compute_fingerprint(*salt, &held.0, held.1)
+                == Tips::compute_fingerprint(*salt, &listed.0, listed.1)
+        });
+        let content = encode_tips(200, salt.unwrap(), &[(run, listed)].into(), digest_length);
+        let bytes = encode_notice(&create_sender(), 200, NoticeKind::Tips, &content);
+        let Some(Item::Notice(notice)) = Item::decode(&bytes) else {
+            panic!("the notice does not decode");
+        };
+        let mut search = ForkSearch::default();
+        search.tips.insert(run, Ms::MAX);
+        search.handle_notice(&mut context, &notice, &item);
+        search.tips.is_empty()
+    }
+
     #[test]
     fn a_colluders_tip_with_a_colliding_fingerprint_cancels_no_pending_tip() {
-        let is_cancelled = |has_fix| {
-            let (mut context, item) = create_listener(RadioProfile::default());
-            (context.history).append_item(100, 100, &item.bytes, &mut Vec::new());
-            (context.time.slot, context.time.unix_ms) = (200, 200 * 500);
-            let certificate = context.replica.directory.get_current(UnitId(2)).unwrap();
-            let run = (certificate.key, 100);
-            let [held, listed] = [false, has_fix].map(|has_fix| {
-                let update =
-                    HashedUpdate::open_run(certificate, 100, Report { fix: None, has_fix }, None);
-                let run = Run {
-                    certificate: certificate.clone(),
-                    updates: [update].into_iter().collect(),
-                    preamble: None,
-                };
-                (*update.hash(), run.combine_hash_suffixes(100))
-            });
-            let salt = (0..).find(|salt| {
-                Tips::compute_fingerprint(*salt, &held.0, held.1)
-                    == Tips::compute_fingerprint(*salt, &listed.0, listed.1)
-            });
-            let content = encode_tips(200, salt.unwrap(), &[(run, listed)].into());
-            let bytes = encode_notice(&create_sender(), 200, NoticeKind::Tips, &content);
-            let Some(Item::Notice(notice)) = Item::decode(&bytes) else {
-                panic!("the notice does not decode");
-            };
-            let mut search = ForkSearch::default();
-            search.tips.insert(run, Ms::MAX);
-            search.handle_notice(&mut context, &notice, &item);
-            search.tips.is_empty()
-        };
-        assert!(is_cancelled(false));
-        assert!(!is_cancelled(true));
+        for (digest_length, congestion) in
+            [(size_of::<TipDigest>(), 0.0), (SHORT_DIGEST_BYTES, 2.0)]
+        {
+            assert!(is_tip_cancelled(false, digest_length, congestion));
+            assert!(!is_tip_cancelled(true, digest_length, congestion));
+        }
+    }
+
+    /// An equal short digest is what a signer's prepared collision yields.
+    #[test]
+    fn a_short_digest_cancels_no_pending_tip_on_a_steady_channel() {
+        assert!(!is_tip_cancelled(false, SHORT_DIGEST_BYTES, 0.0));
+    }
+
+    /// Known issue "Forks under congestion".
+    #[test]
+    #[should_panic(expected = "a short digest cancels a tip")]
+    fn a_short_digest_cancels_no_pending_tip_under_congestion() {
+        assert!(
+            !is_tip_cancelled(false, SHORT_DIGEST_BYTES, 2.0),
+            "a short digest cancels a tip"
+        );
     }
 
     /// `SENDER` publishes a burst of coverages, and after `delay_ms` one notice of `kind`.
@@ -1031,9 +1127,7 @@ mod tests {
         assert!(!is_forwarded_after_burst(0.0, 0, NoticeKind::Coverage));
     }
 
-    /// Known issue "Forks under congestion".
     #[test]
-    #[should_panic(expected = "a witness's notice is dropped on a busy channel")]
     fn an_authors_budget_refills_within_a_second_on_a_busy_channel() {
         assert!(
             is_forwarded_after_burst(0.0, 1000, NoticeKind::Coverage),
@@ -1041,9 +1135,7 @@ mod tests {
         );
     }
 
-    /// Known issue "Forks under congestion".
     #[test]
-    #[should_panic(expected = "an unlisted run gets no tip under congestion")]
     fn an_inventory_is_answered_under_congestion() {
         let count_tips = |congestion| {
             let (mut context, item) = create_listener(RadioProfile::default());
@@ -1066,6 +1158,39 @@ mod tests {
             count_tips(2.0),
             4,
             "an unlisted run gets no tip under congestion"
+        );
+    }
+
+    /// Known issue "Colluding authors of inventories". Each holder takes its branch for the common one.
+    #[test]
+    #[should_panic(expected = "an inventory of both branches hides the fork")]
+    fn an_inventory_that_lists_both_branches_draws_a_tip() {
+        let count_tips = |lists_both| {
+            let (mut context, item) = create_listener(RadioProfile::default());
+            let bundle = context.decode_bundle(&item.bytes[1..]).unwrap();
+            (context.history).add_coverage(100, 1, &bundle);
+            (context.history).append_item(100, 100, &item.bytes, &mut Vec::new());
+            (context.time.slot, context.time.unix_ms) = (105, 105 * 500);
+            let rival = encode_bundle(&create_linked_bundle(&context, &item, 99));
+            let listed = [&rival[..], &item.bytes[1..]].into_iter();
+            let content = Inventory::new(100..101, 0, listed.take(1 + usize::from(lists_both)));
+            let bytes = encode_notice(
+                &create_sender(),
+                105,
+                NoticeKind::Inventory,
+                &content.encode(),
+            );
+            let Some(Item::Notice(notice)) = Item::decode(&bytes) else {
+                panic!("the notice does not decode");
+            };
+            let mut search = ForkSearch::default();
+            search.handle_notice(&mut context, &notice, &item);
+            search.tips.len()
+        };
+        assert_eq!(count_tips(false), 4);
+        assert!(
+            count_tips(true) > 0,
+            "an inventory of both branches hides the fork"
         );
     }
 

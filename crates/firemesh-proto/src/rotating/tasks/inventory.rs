@@ -3,8 +3,10 @@
 //! At a fixed interval one member publishes an inventory of its bundles. A node that holds another
 //! bundle publishes tips of its runs. So of two conflicting runs, one at least gets a tip.
 //! No inventory silences another, so a false one hides nothing, and each slot is in two.
+//! Inventories pause while the channel is disturbed. The skipped slots follow once airtime is idle.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use firemesh_log::decode_bundle_header;
 use firemesh_types::{KeyId, Slot, UnitId};
@@ -21,11 +23,18 @@ pub struct InventoryCheck {
     round: u64,
     /// The recent updates that a published tip has named.
     compared: BTreeSet<(Slot, KeyId)>,
+    /// The slots whose inventory was due while the node was not steady, and has not come since.
+    skipped_slots: BTreeSet<Slot>,
 }
 
 impl InventoryCheck {
-    /// Returns an encoded inventory, once in each round in which this node is the author.
-    pub fn take_inventory(&mut self, context: &mut Context, max_length: usize) -> Option<Vec<u8>> {
+    /// Returns an inventory, once in each round in which this node is the author and `is_steady`.
+    pub fn take_inventory(
+        &mut self,
+        context: &mut Context,
+        max_length: usize,
+        is_steady: bool,
+    ) -> Option<Inventory> {
         let (round, round_count) = (context.get_round(), get_interval_round_count(context));
         if std::mem::replace(&mut self.round, round) == round {
             return None;
@@ -34,22 +43,42 @@ impl InventoryCheck {
             .retain(|(slot, _)| is_recent_slot(context, *slot));
         let author = (context.planner.iter_members(round))
             .min_by_key(|unit| compute_rendezvous_hash(round, unit.to_index()));
-        if !round.is_multiple_of(round_count) || author != Some(context.get_own_unit()) {
-            return None;
-        }
         let age = context.timing.count_slots(MIN_INVENTORY_AGE_MS);
-        let end = context.time.slot.checked_sub(age)? + 1;
-        let first = end.saturating_sub(get_slot_count(context));
-        let salt = context.replica.rng.random();
+        let mut end = context.time.slot.checked_sub(age)? + 1;
         // A node that has just joined lacks the earlier slots.
         let joined_age_ms = context.now_ms - context.joined_ms - JOIN_MS;
-        (first..end)
-            .filter(|start| context.get_slot_age_ms(*start) < joined_age_ms)
+        let is_held = |slot: &Slot| context.get_slot_age_ms(*slot) < joined_age_ms;
+        self.skipped_slots = self.skipped_slots.split_off(&context.history.oldest_slot);
+        self.skipped_slots.split_off(&end);
+        if !is_steady {
+            let first = end.saturating_sub(context.timing.count_slots(ROUND_MS));
+            self.skipped_slots.extend((first..end).filter(is_held));
+        }
+        if !is_steady || author != Some(context.get_own_unit()) {
+            return None;
+        }
+        let starts = if round.is_multiple_of(round_count) {
+            Vec::from_iter((end.saturating_sub(get_slot_count(context))..end).filter(is_held))
+        } else if round % round_count == 1 && context.load.idle_share > 0.0 {
+            let first = *self.skipped_slots.first()?;
+            let starts = (self.skipped_slots).range(first..first + get_slot_count(context));
+            end = starts.clone().next_back()? + 1;
+            starts.copied().collect()
+        } else {
+            return None;
+        };
+        let salt = context.replica.rng.random();
+        (starts.into_iter())
             .map(|start| {
                 let bundles = context.history.iter_bundles(start..=end - 1);
-                Inventory::new(start..end, salt, bundles).encode()
+                Inventory::new(start..end, salt, bundles)
             })
-            .find(|bytes| bytes.len() <= max_length)
+            .find(|inventory| inventory.encode().len() <= max_length)
+    }
+
+    /// Takes the slots of an inventory that this node or a planned one has published.
+    pub fn remove_skipped(&mut self, slots: &Range<Slot>) {
+        self.skipped_slots.retain(|slot| !slots.contains(slot));
     }
 
     pub fn observe_tips(&mut self, context: &Context, updates: &[(KeyId, Slot)]) {
@@ -65,14 +94,24 @@ impl InventoryCheck {
         inventory: &Inventory,
     ) -> Vec<(KeyId, Slot)> {
         let slots = &inventory.slots;
-        if slots.is_empty() || !is_recent_slot(context, slots.start) {
+        let is_late = !is_recent_slot(context, slots.start);
+        if slots.is_empty() || is_late && context.load.idle_share <= 0.0 {
             return Vec::new();
         }
         let mut updates = Vec::new();
-        let max_end = context.time.slot.min(slots.start + get_slot_count(context));
+        let max_end = (context.time.slot).min(slots.start.saturating_add(get_slot_count(context)));
         for slot in slots.start..slots.end.min(max_end) {
             // After a partition all runs differ, and the search of the gap needs tips of few.
-            if context.history.coverage.is_in_gap(author, slot) {
+            // That search ignores the short gaps of a disturbed channel, which a late inventory is about.
+            let is_in_gap = |slot: &Slot| context.history.coverage.is_in_gap(author, *slot);
+            let min_gap_length = if is_late {
+                context.timing.count_silence_slots() as usize
+            } else {
+                1
+            };
+            let earlier = (0..slot).rev().take(min_gap_length).take_while(is_in_gap);
+            let later = (slot..).take(min_gap_length).take_while(is_in_gap);
+            if is_in_gap(&slot) && earlier.chain(later).count() >= min_gap_length {
                 continue;
             }
             let (listed, unlisted): (Vec<_>, Vec<_>) = (context.history.iter_bundles(slot..=slot))
@@ -108,7 +147,7 @@ pub fn is_recent_slot(context: &Context, slot: Slot) -> bool {
 }
 
 /// Returns the number of slots in an inventory.
-fn get_slot_count(context: &Context) -> Slot {
+pub fn get_slot_count(context: &Context) -> Slot {
     (context.timing).to_first_slot(2 * get_interval_round_count(context))
 }
 

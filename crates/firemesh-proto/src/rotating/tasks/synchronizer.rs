@@ -199,6 +199,9 @@ impl Synchronizer {
             }
             ordering => ordering.then(silent_lag.cmp(&digest.silent_lag)),
         };
+        if ordering.is_gt() {
+            context.convergence.observe_sender_ahead(now_ms, sender);
+        }
         let records = context.replica.records.get_digest();
         // Under congestion, late units look silent.
         let max_congestion = match context.is_member() {
