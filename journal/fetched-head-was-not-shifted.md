@@ -7,7 +7,8 @@ the correction. It read the crew 20 s too young, and passed that on.
 
 **Fix.** So does every head that a neighbour sent under the abandoned time. If it was signed before that time, its other holders keep it without a shift, which wins.
 
-**Cost.** Such a head reads too old until they answer. A [stored head](older-head-replaced-a-shifted-one.md) still gets no shift.
+**Cost.** Such a head reads too old until they answer. The node cannot tell it from a head of the wrong time, and a sender's unsigned claim that it is
+older than the error would lower an age.
 
 **Regression.** Another model found that an older update then replaced such a head, and moved a crew 100 m back. Its shift now supersedes every earlier slot of its key.
 

@@ -19,8 +19,8 @@ heads are withheld in memory. A return to the abandoned time undoes a confirmed 
 
 A node without GNSS time never confirmed a step, and kept the corrected units frozen. Its system clock or its first time now confirms one.
 
-A stored entry from after the boot got an age when its slot came: 0 s for a true 39 s. It now has none until it is replaced. **Still open:** a boot
-after that slot, or within 3 s before it, finds nothing on its disk that shows the error.
+A stored entry from after the boot got an age when its slot came: 0 s for a true 39 s. It now has none until it is replaced. A boot after that slot
+needs [the time on disk](restart-after-a-time-that-was-ahead.md).
 
 **Failed attempt**, found with real processes by a model that did not write the code: releasing a withheld head once it was ten times as old as the step.
 Its bundle also carried older runs of other silent units, which replaced their moved entries and lowered their ages by the step. And a node that had

@@ -11,12 +11,7 @@ silent run in them is older. It is refused, and its sender gets the shifted head
 
 **Cost.** 8 more bytes for each such bundle. An insider can overstate a silent unit's age at a node that lacks only its last update.
 
-**Open**, each with an expected failure:
-
-- A run from before the holder's own start is outside the abandoned slots, and a stored head from before it gets no shift. The node cannot know under which time they were
-  signed, and shifting them would overstate every silent unit's age after a start with one wrong receiver. `node_that_restarts_before_a_correction_states_true_ages`.
-- A stored shift stays when the step back was the error. A system clock that was set from a receiver that was ahead gives the same disk and boot, and
-  needs the shift. Too old is the safer error. `restart_after_a_time_that_was_behind_states_true_ages`.
+A restart across the correction is [another bug](restart-after-a-time-that-was-ahead.md).
 
 **Tests.** `older_head_of_the_abandoned_time_does_not_replace_a_shifted_one`, `last_position_survives_a_restart_after_a_time_that_was_behind`,
 `shifted_head_of_a_revoked_unit_survives_a_restart_and_reaches_a_later_node`, and for the opposite order `corrected_update_before_the_abandoned_slots_replaces_a_shifted_head`.

@@ -13,8 +13,7 @@ No signature covers the shift, so it never lowers what a node holds: the same he
 
 **Cost.** 23 bytes for each such bundle. Live traffic is unchanged. An insider can overstate a silent unit's age until an honest neighbour answers.
 
-**Limits.** A node that was off during the correction [holds the head without a shift](restart-after-a-time-that-was-ahead.md). History younger than ten times the jump
-is fork evidence only until a restart, because a later boot would offer its bundles as heads without a shift. Keeping it needs the abandoned
-slots on disk, which was not tried. `fork_from_before_a_correction_is_marked_after_a_restart` shows this as an expected failure.
+**Limits.** A restart [needs the time on disk](restart-after-a-time-that-was-ahead.md), and so does [fork evidence](fork-evidence-after-a-time-correction.md). Signing a shift would not
+help against an insider, who has a key: only the silent unit could vouch for it. `neighbour_alone_cannot_overstate_the_age_of_a_silent_unit` is an expected failure.
 
 **Tests.** `firemesh-proto/tests/time/corrections.rs`.

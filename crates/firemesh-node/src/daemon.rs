@@ -10,7 +10,7 @@ use signal_hook::iterator::Signals;
 use crate::airtime::AirtimeMeter;
 use crate::alerts::AlertEvaluator;
 use crate::api;
-use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
+use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::event_loop::EventLoop;
@@ -99,6 +99,7 @@ impl Daemon {
         if previous_identity.is_some() {
             protocol.handle_input(now, Input::Identity(identity), &mut outputs);
         }
+        protocol.handle_input(read_monotonic_clock(), read_host_clock(), &mut outputs);
         credentials.start_reader(reload_signals, move |identity| {
             identity_sender.send_reply(Message::Identity(identity));
         })?;

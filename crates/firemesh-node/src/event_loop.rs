@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::airtime::AirtimeMeter;
-use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
+use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::credentials::Credentials;
 use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
@@ -74,6 +74,7 @@ impl EventLoop {
         if now >= self.next_picture_sync {
             self.next_picture_sync = now + PICTURE_SYNC_INTERVAL;
             self.push_disk_request(StateFile::Picture, DiskRequest::Sync);
+            self.handle_input(read_host_clock());
         }
         self.counter_queue.submit_batch(is_status_due);
         self.disk_queue.submit_batch(is_status_due);

@@ -60,7 +60,7 @@ pub struct Boot {
     /// Must be secret and fresh for each boot.
     pub seed: [u8; 32],
     pub now: Monotonic,
-    /// The wall clock at `now`. It never selects a slot to sign and never yields an age.
+    /// The wall clock at `now`. It never selects a slot to sign and never lowers an age.
     pub wall_clock_ms: UnixMs,
     pub stored: StoredState,
 }
@@ -83,7 +83,7 @@ pub enum StateFile {
     Counter,
     /// Certificates, revocations, hop keys, proofs and the perimeter.
     Records,
-    /// The last updates of silent units.
+    /// The last updates of silent units, and the time under which the node has stored its updates.
     Heads,
     /// The source of [`StoredState::picture`]. Only the driver writes it.
     Picture,
@@ -111,6 +111,13 @@ pub enum Input<'a> {
     },
     /// The node has a receiver, so that a lack of `Gnss` inputs is a fault.
     PositionSourceStarted,
+    /// The host's clocks, before the first poll and then every few seconds. Without it, the node
+    /// cannot compare its time with that of its last boot.
+    HostClock {
+        /// Equal for two processes only if they have the same monotonic clock.
+        monotonic_id: [u8; 16],
+        wall_clock_ms: UnixMs,
+    },
     /// The answer to each [`Output::Store`], in order per file.
     Stored {
         file: StateFile,

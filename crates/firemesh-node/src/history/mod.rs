@@ -4,10 +4,13 @@ mod alert_log;
 mod authenticate;
 mod segment;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::{fs, io};
 
+use firemesh_log::archive::{TimeMark, split_time_marks};
 use firemesh_log::{Bundle, Incident, MAX_RUN_LENGTH, Roster, Run, VerifyJob};
 use firemesh_proto::StateFile;
 use firemesh_proto::common::directory::Directory;
@@ -20,7 +23,9 @@ pub use self::alert_log::read_alert_log;
 pub(crate) use self::alert_log::read_uncleared_alerts;
 pub(crate) use self::alert_log::start_alert_log;
 use self::authenticate::authenticate_runs;
-use self::segment::{Segment, decode_bundles, find_last_slot, list_segments, select_bundles};
+use self::segment::{
+    Segment, decode_bundles, find_last_slot, list_segments, list_undone_slots, select_bundles,
+};
 use crate::storage::{format_file_name, ignore_not_found, read_authority_key};
 
 pub struct HistoryReader<'a> {
@@ -29,6 +34,9 @@ pub struct HistoryReader<'a> {
     directory: Directory,
     last_slot: Option<Slot>,
     weight_seed: [u8; 32],
+    undone_slots: OnceLock<BTreeSet<Slot>>,
+    /// Keeps the updates that `Positions::abandoned_count` would count.
+    pub includes_abandoned: bool,
 }
 
 pub struct PositionQuery {
@@ -47,6 +55,8 @@ pub struct Positions {
     pub invalid_count: usize,
     /// Bundles that are torn or damaged, or that name an unknown key.
     pub unreadable_count: usize,
+    /// Bundles of a time that was ahead whose dates are after its correction, among the true ones.
+    pub abandoned_count: usize,
 }
 
 /// A fix that the unit's key has signed.
@@ -98,6 +108,8 @@ impl<'a> HistoryReader<'a> {
             last_slot: find_last_slot(state_directory, &directory)?,
             directory,
             weight_seed,
+            undone_slots: OnceLock::new(),
+            includes_abandoned: false,
         })
     }
 
@@ -178,6 +190,7 @@ impl<'a> HistoryReader<'a> {
             positions.points.extend(batch.points);
             positions.invalid_count += batch.invalid_count;
             positions.unreadable_count += batch.unreadable_count;
+            positions.abandoned_count += batch.abandoned_count;
         }
         let identify = |point: &HistoryPoint| {
             let fix = point.fix;
@@ -202,13 +215,18 @@ impl<'a> HistoryReader<'a> {
                 || (runs.flat_map(|run| self.iter_points(run)))
                     .any(|point| query.times_ms.contains(&point.fix.time_ms))
         };
-        let mut bundles = Vec::new();
+        let (mut bundles, mut abandoned_count) = (Vec::new(), 0);
         for segment in segments {
             let file = segment.read_bytes(self.state_directory)?;
-            let selected = select_bundles(&file, &self.directory, query.unit, slots);
-            bundles.extend(
-                (selected.into_iter()).filter(|bundle| bundle.as_ref().is_none_or(is_relevant)),
-            );
+            let (file, marks) = split_time_marks(&file);
+            let correction_slot = self.find_correction_slot(&marks)?;
+            let mut selected = select_bundles(file, &self.directory, query.unit, slots);
+            selected.retain(|bundle| bundle.as_ref().is_none_or(is_relevant));
+            let is_abandoned = |bundle: &mut Option<Bundle>| {
+                (bundle.as_ref()).is_some_and(|bundle| bundle.slot() > correction_slot)
+            };
+            abandoned_count += selected.extract_if(.., is_abandoned).count();
+            bundles.extend(selected);
         }
         let unreadable_count = bundles.iter().filter(|bundle| bundle.is_none()).count();
         let bundles = bundles.into_iter().flatten().collect();
@@ -219,7 +237,27 @@ impl<'a> HistoryReader<'a> {
             points: points.collect(),
             invalid_count,
             unreadable_count,
+            abandoned_count,
         })
+    }
+
+    /// Returns the last slot to read from a segment with `marks`.
+    fn find_correction_slot(&self, marks: &[TimeMark]) -> io::Result<Slot> {
+        if marks.is_empty() || self.includes_abandoned {
+            return Ok(Slot::MAX);
+        }
+        let undone_slots = match self.undone_slots.get() {
+            Some(slots) => slots,
+            None => {
+                let slots = list_undone_slots(self.state_directory)?;
+                self.undone_slots.get_or_init(|| slots)
+            }
+        };
+        let slots = marks.iter().filter_map(|mark| match mark {
+            TimeMark::Abandoned(slot) if !undone_slots.contains(slot) => Some(*slot),
+            _ => None,
+        });
+        Ok(slots.min().unwrap_or(Slot::MAX))
     }
 
     fn iter_points(&self, run: &Run) -> impl Iterator<Item = HistoryPoint> {

@@ -1,10 +1,12 @@
 //! Finds and decodes the history segments, both those in use and those in the archive.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::{fs, io};
 
 use firemesh_alternatives::aggregate::decode_segment;
+use firemesh_log::archive::{TIME_MARK_BYTES, TimeMark};
 use firemesh_log::{Bundle, archive, decode_bundle, decode_bundle_header, decode_bundle_slot};
 use firemesh_proto::StateFile;
 use firemesh_proto::common::directory::Directory;
@@ -58,8 +60,29 @@ pub(super) fn find_last_slot(
     Ok((bundles.iter().map(Bundle::slot).chain([segment.first_slot])).max())
 }
 
+/// Returns the slot of each jump back that the node has undone.
+pub(super) fn list_undone_slots(state_directory: &Path) -> io::Result<BTreeSet<Slot>> {
+    let mut slots = BTreeSet::new();
+    for segment in list_segments(state_directory)? {
+        // Such a segment holds only marks.
+        let has_bundles =
+            fs::metadata(state_directory.join(&segment.file_name)).is_ok_and(|data| {
+                data.len() % TIME_MARK_BYTES as u64 != archive::FILE_HEADER.len() as u64
+            });
+        if !has_bundles {
+            for mark in archive::split_time_marks(&segment.read_bytes(state_directory)?).1 {
+                if let TimeMark::Undone(slot) = mark {
+                    slots.insert(slot);
+                }
+            }
+        }
+    }
+    Ok(slots)
+}
+
 /// Returns the unverified bundles of `file` that can be read.
 pub(super) fn decode_bundles(file: &[u8], directory: &Directory) -> Vec<Bundle> {
+    let file = archive::split_time_marks(file).0;
     let decode_entry =
         |entry| decode_bundle(entry, |key| directory.get_certificate(key).cloned()).ok();
     match archive::read_entries(file) {

@@ -16,6 +16,7 @@ pub mod picture;
 pub mod record_file;
 pub mod records;
 pub mod replica;
+pub mod time_record;
 pub mod time_votes;
 pub mod token_chain;
 pub mod work_stamp;

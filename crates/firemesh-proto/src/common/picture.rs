@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use firemesh_log::HashedUpdate;
 use firemesh_types::{
-    FeedEvent, KeyId, PictureEntry, Report, Slot, Suspicion, Trust, UnitId, UnixMs,
+    FeedEvent, KeyId, PictureEntry, Report, Slot, Suspicion, Trust, UnitId, UnixMs, UpdateHash,
 };
 
 use crate::Output;
@@ -50,6 +50,8 @@ struct ShownUnit {
     min_slot: Slot,
     /// The last confirmed step has moved the entry.
     is_of_last_step: bool,
+    /// `Some` for an entry of the picture file: the part of `shift` by which this boot's time is behind the last boot's.
+    boot_shift: Option<Slot>,
 }
 
 impl ShownUnit {
@@ -61,6 +63,7 @@ impl ShownUnit {
             shift: None,
             min_slot: 0,
             is_of_last_step: false,
+            boot_shift: None,
         }
     }
 
@@ -77,8 +80,11 @@ impl ShownUnit {
             && update.update().report.fix.is_none()
     }
 
+    /// A stored entry's shift may rest on the wall clock, so the same update without it may replace the entry.
     fn has_moved(&self, update: &HashedUpdate) -> bool {
-        self.shift > Some(0) && *update.hash() == self.entry.hash
+        self.shift > Some(0)
+            && *update.hash() == self.entry.hash
+            && (self.boot_shift.is_none() || self.min_slot > 0)
     }
 
     fn set_shift(&mut self, shift: Slot, slot_ms: u32, outputs: &mut Vec<Output>) {
@@ -145,13 +151,65 @@ impl Picture {
         }
     }
 
-    /// Takes an entry from the disk. `trust` is the directory's, which may have lost a mark.
-    pub(super) fn restore_entry(
+    /// Takes an entry of the picture file, which the last boot has moved back by `shift`.
+    pub(super) fn restore_stored_entry(
         &mut self,
-        mut entry: PictureEntry,
+        entry: PictureEntry,
         trust: Trust,
+        shift: Slot,
+        slot_ms: u32,
         outputs: &mut Vec<Output>,
     ) {
+        self.restore_entry(entry, trust, outputs);
+        if let Some(shown) = self.get_unit_mut(entry.key.unit) {
+            shown.boot_shift = Some(0);
+            if shift > 0 {
+                shown.set_shift(shift, slot_ms, outputs);
+            }
+        }
+    }
+
+    /// Holds the stored entries from `start_slot` on `slot_count` before their slots of the last boot.
+    pub(super) fn shift_stored_entries(
+        &mut self,
+        start_slot: Slot,
+        slot_count: Slot,
+        slot_ms: u32,
+        outputs: &mut Vec<Output>,
+    ) {
+        for shown in self.units.iter_mut().flatten() {
+            let Some(previous) = shown.boot_shift else {
+                continue;
+            };
+            let slot = shown.entry.sequence.saturating_add(previous);
+            let boot_shift = slot_count.min(slot);
+            if slot >= start_slot && boot_shift != previous {
+                let shift = shown.shift.unwrap_or(0).saturating_sub(previous) + boot_shift;
+                (shown.boot_shift, shown.is_of_last_step) = (Some(boot_shift), boot_shift > 0);
+                shown.set_shift(shift, slot_ms, outputs);
+            }
+        }
+    }
+
+    /// Selects for `undo_confirmed_shift` the stored entries that the last boot has moved by `slot_count`.
+    pub(super) fn select_stored_entries(&mut self, slot_count: Slot) {
+        for shown in self.units.iter_mut().flatten() {
+            if shown.boot_shift.is_some() {
+                shown.is_of_last_step = shown.shift >= Some(slot_count.saturating_sub(1));
+            }
+        }
+    }
+
+    /// Returns the present slot of each entry that has moved with the time.
+    pub(super) fn list_moved_entries(&self) -> Vec<(UnitId, UpdateHash, Slot)> {
+        let moved = (self.units.iter().flatten()).filter(|shown| shown.shift.is_some());
+        Vec::from_iter(
+            moved.map(|ShownUnit { entry, .. }| (entry.key.unit, entry.hash, entry.sequence)),
+        )
+    }
+
+    /// `trust` is the directory's, which may have lost a mark.
+    fn restore_entry(&mut self, mut entry: PictureEntry, trust: Trust, outputs: &mut Vec<Output>) {
         entry.is_from_before_restart = true;
         if trust != Trust::Trusted {
             entry.trust = trust;
@@ -194,7 +252,9 @@ impl Picture {
     ) {
         let (before, slot) = (self.get_lower_bound(key.unit), update.slot() - shift);
         let stored = before.filter(|shown| {
-            is_from_disk && shown.shift.is_none() && shown.entry.hash == *update.hash()
+            is_from_disk
+                && (shown.shift.is_none() || shown.boot_shift.is_some())
+                && shown.entry.hash == *update.hash()
         });
         let is_superseded = before.is_some_and(|shown| {
             let is_replaced = shown.entry.key == key
@@ -208,7 +268,9 @@ impl Picture {
         }
         let mut entry = stored.map_or(build_entry(key, update, trust, None), |shown| shown.entry);
         if let Some(fix) = &mut entry.report.fix {
-            let shift_ms = (shift as i64).saturating_mul(slot_ms.into());
+            // A stored entry may have moved already.
+            let slot_count = (entry.sequence as i64).saturating_sub(slot as i64);
+            let shift_ms = slot_count.saturating_mul(slot_ms.into());
             fix.time_ms = fix.time_ms.saturating_sub(shift_ms);
         } else if let Some(before) = before.filter(|before| before.entry.key == key) {
             entry.report.fix = before.entry.report.fix;
@@ -291,7 +353,7 @@ impl Picture {
         true
     }
 
-    /// Moves this boot's entries from `first_slot` on back by `slot_count`.
+    /// Moves the stored entries and this boot's from `first_slot` on back by `slot_count`.
     pub(super) fn shift_back(
         &mut self,
         first_slot: Slot,
@@ -300,8 +362,9 @@ impl Picture {
         outputs: &mut Vec<Output>,
     ) {
         for shown in self.units.iter_mut().flatten() {
-            let is_of_this_boot = shown.shift.is_some() || !shown.entry.is_from_before_restart;
-            if is_of_this_boot && shown.entry.sequence >= first_slot {
+            let is_movable =
+                shown.shift.or(shown.boot_shift).is_some() || !shown.entry.is_from_before_restart;
+            if is_movable && shown.entry.sequence >= first_slot {
                 shown.min_slot = shown.min_slot.max(shown.entry.sequence);
                 let shift = shown.shift.unwrap_or(0) + slot_count.min(shown.entry.sequence);
                 shown.set_shift(shift, slot_ms, outputs);
@@ -382,7 +445,7 @@ impl Picture {
     fn get_lower_bound(&self, unit: UnitId) -> Option<ShownUnit> {
         self.units.get(unit.to_index())?.filter(|shown| {
             !shown.entry.is_from_before_restart
-                || shown.shift.is_some()
+                || shown.shift.is_some() && shown.boot_shift.is_none()
                 || shown.entry.sequence <= self.max_stored_slot
         })
     }

@@ -65,8 +65,6 @@ pub struct RotatingNode {
     time_challenger: TimeChallenger,
     introduction: Introduction,
     transmitter: Transmitter,
-    /// The heads of the last confirmed step as they were before it, until it is undone.
-    withheld_heads: Vec<Received>,
     /// The slot of the last poll.
     slot: Slot,
     /// When the replica and the tasks must be polled again. Most frames change neither.
@@ -99,7 +97,6 @@ impl RotatingNode {
             time_challenger: TimeChallenger::default(),
             introduction: Introduction::new(boot.roster.clone()),
             transmitter: Transmitter::default(),
-            withheld_heads: Vec::new(),
             slot: 0,
             replica_due: boot.now,
             tasks_due_ms: NEVER,
@@ -447,32 +444,27 @@ impl RotatingNode {
             match correction {
                 TimeCorrection::SteppedBack {
                     start_slot,
+                    time_start_slot,
                     abandoned,
                 } => {
-                    catch_up.suspend_heads(context, start_slot, abandoned);
-                    self.withheld_heads.clear();
+                    catch_up.suspend_heads(context, start_slot, time_start_slot, abandoned);
                     (context.ledger).remove_heads_after(start_slot.saturating_sub(1));
-                    context.history.close_segment();
                     self.collector.remove_runs();
                     self.near_units.remove_runs();
                 }
-                TimeCorrection::Confirmed {
-                    first_slot,
-                    start_slot,
-                } => {
-                    self.withheld_heads
-                        .extend(catch_up.shift_suspended_heads(context));
-                    // A later boot would offer the bundles at once. A file is named by its first slot.
-                    let segment_slot_count = context.timing.count_slots(HISTORY_SEGMENT_MS);
-                    let first_segment =
-                        start_slot.max(first_slot.saturating_sub(segment_slot_count));
-                    (context.history).remove_segments_from(first_segment, &mut context.outputs);
-                    let future_slot = context.time.slot + 2 + context.timing.count_slots(LIVE_MS);
-                    (context.history).remove_from(future_slot, &mut context.outputs);
+                TimeCorrection::Confirmed { correction_slot } => {
+                    (context.history)
+                        .mark_suspended_segments(correction_slot, &mut context.outputs);
+                    catch_up.shift_suspended_heads(context);
+                    remove_future_history(context);
                 }
-                TimeCorrection::Undone => {
-                    let withheld = std::mem::take(&mut self.withheld_heads);
-                    for item in catch_up.take_suspended_heads().chain(withheld) {
+                TimeCorrection::Undone { correction_slot } => {
+                    (context.history).undo_marks(
+                        context.time.slot,
+                        correction_slot,
+                        &mut context.outputs,
+                    );
+                    for item in catch_up.take_suspended_heads() {
                         self.intake.add_bundle(context, item, true);
                     }
                 }
@@ -551,8 +543,7 @@ impl RotatingNode {
                     .remove_expired(self.slot, &mut context.outputs);
             }
             if context.replica.is_time_confirmed() {
-                let future_slot = self.slot + 2 + context.timing.count_slots(LIVE_MS);
-                (context.history).remove_from(future_slot, &mut context.outputs);
+                remove_future_history(context);
             }
             tracing::debug!(
                 is_member = context.planner.is_on_duty(self.slot),
@@ -651,6 +642,12 @@ impl RotatingNode {
         self.time_challenger.poll(context);
         self.tasks_due_ms = context.wake_ms;
     }
+}
+
+fn remove_future_history(context: &mut Context) {
+    let future_slot = context.time.slot + 2 + context.timing.count_slots(LIVE_MS);
+    let correction_slot = (context.replica.get_correction_slot()).unwrap_or(context.time.slot);
+    (context.history).remove_from(future_slot, correction_slot, &mut context.outputs);
 }
 
 /// Returns whether `frame` states a time, and that is too recent for it to be refused as a replay.

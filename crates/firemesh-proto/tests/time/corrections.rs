@@ -6,7 +6,7 @@ use firemesh_types::UnitKind::Crew;
 
 use crate::mesh::{HOUR_MS, Mesh};
 
-fn set_errors(mesh: &mut Mesh, error_ms: i64) {
+pub fn set_errors(mesh: &mut Mesh, error_ms: i64) {
     (mesh.nodes.iter_mut()).for_each(|node| node.receiver_error_ms = error_ms);
 }
 
@@ -27,11 +27,16 @@ fn fork_from_before_a_correction_is_marked_at_the_heal() {
     assert_fork_is_marked(&[0, 2000, 18_000], false);
 }
 
+#[test]
+fn fork_from_before_a_correction_is_marked_after_a_restart() {
+    assert_fork_is_marked(&[0, 2000, 18_000], true);
+}
+
 /// Known issue: fork evidence after a time correction.
 #[test]
-#[should_panic(expected = "error of 18000 ms")]
-fn fork_from_before_a_correction_is_marked_after_a_restart() {
-    assert_fork_is_marked(&[0, 18_000], true);
+#[should_panic(expected = "error of 3600000 ms")]
+fn fork_in_slots_that_have_not_come_is_marked_after_a_correction() {
+    assert_fork_is_marked(&[HOUR_MS], false);
 }
 
 fn assert_fork_is_marked(errors_ms: &[i64], is_restarted: bool) {
@@ -351,9 +356,7 @@ fn last_position_survives_a_restart_after_a_time_that_was_behind() {
     restart_pair_after_a_time_that_was_behind();
 }
 
-/// Known issue: a restart after a time that was behind.
 #[test]
-#[should_panic(expected = "0 states")]
 fn restart_after_a_time_that_was_behind_states_true_ages() {
     restart_pair_after_a_time_that_was_behind().assert_age_is_true(0, 3, 200);
 }
@@ -432,9 +435,7 @@ fn head_that_was_fetched_before_a_correction_keeps_its_true_age() {
     mesh.assert_age_is_true(4, 3, 500);
 }
 
-/// Known issue: a restart during a time that was ahead.
 #[test]
-#[should_panic(expected = "0 states")]
 fn node_that_restarts_before_a_correction_states_true_ages() {
     let mut mesh = correct_mesh_with_silent_unit(20_000, 12);
     set_errors(&mut mesh, 20_000);
@@ -454,6 +455,7 @@ fn neighbour_alone_cannot_overstate_the_age_of_a_silent_unit() {
     set_errors(&mut mesh, -3000);
     mesh.run_for(20);
     set_errors(&mut mesh, 0);
+    (mesh.nodes.iter_mut()).for_each(|node| node.power_cycle_count += 1);
     (0..3).for_each(|index| mesh.start_node(index));
     mesh.run_for(10);
     mesh.start_node(4);
@@ -461,9 +463,7 @@ fn neighbour_alone_cannot_overstate_the_age_of_a_silent_unit() {
     mesh.assert_age_is_true(4, 3, 200);
 }
 
-/// Known issue: a restart between a wrong time and its correction.
 #[test]
-#[should_panic(expected = "0 states")]
 fn node_that_is_off_during_a_correction_states_true_ages() {
     let mut mesh = correct_mesh_with_silent_unit(40_000, 12);
     (0..3).for_each(|index| mesh.kill_node(index));

@@ -7,3 +7,4 @@ mod listeners;
 mod mesh;
 mod outvoted;
 mod random_faults;
+mod restarts;

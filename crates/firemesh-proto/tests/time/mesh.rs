@@ -36,6 +36,8 @@ pub struct Node {
     pub receiver_error_ms: i64,
     pub receiver_delay_ms: i64,
     pub wall_clock_error_ms: i64,
+    /// Each power cycle gives the node another monotonic clock.
+    pub power_cycle_count: u8,
     /// Only the nodes of one partition hear each other.
     pub partition: u8,
     pub files: BTreeMap<StateFile, Vec<u8>>,
@@ -63,6 +65,7 @@ impl Mesh {
             receiver_error_ms: 0,
             receiver_delay_ms: 0,
             wall_clock_error_ms: 0,
+            power_cycle_count: 0,
             partition: 0,
             files: BTreeMap::new(),
             entries: BTreeMap::new(),
@@ -145,6 +148,7 @@ impl Mesh {
             },
         };
         node.protocol = Some(RotatingNode::new(&boot));
+        node.feed_host_clock(now);
         (node.entries, node.time_base) = Default::default();
     }
 
@@ -249,6 +253,9 @@ impl Mesh {
             if node.has_gnss && fix_ms % 1000 == 0 {
                 node.feed_position(now, fix_ms);
             }
+            if self.now_ms % 4000 == 0 {
+                node.feed_host_clock(now);
+            }
             let partition = node.partition;
             for frame in node.run_step(now) {
                 for (other_index, other) in self.nodes.iter_mut().enumerate() {
@@ -268,6 +275,14 @@ impl Node {
         if let Some(protocol) = &mut self.protocol {
             protocol.handle_input(now, input, &mut self.outputs);
         }
+    }
+
+    fn feed_host_clock(&mut self, now: Monotonic) {
+        let input = Input::HostClock {
+            monotonic_id: [self.power_cycle_count; 16],
+            wall_clock_ms: START_MS + now.micros as i64 / 1000 + self.wall_clock_error_ms,
+        };
+        self.handle_input(now, input);
     }
 
     fn feed_position(&mut self, now: Monotonic, fix_ms: i64) {

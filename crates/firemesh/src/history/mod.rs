@@ -35,6 +35,9 @@ pub struct HistoryArguments {
     /// As --from [default: the end of the history].
     #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
     to: Option<TimeArgument>,
+    /// Also export the positions that are dated under a time which the node has since corrected.
+    #[arg(long)]
+    include_abandoned: bool,
     /// [default: by the extension of --output, or csv]
     #[arg(long)]
     format: Option<Format>,
@@ -58,8 +61,9 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     let roster = fs::read(&config.roster_file).with_context(describe_roster_error)?;
     let roster = Roster::decode(&roster).with_context(describe_roster_error)?;
     let describe_state_error = || format!("cannot read {}", config.state_directory.display());
-    let reader =
+    let mut reader =
         HistoryReader::open(&config.state_directory, &roster).with_context(describe_state_error)?;
+    reader.includes_abandoned = arguments.include_abandoned;
     let resolve_time = |argument, default_ms| match argument {
         None => Ok(default_ms),
         Some(TimeArgument::Absolute(time_ms)) => Ok(time_ms),
@@ -86,7 +90,7 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
             is_low_cost: false,
         };
         let mut positions = (reader.read_positions(&query)).with_context(describe_state_error)?;
-        if arguments.to.is_none() {
+        if arguments.to.is_none() && !arguments.include_abandoned {
             let count = reader.remove_future_points(&mut positions);
             print_omission(
                 count,
@@ -106,6 +110,10 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
             ),
             None => eprintln!("this node holds no position of the unit in that time"),
         }
+        print_omission(
+            positions.abandoned_count,
+            "without --include-abandoned, bundles of a time that was ahead",
+        );
         print_omission(positions.unreadable_count, "unreadable bundles");
         print_omission(positions.invalid_count, "bundles with an invalid signature");
         return Ok(ExitCode::from(u8::from(positions.invalid_count > 0)));

@@ -109,6 +109,31 @@ fn signing_resumes_after_a_key_change_under_a_time_that_was_an_hour_ahead() {
 }
 
 #[test]
+fn stored_update_keeps_its_age_when_the_receiver_is_corrected_between_two_starts() {
+    let fleet = Fleet::enroll();
+    let receivers = [(); 2].map(|()| Receiver::start_silent());
+    for receiver in &receivers {
+        receiver.set_script(|time_ms| format_epoch(time_ms + 8000, 4.0));
+    }
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
+    alpha.wait_until_live("Bravo");
+    let heads_file = fleet.get_path("units/0000-alpha/state/heads");
+    wait_until("the time is stored", STARTUP_TIMEOUT, || {
+        heads_file.exists().then_some(())
+    });
+    drop((alpha, bravo));
+    let stopped_ms = read_wall_clock_ms();
+    receivers[0].set_script(|time_ms| format_epoch(time_ms, 4.0));
+    std::thread::sleep(Duration::from_secs(8));
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let unit = alpha.wait_for_unit("Bravo", STARTUP_TIMEOUT, |unit| unit.age_ms.is_some());
+    let fix_time_ms = parse_time(unit.fix_time.as_ref().unwrap()).unwrap();
+    // The source's delay may differ between the starts.
+    assert!(fix_time_ms <= stopped_ms + 2000, "{unit:?}");
+}
+
+#[test]
 fn epochs_that_waited_while_the_node_was_stopped_do_not_set_its_time() {
     let fleet = Fleet::enroll();
     let receiver = Receiver::start_silent();

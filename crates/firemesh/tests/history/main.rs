@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Output;
 
 use firemesh_interop::time::format_time;
+use firemesh_log::archive::{FILE_HEADER, TimeMark};
 use firemesh_node::storage::HistoryConfig;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -139,14 +140,55 @@ fn positions_of_a_time_that_was_ahead_do_not_end_the_history() {
     );
 }
 
+/// Appends `mark` to the segment of each of `seconds`.
+fn mark_segments(directory: &Path, seconds: std::ops::Range<usize>, mark: TimeMark) {
+    for second in seconds.step_by(RUNS_PER_SEGMENT) {
+        let path = directory.join(format!("state/history-{}", FIRST_SLOT + 2 * second as u64));
+        fs::write(&path, [fs::read(&path).unwrap(), mark.encode()].concat()).unwrap();
+    }
+}
+
+#[test]
+fn positions_of_a_time_that_was_ahead_stay_out_once_that_time_has_come() {
+    let directory = create_history(|_| {});
+    let correction_slot = FIRST_SLOT + 2 * 200 - 1;
+    mark_segments(
+        directory.path(),
+        200..230,
+        TimeMark::Abandoned(correction_slot),
+    );
+    abandon_segments(directory.path(), 200..230);
+    let output = run_history(directory.path(), "0");
+    let expected = Vec::from_iter((0..200).chain(230..DURATION_S));
+    assert_eq!(list_exported_seconds(&output), expected);
+    assert!(get_stderr(&output).contains("that was ahead were left out: 30"));
+    assert_eq!(get_stderr(&output).matches("warning").count(), 1);
+
+    let all_seconds = Vec::from_iter(0..DURATION_S);
+    let output = run_history(directory.path(), "0 --include-abandoned");
+    assert_eq!(list_exported_seconds(&output), all_seconds);
+
+    let file = [
+        &FILE_HEADER[..],
+        &TimeMark::Undone(correction_slot).encode(),
+    ]
+    .concat();
+    let name = format!("state/history-{}", FIRST_SLOT + 2 * DURATION_S as u64);
+    fs::write(directory.path().join(name), file).unwrap();
+    let output = run_history(directory.path(), "0");
+    assert_eq!(list_exported_seconds(&output), all_seconds);
+    assert!(!get_stderr(&output).contains("warning"));
+}
+
 /// An expected failure of the README's known issue "History from a wrong time".
 #[test]
 #[should_panic(expected = "wrongly dated positions are exported")]
-fn positions_of_a_time_that_was_ahead_stay_out_once_that_time_has_come() {
+fn positions_dated_before_a_correction_do_not_keep_its_error() {
     let directory = create_history(|_| {});
-    abandon_segments(directory.path(), 200..230);
+    let mark = TimeMark::Abandoned(FIRST_SLOT + 2 * 220 - 1);
+    mark_segments(directory.path(), 200..230, mark);
     let seconds = list_exported_seconds(&run_history(directory.path(), "0"));
-    assert!(seconds.contains(&199) && seconds.contains(&230));
+    assert!(seconds.contains(&230) && !seconds.contains(&225));
     assert!(
         !seconds.contains(&215),
         "wrongly dated positions are exported"

@@ -8,6 +8,7 @@ mod record_handling;
 mod record_store;
 mod retirement_gate;
 mod runs;
+mod stored_time;
 mod time_changes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,19 +23,22 @@ use rand_chacha::ChaCha12Rng;
 pub use self::chain_store::ChainStore;
 pub use self::record_handling::RecordError;
 use self::record_store::RecordStore;
+pub use self::stored_time::StoredShift;
+use self::stored_time::StoredTime;
 use self::time_changes::AbandonedTime;
 pub use self::time_changes::TimeCorrection;
 use super::clock::JUMP_LIMIT_MICROS;
 use super::directory::Directory;
 use super::drops::DropCounters;
 use super::hop_schedule::HopSchedule;
-use super::mesh_clock::{MeshClock, TimeSource};
+use super::mesh_clock::{MeshClock, TimeSource, compute_offset_micros};
 use super::node_clock::NodeClock;
 use super::own_log::OwnLog;
 use super::peer_time::PeerTimeCheck;
 use super::picture::Picture;
 use super::record_file::decode_records;
 use super::records::{HeldRecord, RecordKind, RecordSet};
+use super::time_record::{HostClock, TimeRecord};
 use crate::{Boot, Input, Output, StateFile};
 
 /// Without GNSS time for this long after boot, and with no neighbour's, the node uses its wall clock.
@@ -93,6 +97,7 @@ pub struct Replica<Chains = ()> {
     pub has_heads_store_failed: bool,
     /// The protocol takes them, and applies them to what it holds.
     pub time_corrections: Vec<TimeCorrection>,
+    pub stored_time: StoredTime,
     clock: NodeClock,
     /// The first slot of which an update may have been accepted since time last jumped.
     time_start_slot: Slot,
@@ -115,6 +120,10 @@ impl<Chains: ChainStore> Replica<Chains> {
         let history_ms = (boot.stored.history_segments.iter().max())
             .map_or(0, |slot| boot.identity.incident.to_start_ms(*slot))
             .min(MAX_HISTORY_MS);
+        let time_record = TimeRecord::split_file(&boot.stored.heads).0;
+        let moved_entries = (time_record.iter()).flat_map(|record| &record.moved_entries);
+        let moved_slots =
+            BTreeMap::from_iter(moved_entries.map(|&(unit, hash, slot)| ((unit, hash), slot)));
         let mut replica = Self {
             identity: boot.identity.clone(),
             own_log: OwnLog::new(boot.identity.clone(), &boot.stored.counter, scheme),
@@ -137,6 +146,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             has_time_stepped_back: false,
             has_heads_store_failed: false,
             time_corrections: Vec::new(),
+            stored_time: StoredTime::new(time_record),
             clock: NodeClock::new(boot.now, boot.wall_clock_ms),
             time_start_slot: Slot::MAX,
             abandoned_time: None,
@@ -167,7 +177,10 @@ impl<Chains: ChainStore> Replica<Chains> {
         replica.show_boot_flags(&mut outputs);
         for entry in &boot.stored.picture {
             let trust = replica.directory.get_known_trust(entry.key);
-            replica.picture.restore_entry(*entry, trust, &mut outputs);
+            let slot = moved_slots.get(&(entry.key.unit, entry.hash));
+            let shift = slot.map_or(0, |slot| entry.sequence.saturating_sub(*slot));
+            let slot_ms = replica.get_incident().slot_ms;
+            (replica.picture).restore_stored_entry(*entry, trust, shift, slot_ms, &mut outputs);
         }
         replica.new_records.clear();
         replica.boot_outputs = outputs;
@@ -238,6 +251,17 @@ impl<Chains: ChainStore> Replica<Chains> {
             Input::Gnss { epoch, queue_delay } => {
                 // A clock that counted the wait for this thread would understate every age.
                 self.observe_epoch(now, now.saturating_sub(*queue_delay), epoch, outputs);
+                self.resume_stored_time(now, outputs);
+            }
+            &Input::HostClock {
+                monotonic_id,
+                wall_clock_ms,
+            } => {
+                let offset_micros = compute_offset_micros(now, wall_clock_ms);
+                self.stored_time.host_clock = Some(HostClock {
+                    monotonic_id,
+                    wall_base: TimeBase { offset_micros },
+                });
             }
             Input::Stored {
                 file: StateFile::Counter,
@@ -277,6 +301,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.records.remove_expired_hop_keys(time.unix_ms);
         }
         let mut deadline_ms = self.hop_schedule.poll(time.unix_ms, outputs);
+        self.resume_stored_time(now, outputs);
         self.own_log.is_withheld = !self.may_send_positions() || self.is_outvoted(now);
         if let Some(loads) = self.hop_schedule.take_schedule() {
             let to_monotonic = |(time_ms, key)| (time.to_monotonic(time_ms), key);

@@ -7,38 +7,56 @@ use super::{ChainStore, PEER_AGREEMENT_MS, Replica, Time};
 use crate::Output;
 use crate::common::clock::JUMP_LIMIT_MICROS;
 use crate::common::mesh_clock::TimeSource;
+use crate::common::time_record::TimeStep;
 use crate::common::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS};
 
-/// An update of a time that was ahead stays in the history files only if, at the step, its age is this
-/// many times the error.
-const MIN_AGE_PER_STEP: Slot = 10;
-
-/// Each `start_slot` is the first of which the node may hold an update of the abandoned time.
 #[derive(Clone, Copy, Debug)]
 pub enum TimeCorrection {
     /// Time has jumped back. Either time may be the wrong one, so nothing may be deleted yet.
     SteppedBack {
+        /// The first slot of which the node may hold an update of the abandoned time.
         start_slot: Slot,
+        /// The slot in which that time began. It is above `start_slot` if it has not come yet.
+        time_start_slot: Slot,
         abandoned: TimeBase,
     },
     /// The abandoned time was wrong. Its updates would look younger than they are.
-    Confirmed {
-        /// The first slot that must leave the history files.
-        first_slot: Slot,
-        start_slot: Slot,
-    },
+    Confirmed { correction_slot: Slot },
     /// The abandoned time is the node's again.
-    Undone,
+    Undone { correction_slot: Slot },
 }
 
 /// The time before the last jump back, until that is undone.
 #[derive(Clone, Copy)]
 pub(super) struct AbandonedTime {
-    base: TimeBase,
-    first_slot: Slot,
-    start_slot: Slot,
-    min_age_slots: Slot,
+    pub base: TimeBase,
+    pub start_slot: Slot,
+    /// The slot of the jump, under the corrected time.
+    pub correction_slot: Slot,
     is_confirmed: bool,
+}
+
+impl AbandonedTime {
+    /// `base` is the time that `step` has led to.
+    pub fn from_step(base: TimeBase, step: TimeStep) -> Self {
+        Self {
+            base: TimeBase {
+                offset_micros: base.offset_micros.saturating_add(step.step_micros),
+            },
+            start_slot: step.start_slot,
+            correction_slot: step.correction_slot,
+            is_confirmed: true,
+        }
+    }
+
+    /// The inverse of `from_step`.
+    pub fn to_step(self, base: TimeBase) -> TimeStep {
+        TimeStep {
+            step_micros: self.base.offset_micros.saturating_sub(base.offset_micros),
+            start_slot: self.start_slot,
+            correction_slot: self.correction_slot,
+        }
+    }
 }
 
 impl<Chains: ChainStore> Replica<Chains> {
@@ -85,6 +103,11 @@ impl<Chains: ChainStore> Replica<Chains> {
         self.time_start_slot
     }
 
+    /// Returns the slot of the last jump back, unless that is undone.
+    pub fn get_correction_slot(&self) -> Option<Slot> {
+        self.abandoned_time.map(|time| time.correction_slot)
+    }
+
     pub fn has_unconfirmed_step(&self) -> bool {
         self.abandoned_time.is_some_and(|time| !time.is_confirmed)
     }
@@ -95,8 +118,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             abandoned.is_confirmed = true;
             self.picture.confirm_shift();
             self.time_corrections.push(TimeCorrection::Confirmed {
-                first_slot: abandoned.first_slot,
-                start_slot: abandoned.start_slot,
+                correction_slot: abandoned.correction_slot,
             });
         }
     }
@@ -199,6 +221,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         });
         let has_jumped = step_micros.unsigned_abs() > JUMP_LIMIT_MICROS as u64;
         let now_ms = base.to_unix_ms(now).max(0);
+        let abandoned_time = self.abandoned_time;
         if let Some(previous) = previous_base.filter(|_| has_jumped) {
             self.peer_time_check.note_jump();
             if had_mesh_time {
@@ -225,7 +248,14 @@ impl<Chains: ChainStore> Replica<Chains> {
                     (self.time_start_slot).saturating_sub(self.count_step_slots(previous, base))
                 },
             );
-            self.time_start_slot = self.get_incident().to_slot(start_ms).min(moved_slot);
+            // So must what a return to the abandoned time has restored.
+            let restored_slot = (abandoned_time.filter(|_| self.abandoned_time.is_none()))
+                .map(|time| time.start_slot);
+            if restored_slot.is_none() && step_micros > 0 {
+                self.stored_time.clear_unverified_slot();
+            }
+            let start_slot = self.get_incident().to_slot(start_ms).min(moved_slot);
+            self.time_start_slot = start_slot.min(restored_slot.unwrap_or(Slot::MAX));
         }
         let has_stepped_back = has_jumped && step_micros < 0;
         if has_stepped_back {
@@ -243,7 +273,7 @@ impl<Chains: ChainStore> Replica<Chains> {
     }
 
     /// Rounds up, so that a shift never understates an age.
-    fn count_step_slots(&self, previous: TimeBase, base: TimeBase) -> Slot {
+    pub(super) fn count_step_slots(&self, previous: TimeBase, base: TimeBase) -> Slot {
         let step_ms = base.offset_micros.abs_diff(previous.offset_micros) / 1000;
         step_ms.div_ceil(self.get_incident().slot_ms.into())
     }
@@ -266,27 +296,24 @@ impl<Chains: ChainStore> Replica<Chains> {
             let start_slot = self.time_start_slot.min(slot + 2);
             (self.picture).shift_back(start_slot, step_slots, slot_ms, outputs);
             self.abandoned_time.take_if(|time| time.is_confirmed);
-            let abandoned = (self.abandoned_time).get_or_insert(AbandonedTime {
+            self.abandoned_time.get_or_insert(AbandonedTime {
                 base: previous,
-                first_slot: Slot::MAX,
-                start_slot,
-                min_age_slots: 0,
+                start_slot: self.time_start_slot,
+                correction_slot: slot,
                 is_confirmed: false,
             });
-            abandoned.min_age_slots = (abandoned.min_age_slots)
-                .saturating_add(step_slots.saturating_mul(MIN_AGE_PER_STEP));
-            let first_slot = start_slot.max(slot.saturating_sub(abandoned.min_age_slots));
-            abandoned.first_slot = abandoned.first_slot.min(first_slot);
-            abandoned.start_slot = abandoned.start_slot.min(start_slot);
             self.time_corrections.push(TimeCorrection::SteppedBack {
                 start_slot,
+                time_start_slot: self.time_start_slot,
                 abandoned: previous,
             });
         } else if let Some(abandoned) = self.abandoned_time.filter(|time| time.is_confirmed) {
             if base.offset_micros.abs_diff(abandoned.base.offset_micros) <= JUMP_LIMIT_MICROS as u64
             {
                 self.abandoned_time = None;
-                self.time_corrections.push(TimeCorrection::Undone);
+                let correction_slot = abandoned.correction_slot;
+                self.time_corrections
+                    .push(TimeCorrection::Undone { correction_slot });
                 self.picture
                     .undo_confirmed_shift(step_slots, slot_ms, outputs);
             }
@@ -294,7 +321,9 @@ impl<Chains: ChainStore> Replica<Chains> {
             let mut slot_count = step_ms / u64::from(slot_ms);
             if base.offset_micros >= abandoned.base.offset_micros - JUMP_LIMIT_MICROS {
                 (self.abandoned_time, slot_count) = (None, Slot::MAX);
-                self.time_corrections.push(TimeCorrection::Undone);
+                let correction_slot = abandoned.correction_slot;
+                self.time_corrections
+                    .push(TimeCorrection::Undone { correction_slot });
             }
             self.picture.shift_forward(slot_count, slot_ms, outputs);
         }

@@ -235,12 +235,6 @@ impl CoverageIndex {
         !intervals.any(|held| held.slots.contains(&slot))
     }
 
-    /// Returns each unit with its last slot.
-    pub fn iter_last_slots(&self) -> impl Iterator<Item = (UnitId, Slot)> {
-        let units = (0..).map(UnitId).zip(&self.intervals);
-        units.filter_map(|(unit, intervals)| Some((unit, intervals.last()?.slots.end - 1)))
-    }
-
     pub fn make_coverage(&self, slots: Range<Slot>) -> Coverage {
         let clip = |held: &Interval| {
             Some(held.slots.start.max(slots.start)..held.slots.end.min(slots.end))

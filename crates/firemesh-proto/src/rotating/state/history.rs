@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use firemesh_log::archive::TimeMark;
 use firemesh_log::{Bundle, BundleHeader, archive, decode_bundle_header};
-use firemesh_types::{KeyId, Slot};
+use firemesh_types::{KeyId, Slot, UnitId};
 
 use super::coverage::CoverageIndex;
 use super::timing::Timing;
@@ -25,6 +26,11 @@ pub struct History {
     /// Each file is named by the slot in which it was begun.
     segments: BTreeSet<Slot>,
     open_segment: Option<Slot>,
+    /// The files of earlier boots, and those of a time that a jump back may have abandoned.
+    stored_segments: BTreeSet<Slot>,
+    suspended_segments: BTreeSet<Slot>,
+    /// Each unit's newest bundle item in the files of earlier boots that are of no abandoned time.
+    stored_heads: BTreeMap<UnitId, (Slot, Arc<[u8]>)>,
     /// The files of earlier boots that are still to be read, oldest first.
     unread: Vec<Slot>,
     is_reading: bool,
@@ -44,6 +50,9 @@ impl History {
             items: BTreeMap::new(),
             byte_count: 0,
             unread: segments.iter().copied().collect(),
+            stored_segments: segments.clone(),
+            suspended_segments: BTreeSet::new(),
+            stored_heads: BTreeMap::new(),
             segments,
             open_segment: None,
             is_reading: false,
@@ -103,17 +112,21 @@ impl History {
         encoded_bundle: &[u8],
         outputs: &mut Vec<Output>,
     ) {
-        let mut bytes = Vec::new();
+        let mut entry = Vec::new();
+        archive::append_entry(&mut entry, encoded_bundle);
+        self.append_entry(current_slot, entry, outputs);
+    }
+
+    fn append_entry(&mut self, current_slot: Slot, mut bytes: Vec<u8>, outputs: &mut Vec<Output>) {
         let segment_slot_count = self.timing.count_slots(HISTORY_SEGMENT_MS);
         let is_open = |first: &Slot| first.abs_diff(current_slot) < segment_slot_count;
         let segment = self.open_segment.filter(is_open).unwrap_or_else(|| {
-            // A file of an earlier boot may end torn, so it is never appended to.
+            // A file of an earlier boot may end torn, so no bundle is appended to it.
             let segment = (current_slot..).find(|slot| self.segments.insert(*slot));
-            bytes.extend(archive::FILE_HEADER);
+            bytes.splice(..0, archive::FILE_HEADER);
             segment.expect("the range has no end")
         });
         self.open_segment = Some(segment);
-        archive::append_entry(&mut bytes, encoded_bundle);
         let file = StateFile::History(segment);
         outputs.push(Output::Append { file, bytes });
     }
@@ -130,9 +143,15 @@ impl History {
 
     pub fn add_segment(&mut self, file: &[u8]) {
         self.is_reading = false;
+        let is_abandoned = !archive::split_time_marks(file).1.is_empty();
         for bytes in archive::read_entries(file).into_iter().flatten() {
             if let Some(BundleHeader { slot, keys, .. }) = decode_bundle_header(bytes) {
+                let item = Arc::<[u8]>::from(encode_bundle_item(bytes));
                 for key in keys {
+                    let head = self.stored_heads.get(&key.unit);
+                    if !is_abandoned && head.is_none_or(|(head_slot, _)| *head_slot < slot) {
+                        self.stored_heads.insert(key.unit, (slot, item.clone()));
+                    }
                     (self.coverage).insert_run(
                         key.unit,
                         slot..slot + 1,
@@ -140,9 +159,22 @@ impl History {
                         slot >= self.unsearched_slot,
                     );
                 }
-                self.insert_item(slot, encode_bundle_item(bytes).into());
+                self.insert_item(slot, item);
             }
         }
+    }
+
+    /// Returns each unit's newest bundle item of the earlier boots, and forgets them if `is_last_call`.
+    pub fn list_stored_heads(&mut self, is_last_call: bool) -> Vec<(UnitId, Slot, Arc<[u8]>)> {
+        let heads = match is_last_call {
+            true => std::mem::take(&mut self.stored_heads),
+            false => self.stored_heads.clone(),
+        };
+        Vec::from_iter(
+            heads
+                .into_iter()
+                .map(|(unit, (slot, item))| (unit, slot, item)),
+        )
     }
 
     /// Keeps the newest files and their bundles however old they look, so that neither an outage of the
@@ -168,27 +200,75 @@ impl History {
         }
     }
 
-    /// Removes the bundles and files from `first_slot` on, which are of a time that was ahead. A later
-    /// boot would offer them once their slots have come.
-    pub fn remove_from(&mut self, first_slot: Slot, outputs: &mut Vec<Output>) {
+    /// Removes the bundles and files from `first_slot` on, which are of a time that was ahead.
+    pub fn remove_from(
+        &mut self,
+        first_slot: Slot,
+        correction_slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) {
         self.coverage.remove_from(first_slot);
         let items = self.items.split_off(&first_slot).into_values().flatten();
         self.byte_count -= items.map(|item| item.len()).sum::<usize>();
-        self.remove_segments_from(first_slot, outputs);
-    }
-
-    /// As `remove_from`, but the bundles stay in memory, as evidence of forks.
-    pub fn remove_segments_from(&mut self, first_slot: Slot, outputs: &mut Vec<Output>) {
         self.unread.retain(|segment| *segment < first_slot);
         self.open_segment.take_if(|segment| *segment >= first_slot);
+        // A later file may take the name.
+        self.stored_segments.split_off(&first_slot);
+        self.suspended_segments.split_off(&first_slot);
         for segment in self.segments.split_off(&first_slot) {
+            outputs.push(mark_segment(segment, correction_slot));
             outputs.push(Output::Remove(StateFile::History(segment)));
         }
     }
 
-    /// Makes the next bundle begin a file, so that none holds bundles of two times.
-    pub fn close_segment(&mut self) {
+    /// Call it when time has stepped back. The next bundle begins a file, so that none holds two times.
+    pub fn suspend_segments(&mut self, start_slot: Slot) {
         self.open_segment = None;
+        let segments = self.segments.range(self.get_first_segment(start_slot)..);
+        self.suspended_segments.extend(segments);
+    }
+
+    /// Call it when the step is confirmed. A later boot takes the marked files as evidence of forks, and no heads from them.
+    pub fn mark_suspended_segments(&mut self, correction_slot: Slot, outputs: &mut Vec<Output>) {
+        let suspended = std::mem::take(&mut self.suspended_segments);
+        let segments = suspended.intersection(&self.segments);
+        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
+    }
+
+    /// As `mark_suspended_segments`, for a step between the last boot and this one.
+    pub fn mark_stored_segments(
+        &self,
+        start_slot: Slot,
+        correction_slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) {
+        let stored = self
+            .stored_segments
+            .range(self.get_first_segment(start_slot)..);
+        let segments = stored.filter(|segment| self.segments.contains(segment));
+        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
+    }
+
+    /// Call it when the step is undone. Marked files may be in the archive, so a new file says so.
+    pub fn undo_marks(
+        &mut self,
+        current_slot: Slot,
+        correction_slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.suspended_segments.clear();
+        self.open_segment = None;
+        self.append_entry(
+            current_slot,
+            TimeMark::Undone(correction_slot).encode(),
+            outputs,
+        );
+        self.open_segment = None;
+    }
+
+    /// Returns the least name of a file that was open in `slot`.
+    fn get_first_segment(&self, slot: Slot) -> Slot {
+        slot.saturating_sub(self.timing.count_slots(HISTORY_SEGMENT_MS))
     }
 
     fn insert_item(&mut self, slot: Slot, item: Arc<[u8]>) {
@@ -202,6 +282,13 @@ impl History {
     fn remove_oldest_slot(&mut self) {
         let (_, items) = self.items.pop_first().unwrap_or_default();
         self.byte_count -= items.iter().map(|item| item.len()).sum::<usize>();
+    }
+}
+
+fn mark_segment(segment: Slot, correction_slot: Slot) -> Output {
+    Output::Append {
+        file: StateFile::History(segment),
+        bytes: TimeMark::Abandoned(correction_slot).encode(),
     }
 }
 

@@ -3,22 +3,24 @@
 
 pub mod shifted_bundle;
 pub mod shifted_heads;
+mod stored_heads;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use firemesh_log::{VerifiedBundle, archive, decode_bundle_header, decode_bundle_slot};
+use firemesh_log::{VerifiedBundle, archive, decode_bundle_slot};
 use firemesh_types::{Slot, TimeBase, UnitId};
 
 use self::shifted_bundle::{shift_bundle_item, split_bundle_item};
 use self::shifted_heads::is_before_shifted_head;
 use super::surveyor::Surveyor;
-use crate::common::mesh_clock::TimeSource;
+use crate::common::replica::StoredShift;
+use crate::common::time_record::TimeRecord;
 use crate::rotating::context::{Context, Received};
 use crate::rotating::parameters::*;
 use crate::rotating::state::ledger::Head;
-use crate::rotating::wire::item::{ItemId, compute_item_id, encode_bundle_item};
+use crate::rotating::wire::item::{ItemId, compute_item_id};
 use crate::{Output, StateFile};
 
 /// Fewer silent units than this have more likely been switched off.
@@ -27,7 +29,12 @@ const MIN_CUT_OFF_COUNT: usize = 5;
 pub struct CatchUp {
     /// The file of the last boot, until GNSS or a neighbour has given the time.
     heads_file: Vec<u8>,
+    /// The record in the file, as last stored.
+    time_record: Option<TimeRecord>,
     has_read_history: bool,
+    has_marked_history: bool,
+    /// The heads of the last confirmed step as they were before it, until it is undone.
+    withheld_heads: BTreeSet<Arc<[u8]>>,
     /// The items of the heads that a jump back has removed, each with the time that it was held under
     /// and the latest `first_slot` of its heads. They stay on disk while the jump may be undone.
     suspended_heads: BTreeMap<ItemId, (Arc<[u8]>, TimeBase, Slot)>,
@@ -59,9 +66,13 @@ pub struct CatchUp {
 
 impl CatchUp {
     pub fn new(heads_file: &[u8]) -> Self {
+        let (time_record, heads_file) = TimeRecord::split_file(heads_file);
         Self {
             heads_file: heads_file.to_vec(),
+            time_record,
             has_read_history: false,
+            has_marked_history: false,
+            withheld_heads: BTreeSet::new(),
             suspended_heads: BTreeMap::new(),
             shifted_heads: BTreeMap::new(),
             shifted_slots: BTreeMap::new(),
@@ -80,71 +91,34 @@ impl CatchUp {
         }
     }
 
-    /// Returns bundles of earlier boots to verify: first the silent heads that were stored, and
-    /// later the newest in the history for each unit that has not been heard since.
-    pub fn take_stored_heads(&mut self, context: &Context) -> Vec<Received> {
-        // Bundles from the future are dropped, so all are offered again while the time is a guess.
-        let has_mesh_time = context.replica.get_time_source() != TimeSource::WallClock
-            && !context.replica.is_time_doubted(context.time.now);
-        let file = self.heads_file.clone();
-        if has_mesh_time && !file.is_empty() {
-            (self.heads_file, self.stored_ms) = (Vec::new(), context.now_ms);
-        }
-        let mut bundles = BTreeSet::from_iter(archive::read_entries(&file).into_iter().flatten());
-        bundles.retain(|entry| {
-            let item = encode_bundle_item(entry);
-            let (shift, encoded) = split_bundle_item(&item);
-            let Some(header) = decode_bundle_header(encoded).filter(|_| shift > 0) else {
-                return true;
-            };
-            for key in header.keys {
-                let slot = self.shifted_slots.entry(key.unit).or_default();
-                *slot = header.slot.max(*slot);
-            }
-            if header.slot.saturating_sub(shift) <= context.time.slot + 1 {
-                (self.shifted_heads).insert(compute_item_id(&item), item.into());
-            }
-            false
-        });
-        if !self.has_read_history
-            && context.history.is_loaded()
-            && context.get_uptime_ms() >= LIVE_MS
-        {
-            self.has_read_history = has_mesh_time;
-            for (unit, slot) in context.history.coverage.iter_last_slots() {
-                let has_unit = |bytes: &&[u8]| {
-                    decode_bundle_header(bytes)
-                        .is_some_and(|header| header.keys.iter().any(|key| key.unit == unit))
-                };
-                if context
-                    .ledger
-                    .get_head(unit)
-                    .is_none_or(|head| head.slot < slot)
-                    // The history has the same runs without their shift.
-                    && self.shifted_slots.get(&unit) < Some(&slot)
-                    // No earlier boot can hold a later slot, unless its time was ahead.
-                    && context.get_slot_age_ms(slot) + FRAME_AGE_MS + context.timing.slot_ms >= context.get_uptime_ms()
-                {
-                    bundles.extend(context.history.iter_bundles(slot..=slot).find(has_unit));
-                }
-            }
-        }
-        let items = bundles.into_iter().map(encode_bundle_item);
-        Vec::from_iter(items.map(|bytes| to_own_item(bytes.into())))
-    }
-
     /// Call it when time has stepped back, before the heads from `first_slot` on are removed.
-    /// It removes the earlier heads that arrived since. They may be of the abandoned time too, and
+    /// It removes the earlier heads that arrived since, and stored ones of an unknown time. They may be of the abandoned time too, and
     /// otherwise a neighbour sends them again without a shift.
-    pub fn suspend_heads(&mut self, context: &mut Context, first_slot: Slot, abandoned: TimeBase) {
-        let heads = (context.ledger.iter_heads())
-            .filter(|head| head.slot.max(head.received_slot) >= first_slot);
+    pub fn suspend_heads(
+        &mut self,
+        context: &mut Context,
+        first_slot: Slot,
+        time_start_slot: Slot,
+        abandoned: TimeBase,
+    ) {
+        let unverified_slot = context.replica.get_unverified_slot(context.time.now);
+        (context.history).suspend_segments(first_slot.min(unverified_slot));
+        self.withheld_heads.clear();
+        let heads = context.ledger.iter_heads().filter(|head| {
+            head.slot.max(head.received_slot) >= first_slot || head.slot >= unverified_slot
+        });
         let earlier = heads.clone().filter(|head| head.slot < first_slot);
         let units = Vec::from_iter(earlier.map(|head| head.key.unit));
+        let boot_ms = abandoned.to_unix_ms(context.time.now) - context.get_uptime_ms();
+        let to_slot = |time_ms: Ms| context.replica.get_incident().to_slot(time_ms);
+        let is_resumed = time_start_slot < to_slot(boot_ms - CATCH_UP_MS);
         // An earlier head may be of the true time, so its shift must not let an older run replace it.
         let get_first_slot = |head: &Head| {
             if head.slot < first_slot {
                 0
+            } else if is_resumed && head.first_slot < to_slot(boot_ms + CATCH_UP_MS) {
+                // An earlier boot has received the unit's earlier runs.
+                time_start_slot.min(head.first_slot)
             } else {
                 head.first_slot
             }
@@ -162,23 +136,26 @@ impl CatchUp {
         }
     }
 
+    /// Call it when the jump back is undone. Returns the heads as they were before it.
     pub fn take_suspended_heads(&mut self) -> impl Iterator<Item = Received> + use<> {
-        let items = std::mem::take(&mut self.suspended_heads).into_values();
-        items.map(|(bytes, ..)| to_own_item(bytes))
+        let suspended = std::mem::take(&mut self.suspended_heads).into_values();
+        let withheld = std::mem::take(&mut self.withheld_heads);
+        (suspended.map(|(bytes, ..)| bytes).chain(withheld)).map(to_own_item)
     }
 
-    /// Call it when the jump back is confirmed. Returns the suspended heads as they were.
-    pub fn shift_suspended_heads(&mut self, context: &mut Context) -> Vec<Received> {
-        for (bytes, abandoned, first_slot) in self.suspended_heads.values() {
-            let shift = context.replica.compute_shift(context.time.now, *abandoned);
-            let item = shift_bundle_item(bytes, shift, *first_slot);
+    /// Call it when the jump back is confirmed.
+    pub fn shift_suspended_heads(&mut self, context: &mut Context) {
+        for (bytes, abandoned, first_slot) in
+            std::mem::take(&mut self.suspended_heads).into_values()
+        {
+            let shift = context.replica.compute_shift(context.time.now, abandoned);
+            let item = shift_bundle_item(&bytes, shift, first_slot);
             (self.shifted_heads).insert(compute_item_id(&item), item.into());
+            self.withheld_heads.insert(bytes);
         }
-        let items = self.take_suspended_heads().collect();
-        if self.heads_file.is_empty() {
+        if self.may_store(context) {
             self.store_silent_heads(context);
         }
-        items
     }
 
     /// Returns the bundles with a shift that have become silent, to verify.
@@ -235,7 +212,7 @@ impl CatchUp {
         }
         // The file of the last boot stays until its heads are verified.
         if uptime_ms >= CATCH_UP_MS
-            && self.heads_file.is_empty()
+            && self.may_store(context)
             && context.now_ms - self.stored_ms >= HEADS_STORE_INTERVAL_MS
         {
             self.stored_ms = context.now_ms;
@@ -363,7 +340,42 @@ impl CatchUp {
         comparisons.filter(|(other, _)| *other == ordering).count()
     }
 
+    /// The file of the last boot stays until all that needs its record has been read.
+    fn may_store(&self, context: &Context) -> bool {
+        let stored_time = &context.replica.stored_time;
+        self.heads_file.is_empty()
+            && !stored_time.is_pending()
+            && (self.has_read_history || stored_time.get_shift().is_none())
+    }
+
+    /// Returns whether `time_record` has changed.
+    fn update_time_record(&mut self, context: &mut Context) -> bool {
+        let replica = &context.replica;
+        if let Some(StoredShift::Add {
+            unverified_slot, ..
+        }) = replica.stored_time.get_shift()
+            && !std::mem::replace(&mut self.has_marked_history, true)
+            && let Some(correction_slot) = replica.get_correction_slot()
+        {
+            (context.history).mark_stored_segments(
+                unverified_slot,
+                correction_slot,
+                &mut context.outputs,
+            );
+        }
+        let fetched = (context.ledger.iter_heads())
+            .filter(|head| head.received_slot >= replica.get_time_start_slot());
+        let fetched_slot = fetched.map(|head| head.slot).min().unwrap_or(Slot::MAX);
+        let record = (replica.build_time_record(context.time.now, fetched_slot)).filter(|record| {
+            (self.time_record.as_ref()).is_none_or(|stored| !stored.is_equivalent(record))
+        });
+        record
+            .map(|record| self.time_record = Some(record))
+            .is_some()
+    }
+
     fn store_silent_heads(&mut self, context: &mut Context) {
+        let has_new_record = self.update_time_record(context);
         let cutoff = context.timing.get_silence_cutoff(context.time.slot);
         let silent = context
             .ledger
@@ -373,9 +385,11 @@ impl CatchUp {
         items.extend((self.suspended_heads.iter()).map(|(id, (bytes, ..))| (*id, bytes)));
         items.extend(self.shifted_heads.iter().map(|(id, bytes)| (*id, bytes)));
         if std::mem::take(&mut context.replica.has_heads_store_failed)
+            || has_new_record
             || !items.keys().eq(&self.stored_ids)
         {
-            let mut bytes = archive::FILE_HEADER.to_vec();
+            let mut bytes = (self.time_record.as_ref()).map_or(Vec::new(), TimeRecord::encode);
+            bytes.extend(archive::FILE_HEADER);
             items
                 .values()
                 .for_each(|item| archive::append_entry(&mut bytes, &item[1..]));

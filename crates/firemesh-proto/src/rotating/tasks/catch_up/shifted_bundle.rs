@@ -42,11 +42,20 @@ pub fn decode_abandoned_slots(item: &[u8]) -> Range<Slot> {
 pub fn shift_bundle_item(item: &[u8], slot_count: Slot, first_slot: Slot) -> Vec<u8> {
     let (shift, first_slot, encoded) =
         decode_shifted_item(item).unwrap_or((0, first_slot, &item[1..]));
-    match shift.saturating_add(slot_count) {
-        0 => item.to_vec(),
-        shift => {
-            let slots = [shift, first_slot].map(Slot::to_be_bytes);
-            encode_bundle_item(&[&MARKER[..], slots.as_flattened(), encoded].concat())
-        }
+    encode_shifted_item(shift.saturating_add(slot_count), first_slot, encoded)
+}
+
+/// The inverse of `shift_bundle_item`. One remaining slot is the difference of two measurements of one jump.
+pub fn reduce_bundle_shift(item: &[u8], slot_count: Slot) -> Vec<u8> {
+    let (shift, first_slot, encoded) = decode_shifted_item(item).unwrap_or((0, 0, &item[1..]));
+    let shift = shift.saturating_sub(slot_count);
+    encode_shifted_item(if shift > 1 { shift } else { 0 }, first_slot, encoded)
+}
+
+fn encode_shifted_item(shift: Slot, first_slot: Slot, encoded: &[u8]) -> Vec<u8> {
+    if shift == 0 {
+        return encode_bundle_item(encoded);
     }
+    let slots = [shift, first_slot].map(Slot::to_be_bytes);
+    encode_bundle_item(&[&MARKER[..], slots.as_flattened(), encoded].concat())
 }

@@ -1,0 +1,185 @@
+//! Carries the node's time across a restart, so that stored updates move with a jump like held ones.
+
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, Slot, TimeBase};
+
+use super::time_changes::AbandonedTime;
+use super::{BOOT_TIME_MARGIN, ChainStore, Replica, TimeCorrection};
+use crate::Output;
+use crate::common::mesh_clock::TimeSource;
+use crate::common::time_record::{HostClock, TimeRecord, TimeStep};
+
+/// The host's clocks drift by at most the elapsed time divided by this, which is 100 ppm.
+const DRIFT_DIVISOR: u32 = 10_000;
+
+#[derive(Default)]
+pub struct StoredTime {
+    pub(super) host_clock: Option<HostClock>,
+    /// The last boot's record, until this boot's time is beyond doubt.
+    pending_record: Option<TimeRecord>,
+    shift: Option<StoredShift>,
+    /// The first slot of the stored heads that may be of the present time, and another time that
+    /// would show that they are not.
+    unverified: Option<(Slot, Option<TimeBase>)>,
+}
+
+/// What the difference between two boots' times means for the stored updates.
+#[derive(Clone, Copy, Debug)]
+pub enum StoredShift {
+    /// This boot's time is behind. The fields are as in `TimeRecord`.
+    Add {
+        slot_count: Slot,
+        start_slot: Slot,
+        unverified_slot: Slot,
+    },
+    /// The last boot has added `slot_count` from `start_slot` on. If `is_undone`, the time from before that is back.
+    Existing {
+        slot_count: Slot,
+        start_slot: Slot,
+        is_undone: bool,
+    },
+}
+
+impl StoredTime {
+    pub(super) fn new(pending_record: Option<TimeRecord>) -> Self {
+        Self {
+            pending_record,
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether `get_shift` may still change.
+    pub fn is_pending(&self) -> bool {
+        self.pending_record.is_some() && self.host_clock.is_some()
+    }
+
+    pub fn get_shift(&self) -> Option<StoredShift> {
+        self.shift
+    }
+
+    /// Call it when time jumps ahead, since no stored head is of the new time.
+    pub(super) fn clear_unverified_slot(&mut self) {
+        self.unverified = None;
+    }
+}
+
+impl<Chains: ChainStore> Replica<Chains> {
+    /// Returns the first slot of the stored heads that a jump back to the present time must move,
+    /// although they precede `get_time_start_slot`.
+    pub fn get_unverified_slot(&self, now: Monotonic) -> Slot {
+        let is_present = |other: TimeBase| {
+            (self.get_time_base(now)).is_some_and(|base| {
+                base.offset_micros.abs_diff(other.offset_micros) <= to_micros(BOOT_TIME_MARGIN)
+            })
+        };
+        (self.stored_time.unverified)
+            .filter(|(_, base)| !base.is_some_and(is_present))
+            .map_or(Slot::MAX, |(slot, _)| slot)
+    }
+
+    /// `fetched_slot` is the first of the heads that neighbours have sent under the present time.
+    /// Returns `None` while the previous record must stay.
+    pub fn build_time_record(&self, now: Monotonic, fetched_slot: Slot) -> Option<TimeRecord> {
+        let base = (self.clock.get_time_base())
+            .filter(|_| !self.has_unconfirmed_step() && !self.stored_time.is_pending())?;
+        let unverified_slot = self.get_unverified_slot(now).min(fetched_slot);
+        Some(TimeRecord {
+            host_clock: self.stored_time.host_clock?,
+            base,
+            time_ms: base.to_unix_ms(now),
+            start_slot: self.time_start_slot,
+            unverified_slot: unverified_slot.min(self.time_start_slot),
+            last_step: self.abandoned_time.map(|time| time.to_step(base)),
+            moved_entries: self.picture.list_moved_entries(),
+        })
+    }
+
+    /// Compares the node's time with the last boot's, until the result is final.
+    pub(super) fn resume_stored_time(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
+        let (Some(record), Some(host_clock), Some(base)) = (
+            &self.stored_time.pending_record,
+            self.stored_time.host_clock,
+            self.get_time_base(now),
+        ) else {
+            return;
+        };
+        let (start_slot, unverified_slot) = (record.start_slot, record.unverified_slot);
+        let is_same_clock = record.host_clock.monotonic_id == host_clock.monotonic_id;
+        let previous = record.translate_base(host_clock);
+        let elapsed = Duration::from_millis(previous.to_unix_ms(now).abs_diff(record.time_ms));
+        let margin_micros = to_micros(BOOT_TIME_MARGIN + elapsed / DRIFT_DIVISOR);
+        let is_near =
+            |other: TimeBase| base.offset_micros.abs_diff(other.offset_micros) <= margin_micros;
+        let is_behind = !is_near(previous) && base.offset_micros < previous.offset_micros;
+        let last_step = (record.last_step).map(|step| AbandonedTime::from_step(previous, step));
+        // A wall clock must not lower an age.
+        let is_undone =
+            is_same_clock && !is_near(previous) && last_step.is_some_and(|time| is_near(time.base));
+        let last_step = last_step.filter(|_| is_undone || is_near(previous));
+        let slot_count = match last_step {
+            Some(time) => self.count_step_slots(time.base, previous),
+            None if is_behind => self.count_step_slots(previous, base),
+            None => 0,
+        };
+        self.stored_time.shift = match last_step {
+            Some(time) => Some(StoredShift::Existing {
+                slot_count,
+                start_slot: time.start_slot,
+                is_undone,
+            }),
+            None => is_behind.then_some(StoredShift::Add {
+                slot_count,
+                start_slot,
+                unverified_slot,
+            }),
+        };
+        let slot_ms = self.get_incident().slot_ms;
+        let added_count = if is_behind { slot_count } else { 0 };
+        if self.has_gnss_time() {
+            (self.picture).shift_stored_entries(unverified_slot, added_count, slot_ms, outputs);
+        }
+        // The neighbours' time lags by their frames' wait for the air, so it measures no jump.
+        let is_final = match self.get_time_source() {
+            TimeSource::Gnss => !self.is_time_doubted(now) && !self.has_unconfirmed_step(),
+            TimeSource::Neighbours => !is_behind && !is_undone,
+            _ => false,
+        };
+        if !is_final {
+            return;
+        }
+        self.stored_time.pending_record = None;
+        if let Some(time) = last_step {
+            self.picture.select_stored_entries(slot_count);
+            if is_undone {
+                (self.picture).undo_confirmed_shift(slot_count, slot_ms, outputs);
+                self.time_corrections.push(TimeCorrection::Undone {
+                    correction_slot: time.correction_slot,
+                });
+                self.time_start_slot = self.time_start_slot.min(time.start_slot);
+                self.stored_time.unverified = Some((0, None));
+                return;
+            }
+            self.abandoned_time.get_or_insert(time);
+        } else if is_behind {
+            let step = TimeStep {
+                step_micros: previous.offset_micros.saturating_sub(base.offset_micros),
+                start_slot,
+                correction_slot: (self.get_incident()).to_slot(base.to_unix_ms(self.started_at)),
+            };
+            self.abandoned_time = Some(AbandonedTime::from_step(base, step));
+        }
+        if is_behind || is_near(previous) {
+            self.time_start_slot =
+                (self.time_start_slot).min(start_slot.saturating_sub(added_count));
+            self.stored_time.unverified = Some((unverified_slot.saturating_sub(added_count), None));
+        } else if !is_same_clock {
+            // Either the receiver has jumped ahead, or the wall clock has stopped during the outage.
+            self.stored_time.unverified = Some((unverified_slot, Some(previous)));
+        }
+    }
+}
+
+fn to_micros(duration: Duration) -> u64 {
+    duration.as_micros() as u64
+}
