@@ -327,6 +327,7 @@ impl EventLoop {
         for event in &self.feed {
             match event {
                 FeedEvent::Shown(entry) => self.picture_file.write_entry(entry),
+                FeedEvent::Restored(entry) => self.picture_file.write_restored_entry(entry),
                 FeedEvent::Made { key, .. } => self.credentials.observe_signing_key(*key),
                 _ => {}
             }

@@ -72,7 +72,7 @@ pub struct StoredState {
     pub records: Vec<u8>,
     pub heads: Vec<u8>,
     pub history_segments: Vec<u64>,
-    /// Each unit's last shown entry. The driver writes it before it publishes a `FeedEvent::Shown`.
+    /// Each unit's last shown entry. The driver writes it before it publishes a new one.
     pub picture: Vec<PictureEntry>,
 }
 

@@ -54,8 +54,8 @@ impl Coverage {
         self.never_heard_count = (units.iter())
             .filter(|unit| unit.entry.is_none_or(|entry| entry.report.fix.is_none()))
             .count();
-        let mut peers = (units.iter())
-            .filter(|unit| unit.trust != Trust::Revoked && unit.unit != self.own_unit);
+        let mut others = units.iter().filter(|unit| unit.unit != self.own_unit);
+        let peers = others.clone().filter(|unit| unit.trust != Trust::Revoked);
         let is_heard = |unit: &MonitoredUnit| {
             (unit
                 .entry
@@ -79,7 +79,7 @@ impl Coverage {
             // A stored perimeter may be superseded, until a neighbour announces its own.
             Some(start_ms) => (time.monotonic_ms < start_ms + CATCH_UP_MS
                 && !(perimeter.held > 0
-                    && peers.all(|unit| perimeter.announced.is_some() && is_heard(unit))))
+                    && others.all(|unit| perimeter.announced.is_some() && is_heard(unit))))
             .then_some(IncompleteReason::CatchingUp),
         };
     }
@@ -91,6 +91,54 @@ mod tests {
 
     use super::*;
 
+    fn create_live_unit(unit: UnitId, time_ms: u64) -> MonitoredUnit {
+        MonitoredUnit {
+            unit,
+            kind: UnitKind::Crew,
+            trust: Trust::Trusted,
+            is_marked: false,
+            entry: Some(PictureEntry {
+                key: KeyId { unit, epoch: 0 },
+                sequence: time_ms / 500,
+                hash: [0; 16],
+                report: Default::default(),
+                trust: Trust::Trusted,
+                suspicion: None,
+                is_from_before_restart: false,
+            }),
+        }
+    }
+
+    #[test]
+    fn no_all_clear_is_given_while_a_revoked_units_last_position_may_be_on_its_way() {
+        let mut coverage = Coverage::new(UnitId(0), 500);
+        for (time_ms, is_complete) in [(0, false), (CATCH_UP_MS - 1, false), (CATCH_UP_MS, true)] {
+            let revoked = MonitoredUnit {
+                trust: Trust::Revoked,
+                entry: None,
+                ..create_live_unit(UnitId(2), time_ms)
+            };
+            let time = PassTime {
+                monotonic_ms: time_ms,
+                gnss_ms: Some(time_ms as i64),
+            };
+            let perimeter = PerimeterVersions {
+                held: 1,
+                announced: Some(1),
+            };
+            coverage.update(
+                &[create_live_unit(UnitId(1), time_ms), revoked],
+                perimeter,
+                time,
+            );
+            assert_eq!(
+                coverage.incomplete_reason.is_none(),
+                is_complete,
+                "at {time_ms} ms"
+            );
+        }
+    }
+
     #[test]
     fn stored_perimeter_gives_no_all_clear_before_it_is_confirmed_or_once_it_is_superseded() {
         let mut coverage = Coverage::new(UnitId(0), 500);
@@ -101,22 +149,7 @@ mod tests {
             (60_000, Some(2), false),
             (61_000, None, true),
         ] {
-            let unit = UnitId(1);
-            let peer = MonitoredUnit {
-                unit,
-                kind: UnitKind::Crew,
-                trust: Trust::Trusted,
-                is_marked: false,
-                entry: Some(PictureEntry {
-                    key: KeyId { unit, epoch: 0 },
-                    sequence: time_ms / 500,
-                    hash: [0; 16],
-                    report: Default::default(),
-                    trust: Trust::Trusted,
-                    suspicion: None,
-                    is_from_before_restart: false,
-                }),
-            };
+            let peer = create_live_unit(UnitId(1), time_ms);
             let time = PassTime {
                 monotonic_ms: time_ms,
                 gnss_ms: Some(time_ms as i64),

@@ -49,9 +49,7 @@ impl PictureFile {
         let checksum_seed = xxh3_64(authority_public_key);
         let (entries, max_sequences): (Vec<_>, Vec<_>) =
             (disk.read_boot_file(PICTURE_FILE_NAME).chunks(UNIT_BYTES))
-                .filter_map(|copies| {
-                    (copies.chunks(COPY_BYTES)).find_map(|copy| decode_copy(copy, checksum_seed))
-                })
+                .filter_map(|copies| decode_copies(copies, checksum_seed))
                 .collect();
         let mut file = Self {
             disk,
@@ -74,6 +72,23 @@ impl PictureFile {
 
     pub fn write_entry(&mut self, entry: &PictureEntry) {
         let max_sequence = self.raise_max_sequence(entry.key.unit, entry.sequence);
+        self.write_copies(entry, max_sequence);
+    }
+
+    /// Takes a flagged entry, which shows no sequence number. One that the file has is not written
+    /// again, because each boot moves it with the time by itself.
+    pub fn write_restored_entry(&mut self, entry: &PictureEntry) {
+        let start = entry.key.unit.to_index() * UNIT_BYTES;
+        let stored = (self.map.as_ref())
+            .and_then(|map| map.get(start..start + UNIT_BYTES))
+            .and_then(|copies| decode_copies(copies, self.checksum_seed));
+        if stored.is_none_or(|(stored, _)| stored.hash != entry.hash) {
+            let max_sequence = self.raise_max_sequence(entry.key.unit, 0);
+            self.write_copies(entry, max_sequence);
+        }
+    }
+
+    fn write_copies(&mut self, entry: &PictureEntry, max_sequence: Slot) {
         let index = entry.key.unit.to_index();
         let range = index * UNIT_BYTES..(index + 1) * UNIT_BYTES;
         if self.map.as_ref().is_some_and(|map| map.len() < range.end) {
@@ -126,6 +141,10 @@ fn encode_copy(entry: &PictureEntry, max_sequence: Slot, checksum_seed: u64) -> 
         .expect("the largest entry fits BODY_BYTES");
     checksum.copy_from_slice(&compute_checksum(body, checksum_seed));
     copy
+}
+
+fn decode_copies(copies: &[u8], checksum_seed: u64) -> Option<(PictureEntry, Slot)> {
+    (copies.chunks(COPY_BYTES)).find_map(|copy| decode_copy(copy, checksum_seed))
 }
 
 fn decode_copy(copy: &[u8], checksum_seed: u64) -> Option<(PictureEntry, Slot)> {
@@ -197,6 +216,18 @@ mod tests {
         assert_eq!(file.list_max_sequences()[&UnitId(1)], 9);
         drop(file);
         assert_eq!(open_picture(directory.path(), 2).1, []);
+    }
+
+    #[test]
+    fn restored_entry_is_written_once_and_raises_no_sequence_number() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut file, _) = open_picture(directory.path(), 1);
+        file.write_restored_entry(&create_entry(1, 9));
+        file.write_restored_entry(&create_entry(1, 5));
+        drop(file);
+        let (file, entries) = open_picture(directory.path(), 1);
+        assert_eq!(entries, [create_entry(1, 9)]);
+        assert_eq!(file.list_max_sequences()[&UnitId(1)], 0);
     }
 
     #[test]

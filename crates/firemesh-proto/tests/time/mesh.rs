@@ -331,7 +331,9 @@ impl Node {
                 Output::Feed(FeedEvent::Shown(entry) | FeedEvent::Restored(entry)) => {
                     self.entries.insert(entry.key.unit.to_index(), entry);
                     if let Some(file) = &mut self.picture_file
-                        && !entry.is_from_before_restart
+                        && (!entry.is_from_before_restart
+                            || (file.get(&entry.key.unit.to_index()))
+                                .is_none_or(|stored| stored.hash != entry.hash))
                     {
                         file.insert(entry.key.unit.to_index(), entry);
                     }
