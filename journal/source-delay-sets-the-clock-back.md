@@ -25,7 +25,6 @@ system clock are 1.3 s late beside a right unit. The first must keep its time an
 **Cost.** A boot signs no slot that began within 1.9 s of its start, not 0.4 s, because the earlier boot may have been 1.5 s ahead of the same receiver.
 A receiver that is up to 1.5 s ahead from its start looks like a prompt one among late ones, so nodes whose system clocks are off accept it.
 
-**Open**, found the same way. The delay is measured after 2 s of votes, because the first neighbours need not be a majority. Until then ages are too low by it.
-No fix was tried. `late_source_lowers_no_age_after_a_restart` is an expected failure.
+[Ages in the first seconds](late-source-lowered-ages-at-a-start.md) needed another fix.
 
 **Tests.** `firemesh-proto/tests/time/delays.rs` and `random_faults.rs`.

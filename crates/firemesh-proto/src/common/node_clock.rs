@@ -74,6 +74,22 @@ impl NodeClock {
         TimeBase { offset_micros }.to_unix_ms(now)
     }
 
+    /// Returns the time for ages. Until the vote on the source's delay ends, it follows the neighbours
+    /// that have voted so far. They may be wrong, so nothing that is signed or stored depends on it.
+    pub fn compute_age_base(&self, now: Monotonic) -> Option<TimeBase> {
+        let (base, receiver_micros) = self.time_base.zip(self.receiver.get_offset_micros())?;
+        let majority = (self.is_vote_open())
+            .then(|| self.find_leading_majority(now, receiver_micros))
+            .flatten();
+        let offset_micros = base.offset_micros.max(majority.unwrap_or(i64::MIN));
+        Some(TimeBase { offset_micros })
+    }
+
+    /// Returns whether no epoch has come since the neighbours have had `VOTING_PERIOD`.
+    pub fn is_vote_open(&self) -> bool {
+        (self.first_vote_at).is_none_or(|at| self.last_epoch_at < at + VOTING_PERIOD)
+    }
+
     /// Returns whether the receiver contradicts the time.
     pub fn has_conflict(&self, now: Monotonic) -> bool {
         self.receiver.has_conflict(now)
@@ -294,13 +310,18 @@ impl NodeClock {
             self.behind_since
                 .is_none_or(|at| now - at < RETRACTION_DELAY)
         });
-        let majority = (self.first_vote_at)
-            .filter(|at| now - *at >= VOTING_PERIOD)
-            .and_then(|_| self.votes.find_majority_offset(now, receiver_micros))
-            .filter(|offset| *offset > receiver_micros + PRECISION_MICROS);
+        let majority = (!self.is_vote_open())
+            .then(|| self.find_leading_majority(now, receiver_micros))
+            .flatten();
         self.peer_offset_micros = held
             .max(majority)
             .filter(|offset| *offset > receiver_micros);
+    }
+
+    /// Returns the offset of most neighbours, if it is measurably ahead of the receiver's.
+    fn find_leading_majority(&self, now: Monotonic, receiver_micros: i64) -> Option<i64> {
+        (self.votes.find_majority_offset(now, receiver_micros))
+            .filter(|offset| *offset > receiver_micros + PRECISION_MICROS)
     }
 
     fn allows_step(&self, now: Monotonic, step_micros: i64) -> bool {

@@ -26,9 +26,7 @@ fn late_source_takes_the_time_of_its_peers() {
     }
 }
 
-/// Known issue: ages after a start with a late source.
 #[test]
-#[should_panic(expected = "0 states")]
 fn late_source_lowers_no_age_after_a_restart() {
     let mut mesh = Mesh::start(4, |nodes| nodes[0].receiver_delay_ms = 450);
     mesh.start_node(0);
@@ -37,6 +35,25 @@ fn late_source_lowers_no_age_after_a_restart() {
             mesh.assert_age_is_true(0, 1, 200);
         }
     });
+}
+
+#[test]
+fn late_source_lowers_no_age_at_a_first_start() {
+    for kind in [UnitKind::Crew, UnitKind::Drone] {
+        for (unit_count, delay_ms) in [(2, 450), (3, 850), (4, 1300), (8, 450)] {
+            let mut mesh = Mesh::new(&vec![kind; unit_count], 500);
+            mesh.nodes[0].receiver_delay_ms = delay_ms;
+            (1..unit_count).for_each(|index| mesh.start_node(index));
+            mesh.run_for(10);
+            mesh.start_node(0);
+            mesh.check_for(8, |mesh| {
+                if mesh.nodes[0].time_base.is_some() {
+                    (1..unit_count).for_each(|unit| mesh.assert_age_is_true(0, unit, 200));
+                }
+            });
+            mesh.assert_live(&Vec::from_iter(0..unit_count), 3000 + delay_ms);
+        }
+    }
 }
 
 #[test]

@@ -99,6 +99,8 @@ pub struct Replica<Chains = ()> {
     pub time_corrections: Vec<TimeCorrection>,
     pub stored_time: StoredTime,
     clock: NodeClock,
+    /// The time of the last `FeedEvent::TimeSet`.
+    age_base: Option<TimeBase>,
     /// The first slot of which an update may have been accepted since time last jumped.
     time_start_slot: Slot,
     abandoned_time: Option<AbandonedTime>,
@@ -148,6 +150,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             time_corrections: Vec::new(),
             stored_time: StoredTime::new(time_record),
             clock: NodeClock::new(boot.now, boot.wall_clock_ms),
+            age_base: None,
             time_start_slot: Slot::MAX,
             abandoned_time: None,
             mesh_clock: MeshClock::new(boot.now, boot.wall_clock_ms.max(history_ms)),

@@ -5,7 +5,7 @@ use firemesh_types::{FeedEvent, GnssEpoch, Monotonic, Slot, TimeBase, UnitId, Un
 
 use super::{ChainStore, PEER_AGREEMENT_MS, Replica, Time};
 use crate::Output;
-use crate::common::clock::JUMP_LIMIT_MICROS;
+use crate::common::clock::{JUMP_LIMIT_MICROS, PRECISION_MICROS};
 use crate::common::mesh_clock::TimeSource;
 use crate::common::time_record::TimeStep;
 use crate::common::time_votes::{MAX_DELAY_MICROS, MAX_QUEUE_DELAY_MICROS};
@@ -144,6 +144,14 @@ impl<Chains: ChainStore> Replica<Chains> {
                 }
                 _ => self.peer_time_check.note_other_time(now),
             }
+            let lead_ms =
+                time_ms.saturating_sub(self.age_base.unwrap_or(time_base).to_unix_ms(now));
+            if self.clock.is_vote_open()
+                && (PRECISION_MICROS / 1000..=JUMP_LIMIT_MICROS / 1000).contains(&lead_ms)
+            {
+                let event = self.update_age_base(now);
+                self.boot_outputs.extend(event);
+            }
         } else {
             let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
             let previous_base = self.get_time_base(now);
@@ -189,8 +197,8 @@ impl<Chains: ChainStore> Replica<Chains> {
         let Some(new_base) = self.clock.get_time_base() else {
             return;
         };
+        outputs.extend(self.update_age_base(now));
         if Some(new_base) != time_base {
-            outputs.push(Output::Feed(FeedEvent::TimeSet(new_base)));
             // The signer still never reuses the slots that it has signed.
             if self.apply_time_change(now, previous_base, had_mesh_time, outputs)
                 && time_base.is_some()
@@ -200,6 +208,13 @@ impl<Chains: ChainStore> Replica<Chains> {
             }
         }
         (self.own_log).observe_epoch(new_base.to_unix_ms(read_at), epoch);
+    }
+
+    /// Returns the event for a change of the time for ages.
+    fn update_age_base(&mut self, now: Monotonic) -> Option<Output> {
+        let base = self.clock.compute_age_base(now)?;
+        (self.age_base.replace(base) != Some(base))
+            .then_some(Output::Feed(FeedEvent::TimeSet(base)))
     }
 
     /// Call it after GNSS or a neighbour has given the time. Returns whether time stepped back.
