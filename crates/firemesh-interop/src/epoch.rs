@@ -39,6 +39,8 @@ pub(crate) struct Observation {
     pub altitude_hae_m: Option<f64>,
     pub ground_velocity_mps: Option<[f64; 2]>,
     pub climb_mps: Option<f64>,
+    /// True if `climb_mps` may come from two consecutive heights, and not from the receiver.
+    pub may_have_derived_climb: bool,
     /// Whether the message that carries the altitude, and the one with the velocity, arrived.
     pub parts: [bool; 2],
 }
@@ -77,6 +79,7 @@ impl Observation {
             altitude_hae_m: later.altitude_hae_m.or(self.altitude_hae_m),
             ground_velocity_mps: later.ground_velocity_mps.or(self.ground_velocity_mps),
             climb_mps: later.climb_mps.or(self.climb_mps),
+            may_have_derived_climb: later.may_have_derived_climb,
             parts: [0, 1].map(|index| self.parts[index] || later.parts[index]),
         };
     }
@@ -244,9 +247,13 @@ impl EpochAssembler {
                 && let Some(altitude_hae_m) = self.compute_altitude_hae_m(&part, position_deg)
             {
                 let age_ms = part.compute_age_ms(observation.time_of_day_ms);
-                fix.climb_mps = (part.climb_mps).or_else(|| {
-                    (self.climb_estimator).estimate_climb_mps(time_ms - age_ms, altitude_hae_m)
+                let (estimator, height_ms) = (&mut self.climb_estimator, time_ms - age_ms);
+                let measured_mps = part.climb_mps.filter(|&climb_mps| {
+                    !(part.may_have_derived_climb
+                        && estimator.is_derived_climb(height_ms, altitude_hae_m, climb_mps))
                 });
+                fix.climb_mps =
+                    measured_mps.or(estimator.estimate_climb_mps(height_ms, altitude_hae_m));
                 let gain_m = fix.climb_mps.unwrap_or(0.0) * age_ms as f64 / 1000.0;
                 fix.altitude_hae_m = Some(altitude_hae_m + gain_m);
                 geoid_separation_m = (part.altitude_msl_m.map(|msl_m| altitude_hae_m - msl_m))

@@ -354,6 +354,7 @@ impl TpvReport {
             altitude_hae_m,
             ground_velocity_mps,
             climb_mps: keep_if_3d(self.climb),
+            may_have_derived_climb: true,
             parts: [
                 altitude_hae_m.or(altitude_msl_m).is_some(),
                 // Before RMC arrives, gpsd derives a speed without a track from the positions.

@@ -678,6 +678,31 @@ fn sentence_that_follows_its_report_withdraws_the_next_fix() {
 }
 
 #[test]
+fn climb_that_gpsd_derives_from_two_fast_epochs_is_replaced() {
+    // The receiver descends at 3 m/s, and reports whole metres at 10 Hz.
+    let get_height_m = |elapsed_ms: i64| (1000 - elapsed_ms * 3 / 1000) as f64;
+    for measured_mps in [None, Some(-3.25)] {
+        let mut decoder = GpsdDecoder::default();
+        for elapsed_ms in (100..6000).step_by(100) {
+            let height_m = get_height_m(elapsed_ms);
+            let climb_mps =
+                measured_mps.unwrap_or((height_m - get_height_m(elapsed_ms - 100)) * 10.0);
+            let fields = format!(r#"{height_m},"speed":0,"climb":{climb_mps}"#);
+            let epochs =
+                decoder.decode_line(format_tpv(elapsed_ms).replace("1107.8", &fields).as_bytes());
+            if elapsed_ms >= 3000 {
+                let fix = epochs[0].epoch.fix.unwrap();
+                assert_eq!(
+                    fix.climb_mps,
+                    measured_mps.or(Some(-3.0)),
+                    "at {elapsed_ms} ms"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn fix_without_satellites_is_none_from_a_receiver_that_counts_them() {
     let gga_of_none = GGA.replace(",11,", ",00,");
     for (first_gga, expected_has_fix) in [(GGA, false), (&gga_of_none, true)] {

@@ -1,0 +1,8 @@
+# gpsd's derived climb rate passed for a measured one
+
+Found by a model that did not write the code, with gpsd 3.22 and unchanged nodes.
+
+- **Symptom:** A drone that descended at 3 m/s, with heights in whole metres at 10 Hz, was `live` with a climb of zero.
+- **Cause:** NMEA has no climb rate, so gpsd derives one from two consecutive heights, and does not say so.
+- **Fix:** A rate that equals the step between two heights under 1 s apart is replaced by the mean over 2 s, as on a direct link.
+- **Test:** `climb_that_gpsd_derives_from_two_fast_epochs_is_replaced`.
