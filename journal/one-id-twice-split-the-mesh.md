@@ -15,3 +15,15 @@ An honest sender is still blamed if it holds a third certificate of an id, or so
 
 **Tests.** `two_running_units_with_one_id_do_not_separate_the_others`, `three_conflicting_ids_do_not_separate_the_others`,
 `a_bundle_with_a_conflicting_id_brings_blame_only_if_neither_certificate_verifies_it`.
+
+## Across one link
+
+A test for the lateness above joined the groups by one link. They then never exchanged an update, and sometimes neither reported the conflict.
+
+**Cause.** The first bundle brought blame before the search had an answer, and a blamed node's digests, requests and answers were dropped. Only the nodes at the link would have learned of the conflict.
+
+**Fix.** The search also reads a blamed node's digest, as a hint, and answers its request. Answers travel in frames of their own. The checksum covers refused certificates, so both spread to every node and the
+search then ends. A collector bundles such an id apart from the others. Test: `every_node_reports_the_conflict_and_other_units_are_then_on_time`.
+
+**Open.** Updates across the link are late until then. That took 3 to 37 s with up to three ids in 12 nodes, and takes longer in a large fleet, whose nodes have smaller budgets.
+Withholding blame meanwhile would let any insider send invalid bundles. Test: `other_units_are_on_time_as_soon_as_the_groups_meet`, an expected failure.

@@ -153,7 +153,11 @@ impl RotatingNode {
                     frame,
                 )?
             }
-            _ if !context.is_credible(sender) => return Err(DropReason::UnknownSender),
+            _ if !context.is_credible(sender) => {
+                (self.synchronizer.conflict_search)
+                    .observe_ignored_frame(context, kind, sender, frame);
+                return Err(DropReason::UnknownSender);
+            }
             FrameKind::Poll => {
                 let (poll, time_ms, has_token) =
                     self.admission.admit_poll(context, sender, body)?;

@@ -145,6 +145,9 @@ impl Answers {
         if context.now_ms - context.advertised_ms > LIVE_MS / 2 {
             return Err(DropReason::OverBudget);
         }
+        if let Some(filter) = &request.certificates {
+            (synchronizer.conflict_search).answer_request(context, unit, filter);
+        }
         let ranking = rank_holder(context, unit, is_occasional);
         // Its name may be forged in the other requests, so each of its nearest holders still sends one item.
         if ranking.is_rationed
@@ -224,7 +227,7 @@ impl Requester {
                 && !context
                     .planner
                     .is_planned(ranking.requester, context.get_round());
-        if request.records.is_none() && request.certificates.is_none() && request.heads.is_empty()
+        if request.records.is_none() && request.heads.is_empty()
             || is_restricted && !context.is_member() && !ranking.is_fallback
             || !self.record_budget.has_balance(context.time.now)
         {
@@ -458,12 +461,6 @@ fn answer_roster_certificates(
     let cost_factor = 1.0 + PRESSURE_CERTIFICATE_COST * get_pressure(context);
     let units = (0..context.replica.directory.get_unit_count() as u16).map(UnitId);
     let mut units = Vec::from_iter(units.filter(|unit| request.lacks_certificate(*unit)));
-    let conflicting_unit = request.certificates.as_ref().and_then(|filter| {
-        (context.replica.directory.iter_first_certificates())
-            .find(|certificate| filter.is_missing(certificate.get_fingerprint()))
-            .map(|certificate| certificate.key.unit)
-    });
-    units.extend(conflicting_unit);
     // The requester can show a unit only with its certificate, and a silent one cannot introduce itself.
     units.sort_by_key(|unit| (context.ledger.get_head(*unit)).map_or(u64::MAX, |head| head.slot));
     let mut byte_count = 0;
@@ -477,7 +474,7 @@ fn answer_roster_certificates(
         };
         let bytes = Record::Certificate(certificate.clone()).encode();
         let record = HeldRecord::new(RecordKind::Certificate, &bytes);
-        if context.replica.records.get(record.id).is_none() || conflicting_unit == Some(unit) {
+        if context.replica.records.get(record.id).is_none() {
             let length = queue_record(context, &record);
             if length == 0 {
                 break;

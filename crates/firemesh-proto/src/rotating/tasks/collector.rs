@@ -244,7 +244,12 @@ impl Collector {
             let is_rostered = roster
                 .binary_search_by_key(&certificate.key, |other| other.key)
                 .is_ok();
-            let group = groups.entry((single.slot(), !is_rostered)).or_default();
+            // So would one that the authority has certified twice.
+            let is_conflicting =
+                (context.replica.refused_certificates).contains_key(&certificate.key);
+            let group = groups
+                .entry((single.slot(), !is_rostered, is_conflicting))
+                .or_default();
             let is_repeated = group
                 .iter()
                 .any(|other| other.runs()[0].certificate.key.unit == certificate.key.unit);

@@ -1,12 +1,16 @@
 //! Compares neighbours' digests with what the node holds. It asks for the records and silent heads
 //! that it lacks, and volunteers a digest of its own when a neighbour lacks something.
 
+mod conflict_search;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use firemesh_types::{Slot, UnitId};
 use rand::Rng;
 
+use self::conflict_search::ConflictSearch;
+pub use self::conflict_search::compute_certificate_checksum;
 use super::puller::send_request;
 use super::records::{offer_records_in_frames, push_record};
 use super::surveyor::Surveyor;
@@ -14,7 +18,6 @@ use crate::common::budget::Budget;
 use crate::rotating::context::Context;
 use crate::rotating::parameters::*;
 use crate::rotating::wire::broadcast::{Digest, MAX_DIGEST_ITEM_COUNT};
-use crate::rotating::wire::mix_pair;
 use crate::rotating::wire::request::{RecordFilter, Request, count_head_bytes};
 
 /// An attempt that makes every node act.
@@ -26,14 +29,6 @@ const RECORD_FRAME_RATE_HZ: f64 = 5.0;
 const MAX_OWN_RECORD_WAIT_MS: Ms = 3000;
 /// More ranges of missing certificates than one answer can fill.
 const MAX_CERTIFICATE_RANGE_COUNT: usize = 64;
-
-/// For the requests that search for two first certificates of one unit, which a liar can cause.
-const CONFLICT_SHARE: Share = Share {
-    fraction: 0.005,
-    burst_count: 2.0,
-    frame_bytes: 350,
-    double_cost_congestion: 0.5,
-};
 
 /// Stands for a head under a retired key. It is later than none, and earlier than any under the current key.
 const RETIRED_HEAD_SLOT: Slot = 1;
@@ -48,7 +43,7 @@ pub struct Synchronizer {
     comparisons: BTreeMap<UnitId, (Comparison, Ms)>,
     request: Contention,
     proof_push: Contention,
-    conflict_search: Contention,
+    pub conflict_search: ConflictSearch,
     /// For the records that a node sends once its own key is retired or marked.
     record_frame_budget: Budget,
     unshared_count: usize,
@@ -134,7 +129,7 @@ impl Default for Synchronizer {
             comparisons: BTreeMap::new(),
             request: Contention::new(2),
             proof_push: Contention::new(3),
-            conflict_search: Contention::new(0),
+            conflict_search: ConflictSearch::default(),
             record_frame_budget: Budget::new(RECORD_FRAME_RATE_HZ, RECORD_FRAME_RATE_HZ),
             unshared_count: 0,
             record_volunteer: Contention::new(1),
@@ -241,9 +236,12 @@ impl Synchronizer {
             (self.holds_own_record, self.agreement_ms) = (false, now_ms);
             context.replica.unshared_proof_ids.clear();
             context.replica.submitted_ids.clear();
-            if digest.certificate_checksum != compute_certificate_checksum(context, slot) {
-                self.request_conflicting_certificate(context, sender);
-            }
+            (self.conflict_search).observe_checksum(
+                context,
+                sender,
+                slot,
+                digest.certificate_checksum,
+            );
         }
         // What has just arrived is likely to be followed by more, and is on its way to the sender.
         let is_idle = now_ms - self.progress_ms >= SYNC_INTERVAL_MS;
@@ -328,30 +326,6 @@ impl Synchronizer {
             }
         {
             self.live_volunteer.volunteer(context);
-        }
-    }
-
-    /// `holder` claims other first certificates for the same units. Only one that verifies is reported.
-    fn request_conflicting_certificate(&mut self, context: &mut Context, holder: UnitId) {
-        let search = &mut self.conflict_search;
-        if search.is_won(context, 0)
-            && context.try_spend_share(
-                &mut search.budget,
-                CONFLICT_SHARE,
-                CONFLICT_SHARE.frame_bytes,
-            )
-        {
-            let certificates = context.replica.directory.iter_first_certificates();
-            let ids = (certificates.map(|certificate| certificate.get_fingerprint())).chain(
-                (context.replica.refused_certificates.values())
-                    .map(|certificate| certificate.get_fingerprint()),
-            );
-            let ids = Vec::from_iter(ids);
-            let request = Request {
-                certificates: Some(RecordFilter::new(&ids, context.replica.rng.random())),
-                ..Request::default()
-            };
-            send_request(context, holder, request);
         }
     }
 
@@ -492,14 +466,6 @@ impl Synchronizer {
             send_request(context, holder, request);
         }
     }
-}
-
-/// Returns `Digest::certificate_checksum` for `slot`.
-pub fn compute_certificate_checksum(context: &Context, slot: Slot) -> u8 {
-    mix_pair(
-        context.replica.directory.get_first_certificate_checksum(),
-        slot,
-    ) as u8
 }
 
 /// Returns whether the predicted load is low, and the live units are not known to be late. What
