@@ -64,6 +64,7 @@ export class AlertList {
     if (isConnected) expireAcknowledgements(alerts, hasPollingGap);
     this.#getGapMs = isConnected ? startStopwatch() : () => Infinity;
     const acknowledgedKeys = loadAcknowledgedKeys();
+    const isFirstUpdate = this.#isFirstUpdate;
     this.#recordArrivals(alerts, acknowledgedKeys);
     if (performance.now() >= this.#reorderTimeMs) this.#movedKeys = acknowledgedKeys;
     // A stream of new alerts must not keep this one out of view.
@@ -108,7 +109,8 @@ export class AlertList {
       this.#isScrollPending = false;
     }
 
-    // A tap on a row that has just moved was aimed at another.
+    // A tap on a row that has just moved was aimed at another. The first answer's rows have displaced nothing.
+    if (isFirstUpdate) return;
     for (const row of rows.values()) {
       const shiftPx = row.getBoundingClientRect().top - (previousTops.get(row) ?? Infinity);
       if (Math.abs(shiftPx) > MAX_SHIFT_PX) this.#lockRow(row);

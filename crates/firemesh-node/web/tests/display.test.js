@@ -129,6 +129,22 @@ async function findFirstCheckMark(page) {
   return /** @type {const} */ ([box.x + box.width / 2, box.y + box.height / 2]);
 }
 
+test("an alert of the page's first answer takes a tap at once", async () => {
+  const { page } = await openIncident(600, Object.values(DEVICES)[0]);
+  await page.addInitScript(() => {
+    const observer = new MutationObserver(() => {
+      const checkMark = document.querySelector("#alert-list .icon-button");
+      if (!(checkMark instanceof HTMLElement)) return;
+      observer.disconnect();
+      checkMark.click();
+    });
+    observer.observe(document, { childList: true, subtree: true });
+  });
+  await page.reload();
+  await page.waitForSelector("#alert-list li", { state: "attached" });
+  assert.equal((await listAcknowledgedUnits(page)).length, 1);
+});
+
 for (const [name, device] of Object.entries(DEVICES)) {
   test(`on a ${name}, a double tap acknowledges one of 161 alerts, which stays listed after a reload`, async () => {
     const { page } = await openIncident(600, device);
