@@ -1,7 +1,6 @@
 //! The spread of records between nodes whose rosters differ, what a node's disk keeps, and how a
 //! node rejoins.
 
-mod conflicting_ids;
 mod convergence;
 mod durability;
 mod forks;
@@ -9,5 +8,6 @@ mod mesh;
 mod radio;
 mod random_operations;
 mod rejoin;
+mod repeated_ids;
 mod retired_keys;
 mod submission_backlog;
