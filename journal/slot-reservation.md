@@ -11,8 +11,8 @@ has to be on disk before a signature exists. The options were weighed by argumen
 | Store one high-water mark, some way ahead | A receiver that was once an hour ahead silences the unit for an hour after it is corrected. |
 | **Store up to 8 ranges, the newest reaching 2.5 s ahead** | Chosen. One write a second, off the critical path. A restart costs up to 2.5 s of silence. |
 
-The 2.5 s bound both ways. A restarted node must skip every reserved slot and sign within 3 s, so the reservation cannot be longer. A running node
-must not sign past it, so one sync of over 1.5 s pauses signing for the excess. A slow sync lengthens only the reservations after it.
+The 2.5 s bound both ways. A restarted node must skip every reserved slot and sign within 3 s, so the reservation cannot be longer. A slower sync
+is bridged by an [extension](stalled-sync-paused-signing.md).
 
 Past 8 ranges, the two closest are joined. That only ever forbids more slots.
 

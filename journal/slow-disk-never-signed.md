@@ -11,5 +11,4 @@ Found by a model that did not write the code, on real processes whose syncs took
 **Test.** `every_slot_can_be_signed_on_a_disk_whose_writes_take_seconds`.
 
 **Follow-up.** A model that tested the fix found that one stalled sync made a restart in the next 20 s silent for 21 s. A fast write now shortens the reservation again.
-An isolated slow sync therefore pauses signing, as it always did: a reservation that outlasts it would silence a restart for [over 3 s](slot-reservation.md).
-`one_slow_write_does_not_pause_signing` is an expected failure. Test: `one_stalled_write_does_not_lengthen_the_silence_of_a_later_restart`.
+An isolated slow sync has [another fix](stalled-sync-paused-signing.md). Test: `one_stalled_write_does_not_lengthen_the_silence_of_a_later_restart`.

@@ -22,6 +22,7 @@ mod roster;
 mod seal;
 mod signer;
 mod simulation_cache;
+mod slot_extension;
 mod slot_ranges;
 mod update;
 mod verify;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use firemesh_types::{Slot, UnixMs};
 
 use crate::format::FileFormat;
+use crate::slot_extension::SlotExtension;
 use crate::slot_ranges::SlotRanges;
 use crate::{
     Bundle, BundleError, HashedUpdate, Identity, Preamble, Run, Scheme, VerifiedBundle, is_conflict,
@@ -44,15 +45,35 @@ pub struct Signer {
     last_signed: Option<HashedUpdate>,
     /// The highest slot of `reserved` that was signed, under any key.
     max_signed_slot: Option<Slot>,
+    /// The earlier boot's, until it is added to `retired`.
+    inherited_extension: Option<SlotExtension>,
+    /// Of the last durable counter, and of the one in flight. `reserved` grows as far as both allow.
+    extension: Option<SlotExtension>,
+    in_flight_extension: Option<SlotExtension>,
+    /// Without them no reservation is extended. The times are monotonic and GNSS, in milliseconds.
+    monotonic_id: Option<[u8; 16]>,
+    times_ms: Option<(i64, UnixMs)>,
 }
 
 impl Signer {
     /// A missing or corrupt `stored_counter` counts as empty. GNSS time then protects the past.
     pub fn new(identity: Arc<Identity>, stored_counter: &[u8], scheme: Scheme) -> Self {
+        let (retired, inherited_extension) = match EXTENDED_COUNTER_FORMAT.decode(stored_counter) {
+            Ok((retired, extension)) => (retired, Some(extension)),
+            Err(_) => (
+                COUNTER_FORMAT.decode(stored_counter).unwrap_or_default(),
+                None,
+            ),
+        };
         Self {
             identity,
             scheme,
-            retired: COUNTER_FORMAT.decode(stored_counter).unwrap_or_default(),
+            retired,
+            inherited_extension,
+            extension: None,
+            in_flight_extension: None,
+            monotonic_id: None,
+            times_ms: None,
             reserved: None,
             in_flight: None,
             last_request_slot: None,
@@ -76,9 +97,31 @@ impl Signer {
         self.identity = identity;
     }
 
+    /// Names the host's monotonic clock, which reads `monotonic_ms`. The earlier boot has ended, so
+    /// under the same clock it has signed no slot that was reached later.
+    pub fn set_monotonic_clock(&mut self, monotonic_id: [u8; 16], monotonic_ms: i64) {
+        self.monotonic_id = Some(monotonic_id);
+        if let Some(extension) = &mut self.inherited_extension
+            && extension.monotonic_id == monotonic_id
+        {
+            extension.last_slot = extension.find_last_slot(&self.identity.incident, monotonic_ms);
+        }
+    }
+
+    /// Takes one instant on both clocks. Call it in each slot, before `request_reservation`.
+    pub fn observe_time(&mut self, monotonic_ms: i64, time_ms: UnixMs) {
+        self.times_ms = Some((monotonic_ms, time_ms));
+        self.extend_reservation();
+    }
+
     /// Returns a counter to store durably, when the reservation is about to run out. The caller
     /// reports the result to `confirm_reservation`. A failed write is retried in the next slot.
     pub fn request_reservation(&mut self, current_slot: Slot) -> Option<Vec<u8>> {
+        if let Some(extension) = self.inherited_extension.take()
+            && extension.first_slot <= extension.last_slot
+        {
+            (self.retired).insert(extension.first_slot..=extension.last_slot, current_slot);
+        }
         if self.in_flight.is_some() {
             self.write_slot_count = current_slot.saturating_sub(self.last_request_slot?);
             return None;
@@ -141,7 +184,18 @@ impl Signer {
         self.in_flight = Some(first_slot..=last_slot);
         (self.last_request_slot, self.write_slot_count) = (Some(current_slot), 0);
         self.is_extended = is_slow;
-        Some(COUNTER_FORMAT.encode(&counter))
+        let clock = self.monotonic_id.zip(self.times_ms);
+        self.in_flight_extension =
+            clock.map(|(monotonic_id, (monotonic_ms, time_ms))| SlotExtension {
+                monotonic_id,
+                offset_ms: time_ms - monotonic_ms + EXTENSION_LEAD_MS,
+                first_slot: last_slot.saturating_add(1),
+                last_slot: add_ms(last_slot, EXTENSION_MS),
+            });
+        Some(match self.in_flight_extension {
+            Some(extension) => EXTENDED_COUNTER_FORMAT.encode(&(counter, extension)),
+            None => COUNTER_FORMAT.encode(&counter),
+        })
     }
 
     /// Returns the slot to pass to `request_reservation` at `time_ms`. That reserves at least the next
@@ -153,10 +207,14 @@ impl Signer {
     }
 
     pub fn confirm_reservation(&mut self, is_durable: bool) {
-        if let Some(range) = self.in_flight.take()
-            && is_durable
-        {
+        let Some(range) = self.in_flight.take() else {
+            return;
+        };
+        // After a failed write, either counter may be on the disk.
+        self.extension = self.in_flight_extension.take().filter(|_| is_durable);
+        if is_durable {
             self.reserved = Some(range);
+            self.extend_reservation();
         }
     }
 
@@ -220,6 +278,18 @@ impl Signer {
         }
     }
 
+    fn extend_reservation(&mut self) {
+        if let (Some(range), Some(extension), Some((monotonic_ms, _))) =
+            (&mut self.reserved, self.extension, self.times_ms)
+        {
+            let find_last_slot = |extension: SlotExtension| {
+                extension.find_last_slot(&self.identity.incident, monotonic_ms)
+            };
+            let max_slot = self.in_flight_extension.map_or(Slot::MAX, find_last_slot);
+            *range = *range.start()..=find_last_slot(extension).min(max_slot).max(*range.end());
+        }
+    }
+
     fn is_unsigned(&self, slot: Slot) -> bool {
         self.last_signed.is_none_or(|last| last.slot() < slot)
     }
@@ -236,6 +306,10 @@ impl Signer {
 /// How far ahead slots are reserved, which is also the longest silence after a restart on a fast disk.
 const RESERVATION_MS: u64 = 2500;
 const RENEWAL_MS: u64 = 1000;
+/// A stalled write may take this much longer. A reboot of the host rarely ends within it.
+const EXTENSION_MS: u64 = 5000;
+/// It covers the small corrections of the node's time between two writes.
+const EXTENSION_LEAD_MS: i64 = 250;
 /// The slowest write that lengthens a reservation further.
 const MAX_WRITE_MS: u64 = 10_000;
 /// A longer gap starts a new range, so that a clock which was wrong blocks few correct slots.
@@ -245,4 +319,9 @@ const COUNTER_FORMAT: FileFormat = FileFormat {
     name: "slot counter",
     magic: *b"FMCT",
     version: 1,
+};
+/// The ranges and a `SlotExtension`.
+const EXTENDED_COUNTER_FORMAT: FileFormat = FileFormat {
+    version: 2,
+    ..COUNTER_FORMAT
 };

@@ -282,18 +282,94 @@ fn every_slot_can_be_signed_on_a_disk_whose_writes_take_seconds() {
     }
 }
 
-/// Known issue: one slow disk sync.
+/// Starts at `monotonic_slot` half seconds on the monotonic clock `clock_id`.
+fn start_with_clock(
+    unit: &Arc<Identity>,
+    counter: &[u8],
+    clock_id: u8,
+    monotonic_slot: Slot,
+) -> Signer {
+    let mut signer = Signer::new(unit.clone(), counter, Scheme::Ed25519);
+    signer.set_monotonic_clock([clock_id; 16], monotonic_slot as i64 * 500);
+    signer
+}
+
+fn request_at(signer: &mut Signer, monotonic_slot: Slot, slot: Slot) -> Option<Vec<u8>> {
+    signer.observe_time(monotonic_slot as i64 * 500, slot as i64 * 500);
+    signer.request_reservation(slot)
+}
+
 #[test]
-#[should_panic(expected = "signing is paused")]
 fn one_slow_write_does_not_pause_signing() {
     let unit = &Fleet::new(1).units[0];
-    let mut signer = Signer::new(unit.clone(), &[], Scheme::Ed25519);
-    for slot in 100..130 {
-        signer.request_reservation(slot);
-        if !(110..116).contains(&slot) {
-            signer.confirm_reservation(true);
+    for stall_end_slot in [116, 122] {
+        let mut signer = start_with_clock(unit, &[], 1, 0);
+        for slot in 100..150 {
+            request_at(&mut signer, slot - 100, slot);
+            if !(110..stall_end_slot).contains(&slot) {
+                signer.confirm_reservation(true);
+            }
+            assert!(signer.can_sign(slot), "signing is paused in slot {slot}");
         }
-        assert!(signer.can_sign(slot), "signing is paused in slot {slot}");
+    }
+}
+
+#[test]
+fn restart_skips_an_extension_only_as_far_as_it_may_have_been_signed() {
+    let unit = &Fleet::new(1).units[0];
+    let counter = request_at(&mut start_with_clock(unit, &[], 1, 0), 0, 100).unwrap();
+    // The last case has a time that is 4 s behind the earlier boot's.
+    for (clock_id, monotonic_slot, slot, expected_slot) in [
+        (1, 1, 101, 106),
+        (1, 8, 108, 109),
+        (2, 8, 108, 116),
+        (1, 12, 104, 113),
+    ] {
+        let mut signer = start_with_clock(unit, &counter, clock_id, monotonic_slot);
+        let first_slot = (slot..).find(|next_slot| {
+            request_at(&mut signer, monotonic_slot + next_slot - slot, *next_slot);
+            signer.confirm_reservation(true);
+            signer.can_sign(*next_slot)
+        });
+        assert_eq!(first_slot, Some(expected_slot));
+    }
+}
+
+proptest! {
+    /// Writes stall for long here, so that many slots are signed under an extension alone.
+    #[test]
+    fn no_slot_is_signed_twice_under_an_extension(
+        steps in prop::collection::vec((0..40u8, any::<bool>(), 0..30u64), 400),
+    ) {
+        let unit = &Fleet::new(1).units[0];
+        let (mut clock_id, mut monotonic_slot, mut slot) = (0, 0, 1000);
+        let mut signer = start_with_clock(unit, &[], clock_id, monotonic_slot);
+        let (mut disk, mut pending_write) = (Vec::new(), None);
+        let mut signed_slots = std::collections::BTreeSet::new();
+        for (action, flag, slot_count) in steps {
+            match action {
+                0..=4 => {
+                    let is_durable = action > 0;
+                    disk = pending_write.take().filter(|_| is_durable || flag).unwrap_or(disk);
+                    signer.confirm_reservation(is_durable);
+                }
+                5 => slot = if flag { slot + slot_count } else { slot.saturating_sub(slot_count) },
+                6 | 7 => {
+                    disk = pending_write.take().filter(|_| flag).unwrap_or(disk);
+                    if action == 7 && slot_count < 10 {
+                        (clock_id, monotonic_slot) = (clock_id + 1, 0);
+                    }
+                    slot = slot.saturating_sub(slot_count / 3);
+                    signer = start_with_clock(unit, &disk, clock_id, monotonic_slot);
+                }
+                _ => (monotonic_slot, slot) = (monotonic_slot + 1, slot + 1),
+            }
+            pending_write = request_at(&mut signer, monotonic_slot, slot).or(pending_write);
+            if signer.can_sign(slot) {
+                signer.sign(&[build_update(unit, slot, 0, None)]).unwrap();
+                prop_assert!(signed_slots.insert(slot), "slot {slot} is signed twice");
+            }
+        }
     }
 }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use firemesh_log::{
     HashedUpdate, Identity, MAX_RUN_LENGTH, Scheme, Signer, Update, VerifiedBundle,
 };
-use firemesh_types::{FeedEvent, Fix, GnssEpoch, Report, SigningState, Slot, UnixMs, UpdateHash};
+use firemesh_types::{
+    FeedEvent, Fix, GnssEpoch, Monotonic, Report, SigningState, Slot, UnixMs, UpdateHash,
+};
 
 use super::checkpoints::CheckpointChain;
 use super::clock::{JITTER_MICROS, JUMP_LIMIT_MICROS};
@@ -164,7 +166,17 @@ impl OwnLog {
         };
     }
 
-    pub(super) fn reserve_slots(&mut self, now_ms: UnixMs, outputs: &mut Vec<Output>) {
+    pub(super) fn set_monotonic_clock(&mut self, monotonic_id: [u8; 16], now: Monotonic) {
+        (self.signer).set_monotonic_clock(monotonic_id, (now.micros / 1000) as i64);
+    }
+
+    pub(super) fn reserve_slots(
+        &mut self,
+        now: Monotonic,
+        now_ms: UnixMs,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.signer.observe_time((now.micros / 1000) as i64, now_ms);
         let slot = self.signer.compute_request_slot(now_ms);
         if let Some(bytes) = self.signer.request_reservation(slot) {
             outputs.push(Output::Store {

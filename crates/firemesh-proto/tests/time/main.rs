@@ -8,3 +8,4 @@ mod mesh;
 mod outvoted;
 mod random_faults;
 mod restarts;
+mod slow_disk;

@@ -38,6 +38,8 @@ pub struct Node {
     pub wall_clock_error_ms: i64,
     /// Each power cycle gives the node another monotonic clock.
     pub power_cycle_count: u8,
+    /// While true, a store of the counter does not end.
+    pub is_counter_stalled: bool,
     /// Only the nodes of one partition hear each other.
     pub partition: u8,
     pub files: BTreeMap<StateFile, Vec<u8>>,
@@ -66,6 +68,7 @@ impl Mesh {
             receiver_delay_ms: 0,
             wall_clock_error_ms: 0,
             power_cycle_count: 0,
+            is_counter_stalled: false,
             partition: 0,
             files: BTreeMap::new(),
             entries: BTreeMap::new(),
@@ -313,6 +316,10 @@ impl Node {
                     frames.push(frame);
                     self.handle_input(now, Input::FramesSent(1));
                 }
+                Output::Store {
+                    file: StateFile::Counter,
+                    ..
+                } if self.is_counter_stalled => self.outputs.push(output),
                 Output::Store { file, bytes } => {
                     self.files.insert(file, bytes);
                     let is_durable = true;

@@ -260,6 +260,7 @@ impl<Chains: ChainStore> Replica<Chains> {
                 monotonic_id,
                 wall_clock_ms,
             } => {
+                self.own_log.set_monotonic_clock(monotonic_id, now);
                 let offset_micros = compute_offset_micros(now, wall_clock_ms);
                 self.stored_time.host_clock = Some(HostClock {
                     monotonic_id,
@@ -368,7 +369,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         if !self.directory.is_current(key) || self.is_time_doubted(time.now) {
             return next_slot_ms;
         }
-        self.own_log.reserve_slots(time.unix_ms, outputs);
+        self.own_log.reserve_slots(time.now, time.unix_ms, outputs);
         // An earlier boot may have signed any slot that began before this one, and its disk may be lost.
         let slot_elapsed = Duration::from_millis(time.slot_elapsed_ms as u64);
         if self.get_uptime(time.now) < slot_elapsed + BOOT_TIME_MARGIN {
