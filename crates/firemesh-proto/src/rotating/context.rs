@@ -200,6 +200,11 @@ impl Context {
                 .random_bool((MAX_SLACK_CONGESTION - self.load.congestion).clamp(0.0, 1.0))
     }
 
+    /// Returns how long the neighbours' frames wait for the air. A round trip takes their whole delay.
+    pub fn get_queue_delay_ms(&self) -> Ms {
+        (self.peers.delay_ms - self.load.get_max_latency_ms()).max(0)
+    }
+
     /// Returns whether a late item is more likely queued than lost.
     pub fn is_congested(&self) -> bool {
         self.load.congestion > 1.0
@@ -285,9 +290,11 @@ impl Context {
             if self.now_ms < self.radio.backlog.get_ready_ms() {
                 return;
             }
-            self.radio
-                .backlog
-                .add_frame(self.now_ms, self.peers.delay_ms, self.peers.heard_ms);
+            self.radio.backlog.add_frame(
+                self.now_ms,
+                self.get_queue_delay_ms(),
+                self.peers.heard_ms,
+            );
         }
         self.transmit_at_once(frame, frame_type, ticket);
     }

@@ -29,7 +29,7 @@ use super::tasks::puller::Puller;
 use super::tasks::record_push::RecordPush;
 use super::tasks::records::Assembler;
 use super::tasks::surveyor::Surveyor;
-use super::tasks::synchronizer::Synchronizer;
+use super::tasks::synchronizer::{Synchronizer, compute_certificate_checksum};
 use super::tasks::time_challenger::TimeChallenger;
 use super::tasks::transmitter::Transmitter;
 use super::wire::acknowledgement::{decode_acknowledgement, get_code};
@@ -347,6 +347,10 @@ impl RotatingNode {
             {
                 context.replica.confirm_step();
             }
+            let checksum = compute_certificate_checksum(context, slot);
+            if let Some(peer) = context.peers.get_mut(sender) {
+                peer.has_other_certificates = digest.certificate_checksum != checksum;
+            }
             self.puller.observe_digest(context, sender, &digest);
             if is_reliable {
                 let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
@@ -560,6 +564,7 @@ impl RotatingNode {
             );
         }
         self.surveyor.replace_absent_members(context);
+        self.surveyor.forward_on_unplanned_link(context);
         Surveyor::yield_to_drones(context);
         let is_joining = context.now_ms - context.joined_ms < 2 * ROUND_MS
             && context.peers.iter().next().is_some();
@@ -731,6 +736,7 @@ impl Protocol for RotatingNode {
                 context
                     .radio
                     .count_arrival(context.now_ms, frame.len(), is_witness);
+                context.load.count_heard_frame(frame.len());
                 if is_authentic {
                     context.replica.hop_schedule.count_authenticated_frame();
                 }

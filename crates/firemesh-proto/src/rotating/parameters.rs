@@ -56,6 +56,9 @@ pub const MAX_REPLACEMENT_LOSS: f64 = 0.55;
 /// Of the drones in range of each other that have no position, this many replace crews as members.
 pub const UNLOCATED_MEMBER_COUNT: usize = 2;
 
+/// A node forwards for this many rounds after a sign that the plan lacks it.
+pub const FORCED_ROUND_COUNT: u64 = 10;
+
 // Survey.
 
 /// A range is the longest working link of the last one to two such windows.
@@ -226,6 +229,8 @@ pub const MAX_IP_BACKLOG_MS: Ms = 400;
 pub const IP_DELAY_PERCENTILE: usize = 65;
 /// The part of a frame's delay that is not a wait for the air.
 pub const IDLE_DELAY_MS: Ms = 40;
+/// The same up to half of `IDLE_LOAD_SHARE`, predicted or heard. It falls to 0 at that share.
+pub const MAX_IP_LATENCY_MS: f64 = 200.0;
 /// The time for which a frame occupies that queue, in access delays.
 pub const SERVICE_DELAY_COUNT: Ms = 2;
 /// The same while only stale frames arrive. The fleet then offers under half of the channel.
@@ -400,6 +405,8 @@ pub const ANSWER_SHARE: f64 = 0.01;
 /// That share grows by this fraction of what the predicted load is below the limit.
 pub const IDLE_ANSWER_FRACTION: f64 = 0.1;
 pub const IDLE_LOAD_SHARE: f64 = 0.5;
+/// Forwarders outside the plan may take this multiple of what the predicted load is below that limit.
+pub const SPARE_MEMBER_FACTOR: f64 = 1.5;
 /// Any holder but the nearest charges this many times as much.
 pub const FARTHER_HOLDER_COST: f64 = 3.0;
 /// A holder's cost is raised to the power of the pressure, or at least this, so a calm channel
@@ -668,6 +675,10 @@ pub const VERIFY_DEADLINE_MS: Ms = 380;
 pub const SHORT_VERIFY_BATCH_MS: Ms = 25;
 /// It does not wait if a bundle renews a head of this age or more, whose deadline is near.
 pub const URGENT_AGE_MS: Ms = 2400;
+/// After a check it pauses for this multiple of what the check took beyond the usual time, up to the limit.
+pub const VERIFY_PAUSE_FACTOR: Ms = 6;
+pub const USUAL_VERIFY_MS: Ms = 8;
+pub const MAX_VERIFY_PAUSE_MS: Ms = 250;
 /// A node verifies the overheard uplink of a unit this near once the first fix that it lacks has this age.
 pub const DIRECT_RANGE_M: f32 = 1200.0;
 pub const DIRECT_CHECK_AGE_MS: Ms = 2700;

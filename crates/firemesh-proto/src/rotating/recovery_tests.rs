@@ -3,21 +3,23 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
+use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme, encode_bundle};
 use firemesh_types::{FrameType, Monotonic, RadioProfile, Report, Slot, UnitId, UnitKind};
 
-use super::context::Context;
+use super::context::{Context, Received};
 use super::parameters::*;
 use super::state::ledger::{Head, HeadItem};
 use super::state::load::Load;
 use super::state::store::LiveItem;
 use super::state::timing::Timing;
+use super::tasks::acceptance::{Acceptance, is_beyond_ledger};
 use super::tasks::collector::Collector;
 use super::tasks::decoder::Decoder;
+use super::tasks::intake::Intake;
 use super::tasks::puller::Puller;
 use super::tasks::transmitter::Transmitter;
 use super::wire::broadcast::{Broadcast, Digest, compute_receipt};
-use super::wire::item::ItemId;
+use super::wire::item::{ItemId, compute_item_id, encode_bundle_item};
 use super::wire::uplink::Uplink;
 use crate::{Boot, Output};
 
@@ -83,14 +85,18 @@ fn set_head(context: &mut Context, identity: &Identity, slot: Slot) {
 
 /// Returns a run of one fix in `SLOT`.
 pub fn sign_run(origin: &Identity) -> Bundle {
-    let update = HashedUpdate::open_run(&origin.certificate, SLOT, Report::default(), None);
+    sign_run_in_slot(origin, SLOT)
+}
+
+fn sign_run_in_slot(origin: &Identity, slot: Slot) -> Bundle {
+    let update = HashedUpdate::open_run(&origin.certificate, slot, Report::default(), None);
     let seal = origin.sign_update(Scheme::Aggregate, &update);
     let run = Run {
         certificate: origin.certificate.clone(),
         updates: [update].into_iter().collect(),
         preamble: None,
     };
-    Bundle::new(SLOT, vec![run], seal).unwrap()
+    Bundle::new(slot, vec![run], seal).unwrap()
 }
 
 #[test]
@@ -198,4 +204,53 @@ fn congestion_adds_no_fix_once_the_predicted_cadence_has_risen() {
     }
     assert!(load.congestion > CADENCE_CONGESTION);
     assert_eq!(load.proposed_cadence, 3);
+}
+
+/// Returns how long a listener waits before it checks an urgent bundle, if its last check took `duration_ms`.
+fn measure_verification_pause_ms(duration_ms: Ms) -> Option<Ms> {
+    let (mut context, identities) = create_context(SLOT - 6);
+    let mut intake = Intake::default();
+    let add_run = |intake: &mut Intake, context: &mut Context, origin| {
+        let bytes = encode_bundle_item(&encode_bundle(&sign_run(origin)));
+        let item = Received {
+            id: compute_item_id(&bytes),
+            bytes: bytes.into(),
+            is_signed: true,
+            sender: None,
+        };
+        intake.add_bundle(context, item, true);
+    };
+    let take_job = |intake: &mut Intake, context: &mut Context| {
+        intake.poll(context);
+        context.outputs.drain(..).find_map(|output| match output {
+            Output::Verify { job, .. } => Some(job),
+            _ => None,
+        })
+    };
+    add_run(&mut intake, &mut context, &identities[1]);
+    let verdicts = take_job(&mut intake, &mut context)?.run();
+    set_slot_age(&mut context, duration_ms);
+    intake.handle_verdicts(&mut context, &mut Acceptance::new(&[]), verdicts);
+    add_run(&mut intake, &mut context, &identities[2]);
+    (0..ROUND_MS).find(|pause_ms| {
+        set_slot_age(&mut context, duration_ms + pause_ms);
+        take_job(&mut intake, &mut context).is_some()
+    })
+}
+
+#[test]
+fn a_listener_with_a_busy_processor_checks_late_bundles_in_fewer_jobs() {
+    let pauses_ms = [USUAL_VERIFY_MS, USUAL_VERIFY_MS + 20, 400].map(measure_verification_pause_ms);
+    assert_eq!(pauses_ms, [0, 120, MAX_VERIFY_PAUSE_MS].map(Some));
+}
+
+#[test]
+fn a_late_bundle_needs_the_history_only_if_the_ledger_lacks_its_slots() {
+    let (mut context, identities) = create_context(SLOT - 1);
+    let late_bundle = sign_run_in_slot(&identities[1], SLOT - 8);
+    let needs_history = [SLOT - 7, SLOT - 9].map(|slot| {
+        (context.ledger).insert_run(&sign_run_in_slot(&identities[1], slot).runs()[0]);
+        is_beyond_ledger(&context, &late_bundle)
+    });
+    assert_eq!(needs_history, [true, false]);
 }

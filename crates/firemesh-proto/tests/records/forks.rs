@@ -98,6 +98,13 @@ fn fork_is_marked_when_one_node_of_a_large_group_joins_a_smaller_group() {
 }
 
 #[test]
+fn fork_is_marked_on_a_radio_with_latency() {
+    let mut mesh = Mesh::start(8);
+    (mesh.latency_ms, mesh.max_delay_ms) = (50, 50);
+    assert_marked_after_heal(&mut add_fork(mesh, 4..8), 0..8);
+}
+
+#[test]
 fn fork_is_marked_when_its_witness_was_off_for_longer_than_it_was_apart() {
     let mut mesh = create_fork(10, 8..10);
     restart_nodes(&mut mesh, 8..10, 45);

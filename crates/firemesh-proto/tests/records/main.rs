@@ -1,6 +1,7 @@
 //! The spread of records between nodes whose rosters differ, what a node's disk keeps, and how a
 //! node rejoins.
 
+mod blocked_links;
 mod convergence;
 mod durability;
 mod forks;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Authority, Identity, Record, Roster};
+use firemesh_log::{Authority, Identity, Record, Roster, VerdictCache};
 use firemesh_proto::rotating::RotatingNode;
 use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
 use firemesh_types::{
@@ -20,6 +20,11 @@ use crate::radio::{Radio, RadioKind};
 const START_MS: UnixMs = 1_800_000_000_000;
 const STEP_MS: u64 = 5;
 
+thread_local! {
+    /// The nodes of one test check each signature once.
+    static VERDICTS: VerdictCache = VerdictCache::new();
+}
+
 pub struct Mesh {
     pub authority: Authority,
     pub nodes: Vec<Node>,
@@ -29,6 +34,8 @@ pub struct Mesh {
     pub bitrate_bps: u32,
     /// Each frame arrives after a random delay of up to this, and again this much later.
     pub max_delay_ms: u64,
+    /// Is added to that delay.
+    pub latency_ms: u64,
     pub copy_delay_ms: Option<u64>,
     pub is_fallback_key_jammed: bool,
     /// Whether a node that starts reads its stored history.
@@ -76,6 +83,12 @@ impl Mesh {
     }
 
     pub fn start_on_radio(unit_count: usize, radio_kind: RadioKind) -> Self {
+        Self::start_units(&vec![UnitKind::Crew; unit_count], radio_kind, 0)
+    }
+
+    /// `seed` selects the frames that are lost.
+    pub fn start_units(kinds: &[UnitKind], radio_kind: RadioKind, seed: u8) -> Self {
+        let unit_count = kinds.len();
         let mut mesh = Self {
             authority: Authority::new(&[1; 32], 500),
             nodes: Vec::new(),
@@ -83,17 +96,18 @@ impl Mesh {
             frame_loss: 0.0,
             bitrate_bps: RadioProfile::default().bitrate_bps,
             max_delay_ms: 0,
+            latency_ms: 0,
             copy_delay_ms: None,
             is_fallback_key_jammed: false,
             is_history_restored: false,
             arrivals: BTreeMap::new(),
             links: Vec::new(),
             one_way_partitions: None,
-            rng: ChaCha12Rng::from_seed([0; 32]),
+            rng: ChaCha12Rng::from_seed([seed; 32]),
             elapsed_ms: 0,
             seed_count: 0,
         };
-        mesh.enroll_units(unit_count);
+        mesh.enroll_kinds(kinds);
         (0..unit_count).for_each(|index| mesh.start_node(index));
         mesh.run_for(8);
         let is_complete =
@@ -104,10 +118,13 @@ impl Mesh {
 
     /// Adds a stopped node for each new unit, and returns their certificates.
     pub fn enroll_units(&mut self, unit_count: usize) -> Vec<Record> {
-        let first_index = self.nodes.len();
+        self.enroll_kinds(&vec![UnitKind::Crew; unit_count])
+    }
+
+    fn enroll_kinds(&mut self, kinds: &[UnitKind]) -> Vec<Record> {
         let units = Vec::from_iter(
-            (first_index..first_index + unit_count)
-                .map(|index| (format!("Crew {index}"), UnitKind::Crew, self.make_seed())),
+            ((self.nodes.len()..).zip(kinds))
+                .map(|(index, kind)| (format!("Crew {index}"), *kind, self.make_seed())),
         );
         let identities = self.authority.enroll_all(&units).unwrap();
         let roster = Arc::new(self.authority.build_roster());
@@ -279,7 +296,8 @@ impl Mesh {
                 continue;
             }
             for copy_delay_ms in std::iter::once(0).chain(self.copy_delay_ms) {
-                let delay_ms = copy_delay_ms + self.rng.random_range(0..=self.max_delay_ms);
+                let delay_ms =
+                    self.latency_ms + copy_delay_ms + self.rng.random_range(0..=self.max_delay_ms);
                 if !self.rng.random_bool(self.frame_loss) {
                     let arrivals = self.arrivals.entry(self.elapsed_ms + delay_ms).or_default();
                     arrivals.push((index, key, frame.to_vec()));
@@ -389,7 +407,7 @@ impl Node {
                     self.handle_input(now, Input::Loaded { file, bytes });
                 }
                 Output::Verify { job_id, job, .. } => {
-                    let verdicts = job.run();
+                    let verdicts = VERDICTS.with(|cache| job.run_cached(cache));
                     self.handle_input(now, Input::Verified { job_id, verdicts });
                 }
                 Output::Feed(event) => self.feed.push(event),

@@ -123,9 +123,15 @@ impl Ledger {
         })
     }
 
+    /// Returns whether `compare_run` sees every run that the ledger has had in the slots of `run`.
+    pub fn covers_run(&self, run: &Run) -> bool {
+        let runs = self.runs.get(run.certificate.key.unit.to_index());
+        (runs.and_then(VecDeque::front)).is_some_and(|oldest| oldest.slot < get_claimed_slot(run))
+    }
+
     pub fn compare_run(&self, run: &Run) -> Comparison {
         let (key, head, first) = (run.certificate.key, run.head(), run.updates[0].update());
-        let claimed_from = first.previous.map_or(first.slot, |link| link.slot);
+        let claimed_from = get_claimed_slot(run);
         let held_runs = self
             .runs
             .get(key.unit.to_index())
@@ -174,6 +180,12 @@ impl Ledger {
         runs.insert(index, summary);
         (index..runs.len()).find_map(|index| find_fork(runs, index))
     }
+}
+
+/// Returns the first slot of which `run` says anything.
+fn get_claimed_slot(run: &Run) -> Slot {
+    let first = run.updates[0].update();
+    first.previous.map_or(first.slot, |link| link.slot)
 }
 
 /// Returns `None` for a run whose first updates a forwarder may have cut.

@@ -15,3 +15,4 @@ pub mod push_audit;
 pub mod radio;
 pub mod store;
 pub mod timing;
+pub mod verification_pacer;

@@ -47,6 +47,10 @@ pub struct Peer {
     pub small_bundle_budget: Budget,
     /// A key in its last bundle for which this node has no certificate.
     pub unknown_key: Option<KeyId>,
+    /// True if its last digest had another checksum of the first certificates.
+    pub has_other_certificates: bool,
+    /// When it first and last sent an invalid bundle that those may explain.
+    pub invalid_bundle_ms: Option<[Ms; 2]>,
     /// Bit `n` is set if it was heard `n` dwells before `dwell`.
     dwell_mask: u16,
     dwell: u64,
@@ -248,6 +252,8 @@ impl Peers {
                 push_audit: PushAudit::default(),
                 small_bundle_budget: Budget::new(60.0, 40.0),
                 unknown_key: None,
+                has_other_certificates: false,
+                invalid_bundle_ms: None,
 
                 dwell_mask: 0,
                 dwell: 0,

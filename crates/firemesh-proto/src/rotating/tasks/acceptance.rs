@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use firemesh_log::{Run, VerifiedBundle};
+use firemesh_log::{Bundle, Run, VerifiedBundle};
 use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 
 use super::catch_up::CatchUp;
@@ -55,10 +55,9 @@ impl Acceptance {
             member_count: bundle.runs().len(),
             bytes: item.bytes.clone(),
         });
-        // The ledger reaches back neither far nor past the boot.
         let age_ms = context.get_slot_age_ms(slot);
         tracing::trace!(item.id, age_ms, sender = ?item.sender.map(|unit| unit.0), "bundle accepted");
-        let mut needs_history = age_ms > LIVE_MS || context.get_uptime_ms() < age_ms + LIVE_MS;
+        let mut needs_history = is_beyond_ledger(context, bundle);
         let is_outdated = source != Source::Collector && is_from_before_heal(context, bundle);
         let (mut head_units, mut forks, mut has_new_run) = (Vec::new(), Vec::new(), false);
         for (run_index, run) in bundle.runs().iter().enumerate() {
@@ -156,6 +155,15 @@ impl Acceptance {
         });
         true
     }
+}
+
+/// The ledger reaches back neither far nor past the boot. The history does, but a search of it decodes
+/// dozens of bundles, which would keep a node late whose processor has made it late.
+pub fn is_beyond_ledger(context: &Context, bundle: &Bundle) -> bool {
+    let age_ms = context.get_slot_age_ms(bundle.slot());
+    age_ms > 2 * SILENCE_MS
+        || context.get_uptime_ms() < age_ms + LIVE_MS
+        || age_ms > LIVE_MS && !(bundle.runs().iter()).all(|run| context.ledger.covers_run(run))
 }
 
 /// Such a bundle has no deadline here, and would take the airtime from those that have one.

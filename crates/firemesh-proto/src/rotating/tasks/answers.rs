@@ -14,6 +14,7 @@ use super::records::{
     URGENT_RANK, compute_last_item_id, count_sync_bytes, get_rank, push_record, queue_head,
     queue_perimeter, queue_record,
 };
+use super::surveyor::is_undisturbed;
 use super::synchronizer::{Synchronizer, get_compared_slot};
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
@@ -23,9 +24,6 @@ use crate::rotating::parameters::*;
 use crate::rotating::wire::item::ItemId;
 use crate::rotating::wire::parity::{SYMBOL_BYTES, count_symbols};
 use crate::rotating::wire::request::{Envelope, Request};
-
-/// For this long, a node without a position forwards like a member after it was asked for a bundle.
-const UNLOCATED_ROUND_COUNT: u64 = 10;
 
 /// An honest node asks one holder no more often.
 const MIN_REQUEST_INTERVAL_MS: Ms = 20;
@@ -168,10 +166,10 @@ impl Answers {
             let live_count = requester.answer_live(context, &request, &ranking);
             // No plan can have a node without a position, and a chain of pulls misses the deadline.
             if live_count > 0
-                && context.replica.own_log.get_fix().is_none()
+                && (context.replica.own_log.get_fix().is_none() || is_spare_member(context))
                 && !context.is_congested()
             {
-                context.planner.forced_round = context.get_round() + UNLOCATED_ROUND_COUNT;
+                context.planner.forced_round = context.get_round() + FORCED_ROUND_COUNT;
             }
             byte_count += live_count;
         }
@@ -245,6 +243,18 @@ impl Requester {
         (self.record_budget).charge(copy_count * if is_far { FAR_SYNC_ANSWER_COST } else { 1.0 });
         byte_count
     }
+}
+
+/// Returns whether this node may continue a path that the plan lacks: it is outside the plan, like a
+/// forwarder that it hears, and the channel has room for both.
+fn is_spare_member(context: &Context) -> bool {
+    let round = context.get_round();
+    let is_unplanned = |unit| !context.planner.is_planned(unit, round);
+    let forwarders = Vec::from_iter(context.peers.iter().filter(|peer| peer.claims_duty(round)));
+    is_unplanned(context.get_own_unit())
+        && is_undisturbed(context)
+        && forwarders.len() < context.load.spare_member_count
+        && forwarders.iter().any(|peer| is_unplanned(peer.unit))
 }
 
 /// A flooder asks every holder at once, before any delay shows it.

@@ -13,6 +13,7 @@ use super::records::queue_head;
 use crate::rotating::context::{Context, Received, Verifier};
 use crate::rotating::parameters::*;
 use crate::rotating::state::ledger::Comparison;
+use crate::rotating::state::verification_pacer::VerificationPacer;
 use crate::rotating::wire::item::NOTICE_OVERHEAD_BYTES;
 
 /// A bundle with fewer members is charged to its sender.
@@ -30,6 +31,7 @@ pub struct Intake {
     /// Set when `pending` holds about all that its slot is expected to bring, or an urgent run.
     is_complete: bool,
     verifying: Vec<Received>,
+    pacer: VerificationPacer,
     /// The bundles with a key whose certificate has not arrived.
     blocked: Vec<(Received, Ms)>,
     /// Small bundles that wait for a collector's bundle to supersede them, and bundles that
@@ -97,6 +99,7 @@ impl Intake {
         }
         let is_useful = has_useful_run(context, &bundle);
         if bundle.slot() > context.get_max_peer_slot()
+            || has_sent_invalid_bundle(context, &item)
             || item.sender.is_some() && self.pending.len() >= MAX_WAITING_COUNT
             || is_useful && !is_requested && !pay_for_bundle(context, &item, &bundle)
         {
@@ -189,7 +192,10 @@ impl Intake {
                 .saturating_sub(age_ms)
                 .clamp(SHORT_VERIFY_BATCH_MS, VERIFY_BATCH_MS)
         };
-        if context.is_due(self.pending_since_ms + wait_ms) {
+        if context.is_due(self.pending_since_ms + wait_ms)
+            && (context.is_advertising() || context.is_due(self.pacer.ready_ms))
+        {
+            self.pacer.start_job(context.now_ms);
             let mut member_count = 0;
             let fits_job = |(_, bundle): &mut (Received, Bundle)| {
                 member_count += bundle.runs().len();
@@ -207,6 +213,7 @@ impl Intake {
         acceptance: &mut Acceptance,
         verdicts: Vec<Verdict>,
     ) {
+        self.pacer.finish_job(context.now_ms);
         for (item, verdict) in std::mem::take(&mut self.verifying)
             .into_iter()
             .zip(verdicts)
@@ -229,9 +236,9 @@ impl Intake {
                 }
                 (Err(_), sender) => {
                     context.store.remove(item.id);
-                    sender
-                        .into_iter()
-                        .for_each(|unit| context.reject_data(unit, item.is_signed));
+                    if let Some(unit) = sender.filter(|unit| !try_defer_blame(context, *unit)) {
+                        context.reject_data(unit, item.is_signed);
+                    }
                     self.pending.retain(|(other, _)| {
                         let is_kept = sender.is_none()
                             || other.sender != sender
@@ -274,6 +281,25 @@ impl Intake {
             .sum();
         pending_count * 100 >= expected_count * 95 && pending_count >= SMALL_MEMBER_COUNT
     }
+}
+
+/// A sender with other first certificates may have verified the bundle with those. If it were ignored
+/// at once, it could not deliver them. Returns false once it has had the time.
+fn try_defer_blame(context: &mut Context, sender: UnitId) -> bool {
+    let now_ms = context.now_ms;
+    let peer = (context.peers.get_mut(sender)).filter(|peer| peer.has_other_certificates);
+    peer.is_some_and(|peer| {
+        let [first_ms, last_ms] = peer.invalid_bundle_ms.get_or_insert([now_ms; 2]);
+        *last_ms = now_ms;
+        now_ms - *first_ms < SEARCH_TIMEOUT_MS
+    })
+}
+
+/// Bounds the failed checks of a sender whose blame is deferred.
+fn has_sent_invalid_bundle(context: &Context, item: &Received) -> bool {
+    let peer = item.sender.and_then(|unit| context.peers.get(unit));
+    (peer.and_then(|peer| peer.invalid_bundle_ms))
+        .is_some_and(|[_, last_ms]| context.now_ms - last_ms < ROUND_MS)
 }
 
 /// The sender of such a run seems to be ahead and so requests nothing. The nodes that have asked it

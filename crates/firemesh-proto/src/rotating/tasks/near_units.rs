@@ -12,6 +12,7 @@ use crate::common::budget::Budget;
 use crate::rotating::context::{Context, Received, Verifier};
 use crate::rotating::parameters::*;
 use crate::rotating::state::ledger::Comparison;
+use crate::rotating::state::verification_pacer::VerificationPacer;
 use crate::rotating::wire::item::{compute_item_id, encode_bundle_item};
 use crate::rotating::wire::uplink::Uplink;
 
@@ -24,6 +25,7 @@ pub struct NearUnits {
     /// The runs that are not verified, each with the time of its check. Earliest first.
     waiting: Vec<(Ms, UnitId, Bundle)>,
     is_verifying: bool,
+    pacer: VerificationPacer,
     failure_budget: Budget,
     /// The runs that are shown. They stay out of the ledger while they are live, because a member
     /// forwards no bundle of known runs.
@@ -110,7 +112,7 @@ impl NearUnits {
             .filter(|_| !self.is_verifying && bundles.len() < MAX_ORIGIN_COUNT)
         {
             let is_needed = !is_known(context, bundle);
-            if is_needed && !context.is_due(*due_ms) {
+            if is_needed && !context.is_due((*due_ms).max(self.pacer.ready_ms)) {
                 break;
             }
             let (.., bundle) = self.waiting.remove(0);
@@ -119,12 +121,14 @@ impl NearUnits {
         (self.failure_budget).set_rate(DIRECT_FAILURE_RATE_HZ, MAX_ORIGIN_COUNT as f64);
         if !bundles.is_empty() && self.failure_budget.has_balance(context.time.now) {
             self.is_verifying = true;
+            self.pacer.start_job(context.now_ms);
             context.start_verification(Verifier::NearUnits, bundles);
         }
     }
 
     pub fn handle_verdicts(&mut self, context: &mut Context, verdicts: Vec<Verdict>) {
         self.is_verifying = false;
+        self.pacer.finish_job(context.now_ms);
         for verdict in verdicts {
             let Ok(bundle) = verdict else {
                 self.failure_budget.charge(1.0);

@@ -120,7 +120,7 @@ impl Origin {
             run.due_ms = Ms::MAX;
             return;
         }
-        let wait_ms = TIMEOUT_DELAY_COUNT * context.peers.delay_ms;
+        let wait_ms = TIMEOUT_DELAY_COUNT * context.get_queue_delay_ms();
         let timeout_ms = if run.is_retry {
             RETRY_TIMEOUT_MS + wait_ms / 2
         } else {

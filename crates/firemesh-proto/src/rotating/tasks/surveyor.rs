@@ -171,6 +171,31 @@ impl Surveyor {
         }
     }
 
+    /// Call it once in each slot. If no bundle brings the runs of a neighbour, the plan lacks this link.
+    /// The node then forwards until the surveys have crossed it.
+    pub fn forward_on_unplanned_link(&self, context: &mut Context) {
+        let period_ms = context.load.cadence as Ms * context.timing.slot_ms;
+        let is_unconnected = |unit: UnitId| {
+            let head_slot = (context.ledger).get_head_slot(unit, &context.replica.directory);
+            context.now_ms - self.get_current_frame_ms(unit) < period_ms
+                && context.get_slot_age_ms(head_slot) >= period_ms + BUNDLE_TIMEOUT_MS
+                && context.is_credible(unit)
+        };
+        // All neighbours of a unit that nobody collects see the same, so only as many act as fit.
+        let period = context.get_round() / FORCED_ROUND_COUNT;
+        let rank = compute_rendezvous_hash(period, context.get_own_unit().to_index())
+            % context.planner.neighbour_count.max(1) as u64;
+        if rank < context.load.spare_member_count as u64
+            && is_undisturbed(context)
+            // A blackout makes all runs late.
+            && context.now_ms - self.silence_end_ms >= LIVE_MS
+            && context
+                .replica.directory.iter_current().any(is_unconnected)
+        {
+            context.planner.forced_round = context.get_round() + FORCED_ROUND_COUNT;
+        }
+    }
+
     /// Call it once in each slot.
     pub fn yield_to_drones(context: &mut Context) {
         if is_replaced_by_drone(context) {
@@ -413,8 +438,10 @@ impl Surveyor {
             drones
         };
         let heard_count = relevant.iter().filter(|unit| !is_unheard(unit)).count();
+        // Where half of the drones are out of reach, crews may be the only path to them.
         if !is_drone
-            && heard_count < SUFFICIENT_DRONE_COUNT
+            && (heard_count < SUFFICIENT_DRONE_COUNT
+                || 2 * heard_count <= relevant.len() && context.load.spare_member_count > 0)
             && crews.len() <= 2 * SPARSE_NEIGHBOUR_COUNT
         {
             relevant.extend(crews);
@@ -498,6 +525,13 @@ fn is_calm(context: &Context) -> bool {
     context.load.congestion < DISTURBED_CONGESTION
         && context.peers.frame_loss <= Some(MAX_REPLACEMENT_LOSS)
         && context.now_ms - context.joined_ms >= JOIN_MS
+}
+
+/// Returns whether a missing run says something of the plan, and not of the channel.
+pub fn is_undisturbed(context: &Context) -> bool {
+    is_calm(context)
+        && !context.is_congested()
+        && context.now_ms - context.load.disturbed_ms >= LIVE_MS
 }
 
 /// Returns whether each neighbour sends several frames a second, which do not wait for the air.

@@ -268,7 +268,7 @@ impl Transmitter {
             .min();
         // Where each frame waits for the air, a batch would end after one or two, and parity for so
         // few frames is as long as they are.
-        let extension_ms = PARITY_DELAY_COUNT * context.peers.delay_ms;
+        let extension_ms = PARITY_DELAY_COUNT * context.get_queue_delay_ms();
         let is_parity_first = parity
             .is_some_and(|(_, deadline_ms, ..)| context.now_ms >= deadline_ms + extension_ms)
             && context
@@ -480,7 +480,7 @@ impl Transmitter {
             let turn_ms = (1000.0 * cost / load.get_member_rate(PACING_SHARE)) as Ms;
             turn_ms
                 .max(INDEPENDENT_INTERVAL_MS)
-                .max(context.peers.delay_ms)
+                .max(context.get_queue_delay_ms())
         } else if context.peers.get_unsensed_loss() < CODED_LOSS {
             MIN_FRAME_INTERVAL_MS
         } else {
@@ -517,7 +517,7 @@ fn get_digest_interval_ms(context: &Context) -> Ms {
     context
         .load
         .get_digest_interval_ms(context.peers.count_heard(context.now_ms, ROUND_MS))
-        + DIGEST_DELAY_COUNT * context.peers.delay_ms
+        + DIGEST_DELAY_COUNT * context.get_queue_delay_ms()
 }
 
 fn make_parity(

@@ -1,0 +1,116 @@
+//! Delivery in small fleets whose links are few or slow.
+
+use firemesh_types::{FeedEvent, UnitKind};
+
+use crate::mesh::{Mesh, Node};
+use crate::radio::RadioKind;
+
+/// Its two middle units are crews.
+const MIXED_KINDS: &str = "dcdcdccdcdcd";
+const SLOT_MS: i64 = 500;
+const DEADLINE_MS: i64 = 3000;
+
+/// Each letter of `kinds` is a drone or a crew.
+fn start_mesh(kinds: &str, frame_loss: f64, seed: u8) -> Mesh {
+    let to_kind = |letter| match letter {
+        'd' => UnitKind::Drone,
+        _ => UnitKind::Crew,
+    };
+    let kinds = Vec::from_iter(kinds.chars().map(to_kind));
+    let mut mesh = Mesh::start_units(&kinds, RadioKind::Udp, seed);
+    mesh.frame_loss = frame_loss;
+    mesh.run_for(8);
+    mesh
+}
+
+/// Leaves the link between the two middle units as the only one between the halves of the fleet.
+fn divide_mesh(mesh: &mut Mesh) {
+    let half = mesh.nodes.len() / 2;
+    (mesh.nodes[half..].iter_mut()).for_each(|node| node.partition = 1);
+    mesh.links.push([half - 1, half]);
+}
+
+/// Leaves each node the links to the previous and the next, and lets the plans follow.
+fn form_chain(mesh: &mut Mesh) {
+    for (index, node) in mesh.nodes.iter_mut().enumerate() {
+        node.partition = index as u8;
+        mesh.links.push([index, index + 1]);
+    }
+    mesh.run_for(10);
+}
+
+/// Checks once a second for how long any node has lacked an update.
+#[track_caller]
+fn assert_on_time(mesh: &mut Mesh, duration_s: u64) {
+    let measure_wait_ms = |_| {
+        mesh.run_for(1);
+        let entries = (mesh.nodes.iter())
+            .flat_map(|node| (0..mesh.nodes.len()).map(|index| node.get_entry(index).unwrap()));
+        let oldest_slot = entries.map(|entry| entry.sequence).min().unwrap();
+        mesh.get_unix_ms() - (oldest_slot as i64 + 1) * SLOT_MS
+    };
+    let waits_ms = Vec::from_iter((0..duration_s).map(measure_wait_ms));
+    assert!(
+        waits_ms.iter().all(|wait_ms| *wait_ms <= DEADLINE_MS),
+        "an update is late: {waits_ms:?}"
+    );
+}
+
+#[test]
+fn two_groups_that_one_link_between_crews_joins_keep_the_deadline() {
+    for (kinds, seed) in [
+        (MIXED_KINDS, 10),
+        ("cccccccccccc", 11),
+        ("ddddddccdccccc", 12),
+    ] {
+        for frame_loss in [0.0, 0.4] {
+            let mut mesh = start_mesh(kinds, frame_loss, seed);
+            divide_mesh(&mut mesh);
+            assert_on_time(&mut mesh, 25);
+        }
+    }
+}
+
+#[test]
+fn a_revocation_crosses_one_link_between_crews() {
+    let mut mesh = start_mesh(MIXED_KINDS, 0.4, 13);
+    divide_mesh(&mut mesh);
+    mesh.run_for(4);
+    let records = mesh.revoke_unit(0);
+    mesh.submit_records(1, &records);
+    let has_revocation =
+        |node: &Node| node.has_event(|event| matches!(event, FeedEvent::KeyRevoked(_)));
+    assert!(mesh.run_until(10, |nodes| nodes[1..].iter().all(has_revocation)));
+}
+
+/// Known issue "One link between two groups".
+#[test]
+#[should_panic(expected = "an update is late")]
+fn two_groups_without_spare_airtime_keep_the_deadline() {
+    let mut mesh = start_mesh(MIXED_KINDS, 0.0, 14);
+    mesh.bitrate_bps = 1_000_000;
+    (0..MIXED_KINDS.len()).for_each(|index| mesh.start_node(index));
+    mesh.run_for(15);
+    divide_mesh(&mut mesh);
+    assert_on_time(&mut mesh, 25);
+}
+
+#[test]
+fn a_chain_on_a_radio_with_latency_keeps_the_deadline() {
+    for seed in 10..13 {
+        let mut mesh = start_mesh("ccccc", 0.4, seed);
+        (mesh.latency_ms, mesh.max_delay_ms) = (20, 30);
+        form_chain(&mut mesh);
+        assert_on_time(&mut mesh, 30);
+    }
+}
+
+/// Known issue "Long chains".
+#[test]
+#[should_panic(expected = "an update is late")]
+fn a_chain_of_20_crews_keeps_the_deadline() {
+    let mut mesh = start_mesh(&"c".repeat(20), 0.4, 15);
+    form_chain(&mut mesh);
+    mesh.run_for(20);
+    assert_on_time(&mut mesh, 40);
+}
