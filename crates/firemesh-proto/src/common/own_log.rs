@@ -24,6 +24,8 @@ pub struct OwnLog {
     report: Report,
     /// Serves while the fix of `report` lies after the slot.
     previous_report: Report,
+    /// The last that the receiver gave, also before the clock was set or in an ignored epoch.
+    last_read_fix: Option<Fix>,
     /// How late the last epoch arrived, up to `JUMP_LIMIT_MICROS`.
     delay_ms: i64,
     last_epoch_ms: UnixMs,
@@ -46,6 +48,7 @@ impl OwnLog {
             identity,
             report: Report::default(),
             previous_report: Report::default(),
+            last_read_fix: None,
             delay_ms: 0,
             last_epoch_ms: 0,
             epoch_interval_ms: 0,
@@ -138,6 +141,12 @@ impl OwnLog {
         (self.signed.as_ref()).is_some_and(|bundle| bundle.runs()[0].head().hash() == hash)
     }
 
+    /// Takes every epoch, even one that arrives before the clock is set.
+    pub(super) fn store_fix(&mut self, epoch: &GnssEpoch) {
+        let fix = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix));
+        self.last_read_fix = fix.or(self.last_read_fix);
+    }
+
     /// Takes an epoch that arrived at `now_ms`. One from the future would understate ages, and is
     /// ignored. One that is very late counts only if it is the newest.
     pub(super) fn observe_epoch(&mut self, now_ms: UnixMs, epoch: &GnssEpoch) {
@@ -161,7 +170,9 @@ impl OwnLog {
         self.last_epoch_ms = epoch.time_ms;
         let fix = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix));
         self.report = Report {
-            fix: fix.or(self.report.fix),
+            fix: (fix.or(self.report.fix)).or(self
+                .last_read_fix
+                .filter(|last| last.time_ms <= epoch.time_ms)),
             has_fix: fix.is_some(),
         };
     }

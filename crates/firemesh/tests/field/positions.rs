@@ -11,7 +11,7 @@ use firemesh_node::clock::read_wall_clock_ms;
 
 use crate::clients::{CotClient, TrafficListener};
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
-use crate::receiver::{Receiver, format_epoch, sleep_until_next_epoch};
+use crate::receiver::{Receiver, format_epoch, format_sentence, sleep_until_next_epoch};
 use crate::samples::read_sample;
 
 /// Alpha has a silent receiver, for the test to drive. Bravo observes it.
@@ -276,6 +276,26 @@ fn status_names_the_position_source_and_follows_its_state() {
     wait_for_state("no_fix");
     receiver.set_script(|_| String::new());
     wait_for_state("no_data");
+}
+
+#[test]
+fn single_fix_after_a_start_is_the_last_position() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_silent());
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    receiver.wait_for_connection();
+    let mut has_fix = true;
+    receiver.set_script(move |time_ms| {
+        let epoch = format_epoch(time_ms, 6.0);
+        if std::mem::take(&mut has_fix) {
+            return epoch;
+        }
+        let bodies = epoch.lines().map(|line| &line[1..line.len() - 3]);
+        let bodies = bodies.map(|body| body.replace(",W,1,", ",W,0,").replace(",A,", ",V,"));
+        bodies.map(|body| format_sentence(&body)).collect()
+    });
+    let unit = alpha.wait_for_unit("Alpha", STARTUP_TIMEOUT, |_| true);
+    assert_eq!(unit.condition, Condition::NoFix);
+    assert!((unit.latitude_deg - 44.1).abs() < 1e-5, "{unit:?}");
 }
 
 /// Requires that Alpha stays live on its own node for three periods of `script`, which are 5 s at

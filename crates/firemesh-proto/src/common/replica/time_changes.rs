@@ -191,6 +191,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         epoch: &GnssEpoch,
         outputs: &mut Vec<Output>,
     ) {
+        self.own_log.store_fix(epoch);
         let (time_base, previous_base) = (self.clock.get_time_base(), self.get_time_base(now));
         let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
         (self.clock).observe_epoch(read_at, epoch.time_ms, self.mesh_clock.get_live_time_base());
