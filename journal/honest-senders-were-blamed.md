@@ -17,3 +17,4 @@ The rule is now that a node sends only the bytes that it has checked, and blames
 
 Item ids and fragment checksums have 31 free bits. An insider that finds a triple collision, and whose victim loses the right frames, can make one sender's fragments of two valid proofs, or its
 parity, combine into invalid data. Longer ids would cost airtime in every digest. Without blame for such data, invalid signatures would have no limit.
+`parity_yields_only_items_that_its_sender_combined` is the expected failure. Its items are junk, for which 2^24 hashes sufficed. A salt of the listener's does not help, because the ids are on the wire.

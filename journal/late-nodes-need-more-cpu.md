@@ -10,6 +10,7 @@
 - Lateness leaves gaps, and the fork search then decodes stored bundles for every notice of tips. That was about 8% of the machine in one profile.
 
 **Tried.** [One load at the start](certificates-before-the-first-fix.md) is gone, which did not end it. Three fixes per signature [save a third of the signatures](slack-for-the-deadline.md),
-and have not been run as real processes. Neither kind of added work has been bounded.
+and have not been run as real processes. A notice of tips now decodes each stored bundle once at most, and stops at the first run that has the update.
+The saving has not been measured, and the other kind of added work has no bound.
 
 **Test.** None in CI, because it needs the whole machine. A real unit has a processor of its own.

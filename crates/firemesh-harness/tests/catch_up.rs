@@ -4,6 +4,7 @@
 
 mod support;
 
+use firemesh_check::{Clause, Promise};
 use support::simulate_text;
 
 /// Asserts that no promise but the deadline is broken.
@@ -18,6 +19,20 @@ fn assert_safety(script: &str) {
         {script}"#
     ));
     assert!(report.passed, "{}", report.format_verdict());
+}
+
+/// Runs the seeds from 1 to `seed_count` in parallel. The checker needs rayon's pool for itself.
+fn assert_safety_of_seeds(seed_count: usize, script: &str) {
+    const THREAD_COUNT: usize = 8;
+    std::thread::scope(|scope| {
+        for first_seed in 1..=THREAD_COUNT {
+            scope.spawn(move || {
+                for seed in (first_seed..=seed_count).step_by(THREAD_COUNT) {
+                    assert_safety(&format!("seed = {seed}{script}"));
+                }
+            });
+        }
+    });
 }
 
 #[test]
@@ -128,18 +143,54 @@ const SLOW_CHAIN: &str = r#"
             { at_s = 23, action = "kill", group = "post", duration_s = 1, disk = "intact" },
         ]"#;
 
-/// Known issue "An older position after a restart". In this seed no neighbour has the newer head.
 #[test]
-#[should_panic(expected = "before its restart")]
 fn an_objector_is_not_overruled_while_congestion_prevents_requests() {
     assert_safety(&format!("seed = 128{SLOW_CHAIN}"));
 }
 
-/// Known issue "An older position after a restart" in README.md. About one seed in twenty shows it.
+#[test]
+fn neighbours_that_all_lack_a_head_do_not_confirm_an_older_one() {
+    assert_safety_of_seeds(200, SLOW_CHAIN);
+}
+
+/// Returns `SLOW_CHAIN` with other numbers of crews, of those that restart together, and of bits a second.
+fn format_chain(crew_count: usize, restart_count: usize, bitrate_bps: usize) -> String {
+    SLOW_CHAIN
+        .replace("count = 4", &format!("count = {}", restart_count.min(4)))
+        .replace("count = 6", &format!("count = {restart_count}"))
+        .replace("count = 26", &format!("count = {crew_count}"))
+        .replace("19500", &(780 * (crew_count - 1)).to_string())
+        .replace("500000", &bitrate_bps.to_string())
+}
+
+/// The partition heals while the restarted nodes still wait, so that few units remain silent.
+#[test]
+fn a_short_slow_chain_confirms_no_older_head_at_a_heal() {
+    let script = format_chain(14, 4, 250_000);
+    assert_safety_of_seeds(60, &script);
+}
+
+/// Known issue "An older position after a restart". About one seed in fifty shows it.
 #[test]
 #[should_panic(expected = "before its restart")]
-fn neighbours_that_all_lack_a_head_do_not_confirm_an_older_one() {
-    for seed in 1..=200 {
-        assert_safety(&format!("seed = {seed}{SLOW_CHAIN}"));
+fn an_overloaded_chain_with_few_silent_units_confirms_no_older_head() {
+    let script = format_chain(9, 3, 150_000);
+    for seed in 1..=1000 {
+        assert_safety(&format!("seed = {seed}{script}"));
     }
+}
+
+/// Known issue "Flagged last positions on a deep mesh".
+#[test]
+#[should_panic(expected = "a silent unit is confirmed late")]
+fn a_restarted_node_on_a_long_chain_confirms_silent_units_in_time() {
+    let script = format_chain(14, 4, 2_500_000);
+    let report = simulate_text(&format!(
+        "name = 'test'\nduration_s = 64\nwarmup_s = 4{script}"
+    ));
+    let violations = &report.promises[&Promise::Delivery].violations_by_clause;
+    assert!(
+        !violations.contains_key(&Clause::SilentUnitNotShown),
+        "a silent unit is confirmed late"
+    );
 }

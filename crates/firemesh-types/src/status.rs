@@ -60,6 +60,10 @@ pub struct ProtocolStatus {
     /// The alerts report it too.
     #[serde(skip)]
     pub no_time_ages_ms: BTreeMap<UnitId, u64>,
+    /// True while the node has a last position from before its boot that it does not show yet, not
+    /// even flagged. The alerts report it too.
+    #[serde(skip)]
+    pub has_withheld_position: bool,
     /// Received frames that were dropped, by reason.
     pub dropped_frames: BTreeMap<String, u64>,
 }

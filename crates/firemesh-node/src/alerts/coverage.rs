@@ -27,6 +27,8 @@ pub(super) struct Coverage {
     superseded_start_ms: Option<u64>,
     /// A neighbour has had a newer perimeter for `PERIMETER_TRANSFER_MS`.
     pub is_perimeter_overdue: bool,
+    /// The protocol has a last position that is not yet among the units. Set it before `update`.
+    pub has_withheld_position: bool,
     pub never_heard_count: usize,
     pub incomplete_reason: Option<IncompleteReason>,
 }
@@ -39,6 +41,7 @@ impl Coverage {
             contact_start_ms: None,
             superseded_start_ms: None,
             is_perimeter_overdue: false,
+            has_withheld_position: false,
             never_heard_count: 0,
             incomplete_reason: None,
         }
@@ -75,7 +78,7 @@ impl Coverage {
         self.incomplete_reason = match self.contact_start_ms {
             _ if time.gnss_ms.is_none() => Some(IncompleteReason::NoTime),
             None => Some(IncompleteReason::NoContact),
-            _ if is_superseded => Some(IncompleteReason::CatchingUp),
+            _ if is_superseded || self.has_withheld_position => Some(IncompleteReason::CatchingUp),
             // A stored perimeter may be superseded, until a neighbour announces its own.
             Some(start_ms) => (time.monotonic_ms < start_ms + CATCH_UP_MS
                 && !(perimeter.held > 0
@@ -134,6 +137,29 @@ mod tests {
             assert_eq!(
                 coverage.incomplete_reason.is_none(),
                 is_complete,
+                "at {time_ms} ms"
+            );
+        }
+    }
+
+    #[test]
+    fn no_all_clear_is_given_while_a_position_is_withheld() {
+        let mut coverage = Coverage::new(UnitId(0), 500);
+        for (time_ms, is_withheld) in [(0, true), (2 * CATCH_UP_MS, true), (3 * CATCH_UP_MS, false)]
+        {
+            let time = PassTime {
+                monotonic_ms: time_ms,
+                gnss_ms: Some(time_ms as i64),
+            };
+            let perimeter = PerimeterVersions {
+                held: 1,
+                announced: Some(1),
+            };
+            coverage.has_withheld_position = is_withheld;
+            coverage.update(&[create_live_unit(UnitId(1), time_ms)], perimeter, time);
+            assert_eq!(
+                coverage.incomplete_reason.is_some(),
+                is_withheld,
                 "at {time_ms} ms"
             );
         }

@@ -144,6 +144,7 @@ impl EvaluatorState {
         self.refresh_perimeter(node);
         self.units.clear();
         let time = node.read_state(|state| {
+            self.coverage.has_withheld_position = state.status.has_withheld_position;
             let units = state.units.iter().flatten().map(|unit| MonitoredUnit {
                 unit: unit.profile.unit,
                 kind: unit.profile.kind,

@@ -834,6 +834,7 @@ impl Protocol for RotatingNode {
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
             no_time_ages_ms: self.fork_search.no_time_notices.list_ages_ms(context),
+            has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),
             ..context.replica.get_status(now)
         }
     }

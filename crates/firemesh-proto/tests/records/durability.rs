@@ -169,3 +169,22 @@ fn restarted_node_shows_a_key_as_replaced_only_from_its_scheduled_time() {
         assert!(mesh.run_until(12, is_replaced), "has_gnss: {has_gnss}");
     }
 }
+
+#[test]
+fn restarted_node_reports_withheld_positions_until_it_shows_them() {
+    let (mut mesh, observer, silent) = (Mesh::start(9), 8, 0..5);
+    mesh.kill_node(observer);
+    mesh.run_for(2);
+    silent.clone().for_each(|index| mesh.kill_node(index));
+    mesh.run_for(8);
+    mesh.start_node(observer);
+    mesh.run_for(8);
+    let is_complete =
+        |mesh: &Mesh| (silent.clone()).all(|index| mesh.nodes[observer].get_entry(index).is_some());
+    assert!(!is_complete(&mesh));
+    for _ in 0..1600 {
+        assert!(is_complete(&mesh) || mesh.get_status(observer).has_withheld_position);
+        mesh.run_step();
+    }
+    assert!(is_complete(&mesh) && !mesh.get_status(observer).has_withheld_position);
+}

@@ -334,3 +334,17 @@ fn fork_is_marked_when_one_branch_is_only_a_fetched_head() {
         );
     }
 }
+
+#[test]
+fn fork_is_marked_when_one_branch_was_only_overheard_on_a_one_way_link() {
+    let (mut mesh, witness, witness_partition) = (Mesh::start(5), 1..2, 2);
+    set_partition(&mut mesh, witness, witness_partition);
+    mesh.run_for(3);
+    let clone_index = add_clone(&mut mesh, FORKED_INDEX);
+    mesh.start_node(clone_index);
+    run_one_way(&mut mesh, [CLONE_PARTITION, witness_partition], 16);
+    mesh.kill_node(clone_index);
+    // A run that is still live at the heal would be published as evidence.
+    mesh.run_for(3);
+    assert_marked_after_heal(&mut mesh, 0..5);
+}

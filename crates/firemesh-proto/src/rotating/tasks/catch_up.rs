@@ -25,6 +25,10 @@ use crate::{Output, StateFile};
 
 /// Fewer silent units than this have more likely been switched off.
 const MIN_CUT_OFF_COUNT: usize = 5;
+/// Over more hops, a newer head can take longer than `MAX_CATCH_UP_MS` to arrive.
+const MAX_PROMPT_HOP_COUNT: Ms = MAX_CATCH_UP_MS / OBJECTION_MS;
+/// The same on a slow channel, where one hop can stall for seconds.
+const MAX_SLOW_PROMPT_HOP_COUNT: Ms = 2;
 
 pub struct CatchUp {
     /// The file of the last boot, until GNSS or a neighbour has given the time.
@@ -53,8 +57,15 @@ pub struct CatchUp {
     /// The sum of the silent heads' slots, and when it last changed or the channel was congested.
     silent_slot_sum: Slot,
     unstable_ms: Ms,
+    /// When that sum last changed.
+    changed_ms: Ms,
+    /// The highest result of `compute_transit_ms` since heads have been held back. Units return before
+    /// the heads that they hold have arrived.
+    transit_ms: Ms,
     /// The first and the last time at which most senders did not agree, since they last did for long enough.
     disagreement_ms: Option<[Ms; 2]>,
+    /// The held-back heads that arrived until then are shown flagged.
+    flagged_ms: Ms,
     /// When `is_informed` was last true.
     informed_ms: Ms,
     /// When the current contact began, and when a digest or another unit's new head last renewed it.
@@ -82,7 +93,10 @@ impl CatchUp {
             comparisons: BTreeMap::new(),
             silent_slot_sum: 0,
             unstable_ms: NEVER,
+            changed_ms: NEVER,
+            transit_ms: 0,
             disagreement_ms: None,
+            flagged_ms: NEVER,
             informed_ms: NEVER,
             contact_start_ms: NEVER,
             contact_ms: NEVER,
@@ -209,6 +223,7 @@ impl CatchUp {
             self.release_heads(context, surveyor);
         } else {
             (self.unstable_ms, self.disagreement_ms) = (now_ms, None);
+            (self.changed_ms, self.transit_ms) = (now_ms, 0);
         }
         // The file of the last boot stays until its heads are verified.
         if uptime_ms >= CATCH_UP_MS
@@ -218,6 +233,14 @@ impl CatchUp {
             self.stored_ms = context.now_ms;
             self.store_silent_heads(context);
         }
+    }
+
+    /// Returns whether a head from before the boot is shown neither confirmed nor flagged.
+    pub fn has_withheld_head(&self, context: &Context) -> bool {
+        self.held_back.values().any(|(bundle, _, arrival_ms)| {
+            *arrival_ms > self.flagged_ms
+                && context.get_slot_age_ms(bundle.slot()) + FRAME_AGE_MS >= context.get_uptime_ms()
+        })
     }
 
     fn has_contact(&self, now_ms: Ms) -> bool {
@@ -270,6 +293,7 @@ impl CatchUp {
             let is_overdue =
                 uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_OBJECTION_MS;
             if is_overdue || !has_contact && is_confirmed(*arrival_ms) {
+                self.flagged_ms = self.flagged_ms.max(*arrival_ms);
                 (context.replica).restore_run(
                     context.time,
                     bundle,
@@ -278,7 +302,11 @@ impl CatchUp {
                 );
             }
         }
-        if !has_contact {
+        let quiet_ms = now_ms - (self.changed_ms.max(self.objection_ms)).max(self.contact_start_ms);
+        if uptime_ms >= CATCH_UP_MS {
+            self.transit_ms = self.transit_ms.max(compute_transit_ms(context));
+        }
+        if !has_contact || quiet_ms < self.transit_ms {
             return;
         }
         let confirmed = self.held_back.extract_if(.., |_, (.., arrival_ms)| {
@@ -311,11 +339,12 @@ impl CatchUp {
                 || !context.radio.is_overrun(now_ms)
                     && directory.iter_current().any(is_late_neighbour)
         };
-        if std::mem::replace(&mut self.silent_slot_sum, sum) != sum
-            || context.is_congested()
-            || agreeing_count == 0 && is_overloaded()
-        {
+        let has_changed = std::mem::replace(&mut self.silent_slot_sum, sum) != sum;
+        if has_changed || context.is_congested() || agreeing_count == 0 && is_overloaded() {
             self.unstable_ms = now_ms;
+        }
+        if has_changed {
+            self.changed_ms = now_ms;
         }
         self.has_lasting_agreement(now_ms) || now_ms - self.unstable_ms >= MAX_OBJECTION_MS
     }
@@ -410,6 +439,35 @@ fn may_be_reconnecting(context: &Context, surveyor: &Surveyor) -> bool {
     !context.radio.is_overrun(context.now_ms) && silent().any(|head| is_overheard(head.key.unit))
         || silent_count >= MIN_CUT_OFF_COUNT
             && 3 * silent_count > context.ledger.iter_heads().count()
+}
+
+/// Returns how long a newer head may need to come from the farthest unit, at `OBJECTION_MS` for each hop.
+/// Until then the neighbours' agreement says nothing of what that unit holds. Returns 0 if the fixed
+/// timeouts cover that: few hops, or live runs of nearly all units.
+fn compute_transit_ms(context: &Context) -> Ms {
+    let (topology, directory) = (&context.planner.topology, &context.replica.directory);
+    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+    let is_silent = |unit: &UnitId| context.ledger.get_head_slot(*unit, directory) < cutoff;
+    let range_m = match topology.drones.is_disjoint(&topology.known) {
+        true => topology.ranges_m[0],
+        false => topology.ranges_m.into_iter().fold(0.0, f32::max),
+    };
+    // A node without a position measures from a live unit.
+    let own_index = Some(context.get_own_unit().to_index());
+    let origin = (own_index.filter(|index| topology.known.contains(*index)))
+        .or(topology.candidates.minimum());
+    let distances_m = (topology.known.ones()).filter_map(|to| topology.get_distance_m(origin?, to));
+    let hop_count = ((distances_m.fold(0.0, f32::max) / range_m).ceil() as Ms)
+        .min(directory.iter_current().count() as Ms - 1);
+    let is_deep = match context.load.is_slow() {
+        true => hop_count > MAX_SLOW_PROMPT_HOP_COUNT,
+        false => hop_count > MAX_PROMPT_HOP_COUNT,
+    };
+    let is_cut_off = || directory.iter_current().filter(is_silent).count() >= MIN_CUT_OFF_COUNT;
+    match range_m > 0.0 && is_deep && is_cut_off() {
+        true => MAX_CATCH_UP_MS.max(hop_count * OBJECTION_MS),
+        false => 0,
+    }
 }
 
 fn to_own_item(bytes: Arc<[u8]>) -> Received {
