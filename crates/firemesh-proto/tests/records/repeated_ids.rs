@@ -71,11 +71,12 @@ fn every_node_reports_the_conflict_and_other_units_are_then_on_time() {
 #[test]
 #[should_panic(expected = "an update is late")]
 fn other_units_are_on_time_as_soon_as_the_groups_meet() {
-    let mut mesh = join_groups(3);
+    let mut mesh = join_groups(6);
     mesh.frame_loss = 0.4;
     mesh.run_for(3);
+    let delays_ms = [(); 3].map(|()| measure_max_delay_ms(&mut mesh));
     assert!(
-        measure_max_delay_ms(&mut mesh) <= DEADLINE_MS,
+        delays_ms.iter().all(|delay_ms| *delay_ms <= DEADLINE_MS),
         "an update is late"
     );
 }
