@@ -15,7 +15,7 @@ step back, and the moved entries. A boot compares its own time with it.
 | That before the last step back | The shift is undone, if the kernel has not restarted. |
 | Ahead, after a power cycle | A later correction shifts the stored heads like [fetched ones](fetched-head-was-not-shifted.md), unless it returns to the stored time. |
 
-**Cost.** One write of `heads` after each start and every 10 minutes. Errors under 1.9 s, plus 100 ppm of the outage, are not seen. Two cases that read right now read too old, until a
+**Cost.** One write of `heads` when a time begins, after each start and every 10 minutes. Errors under 1.9 s, plus 100 ppm of the outage, are not seen. Two cases that read right now read too old, until a
 neighbour sends the update: a system clock that is set forward during a power cycle, and a start under a time that is ahead without a clock battery.
 
 **Open.** After a power cycle these two histories give the node the same disk, receiver and system clock, and it takes the first, whose ages are higher:

@@ -270,3 +270,27 @@ fn marked_segment_supplies_no_head() {
     check_ages(&mut mesh, 20, 0, &[1, 2, 3]);
     assert_eq!(mesh.nodes[0].entries[&2].hash, hash);
 }
+
+#[test]
+fn time_is_stored_with_its_first_updates() {
+    for has_run_before in [false, true] {
+        let mut mesh = Mesh::new(&[Crew; 5], 500);
+        if has_run_before {
+            mesh = start_mesh(0, 0);
+            stop_nodes(&mut mesh, 5, false);
+        }
+        mesh.nodes[0].picture_file.get_or_insert_default();
+        set_errors(&mut mesh, 20_000);
+        (mesh.nodes.iter_mut()).for_each(|node| node.wall_clock_error_ms = 20_000);
+        (0..3).for_each(|index| mesh.start_node(index));
+        mesh.run_for(5);
+        mesh.assert_live(&[0, 1], 3000);
+        stop_nodes(&mut mesh, 30, false);
+        set_errors(&mut mesh, 0);
+        mesh.start_node(0);
+        check_ages(&mut mesh, 20, 0, &[1, 2]);
+        if has_run_before {
+            check_later_node(&mut mesh, &[3]);
+        }
+    }
+}

@@ -78,14 +78,19 @@ impl<Chains: ChainStore> Replica<Chains> {
             .map_or(Slot::MAX, |(slot, _)| slot)
     }
 
-    /// `fetched_slot` is the first of the heads that neighbours have sent under the present time.
-    /// Returns `None` while the previous record must stay.
-    pub fn build_time_record(&self, now: Monotonic, fetched_slot: Slot) -> Option<TimeRecord> {
+    /// `find_fetched_slot` returns the first of the heads that neighbours have sent under the present
+    /// time. Returns `None` while the previous record must stay.
+    pub fn build_time_record(
+        &self,
+        now: Monotonic,
+        find_fetched_slot: impl FnOnce() -> Slot,
+    ) -> Option<TimeRecord> {
+        let host_clock = self.stored_time.host_clock?;
         let base = (self.clock.get_time_base())
             .filter(|_| !self.has_unconfirmed_step() && !self.stored_time.is_pending())?;
-        let unverified_slot = self.get_unverified_slot(now).min(fetched_slot);
+        let unverified_slot = self.get_unverified_slot(now).min(find_fetched_slot());
         Some(TimeRecord {
-            host_clock: self.stored_time.host_clock?,
+            host_clock,
             base,
             time_ms: base.to_unix_ms(now),
             start_slot: self.time_start_slot,

@@ -33,8 +33,9 @@ const MAX_SLOW_PROMPT_HOP_COUNT: Ms = 2;
 pub struct CatchUp {
     /// The file of the last boot, until GNSS or a neighbour has given the time.
     heads_file: Vec<u8>,
-    /// The record in the file, as last stored.
+    /// The two parts of the file, as last stored.
     time_record: Option<TimeRecord>,
+    stored_heads: Vec<u8>,
     has_read_history: bool,
     has_marked_history: bool,
     /// The heads of the last confirmed step as they were before it, until it is undone.
@@ -81,6 +82,7 @@ impl CatchUp {
         Self {
             heads_file: heads_file.to_vec(),
             time_record,
+            stored_heads: heads_file.to_vec(),
             has_read_history: false,
             has_marked_history: false,
             withheld_heads: BTreeSet::new(),
@@ -232,6 +234,8 @@ impl CatchUp {
         {
             self.stored_ms = context.now_ms;
             self.store_silent_heads(context);
+        } else if self.has_later_time(context) && self.update_time_record(context) {
+            self.store_file(context);
         }
     }
 
@@ -377,6 +381,26 @@ impl CatchUp {
             && (self.has_read_history || stored_time.get_shift().is_none())
     }
 
+    /// Returns whether a time has begun that leaves the stored heads as they are. Its record cannot
+    /// wait, because its updates reach the picture file at once.
+    fn has_later_time(&self, context: &Context) -> bool {
+        let replica = &context.replica;
+        self.time_record.as_ref().is_none_or(|record| {
+            !replica.stored_time.is_pending()
+                && record.start_slot < replica.get_time_start_slot()
+                && record
+                    .last_step
+                    .is_none_or(|step| replica.get_correction_slot() == Some(step.correction_slot))
+        })
+    }
+
+    fn store_file(&self, context: &mut Context) {
+        let mut bytes = (self.time_record.as_ref()).map_or(Vec::new(), TimeRecord::encode);
+        bytes.extend(&self.stored_heads);
+        let file = StateFile::Heads;
+        context.outputs.push(Output::Store { file, bytes });
+    }
+
     /// Returns whether `time_record` has changed.
     fn update_time_record(&mut self, context: &mut Context) -> bool {
         let replica = &context.replica;
@@ -394,10 +418,11 @@ impl CatchUp {
         }
         let fetched = (context.ledger.iter_heads())
             .filter(|head| head.received_slot >= replica.get_time_start_slot());
-        let fetched_slot = fetched.map(|head| head.slot).min().unwrap_or(Slot::MAX);
-        let record = (replica.build_time_record(context.time.now, fetched_slot)).filter(|record| {
-            (self.time_record.as_ref()).is_none_or(|stored| !stored.is_equivalent(record))
-        });
+        let find_fetched_slot = || fetched.map(|head| head.slot).min().unwrap_or(Slot::MAX);
+        let record =
+            (replica.build_time_record(context.time.now, find_fetched_slot)).filter(|record| {
+                (self.time_record.as_ref()).is_none_or(|stored| !stored.is_equivalent(record))
+            });
         record
             .map(|record| self.time_record = Some(record))
             .is_some()
@@ -417,14 +442,13 @@ impl CatchUp {
             || has_new_record
             || !items.keys().eq(&self.stored_ids)
         {
-            let mut bytes = (self.time_record.as_ref()).map_or(Vec::new(), TimeRecord::encode);
-            bytes.extend(archive::FILE_HEADER);
+            let mut bytes = archive::FILE_HEADER.to_vec();
             items
                 .values()
                 .for_each(|item| archive::append_entry(&mut bytes, &item[1..]));
             self.stored_ids = items.into_keys().collect();
-            let file = StateFile::Heads;
-            context.outputs.push(Output::Store { file, bytes });
+            self.stored_heads = bytes;
+            self.store_file(context);
         }
     }
 }
