@@ -121,6 +121,11 @@ impl NodeClock {
         })
     }
 
+    /// Returns whether a peer has shared the time since the last step.
+    pub fn has_agreement(&self) -> bool {
+        self.agreed_at.is_some()
+    }
+
     /// Returns whether a peer has shared the time since the last step, and no majority contradicts it.
     /// The first peer may have the same fault, so without the wall clock the others get time to vote.
     pub fn is_confirmed(&self) -> bool {

@@ -39,6 +39,8 @@ pub struct TimeRecord {
     pub start_slot: Slot,
     /// Heads from this slot to `start_slot` may be of this time or of an earlier one.
     pub unverified_slot: Slot,
+    /// If time returns by this much, those heads are of the earlier time.
+    pub unverified_lead_micros: Option<i64>,
     pub last_step: Option<TimeStep>,
     /// By unit: the shifted slot of each entry that the picture file holds at its signed one.
     pub moved_entries: Vec<(UnitId, UpdateHash, Slot)>,
@@ -112,6 +114,7 @@ mod tests {
             time_ms: 9,
             start_slot: 5,
             unverified_slot: 4,
+            unverified_lead_micros: None,
             last_step: None,
             moved_entries: vec![(UnitId(3), [2; 16], 6)],
         };

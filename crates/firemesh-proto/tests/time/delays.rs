@@ -193,3 +193,18 @@ fn followers_do_not_keep_the_error_of_a_unit_that_has_left() {
     mesh.run_for(15);
     assert!((1..5).all(|index| mesh.get_clock_error_ms(index) == 0));
 }
+
+#[test]
+fn node_with_a_silent_receiver_does_not_keep_its_first_neighbours_lead() {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 5], 500);
+    mesh.start_node(0);
+    mesh.run_for(6);
+    (mesh.nodes[0].has_gnss, mesh.nodes[1].receiver_error_ms) = (false, 1200);
+    mesh.start_node(1);
+    mesh.run_for(8);
+    assert!(mesh.get_clock_error_ms(0) > 1000);
+    mesh.kill_node(1);
+    (2..5).for_each(|index| mesh.start_node(index));
+    mesh.run_for(15);
+    assert_eq!(mesh.get_clock_error_ms(0), 0);
+}

@@ -294,3 +294,58 @@ fn time_is_stored_with_its_first_updates() {
         }
     }
 }
+
+#[test]
+fn power_cycles_around_a_time_that_was_ahead_leave_the_stored_ages_true() {
+    for errors_ms in [&[18_000][..], &[18_000, 18_000]] {
+        for is_corrected_in_boot in [false, true] {
+            let mut mesh = start_mesh(0, 0);
+            for &error_ms in errors_ms {
+                stop_nodes(&mut mesh, 10, true);
+                set_errors(&mut mesh, error_ms);
+                mesh.start_node(0);
+                mesh.run_for(15);
+            }
+            set_errors(&mut mesh, 0);
+            if !is_corrected_in_boot {
+                stop_nodes(&mut mesh, 10, true);
+                mesh.start_node(0);
+            }
+            mesh.run_for(15);
+            check_ages(&mut mesh, 1, 0, &[1, 2, 3]);
+            check_later_node(&mut mesh, &[1, 2, 3]);
+        }
+    }
+}
+
+/// Node 2 holds an update of unit 3 from before the first start of the nodes that boot behind.
+#[test]
+fn last_position_outlasts_a_boot_that_was_behind_and_a_power_cycle() {
+    for holder_count in [1, 2] {
+        let mut mesh = Mesh::new(&[Crew; 4], 500);
+        (mesh.nodes.iter_mut()).for_each(|node| node.picture_file = Some(BTreeMap::new()));
+        (2..4).for_each(|index| mesh.start_node(index));
+        mesh.run_for(12);
+        mesh.kill_node(2);
+        mesh.run_for(8);
+        (0..holder_count).for_each(|index| mesh.start_node(index));
+        mesh.run_for(12);
+        mesh.kill_node(3);
+        mesh.run_for(12);
+        let hash = mesh.nodes[0].entries[&3].hash;
+        for error_ms in [-300_000, 0] {
+            stop_nodes(&mut mesh, 5, true);
+            set_errors(&mut mesh, error_ms);
+            (0..holder_count).for_each(|index| mesh.start_node(index));
+            mesh.run_for(25);
+        }
+        mesh.start_node(2);
+        mesh.run_for(25);
+        for observer in [0, 2] {
+            assert_eq!(mesh.nodes[observer].entries[&3].hash, hash);
+        }
+        if holder_count == 1 {
+            check_ages(&mut mesh, 1, 0, &[3]);
+        }
+    }
+}

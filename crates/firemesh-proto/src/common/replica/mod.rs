@@ -306,6 +306,10 @@ impl<Chains: ChainStore> Replica<Chains> {
         }
         let mut deadline_ms = self.hop_schedule.poll(time.unix_ms, outputs);
         self.resume_stored_time(now, outputs);
+        // Without epochs, nothing else ends the lead of a neighbour that has been outvoted.
+        if self.age_base != self.clock.get_time_base() {
+            outputs.extend(self.update_age_base(now));
+        }
         self.own_log.is_withheld = !self.may_send_positions() || self.is_outvoted(now);
         if let Some(loads) = self.hop_schedule.take_schedule() {
             let to_monotonic = |(time_ms, key)| (time.to_monotonic(time_ms), key);

@@ -8,6 +8,7 @@ use super::time_changes::AbandonedTime;
 use super::{BOOT_TIME_MARGIN, ChainStore, Replica, TimeCorrection};
 use crate::Output;
 use crate::common::mesh_clock::TimeSource;
+use crate::common::node_clock::WALL_CLOCK_RATIO;
 use crate::common::time_record::{HostClock, TimeRecord, TimeStep};
 
 /// The host's clocks drift by at most the elapsed time divided by this, which is 100 ppm.
@@ -27,7 +28,7 @@ pub struct StoredTime {
 /// What the difference between two boots' times means for the stored updates.
 #[derive(Clone, Copy, Debug)]
 pub enum StoredShift {
-    /// This boot's time is behind. The fields are as in `TimeRecord`.
+    /// This boot's time is behind, which moves the heads from `unverified_slot` on. `start_slot` begins their abandoned slots.
     Add {
         slot_count: Slot,
         start_slot: Slot,
@@ -88,13 +89,19 @@ impl<Chains: ChainStore> Replica<Chains> {
         let host_clock = self.stored_time.host_clock?;
         let base = (self.clock.get_time_base())
             .filter(|_| !self.has_unconfirmed_step() && !self.stored_time.is_pending())?;
-        let unverified_slot = self.get_unverified_slot(now).min(find_fetched_slot());
+        let fetched_slot = find_fetched_slot();
+        let unverified_slot = self.get_unverified_slot(now).min(fetched_slot);
+        // No earlier time accounts for a head that was fetched under this one.
+        let earlier_base = (self.stored_time.unverified.and_then(|(_, base)| base))
+            .filter(|_| fetched_slot >= self.time_start_slot);
         Some(TimeRecord {
             host_clock,
             base,
             time_ms: base.to_unix_ms(now),
             start_slot: self.time_start_slot,
             unverified_slot: unverified_slot.min(self.time_start_slot),
+            unverified_lead_micros: earlier_base
+                .map(|earlier| base.offset_micros.saturating_sub(earlier.offset_micros)),
             last_step: self.abandoned_time.map(|time| time.to_step(base)),
             moved_entries: self.picture.list_moved_entries(),
         })
@@ -109,7 +116,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         ) else {
             return;
         };
-        let (start_slot, unverified_slot) = (record.start_slot, record.unverified_slot);
+        let start_slot = record.start_slot;
         let is_same_clock = record.host_clock.monotonic_id == host_clock.monotonic_id;
         let previous = record.translate_base(host_clock);
         let elapsed = Duration::from_millis(previous.to_unix_ms(now).abs_diff(record.time_ms));
@@ -117,6 +124,17 @@ impl<Chains: ChainStore> Replica<Chains> {
         let is_near =
             |other: TimeBase| base.offset_micros.abs_diff(other.offset_micros) <= margin_micros;
         let is_behind = !is_near(previous) && base.offset_micros < previous.offset_micros;
+        let earlier_base = record.unverified_lead_micros.map(|lead_micros| TimeBase {
+            offset_micros: previous.offset_micros.saturating_sub(lead_micros),
+        });
+        let unverified_slot = match earlier_base.is_some_and(is_near) {
+            true => start_slot,
+            false => record.unverified_slot,
+        };
+        let compute_wall_error =
+            |other: TimeBase| (other.offset_micros).abs_diff(host_clock.wall_base.offset_micros);
+        let is_contradicted =
+            is_behind && compute_wall_error(previous) < compute_wall_error(base) / WALL_CLOCK_RATIO;
         let last_step = (record.last_step).map(|step| AbandonedTime::from_step(previous, step));
         // A wall clock must not lower an age.
         let is_undone =
@@ -135,7 +153,12 @@ impl<Chains: ChainStore> Replica<Chains> {
             }),
             None => is_behind.then_some(StoredShift::Add {
                 slot_count,
-                start_slot,
+                // A shift that may be false must not let an older run replace a head.
+                start_slot: if is_same_clock && !is_contradicted {
+                    start_slot
+                } else {
+                    0
+                },
                 unverified_slot,
             }),
         };
@@ -146,7 +169,11 @@ impl<Chains: ChainStore> Replica<Chains> {
         }
         // The neighbours' time lags by their frames' wait for the air, so it measures no jump.
         let is_final = match self.get_time_source() {
-            TimeSource::Gnss => !self.is_time_doubted(now) && !self.has_unconfirmed_step(),
+            TimeSource::Gnss => {
+                !self.is_time_doubted(now)
+                    && !self.has_unconfirmed_step()
+                    && (!is_contradicted || self.clock.has_agreement())
+            }
             TimeSource::Neighbours => !is_behind && !is_undone,
             _ => false,
         };
@@ -177,7 +204,9 @@ impl<Chains: ChainStore> Replica<Chains> {
         if is_behind || is_near(previous) {
             self.time_start_slot =
                 (self.time_start_slot).min(start_slot.saturating_sub(added_count));
-            self.stored_time.unverified = Some((unverified_slot.saturating_sub(added_count), None));
+            let earlier_base = earlier_base.filter(|_| !is_behind);
+            self.stored_time.unverified =
+                Some((unverified_slot.saturating_sub(added_count), earlier_base));
         } else if !is_same_clock {
             // Either the receiver has jumped ahead, or the wall clock has stopped during the outage.
             self.stored_time.unverified = Some((unverified_slot, Some(previous)));

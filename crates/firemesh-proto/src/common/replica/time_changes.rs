@@ -212,7 +212,7 @@ impl<Chains: ChainStore> Replica<Chains> {
     }
 
     /// Returns the event for a change of the time for ages.
-    fn update_age_base(&mut self, now: Monotonic) -> Option<Output> {
+    pub(super) fn update_age_base(&mut self, now: Monotonic) -> Option<Output> {
         let base = self.clock.compute_age_base(now)?;
         (self.age_base.replace(base) != Some(base))
             .then_some(Output::Feed(FeedEvent::TimeSet(base)))
