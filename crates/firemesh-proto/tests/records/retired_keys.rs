@@ -394,6 +394,20 @@ fn revocation_leaves_a_node_that_is_heard_and_hears_nothing() {
 /// The node's scheduled keys are not installed, and later hop keys are wrapped only for those.
 #[test]
 fn submissions_leave_a_node_that_cannot_unwrap_the_hop_key() {
+    check_submissions_without_the_hop_key(0, false);
+}
+
+#[test]
+fn submissions_without_the_hop_key_outlast_a_restart() {
+    check_submissions_without_the_hop_key(0, true);
+}
+
+#[test]
+fn submissions_without_the_hop_key_overtake_an_enrolment() {
+    check_submissions_without_the_hop_key(600, false);
+}
+
+fn check_submissions_without_the_hop_key(enrolled_count: usize, is_restarted: bool) {
     for kind in [RadioKind::Udp, RadioKind::Hopping] {
         let mut mesh = Mesh::start_on_radio(4, kind);
         mesh.enroll_units(2);
@@ -407,7 +421,17 @@ fn submissions_leave_a_node_that_cannot_unwrap_the_hop_key() {
         assert_eq!(mesh.get_status(3).signing, SigningState::WaitingForHopKey);
         let mut records = mesh.revoke_unit(5);
         records.push(mesh.authority.sign_perimeter(vec![1; 4000]).unwrap());
+        records.extend(mesh.enroll_units(enrolled_count));
+        mesh.nodes.truncate(4);
         mesh.submit_records(3, &records);
+        if is_restarted {
+            mesh.nodes[3].partition = 1;
+            mesh.run_for(1);
+            mesh.kill_node(3);
+            mesh.start_node(3);
+            mesh.run_for(3);
+            mesh.nodes[3].partition = 0;
+        }
         let has_records =
             |node: &Node| is_revoked(node, 5) && node.get_perimeter_version().is_some();
         assert!(

@@ -228,9 +228,14 @@ pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &
 /// is retired, it cannot unwrap the hop key, or it has no GNSS time and refuses the keys that its neighbours use until a scheduled rotation.
 pub fn offer_records_blindly(context: &mut Context) {
     context.replica.blind_offer_count += 1;
+    // One digest on the fallback key opens the gate, and a restart has lost `submitted_ids`.
+    let offers_all_retirements = context.replica.has_missed_hop_key()
+        && (context.replica.directory).is_current(context.replica.get_own_key());
     let is_offered = |replica: &Replica, record: &HeldRecord| {
         record.kind != RecordKind::Perimeter
             && (replica.submitted_ids.contains(&record.id)
+                || offers_all_retirements
+                    && (record.kind == RecordKind::Revocation || record.replaces_key)
                 || replica.retirement_gate.contains(record.id)
                 || replica.is_withholding_records()
                     && record.kind != RecordKind::Certificate
@@ -238,8 +243,19 @@ pub fn offer_records_blindly(context: &mut Context) {
             && (replica.blind_offer_count > BLIND_HOP_KEY_COUNT
                 || !replica.is_record_withheld(record.id))
     };
-    for _ in 0..BLIND_FRAME_COUNT {
-        send_random_record(context, is_offered);
+    for index in 0..BLIND_FRAME_COUNT {
+        // The offers end, so a submission's many certificates must not crowd out its other records.
+        let is_preferred = |replica: &Replica, record: &HeldRecord| {
+            is_offered(replica, record)
+                && (record.kind == RecordKind::Revocation
+                    || index > 0 && record.enrolled_unit.is_none())
+        };
+        if index + 1 == BLIND_FRAME_COUNT
+            || context.replica.submitted_ids.is_empty()
+            || !send_random_record(context, is_preferred)
+        {
+            send_random_record(context, is_offered);
+        }
     }
     let replica = &context.replica;
     if replica.directory.is_current(replica.get_own_key())

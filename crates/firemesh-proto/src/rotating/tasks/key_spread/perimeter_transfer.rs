@@ -136,18 +136,11 @@ impl PerimeterTransfer {
     }
 }
 
-/// Revoked devices can read that key. So it carries only a perimeter that a retired device holds, or
-/// a submitted one that has no other way out.
+/// Revoked devices can read that key, so only a node that the authority has excluded from the hop key uses it.
 pub fn may_use_fallback_key(context: &Context) -> bool {
     let replica = &context.replica;
-    match replica.directory.is_current(replica.get_own_key()) {
-        true => {
-            replica.has_missed_hop_key()
-                && get_perimeter(context)
-                    .is_some_and(|record| replica.submitted_ids.contains(&record.id))
-        }
-        false => replica.records.get_digest().perimeter_version > 0,
-    }
+    replica.records.get_digest().perimeter_version > 0
+        && (!replica.directory.is_current(replica.get_own_key()) || replica.has_missed_hop_key())
 }
 
 pub fn offer_perimeter(context: &mut Context) {
