@@ -7,3 +7,4 @@
 - **Follow-up:** Another model found that a restart ended the perimeter's offer, and that an enrolment crowded out a revocation. The offer no longer depends on a submission in this boot,
   and two of three frames prefer other records than first certificates. Such a node offers all its revocations and rotations, because it cannot tell after a restart which ones others lack.
 - **Tests:** `submissions_leave_a_node_that_cannot_unwrap_the_hop_key`, `submissions_without_the_hop_key_outlast_a_restart`, `submissions_without_the_hop_key_overtake_an_enrolment`.
+- **Open:** That limit of 180 frames. Unlimited offers would let every retired device use airtime for good. Test: `large_enrolment_leaves_a_node_that_did_not_know_of_its_retirement`, an expected failure.

@@ -462,3 +462,21 @@ fn node_that_was_away_gets_the_last_position_of_a_revoked_unit() {
         "the position is outdated"
     );
 }
+
+/// The known issue "A large file at a locked-out node".
+#[test]
+#[should_panic(expected = "certificates are missing")]
+fn large_enrolment_leaves_a_node_that_did_not_know_of_its_retirement() {
+    let mut mesh = Mesh::start(3);
+    mesh.nodes[2].partition = 1;
+    let revocation = mesh.revoke_unit(2);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(20);
+    let certificates = mesh.enroll_units(300);
+    mesh.nodes.truncate(3);
+    mesh.submit_records(2, &certificates);
+    mesh.nodes[2].partition = 0;
+    mesh.run_for(90);
+    assert_eq!(mesh.get_status(2).signing, SigningState::KeyRetired);
+    assert_eq!(mesh.nodes[0].count_units(), 303, "certificates are missing");
+}
