@@ -8,3 +8,6 @@ Found by a model that did not write the code, with gpsd 3.22 and a mock u-blox r
 - **Checked:** In gpsd's logs, also as gpsd 3.22 converts them, the first rule affects only that Garmin's 4 epochs and 2 with an HDOP of 99.99.
 - **Limit:** A receiver that has counted none since the link opened cannot be told from one that never counts.
 - **Test:** `fix_without_satellites_is_none_from_a_receiver_that_counts_them`.
+
+**Regression**, found by a model that tested the fix: a GGA that counts only GPS voided a fix whose GNS counted nine satellites. The other sentence's count of the last second now prevails.
+Test: `satellites_of_gns_outweigh_a_gga_that_counts_none`.

@@ -9,23 +9,48 @@ const MIN_BASELINE_MS: UnixMs = 2000;
 const MAX_BASELINE_MS: UnixMs = 5000;
 /// Over a shorter interval, heights in whole metres give a rate that is over 1 m/s off.
 const MIN_DERIVATION_INTERVAL_MS: UnixMs = 1000;
-/// gpsd rounds its heights and rates.
-const MAX_ROUNDING_ERROR_MPS: f64 = 0.005;
+/// gpsd's geoid separation changes by less than this between two epochs.
+const MAX_ROUNDING_ERROR_M: f64 = 0.01;
+/// A constant rate that is further from the heights' is no longer being updated.
+const MAX_CONSTANT_RATE_ERROR_MPS: f64 = 0.5;
 
 #[derive(Debug, Default)]
 pub(crate) struct ClimbEstimator {
     /// Times and heights, the oldest first.
     samples: VecDeque<(UnixMs, f64)>,
+    /// gpsd's latest rate, and since when it has been the same.
+    gpsd_climb: Option<(UnixMs, f64)>,
 }
 
 impl ClimbEstimator {
-    /// Returns whether `climb_mps` is only the step from a very recent height to `altitude_m`.
-    pub fn is_derived_climb(&self, time_ms: UnixMs, altitude_m: f64, climb_mps: f64) -> bool {
-        self.samples.back().is_some_and(|&(last_ms, last_m)| {
-            let derived_mps = (altitude_m - last_m) * 1000.0 / (time_ms - last_ms) as f64;
+    /// Returns gpsd's `climb_mps`, or the mean rate where that is wrong: gpsd derives a missing rate from
+    /// two consecutive heights, and gpsd 3.22 repeats a u-blox receiver's first rate for good.
+    pub fn correct_gpsd_climb_mps(
+        &mut self,
+        time_ms: UnixMs,
+        altitude_m: f64,
+        climb_mps: f64,
+    ) -> Option<f64> {
+        let previous = self.samples.back().copied();
+        let mean_mps = self.estimate_climb_mps(time_ms, altitude_m);
+        let is_whole = |value_m: f64| (value_m - value_m.round()).abs() <= MAX_ROUNDING_ERROR_M;
+        let is_coarse = previous.is_some_and(|(last_ms, last_m)| {
+            let derived_step_m = climb_mps * (time_ms - last_ms) as f64 / 1000.0;
             time_ms - last_ms < MIN_DERIVATION_INTERVAL_MS
-                && (climb_mps - derived_mps).abs() <= MAX_ROUNDING_ERROR_MPS
-        })
+                && (derived_step_m - (altitude_m - last_m)).abs() <= MAX_ROUNDING_ERROR_M
+        }) && (self.samples.iter())
+            .all(|(_, sample_m)| is_whole(sample_m - altitude_m));
+        self.gpsd_climb
+            .take_if(|(since_ms, last_mps)| *last_mps != climb_mps || *since_ms > time_ms);
+        let (since_ms, _) = *self.gpsd_climb.get_or_insert((time_ms, climb_mps));
+        let is_frozen = time_ms - since_ms >= MIN_BASELINE_MS
+            && mean_mps
+                .is_some_and(|mean_mps| (mean_mps - climb_mps).abs() > MAX_CONSTANT_RATE_ERROR_MPS);
+        if is_coarse || is_frozen {
+            mean_mps
+        } else {
+            Some(climb_mps)
+        }
     }
 
     /// Returns the mean climb rate since the newest height that is `MIN_BASELINE_MS` old.

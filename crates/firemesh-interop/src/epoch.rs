@@ -248,12 +248,13 @@ impl EpochAssembler {
             {
                 let age_ms = part.compute_age_ms(observation.time_of_day_ms);
                 let (estimator, height_ms) = (&mut self.climb_estimator, time_ms - age_ms);
-                let measured_mps = part.climb_mps.filter(|&climb_mps| {
-                    !(part.may_have_derived_climb
-                        && estimator.is_derived_climb(height_ms, altitude_hae_m, climb_mps))
-                });
-                fix.climb_mps =
-                    measured_mps.or(estimator.estimate_climb_mps(height_ms, altitude_hae_m));
+                fix.climb_mps = match part.climb_mps {
+                    None => estimator.estimate_climb_mps(height_ms, altitude_hae_m),
+                    Some(climb_mps) if part.may_have_derived_climb => {
+                        estimator.correct_gpsd_climb_mps(height_ms, altitude_hae_m, climb_mps)
+                    }
+                    measured_mps => measured_mps,
+                };
                 let gain_m = fix.climb_mps.unwrap_or(0.0) * age_ms as f64 / 1000.0;
                 fix.altitude_hae_m = Some(altitude_hae_m + gain_m);
                 geoid_separation_m = (part.altitude_msl_m.map(|msl_m| altitude_hae_m - msl_m))

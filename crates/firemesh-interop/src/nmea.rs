@@ -37,8 +37,8 @@ pub struct NmeaDecoder {
     has_2d_gsa: bool,
     /// What the latest GGA or GNS said.
     has_too_few_satellites: bool,
-    /// Some receivers always count zero satellites. Any other that does so is extrapolating.
-    has_counted_satellites: bool,
+    /// The times of day at which a GGA, and a GNS, last counted any satellites.
+    counted_times_ms: [Option<i64>; 2],
     /// The latest sentence without a fix or with too few satellites for a height, until it is taken.
     degraded_observation: Option<Observation>,
     /// The time of day of the latest sentence without a fix. No epoch shows one before the first fix.
@@ -202,6 +202,21 @@ impl NmeaDecoder {
         self.has_new_other_datum |= self.has_other_datum();
     }
 
+    /// Returns whether `sentence` has no satellites. Some receivers always count zero, and some
+    /// count only GPS in GGA, and all constellations in GNS.
+    fn detect_extrapolation(&mut self, sentence: &Sentence<'_>, time_of_day_ms: i64) -> bool {
+        let type_index = usize::from(sentence.get_field(0).ends_with("GNS"));
+        let satellite_count = sentence.parse_satellite_count();
+        if satellite_count > Some(0) {
+            self.counted_times_ms[type_index] = Some(time_of_day_ms);
+        }
+        satellite_count == Some(0)
+            && self.counted_times_ms != [None; 2]
+            && self.counted_times_ms[1 - type_index].is_none_or(|counted_ms| {
+                (time_of_day_ms - counted_ms).rem_euclid(DAY_MS) > MAX_POSITION_INTERVAL_MS
+            })
+    }
+
     fn push_position(&mut self, sentence: &Sentence<'_>, epochs: &mut Vec<ReceiverEpoch>) {
         let Some(mut observation) = sentence.to_observation() else {
             return;
@@ -209,9 +224,7 @@ impl NmeaDecoder {
         if !self.empty_sentence_filters[usize::from(observation.parts[1])].accept(&observation) {
             return;
         }
-        let satellite_count = sentence.parse_satellite_count();
-        self.has_counted_satellites |= satellite_count > Some(0);
-        observation.is_invalid |= self.has_counted_satellites && satellite_count == Some(0);
+        observation.is_invalid |= self.detect_extrapolation(sentence, observation.time_of_day_ms);
         if observation.is_invalid || sentence.has_too_few_satellites() {
             self.degraded_observation = Some(observation);
         }

@@ -272,6 +272,36 @@ fn step_of_the_estimate_is_disputed_and_then_removed_whole() {
 }
 
 #[test]
+fn receiver_error_against_a_climb_is_no_reset_of_the_estimate() {
+    // The estimate is 15 m low in a climb of 8 m/s, and the receiver is 32 m low for 4 s.
+    let mut decoder = MavlinkDecoder::new(1);
+    for elapsed_ms in (0..20_000).step_by(200) {
+        let (gain_mm, is_wrong) = (8 * elapsed_ms as i32, (5000..9000).contains(&elapsed_ms));
+        let mut raw = make_raw(elapsed_ms);
+        raw.alt += gain_mm - 32_000 * i32::from(is_wrong);
+        raw.alt_ellipsoid = raw.alt - 33_000;
+        let mut messages = [MavMessage::GPS_RAW_INT(raw), make_estimate(elapsed_ms)];
+        if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[1] {
+            (estimate.alt, estimate.vz) = (estimate.alt + gain_mm - 15_000, -800);
+        }
+        let fix = decode_messages(&mut decoder, elapsed_ms, &messages)
+            .unwrap()
+            .fix;
+        let error_m = (fix.unwrap().altitude_hae_m)
+            .map(|altitude_m| (altitude_m - 967.0 - f64::from(gain_mm) / 1000.0).round());
+        assert_eq!(error_m, (!is_wrong).then_some(0.0), "at {elapsed_ms} ms");
+    }
+}
+
+#[test]
+fn outliers_do_not_restart_the_wait_for_a_first_difference() {
+    let altitudes_m = decode_altitudes_m(30_000, |ms| {
+        vec![if ms % 15_000 == 7000 { 70.0 } else { 30.0 }]
+    });
+    assert_eq!(altitudes_m[115..], [Some(997.0); 35]);
+}
+
+#[test]
 fn median_of_two_receivers_and_the_estimate_is_signed() {
     for (offsets_m, expected_m) in [
         ([110.0, 0.0], 967.0),

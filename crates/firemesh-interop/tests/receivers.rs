@@ -703,6 +703,43 @@ fn climb_that_gpsd_derives_from_two_fast_epochs_is_replaced() {
 }
 
 #[test]
+fn climb_of_gpsd_counts_at_once_unless_it_is_frozen() {
+    // The receiver hovers for 3 s and then descends at 4 m/s, and reports decimetres at 5 Hz.
+    for (frozen_mps, first_right_ms) in [(None, 3200), (Some(0.0), 5000), (Some(2.0), 5000)] {
+        let mut decoder = GpsdDecoder::default();
+        for elapsed_ms in (0..8000_i64).step_by(200) {
+            let height_m = 1000.0 - (elapsed_ms - 3000).max(0) as f64 * 0.004;
+            let climb_mps = frozen_mps.unwrap_or(if elapsed_ms > 3000 { -4.0 } else { 0.0 });
+            let fields = format!(r#"{height_m},"speed":0,"climb":{climb_mps}"#);
+            let epochs =
+                decoder.decode_line(format_tpv(elapsed_ms).replace("1107.8", &fields).as_bytes());
+            if elapsed_ms >= first_right_ms {
+                let error_mps = epochs[0].epoch.fix.unwrap().climb_mps.unwrap() + 4.0;
+                assert!(error_mps.abs() < 0.01, "{frozen_mps:?} at {elapsed_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
+fn satellites_of_gns_outweigh_a_gga_that_counts_none() {
+    let gns = "GNGNS,235959.00,4404.1305,N,12118.8515,W,NAA,09,0.8,1127.4,-19.6,,";
+    let mut decoder = NmeaDecoder::default();
+    let mut fix_count = 0;
+    for second in 0..10 {
+        let gga = GGA.replace(",11,", if second < 3 { ",05," } else { ",00," });
+        for body in [&gga, gns, RMC] {
+            let epochs = decode_sentence(&mut decoder, &retime_sentence(body, second * 1000));
+            fix_count += epochs
+                .iter()
+                .filter(|epoch| epoch.epoch.fix.is_some())
+                .count();
+        }
+    }
+    assert_eq!(fix_count, 10);
+}
+
+#[test]
 fn fix_without_satellites_is_none_from_a_receiver_that_counts_them() {
     let gga_of_none = GGA.replace(",11,", ",00,");
     for (first_gga, expected_has_fix) in [(GGA, false), (&gga_of_none, true)] {

@@ -10,7 +10,8 @@ const MAX_HEIGHT_ERROR_M: f64 = 20.0;
 const TIME_CONSTANT: Duration = Duration::from_secs(20);
 /// The first sample after an outage counts for no longer than this.
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// The estimate has been reset if it moved this much further than the receiver's height did.
+/// The estimate has been reset if, between two samples, the receiver's height moved less than this
+/// and the estimate moved this much further.
 const MIN_RESET_STEP_M: f64 = MAX_HEIGHT_ERROR_M / 2.0;
 
 /// The sea-level heights of the two sources at one time.
@@ -30,11 +31,10 @@ impl HeightPair {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct HeightDrift {
     sampled_at: Monotonic,
-    latest_sample_m: f64,
+    latest_heights: HeightPair,
     drift_m: f64,
     /// `drift_m` with the samples that were rejected since. It is adopted if they last.
     candidate_m: f64,
-    accepted_heights: HeightPair,
     /// How much longer a first difference must last, because it may be the receiver's error.
     unconfirmed_duration: Duration,
 }
@@ -44,10 +44,9 @@ impl HeightDrift {
         let sample_m = heights.compute_difference_m();
         Self {
             sampled_at: now,
-            latest_sample_m: sample_m,
+            latest_heights: heights,
             drift_m: sample_m,
             candidate_m: sample_m,
-            accepted_heights: heights,
             unconfirmed_duration: TIME_CONSTANT,
         }
     }
@@ -58,9 +57,12 @@ impl HeightDrift {
         let agrees_with =
             |drift_m: f64| (sample_m - drift_m).abs() <= MAX_HEIGHT_ERROR_M + margin_m;
         // A difference near zero shows no reset, because a receiver's error may equal the drift.
-        let is_reset = (heights.estimate_m - self.accepted_heights.estimate_m).abs()
-            > (heights.receiver_m - self.accepted_heights.receiver_m).abs() + MIN_RESET_STEP_M;
-        if !agrees_with(self.drift_m) && (is_reset || !self.unconfirmed_duration.is_zero()) {
+        let receiver_step_m = (heights.receiver_m - self.latest_heights.receiver_m).abs();
+        let is_reset = receiver_step_m < MIN_RESET_STEP_M
+            && (heights.estimate_m - self.latest_heights.estimate_m).abs()
+                > receiver_step_m + MIN_RESET_STEP_M;
+        let is_first_difference_gone = !self.unconfirmed_duration.is_zero() && agrees_with(0.0);
+        if !agrees_with(self.drift_m) && (is_reset || is_first_difference_gone) {
             *self = Self::new(now, heights);
         }
         let interval = (now - self.sampled_at).min(MAX_SAMPLE_INTERVAL);
@@ -70,12 +72,12 @@ impl HeightDrift {
         let accepted_m = filtered_m.into_iter().find(|&drift_m| agrees_with(drift_m));
         *self = Self {
             sampled_at: now,
-            latest_sample_m: sample_m,
+            latest_heights: heights,
             drift_m: accepted_m.unwrap_or(self.drift_m),
             candidate_m: accepted_m.unwrap_or(filtered_m[1]),
-            accepted_heights: accepted_m.map_or(self.accepted_heights, |_| heights),
             unconfirmed_duration: match self.drift_m.abs() <= MAX_HEIGHT_ERROR_M + margin_m {
                 true => Duration::ZERO,
+                false if accepted_m.is_none() => self.unconfirmed_duration,
                 false => self.unconfirmed_duration.saturating_sub(interval),
             },
         };
@@ -85,6 +87,7 @@ impl HeightDrift {
     /// Returns what to subtract from the estimate. The result lies between the two sources' heights,
     /// so it is right at once when the autopilot resets its estimate.
     pub fn get_correction_m(&self) -> f64 {
-        (self.drift_m).clamp(self.latest_sample_m.min(0.0), self.latest_sample_m.max(0.0))
+        let sample_m = self.latest_heights.compute_difference_m();
+        (self.drift_m).clamp(sample_m.min(0.0), sample_m.max(0.0))
     }
 }
