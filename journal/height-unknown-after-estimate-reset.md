@@ -10,4 +10,5 @@ Found by a model that did not write the code, on an unchanged node with a mock a
 - **Test:** `agreement_after_a_drift_counts_only_if_the_estimate_moved`.
 
 **Regression**, found by a model that tested the fix: the steps were first measured from the last accepted sample, so in a climb a receiver's error passed for a reset.
-Test: `receiver_error_against_a_climb_is_no_reset_of_the_estimate`.
+A spike of the estimate also restarted the 20 s, so the drift from before a reset now returns with the estimate.
+Tests: `receiver_error_against_a_climb_is_no_reset_of_the_estimate`, `spikes_of_a_drifted_estimate_cost_only_their_own_heights`.

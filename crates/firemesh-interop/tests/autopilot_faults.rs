@@ -302,6 +302,31 @@ fn outliers_do_not_restart_the_wait_for_a_first_difference() {
 }
 
 #[test]
+fn spikes_of_a_drifted_estimate_cost_only_their_own_heights() {
+    let mut decoder = MavlinkDecoder::new(1);
+    for elapsed_ms in (0..60_000).step_by(200) {
+        let is_spike = (7000..8000).contains(&(elapsed_ms % 15_000));
+        let mut messages = [
+            MavMessage::GPS_RAW_INT(make_raw(elapsed_ms)),
+            make_estimate(elapsed_ms),
+        ];
+        if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[1] {
+            estimate.alt += if is_spike { 70_000 } else { 30_000 };
+        }
+        let fix = decode_messages(&mut decoder, elapsed_ms, &messages)
+            .unwrap()
+            .fix;
+        if elapsed_ms >= 25_000 {
+            assert_eq!(
+                fix.unwrap().altitude_hae_m,
+                (!is_spike).then_some(967.0),
+                "at {elapsed_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
 fn median_of_two_receivers_and_the_estimate_is_signed() {
     for (offsets_m, expected_m) in [
         ([110.0, 0.0], 967.0),

@@ -37,6 +37,8 @@ pub(super) struct HeightDrift {
     candidate_m: f64,
     /// How much longer a first difference must last, because it may be the receiver's error.
     unconfirmed_duration: Duration,
+    /// `drift_m` and `unconfirmed_duration` before the latest reset, which may have been a spike.
+    previous_drift: Option<(f64, Duration)>,
 }
 
 impl HeightDrift {
@@ -48,6 +50,7 @@ impl HeightDrift {
             drift_m: sample_m,
             candidate_m: sample_m,
             unconfirmed_duration: TIME_CONSTANT,
+            previous_drift: None,
         }
     }
 
@@ -63,7 +66,15 @@ impl HeightDrift {
                 > receiver_step_m + MIN_RESET_STEP_M;
         let is_first_difference_gone = !self.unconfirmed_duration.is_zero() && agrees_with(0.0);
         if !agrees_with(self.drift_m) && (is_reset || is_first_difference_gone) {
-            *self = Self::new(now, heights);
+            let (drift_m, unconfirmed_duration) = (self.previous_drift)
+                .filter(|&(drift_m, _)| agrees_with(drift_m) && !agrees_with(0.0))
+                .unwrap_or((sample_m, TIME_CONSTANT));
+            *self = Self {
+                drift_m,
+                unconfirmed_duration,
+                previous_drift: Some((self.drift_m, self.unconfirmed_duration)),
+                ..Self::new(now, heights)
+            };
         }
         let interval = (now - self.sampled_at).min(MAX_SAMPLE_INTERVAL);
         let decay = (-interval.div_duration_f64(TIME_CONSTANT)).exp();
@@ -73,6 +84,7 @@ impl HeightDrift {
         *self = Self {
             sampled_at: now,
             latest_heights: heights,
+            previous_drift: self.previous_drift,
             drift_m: accepted_m.unwrap_or(self.drift_m),
             candidate_m: accepted_m.unwrap_or(filtered_m[1]),
             unconfirmed_duration: match self.drift_m.abs() <= MAX_HEIGHT_ERROR_M + margin_m {
