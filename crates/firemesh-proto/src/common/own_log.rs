@@ -6,7 +6,7 @@ use firemesh_log::{
     HashedUpdate, Identity, MAX_RUN_LENGTH, Scheme, Signer, Update, VerifiedBundle,
 };
 use firemesh_types::{
-    FeedEvent, Fix, GnssEpoch, Monotonic, Report, SigningState, Slot, UnixMs, UpdateHash,
+    FeedEvent, Fix, GnssEpoch, Monotonic, Report, SigningState, Slot, TimeBase, UnixMs, UpdateHash,
 };
 
 use super::checkpoints::CheckpointChain;
@@ -24,8 +24,9 @@ pub struct OwnLog {
     report: Report,
     /// Serves while the fix of `report` lies after the slot.
     previous_report: Report,
-    /// The last that the receiver gave, also before the clock was set or in an ignored epoch.
-    last_read_fix: Option<Fix>,
+    /// The last that the receiver gave, also before the clock was set or in an ignored epoch, and
+    /// when it was read.
+    last_read_fix: Option<(Fix, Monotonic)>,
     /// How late the last epoch arrived, up to `JUMP_LIMIT_MICROS`.
     delay_ms: i64,
     last_epoch_ms: UnixMs,
@@ -142,16 +143,26 @@ impl OwnLog {
     }
 
     /// Takes every epoch, even one that arrives before the clock is set.
-    pub(super) fn store_fix(&mut self, epoch: &GnssEpoch) {
+    pub(super) fn store_fix(&mut self, read_at: Monotonic, epoch: &GnssEpoch) {
         let fix = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix));
-        self.last_read_fix = fix.or(self.last_read_fix);
+        self.last_read_fix = fix.map(|fix| (fix, read_at)).or(self.last_read_fix);
     }
 
-    /// Takes an epoch that arrived at `now_ms`. One from the future would understate ages, and is
+    /// Returns the last read fix. One that is dated after its arrival gets the time of that.
+    fn compute_last_fix(&self, base: TimeBase) -> Option<Fix> {
+        let (mut fix, read_at) = self.last_read_fix?;
+        let read_ms = base.to_unix_ms(read_at);
+        if fix.time_ms > read_ms {
+            fix.time_ms = read_ms - self.delay_ms;
+        }
+        Some(fix)
+    }
+
+    /// Takes an epoch that arrived at `read_at`. One from the future would understate ages, and is
     /// ignored. One that is very late counts only if it is the newest.
-    pub(super) fn observe_epoch(&mut self, now_ms: UnixMs, epoch: &GnssEpoch) {
+    pub(super) fn observe_epoch(&mut self, base: TimeBase, read_at: Monotonic, epoch: &GnssEpoch) {
         let (delay_ms, max_delay_ms) = (
-            now_ms.saturating_sub(epoch.time_ms),
+            base.to_unix_ms(read_at).saturating_sub(epoch.time_ms),
             JUMP_LIMIT_MICROS / 1000,
         );
         if delay_ms < -JITTER_MICROS / 1000
@@ -170,9 +181,7 @@ impl OwnLog {
         self.last_epoch_ms = epoch.time_ms;
         let fix = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix));
         self.report = Report {
-            fix: (fix.or(self.report.fix)).or(self
-                .last_read_fix
-                .filter(|last| last.time_ms <= epoch.time_ms)),
+            fix: (fix.or(self.report.fix)).or_else(|| self.compute_last_fix(base)),
             has_fix: fix.is_some(),
         };
     }

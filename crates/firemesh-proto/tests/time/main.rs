@@ -2,6 +2,7 @@
 
 mod corrections;
 mod delays;
+mod future_fixes;
 mod jumps;
 mod listeners;
 mod mesh;

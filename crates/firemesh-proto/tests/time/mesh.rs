@@ -32,6 +32,8 @@ pub struct Mesh {
 
 pub struct Node {
     pub has_gnss: bool,
+    /// While false, epochs have a time and no position.
+    pub has_fix: bool,
     pub may_relay: bool,
     pub receiver_error_ms: i64,
     pub receiver_delay_ms: i64,
@@ -63,6 +65,7 @@ impl Mesh {
         let mut authority = Authority::new(&[1; 32], slot_ms);
         let nodes = kinds.iter().zip(0..).map(|(&kind, index)| Node {
             has_gnss: true,
+            has_fix: true,
             may_relay: true,
             receiver_error_ms: 0,
             receiver_delay_ms: 0,
@@ -291,7 +294,7 @@ impl Node {
     fn feed_position(&mut self, now: Monotonic, fix_ms: i64) {
         let epoch = GnssEpoch {
             time_ms: START_MS + fix_ms + self.receiver_error_ms,
-            fix: Some(GnssFix {
+            fix: self.has_fix.then_some(GnssFix {
                 latitude_deg: (i64::from(START_LATITUDE) + fix_ms / 1000) as f64 * 1e-5,
                 longitude_deg: self.longitude_deg,
                 altitude_hae_m: None,

@@ -191,7 +191,7 @@ impl<Chains: ChainStore> Replica<Chains> {
         epoch: &GnssEpoch,
         outputs: &mut Vec<Output>,
     ) {
-        self.own_log.store_fix(epoch);
+        self.own_log.store_fix(read_at, epoch);
         let (time_base, previous_base) = (self.clock.get_time_base(), self.get_time_base(now));
         let had_mesh_time = self.get_time_source() != TimeSource::WallClock;
         (self.clock).observe_epoch(read_at, epoch.time_ms, self.mesh_clock.get_live_time_base());
@@ -208,7 +208,7 @@ impl<Chains: ChainStore> Replica<Chains> {
                 self.chains.remove_unit(self.get_own_key().unit);
             }
         }
-        (self.own_log).observe_epoch(new_base.to_unix_ms(read_at), epoch);
+        self.own_log.observe_epoch(new_base, read_at, epoch);
     }
 
     /// Returns the event for a change of the time for ages.
