@@ -61,8 +61,8 @@ pub struct AlertMonitor {
     slot_ms: u32,
     crew_monitor: Option<CrewMonitor>,
     alerts: BTreeMap<AlertKey, Alert>,
-    /// When each heard unit without a position of known age was first seen in that state.
-    unknown_age_start_ms: BTreeMap<UnitId, u64>,
+    /// Since when each heard unit has had no position of known age. It may precede this host's boot.
+    unknown_age_start_ms: BTreeMap<UnitId, i64>,
     unsigned_fix: Option<(UnitId, UnsignedFix)>,
     no_time_ages_ms: BTreeMap<UnitId, u64>,
     time: PassTime,
@@ -132,9 +132,13 @@ impl AlertMonitor {
             }
             if monitored.entry.is_none()
                 && let Some(&age_ms) = self.no_time_ages_ms.get(&unit)
-                && let Some(cause) = self.find_overdue_cause(monitored.kind, age_ms)
             {
-                self.confirm_alert(unit, cause, None);
+                // The age goes on if the unit's first updates have no position.
+                let start_ms = (time.monotonic_ms as i64).saturating_sub_unsigned(age_ms);
+                self.unknown_age_start_ms.insert(unit, start_ms);
+                if let Some(cause) = self.find_overdue_cause(monitored.kind, age_ms) {
+                    self.confirm_alert(unit, cause, None);
+                }
             }
             let signed = monitored.entry.as_ref().and_then(|entry| {
                 let age_ms =
@@ -229,13 +233,13 @@ impl AlertMonitor {
             self.unknown_age_start_ms.remove(&unit);
             age_ms
         } else {
-            let monotonic_ms = self.time.monotonic_ms;
+            let monotonic_ms = self.time.monotonic_ms as i64;
             let start_ms = *self
                 .unknown_age_start_ms
                 .entry(unit)
                 .or_insert(monotonic_ms);
             let last_heard_ms = compute_last_heard_ms(entry, self.slot_ms, now_ms);
-            (monotonic_ms.saturating_sub(start_ms)).max(last_heard_ms.unwrap_or(0))
+            (monotonic_ms.saturating_sub(start_ms).max(0) as u64).max(last_heard_ms.unwrap_or(0))
         };
         self.find_overdue_cause(kind, age_ms)
     }

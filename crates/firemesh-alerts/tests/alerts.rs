@@ -386,6 +386,33 @@ fn unit_that_is_heard_and_never_has_a_position_becomes_overdue() {
 }
 
 #[test]
+fn first_update_without_a_position_does_not_end_an_overdue_alert() {
+    let mut monitor = create_monitor();
+    // The unit has run for longer than this node's monotonic clock.
+    for (time_s, has_entry) in [(0, false), (1, true), (20, true)] {
+        let now_ms = NOW_MS + time_s * 1000;
+        let mut entry = make_entry(0, now_ms, [0.0; 3], [0.0; 3]);
+        entry.report = Default::default();
+        let mut crew = to_monitored_unit(UnitKind::Crew, &entry);
+        crew.entry = has_entry.then_some(entry);
+        monitor.set_no_time_ages(
+            (!has_entry)
+                .then_some((crew.unit, 46_000))
+                .into_iter()
+                .collect(),
+        );
+        let time = PassTime {
+            monotonic_ms: time_s as u64 * 1000,
+            gnss_ms: Some(now_ms),
+        };
+        monitor.update_alerts(&[crew], time);
+        let causes = Vec::from_iter(monitor.iter_alerts().map(|alert| alert.cause));
+        let age_ms = 46_000 + time.monotonic_ms;
+        assert_eq!(causes, [Cause::Overdue { age_ms }], "at {time_s} s");
+    }
+}
+
+#[test]
 fn closest_approach_is_the_least_distance_in_three_dimensions() {
     // Position and velocity of the second drone, then time, horizontal and vertical distance.
     let cases = [
