@@ -368,3 +368,21 @@ fn exact_callsign_selects_among_two_that_the_last_release_kept_apart() {
         assert!(list.contains(expected), "{list}");
     }
 }
+
+#[test]
+fn hop_key_time_of_a_revocation_counts_from_the_lock() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "callsign,kind\nE7,crew\nE8,crew\n");
+    workspace.run_command(0, "authority enroll ca units.csv");
+    let lock = fs::File::open(workspace.get_path("ca")).unwrap();
+    lock.lock().unwrap();
+    let mut command = workspace.build_command("authority revoke ca E7");
+    let process = command.stdout(Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let unlock_time = jiff::Timestamp::now();
+    lock.unlock().unwrap();
+    let text = String::from_utf8(process.wait_with_output().unwrap().stdout).unwrap();
+    let (_, time) = text.split_once("The hop key changes at ").unwrap();
+    let time: jiff::Timestamp = time.trim().trim_end_matches('.').parse().unwrap();
+    assert!(time.as_second() >= unlock_time.as_second() + 15, "{text}");
+}

@@ -174,8 +174,10 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             callsigns,
             at,
         } => {
-            let activation_time = choose_hop_key_time(at);
+            let mut activation_time = Timestamp::default();
             target.apply_change(|authority| {
+                // The wait for the lock must not shorten the delay.
+                activation_time = choose_hop_key_time(at);
                 revoke_units(authority, &callsigns, activation_time).map(Issue::from_records)
             })?;
             print_hop_key_time(activation_time);
