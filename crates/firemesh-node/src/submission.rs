@@ -87,7 +87,7 @@ pub(crate) fn check_own_key(
 pub(crate) fn check_own_time(status: &ProtocolStatus) -> Result<(), String> {
     let is_refused =
         status.signing == SigningState::WaitingForTime || status.heard_relay_count == 0;
-    if status.has_time_conflict && is_refused {
+    if status.has_peer_time_conflict && is_refused {
         return Err(
             "this node's time differs from its neighbours', so they ignore it; submit the file to another node".to_owned(),
         );
@@ -137,4 +137,23 @@ pub(crate) fn assess_records(
         record_count: records.len(),
         new_record_count,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_relay_refuses_records_only_if_its_peers_have_another_time() {
+        for has_peer_time_conflict in [false, true] {
+            let status = ProtocolStatus {
+                signing: SigningState::Signing,
+                heard_relay_count: 0,
+                has_time_conflict: true,
+                has_peer_time_conflict,
+                ..ProtocolStatus::default()
+            };
+            assert_eq!(check_own_time(&status).is_err(), has_peer_time_conflict);
+        }
+    }
 }

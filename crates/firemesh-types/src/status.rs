@@ -44,6 +44,9 @@ pub struct ProtocolStatus {
     pub is_congested: bool,
     /// True while the receiver's time contradicts the time that the node carries forward.
     pub has_time_conflict: bool,
+    /// True if neighbours, and not only the receiver, cause `has_time_conflict`. The API omits it.
+    #[serde(skip)]
+    pub has_peer_time_conflict: bool,
     /// True while the node hears traffic, and can read none: it lacks the hop key or the certificates.
     #[serde(default)]
     pub has_unreadable_traffic: bool,

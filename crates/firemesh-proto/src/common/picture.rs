@@ -353,6 +353,12 @@ impl Picture {
         true
     }
 
+    pub(super) fn clear_restart_count(&mut self, unit: UnitId) {
+        if let Some(shown) = self.get_unit_mut(unit) {
+            shown.restart_count = 0;
+        }
+    }
+
     /// Moves the stored entries and this boot's from `first_slot` on back by `slot_count`.
     pub(super) fn shift_back(
         &mut self,

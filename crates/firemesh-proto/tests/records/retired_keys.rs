@@ -407,6 +407,21 @@ fn submissions_without_the_hop_key_overtake_an_enrolment() {
     check_submissions_without_the_hop_key(600, false);
 }
 
+#[test]
+fn node_without_the_hop_key_does_not_suspect_itself() {
+    let mut mesh = Mesh::start_on_radio(4, RadioKind::Udp);
+    mesh.enroll_units(1);
+    let first_slot = (mesh.authority.incident()).to_slot(mesh.get_unix_ms() + 3_600_000);
+    let seed = mesh.make_seed();
+    let identity = mesh.authority.rotate(UnitId(3), first_slot, &seed).unwrap();
+    let mut records = mesh.revoke_unit(4);
+    records.push(Record::Certificate(identity.certificate));
+    mesh.submit_records(0, &records);
+    mesh.run_for(80);
+    assert_eq!(mesh.get_status(3).signing, SigningState::WaitingForHopKey);
+    assert_eq!(mesh.nodes[3].get_entry(3).unwrap().suspicion, None);
+}
+
 fn check_submissions_without_the_hop_key(enrolled_count: usize, is_restarted: bool) {
     for kind in [RadioKind::Udp, RadioKind::Hopping] {
         let mut mesh = Mesh::start_on_radio(4, kind);

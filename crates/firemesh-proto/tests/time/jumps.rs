@@ -259,3 +259,17 @@ fn isolated_node_that_started_ahead_is_not_silent_later() {
         );
     });
 }
+
+#[test]
+fn relay_that_keeps_the_time_against_its_receiver_has_no_conflict_with_its_peers() {
+    let kinds = [Drone, Crew, Crew, Crew];
+    let mut mesh = Mesh::new(&kinds, 500);
+    mesh.start_nodes();
+    mesh.run_for(10);
+    mesh.nodes[0].receiver_error_ms = -40_000;
+    mesh.run_for(7);
+    mesh.check_for(40, |mesh| {
+        let status = mesh.get_status(0);
+        assert!(status.has_time_conflict && !status.has_peer_time_conflict);
+    });
+}

@@ -332,6 +332,8 @@ impl<Chains: ChainStore> Replica<Chains> {
                 .get_signing_state(self.get_incident().to_slot(time_base.to_unix_ms(now))),
             None => SigningState::WaitingForTime,
         };
+        let has_peer_time_conflict =
+            self.is_outvoted(now) || self.peer_time_check.has_conflict(now);
         ProtocolStatus {
             signing: match signing {
                 SigningState::KeyRetired | SigningState::StorageFailed => signing,
@@ -341,9 +343,8 @@ impl<Chains: ChainStore> Replica<Chains> {
                 _ => signing,
             },
             fixes_per_signature: 1,
-            has_time_conflict: self.clock.has_conflict(now)
-                || self.is_outvoted(now)
-                || self.peer_time_check.has_conflict(now),
+            has_time_conflict: self.clock.has_conflict(now) || has_peer_time_conflict,
+            has_peer_time_conflict,
             hop_key_epoch: self.hop_schedule.get_epoch(),
             pending_hop_key: self.hop_schedule.get_pending_change(),
             announced_perimeter_version: self.announced_perimeter.get_version(now),
@@ -389,6 +390,10 @@ impl<Chains: ChainStore> Replica<Chains> {
                 self.picture.show_unconfirmed(key, &update, trust, outputs);
             } else {
                 (self.picture).show(key, &update, trust, time.unix_ms, outputs);
+            }
+            // Each unsigned run starts a segment, which is no restart.
+            if self.own_log.is_withheld {
+                self.picture.clear_restart_count(key.unit);
             }
         }
         next_slot_ms
