@@ -200,9 +200,17 @@ impl Context {
                 .random_bool((MAX_SLACK_CONGESTION - self.load.congestion).clamp(0.0, 1.0))
     }
 
+    /// Returns how much of the neighbours' delay is the latency of an IP radio.
+    pub fn get_latency_ms(&self) -> Ms {
+        match !self.radio.profile.has_send_reports && self.load.idle_share > 0.0 {
+            true => self.peers.estimate_latency_ms(),
+            false => 0,
+        }
+    }
+
     /// Returns how long the neighbours' frames wait for the air. A round trip takes their whole delay.
     pub fn get_queue_delay_ms(&self) -> Ms {
-        (self.peers.delay_ms - self.load.get_max_latency_ms()).max(0)
+        (self.peers.delay_ms - self.get_latency_ms()).max(0)
     }
 
     /// Returns whether a late item is more likely queued than lost.

@@ -572,17 +572,15 @@ impl RotatingNode {
         // uplink waits for the others of its slot even when the channel is calm.
         let own_wait_ms = std::mem::take(&mut context.radio.uplink_wait_ms).min(ROUND_MS / 4)
             - context.load.get_frame_ms();
+        let latency_ms = context.get_latency_ms() as f64;
         (context.load).update_cadence(
             self.slot,
             context.now_ms,
-            context
-                .peers
-                .take_mean_delay_ms()
-                .max(if context.load.is_slow() {
-                    own_wait_ms as f64
-                } else {
-                    0.0
-                }),
+            (context.peers.take_mean_delay_ms() - latency_ms).max(if context.load.is_slow() {
+                own_wait_ms as f64
+            } else {
+                0.0
+            }),
             context.peers.list_cadences(context.now_ms),
             is_joining,
         );
@@ -736,7 +734,6 @@ impl Protocol for RotatingNode {
                 context
                     .radio
                     .count_arrival(context.now_ms, frame.len(), is_witness);
-                context.load.count_heard_frame(frame.len());
                 if is_authentic {
                     context.replica.hop_schedule.count_authenticated_frame();
                 }

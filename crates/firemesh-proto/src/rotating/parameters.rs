@@ -229,8 +229,6 @@ pub const MAX_IP_BACKLOG_MS: Ms = 400;
 pub const IP_DELAY_PERCENTILE: usize = 65;
 /// The part of a frame's delay that is not a wait for the air.
 pub const IDLE_DELAY_MS: Ms = 40;
-/// The same up to half of `IDLE_LOAD_SHARE`, predicted or heard. It falls to 0 at that share.
-pub const MAX_IP_LATENCY_MS: f64 = 200.0;
 /// The time for which a frame occupies that queue, in access delays.
 pub const SERVICE_DELAY_COUNT: Ms = 2;
 /// The same while only stale frames arrive. The fleet then offers under half of the channel.
@@ -405,8 +403,6 @@ pub const ANSWER_SHARE: f64 = 0.01;
 /// That share grows by this fraction of what the predicted load is below the limit.
 pub const IDLE_ANSWER_FRACTION: f64 = 0.1;
 pub const IDLE_LOAD_SHARE: f64 = 0.5;
-/// Forwarders outside the plan may take this multiple of what the predicted load is below that limit.
-pub const SPARE_MEMBER_FACTOR: f64 = 1.5;
 /// Any holder but the nearest charges this many times as much.
 pub const FARTHER_HOLDER_COST: f64 = 3.0;
 /// A holder's cost is raised to the power of the pressure, or at least this, so a calm channel

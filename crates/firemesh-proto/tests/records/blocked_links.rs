@@ -99,7 +99,7 @@ fn two_groups_without_spare_airtime_keep_the_deadline() {
 fn a_chain_on_a_radio_with_latency_keeps_the_deadline() {
     for seed in 10..13 {
         let mut mesh = start_mesh("ccccc", 0.4, seed);
-        (mesh.latency_ms, mesh.max_delay_ms) = (20, 30);
+        mesh.restart_with_latency(20, 30);
         form_chain(&mut mesh);
         assert_on_time(&mut mesh, 30);
     }
@@ -113,4 +113,23 @@ fn a_chain_of_20_crews_keeps_the_deadline() {
     form_chain(&mut mesh);
     mesh.run_for(20);
     assert_on_time(&mut mesh, 40);
+}
+
+#[test]
+fn a_deaf_unit_recruits_no_forwarder() {
+    let mut mesh = start_mesh(MIXED_KINDS, 0.0, 16);
+    (mesh.nodes[1].partition, mesh.one_way_partitions) = (1, Some([1, 0]));
+    mesh.run_for(25);
+    let relay_count = (2..MIXED_KINDS.len()).filter(|index| mesh.get_status(*index).is_relay);
+    assert!(relay_count.count() <= 3);
+}
+
+/// The channel may be slower than configured, or have senders that are out of range.
+#[test]
+fn a_delay_that_some_frames_lack_counts_as_congestion() {
+    let mut mesh = start_mesh(MIXED_KINDS, 0.0, 17);
+    assert_eq!(mesh.get_status(0).fixes_per_signature, 1);
+    mesh.max_delay_ms = 100;
+    mesh.run_for(5);
+    assert_eq!(mesh.get_status(0).fixes_per_signature, 2);
 }

@@ -201,6 +201,13 @@ impl Mesh {
         node.feed.clear();
     }
 
+    /// Restarts the nodes on a radio that delays each frame by `latency_ms` and up to `jitter_ms` more.
+    pub fn restart_with_latency(&mut self, latency_ms: u64, jitter_ms: u64) {
+        (self.latency_ms, self.max_delay_ms) = (latency_ms, jitter_ms);
+        (0..self.nodes.len()).for_each(|index| self.start_node(index));
+        self.run_for(12);
+    }
+
     pub fn kill_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         node.protocol = None;

@@ -52,9 +52,6 @@ pub struct Load {
     pub idle_share: f64,
     /// How many forwarders besides the members an idle channel has room for.
     pub spare_member_count: usize,
-    /// The airtime of the frames that have arrived in this slot, and their share of the last slots.
-    heard_bytes: f64,
-    heard_share: f64,
     /// Of the runs that were new in this slot.
     arrival_ages_ms: Vec<Ms>,
     /// How much later than expected most runs arrive.
@@ -96,8 +93,6 @@ impl Load {
             scarcity: 1.0,
             idle_share: 0.0,
             spare_member_count: 0,
-            heard_bytes: 0.0,
-            heard_share: 0.0,
             arrival_ages_ms: Vec::new(),
             lateness_ms: 0,
             congestion: 0.0,
@@ -194,10 +189,7 @@ impl Load {
         self.idle_share =
             (IDLE_LOAD_SHARE - self.predict_share(self.cadence, unsensed_loss)).max(0.0);
         // One burst fills a slow channel for seconds.
-        let spare_share = match self.is_slow() {
-            true => 0.0,
-            false => SPARE_MEMBER_FACTOR * self.idle_share.min(IDLE_LOAD_SHARE - self.heard_share),
-        };
+        let spare_share = if self.is_slow() { 0.0 } else { self.idle_share };
         self.spare_member_count =
             (spare_share / self.predict_member_share(self.cadence, unsensed_loss)) as usize;
         self.scarcity = if self.is_slow() || self.get_period_s(self.cadence) > 1.0 {
@@ -221,13 +213,11 @@ impl Load {
         self.lateness_ms = (age_ms - ON_TIME_AGE_MS)
             .clamp(0, LIVE_MS / 2)
             .midpoint(self.lateness_ms);
-        let slot_bytes = self.get_bytes_per_s() * self.get_period_s(1);
-        self.heard_share =
-            (std::mem::take(&mut self.heard_bytes) / slot_bytes).midpoint(self.heard_share);
+
         let scale = (self.unit_count / 600.0).sqrt().max(0.3);
         // Part of the delay is this node's own sleep, which must not weigh more in a small fleet.
         let sleep_ms = RECEIVE_DELAY_MS as f64 / 2.0 * (1.0 - scale).max(0.0);
-        let mean_delay_ms = (mean_delay_ms - sleep_ms - self.get_max_latency_ms() as f64).max(0.0);
+        let mean_delay_ms = (mean_delay_ms - sleep_ms).max(0.0);
         // Each sender queues one frame, so the delay alone understates a backlog.
         let backlog_bytes = mean_delay_ms * self.get_bytes_per_s() / 1000.0
             * (1.0 + self.lateness_ms as f64 / DOUBLE_CONGESTION_LATENESS_MS);
@@ -270,22 +260,6 @@ impl Load {
         } else {
             aligned.unwrap_or(self.cadence)
         };
-    }
-
-    pub fn count_heard_frame(&mut self, length: usize) {
-        self.heard_bytes += self.get_cost(length);
-    }
-
-    /// Returns how much of a delay is the latency of an IP radio or of the host. It is no queue
-    /// while the fleet neither needs nor is heard to use much of the channel.
-    pub fn get_max_latency_ms(&self) -> Ms {
-        let idle_share = self.idle_share.min(IDLE_LOAD_SHARE - self.heard_share);
-        match self.radio.has_send_reports {
-            true => 0,
-            false => {
-                (MAX_IP_LATENCY_MS * (2.0 * idle_share / IDLE_LOAD_SHARE).clamp(0.0, 1.0)) as Ms
-            }
-        }
     }
 
     /// Takes the age at which `run_count` new runs have arrived.

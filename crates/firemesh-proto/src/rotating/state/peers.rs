@@ -20,6 +20,10 @@ const LATE_SOURCE_MS: Ms = 200;
 /// A sender that is further ahead does not stay so.
 const MAX_LEAD_MS: Ms = 100;
 const MAX_DELAY_MS: Ms = 300;
+/// A shorter least transit time is airtime, and a longer one a standing queue or a late position source.
+const IP_LATENCY_MS: std::ops::Range<Ms> = 15..150;
+/// What the least transit time rises by in each slot.
+const TRANSIT_DRIFT_MS: f64 = 0.25;
 const MAX_PEER_COUNT: usize = 256;
 /// How long a peer's last frame counts towards the delay.
 const DELAY_WINDOW_MS: Ms = 300;
@@ -77,6 +81,8 @@ pub struct Peer {
 }
 
 pub struct Peers {
+    /// The least time that any signed frame has taken. It rises slowly, in case a clock was wrong.
+    min_transit_ms: Option<f64>,
     peers: Vec<Peer>,
     /// By unit: the least difference between this node's time and a frame's, which is the clocks' offset.
     min_offsets_ms: Vec<Ms>,
@@ -173,6 +179,7 @@ impl Peers {
             peers: Vec::new(),
             min_offsets_ms: Vec::new(),
             initial_offset_ms: INITIAL_OFFSET_MS,
+            min_transit_ms: None,
             delivery_ratios: [if is_channel_slow { 0.93 } else { 0.9 }, 0.3],
             sample_counts: [0.0; 2],
             delay_ms: 0,
@@ -283,6 +290,8 @@ impl Peers {
         }
         *min_offset_ms = offset_ms.min(*min_offset_ms);
         let delay_ms = offset_ms - *min_offset_ms;
+        let min_transit_ms = self.min_transit_ms.get_or_insert(f64::MAX);
+        *min_transit_ms = min_transit_ms.min(offset_ms.max(0) as f64);
         let peer = self.get_mut(unit).expect("the peer was added above");
         peer.count_frame(sequence);
         peer.count_reports(broadcast.sensor_reports);
@@ -352,6 +361,16 @@ impl Peers {
         (offset_ms - self.min_offsets_ms.get(unit.to_index()).unwrap_or(&0)).max(0)
     }
 
+    /// Returns the part of `delay_ms` that is no wait for the air. A queue is empty at times, and a
+    /// latency never is. Its jitter is taken to be as long again.
+    pub fn estimate_latency_ms(&self) -> Ms {
+        let latency_ms = (self.min_transit_ms.map(|ms| ms as Ms))
+            .filter(|ms| IP_LATENCY_MS.contains(ms))
+            .unwrap_or(0);
+        let offsets_ms = (self.peers.iter()).map(|peer| self.min_offsets_ms[peer.unit.to_index()]);
+        2 * latency_ms - offsets_ms.min().unwrap_or(0).clamp(0, latency_ms)
+    }
+
     /// Returns the mean delay since the last call.
     pub fn take_mean_delay_ms(&mut self) -> f64 {
         let (sum_ms, count) = std::mem::take(&mut self.delay_samples);
@@ -395,6 +414,7 @@ impl Peers {
     ) {
         self.peers
             .retain(|peer| now_ms - peer.heard_ms < RETENTION_MS);
+        self.min_transit_ms = self.min_transit_ms.map(|ms| ms + TRANSIT_DRIFT_MS);
         // Liars could outnumber the members, but rarely are members.
         if self.peers.iter().any(|peer| is_planned(peer.unit)) {
             let others = self.peers.iter_mut().filter(|peer| !is_planned(peer.unit));

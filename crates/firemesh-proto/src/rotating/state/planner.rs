@@ -47,6 +47,8 @@ pub struct Planner {
     disturbance: Option<[Slot; 2]>,
     /// Until then the node acts as a member of every round, whatever the plan says.
     pub forced_round: u64,
+    /// The same, on spare airtime. It ends as soon as frames wait for the air.
+    pub spare_round: u64,
     /// True while the node is new, in a mesh that had no drones with surveyed ranges when it joined.
     pub is_measuring: bool,
     /// The last round with a member that this node distrusts.
@@ -77,6 +79,7 @@ impl Planner {
             east_quantile: None,
             disturbance: None,
             forced_round: 0,
+            spare_round: 0,
             is_measuring: true,
             replaced_round: 0,
         }
@@ -97,7 +100,7 @@ impl Planner {
     pub fn is_member(&self, unit: UnitId, round: u64) -> bool {
         let mut plans = self.plans.iter();
         plans.any(|(other, plan)| *other == round && plan.contains(unit.to_index()))
-            || unit == self.own_unit && round <= self.forced_round
+            || unit == self.own_unit && round <= self.forced_round.max(self.spare_round)
     }
 
     pub fn iter_members(&self, round: u64) -> impl Iterator<Item = UnitId> {

@@ -14,7 +14,7 @@ use super::records::{
     URGENT_RANK, compute_last_item_id, count_sync_bytes, get_rank, push_record, queue_head,
     queue_perimeter, queue_record,
 };
-use super::surveyor::is_undisturbed;
+use super::surveyor::may_use_spare_airtime;
 use super::synchronizer::{Synchronizer, get_compared_slot};
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
@@ -166,10 +166,12 @@ impl Answers {
             let live_count = requester.answer_live(context, &request, &ranking);
             // No plan can have a node without a position, and a chain of pulls misses the deadline.
             if live_count > 0
-                && (context.replica.own_log.get_fix().is_none() || is_spare_member(context))
+                && context.replica.own_log.get_fix().is_none()
                 && !context.is_congested()
             {
                 context.planner.forced_round = context.get_round() + FORCED_ROUND_COUNT;
+            } else if live_count > 0 && is_spare_member(context) {
+                context.planner.spare_round = context.get_round() + FORCED_ROUND_COUNT;
             }
             byte_count += live_count;
         }
@@ -246,15 +248,13 @@ impl Requester {
 }
 
 /// Returns whether this node may continue a path that the plan lacks: it is outside the plan, like a
-/// forwarder that it hears, and the channel has room for both.
+/// forwarder that it hears.
 fn is_spare_member(context: &Context) -> bool {
     let round = context.get_round();
     let is_unplanned = |unit| !context.planner.is_planned(unit, round);
-    let forwarders = Vec::from_iter(context.peers.iter().filter(|peer| peer.claims_duty(round)));
     is_unplanned(context.get_own_unit())
-        && is_undisturbed(context)
-        && forwarders.len() < context.load.spare_member_count
-        && forwarders.iter().any(|peer| is_unplanned(peer.unit))
+        && may_use_spare_airtime(context)
+        && (context.peers.iter()).any(|peer| peer.claims_duty(round) && is_unplanned(peer.unit))
 }
 
 /// A flooder asks every holder at once, before any delay shows it.

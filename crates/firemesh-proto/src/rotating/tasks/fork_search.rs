@@ -29,6 +29,7 @@ use rand::Rng;
 use self::fetched_heads::FetchedHeads;
 use super::inventory::{InventoryCheck, get_slot_count, is_recent_slot};
 use super::no_time_notices::NoTimeNotices;
+use super::synchronizer::is_channel_idle;
 use crate::common::budget::Budget;
 use crate::rotating::context::{Context, Received};
 use crate::rotating::parameters::*;
@@ -694,7 +695,12 @@ impl ForkSearch {
     /// Returns whether the budget allowed it.
     fn publish_notice(&mut self, context: &mut Context, kind: NoticeKind, content: &[u8]) -> bool {
         let length = content.len() + NOTICE_OVERHEAD_BYTES;
-        if !context.try_spend_share(&mut self.own_budget, NOTICE_SHARE, length) {
+        let mut share = NOTICE_SHARE;
+        // A small fleet could otherwise afford no notice for as long as its radio has jitter.
+        if !context.radio.profile.has_send_reports && is_channel_idle(context) {
+            share.double_cost_congestion = f64::INFINITY;
+        }
+        if !context.try_spend_share(&mut self.own_budget, share, length) {
             return false;
         }
         tracing::debug!(?kind, length, "notice published");

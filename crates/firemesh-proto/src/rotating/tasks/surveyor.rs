@@ -174,25 +174,27 @@ impl Surveyor {
     /// Call it once in each slot. If no bundle brings the runs of a neighbour, the plan lacks this link.
     /// The node then forwards until the surveys have crossed it.
     pub fn forward_on_unplanned_link(&self, context: &mut Context) {
+        if context.get_queue_delay_ms() > IDLE_DELAY_MS {
+            context.planner.spare_round = 0;
+        }
         let period_ms = context.load.cadence as Ms * context.timing.slot_ms;
+        let late_ages_ms = period_ms + BUNDLE_TIMEOUT_MS..MAX_DISTURBANCE_MS;
         let is_unconnected = |unit: UnitId| {
             let head_slot = (context.ledger).get_head_slot(unit, &context.replica.directory);
             context.now_ms - self.get_current_frame_ms(unit) < period_ms
-                && context.get_slot_age_ms(head_slot) >= period_ms + BUNDLE_TIMEOUT_MS
+                && context.get_slot_age_ms(head_slot) >= late_ages_ms.start
                 && context.is_credible(unit)
+                // One late unit may be deaf, which no forwarder helps.
+                && context.ledger.iter_heads().any(|head| {
+                    head.key.unit != unit && late_ages_ms.contains(&context.get_slot_age_ms(head.slot))
+                })
         };
-        // All neighbours of a unit that nobody collects see the same, so only as many act as fit.
-        let period = context.get_round() / FORCED_ROUND_COUNT;
-        let rank = compute_rendezvous_hash(period, context.get_own_unit().to_index())
-            % context.planner.neighbour_count.max(1) as u64;
-        if rank < context.load.spare_member_count as u64
-            && is_undisturbed(context)
+        if may_use_spare_airtime(context)
             // A blackout makes all runs late.
             && context.now_ms - self.silence_end_ms >= LIVE_MS
-            && context
-                .replica.directory.iter_current().any(is_unconnected)
+            && context.replica.directory.iter_current().any(is_unconnected)
         {
-            context.planner.forced_round = context.get_round() + FORCED_ROUND_COUNT;
+            context.planner.spare_round = context.get_round() + FORCED_ROUND_COUNT;
         }
     }
 
@@ -441,7 +443,9 @@ impl Surveyor {
         // Where half of the drones are out of reach, crews may be the only path to them.
         if !is_drone
             && (heard_count < SUFFICIENT_DRONE_COUNT
-                || 2 * heard_count <= relevant.len() && context.load.spare_member_count > 0)
+                || 2 * heard_count <= relevant.len()
+                    && context.load.spare_member_count > 0
+                    && context.get_uptime_ms() >= STARTUP_MS)
             && crews.len() <= 2 * SPARSE_NEIGHBOUR_COUNT
         {
             relevant.extend(crews);
@@ -527,9 +531,16 @@ fn is_calm(context: &Context) -> bool {
         && context.now_ms - context.joined_ms >= JOIN_MS
 }
 
-/// Returns whether a missing run says something of the plan, and not of the channel.
-pub fn is_undisturbed(context: &Context) -> bool {
-    is_calm(context)
+/// Returns whether the node may forward outside the plan. All nodes may see a reason together, so
+/// only as many of the fleet may as fit, and only while a missing run says nothing of the channel.
+pub fn may_use_spare_airtime(context: &Context) -> bool {
+    let period = context.get_round() / FORCED_ROUND_COUNT;
+    let rank = compute_rendezvous_hash(period, context.get_own_unit().to_index())
+        % context.planner.topology.known.count_ones(..).max(1) as u64;
+    rank < context.load.spare_member_count as u64
+        // The first plans understate the load.
+        && context.now_ms - context.joined_ms >= STARTUP_MS
+        && is_calm(context)
         && !context.is_congested()
         && context.now_ms - context.load.disturbed_ms >= LIVE_MS
 }

@@ -470,7 +470,7 @@ impl Synchronizer {
 
 /// Returns whether the predicted load is low, and the live units are not known to be late. What
 /// counts as congestion is then the latency of the radio or of the host.
-fn is_channel_idle(context: &Context) -> bool {
+pub fn is_channel_idle(context: &Context) -> bool {
     context.load.idle_share > 0.0
         && (context.now_ms - context.joined_ms < JOIN_MS || context.is_picture_fresh())
 }
