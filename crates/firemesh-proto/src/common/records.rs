@@ -220,7 +220,7 @@ impl RecordSet {
     }
 
     /// Drops the hop keys before the one in use at `now_ms`. Every node does so at the same time.
-    pub(super) fn remove_expired_hop_keys(&mut self, now_ms: UnixMs) {
+    pub(crate) fn remove_expired_hop_keys(&mut self, now_ms: UnixMs) {
         let active_chunk =
             (self.iter_complete_hop_chunks()).rfind(|chunk| chunk.activation_ms <= now_ms);
         self.active_hop_epoch = active_chunk.map_or(0, |chunk| chunk.epoch);

@@ -179,14 +179,14 @@ impl KeySpread {
         let (replica, epoch) = (&context.replica, request.key_epoch);
         let lacks_hop_key = request.hop_key_epoch < replica.records.get_active_hop_epoch();
         // A retired key can pull nothing, so its node would go on confirming submissions.
-        let mut retirement = replica.list_retiring_records(KeyId { unit, epoch });
-        // A thief asks for good, and an honest node only until one answer arrives.
-        if !retirement.is_empty()
+        let retirement = replica.list_retiring_records(KeyId { unit, epoch });
+        // A lost device asks for good, and can unwrap no chunk. An honest node asks until one answer arrives.
+        if (!retirement.is_empty() || epoch == u16::MAX && lacks_hop_key)
             && !(self.retirement_budgets.entry(unit))
                 .or_insert(Budget::new(RETIREMENT_RATE_HZ, RETIREMENT_BURST_COUNT))
                 .try_spend(context.time.now, 1.0)
         {
-            retirement.clear();
+            return Err(DropReason::OverBudget);
         }
         if !lacks_hop_key && retirement.is_empty() {
             return Err(DropReason::NotAddressed);
@@ -483,6 +483,34 @@ mod tests {
         let seconds = Vec::from_iter((1..=100).filter(is_answered));
         assert_eq!(seconds[..10], Vec::from_iter(1..=10));
         assert!((15..=21).contains(&seconds.len()), "{seconds:?}");
+    }
+
+    #[test]
+    fn a_retired_key_draws_few_hop_key_chunks() {
+        for key_epoch in [0, u16::MAX] {
+            let mut listener = Listener::new();
+            for record in listener.authority.revoke(&[SENDER], 0, &[8; 32]).unwrap() {
+                assert_eq!(listener.receive_record(&record.encode(), 0), Ok(()));
+            }
+            (listener.context.replica.records).remove_expired_hop_keys(1);
+            let request = KeyRequest {
+                hop_key_epoch: 0,
+                key_epoch,
+                keys: Vec::new(),
+                is_announcement: false,
+            };
+            let is_answered = |second: &Ms| {
+                let context = &mut listener.context;
+                context.now_ms = second * 1000;
+                context.time.now = Monotonic::from_micros(context.now_ms as u64 * 1000);
+                (listener
+                    .key_spread
+                    .handle_request(context, SENDER, &request))
+                .is_ok()
+            };
+            let answer_count = (1..=100).filter(is_answered).count();
+            assert!((15..=21).contains(&answer_count), "{answer_count}");
+        }
     }
 
     #[test]
