@@ -481,8 +481,8 @@ fn compute_transit_ms(context: &Context) -> Ms {
     let origin = (own_index.filter(|index| topology.known.contains(*index)))
         .or(topology.candidates.minimum());
     let distances_m = (topology.known.ones()).filter_map(|to| topology.get_distance_m(origin?, to));
-    let hop_count = ((distances_m.fold(0.0, f32::max) / range_m).ceil() as Ms)
-        .min(directory.iter_current().count() as Ms - 1);
+    let hop_count =
+        count_hops(distances_m.collect(), range_m).min(directory.iter_current().count() as Ms - 1);
     let is_deep = match context.load.is_slow() {
         true => hop_count > MAX_SLOW_PROMPT_HOP_COUNT,
         false => hop_count > MAX_PROMPT_HOP_COUNT,
@@ -494,11 +494,34 @@ fn compute_transit_ms(context: &Context) -> Ms {
     }
 }
 
+/// Returns the hops to the farthest unit. One that is far from all nearer ones has a wrong position, or no path.
+fn count_hops(mut distances_m: Vec<f32>, range_m: f32) -> Ms {
+    distances_m.sort_by(f32::total_cmp);
+    let max_gap_m = MAX_PROMPT_HOP_COUNT as f32 * range_m;
+    let extend_path = |end_m, next_m| {
+        if next_m - end_m <= max_gap_m {
+            next_m
+        } else {
+            end_m
+        }
+    };
+    (distances_m.into_iter().fold(0.0, extend_path) / range_m).ceil() as Ms
+}
+
 fn to_own_item(bytes: Arc<[u8]>) -> Received {
     Received {
         id: compute_item_id(&bytes),
         bytes,
         is_signed: true,
         sender: None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn one_far_position_does_not_make_the_mesh_deep() {
+        assert_eq!(super::count_hops(vec![40_000.0, 0.0, 1400.0], 1500.0), 1);
+        assert_eq!(super::count_hops(vec![9000.0, 0.0, 18_000.0], 1500.0), 12);
     }
 }
