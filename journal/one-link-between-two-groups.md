@@ -11,3 +11,4 @@
 - **Cost.** Two units that nobody collects, or insiders, can raise an idle channel's predicted load to 50%.
 - **Open.** From about 20 units on, the link's ends may not be among those that act. Busy and slow channels gain nothing.
 - **Tests.** `blocked_links.rs`. On real nodes, 12 units then had no late check, nor had the band in seven runs.
+- **Other seeds moved.** The crews-first fleet of `overload.rs` is late until 14, 13, 18 and 13 s in its four seeds, against 14, 16, 13 and 15 s. Without drones, one seed is late, against three.

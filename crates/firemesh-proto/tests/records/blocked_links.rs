@@ -39,20 +39,20 @@ fn form_chain(mesh: &mut Mesh) {
     mesh.run_for(10);
 }
 
-/// Checks once a second for how long any node has lacked an update.
+/// Checks every 100 ms for how long any node has lacked an update.
 #[track_caller]
 fn assert_on_time(mesh: &mut Mesh, duration_s: u64) {
     let measure_wait_ms = |_| {
-        mesh.run_for(1);
+        (0..20).for_each(|_| mesh.run_step());
         let entries = (mesh.nodes.iter())
             .flat_map(|node| (0..mesh.nodes.len()).map(|index| node.get_entry(index).unwrap()));
         let oldest_slot = entries.map(|entry| entry.sequence).min().unwrap();
         mesh.get_unix_ms() - (oldest_slot as i64 + 1) * SLOT_MS
     };
-    let waits_ms = Vec::from_iter((0..duration_s).map(measure_wait_ms));
+    let max_wait_ms = (0..10 * duration_s).map(measure_wait_ms).max().unwrap();
     assert!(
-        waits_ms.iter().all(|wait_ms| *wait_ms <= DEADLINE_MS),
-        "an update is late: {waits_ms:?}"
+        max_wait_ms <= DEADLINE_MS,
+        "an update is late: {max_wait_ms} ms"
     );
 }
 
