@@ -52,7 +52,8 @@ impl OwnLog {
             last_read_fix: None,
             delay_ms: 0,
             last_epoch_ms: 0,
-            epoch_interval_ms: 0,
+            // Until an interval is measured, the receiver may be a slow one.
+            epoch_interval_ms: SLOW_FIX_TIMEOUT_MS,
             fix_timeout_ms: FIX_TIMEOUT_MS,
             segment: Vec::new(),
             signed: None,

@@ -208,3 +208,19 @@ fn node_with_a_silent_receiver_does_not_keep_its_first_neighbours_lead() {
     mesh.run_for(15);
     assert_eq!(mesh.get_clock_error_ms(0), 0);
 }
+
+#[test]
+fn first_fix_of_a_2_s_receiver_lasts_until_its_second() {
+    let mut mesh = Mesh::start(3, |nodes| nodes[0].has_gnss = false);
+    let mut has_had_fix = false;
+    for second in 0..8 {
+        mesh.nodes[0].has_gnss = second % 2 == 0;
+        mesh.check_for(1, |mesh| {
+            let entry = mesh.nodes[0].entries.get(&0);
+            let has_fix = entry.is_some_and(|entry| entry.report.has_fix);
+            assert!(has_fix || !has_had_fix, "no fix at {} ms", mesh.now_ms);
+            has_had_fix |= has_fix;
+        });
+    }
+    assert!(has_had_fix);
+}

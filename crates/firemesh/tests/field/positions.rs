@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::UdpSocket;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use firemesh_interop::time::parse_time;
@@ -293,25 +294,49 @@ fn single_fix_after_a_start_is_the_last_position() {
         let bodies = bodies.map(|body| body.replace(",W,1,", ",W,0,").replace(",A,", ",V,"));
         bodies.map(|body| format_sentence(&body)).collect()
     });
-    let unit = alpha.wait_for_unit("Alpha", STARTUP_TIMEOUT, |_| true);
-    assert_eq!(unit.condition, Condition::NoFix);
+    let unit = alpha.wait_for_unit("Alpha", STARTUP_TIMEOUT, |unit| {
+        unit.condition == Condition::NoFix
+    });
     assert!((unit.latitude_deg - 44.1).abs() < 1e-5, "{unit:?}");
 }
 
-/// Requires that Alpha stays live on its own node for three periods of `script`, which are 5 s at
-/// most. A stall of the host delays the mock receiver too, so the count may start over.
-fn assert_always_live(script: impl FnMut(i64) -> String + Send + 'static) {
+/// Requires that Alpha never reads `no_fix` on its own node for 30 s, while its receiver follows
+/// `script`. The only exception is the 3 s after the host has delayed the mock receiver or this test.
+fn assert_always_live(mut script: impl FnMut(i64) -> String + Send + 'static) {
+    const POLL_INTERVAL_MS: i64 = 100;
+    const MAX_SCHEDULING_DELAY_MS: i64 = 100;
+    const RECOVERY_MS: i64 = 3000;
     let (fleet, receiver) = (Fleet::enroll(), Receiver::start_silent());
-    receiver.set_script(script);
+    // Each delay is the range from the due time to the actual time.
+    let (delay_sender, write_delays_ms) = mpsc::channel();
+    let mut next_epoch_ms = None;
+    receiver.set_script(move |time_ms| {
+        let due_ms = next_epoch_ms.replace(time_ms + 1000).unwrap_or(time_ms);
+        delay_sender.send(due_ms..read_wall_clock_ms()).ok();
+        script(time_ms)
+    });
     let alpha = fleet.start_node("units/0000-alpha", &receiver);
     alpha.wait_until_live("Alpha");
-    let mut live_since = Instant::now();
-    crate::fleet::wait_until("15 s without no_fix", Duration::from_secs(120), || {
-        if alpha.find_unit("Alpha").unwrap().condition == Condition::NoFix {
-            live_since = Instant::now();
-        }
-        (live_since.elapsed() > Duration::from_secs(15)).then_some(())
-    });
+    let (mut delays_ms, mut no_fix_times_ms) = (Vec::new(), Vec::new());
+    let start_ms = read_wall_clock_ms();
+    while read_wall_clock_ms() < start_ms + 30_000 {
+        let condition = alpha.find_unit("Alpha").unwrap().condition;
+        let now_ms = read_wall_clock_ms();
+        no_fix_times_ms.extend((condition == Condition::NoFix).then_some(now_ms));
+        std::thread::sleep(Duration::from_millis(POLL_INTERVAL_MS as u64));
+        delays_ms.push(now_ms + POLL_INTERVAL_MS..read_wall_clock_ms());
+    }
+    let end_ms = read_wall_clock_ms();
+    delays_ms.extend((write_delays_ms.iter()).take_while(|delay_ms| delay_ms.start < end_ms));
+    delays_ms.retain(|delay_ms| delay_ms.end - delay_ms.start > MAX_SCHEDULING_DELAY_MS);
+    for time_ms in no_fix_times_ms {
+        assert!(
+            (delays_ms.iter())
+                .any(|delay_ms| (delay_ms.start..delay_ms.end + RECOVERY_MS).contains(&time_ms)),
+            "the unit reads no_fix {} ms after {start_ms}; delays: {delays_ms:?}",
+            time_ms - start_ms
+        );
+    }
 }
 
 #[test]
