@@ -335,10 +335,25 @@ fn median_of_two_receivers_and_the_estimate_is_signed() {
         ([-42.0, -38.0], 929.0),
     ] {
         let altitudes_m = decode_altitudes_m(20_200, |_| offsets_m.to_vec());
-        let first_m = (offsets_m[1].abs() <= 20.0).then_some(expected_m);
-        assert_eq!(altitudes_m[0], first_m, "{offsets_m:?}");
-        assert_eq!(altitudes_m[100], Some(expected_m), "{offsets_m:?}");
+        let unconfirmed_count = if offsets_m[1].abs() <= 20.0 { 0 } else { 100 };
+        let mut expected_m = [Some(expected_m); 101];
+        expected_m[..unconfirmed_count].fill(None);
+        assert_eq!(altitudes_m, expected_m, "{offsets_m:?}");
     }
+}
+
+/// The known issue "A lasting height error of a drone's only receiver".
+#[test]
+#[should_panic(expected = "the receiver's error is signed")]
+fn lasting_height_error_of_the_receiver_is_not_signed() {
+    let altitudes_m = decode_altitudes_m(90_000, |ms| vec![if ms < 30_000 { 0.0 } else { 40.0 }]);
+    assert_eq!(altitudes_m[..150], [Some(967.0); 150]);
+    assert_eq!(altitudes_m[150..200], [None; 50]);
+    assert!(
+        (altitudes_m.iter().flatten()).all(|altitude_m| (altitude_m - 967.0).abs() <= 20.0),
+        "the receiver's error is signed: {:?}",
+        altitudes_m.last()
+    );
 }
 
 #[test]

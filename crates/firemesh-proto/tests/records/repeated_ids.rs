@@ -50,7 +50,7 @@ fn measure_max_delay_ms(mesh: &mut Mesh) -> UnixMs {
 
 #[test]
 fn every_node_reports_the_conflict_and_other_units_are_then_on_time() {
-    for (id_count, frame_loss) in [(1, 0.0), (3, 0.0), (1, 0.4)] {
+    for (id_count, frame_loss) in [(1, 0.0), (3, 0.0), (1, 0.4), (3, 0.4)] {
         let mut mesh = join_groups(id_count);
         mesh.frame_loss = frame_loss;
         let has_all = |node: &Node| count_refused_records(node) == id_count;
@@ -71,12 +71,12 @@ fn every_node_reports_the_conflict_and_other_units_are_then_on_time() {
 #[test]
 #[should_panic(expected = "an update is late")]
 fn other_units_are_on_time_as_soon_as_the_groups_meet() {
-    let mut mesh = join_groups(6);
+    let mut mesh = join_groups(3);
     mesh.frame_loss = 0.4;
     mesh.run_for(3);
     let delays_ms = [(); 3].map(|()| measure_max_delay_ms(&mut mesh));
     assert!(
         delays_ms.iter().all(|delay_ms| *delay_ms <= DEADLINE_MS),
-        "an update is late"
+        "an update is late: {delays_ms:?}"
     );
 }

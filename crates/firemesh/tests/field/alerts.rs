@@ -117,7 +117,7 @@ fn running_unit_that_never_had_a_fix_becomes_overdue() {
     let bravo = fleet.start_node("units/0001-bravo", &Receiver::start_silent());
     bravo.wait_for_unit("Alpha", 2 * STARTUP_TIMEOUT, |_| true);
     // A drone is overdue after 10 s.
-    let alert = wait_until("Bravo is overdue", 3 * STARTUP_TIMEOUT, || {
+    let alert = wait_until("Bravo is overdue", Duration::from_secs(15), || {
         let mut alerts = get_report(&alpha).alerts.into_iter().flatten();
         alerts.find(|alert| alert.callsigns == ["Bravo"])
     });

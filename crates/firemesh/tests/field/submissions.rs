@@ -53,8 +53,10 @@ fn node_with_an_outvoted_time_refuses_records() {
     let _charlie = fleet.start_node("units/0002-charlie", &receivers[2]);
     bravo.wait_until_live("Charlie");
     let alpha = fleet.start_node(ALPHA_DIRECTORY, &receivers[0]);
-    wait_until("the conflict is flagged", STARTUP_TIMEOUT, || {
-        (alpha.get_mesh_status("has_time_conflict") == true).then_some(())
+    wait_until("the time is outvoted", STARTUP_TIMEOUT, || {
+        let status = &alpha.get_json("/v1/status")["mesh"];
+        (status["has_time_conflict"] == true && status["signing"] == "waiting_for_time")
+            .then_some(())
     });
     fleet.run_command("authority revoke authority Charlie --output revoked");
     let (code, text) = fleet.run_node_command("submit revoked/records.bin", &alpha);
