@@ -85,6 +85,10 @@ impl PublicKey {
         self.table.get_or_init(|| KeyTable::new(&self.points, size));
     }
 
+    pub fn is_prepared(&self) -> bool {
+        self.table.get().is_some()
+    }
+
     pub(crate) fn get_table(&self) -> &KeyTable {
         self.table
             .get_or_init(|| KeyTable::new(&self.points, TableSize::Small))

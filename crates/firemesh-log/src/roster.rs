@@ -57,7 +57,11 @@ impl Roster {
     }
 
     /// Does the one-time work of checking aggregate signatures, about 0.2 ms for each key.
+    /// Most units of a roster above `MAX_PREPARED_KEY_COUNT` cannot be running, so their first checks do it.
     pub fn prepare_verification(&self) {
+        if self.certificates.len() > MAX_PREPARED_KEY_COUNT {
+            return;
+        }
         let size = aggsig::TableSize::from_key_count(self.certificates.len());
         for certificate in &self.certificates {
             certificate.aggregate_key.prepare(size);
@@ -80,6 +84,9 @@ impl Roster {
     }
 }
 
+/// Their tables take 14 MiB.
+const MAX_PREPARED_KEY_COUNT: usize = 2048;
+
 const FORMAT: FileFormat = FileFormat {
     name: "roster",
     magic: *b"FMRO",
@@ -99,6 +106,27 @@ impl RosterData {
             incident: incident.clone(),
             certificates: certificates.iter().map(|item| item.to_signed()).collect(),
             records: records.iter().map(Record::to_data).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::UnitKind;
+
+    use super::*;
+    use crate::Authority;
+
+    #[test]
+    fn a_roster_beyond_any_running_fleet_builds_no_tables_in_advance() {
+        let mut authority = Authority::new(&[1; 32], 500);
+        authority.enroll("Crew", UnitKind::Crew, &[2; 32]).unwrap();
+        let mut roster = authority.build_roster();
+        let certificate = roster.certificates[0].clone();
+        for (key_count, is_prepared) in [(8192, false), (MAX_PREPARED_KEY_COUNT, true)] {
+            roster.certificates.resize(key_count, certificate.clone());
+            roster.prepare_verification();
+            assert_eq!(certificate.aggregate_key.is_prepared(), is_prepared);
         }
     }
 }
