@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme, encode_bundle};
+use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Link, Run, Scheme, encode_bundle};
 use firemesh_types::{FrameType, Monotonic, RadioProfile, Report, Slot, UnitId, UnitKind};
 
 use super::context::{Context, Received};
@@ -253,4 +253,14 @@ fn a_late_bundle_needs_the_history_only_if_the_ledger_lacks_its_slots() {
         is_beyond_ledger(&context, &late_bundle)
     });
     assert_eq!(needs_history, [true, false]);
+
+    let mut cut_run = sign_run(&identities[1]).runs()[0].clone();
+    let mut update = *cut_run.head().update();
+    update.previous = Some(Link {
+        slot: SLOT - 1,
+        hash: [1; 16],
+    });
+    cut_run.updates[0] = HashedUpdate::new(&cut_run.certificate, update);
+    context.ledger.insert_run(&cut_run);
+    assert!(is_beyond_ledger(&context, &late_bundle));
 }

@@ -126,7 +126,11 @@ impl Ledger {
     /// Returns whether `compare_run` sees every run that the ledger has had in the slots of `run`.
     pub fn covers_run(&self, run: &Run) -> bool {
         let runs = self.runs.get(run.certificate.key.unit.to_index());
-        (runs.and_then(VecDeque::front)).is_some_and(|oldest| oldest.slot < get_claimed_slot(run))
+        runs.is_some_and(|runs| {
+            (runs.front()).is_some_and(|oldest| oldest.slot < get_claimed_slot(run))
+                // The ledger lacks the link of a run that was cut.
+                && runs.iter().all(|held| held.hash_suffixes.is_some())
+        })
     }
 
     pub fn compare_run(&self, run: &Run) -> Comparison {
