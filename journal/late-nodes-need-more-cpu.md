@@ -1,16 +1,18 @@
-# Late nodes need more CPU time (open)
+# Late nodes needed more CPU time
 
-**Found** by `run scenarios/incident-600.toml` on a virtual machine whose host took 2 to 32% of its time. [Performance](../docs/performance.md#real-processes) has the runs.
-`aggregate` passed under a similar load, so the change of the default protocol made this worse.
+**Found** by `run scenarios/incident-600.toml` on a virtual machine whose host took 2 to 32% of its time. Up to 91% of the pairs were late, where `aggregate` had passed.
+Confining the run to 24 of the 32 cores showed it on demand: 79% late.
 
-**Cause, partly traced.** 600 nodes use about half of 32 cores, and 80 to 100% in their first seconds. Once they saturate, lateness adds work:
+**Cause.** 600 nodes use over half of 32 cores, and all of them in their first seconds. Once they saturated, lateness added work, so they never caught up:
 
-- Plans differ, so a slot has more and smaller bundles, and a node that is close to a deadline verifies without waiting for a batch. In a simulation with six times slower verification and
-  stalls, a node ran about 7 jobs a second in place of 4, with 16 bundles in place of 13.
-- Lateness leaves gaps, and the fork search then decodes stored bundles for every notice of tips. That was about 8% of the machine in one profile.
+- Late bundles arrive one by one, and a listener checked each at once. Every check has a fixed cost of 1.3 ms.
+- A bundle older than 2.6 s was compared with the history, which decodes dozens of bundles. So did every notice of tips, once for each slot. The protocol threads took 49% of the machine in place of 33%.
 
-**Tried.** [One load at the start](certificates-before-the-first-fix.md) is gone, which did not end it. Three fixes per signature [save a third of the signatures](slack-for-the-deadline.md),
-and have not been run as real processes. A notice of tips now decodes each stored bundle once at most, and stops at the first run that has the update.
-The saving has not been measured, and the other kind of added work has no bound.
+**Fix.** A listener pauses after a check for six times what that took beyond 8 ms, up to 250 ms. A late bundle is compared with the history only if the ledger lacks its slots, or has a cut run of its unit.
+A notice decodes each bundle once. One trial of a pause alone passed on 24 cores, as did both [runs](../docs/performance.md#real-processes) with all three.
 
-**Test.** None in CI, because it needs the whole machine. A real unit has a processor of its own.
+**Failed attempts.** Removing [one load at the start](certificates-before-the-first-fix.md) did not end it. Three fixes per signature left 0.009% late, and the next run then no longer replaces a lost one in time.
+
+**Cost.** A node with a slow or busy processor shows updates up to 250 ms later. The fork search still has no overall limit of CPU time.
+
+**Tests.** `a_listener_with_a_busy_processor_checks_late_bundles_in_fewer_jobs`, `a_late_bundle_needs_the_history_only_if_the_ledger_lacks_its_slots`. The run itself needs the whole machine, and is not in CI.
