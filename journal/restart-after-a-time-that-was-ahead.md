@@ -16,7 +16,7 @@ step back, and the moved entries. A boot compares its own time with it.
 | Ahead, after a power cycle | A later correction shifts the stored heads like [fetched ones](fetched-head-was-not-shifted.md), unless it returns to the stored time. |
 
 **Regressions**, found with real processes by a model that did not write the code. One boot with a receiver that was behind, alone, shifted the stored heads for good, and an older
-position then replaced the last one. A shift that the system clock contradicts now waits for a peer, and one that may be false supersedes all earlier slots. And a second power cycle
+position then replaced the last one. A shift that the system clock contradicts now waits for a peer, and one whose time returns [supersedes all earlier slots](older-position-replaced-the-last-after-a-power-cycle.md). And a second power cycle
 forgot the time to which a receiver that was ahead could return, so true heads were shifted. The record now keeps it.
 
 **Cost.** One write of `heads` when a time begins, after each start and every 10 minutes. Errors under 1.9 s, plus 100 ppm of the outage, are not seen. Two cases that read right now read too old, until a

@@ -349,3 +349,91 @@ fn last_position_outlasts_a_boot_that_was_behind_and_a_power_cycle() {
         }
     }
 }
+
+/// Unit 2 falls silent under the corrected time, 40 s before the signed slot of the head that node 0 stores.
+fn check_corrected_update_stays(is_power_cycle: bool, wall_clock_error_ms: i64) {
+    let mut mesh = start_mesh(80_000, wall_clock_error_ms);
+    mesh.kill_node(0);
+    mesh.nodes[0].power_cycle_count += u8::from(is_power_cycle);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(40);
+    mesh.kill_node(2);
+    mesh.run_for(10);
+    let hash = mesh.nodes[1].entries[&2].hash;
+    mesh.start_node(0);
+    mesh.run_for(70);
+    for observer in [1, 0] {
+        assert_eq!(mesh.nodes[observer].entries[&2].hash, hash);
+    }
+}
+
+#[test]
+fn stored_head_does_not_replace_a_corrected_update_after_a_power_cycle() {
+    check_corrected_update_stays(true, 0);
+}
+
+#[test]
+fn stored_head_does_not_replace_a_corrected_update_while_the_wall_clock_is_ahead() {
+    for is_power_cycle in [false, true] {
+        check_corrected_update_stays(is_power_cycle, 80_000);
+    }
+}
+
+/// Known issue: a false shift and an older position.
+#[test]
+#[should_panic(expected = "an older position has replaced the last one")]
+fn last_position_outlasts_a_wall_clock_that_is_set_during_a_power_cycle() {
+    let mut mesh = Mesh::new(&[Crew; 3], 500);
+    (mesh.nodes.iter_mut()).for_each(|node| node.picture_file = Some(BTreeMap::new()));
+    mesh.nodes[0].wall_clock_error_ms = -HOUR_MS;
+    (1..3).for_each(|index| mesh.start_node(index));
+    mesh.run_for(12);
+    mesh.kill_node(1);
+    mesh.run_for(8);
+    mesh.start_node(0);
+    mesh.run_for(12);
+    mesh.kill_node(2);
+    mesh.run_for(12);
+    let hash = mesh.nodes[0].entries[&2].hash;
+    stop_nodes(&mut mesh, 5, true);
+    mesh.nodes[0].wall_clock_error_ms = 0;
+    (0..2).for_each(|index| mesh.start_node(index));
+    mesh.run_for(25);
+    let is_kept = mesh.nodes[0].entries[&2].hash == hash;
+    assert!(is_kept, "an older position has replaced the last one");
+}
+
+/// Node 4 fetches the head of unit 3 under a time that is ahead, and misses its later updates.
+#[test]
+fn fetched_head_does_not_replace_a_corrected_update() {
+    let mut mesh = start_mesh(120_000, 0);
+    mesh.start_node(4);
+    mesh.run_for(20);
+    mesh.kill_node(4);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    mesh.start_node(3);
+    mesh.run_for(20);
+    mesh.kill_node(3);
+    mesh.run_for(10);
+    let hash = mesh.nodes[1].entries[&3].hash;
+    mesh.start_node(4);
+    mesh.run_for(80);
+    assert_eq!(mesh.nodes[1].entries[&3].hash, hash);
+}
+
+/// Known issue: a system clock that contradicts a correction.
+#[test]
+#[should_panic(expected = "the listener has no entry")]
+fn stored_head_reaches_a_listener_while_the_wall_clock_is_ahead() {
+    let mut mesh = start_mesh(40_000, 40_000);
+    stop_nodes(&mut mesh, 60, true);
+    set_errors(&mut mesh, 0);
+    (mesh.nodes[4].has_gnss, mesh.nodes[4].wall_clock_error_ms) = (false, 0);
+    mesh.start_node(0);
+    mesh.start_node(4);
+    mesh.run_for(30);
+    assert!(mesh.nodes[0].entries.contains_key(&3));
+    let has_entry = mesh.nodes[4].entries.contains_key(&3);
+    assert!(has_entry, "the listener has no entry");
+}

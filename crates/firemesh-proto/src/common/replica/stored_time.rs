@@ -40,6 +40,9 @@ pub enum StoredShift {
         start_slot: Slot,
         is_undone: bool,
     },
+    /// As `Existing`, but only the wall clock shows that the earlier time is back. The heads keep
+    /// their shift, and supersede all earlier slots as they would without it.
+    Returned { slot_count: Slot, start_slot: Slot },
 }
 
 impl StoredTime {
@@ -136,9 +139,9 @@ impl<Chains: ChainStore> Replica<Chains> {
         let is_contradicted =
             is_behind && compute_wall_error(previous) < compute_wall_error(base) / WALL_CLOCK_RATIO;
         let last_step = (record.last_step).map(|step| AbandonedTime::from_step(previous, step));
+        let returned_time = last_step.filter(|time| !is_near(previous) && is_near(time.base));
         // A wall clock must not lower an age.
-        let is_undone =
-            is_same_clock && !is_near(previous) && last_step.is_some_and(|time| is_near(time.base));
+        let is_undone = is_same_clock && returned_time.is_some();
         let last_step = last_step.filter(|_| is_undone || is_near(previous));
         let slot_count = match last_step {
             Some(time) => self.count_step_slots(time.base, previous),
@@ -151,15 +154,15 @@ impl<Chains: ChainStore> Replica<Chains> {
                 start_slot: time.start_slot,
                 is_undone,
             }),
-            None => is_behind.then_some(StoredShift::Add {
+            // The slots before `start_slot` may hold newer updates, of the corrected time.
+            None if is_behind => Some(StoredShift::Add {
                 slot_count,
-                // A shift that may be false must not let an older run replace a head.
-                start_slot: if is_same_clock && !is_contradicted {
-                    start_slot
-                } else {
-                    0
-                },
+                start_slot,
                 unverified_slot,
+            }),
+            None => returned_time.map(|time| StoredShift::Returned {
+                slot_count: self.count_step_slots(time.base, previous),
+                start_slot: time.start_slot,
             }),
         };
         let slot_ms = self.get_incident().slot_ms;

@@ -101,7 +101,12 @@ impl CatchUp {
                 if !is_final {
                     return None;
                 }
-                let first_slot = if slot < start_slot { 0 } else { start_slot };
+                // A head that precedes `start_slot` has no abandoned slots.
+                let first_slot = if slot < start_slot {
+                    Slot::MAX
+                } else {
+                    start_slot
+                };
                 let shifted = shift_bundle_item(&item, slot_count, first_slot);
                 self.withheld_heads.insert(item);
                 Some(shifted.into())
@@ -117,6 +122,13 @@ impl CatchUp {
                 }
                 self.withheld_heads.insert(original);
                 Some(item)
+            }
+            Some(StoredShift::Returned {
+                slot_count,
+                start_slot,
+            }) if is_final && was_moved(&item, slot, slot_count, start_slot) => {
+                self.remove_head_item(context, &item);
+                Some(shift_bundle_item(&reduce_bundle_shift(&item, shift), shift, 0).into())
             }
             _ => Some(item),
         }
@@ -143,5 +155,5 @@ impl CatchUp {
 fn was_moved(item: &[u8], slot: Slot, slot_count: Slot, start_slot: Slot) -> bool {
     split_bundle_item(item).0 >= slot_count.saturating_sub(1).max(1)
         && (slot.saturating_add(slot_count) >= start_slot
-            || decode_abandoned_slots(item).start == 0)
+            || matches!(decode_abandoned_slots(item).start, 0 | Slot::MAX))
 }
