@@ -1263,3 +1263,20 @@ fn gpsd_fix_takes_the_velocity_of_vtg_unless_another_device_may_have_sent_it() {
         );
     }
 }
+
+/// The known issue "A height step through gpsd".
+#[test]
+#[should_panic(expected = "the step is reported as a climb")]
+fn height_step_through_gpsd_is_no_climb() {
+    let mut decoder = GpsdDecoder::default();
+    for elapsed_ms in (0..8000_i64).step_by(1000) {
+        let height_m = if elapsed_ms < 4000 { 1000.0 } else { 1012.0 };
+        let fields = format!(r#"{height_m},"speed":0,"climb":0"#);
+        let epochs =
+            decoder.decode_line(format_tpv(elapsed_ms).replace("1107.8", &fields).as_bytes());
+        if elapsed_ms >= 3000 {
+            let climb_mps = epochs[0].epoch.fix.unwrap().climb_mps.unwrap();
+            assert!(climb_mps.abs() <= 1.0, "the step is reported as a climb");
+        }
+    }
+}
