@@ -19,8 +19,8 @@ use crate::inbox::{Inbox, Message};
 use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
-    STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key, check_own_time,
-    describe_conflict, describe_key_refusal, describe_store_error,
+    MISSED_HOP_KEY_ERROR, STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key,
+    check_own_time, describe_conflict, describe_key_refusal, describe_store_error,
 };
 use crate::verifier::Verifier;
 use crate::warning::print_warning;
@@ -264,9 +264,16 @@ impl EventLoop {
                 Output::Feed(FeedEvent::RecordRefused(record)) => Some(describe_conflict(record)),
                 _ => None,
             });
-        conflict.map_or(Ok(receipt), |conflict| {
-            Err(conflict + ", and has taken the file's other records")
-        })
+        if let Some(conflict) = conflict {
+            return Err(conflict + ", and has taken the file's other records");
+        }
+        // The file itself can bring a hop key, so the node takes it first.
+        if status.has_missed_hop_key
+            && (self.protocol.get_status(read_monotonic_clock())).has_missed_hop_key
+        {
+            return Err(MISSED_HOP_KEY_ERROR.to_owned());
+        }
+        Ok(receipt)
     }
 
     fn handle_input(&mut self, input: Input<'_>) {

@@ -24,6 +24,11 @@ pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The API hands over one file at a time. Others wait only after their clients have given up.
 const FILE_QUEUE_CAPACITY: usize = 2;
 
+/// Such a node reads no digest, so it cannot tell which of its offers have arrived.
+pub(crate) const MISSED_HOP_KEY_ERROR: &str = "this node cannot unwrap the hop key, so it has taken \
+    the records but may not spread them all; submit the file to another node, and install this \
+    unit's newest identity.key";
+
 pub(crate) type SubmitReply = SyncSender<Result<SubmitReceipt, String>>;
 
 /// Verifies files on a thread of its own, because the largest takes longer than a slot. It refuses

@@ -53,6 +53,9 @@ pub struct ProtocolStatus {
     /// True while records or silent units' positions cannot be saved. The driver sets it.
     #[serde(default)]
     pub has_unsaved_state: bool,
+    /// True while the node's records hold the hop key in use, and it cannot unwrap it. The API omits it.
+    #[serde(skip)]
+    pub has_missed_hop_key: bool,
     pub hop_key_epoch: u32,
     pub pending_hop_key: Option<HopKeyChange>,
     /// The newest perimeter that a neighbour has announced lately, where 0 is none. It is `None`

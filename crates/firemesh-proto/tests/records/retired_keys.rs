@@ -5,7 +5,7 @@ use std::sync::Arc;
 use firemesh_log::{Authority, MAX_PERIMETER_BYTES, Record, decode_record_file};
 use firemesh_proto::StateFile;
 use firemesh_proto::rotating::wire::record::PerimeterFrame;
-use firemesh_types::{FeedEvent, SigningState, Trust, UnitId};
+use firemesh_types::{FeedEvent, SigningState, Trust, UnitId, UnitKind};
 
 use crate::mesh::{Mesh, Node};
 use crate::radio::RadioKind;
@@ -494,4 +494,49 @@ fn large_enrolment_leaves_a_node_that_did_not_know_of_its_retirement() {
     mesh.run_for(90);
     assert_eq!(mesh.get_status(2).signing, SigningState::KeyRetired);
     assert_eq!(mesh.nodes[0].count_units(), 303, "certificates are missing");
+}
+
+/// Locks node 3 out after the rotation of `rotated_count` silent units, whose ids start at 6.
+fn start_mesh_with_locked_out_node(rotated_count: usize) -> Mesh {
+    let mut mesh = Mesh::start_on_radio(4, RadioKind::Udp);
+    let mut records = mesh.enroll_units(2 + rotated_count);
+    records.extend((6..6 + rotated_count).map(|index| mesh.rotate_key(index)));
+    mesh.nodes.truncate(4);
+    let first_slot = (mesh.authority.incident()).to_slot(mesh.get_unix_ms() + 3_600_000);
+    let seed = mesh.make_seed();
+    let identity = mesh.authority.rotate(UnitId(3), first_slot, &seed).unwrap();
+    records.push(Record::Certificate(identity.certificate));
+    records.extend(mesh.revoke_unit(4));
+    for index in 0..4 {
+        mesh.submit_records(index, &records);
+    }
+    mesh.run_for(20);
+    assert_eq!(mesh.get_status(3).signing, SigningState::WaitingForHopKey);
+    mesh
+}
+
+#[test]
+fn old_retirements_leave_room_for_an_enrolment_without_the_hop_key() {
+    let mut mesh = start_mesh_with_locked_out_node(0);
+    let seeds = Vec::from_iter((0..25).map(|_| mesh.make_seed()));
+    let certificates = Vec::from_iter(seeds.iter().enumerate().map(|(index, seed)| {
+        let identity = (mesh.authority).enroll(&format!("New {index}"), UnitKind::Crew, seed);
+        Record::Certificate(identity.unwrap().certificate)
+    }));
+    mesh.submit_records(3, &certificates);
+    assert!(mesh.run_until(90, |nodes| nodes[0].count_units() == 31));
+}
+
+#[test]
+fn revocation_without_the_hop_key_overtakes_old_rotations_after_a_restart() {
+    let mut mesh = start_mesh_with_locked_out_node(300);
+    let revocations = Vec::from_iter((5..8).flat_map(|index| mesh.revoke_unit(index)));
+    mesh.nodes[3].partition = 1;
+    mesh.submit_records(3, &revocations);
+    mesh.run_for(1);
+    mesh.kill_node(3);
+    mesh.start_node(3);
+    mesh.run_for(3);
+    mesh.nodes[3].partition = 0;
+    assert!(mesh.run_until(20, |nodes| (5..8).all(|index| is_revoked(&nodes[0], index))));
 }

@@ -145,3 +145,41 @@ fn largest_submission_is_verified_off_the_protocol_thread() {
         "{protocol_ticks} of {total_ticks} ticks"
     );
 }
+
+#[test]
+fn node_without_the_hop_key_takes_records_and_does_not_confirm_them() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
+    let alpha = fleet.start_node(ALPHA_DIRECTORY, &receiver);
+    let format_time = |offset_s| jiff::Timestamp::now() + jiff::SignedDuration::from_secs(offset_s);
+    let rotate = |offset_s, name| {
+        let time = format_time(offset_s);
+        fleet.run_command(&format!(
+            "authority rotate authority Alpha --at {time} --output {name}"
+        ));
+    };
+    let revoke = |callsign| {
+        let time = format_time(1);
+        fleet.run_command(&format!(
+            "authority revoke authority {callsign} --at {time} --output {callsign}"
+        ));
+    };
+    rotate(3600, "new");
+    revoke("Bravo");
+    alpha.submit_records(&fleet.get_path("Bravo/records.bin"));
+    wait_until("the node is locked out", STARTUP_TIMEOUT, || {
+        (alpha.get_mesh_status("signing") == "waiting_for_hop_key").then_some(())
+    });
+    revoke("Charlie");
+    wait_until("submit exits 2", STARTUP_TIMEOUT, || {
+        let (code, text) = fleet.run_node_command("submit Charlie/records.bin", &alpha);
+        (code == 2 && text.contains("cannot unwrap the hop key")).then_some(())
+    });
+    wait_until("the node has the revocation", STARTUP_TIMEOUT, || {
+        (get_trust(&alpha, "Charlie") == Trust::Revoked).then_some(())
+    });
+    alpha.install_identity(&fleet.get_path("new/0000-alpha/identity.key"));
+    wait_until("submit exits 0", STARTUP_TIMEOUT, || {
+        let (code, _) = fleet.run_node_command("submit Charlie/records.bin", &alpha);
+        (code == 0).then_some(())
+    });
+}

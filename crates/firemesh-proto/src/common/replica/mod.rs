@@ -334,6 +334,13 @@ impl<Chains: ChainStore> Replica<Chains> {
         };
         let has_peer_time_conflict =
             self.is_outvoted(now) || self.peer_time_check.has_conflict(now);
+        let pending_hop_key = self.hop_schedule.get_pending_change();
+        // A key that was just submitted takes effect at the next poll.
+        let has_due_hop_key =
+            (pending_hop_key.zip(self.get_time_base(now))).is_some_and(|(change, time_base)| {
+                change.epoch > self.records.get_active_hop_epoch()
+                    && change.activation_ms <= time_base.to_unix_ms(now)
+            });
         ProtocolStatus {
             signing: match signing {
                 SigningState::KeyRetired | SigningState::StorageFailed => signing,
@@ -345,8 +352,9 @@ impl<Chains: ChainStore> Replica<Chains> {
             fixes_per_signature: 1,
             has_time_conflict: self.clock.has_conflict(now) || has_peer_time_conflict,
             has_peer_time_conflict,
+            has_missed_hop_key: self.has_missed_hop_key() && !has_due_hop_key,
             hop_key_epoch: self.hop_schedule.get_epoch(),
-            pending_hop_key: self.hop_schedule.get_pending_change(),
+            pending_hop_key,
             announced_perimeter_version: self.announced_perimeter.get_version(now),
             dropped_frames: self.drops.to_map(),
             ..ProtocolStatus::default()

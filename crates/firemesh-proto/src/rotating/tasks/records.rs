@@ -243,15 +243,23 @@ pub fn offer_records_blindly(context: &mut Context) {
             && (replica.blind_offer_count > BLIND_HOP_KEY_COUNT
                 || !replica.is_record_withheld(record.id))
     };
+    let has_submission = !context.replica.submitted_ids.is_empty();
     for index in 0..BLIND_FRAME_COUNT {
+        let is_last = index + 1 == BLIND_FRAME_COUNT;
+        // Neighbours probably have the earlier retirements, so those share only the last frame.
+        let is_reserved = offers_all_retirements && has_submission && !is_last;
+        let is_offered = |replica: &Replica, record: &HeldRecord| {
+            is_offered(replica, record)
+                && (!is_reserved || replica.submitted_ids.contains(&record.id))
+        };
         // The offers end, so a submission's many certificates must not crowd out its other records.
         let is_preferred = |replica: &Replica, record: &HeldRecord| {
             is_offered(replica, record)
                 && (record.kind == RecordKind::Revocation
                     || index > 0 && record.enrolled_unit.is_none())
         };
-        if index + 1 == BLIND_FRAME_COUNT
-            || context.replica.submitted_ids.is_empty()
+        if is_last
+            || !(has_submission || offers_all_retirements)
             || !send_random_record(context, is_preferred)
         {
             send_random_record(context, is_offered);
