@@ -388,16 +388,19 @@ impl Context {
         }
     }
 
-    pub fn start_verification(&mut self, verifier: Verifier, bundles: Vec<Bundle>) {
-        let weight_seed = self.replica.rng.random();
+    /// Returns when an idle processor finishes the job.
+    pub fn start_verification(&mut self, verifier: Verifier, bundles: Vec<Bundle>) -> Ms {
+        let job = VerifyJob {
+            bundles,
+            weight_seed: self.replica.rng.random(),
+        };
+        let expected_end_ms = self.now_ms + (job.estimate_micros() / 1000) as Ms;
         self.outputs.push(Output::Verify {
             job_id: verifier as u64,
-            job: VerifyJob {
-                bundles,
-                weight_seed,
-            },
+            job,
             is_urgent: self.is_advertising(),
         });
+        expected_end_ms
     }
 
     pub fn decode_bundle(&self, bytes: &[u8]) -> Result<Bundle, CodecError> {

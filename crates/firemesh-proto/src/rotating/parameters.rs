@@ -671,9 +671,9 @@ pub const VERIFY_DEADLINE_MS: Ms = 380;
 pub const SHORT_VERIFY_BATCH_MS: Ms = 25;
 /// It does not wait if a bundle renews a head of this age or more, whose deadline is near.
 pub const URGENT_AGE_MS: Ms = 2400;
-/// After a check it pauses for this multiple of what the check took beyond the usual time, up to the limit.
+/// After a check it pauses for this multiple of what the check took beyond its estimate and the margin, up to the limit.
 pub const VERIFY_PAUSE_FACTOR: Ms = 6;
-pub const USUAL_VERIFY_MS: Ms = 8;
+pub const VERIFY_MARGIN_MS: Ms = 5;
 pub const MAX_VERIFY_PAUSE_MS: Ms = 250;
 /// A node verifies the overheard uplink of a unit this near once the first fix that it lacks has this age.
 pub const DIRECT_RANGE_M: f32 = 1200.0;

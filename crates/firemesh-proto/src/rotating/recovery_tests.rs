@@ -206,8 +206,8 @@ fn congestion_adds_no_fix_once_the_predicted_cadence_has_risen() {
     assert_eq!(load.proposed_cadence, 3);
 }
 
-/// Returns how long a listener waits before it checks an urgent bundle, if its last check took `duration_ms`.
-fn measure_verification_pause_ms(duration_ms: Ms) -> Option<Ms> {
+/// Returns how long a listener waits before it checks an urgent bundle, if its last check took `delay_ms` too long.
+fn measure_verification_pause_ms(delay_ms: Ms) -> Option<Ms> {
     let (mut context, identities) = create_context(SLOT - 6);
     let mut intake = Intake::default();
     let add_run = |intake: &mut Intake, context: &mut Context, origin| {
@@ -228,7 +228,8 @@ fn measure_verification_pause_ms(duration_ms: Ms) -> Option<Ms> {
         })
     };
     add_run(&mut intake, &mut context, &identities[1]);
-    let verdicts = take_job(&mut intake, &mut context)?.run();
+    let job = take_job(&mut intake, &mut context)?;
+    let (duration_ms, verdicts) = ((job.estimate_micros() / 1000) as Ms + delay_ms, job.run());
     set_slot_age(&mut context, duration_ms);
     intake.handle_verdicts(&mut context, &mut Acceptance::new(&[]), verdicts);
     add_run(&mut intake, &mut context, &identities[2]);
@@ -240,7 +241,8 @@ fn measure_verification_pause_ms(duration_ms: Ms) -> Option<Ms> {
 
 #[test]
 fn a_listener_with_a_busy_processor_checks_late_bundles_in_fewer_jobs() {
-    let pauses_ms = [USUAL_VERIFY_MS, USUAL_VERIFY_MS + 20, 400].map(measure_verification_pause_ms);
+    let pauses_ms =
+        [VERIFY_MARGIN_MS, VERIFY_MARGIN_MS + 20, 400].map(measure_verification_pause_ms);
     assert_eq!(pauses_ms, [0, 120, MAX_VERIFY_PAUSE_MS].map(Some));
 }
 

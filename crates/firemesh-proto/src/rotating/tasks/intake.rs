@@ -195,7 +195,6 @@ impl Intake {
         if context.is_due(self.pending_since_ms + wait_ms)
             && (context.is_advertising() || context.is_due(self.pacer.ready_ms))
         {
-            self.pacer.start_job(context.now_ms);
             let mut member_count = 0;
             let fits_job = |(_, bundle): &mut (Received, Bundle)| {
                 member_count += bundle.runs().len();
@@ -203,7 +202,7 @@ impl Intake {
             };
             let bundles;
             (self.verifying, bundles) = self.pending.extract_if(.., fits_job).unzip();
-            context.start_verification(Verifier::Intake, bundles);
+            self.pacer.expected_end_ms = context.start_verification(Verifier::Intake, bundles);
         }
     }
 

@@ -121,8 +121,7 @@ impl NearUnits {
         (self.failure_budget).set_rate(DIRECT_FAILURE_RATE_HZ, MAX_ORIGIN_COUNT as f64);
         if !bundles.is_empty() && self.failure_budget.has_balance(context.time.now) {
             self.is_verifying = true;
-            self.pacer.start_job(context.now_ms);
-            context.start_verification(Verifier::NearUnits, bundles);
+            self.pacer.expected_end_ms = context.start_verification(Verifier::NearUnits, bundles);
         }
     }
 
