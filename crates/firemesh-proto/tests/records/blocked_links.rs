@@ -133,3 +133,16 @@ fn a_delay_that_some_frames_lack_counts_as_congestion() {
     mesh.run_for(5);
     assert_eq!(mesh.get_status(0).fixes_per_signature, 2);
 }
+
+#[test]
+fn after_a_queue_no_delay_counts_as_latency() {
+    let mut mesh = start_mesh(MIXED_KINDS, 0.0, 18);
+    mesh.restart_with_latency(80, 10);
+    mesh.run_for(20);
+    assert_eq!(mesh.get_status(0).fixes_per_signature, 1);
+    for (latency_ms, duration_s) in [(300, 1), (120, 25)] {
+        mesh.latency_ms = latency_ms;
+        mesh.run_for(duration_s);
+    }
+    assert_eq!(mesh.get_status(0).fixes_per_signature, 2);
+}

@@ -8,7 +8,7 @@ use super::planner::find_percentile;
 use super::push_audit::PushAudit;
 use crate::common::budget::Budget;
 use crate::rotating::parameters::{
-    IP_DELAY_PERCENTILE, LIAR_UNFULFILLED_COUNT, Ms, NEVER, ROUND_MS,
+    IDLE_DELAY_MS, IP_DELAY_PERCENTILE, LIAR_UNFULFILLED_COUNT, Ms, NEVER, ROUND_MS,
 };
 use crate::rotating::wire::broadcast::{Broadcast, REPORT_COUNT};
 
@@ -20,6 +20,7 @@ const LATE_SOURCE_MS: Ms = 200;
 /// A sender that is further ahead does not stay so.
 const MAX_LEAD_MS: Ms = 100;
 const MAX_DELAY_MS: Ms = 300;
+const QUEUE_MEMORY_MS: Ms = 60_000;
 /// A shorter least transit time is airtime, and a longer one a standing queue or a late position source.
 const IP_LATENCY_MS: std::ops::Range<Ms> = 15..150;
 /// What the least transit time rises by in each slot.
@@ -83,6 +84,8 @@ pub struct Peer {
 pub struct Peers {
     /// The least time that any signed frame has taken. It rises slowly, in case a clock was wrong.
     min_transit_ms: Option<f64>,
+    /// Until then no delay counts as latency, because a longer one has shown a queue.
+    queue_until_ms: Ms,
     peers: Vec<Peer>,
     /// By unit: the least difference between this node's time and a frame's, which is the clocks' offset.
     min_offsets_ms: Vec<Ms>,
@@ -180,6 +183,7 @@ impl Peers {
             min_offsets_ms: Vec::new(),
             initial_offset_ms: INITIAL_OFFSET_MS,
             min_transit_ms: None,
+            queue_until_ms: NEVER,
             delivery_ratios: [if is_channel_slow { 0.93 } else { 0.9 }, 0.3],
             sample_counts: [0.0; 2],
             delay_ms: 0,
@@ -327,6 +331,10 @@ impl Peers {
         let delays = Vec::from_iter(neighbours.map(|peer| peer.delay_ms));
         self.delay_ms =
             find_percentile(delays, self.delay_percentile).map_or(0, |ms| ms.min(MAX_DELAY_MS));
+        let latency_ms = self.estimate_latency_ms();
+        if latency_ms > 0 && self.delay_ms > latency_ms + IDLE_DELAY_MS {
+            self.queue_until_ms = now_ms + QUEUE_MEMORY_MS;
+        }
         self.delay_samples = (
             self.delay_samples.0 + self.delay_ms,
             self.delay_samples.1 + 1,
@@ -365,7 +373,7 @@ impl Peers {
     /// latency never is. Its jitter is taken to be as long again.
     pub fn estimate_latency_ms(&self) -> Ms {
         let latency_ms = (self.min_transit_ms.map(|ms| ms as Ms))
-            .filter(|ms| IP_LATENCY_MS.contains(ms))
+            .filter(|ms| IP_LATENCY_MS.contains(ms) && self.heard_ms >= self.queue_until_ms)
             .unwrap_or(0);
         let offsets_ms = (self.peers.iter()).map(|peer| self.min_offsets_ms[peer.unit.to_index()]);
         2 * latency_ms - offsets_ms.min().unwrap_or(0).clamp(0, latency_ms)
