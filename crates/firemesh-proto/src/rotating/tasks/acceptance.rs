@@ -337,6 +337,21 @@ mod tests {
         }
     }
 
+    /// The known issue "A retired unit's outdated position". Neighbours have learned of the revocation at different slots.
+    #[test]
+    #[should_panic(expected = "the first answer is kept")]
+    fn node_with_an_empty_disk_takes_the_latest_answer_for_a_revoked_unit() {
+        let mut observer = Observer::new();
+        observer.revoke_key();
+        observer.receive_run(LAST_SLOT - 2, Some(2));
+        observer.receive_run(LAST_SLOT, Some(3));
+        assert_eq!(
+            observer.get_slots(),
+            [LAST_SLOT; 2],
+            "the first answer is kept"
+        );
+    }
+
     /// The known issue "Lies without a proof".
     #[test]
     #[should_panic(expected = "the insider's position is shown")]
