@@ -46,3 +46,6 @@ With their own seeds, `ip-radio-600` went from 608 late pairs to 0, `crash-600` 
 - **`mutual-aid-600`** and **`grounded-600`** [exceed the channel](../docs/protocol.md#airtime). The enrolment takes 25 s where its floor is 6.3.
 - **The cost of the fixes between 85ba515 and baf1795**, on the scenarios' own seeds and not traced to single changes: `terrain-600` rose from 4.4 to 6.6 million late pairs, `mutual-aid-600` from 2.8 to 3.7 million,
   `rogues-600` from 183,277 to 363,408, `hard-heal-600` from 70,271 to 101,897 and `power-on-600` from 7,052 to 14,444. They include the inventories that mark hidden forks.
+- **The cost of the fixes between baf1795 and c535fab**, likewise not traced: `hard-heal-600` rose from 101,897 to 126,732, `rogues-600` from 363,408 to 442,536, `ip-power-on-600` from 270,813 to 336,868,
+  `equivocation-on-full-channel` from 3,051 to 3,560 and `crash-600` from 73 to 194. `ip-radio-600` went from 0 to 688, and seed 3 of the sweep from 0 to 262. `power-on-600`, `mutual-aid-600` and `terrain-600` fell.
+  They include inventories that are answered under congestion. Builds of that period gave 3,908 to 43,025 for `power-on-600`, so one seed says little.
