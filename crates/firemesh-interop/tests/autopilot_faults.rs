@@ -327,6 +327,63 @@ fn spikes_of_a_drifted_estimate_cost_only_their_own_heights() {
 }
 
 #[test]
+fn spike_of_the_estimate_between_two_receiver_fixes_is_not_signed() {
+    // GPS_RAW_INT is sent every 500 ms, and the estimate every 100 ms.
+    for (drift_m, up_m, north_m) in [(0, 40, 0), (30, 40, 0), (60, -60, 0), (0, 0, 80)] {
+        let mut decoder = MavlinkDecoder::new(1);
+        for elapsed_ms in (0..30_000).step_by(100) {
+            if elapsed_ms % 500 == 0 {
+                let raw = MavMessage::GPS_RAW_INT(make_raw(elapsed_ms));
+                decode_messages(&mut decoder, elapsed_ms, &[raw]);
+            }
+            let spike_factor = i32::from((25_100..26_200).contains(&elapsed_ms));
+            let mut messages = [make_estimate(elapsed_ms)];
+            if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[0] {
+                estimate.alt += (drift_m + up_m * spike_factor) * 1000;
+                estimate.lat += north_m * spike_factor * LATITUDE_STEPS_PER_M;
+            }
+            let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+            let result = (epoch.fix).map(|fix| (fix.latitude_deg, fix.altitude_hae_m));
+            let may_be_unknown = elapsed_ms < 21_000 || (25_100..26_500).contains(&elapsed_ms);
+            assert!(
+                result == Some((34.2, Some(967.0)))
+                    || may_be_unknown && result == (north_m == 0).then_some((34.2, None)),
+                "{result:?} at {elapsed_ms} ms, drift_m={drift_m} up_m={up_m} north_m={north_m}"
+            );
+        }
+    }
+}
+
+#[test]
+fn fast_flight_between_two_receiver_fixes_is_no_spike() {
+    // 45 m/s north and 15 m/s up, with a fix every 2 s. A stalled link delivers 2 s at once.
+    for delivery_interval_ms in [200, 2000] {
+        let mut decoder = MavlinkDecoder::new(1);
+        for sent_ms in (0..20_000_u32).step_by(200) {
+            let latitude = LATITUDE + 45 * LATITUDE_STEPS_PER_M * sent_ms as i32 / 1000;
+            let altitude_mm = 1_000_000 + 15 * sent_ms as i32;
+            let raw = MavMessage::GPS_RAW_INT(GPS_RAW_INT_DATA {
+                lat: latitude,
+                alt: altitude_mm,
+                alt_ellipsoid: altitude_mm - 33_000,
+                vel: 4500,
+                ..make_raw(sent_ms)
+            });
+            let mut messages = [raw, make_estimate(sent_ms)];
+            if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[1] {
+                (estimate.lat, estimate.alt) = (latitude, altitude_mm);
+                (estimate.vx, estimate.vz) = (4500, -1500);
+            }
+            let received_ms = (sent_ms / delivery_interval_ms + 1) * delivery_interval_ms;
+            let messages = &messages[usize::from(sent_ms % 2000 != 0)..];
+            let epoch = decode_messages(&mut decoder, received_ms, messages).unwrap();
+            let altitude_m = epoch.fix.and_then(|fix| fix.altitude_hae_m);
+            assert!(altitude_m.is_some(), "at {sent_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn median_of_two_receivers_and_the_estimate_is_signed() {
     for (offsets_m, expected_m) in [
         ([110.0, 0.0], 967.0),

@@ -55,6 +55,11 @@ impl HeightDrift {
     }
 
     /// Returns whether `heights` agree with the drift. `margin_m` widens the tolerance.
+    pub fn agrees_with(&self, heights: HeightPair, margin_m: f64) -> bool {
+        (heights.compute_difference_m() - self.drift_m).abs() <= MAX_HEIGHT_ERROR_M + margin_m
+    }
+
+    /// Adds `heights` to the filter, and returns whether they agree with a confirmed drift.
     pub fn accept_sample(&mut self, now: Monotonic, heights: HeightPair, margin_m: f64) -> bool {
         let sample_m = heights.compute_difference_m();
         let agrees_with =
@@ -65,7 +70,7 @@ impl HeightDrift {
             && (heights.estimate_m - self.latest_heights.estimate_m).abs()
                 > receiver_step_m + MIN_RESET_STEP_M;
         let is_first_difference_gone = !self.unconfirmed_duration.is_zero() && agrees_with(0.0);
-        if !agrees_with(self.drift_m) && (is_reset || is_first_difference_gone) {
+        if !self.agrees_with(heights, margin_m) && (is_reset || is_first_difference_gone) {
             let (drift_m, unconfirmed_duration) = (self.previous_drift)
                 .filter(|&(drift_m, _)| agrees_with(drift_m) && !agrees_with(0.0))
                 .unwrap_or((sample_m, TIME_CONSTANT));

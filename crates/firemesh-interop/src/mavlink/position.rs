@@ -63,8 +63,9 @@ struct GnssStatus {
     time_ms: Option<UnixMs>,
     is_time_sampled: bool,
     geoid_separation_m: Option<f64>,
-    /// `None` once it has been compared with the estimate.
     measurement: Option<Measurement>,
+    /// The uptime in the first estimate that was compared with `measurement`.
+    compared_uptime_ms: Option<u32>,
     /// The estimate's height above this receiver's, if it makes the height unknown.
     disputed_difference_m: Option<f64>,
 }
@@ -77,17 +78,23 @@ struct Measurement {
 }
 
 impl GnssStatus {
-    /// Lowers `dimension_count` to the dimensions in which the next `estimate` agrees with the fix.
+    /// Lowers `dimension_count` to the dimensions in which `estimate` agrees with the fix.
+    /// Only the first estimate after a fix is a sample of `height_drift`.
     fn compare_estimate(
         &mut self,
         now: Monotonic,
         estimate: &GLOBAL_POSITION_INT_DATA,
         height_drift: &mut Option<HeightDrift>,
     ) {
-        let Some(measurement) = self.measurement.take() else {
+        let Some(measurement) = self.measurement else {
             return;
         };
-        let age_s = (now - self.received_at + RECEIVER_LATENCY).as_secs_f64();
+        let is_first = self.compared_uptime_ms.is_none();
+        let first_uptime_ms = *self.compared_uptime_ms.get_or_insert(estimate.time_boot_ms);
+        // After a stall of the link, several estimates arrive at once.
+        let uptime_step_ms = estimate.time_boot_ms.saturating_sub(first_uptime_ms);
+        let elapsed = (now - self.received_at).max(Duration::from_millis(uptime_step_ms.into()));
+        let age_s = (elapsed + RECEIVER_LATENCY).as_secs_f64();
         let is_within_tolerance = |error_m: f64, limit_m: f64, speed_mps: f64| {
             error_m.abs() <= limit_m + speed_mps.abs() * age_s
         };
@@ -105,13 +112,18 @@ impl GnssStatus {
             self.dimension_count = 0;
         } else if self.dimension_count == 3 {
             let climb_mps = to_mps(estimate.vz);
+            let margin_m = climb_mps.abs() * age_s;
             let is_height_confirmed = is_within_tolerance(
                 heights.compute_difference_m(),
                 MAX_HEIGHT_DRIFT_M,
                 climb_mps,
-            ) && height_drift
-                .get_or_insert(HeightDrift::new(now, heights))
-                .accept_sample(now, heights, climb_mps.abs() * age_s);
+            ) && {
+                let drift = height_drift.get_or_insert(HeightDrift::new(now, heights));
+                match is_first {
+                    true => drift.accept_sample(now, heights, margin_m),
+                    false => drift.agrees_with(heights, margin_m),
+                }
+            };
             if !is_height_confirmed {
                 self.dimension_count = 2;
                 self.disputed_difference_m = Some(heights.compute_difference_m());
@@ -330,6 +342,7 @@ fn convert_gps_raw(
         },
         time_ms: to_unix_ms(raw.time_usec),
         is_time_sampled: false,
+        compared_uptime_ms: None,
         disputed_difference_m: None,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
