@@ -13,7 +13,7 @@ receiver returns to that time after a further power cycle. The head then superse
 newer one of a corrected time. This error spares the nodes that hold the true update, which the other did not.
 
 **Open.** A shift that the system clock contradicts waits for a peer with GNSS time, so a listener gets no stored head meanwhile. Without that wait, one boot with a receiver
-that is behind shifts the heads for good. A head that was fetched before a correction which the running node sees [still names all earlier slots](fetched-head-was-not-shifted.md).
+that is behind shifts the heads for good. A head that was fetched before a correction which the running node sees [names all earlier slots if it may be of the true time](fetched-head-was-not-shifted.md).
 
 **Tests.** In `firemesh-proto/tests/time/restarts.rs`: `stored_head_does_not_replace_a_corrected_update_after_a_power_cycle`,
 `stored_head_does_not_replace_a_corrected_update_while_the_wall_clock_is_ahead`, `fetched_head_does_not_replace_a_corrected_update`, and as expected failures

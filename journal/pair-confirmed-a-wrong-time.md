@@ -16,7 +16,14 @@ A time that the system clock contradicts counts as confirmed only after 10 s of 
 It still signed, and was silent when those slots came. The same rule for an earlier time failed `replays_stop_no_node_that_has_a_neighbour`, because a correct
 majority looks like a replay to a pair whose system clocks may be behind. A [challenge](time-challenge.md) now tells them apart.
 
+## A pair without clock batteries
+
+Shown in virtual time only. Its system clocks supported neither time, so it never sent a challenge and went on signing. Now a node does if one to three peers have shared its time
+and more have not. The limit keeps a large fleet from sending challenges when its frames are late. The cost is that a wrong majority stops a correct group of up to four
+without batteries, as it already stopped a single node. Tests: `two_nodes_without_clock_batteries_stop_signing_under_a_wrong_time`, `majority_without_clock_batteries_is_not_stopped_by_a_wrong_pair`.
+
 ## Open
 
 When the whole fleet starts together, the pair signs until the others are heard: `two_nodes_that_are_ahead_at_a_common_start_sign_nothing`. A challenge at each start whose
-system clock disagrees was not built, as a fleet without clock batteries would send 600 at once. A pair also signs if its system clocks share its error.
+system clock disagrees was not built, as a fleet without clock batteries would send 600 at once. A pair also signs if its system clocks share its error
+(`two_nodes_whose_wall_clocks_are_ahead_too_stop_signing`). It sees what a correct pair sees beside a spoofed majority or insiders, which must not stop it.

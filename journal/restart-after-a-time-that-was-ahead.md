@@ -30,5 +30,8 @@ neighbour sends the update: a system clock that is set forward during a power cy
 A system clock that stops during the outage measures nothing, so the update still reads too young. Shifting every stored head by a guess would make all such nodes wrong at every
 start. A neighbour that saw the correction knows the shift, but an insider could invent one, so a shift never lowers a head that the node holds.
 
-**Tests.** `firemesh-proto/tests/time/restarts.rs`, with two expected failures, `node_that_is_off_during_a_correction_states_true_ages`, `node_that_restarts_before_a_correction_states_true_ages`,
+A step back that ends during a power cycle keeps its shift (`step_back_that_ends_during_a_power_cycle_changes_no_age`). The same inputs arise if the step was a correction, and
+the system clock, which shared the error, was corrected during the outage. Undoing the shift would then understate every age. Further power cycles add nothing to it.
+
+**Tests.** `firemesh-proto/tests/time/restarts.rs`, with three expected failures, `node_that_is_off_during_a_correction_states_true_ages`, `node_that_restarts_before_a_correction_states_true_ages`,
 `restart_after_a_time_that_was_behind_states_true_ages`, and with real processes `stored_update_keeps_its_age_when_the_receiver_is_corrected_between_two_starts`.

@@ -16,7 +16,8 @@ const TIME_MARK_PREFIX: [u8; 9] = [16, 0, 255, 255, 255, 255, 255, 255, 254];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimeMark {
-    /// The segment is of a time that was ahead, until a jump back to this slot.
+    /// The segment is of a time that was ahead, until a jump back to this slot. If the mark is alone in
+    /// its segment, so are those that were archived before it.
     Abandoned(Slot),
     /// The jump back to this slot was the error. The mark is alone in its segment.
     Undone(Slot),

@@ -4,7 +4,6 @@ mod alert_log;
 mod authenticate;
 mod segment;
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -15,6 +14,7 @@ use firemesh_log::{Bundle, Incident, MAX_RUN_LENGTH, Roster, Run, VerifyJob};
 use firemesh_proto::StateFile;
 use firemesh_proto::common::directory::Directory;
 use firemesh_proto::common::record_file::load_directory;
+use firemesh_proto::rotating::parameters::HISTORY_SEGMENT_MS;
 use firemesh_types::{Fix, Slot, Trust, UnitId, UnitProfile, UnixMs};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -24,7 +24,8 @@ pub(crate) use self::alert_log::read_uncleared_alerts;
 pub(crate) use self::alert_log::start_alert_log;
 use self::authenticate::authenticate_runs;
 use self::segment::{
-    Segment, decode_bundles, find_last_slot, list_segments, list_undone_slots, select_bundles,
+    Corrections, Segment, decode_bundles, find_last_slot, list_segments, read_corrections,
+    select_bundles,
 };
 use crate::storage::{format_file_name, ignore_not_found, read_authority_key};
 
@@ -34,7 +35,7 @@ pub struct HistoryReader<'a> {
     directory: Directory,
     last_slot: Option<Slot>,
     weight_seed: [u8; 32],
-    undone_slots: OnceLock<BTreeSet<Slot>>,
+    corrections: OnceLock<Corrections>,
     /// Keeps the updates that `Positions::abandoned_count` would count.
     pub includes_abandoned: bool,
 }
@@ -108,7 +109,7 @@ impl<'a> HistoryReader<'a> {
             last_slot: find_last_slot(state_directory, &directory)?,
             directory,
             weight_seed,
-            undone_slots: OnceLock::new(),
+            corrections: OnceLock::new(),
             includes_abandoned: false,
         })
     }
@@ -170,7 +171,9 @@ impl<'a> HistoryReader<'a> {
         // A node accepts an update one slot early, into the segment that was open then.
         let first_slot = (segments.iter().map(|segment| segment.first_slot))
             .rfind(|&slot| slot < slots.start().saturating_sub(1))
-            .unwrap_or(0);
+            .unwrap_or(0)
+            // A segment of an abandoned time may begin while one of the true time is open.
+            .min(to_slot(from_ms.saturating_sub(HISTORY_SEGMENT_MS)).saturating_sub(1));
         let last_slot = match query.is_low_cost {
             true => to_slot(to_ms.saturating_add(ARRIVAL_MS)),
             false => Slot::MAX,
@@ -219,7 +222,7 @@ impl<'a> HistoryReader<'a> {
         for segment in segments {
             let file = segment.read_bytes(self.state_directory)?;
             let (file, marks) = split_time_marks(&file);
-            let correction_slot = self.find_correction_slot(&marks)?;
+            let correction_slot = self.find_correction_slot(segment, &marks)?;
             let mut selected = select_bundles(file, &self.directory, query.unit, slots);
             selected.retain(|bundle| bundle.as_ref().is_none_or(is_relevant));
             let is_abandoned = |bundle: &mut Option<Bundle>| {
@@ -241,20 +244,21 @@ impl<'a> HistoryReader<'a> {
         })
     }
 
-    /// Returns the last slot to read from a segment with `marks`.
-    fn find_correction_slot(&self, marks: &[TimeMark]) -> io::Result<Slot> {
-        if marks.is_empty() || self.includes_abandoned {
+    /// Returns the last slot to read from `segment`, which ends with `marks`.
+    fn find_correction_slot(&self, segment: &Segment, marks: &[TimeMark]) -> io::Result<Slot> {
+        if marks.is_empty() && segment.is_in_use() || self.includes_abandoned {
             return Ok(Slot::MAX);
         }
-        let undone_slots = match self.undone_slots.get() {
-            Some(slots) => slots,
+        let corrections = match self.corrections.get() {
+            Some(corrections) => corrections,
             None => {
-                let slots = list_undone_slots(self.state_directory)?;
-                self.undone_slots.get_or_init(|| slots)
+                let corrections = read_corrections(self.state_directory)?;
+                self.corrections.get_or_init(|| corrections)
             }
         };
-        let slots = marks.iter().filter_map(|mark| match mark {
-            TimeMark::Abandoned(slot) if !undone_slots.contains(slot) => Some(*slot),
+        let marks = marks.iter().chain(corrections.iter_later_marks(segment));
+        let slots = marks.filter_map(|mark| match mark {
+            TimeMark::Abandoned(slot) if !corrections.undone_slots.contains(slot) => Some(*slot),
             _ => None,
         });
         Ok(slots.min().unwrap_or(Slot::MAX))

@@ -21,6 +21,17 @@ pub(super) struct Segment {
     /// The slot in which the node began the file.
     pub first_slot: Slot,
     file_name: String,
+    /// `None` for a segment in use.
+    archive_number: Option<u64>,
+}
+
+/// What the segments that hold only marks say of the others.
+#[derive(Default)]
+pub(super) struct Corrections {
+    /// The slot of each jump back that the node has undone.
+    pub undone_slots: BTreeSet<Slot>,
+    /// Each mark covers the archived segments below its number.
+    archive_marks: Vec<(u64, TimeMark)>,
 }
 
 /// Returns the oldest first.
@@ -28,18 +39,19 @@ pub(super) fn list_segments(state_directory: &Path) -> io::Result<Vec<Segment>> 
     // In this order, a segment that moves to the archive meanwhile is in at least one listing.
     let in_use = list_history_segments(state_directory)?;
     let archived = list_archive_files(state_directory)?;
-    let in_use =
-        (in_use.into_iter()).map(|slot| (slot, format_file_name(StateFile::History(slot))));
-    let archived = (archived.iter()).filter_map(|file| Some((file.first_slot?, file.to_string())));
-    let mut segments =
-        Vec::from_iter(
-            in_use
-                .chain(archived)
-                .map(|(first_slot, file_name)| Segment {
-                    first_slot,
-                    file_name,
-                }),
-        );
+    let in_use = in_use.into_iter().map(|first_slot| Segment {
+        first_slot,
+        file_name: format_file_name(StateFile::History(first_slot)),
+        archive_number: None,
+    });
+    let archived = archived.iter().filter_map(|file| {
+        Some(Segment {
+            first_slot: file.first_slot?,
+            file_name: file.to_string(),
+            archive_number: Some(file.number),
+        })
+    });
+    let mut segments = Vec::from_iter(in_use.chain(archived));
     segments.sort_unstable();
     Ok(segments)
 }
@@ -60,9 +72,8 @@ pub(super) fn find_last_slot(
     Ok((bundles.iter().map(Bundle::slot).chain([segment.first_slot])).max())
 }
 
-/// Returns the slot of each jump back that the node has undone.
-pub(super) fn list_undone_slots(state_directory: &Path) -> io::Result<BTreeSet<Slot>> {
-    let mut slots = BTreeSet::new();
+pub(super) fn read_corrections(state_directory: &Path) -> io::Result<Corrections> {
+    let mut corrections = Corrections::default();
     for segment in list_segments(state_directory)? {
         // Such a segment holds only marks.
         let has_bundles =
@@ -70,14 +81,27 @@ pub(super) fn list_undone_slots(state_directory: &Path) -> io::Result<BTreeSet<S
                 data.len() % TIME_MARK_BYTES as u64 != archive::FILE_HEADER.len() as u64
             });
         if !has_bundles {
-            for mark in archive::split_time_marks(&segment.read_bytes(state_directory)?).1 {
+            let file = segment.read_bytes(state_directory)?;
+            let (entries, marks) = archive::split_time_marks(&file);
+            for mark in marks {
                 if let TimeMark::Undone(slot) = mark {
-                    slots.insert(slot);
+                    corrections.undone_slots.insert(slot);
+                } else if entries == archive::FILE_HEADER {
+                    (corrections.archive_marks).extend(segment.archive_number.zip(Some(mark)));
                 }
             }
         }
     }
-    Ok(slots)
+    Ok(corrections)
+}
+
+impl Corrections {
+    /// Returns the marks of the jumps back that came after `segment` was archived.
+    pub fn iter_later_marks(&self, segment: &Segment) -> impl Iterator<Item = &TimeMark> {
+        let segment_number = segment.archive_number.unwrap_or(u64::MAX);
+        (self.archive_marks.iter())
+            .filter_map(move |(number, mark)| (segment_number < *number).then_some(mark))
+    }
 }
 
 /// Returns the unverified bundles of `file` that can be read.
@@ -95,8 +119,8 @@ pub(super) fn decode_bundles(file: &[u8], directory: &Directory) -> Vec<Bundle> 
 }
 
 impl Segment {
-    fn is_in_use(&self) -> bool {
-        self.file_name == format_file_name(StateFile::History(self.first_slot))
+    pub fn is_in_use(&self) -> bool {
+        self.archive_number.is_none()
     }
 
     /// Follows a file that has moved to the archive since the listing. A removed file is empty.

@@ -25,7 +25,7 @@ pub struct HistoryConfig {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ArchiveFile {
-    number: u64,
+    pub number: u64,
     /// `None` for a part of the alert log.
     pub first_slot: Option<Slot>,
 }

@@ -23,6 +23,9 @@ const VOTING_PERIOD: Duration = Duration::from_secs(2);
 const RETRACTION_DELAY: Duration = Duration::from_secs(2);
 /// The wall clock supports one of two times if it is this many times closer to it.
 pub(super) const WALL_CLOCK_RATIO: u64 = 4;
+/// A node with more peers of its time sends no challenge without the wall clock's support. Otherwise a
+/// fleet without clock batteries would send them when frames wait for the air.
+const MAX_MINORITY_COUNT: usize = 3;
 
 pub struct NodeClock {
     receiver: GnssClock,
@@ -186,11 +189,17 @@ impl NodeClock {
         self.live_majority = majority;
     }
 
-    /// Returns whether `offset_micros` is not the node's time, and the wall clock supports it.
+    /// Returns whether `offset_micros` is not the node's time, and the wall clock supports it. If that
+    /// supports neither, only a small minority may have shared the node's time.
     fn is_supported_alternative(&self, offset_micros: i64) -> bool {
+        let (agreed_count, dissent_count) = self.votes.get_voter_counts();
+        let is_small_minority =
+            (1..=MAX_MINORITY_COUNT).contains(&agreed_count) && dissent_count > agreed_count;
         self.time_base.is_some_and(|base| {
             !is_near(offset_micros.saturating_sub(base.offset_micros))
-                && self.count_wall_clock(offset_micros, base.offset_micros) > 0
+                && (self.count_wall_clock(offset_micros, base.offset_micros) > 0
+                    || self.count_wall_clock(base.offset_micros, offset_micros) == 0
+                        && is_small_minority)
         })
     }
 

@@ -463,6 +463,11 @@ impl RotatingNode {
                 TimeCorrection::Confirmed { correction_slot } => {
                     (context.history)
                         .mark_suspended_segments(correction_slot, &mut context.outputs);
+                    (context.history).mark_archive(
+                        context.time.slot,
+                        correction_slot,
+                        &mut context.outputs,
+                    );
                     catch_up.shift_suspended_heads(context);
                     remove_future_history(context);
                 }

@@ -348,3 +348,56 @@ fn fork_is_marked_when_one_branch_was_only_overheard_on_a_one_way_link() {
     mesh.run_for(3);
     assert_marked_after_heal(&mut mesh, 0..5);
 }
+
+/// Known issue "Two branches that end in one slot".
+#[test]
+#[should_panic(expected = "the fork is not marked")]
+fn fork_is_marked_when_a_fetched_head_has_a_rival_in_its_slot() {
+    let (witness, courier) = (4..5, 5..6);
+    let mut mesh = Mesh::start(6);
+    mesh.kill_node(courier.start);
+    set_partition(&mut mesh, 4..6, CLONE_PARTITION);
+    mesh.run_for(3);
+    let clone_index = add_clone(&mut mesh, FORKED_INDEX);
+    mesh.start_node(clone_index);
+    mesh.run_for(16);
+    for index in [FORKED_INDEX, clone_index] {
+        mesh.kill_node(index);
+    }
+    mesh.run_for(6);
+    mesh.start_node(courier.start);
+    mesh.run_for(15);
+    mesh.kill_node(witness.start);
+    let [first, second] =
+        [1, courier.start].map(|index| mesh.nodes[index].get_entry(FORKED_INDEX).unwrap());
+    assert!(first.sequence == second.sequence && first.hash != second.hash);
+    set_partition(&mut mesh, courier, 0);
+    let is_marked = |node: &Node| has_mark(node, |index| index == FORKED_INDEX);
+    let is_done = mesh.run_until(10, |nodes| nodes[1..4].iter().all(is_marked));
+    assert!(is_done, "the fork is not marked");
+}
+
+/// Known issue "A late mark after a disturbance".
+#[test]
+#[should_panic(expected = "the fork is marked late")]
+fn fork_in_a_fetched_head_is_marked_in_time_after_heavy_loss() {
+    let (witness, courier) = (4..5, 5..6);
+    let mut mesh = Mesh::start(6);
+    mesh.bitrate_bps = 600_000;
+    restart_nodes(&mut mesh, 0..6, 0);
+    mesh.run_for(12);
+    mesh.kill_node(courier.start);
+    let mut mesh = add_fork(mesh, witness.clone());
+    set_partition(&mut mesh, courier.clone(), CLONE_PARTITION);
+    mesh.start_node(courier.start);
+    mesh.run_for(15);
+    mesh.frame_loss = 0.7;
+    mesh.run_for(8);
+    mesh.frame_loss = 0.0;
+    mesh.kill_node(witness.start);
+    set_partition(&mut mesh, courier, 0);
+    let is_marked = |node: &Node| has_mark(node, |index| index == FORKED_INDEX);
+    let is_in_time = mesh.run_until(10, |nodes| nodes[1..4].iter().all(is_marked));
+    assert!(mesh.run_until(10, |nodes| nodes[1..4].iter().all(is_marked)));
+    assert!(is_in_time, "the fork is marked late");
+}

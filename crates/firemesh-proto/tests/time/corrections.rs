@@ -472,3 +472,69 @@ fn node_that_is_off_during_a_correction_states_true_ages() {
     mesh.run_for(15);
     mesh.assert_age_is_true(0, 3, 200);
 }
+
+/// Node 4 fetches the head of unit 3 under a time that is ahead, and is cut off. The others are
+/// corrected, and unit 3 signs for a while before that head's slot. Node 4 is corrected after it.
+fn heal_after_a_late_correction(is_restarted: bool) {
+    let mut mesh = correct_mesh_with_silent_unit(90_000, 12);
+    set_errors(&mut mesh, 90_000);
+    mesh.run_for(10);
+    mesh.start_node(4);
+    mesh.run_for(20);
+    mesh.nodes[4].partition = 1;
+    if is_restarted {
+        mesh.start_node(4);
+    }
+    (mesh.nodes[..4].iter_mut()).for_each(|node| node.receiver_error_ms = 0);
+    mesh.run_for(10);
+    mesh.start_node(3);
+    mesh.run_for(15);
+    mesh.kill_node(3);
+    mesh.run_for(50);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    mesh.nodes[4].partition = 0;
+    mesh.run_for(30);
+    for observer in [0, 4] {
+        let is_kept = mesh.nodes[observer].entries[&3].hash == hash;
+        assert!(is_kept, "{observer} shows an older position");
+        mesh.assert_age_is_true(observer, 3, 500);
+    }
+}
+
+#[test]
+fn head_that_was_fetched_before_its_slot_replaces_no_corrected_update() {
+    heal_after_a_late_correction(false);
+}
+
+#[test]
+fn head_that_was_stored_before_its_slot_replaces_no_corrected_update() {
+    heal_after_a_late_correction(true);
+}
+
+/// Known issue: a start during a time that was ahead. Node 4 starts after the signed slot of the head
+/// has come, beside node 2, which is still ahead. The head may then be of the true time.
+#[test]
+#[should_panic(expected = "0 shows an older position")]
+fn head_that_was_fetched_after_its_slot_replaces_no_corrected_update() {
+    let mut mesh = correct_mesh_with_silent_unit(40_000, 12);
+    for node in mesh.nodes[2..].iter_mut().step_by(2) {
+        (node.partition, node.receiver_error_ms) = (1, 40_000);
+    }
+    mesh.run_for(10);
+    mesh.start_node(3);
+    mesh.run_for(15);
+    mesh.kill_node(3);
+    mesh.run_for(20);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    mesh.start_node(4);
+    mesh.run_for(20);
+    mesh.kill_node(2);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    mesh.nodes[4].partition = 0;
+    mesh.run_for(30);
+    let is_kept = mesh.nodes[0].entries[&3].hash == hash;
+    assert!(is_kept, "0 shows an older position");
+}

@@ -224,3 +224,16 @@ fn first_fix_of_a_2_s_receiver_lasts_until_its_second() {
     }
     assert!(has_had_fix);
 }
+
+/// Known issue: two late receivers. They see what two prompt ones see of a unit that is ahead.
+#[test]
+#[should_panic(expected = "1 states")]
+fn two_adjacent_late_sources_lower_no_age() {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 5], 500);
+    mesh.is_chain = true;
+    (mesh.nodes[..2].iter_mut()).for_each(|node| node.receiver_delay_ms = 900);
+    mesh.start_nodes();
+    mesh.run_for(20);
+    mesh.assert_age_is_true(2, 3, 50);
+    mesh.assert_age_is_true(1, 3, 200);
+}

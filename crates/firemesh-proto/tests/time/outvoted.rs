@@ -122,3 +122,45 @@ fn stored_head_is_spread_after_a_boot_under_an_outvoted_time() {
         assert_eq!(node.entries[&5].sequence, expected_sequence);
     }
 }
+
+fn has_wrong_pair_signed(error_ms: i64, wall_clock_error_ms: i64) -> bool {
+    let mut mesh = Mesh::start(6, |_| {});
+    mesh.run_for(20);
+    for index in 0..2 {
+        mesh.nodes[index].wall_clock_error_ms = wall_clock_error_ms;
+        restart_node(&mut mesh, index, error_ms);
+    }
+    mesh.run_for(5);
+    let start_ms = mesh.now_ms;
+    mesh.check_for(40, |mesh| mesh.assert_live(&UNITS[2..], 3000));
+    mesh.list_signers(start_ms).iter().any(|index| *index < 2)
+}
+
+#[test]
+fn two_nodes_without_clock_batteries_stop_signing_under_a_wrong_time() {
+    for error_ms in [30_000, -18_000] {
+        assert!(!has_wrong_pair_signed(error_ms, -24 * HOUR_MS));
+    }
+}
+
+#[test]
+fn majority_without_clock_batteries_is_not_stopped_by_a_wrong_pair() {
+    for error_ms in [30_000, -18_000] {
+        let mut mesh = Mesh::start(5, |nodes| {
+            (nodes.iter_mut()).for_each(|node| node.wall_clock_error_ms = -24 * HOUR_MS);
+            (nodes[..2].iter_mut()).for_each(|node| node.receiver_error_ms = error_ms);
+        });
+        mesh.check_for(30, |mesh| mesh.assert_live(&UNITS[2..5], 3000));
+    }
+}
+
+/// Known issue "Two nodes with one future time at a common start".
+#[test]
+#[should_panic(expected = "the pair goes on signing")]
+fn two_nodes_whose_wall_clocks_are_ahead_too_stop_signing() {
+    assert!(!has_wrong_pair_signed(30_000, 0));
+    assert!(
+        !has_wrong_pair_signed(30_000, 30_000),
+        "the pair goes on signing"
+    );
+}

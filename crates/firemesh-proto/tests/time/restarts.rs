@@ -437,3 +437,32 @@ fn stored_head_reaches_a_listener_while_the_wall_clock_is_ahead() {
     let has_entry = mesh.nodes[4].entries.contains_key(&3);
     assert!(has_entry, "the listener has no entry");
 }
+
+/// All receivers step back by 60 s, and have returned at the first of `power_cycle_count` starts.
+fn end_step_back_during_a_power_cycle(power_cycle_count: usize) -> Mesh {
+    let mut mesh = start_mesh(0, 0);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    set_errors(&mut mesh, -60_000);
+    mesh.run_for(20);
+    set_errors(&mut mesh, 0);
+    for _ in 0..power_cycle_count {
+        stop_nodes(&mut mesh, 10, true);
+        (0..3).for_each(|index| mesh.start_node(index));
+        mesh.run_for(20);
+        assert_eq!(mesh.nodes[0].entries[&3].hash, hash);
+    }
+    mesh
+}
+
+/// Known issue: a power cycle and a change of time.
+#[test]
+#[should_panic(expected = "0 states")]
+fn step_back_that_ends_during_a_power_cycle_changes_no_age() {
+    end_step_back_during_a_power_cycle(1).assert_age_is_true(0, 3, TOLERANCE_MS);
+}
+
+#[test]
+fn further_power_cycles_add_nothing_to_the_shift_of_a_step_back() {
+    let mesh = end_step_back_during_a_power_cycle(4);
+    mesh.assert_age_is_true(0, 3, 60_000 + TOLERANCE_MS);
+}

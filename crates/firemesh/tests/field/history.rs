@@ -86,6 +86,37 @@ fn track_from_before_an_hour_of_silence_survives_a_restart() {
 }
 
 #[test]
+fn archived_positions_of_a_time_that_was_ahead_stay_out_after_its_correction() {
+    let fleet = Fleet::enroll();
+    let receiver = Receiver::start_silent();
+    receiver.set_script(|time_ms| format_epoch(time_ms + 7_200_000, 4.0));
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    let state_directory = fleet.get_path("units/0000-alpha/state");
+    wait_until("the history grows", STARTUP_TIMEOUT, || {
+        (export_rows(&fleet, "Alpha").pop()).filter(|_| state_directory.join("heads").exists())
+    });
+    drop(alpha);
+    // A segment expires after 30 minutes.
+    for entry in fs::read_dir(&state_directory).unwrap().map(Result::unwrap) {
+        if let Some(slot) = entry.file_name().to_str().unwrap().strip_prefix("history-") {
+            let archive_path = state_directory.join(format!("archive-0-{slot}"));
+            fs::rename(entry.path(), archive_path).unwrap();
+        }
+    }
+    let receivers = [4.2, 4.1].map(Receiver::start_stationary);
+    let _alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let _bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
+    let has_only_true_rows = |option: &str| {
+        let rows = export_rows(&fleet, &format!("Alpha --to 2100-01-01T00:00Z{option}"));
+        !rows.is_empty() && rows.iter().all(|row| row["latitude_deg"] == 44.07)
+    };
+    wait_until("the export has only true dates", STARTUP_TIMEOUT, || {
+        has_only_true_rows("").then_some(())
+    });
+    assert!(!has_only_true_rows(" --include-abandoned"));
+}
+
+#[test]
 fn track_export_and_alert_log_survive_a_key_rotation_and_a_restart() {
     let fleet = Fleet::enroll();
     let receivers = [4.0, 4.2, 4.21].map(Receiver::start_stationary);

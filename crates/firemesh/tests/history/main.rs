@@ -180,6 +180,47 @@ fn positions_of_a_time_that_was_ahead_stay_out_once_that_time_has_come() {
     assert!(!get_stderr(&output).contains("warning"));
 }
 
+/// Archives a segment that holds only `mark`, after `file_count` others.
+fn archive_mark(directory: &Path, file_count: usize, slot: u64, mark: TimeMark) {
+    let path = directory.join(format!("state/archive-{file_count}-{slot}"));
+    fs::write(path, [&FILE_HEADER[..], &mark.encode()].concat()).unwrap();
+}
+
+#[test]
+fn mark_in_the_archive_covers_the_earlier_files_until_it_is_undone() {
+    let directory = create_history(|_| {});
+    let correction_slot = FIRST_SLOT + 2 * 50 - 1;
+    let mark = TimeMark::Abandoned(correction_slot);
+    archive_mark(
+        directory.path(),
+        100 / RUNS_PER_SEGMENT,
+        correction_slot,
+        mark,
+    );
+    let output = run_history(directory.path(), "0");
+    let expected = Vec::from_iter((0..50).chain(100..DURATION_S));
+    assert_eq!(list_exported_seconds(&output), expected);
+    let mark = TimeMark::Undone(correction_slot);
+    archive_mark(directory.path(), DURATION_S, correction_slot, mark);
+    let output = run_history(directory.path(), "0");
+    assert_eq!(
+        list_exported_seconds(&output),
+        Vec::from_iter(0..DURATION_S)
+    );
+}
+
+#[test]
+fn segment_of_another_time_hides_none_that_was_open_at_the_start_of_a_range() {
+    let directory = create_history(|_| {});
+    let mark = TimeMark::Undone(FIRST_SLOT);
+    archive_mark(directory.path(), DURATION_S, FIRST_SLOT + 2 * 101, mark);
+    let output = run_history(directory.path(), "0 --from 2027-08-11T16:01:45Z");
+    assert_eq!(
+        list_exported_seconds(&output),
+        Vec::from_iter(105..DURATION_S)
+    );
+}
+
 /// An expected failure of the README's known issue "History from a wrong time".
 #[test]
 #[should_panic(expected = "wrongly dated positions are exported")]

@@ -249,6 +249,26 @@ impl History {
         outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
     }
 
+    /// Call it with either of those two. The files that have expired cannot be marked, so one that
+    /// holds only the mark follows them into the archive, unless one of the corrected time may be there.
+    pub fn mark_archive(
+        &self,
+        current_slot: Slot,
+        correction_slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) {
+        if current_slot < correction_slot + self.timing.count_slots(HISTORY_MS)
+            && let Some(segment) = (correction_slot..).find(|slot| !self.segments.contains(slot))
+        {
+            let (file, mark) = (
+                StateFile::History(segment),
+                TimeMark::Abandoned(correction_slot),
+            );
+            let bytes = [&archive::FILE_HEADER[..], &mark.encode()].concat();
+            outputs.extend([Output::Append { file, bytes }, Output::Remove(file)]);
+        }
+    }
+
     /// Call it when the step is undone. Marked files may be in the archive, so a new file says so.
     pub fn undo_marks(
         &mut self,

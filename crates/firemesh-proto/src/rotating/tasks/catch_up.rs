@@ -128,9 +128,16 @@ impl CatchUp {
         let boot_ms = abandoned.to_unix_ms(context.time.now) - context.get_uptime_ms();
         let to_slot = |time_ms: Ms| context.replica.get_incident().to_slot(time_ms);
         let is_resumed = time_start_slot < to_slot(boot_ms - CATCH_UP_MS);
-        // An earlier head may be of the true time, so its shift must not let an older run replace it.
+        let shift = context.replica.compute_shift(context.time.now, abandoned);
+        let margin = context.timing.count_slots(LIVE_MS);
+        // No head of the true time arrives before its slot. A stored one arrived before the boot.
+        let may_be_true = |head: &Head| {
+            let arrival_slot = head.received_slot.max(to_slot(boot_ms));
+            head.slot < first_slot && head.slot + shift <= arrival_slot + margin
+        };
+        // The shift of such a head must not let an older run replace it.
         let get_first_slot = |head: &Head| {
-            if head.slot < first_slot {
+            if may_be_true(head) {
                 0
             } else if is_resumed && head.first_slot < to_slot(boot_ms + CATCH_UP_MS) {
                 // An earlier boot has received the unit's earlier runs.
@@ -412,6 +419,11 @@ impl CatchUp {
         {
             (context.history).mark_stored_segments(
                 unverified_slot,
+                correction_slot,
+                &mut context.outputs,
+            );
+            (context.history).mark_archive(
+                context.time.slot,
                 correction_slot,
                 &mut context.outputs,
             );
