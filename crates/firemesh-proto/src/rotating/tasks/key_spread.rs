@@ -2,6 +2,7 @@
 //! missed it.
 
 pub mod perimeter_transfer;
+mod retired_requester;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use self::perimeter_transfer::{PerimeterTransfer, may_use_fallback_key, offer_perimeter};
+use self::retired_requester::RetiredRequester;
 use super::records::{MAX_BLIND_OFFER_COUNT, offer_records_blindly};
 use super::suppression::Suppression;
 use super::surveyor::Surveyor;
@@ -46,8 +48,9 @@ pub struct KeySpread {
     /// When this node may next answer a request for the hop key.
     answer_ms: Ms,
     answer_budget: Budget,
-    /// For the requests of each unit that has a retired key.
-    retirement_budgets: BTreeMap<UnitId, Budget>,
+    retired_requesters: BTreeMap<UnitId, RetiredRequester>,
+    /// When each held record last came in a frame of its own.
+    overheard_records_ms: BTreeMap<u64, Ms>,
     answer_suppression: Suppression,
     /// The unit and the records of the last answer, sent or not.
     answered: (UnitId, Vec<u64>),
@@ -75,7 +78,8 @@ impl KeySpread {
             window_due_ms: None,
             announcement_budget: Budget::default(),
             answer_ms: NEVER,
-            retirement_budgets: BTreeMap::new(),
+            retired_requesters: BTreeMap::new(),
+            overheard_records_ms: BTreeMap::new(),
             answer_budget: Budget::new(KEY_ANSWER_RATE_HZ, KEY_ANSWER_RATE_HZ),
             answer_suppression: Suppression::default(),
             answered: (UnitId(0), Vec::new()),
@@ -127,7 +131,11 @@ impl KeySpread {
         if self.answered.1.contains(&id) {
             (self.answer_suppression).observe_sender(context.now_ms, sender);
         }
-        if context.replica.records.get(id).is_some() || self.useless_ids.contains(&id) {
+        let is_held = context.replica.records.get(id).is_some();
+        if is_held {
+            self.overheard_records_ms.insert(id, context.now_ms);
+        }
+        if is_held || self.useless_ids.contains(&id) {
             return Err(DropReason::Duplicate);
         }
         let is_tagged = context.is_credible(sender)
@@ -181,11 +189,8 @@ impl KeySpread {
         // A retired key can pull nothing, so its node would go on confirming submissions.
         let retirement = replica.list_retiring_records(KeyId { unit, epoch });
         // A lost device asks for good, and can unwrap no chunk. An honest node asks until one answer arrives.
-        if (!retirement.is_empty() || epoch == u16::MAX && lacks_hop_key)
-            && !(self.retirement_budgets.entry(unit))
-                .or_insert(Budget::new(RETIREMENT_RATE_HZ, RETIREMENT_BURST_COUNT))
-                .try_spend(context.time.now, 1.0)
-        {
+        let is_retired = !retirement.is_empty() || epoch == u16::MAX && lacks_hop_key;
+        if is_retired && !(self.retired_requesters.entry(unit).or_default()).try_admit(context) {
             return Err(DropReason::OverBudget);
         }
         if !lacks_hop_key && retirement.is_empty() {
@@ -204,7 +209,19 @@ impl KeySpread {
         }
         let ids = records.iter().map(|bytes| compute_record_id(bytes));
         self.answered = (unit, ids.collect());
-        if context.is_member() || self.answer_suppression.draw_selection(context) {
+        let is_selected = match self
+            .retired_requesters
+            .get_mut(&unit)
+            .filter(|_| is_retired)
+        {
+            Some(requester) => {
+                let first_id = self.answered.1.first();
+                let overheard_ms = first_id.and_then(|id| self.overheard_records_ms.get(id));
+                requester.draw_selection(context, overheard_ms.copied().unwrap_or(NEVER))
+            }
+            None => context.is_member() || self.answer_suppression.draw_selection(context),
+        };
+        if is_selected {
             for bytes in records {
                 send_tagged_record(context, unit, &bytes);
             }
@@ -399,6 +416,32 @@ mod tests {
             compute_record_tag(&key, compute_record_id(record))
         }
 
+        /// Rotates the key of `unit`, and returns the certificate that retires its first one.
+        fn retire_key(&mut self, unit: UnitId) -> Vec<u8> {
+            let identity = self
+                .authority
+                .rotate(unit, 0, &[8 + unit.0 as u8; 32])
+                .unwrap();
+            let record = Record::Certificate(identity.certificate).encode();
+            assert_eq!(self.receive_record(&record, 0), Ok(()));
+            record
+        }
+
+        /// Returns whether a request under the first key of `unit` draws a frame.
+        fn is_request_answered(&mut self, now_ms: Ms, unit: UnitId) -> bool {
+            self.context.now_ms = now_ms;
+            self.context.time.now = Monotonic::from_micros(now_ms as u64 * 1000);
+            self.context.outputs.clear();
+            let request = KeyRequest {
+                hop_key_epoch: 0,
+                key_epoch: 0,
+                keys: Vec::new(),
+                is_announcement: false,
+            };
+            _ = (self.key_spread).handle_request(&mut self.context, unit, &request);
+            !self.context.outputs.is_empty()
+        }
+
         fn receive_record(&mut self, record: &[u8], credential: u32) -> Result<(), DropReason> {
             let frame = encode_record_frame(SENDER, record, credential);
             let body = &frame[HEADER_BYTES..];
@@ -523,5 +566,39 @@ mod tests {
         let record = Record::Certificate(identity.certificate).encode();
         assert_eq!(listener.receive_record(&record, 0), Ok(()));
         assert!(listener.context.is_credible(SENDER));
+    }
+
+    #[test]
+    fn a_retired_key_gets_one_answer_in_a_fallback_window_and_fewer_under_congestion() {
+        for (congestion, expected_count) in [(0.0, 4), (3.0, 1)] {
+            let mut listener = Listener::new();
+            listener.retire_key(SENDER);
+            listener.context.load.congestion = congestion;
+            let times_ms = (1..=4).flat_map(|second| [0, 30, 60, 90].map(|ms| 1000 * second + ms));
+            let answers = times_ms.filter(|now_ms| listener.is_request_answered(*now_ms, SENDER));
+            assert_eq!(answers.count(), expected_count, "congestion = {congestion}");
+        }
+    }
+
+    #[test]
+    fn a_listener_answers_only_the_retired_key_whose_answers_it_does_not_overhear() {
+        let mut listener = Listener::new();
+        let certificate = listener.issue_certificate(4);
+        assert_eq!(listener.receive_record(&certificate, 0), Ok(()));
+        let units = [SENDER, UnitId(2)];
+        let records = units.map(|unit| listener.retire_key(unit));
+        // Every node is a member of round 0.
+        listener.context.time.slot = 100;
+        listener.context.planner.neighbour_count = 500;
+        let mut answer_counts = [0; 2];
+        for second in 1..=8 {
+            for (unit, answer_count) in units.into_iter().zip(&mut answer_counts) {
+                let now_ms = 1000 * second + 30 * Ms::from(unit.0);
+                *answer_count += usize::from(listener.is_request_answered(now_ms, unit));
+            }
+            // A neighbour's answer to the first unit has waited for the air. The second gets none.
+            _ = listener.receive_record(&records[0], 0);
+        }
+        assert!(matches!(answer_counts, [0, 5..=8]), "{answer_counts:?}");
     }
 }
