@@ -106,6 +106,12 @@ pub struct PerimeterStream {
     pub heard_ms: Option<Ms>,
 }
 
+impl Outgoing {
+    pub fn is_proof(&self) -> bool {
+        matches!(Item::decode(&self.bytes), Some(Item::Fragment(fragment)) if fragment.is_proof)
+    }
+}
+
 impl Batch {
     /// Returns the symbols of the next parity frame, or 0 if the batch needs none.
     fn count_due_symbols(&self, ratios: [f64; 2], deviations: f64, max_count: usize) -> usize {
@@ -163,6 +169,10 @@ impl Generation {
             .frames
             .iter()
             .any(|frame| frame.item_ids.contains(&id))
+    }
+
+    pub fn has_proof_in_batch(&self) -> bool {
+        (self.items.iter()).any(|item| item.is_proof() && self.is_in_batch(item.id))
     }
 
     /// Returns the items of the next parity frame: the newest, as many as a listener can solve for at
@@ -343,11 +353,8 @@ impl Outbox {
     }
 
     pub fn is_proof_pending(&self) -> bool {
-        let sent = (self.generations.iter()).flat_map(|generation| &generation.items);
-        self.queue.iter().chain(sent).any(|item| {
-            matches!(Item::decode(&item.bytes), Some(Item::Fragment(fragment)) if fragment.is_proof)
-                && self.is_pending(item.id)
-        })
+        self.queue.iter().any(Outgoing::is_proof)
+            || self.generations.iter().any(Generation::has_proof_in_batch)
     }
 
     pub fn is_queued(&self, id: ItemId) -> bool {

@@ -60,6 +60,15 @@ enum Payload {
     Parity(usize, usize),
 }
 
+/// Selects the queued items that a data frame may carry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Bundles,
+    /// Every other item, with proofs and notices.
+    Records,
+    Proofs,
+}
+
 impl Default for Transmitter {
     fn default() -> Self {
         Self {
@@ -222,29 +231,33 @@ impl Transmitter {
         }
         context.outbox.has_proof = context.outbox.has_proof && context.outbox.is_proof_pending();
         // Records have more time than a bundle that has waited already.
-        let is_record_first = match !context.outbox.has_proof
-            && context.outbox.has_work_before(
-                context.now_ms + LIVE_MS - URGENT_BUNDLE_AGE_MS,
-                context.peers.delivery_ratios,
-                context.load.get_coded_payload() / SYMBOL_BYTES,
-            ) {
+        let has_urgent_bundle = context.outbox.has_work_before(
+            context.now_ms + LIVE_MS - URGENT_BUNDLE_AGE_MS,
+            context.peers.delivery_ratios,
+            context.load.get_coded_payload() / SYMBOL_BYTES,
+        );
+        let has_record_turn = context.outbox.push_credit > 0.0
+            || has_record_balance && context.now_ms >= self.reserved_record_ms;
+        let is_record_first = match has_urgent_bundle {
             true => context.now_ms - self.record_wait_start_ms >= MAX_RECORD_WAIT_MS,
-            false => {
-                context.outbox.push_credit > 0.0
-                    || has_record_balance && context.now_ms >= self.reserved_record_ms
-            }
+            false => has_record_turn,
         };
         let order = [
-            (true, has_own_item),
-            (false, is_record_first),
-            (true, has_push_balance),
+            (Class::Bundles, has_own_item),
+            // Notices are ahead of a proof in the queue, and must not take its turn.
             (
-                false,
+                Class::Proofs,
+                has_urgent_bundle && context.outbox.has_proof && has_record_turn,
+            ),
+            (Class::Records, is_record_first),
+            (Class::Bundles, has_push_balance),
+            (
+                Class::Records,
                 has_push_balance && has_record_balance || context.outbox.push_credit > 0.0,
             ),
         ];
-        let payload = order.into_iter().find_map(|(is_live, is_allowed)| {
-            is_allowed.then(|| self.take_payload(context, is_live))?
+        let payload = order.into_iter().find_map(|(class, is_allowed)| {
+            is_allowed.then(|| self.take_payload(context, class))?
         });
         if payload.is_none()
             && (!context.outbox.queue.is_empty() || !has_push_balance || !has_record_balance)
@@ -254,13 +267,15 @@ impl Transmitter {
         payload
     }
 
-    fn take_payload(&self, context: &mut Context, is_live: bool) -> Option<Payload> {
+    fn take_payload(&self, context: &mut Context, class: Class) -> Option<Payload> {
+        let is_live = class == Class::Bundles;
         let (ratios, max_count) = (
             context.peers.delivery_ratios,
             context.load.get_coded_payload() / SYMBOL_BYTES,
         );
         let generations = context.outbox.generations.iter().enumerate();
         let parity = (generations.filter(|(_, generation)| generation.id.is_live == is_live))
+            .filter(|(_, generation)| class != Class::Proofs || generation.has_proof_in_batch())
             .filter_map(|(index, generation)| {
                 let (due_ms, count) = generation.get_due_parity(ratios, max_count)?;
                 Some((due_ms, generation.get_deadline_ms(), index, count))
@@ -285,8 +300,10 @@ impl Transmitter {
             1
         };
 
+        let is_selected =
+            |item: &Outgoing| item.rank <= max_rank && (class != Class::Proofs || item.is_proof());
         let first = (context.outbox.queue.iter())
-            .find(|item| item.generation.is_live == is_live && item.rank <= max_rank);
+            .find(|item| item.generation.is_live == is_live && is_selected(item));
         if let Some(generation) = first
             .filter(|_| !is_parity_first)
             .map(|item| item.generation)
@@ -299,7 +316,7 @@ impl Transmitter {
             let is_taken = |item: &mut Outgoing| {
                 let fits = length == 0
                     || length + item.bytes.len() + 2 <= limit.min(context.load.get_max_payload());
-                let is_taken = fits && item.generation == generation && item.rank <= max_rank;
+                let is_taken = fits && item.generation == generation && is_selected(item);
                 length += if is_taken { item.bytes.len() + 2 } else { 0 };
                 is_taken
             };
@@ -661,5 +678,23 @@ mod tests {
             (outbox.has_proof, outbox.push_credit) = (had_proof, 1000.0);
             assert_eq!(member.send_frame(), !is_proof, "had_proof = {had_proof}");
         }
+    }
+
+    #[test]
+    fn a_notice_does_not_go_before_a_bundle_in_the_turn_of_a_proof() {
+        let mut member = Member::new([1.0, 0.1], 40);
+        let [notice_id, proof_id] = [ITEM_ID + 2, ITEM_ID + 3];
+        member.queue_item(notice_id, vec![0; 900], false);
+        let fragment = encode_fragments(true, &[1; 600], FRAGMENT_BYTES).remove(0);
+        member.queue_item(proof_id, fragment, false);
+        let outbox = &mut member.context.outbox;
+        (outbox.has_proof, outbox.push_credit) = (true, 5000.0);
+        assert!(!member.send_frame());
+        assert!(
+            !member.context.outbox.is_queued(proof_id),
+            "the proof waits"
+        );
+        assert!(member.send_frame());
+        assert!(member.context.outbox.is_queued(notice_id));
     }
 }
