@@ -18,6 +18,7 @@
 //! A run that came as a silent head is in no coverage, and gets tips from [`FetchedHeads`].
 
 mod fetched_heads;
+mod unconfirmed_evidence;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -27,6 +28,7 @@ use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 use rand::Rng;
 
 use self::fetched_heads::FetchedHeads;
+use self::unconfirmed_evidence::UnconfirmedEvidence;
 use super::inventory::{InventoryCheck, get_slot_count, is_recent_slot};
 use super::no_time_notices::NoTimeNotices;
 use super::synchronizer::is_channel_idle;
@@ -57,6 +59,7 @@ pub struct ForkSearch {
     tips: BTreeMap<(KeyId, Slot), Ms>,
     /// The bundles to publish, each by the update that it is for, and with its expiry.
     evidence: BTreeMap<(KeyId, Slot), (Vec<u8>, Ms)>,
+    unconfirmed_evidence: UnconfirmedEvidence,
     /// The bundles that only their sender has listed, each with its timeout. Oldest first.
     unwitnessed: Vec<(Received, Ms)>,
     /// What the notices that the node has just made live are about, each with its expiry.
@@ -125,6 +128,11 @@ impl ForkSearch {
             let (item, _) = self.unwitnessed.remove(0);
             self.add_unwitnessed_evidence(context, &item);
         }
+        for (update, bytes) in self.unconfirmed_evidence.take_lost(context) {
+            self.evidence
+                .insert(update, (bytes, now_ms + SEARCH_TIMEOUT_MS));
+            self.due_ms = now_ms;
+        }
         // Under heavy loss gaps keep closing, and one notice afterwards covers them all.
         if context.history.is_loaded() && (!is_lossy(context) || now_ms >= self.gap_check_ms) {
             self.gap_check_ms = now_ms + MAX_GAP_DELAY_MS;
@@ -134,7 +142,9 @@ impl ForkSearch {
         let is_steady = is_steady(context);
         if let Some(inventory) =
             (self.inventory_check).take_inventory(context, max_length, is_steady)
-            && self.publish_notice(context, NoticeKind::Inventory, &inventory.encode())
+            && self
+                .publish_notice(context, NoticeKind::Inventory, &inventory.encode())
+                .is_some()
         {
             self.inventory_check.remove_skipped(&inventory.slots);
         }
@@ -281,6 +291,7 @@ impl ForkSearch {
                     compare_with_history(context, &bundle, notice.content);
                 }
                 self.remove_evidence(notice.content);
+                self.unconfirmed_evidence.remove_bundle(notice.content);
                 subjects.push(Subject::Evidence(notice.content.to_vec()));
             }
         }
@@ -356,6 +367,7 @@ impl ForkSearch {
         sender: UnitId,
         ids: impl IntoIterator<Item = ItemId> + Clone,
     ) {
+        self.unconfirmed_evidence.observe_listing(ids.clone());
         self.unwitnessed.retain(|(item, _)| {
             item.sender == Some(sender) || ids.clone().into_iter().all(|id| id != item.id)
         });
@@ -454,7 +466,10 @@ impl ForkSearch {
                 }
             }
         }
-        if self.publish_notice(context, kind, &coverage.encode()) {
+        if self
+            .publish_notice(context, kind, &coverage.encode())
+            .is_some()
+        {
             self.count_coverage(context.now_ms, coverage.slots);
         }
     }
@@ -592,7 +607,10 @@ impl ForkSearch {
             chosen.retain(|run| Some(run) <= updates.keys().next_back());
             content = encode_tips(context.time.slot, salt, &updates, digest_length);
         }
-        if self.publish_notice(context, NoticeKind::Tips, &content) {
+        if self
+            .publish_notice(context, NoticeKind::Tips, &content)
+            .is_some()
+        {
             self.remove_tips(context, &chosen);
         }
     }
@@ -680,10 +698,17 @@ impl ForkSearch {
     }
 
     fn publish_evidence(&mut self, context: &mut Context) {
-        if let Some((bytes, _)) = self.evidence.values().next().cloned()
-            && self.publish_notice(context, NoticeKind::Evidence, &bytes)
+        if let Some((&update, (bytes, _))) = self.evidence.first_key_value()
+            && let bytes = bytes.clone()
+            && let Some(id) = self.publish_notice(context, NoticeKind::Evidence, &bytes)
         {
             self.remove_evidence(&bytes);
+            (self.unconfirmed_evidence).add_notice(context.now_ms, id, update, bytes);
+        } else if self.evidence.len() <= MAX_EVIDENCE_COUNT / 2 {
+            // Congestion can outlast the search. Half of the room stays for newer evidence.
+            for (_, expiry_ms) in self.evidence.values_mut() {
+                *expiry_ms = context.now_ms + SEARCH_TIMEOUT_MS;
+            }
         }
     }
 
@@ -692,8 +717,13 @@ impl ForkSearch {
             .retain(|_, (bytes, _)| bytes != encoded_bundle);
     }
 
-    /// Returns whether the budget allowed it.
-    fn publish_notice(&mut self, context: &mut Context, kind: NoticeKind, content: &[u8]) -> bool {
+    /// Returns the notice's id, if the budget allowed it.
+    fn publish_notice(
+        &mut self,
+        context: &mut Context,
+        kind: NoticeKind,
+        content: &[u8],
+    ) -> Option<ItemId> {
         let length = content.len() + NOTICE_OVERHEAD_BYTES;
         let mut share = NOTICE_SHARE;
         // A small fleet could otherwise afford no notice for as long as its radio has jitter.
@@ -701,7 +731,7 @@ impl ForkSearch {
             share.double_cost_congestion = f64::INFINITY;
         }
         if !context.try_spend_share(&mut self.own_budget, share, length) {
-            return false;
+            return None;
         }
         tracing::debug!(?kind, length, "notice published");
         let bytes = encode_notice(&context.replica.identity, context.time.slot, kind, content);
@@ -718,7 +748,7 @@ impl ForkSearch {
         context.published_ms = context.now_ms;
         self.restart_backoff(context, kind, length);
         make_live(context, &item, context.time.slot, true);
-        true
+        Some(item.id)
     }
 
     /// Takes a notice of `length` bytes, and spaces the next of its kind by the airtime of that.
@@ -1322,5 +1352,46 @@ mod tests {
             Intake::default().add_bundle(&mut context, item, false);
             assert_eq!(context.store.contains(id), is_accepted);
         }
+    }
+
+    /// Returns the seconds in which a node publishes the only copy of a bundle, during 40 s.
+    fn list_evidence_seconds(congested_until_ms: Ms, is_listed: bool) -> Vec<Ms> {
+        let (mut context, item) = create_listener(RadioProfile::default());
+        context.load.update(60, 60, 3.0, [1.0, 0.1], 0.4, false);
+        context.joined_ms = -JOIN_MS;
+        let mut search = ForkSearch::default();
+        let key = create_sender().certificate.key;
+        (search.evidence).insert((key, 100), (item.bytes[1..].to_vec(), SEARCH_TIMEOUT_MS));
+        let mut seconds = Vec::new();
+        for now_ms in (0..40_000).step_by(25) {
+            (context.now_ms, context.time.unix_ms) = (now_ms, 100 * 500 + now_ms);
+            context.time.now = firemesh_types::Monotonic::from_micros(1000 * now_ms as u64);
+            context.time.slot = 100 + now_ms as Slot / 500;
+            context.load.congestion = if now_ms < congested_until_ms {
+                4.0
+            } else {
+                0.0
+            };
+            search.poll(&mut context);
+            let ids = Vec::from_iter(context.outbox.queue.drain(..).map(|item| item.id));
+            seconds.extend(ids.iter().map(|_| now_ms / 1000));
+            if is_listed {
+                search.observe_listing(SENDER, ids);
+            }
+        }
+        seconds
+    }
+
+    #[test]
+    fn evidence_is_published_again_until_a_neighbour_lists_it() {
+        assert_eq!(list_evidence_seconds(0, true).len(), 1);
+        let seconds = list_evidence_seconds(0, false);
+        assert!(seconds.len() == 4 && seconds[1] < 8, "{seconds:?}");
+    }
+
+    #[test]
+    fn evidence_outlasts_congestion_that_prevents_its_notice() {
+        let seconds = list_evidence_seconds(25_000, true);
+        assert!(matches!(seconds[..], [25..=31]), "{seconds:?}");
     }
 }
