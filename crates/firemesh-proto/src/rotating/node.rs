@@ -591,7 +591,8 @@ impl RotatingNode {
         );
         let catch_up = &mut self.acceptance.catch_up;
         let stored_heads = catch_up.take_stored_heads(context);
-        for item in (stored_heads.into_iter()).chain(catch_up.take_shifted_heads(context)) {
+        let heads = (stored_heads.into_iter()).chain(catch_up.take_shifted_heads(context));
+        for item in heads.chain(self.origin.take_silent_run(context)) {
             self.intake.add_bundle(context, item, true);
         }
         self.synchronizer

@@ -192,6 +192,8 @@ pub const SCARCE_IP_WINDOW_FACTOR: f64 = 1000.0;
 /// An origin that hears no poll repeats its uplink after this long, and a retry after the shorter time.
 pub const UPLINK_TIMEOUT_MS: Ms = 200;
 pub const RETRY_TIMEOUT_MS: Ms = 50;
+/// On an IP radio the retry's timeout grows to this at most, so that about four uplinks fit its slot.
+pub const MAX_IP_RETRY_TIMEOUT_MS: Ms = 100;
 /// If the collector is a crew, the timeout is at most this, and the repeats go on for this much longer.
 pub const CREW_UPLINK_TIMEOUT_MS: Ms = 80;
 pub const CREW_UPLINK_EXTENSION_MS: Ms = 600;

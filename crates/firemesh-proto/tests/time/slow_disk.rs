@@ -38,3 +38,19 @@ fn restart_during_a_stalled_write_signs_no_slot_again() {
         assert_eq!(mesh.get_status(0).signing, SigningState::Signing);
     }
 }
+
+#[test]
+fn unit_that_stopped_signing_out_of_range_passes_on_its_last_position() {
+    let mut mesh = Mesh::start(3, |_| {});
+    mesh.nodes[2].partition = 1;
+    mesh.run_for(25);
+    mesh.nodes[2].is_counter_stalled = true;
+    mesh.run_for(20);
+    let last_sequence = mesh.nodes[2].entries[&2].sequence;
+    assert!(mesh.nodes[0].entries[&2].sequence + 40 < last_sequence);
+    mesh.nodes[2].partition = 0;
+    mesh.run_for(10);
+    for node in &mesh.nodes {
+        assert_eq!(node.entries[&2].sequence, last_sequence);
+    }
+}

@@ -520,7 +520,7 @@ fn count_hops(mut distances_m: Vec<f32>, range_m: f32) -> Ms {
     (distances_m.into_iter().fold(0.0, extend_path) / range_m).ceil() as Ms
 }
 
-fn to_own_item(bytes: Arc<[u8]>) -> Received {
+pub fn to_own_item(bytes: Arc<[u8]>) -> Received {
     Received {
         id: compute_item_id(&bytes),
         bytes,

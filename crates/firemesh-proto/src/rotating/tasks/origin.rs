@@ -7,15 +7,17 @@ use firemesh_log::{VerifiedBundle, encode_bundle};
 use firemesh_types::{FrameType, Slot, UnitId, UnitKind};
 use rand::Rng;
 
+use super::catch_up::to_own_item;
 use super::collector::Collector;
 use super::puller::Puller;
 use super::surveyor::Surveyor;
 
 use crate::common::budget::Budget;
-use crate::rotating::context::Context;
+use crate::rotating::context::{Context, Received};
 use crate::rotating::parameters::*;
 use crate::rotating::plan::compute_rendezvous_hash;
 use crate::rotating::state::peers::Peer;
+use crate::rotating::wire::item::encode_bundle_item;
 
 use crate::rotating::state::radio::Ticket;
 use crate::rotating::wire::poll::Poll;
@@ -55,6 +57,8 @@ struct OwnRun {
     /// True if the sensor found the last frame clear, on a channel where most such frames arrive.
     was_clear: bool,
     is_acknowledged: bool,
+    /// True once `take_silent_run` has found that no run follows.
+    is_silent: bool,
 }
 
 impl Origin {
@@ -74,6 +78,18 @@ impl Origin {
             && (run.is_acknowledged
                 || was_bundled && self.was_last_bundled
                 || is_bundled(context, &run.bundle))
+    }
+
+    /// Returns the last run once, when the node has stopped signing and no bundle has brought it back.
+    /// It must become a head, or the neighbours would keep an earlier position for good.
+    pub fn take_silent_run(&mut self, context: &Context) -> Option<Received> {
+        let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+        let run = (self.run.as_mut()).filter(|run| run.bundle.slot() < cutoff)?;
+        if std::mem::replace(&mut run.is_silent, true) || is_bundled(context, &run.bundle) {
+            return None;
+        }
+        let bytes = encode_bundle_item(&encode_bundle(&run.bundle));
+        Some(to_own_item(bytes.into()))
     }
 
     /// Returns whether the node must read polls without delay.
@@ -127,11 +143,7 @@ impl Origin {
             UPLINK_TIMEOUT_MS + wait_ms
         } + (TIMEOUT_CONGESTION_MS * (context.load.congestion - 1.0).max(0.0))
             as Ms;
-        let timeout_ms = if is_sparse {
-            timeout_ms.min(CREW_UPLINK_TIMEOUT_MS)
-        } else {
-            timeout_ms
-        };
+        let timeout_ms = timeout_ms.min(run.get_max_timeout_ms(context));
         if run.sent_count > 0
             && !std::mem::take(&mut run.is_prompted)
             && context.now_ms - run.sent_ms >= timeout_ms
@@ -295,7 +307,7 @@ impl Origin {
         // Under congestion a run is more likely late than lost, and many origins would retry at once.
         let is_retry = self.run.as_ref().is_some_and(|run| {
             run.is_lost(context, puller)
-                && (run.was_polled
+                && (run.is_loss_evident(context)
                     && !run.is_acknowledged
                     && !run.was_clear
                     && context.load.congestion < MAX_RETRY_CONGESTION
@@ -367,11 +379,31 @@ impl Origin {
             is_retry,
             follows_loss: !self.was_last_bundled,
             is_acknowledged: is_own_collector,
+            is_silent: false,
         });
     }
 }
 
 impl OwnRun {
+    /// A collector polls only once it has a run of the slot. An origin without a sensor that hears no
+    /// poll would otherwise fit one or two uplinks into the slot.
+    fn get_max_timeout_ms(&self, context: &Context) -> Ms {
+        match context.radio.profile.has_send_reports {
+            true if self.is_sparse => CREW_UPLINK_TIMEOUT_MS,
+            false if self.is_retry && context.load.congestion < MAX_RETRY_CONGESTION => {
+                MAX_IP_RETRY_TIMEOUT_MS
+            }
+            false if !self.was_polled && context.is_picture_fresh() => UPLINK_TIMEOUT_MS,
+            _ => Ms::MAX,
+        }
+    }
+
+    /// Returns whether a missing acknowledgement means a loss. A retry is outside its neighbours' slot,
+    /// so no poll shows its loss, and on an IP radio no sensor does.
+    fn is_loss_evident(&self, context: &Context) -> bool {
+        self.was_polled || self.is_retry && !context.radio.profile.has_send_reports
+    }
+
     fn get_bundle_timeout_ms(&self, context: &Context) -> Ms {
         let expected_ms =
             context.load.get_uplink_window_ms() + context.load.get_collect_ms() + BUNDLE_MARGIN_MS;
@@ -399,7 +431,8 @@ impl OwnRun {
             false => {
                 age_ms >= context.load.get_uplink_end_ms()
                     || age_ms >= context.timing.get_uplink_end_ms()
-                        && (self.was_polled && context.load.congestion < MAX_RETRY_CONGESTION
+                        && (self.is_loss_evident(context)
+                            && context.load.congestion < MAX_RETRY_CONGESTION
                             || context.is_picture_fresh())
             }
         };
@@ -520,7 +553,9 @@ fn choose_collector(
 
 #[cfg(test)]
 mod tests {
-    use firemesh_log::VerifyJob;
+    use std::sync::Arc;
+
+    use firemesh_log::{Authority, Identity, VerifyJob};
 
     use super::*;
     use crate::rotating::recovery_tests::{SLOT, SLOT_MS, create_context, set_slot_age, sign_run};
@@ -536,15 +571,13 @@ mod tests {
         assert_eq!(count_uplinks(SLOT - 8), BLIND_SHARE.burst_count as usize);
     }
 
-    #[test]
-    fn a_run_that_its_collector_lacked_is_replaced_in_the_next_slot() {
-        let (mut context, identities) = create_context(SLOT - 8);
-        set_slot_age(&mut context, SLOT_MS);
+    /// Returns a run of `SLOT` that its collector has polled for and lacked.
+    fn create_polled_run(identity: &Identity) -> OwnRun {
         let job = VerifyJob {
-            bundles: vec![sign_run(&identities[0])],
+            bundles: vec![sign_run(identity)],
             weight_seed: Default::default(),
         };
-        let run = OwnRun {
+        OwnRun {
             bundle: job.run().remove(0).unwrap(),
             collector: Some(UnitId(1)),
             failed_collector: None,
@@ -559,10 +592,72 @@ mod tests {
             is_prompted: false,
             was_clear: false,
             is_acknowledged: false,
-        };
+            is_silent: false,
+        }
+    }
+
+    #[test]
+    fn a_run_that_its_collector_lacked_is_replaced_in_the_next_slot() {
+        let (mut context, identities) = create_context(SLOT - 8);
+        set_slot_age(&mut context, SLOT_MS);
+        let run = create_polled_run(&identities[0]);
         for (congestion, is_lost) in [(3.0, true), (MAX_RETRY_CONGESTION, false)] {
             context.load.congestion = congestion;
             assert_eq!(run.is_lost(&context, &Puller::default()), is_lost);
+        }
+    }
+
+    #[test]
+    fn a_lost_retry_is_replaced_without_a_poll_on_an_ip_radio() {
+        let (mut context, identities) = create_context(SLOT - 8);
+        set_slot_age(&mut context, SLOT_MS);
+        context.load.congestion = 3.0;
+        for is_retry in [false, true] {
+            let run = OwnRun {
+                was_polled: false,
+                is_retry,
+                ..create_polled_run(&identities[0])
+            };
+            assert_eq!(run.is_lost(&context, &Puller::default()), is_retry);
+        }
+    }
+
+    #[test]
+    fn an_uplink_that_draws_no_poll_is_repeated_within_its_slot_on_a_busy_ip_radio() {
+        for (is_retry, min_count) in [(false, 2), (true, 4)] {
+            let (mut context, identities) = create_context(SLOT - 1);
+            (context.load.congestion, context.peers.delay_ms) = (3.0, 60);
+            let run = OwnRun {
+                was_polled: false,
+                is_retry,
+                sent_count: 0,
+                due_ms: context.now_ms,
+                ..create_polled_run(&identities[0])
+            };
+            let mut origin = Origin {
+                run: Some(run),
+                ..Origin::default()
+            };
+            let mut collector =
+                Collector::new(Arc::new(Authority::new(&[1; 32], 500).build_roster()));
+            for age_ms in 0..SLOT_MS {
+                set_slot_age(&mut context, age_ms);
+                context.peers.heard_ms = context.now_ms;
+                context.radio.count_departures(context.now_ms, 60, 0, 1);
+                // No other collector is in range.
+                origin.run.as_mut().unwrap().timeout_count = 0;
+                origin.poll(
+                    &mut context,
+                    &mut collector,
+                    &Surveyor::default(),
+                    &Puller::default(),
+                );
+            }
+            let sent_count = origin.run.unwrap().sent_count;
+            assert!(
+                sent_count >= min_count,
+                "is_retry = {is_retry}: {sent_count} uplinks"
+            );
         }
     }
 }
