@@ -471,7 +471,15 @@ impl RotatingNode {
                     catch_up.shift_suspended_heads(context);
                     remove_future_history(context);
                 }
-                TimeCorrection::Undone { correction_slot } => {
+                TimeCorrection::Undone {
+                    correction_slot,
+                    step_slots,
+                } => {
+                    (context.ledger).supersede_earlier_runs(
+                        correction_slot,
+                        step_slots,
+                        context.time.slot,
+                    );
                     (context.history).undo_marks(
                         context.time.slot,
                         correction_slot,

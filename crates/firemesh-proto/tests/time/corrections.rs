@@ -538,3 +538,88 @@ fn head_that_was_fetched_after_its_slot_replaces_no_corrected_update() {
     let is_kept = mesh.nodes[0].entries[&3].hash == hash;
     assert!(is_kept, "0 shows an older position");
 }
+
+/// Unit 3 falls silent while all receivers are `error_ms` off `base_error_ms`, to which they then return.
+fn return_after_a_unit_fell_silent(base_error_ms: i64, error_ms: i64) -> Mesh {
+    let mut mesh = Mesh::new(&[Crew; 5], 500);
+    set_errors(&mut mesh, base_error_ms);
+    (mesh.nodes.iter_mut()).for_each(|node| node.picture_file = Some(BTreeMap::new()));
+    (0..4).for_each(|index| mesh.start_node(index));
+    mesh.run_for(12);
+    set_errors(&mut mesh, base_error_ms + error_ms);
+    mesh.run_for(35);
+    mesh.kill_node(3);
+    mesh.run_for(10);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    set_errors(&mut mesh, base_error_ms);
+    mesh.check_for(25, |mesh| {
+        for observer in 0..3 {
+            let is_kept = mesh.nodes[observer].entries[&3].hash == hash;
+            assert!(is_kept, "{observer} shows an older position");
+            assert!(mesh.get_true_age_ms(observer, 1) < Some(10_000));
+        }
+    });
+    mesh
+}
+
+#[test]
+fn last_position_from_a_time_that_was_behind_outlasts_the_return() {
+    for error_ms in [-300_000, -HOUR_MS] {
+        let mut mesh = return_after_a_unit_fell_silent(0, error_ms);
+        let hash = mesh.nodes[0].entries[&3].hash;
+        for indexes in [4..5, 0..3] {
+            indexes.for_each(|index| mesh.start_node(index));
+            mesh.run_for(15);
+            for observer in [0, 1, 2, 4] {
+                assert_eq!(mesh.nodes[observer].entries[&3].hash, hash);
+            }
+        }
+        mesh.start_node(3);
+        mesh.run_for(12);
+        mesh.assert_live(&[0, 1, 2, 3, 4], 3000);
+    }
+}
+
+#[test]
+fn update_between_two_times_that_were_ahead_yields_to_a_later_one() {
+    let mut mesh = return_after_a_unit_fell_silent(300_000, -300_000);
+    set_errors(&mut mesh, 0);
+    mesh.run_for(20);
+    mesh.assert_age_is_true(0, 3, 500);
+    mesh.nodes[0].partition = 1;
+    mesh.start_node(3);
+    mesh.run_for(15);
+    mesh.kill_node(3);
+    mesh.run_for(10);
+    mesh.nodes[0].partition = 0;
+    mesh.run_for(10);
+    assert_shows_last_position(&mesh, 1, 500);
+}
+
+/// Known issue: a unit that fell silent under a time that was behind.
+#[test]
+#[should_panic(expected = "0 states")]
+fn last_position_from_a_time_that_was_behind_keeps_its_true_age() {
+    return_after_a_unit_fell_silent(0, -300_000).assert_age_is_true(0, 3, 500);
+}
+
+/// Known issue: a unit that fell silent under a time that was behind. Node 2 is off meanwhile.
+#[test]
+#[should_panic(expected = "2 shows an older position")]
+fn last_position_from_a_time_that_was_behind_reaches_a_holder_of_an_earlier_one() {
+    let mut mesh = Mesh::start(4, |_| {});
+    mesh.kill_node(2);
+    set_errors(&mut mesh, -300_000);
+    mesh.run_for(35);
+    mesh.kill_node(3);
+    mesh.run_for(10);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    set_errors(&mut mesh, 0);
+    mesh.run_for(15);
+    mesh.start_node(2);
+    mesh.run_for(30);
+    for observer in 0..3 {
+        let is_kept = mesh.nodes[observer].entries[&3].hash == hash;
+        assert!(is_kept, "{observer} shows an older position");
+    }
+}

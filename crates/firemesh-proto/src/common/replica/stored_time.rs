@@ -190,6 +190,7 @@ impl<Chains: ChainStore> Replica<Chains> {
                 (self.picture).undo_confirmed_shift(slot_count, slot_ms, outputs);
                 self.time_corrections.push(TimeCorrection::Undone {
                     correction_slot: time.correction_slot,
+                    step_slots: 0,
                 });
                 self.time_start_slot = self.time_start_slot.min(time.start_slot);
                 self.stored_time.unverified = Some((0, None));

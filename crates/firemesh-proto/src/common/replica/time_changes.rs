@@ -23,7 +23,11 @@ pub enum TimeCorrection {
     /// The abandoned time was wrong. Its updates would look younger than they are.
     Confirmed { correction_slot: Slot },
     /// The abandoned time is the node's again.
-    Undone { correction_slot: Slot },
+    Undone {
+        correction_slot: Slot,
+        /// The length of the step, if updates of the time in between have replaced entries. Otherwise 0.
+        step_slots: Slot,
+    },
 }
 
 /// The time before the last jump back, until that is undone.
@@ -328,8 +332,10 @@ impl<Chains: ChainStore> Replica<Chains> {
             {
                 self.abandoned_time = None;
                 let correction_slot = abandoned.correction_slot;
-                self.time_corrections
-                    .push(TimeCorrection::Undone { correction_slot });
+                self.time_corrections.push(TimeCorrection::Undone {
+                    correction_slot,
+                    step_slots,
+                });
                 self.picture
                     .undo_confirmed_shift(step_slots, slot_ms, outputs);
             }
@@ -338,8 +344,10 @@ impl<Chains: ChainStore> Replica<Chains> {
             if base.offset_micros >= abandoned.base.offset_micros - JUMP_LIMIT_MICROS {
                 (self.abandoned_time, slot_count) = (None, Slot::MAX);
                 let correction_slot = abandoned.correction_slot;
-                self.time_corrections
-                    .push(TimeCorrection::Undone { correction_slot });
+                self.time_corrections.push(TimeCorrection::Undone {
+                    correction_slot,
+                    step_slots: 0,
+                });
             }
             self.picture.shift_forward(slot_count, slot_ms, outputs);
         }

@@ -1,6 +1,7 @@
 //! Each unit's head and latest runs, and the test of every new run against them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use firemesh_log::{Checkpoint, MAX_SPAN_RUN_COUNT, Run};
@@ -49,6 +50,8 @@ pub struct Ledger {
     heads: Vec<Option<Head>>,
     /// By unit, then by increasing slot.
     runs: Vec<VecDeque<RunSummary>>,
+    /// For each head of a time that was behind: the higher slots that its key signed before it.
+    superseded_slots: BTreeMap<KeyId, Range<Slot>>,
 }
 
 struct RunSummary {
@@ -99,12 +102,34 @@ impl Ledger {
 
     /// Forgets the heads above `slot`, which were accepted under a time that was ahead.
     pub fn remove_heads_after(&mut self, slot: Slot) {
+        self.superseded_slots.clear();
         for head in &mut self.heads {
             head.take_if(|head| head.slot > slot);
         }
         self.runs
             .iter_mut()
             .for_each(|runs| runs.retain(|run| run.slot <= slot));
+    }
+
+    /// Call it in `current_slot`, when a step back by `step_slots` to `correction_slot` is undone.
+    /// A head that was signed in between is newer than the runs up to `step_slots` above it.
+    pub fn supersede_earlier_runs(
+        &mut self,
+        correction_slot: Slot,
+        step_slots: Slot,
+        current_slot: Slot,
+    ) {
+        // The step has removed the heads from this slot on.
+        let first_slot = correction_slot + 2;
+        for head in (self.heads.iter().flatten()).filter(|head| head.slot >= first_slot) {
+            // `step_slots` is rounded up.
+            let end = (head.slot + step_slots.saturating_sub(1)).min(current_slot);
+            (self.superseded_slots).insert(head.key, head.slot + 1..end);
+        }
+    }
+
+    pub fn is_superseded(&self, key: KeyId, slot: Slot) -> bool {
+        (self.superseded_slots.get(&key)).is_some_and(|slots| slots.contains(&slot))
     }
 
     /// Returns the number of units with a head, and the weighted sum of the silent heads' ages. The

@@ -57,14 +57,16 @@ pub fn accept_shifted_bundle(
     head_unit
 }
 
-/// Returns whether `run` has no shift, but precedes the unit's shifted head under the same time.
+/// Returns whether `run` has no shift, but precedes the unit's shifted head under the same time,
+/// or its head of a time that was behind.
 /// The abandoned slots are only a neighbour's claim, so they never refuse a live run.
 pub fn is_before_shifted_head(context: &Context, run: &Run) -> bool {
     let (key, slot) = (run.certificate.key, run.head().slot());
     context.get_slot_age_ms(slot) >= LIVE_MS
-        && context.ledger.get_head(key.unit).is_some_and(|head| {
-            head.key == key && decode_abandoned_slots(&head.item.bytes).contains(&slot)
-        })
+        && (context.ledger.is_superseded(key, slot)
+            || context.ledger.get_head(key.unit).is_some_and(|head| {
+                head.key == key && decode_abandoned_slots(&head.item.bytes).contains(&slot)
+            }))
 }
 
 /// Returns the slots of the runs without a shift that `item` replaces. A neighbour's item replaces
