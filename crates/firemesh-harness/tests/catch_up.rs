@@ -4,21 +4,21 @@
 
 mod support;
 
-use firemesh_check::{Clause, Promise};
-use support::simulate_text;
+use firemesh_check::{Clause, Promise, Report};
+use support::{assert_only_known_violations, simulate_text};
 
-/// Asserts that no promise but the deadline is broken.
+/// Asserts that no clause is violated but the two of the known issue "Small fleets on slow channels".
 #[track_caller]
-fn assert_safety(script: &str) {
+fn assert_safety(script: &str) -> Report {
     let report = simulate_text(&format!(
         r#"
         name = "test"
         duration_s = 64
         warmup_s = 4
-        informational = ["delivery", "overload"]
         {script}"#
     ));
-    assert!(report.passed, "{}", report.format_verdict());
+    assert_only_known_violations(&report, &[Clause::LateUpdate, Clause::SilentUnitNotShown]);
+    report
 }
 
 /// Runs the seeds from 1 to `seed_count` in parallel. The checker needs rayon's pool for itself.
@@ -168,6 +168,20 @@ fn format_chain(crew_count: usize, restart_count: usize, bitrate_bps: usize) -> 
 fn a_short_slow_chain_confirms_no_older_head_at_a_heal() {
     let script = format_chain(14, 4, 250_000);
     assert_safety_of_seeds(60, &script);
+}
+
+/// Known issue "Small fleets on slow channels". About a sixth of the pairs are late.
+#[test]
+#[should_panic(expected = "deadlines are missed on a slow channel")]
+fn a_chain_on_a_slow_channel_keeps_the_deadlines_through_restarts() {
+    let report = assert_safety(&format!("seed = 1{}", format_chain(14, 4, 250_000)));
+    let delivery = &report.promises[&Promise::Delivery];
+    assert!(
+        3 * delivery.violations <= delivery.checked,
+        "{}",
+        report.format_verdict()
+    );
+    assert!(report.passed, "deadlines are missed on a slow channel");
 }
 
 /// Known issue "An older position after a restart". About one seed in fifty shows it.

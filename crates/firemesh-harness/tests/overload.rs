@@ -7,9 +7,10 @@ mod support;
 
 use std::ops::RangeInclusive;
 
+use firemesh_check::Clause::{self, LateDuringFlood, LateUpdate, SilentUnitNotShown};
 use firemesh_check::{Promise, Report};
 use rayon::prelude::*;
-use support::simulate_text;
+use support::{assert_only_known_violations, simulate_text};
 
 const SEEDS: RangeInclusive<u64> = 1..=4;
 const RECOVERY_S: usize = 3;
@@ -18,19 +19,18 @@ const MAX_KNOWN_LATE_PAIR_COUNT: u64 = 5000;
 /// A unit's share of the channel in the full fleet: 2.5 Mbit/s for 600.
 const BITRATE_PER_UNIT_BPS: usize = 2_500_000 / 600;
 
-/// Runs `script` with each seed, and asserts that no promise but the deadline is broken.
-fn simulate_seeds(bitrate_bps: usize, script: &str) -> Vec<Report> {
+/// Runs `script` with each seed, and asserts that no clause outside `known_clauses` is violated.
+fn simulate_seeds(bitrate_bps: usize, script: &str, known_clauses: &[Clause]) -> Vec<Report> {
     let simulate_seed = |seed| {
         let report = simulate_text(&format!(
             r#"
             name = "test"
             seed = {seed}
-            informational = ["delivery", "overload"]
             channel = {{ bitrate_bps = {bitrate_bps} }}
             jammer = [{{ pattern = "random", loss = 0.4 }}]
             {script}"#
         ));
-        assert!(report.passed, "{}", report.format_verdict());
+        assert_only_known_violations(&report, known_clauses);
         report
     };
     SEEDS.into_par_iter().map(simulate_seed).collect()
@@ -78,7 +78,7 @@ fn a_fleet_that_starts_crews_first_is_on_time_once_its_drones_run() {
         crews.concat(),
         drones.concat()
     );
-    let reports = simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script);
+    let reports = simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script, &[LateUpdate]);
     assert_recovery(&reports, 10, &[(1, 14), (2, 13), (3, 18), (4, 13)]);
 }
 
@@ -94,7 +94,11 @@ fn a_fleet_is_on_time_again_after_flooders_have_filled_the_channel() {
         rogue = [{{ group = "crew-0", count = 20, behavior = "flood", junk = "random", airtime = true, start_s = 12, end_s = 20 }}]"#,
         groups.concat()
     );
-    let reports = simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script);
+    let reports = simulate_seeds(
+        148 * BITRATE_PER_UNIT_BPS,
+        &script,
+        &[LateUpdate, LateDuringFlood],
+    );
     assert_recovery(&reports, 20, &[]);
 }
 
@@ -107,7 +111,11 @@ fn near_units_stay_on_time_without_drones_and_all_units_after_their_return() {
             { name = "drones", kind = "drone", count = 14, layout = { shape = "line", from_m = [1000, 500], to_m = [27000, 500] } },
         ]
         event = [{ at_s = 12, action = "kill", group = "drones", duration_s = 16 }]"#;
-    let reports = simulate_seeds(94 * BITRATE_PER_UNIT_BPS, script);
+    let reports = simulate_seeds(
+        94 * BITRATE_PER_UNIT_BPS,
+        script,
+        &[LateUpdate, SilentUnitNotShown],
+    );
     for report in &reports {
         let near_max_ms = report.latency_near_ms.unwrap().max;
         assert!(near_max_ms <= 3000, "{}", report.format_verdict());
@@ -129,7 +137,8 @@ fn a_node_that_restarts_under_overload_shows_no_older_update() {
             { at_s = 22, action = "kill", group = "crews", count = 10, duration_s = 2 },
             { at_s = 27, action = "kill", group = "crews", count = 10, duration_s = 2 },
         ]"#;
-    for report in simulate_seeds(60 * BITRATE_PER_UNIT_BPS, script) {
+    let known_clauses = [LateUpdate, SilentUnitNotShown];
+    for report in simulate_seeds(60 * BITRATE_PER_UNIT_BPS, script, &known_clauses) {
         assert!(
             report.promises[&Promise::Delivery].violations > 0,
             "no overload"

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use firemesh_alternatives::ProtocolKind;
-use firemesh_check::{Report, check_record};
+use firemesh_check::{Clause, Promise, Report, check_record};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
 
@@ -24,4 +24,18 @@ pub fn simulate_with_options(text: &str, options: SimOptions) -> Report {
         report.format_verdict()
     );
     report
+}
+
+/// Asserts that `delivery` was checked, and that no clause outside `known_clauses` is violated.
+#[allow(dead_code, reason = "each test file compiles this module")]
+#[track_caller]
+pub fn assert_only_known_violations(report: &Report, known_clauses: &[Clause]) {
+    let mut clauses =
+        (report.promises.values()).flat_map(|promise| promise.violations_by_clause.keys());
+    assert!(
+        report.promises[&Promise::Delivery].checked > 0
+            && clauses.all(|clause| known_clauses.contains(clause)),
+        "{}",
+        report.format_verdict()
+    );
 }
