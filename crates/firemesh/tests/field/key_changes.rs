@@ -191,6 +191,28 @@ fn last_position_under_a_replaced_key_is_flagged_and_survives_a_restart() {
 }
 
 #[test]
+fn fetched_last_position_of_a_revoked_unit_survives_a_restart() {
+    let fleet = Fleet::enroll();
+    let receivers = [4.0, 4.1, 4.2].map(Receiver::start_stationary);
+    let start_node = |index: usize| fleet.start_node(UNIT_DIRECTORIES[index], &receivers[index]);
+    let (alpha, charlie) = (start_node(0), start_node(2));
+    alpha.wait_until_live("Charlie");
+    drop(charlie);
+    fleet.run_command("authority revoke authority Charlie --output revoked");
+    alpha.submit_records(&fleet.get_path("revoked/records.bin"));
+    // A bundle that is still live would reach Bravo unflagged.
+    alpha.wait_for_unit("Charlie", STARTUP_TIMEOUT, |unit| unit.age_ms > Some(5000));
+    let bravo = start_node(1);
+    let fetched = bravo.wait_for_unit("Charlie", 2 * STARTUP_TIMEOUT, |_| true);
+    assert!(fetched.is_from_before_restart, "{fetched:?}");
+    drop((alpha, bravo));
+
+    let stored = start_node(1).find_unit("Charlie");
+    let stored = stored.expect("the first response lacks the fetched position");
+    assert_eq!(stored.fix_time, fetched.fix_time);
+}
+
+#[test]
 fn node_without_gnss_refuses_a_submission_only_without_a_valid_key() {
     let receiver = Receiver::start_silent();
     let (fleet, alpha) = schedule_rotation(&receiver);

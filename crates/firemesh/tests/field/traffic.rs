@@ -1,23 +1,27 @@
 //! What an autopilot is told while its own position or height is doubtful.
 
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::thread;
 
 use firemesh_interop::mavlink::{MavMessage, MavlinkReader};
+use firemesh_node::clock::read_wall_clock_ms;
 use mavlink::MavHeader;
-use mavlink::dialects::common::GLOBAL_POSITION_INT_DATA;
+use mavlink::dialects::common::{GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType};
 
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
-use crate::receiver::{Receiver, format_epoch};
+use crate::receiver::{Receiver, format_epoch, sleep_until_next_epoch};
 
-/// Returns a function that sends an estimate at 44.101 N 121.3 W, and the messages that arrive.
-fn accept_node(
-    listener: &TcpListener,
-    altitude_mm: i32,
-) -> (impl FnMut() + use<>, mpsc::Receiver<MavMessage>) {
-    let mut stream = listener.accept().unwrap().0;
+const HEADER: MavHeader = MavHeader {
+    system_id: 1,
+    component_id: 1,
+    sequence: 0,
+};
+
+/// Returns the node's connection, and the messages that arrive on it.
+fn accept_connection(listener: &TcpListener) -> (TcpStream, mpsc::Receiver<MavMessage>) {
+    let stream = listener.accept().unwrap().0;
     let mut reader = MavlinkReader::new(stream.try_clone().unwrap());
     let (sender, messages) = mpsc::channel();
     thread::spawn(move || {
@@ -25,11 +29,15 @@ fn accept_node(
             let _ = sender.send(message);
         }
     });
-    let header = MavHeader {
-        system_id: 1,
-        component_id: 1,
-        sequence: 0,
-    };
+    (stream, messages)
+}
+
+/// Returns a function that sends an estimate at 44.101 N 121.3 W, and the messages that arrive.
+fn accept_node(
+    listener: &TcpListener,
+    altitude_mm: i32,
+) -> (impl FnMut() + use<>, mpsc::Receiver<MavMessage>) {
+    let (mut stream, messages) = accept_connection(listener);
     let estimate = MavMessage::GLOBAL_POSITION_INT(GLOBAL_POSITION_INT_DATA {
         lat: 441_010_000,
         lon: -1_213_000_000,
@@ -37,7 +45,7 @@ fn accept_node(
         ..GLOBAL_POSITION_INT_DATA::default()
     });
     let mut frame = Vec::new();
-    mavlink::write_v2_msg(&mut frame, header, &estimate).unwrap();
+    mavlink::write_v2_msg(&mut frame, HEADER, &estimate).unwrap();
     (move || stream.write_all(&frame).unwrap(), messages)
 }
 
@@ -92,6 +100,49 @@ fn level_drone_is_reported_at_the_autopilots_own_drifted_height() {
             matches!(message, MavMessage::ADSB_VEHICLE(report) if (report.altitude - 1_087_400).abs() <= 500)
         })
     });
+}
+
+#[test]
+fn level_drone_is_reported_level_after_a_step_of_the_estimate() {
+    const RECEIVER_ALTITUDE_MM: i32 = 1_127_400;
+    let (fleet, listener) = (Fleet::enroll(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let receiver = Receiver::start_stationary(6.0);
+    let _alpha = fleet.start_node("units/0000-alpha", &receiver);
+    let link = format!("link = 'tcp:{}'", listener.local_addr().unwrap());
+    let config = format!("position.mavlink.{link}\noutput.mavlink.{link}");
+    let bravo = fleet.start_configured_node("units/0001-bravo", &config);
+    let (mut stream, messages) = accept_connection(&listener);
+    let (boot_time_ms, [lat, lon]) = (read_wall_clock_ms(), [441_010_000, -1_213_000_000]);
+    // A step of over 100 m is never taken for a drift, so the height stays disputed.
+    for estimate_mm in [RECEIVER_ALTITUDE_MM, RECEIVER_ALTITUDE_MM + 110_000] {
+        let description = format!("Alpha is reported at {estimate_mm} mm");
+        wait_until(&description, 2 * STARTUP_TIMEOUT, || {
+            let time_ms = sleep_until_next_epoch(200);
+            let measurement = MavMessage::GPS_RAW_INT(GPS_RAW_INT_DATA {
+                time_usec: time_ms as u64 * 1000,
+                fix_type: GpsFixType::GPS_FIX_TYPE_3D_FIX,
+                lat,
+                lon,
+                alt: RECEIVER_ALTITUDE_MM,
+                alt_ellipsoid: RECEIVER_ALTITUDE_MM - 19_600,
+                ..GPS_RAW_INT_DATA::default()
+            });
+            let estimate = MavMessage::GLOBAL_POSITION_INT(GLOBAL_POSITION_INT_DATA {
+                time_boot_ms: (time_ms - boot_time_ms) as u32,
+                lat,
+                lon,
+                alt: estimate_mm,
+                ..GLOBAL_POSITION_INT_DATA::default()
+            });
+            for message in [measurement, estimate] {
+                mavlink::write_v2_msg(&mut stream, HEADER, &message).unwrap();
+            }
+            let is_level = messages.try_iter().any(|message| {
+                matches!(message, MavMessage::ADSB_VEHICLE(report) if (report.altitude - estimate_mm).abs() <= 1000)
+            });
+            bravo.find_unit("Bravo").filter(|_| is_level)
+        });
+    }
 }
 
 #[test]
