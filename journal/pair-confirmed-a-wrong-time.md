@@ -22,6 +22,8 @@ Shown in virtual time only. Its system clocks supported neither time, so it neve
 and more have not. The limit keeps a large fleet from sending challenges when its frames are late. The cost is that a wrong majority stops a correct group of up to four
 without batteries, as it already stopped a single node. Tests: `two_nodes_without_clock_batteries_stop_signing_under_a_wrong_time`, `majority_without_clock_batteries_is_not_stopped_by_a_wrong_pair`.
 
+**Regression.** Two pairs then outvoted each other, because a node did not count itself. It now does (`half_of_a_fleet_without_clock_batteries_does_not_outvote_the_other`).
+
 ## Open
 
 When the whole fleet starts together, the pair signs until the others are heard: `two_nodes_that_are_ahead_at_a_common_start_sign_nothing`. A challenge at each start whose

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use firemesh_types::{Monotonic, UnitId, UnixMs};
 
+use super::clock::JUMP_LIMIT_MICROS;
 use super::mesh_clock::compute_offset_micros;
 use super::time_votes::MAX_DELAY_MICROS;
 
@@ -53,7 +54,9 @@ impl LiveTimes {
         let mut answers = Vec::from_iter(&self.answers);
         answers.sort_by_key(|(_, answer)| answer.offset_micros);
         let (&unit, &Answer { offset_micros, .. }) = *answers.get(answers.len() / 2)?;
-        answers.retain(|(_, answer)| is_same_time(answer.offset_micros, offset_micros));
+        answers.retain(|(_, answer)| {
+            answer.offset_micros.abs_diff(offset_micros) <= JUMP_LIMIT_MICROS as u64
+        });
         answers.sort_by_key(|(_, answer)| answer.hop_key_epoch);
         let unit_count = answers.len();
         (unit_count >= MIN_MAJORITY_COUNT && 2 * unit_count > self.answers.len()).then(|| {

@@ -171,9 +171,10 @@ impl NodeClock {
     }
 
     pub fn is_outvoted_by_answers(&self, now: Monotonic) -> bool {
-        self.live_majority.is_some_and(|majority| {
+        (self.live_majority.zip(self.time_base)).is_some_and(|(majority, base)| {
+            let support_count = self.count_wall_clock(majority.offset_micros, base.offset_micros);
             majority.is_recent(now)
-                && majority.unit_count > self.votes.get_voter_counts().0
+                && majority.unit_count + support_count > 1 + self.votes.get_voter_counts().0
                 && self.is_supported_alternative(majority.offset_micros)
         })
     }
@@ -190,16 +191,32 @@ impl NodeClock {
     }
 
     /// Returns whether `offset_micros` is not the node's time, and the wall clock supports it. If that
-    /// supports neither, only a small minority may have shared the node's time.
+    /// supports neither, or a wait for the air can explain it, the node must be in a small minority.
     fn is_supported_alternative(&self, offset_micros: i64) -> bool {
         let (agreed_count, dissent_count) = self.votes.get_voter_counts();
-        let is_small_minority =
-            (1..=MAX_MINORITY_COUNT).contains(&agreed_count) && dissent_count > agreed_count;
         self.time_base.is_some_and(|base| {
-            !is_near(offset_micros.saturating_sub(base.offset_micros))
-                && (self.count_wall_clock(offset_micros, base.offset_micros) > 0
-                    || self.count_wall_clock(base.offset_micros, offset_micros) == 0
-                        && is_small_minority)
+            let lead_micros = offset_micros.saturating_sub(base.offset_micros);
+            let is_refused = lead_micros.unsigned_abs() > JUMP_LIMIT_MICROS as u64;
+            let is_minority = agreed_count <= MAX_MINORITY_COUNT && dissent_count > agreed_count;
+            if self.count_wall_clock(offset_micros, base.offset_micros) > 0 {
+                !is_near(lead_micros) || is_refused && is_minority
+            } else {
+                self.count_wall_clock(base.offset_micros, offset_micros) == 0
+                    && is_refused
+                    && is_minority
+                    && agreed_count > 0
+            }
+        })
+    }
+
+    /// Returns whether a peer that is heard with `offset_micros` counts as sharing the node's time. One
+    /// that is too far behind for its frames to be taken does so only with the wall clock's support.
+    fn is_agreeing(&self, offset_micros: i64) -> bool {
+        self.time_base.is_some_and(|base| {
+            let lead_micros = offset_micros.saturating_sub(base.offset_micros);
+            is_near(lead_micros)
+                && (lead_micros >= -JUMP_LIMIT_MICROS
+                    || self.count_wall_clock(base.offset_micros, offset_micros) > 0)
         })
     }
 
@@ -243,7 +260,11 @@ impl NodeClock {
         {
             self.agreed_at = Some(now);
         }
+        let is_agreeing = self.is_agreeing(offset_micros);
         let is_vote = (self.votes).add_frame(now, unit, (offset_micros, source), base_micros);
+        if is_vote {
+            self.votes.count_voter(unit, is_agreeing);
+        }
         let compute_error = |offset: i64| offset.abs_diff(self.wall_clock_micros);
         if is_vote
             && source == TimeSource::Gnss
@@ -266,6 +287,9 @@ impl NodeClock {
         {
             self.agreed_at = Some(now);
             self.votes.add_fix(now, unit, offset_micros);
+            if self.is_agreeing(offset_micros) {
+                self.votes.count_voter(unit, true);
+            }
         }
     }
 

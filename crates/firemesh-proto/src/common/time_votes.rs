@@ -72,14 +72,12 @@ impl TimeVotes {
             voter.frame = None;
         }
         replace_vote(&mut voter.frame, now, offset_micros);
-        self.count_voter(unit, lead_micros.is_some_and(is_near));
         true
     }
 
     /// Takes the time of a current fix in a verified run, which is near the node's.
     pub fn add_fix(&mut self, now: Monotonic, unit: UnitId, offset_micros: i64) {
         replace_vote(&mut self.get_voter(unit).fix, now, offset_micros);
-        self.count_voter(unit, true);
     }
 
     /// Returns how many peers have shared the node's time since its last step, and how many have voted and never did.
@@ -187,7 +185,7 @@ impl TimeVotes {
         })
     }
 
-    fn count_voter(&mut self, unit: UnitId, is_agreeing: bool) {
+    pub fn count_voter(&mut self, unit: UnitId, is_agreeing: bool) {
         let voter = self.get_voter(unit);
         let previous = *voter;
         (voter.has_voted, voter.has_agreed) = (true, previous.has_agreed || is_agreeing);

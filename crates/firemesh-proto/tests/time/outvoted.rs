@@ -1,6 +1,6 @@
 //! Nodes that boot with a wrong time in range of a correct majority.
 
-use firemesh_types::SigningState;
+use firemesh_types::{SigningState, UnitKind};
 
 use crate::mesh::{HOUR_MS, Mesh};
 
@@ -163,4 +163,69 @@ fn two_nodes_whose_wall_clocks_are_ahead_too_stop_signing() {
         !has_wrong_pair_signed(30_000, 30_000),
         "the pair goes on signing"
     );
+}
+
+#[test]
+fn half_of_a_fleet_without_clock_batteries_does_not_outvote_the_other() {
+    for error_ms in [2000, 30_000] {
+        let mut mesh = Mesh::start(5, |nodes| {
+            (nodes.iter_mut()).for_each(|node| node.wall_clock_error_ms = -24 * HOUR_MS);
+            (nodes[..2].iter_mut()).for_each(|node| node.receiver_error_ms = error_ms);
+            nodes[4].has_gnss = false;
+        });
+        mesh.check_for(30, |mesh| mesh.assert_live(&[2, 3], 3000));
+    }
+}
+
+/// Returns a mesh of seven, 15 s after the first `wrong_count` nodes have started with `error_ms`.
+fn join_with_wrong_time(wrong_count: usize, error_ms: i64, wall_clock_error_ms: i64) -> Mesh {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 7], 500);
+    (wrong_count..7).for_each(|index| mesh.start_node(index));
+    mesh.run_for(10);
+    for index in 0..wrong_count {
+        mesh.nodes[index].wall_clock_error_ms = wall_clock_error_ms;
+        restart_node(&mut mesh, index, error_ms);
+    }
+    mesh.run_for(15);
+    mesh
+}
+
+#[test]
+fn nodes_that_start_2_s_ahead_are_outvoted() {
+    for (wrong_count, wall_clock_error_ms) in [(1, 0), (2, 0), (3, 0), (2, -4000), (2, -HOUR_MS)] {
+        let mut mesh = join_with_wrong_time(wrong_count, 2000, wall_clock_error_ms);
+        mesh.check_for(30, |mesh| {
+            mesh.assert_live(&[3, 4, 5, 6], 3000);
+            for status in (0..wrong_count).map(|index| mesh.get_status(index)) {
+                assert!(
+                    status.has_time_conflict && status.signing == SigningState::WaitingForTime,
+                    "{wrong_count}, {wall_clock_error_ms} ms, at {} ms: {status:?}",
+                    mesh.now_ms
+                );
+            }
+        });
+        (0..wrong_count).for_each(|index| mesh.nodes[index].receiver_error_ms = 0);
+        mesh.run_for(15);
+        mesh.check_for(10, |mesh| mesh.assert_live(&UNITS, 3000));
+    }
+}
+
+#[test]
+fn frames_that_wait_2_s_for_the_air_outvote_no_pair_with_slow_wall_clocks() {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 6], 500);
+    for node in &mut mesh.nodes[..2] {
+        (node.partition, node.wall_clock_error_ms) = (1, -2000);
+    }
+    mesh.start_nodes();
+    mesh.check_for(20, |mesh| {
+        (0..2).for_each(|index| mesh.replay_frames(index, &UNITS[2..], 2000));
+        mesh.assert_live(&[0, 1], 3000);
+    });
+}
+
+/// Known issue "Two receivers that are a second ahead".
+#[test]
+#[should_panic(expected = "6 states")]
+fn two_nodes_that_are_1_s_ahead_understate_no_age() {
+    join_with_wrong_time(2, 1000, 0).check_for(20, |mesh| mesh.assert_age_is_true(6, 0, 200));
 }

@@ -1,0 +1,18 @@
+# A pair that was 2 s ahead was cut off without a warning
+
+Found with real processes by a model tester. Two nodes whose receivers lacked two leap seconds started beside five correct ones. Neither side saw the other. The pair read `signing`
+with no flag, and gave an all-clear.
+
+**Cause.** Frames are refused from 1.5 s, but counted as votes for the node's time up to 2.6 s, since they may have waited for the air.
+
+**Fix.** Such a frame is a first agreement only if the system clock supports the node's time. A node that this leaves in a small minority sends a [challenge](time-challenge.md).
+An answer is under 1.5 s old, so no wait explains a time further behind.
+
+**Cost.** A group of up to four whose system clocks do not confirm its time sends challenges if it has only ever heard late frames of the others.
+
+**Tests.** `nodes_that_start_2_s_ahead_are_outvoted`, `frames_that_wait_2_s_for_the_air_outvote_no_pair_with_slow_wall_clocks`.
+
+## Open
+
+The same tester found that a pair which is 1 s ahead is shown 1 s too young (`two_nodes_that_are_1_s_ahead_understate_no_age`). Its repeated runs look like timely ones. The pair sees what prompt
+nodes see beside late receivers, which must follow it (`late_majority_accepts_a_prompt_peer`). Only a system clock that is exact to a fraction of a second tells them apart, and none is assumed.
