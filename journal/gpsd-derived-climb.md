@@ -10,5 +10,7 @@ Found by a model that did not write the code, with gpsd 3.22 and unchanged nodes
 A model that tested the fix found that it first replaced the right rate of finer heights too, by one that lags, and that gpsd 3.22 repeats a u-blox receiver's first rate for good.
 A rate that has not changed for 2 s and is 0.5 m/s from the heights' is now replaced as well. Test: `climb_of_gpsd_counts_at_once_unless_it_is_frozen`.
 
-**Cost,** found by another model: a measured rate that is exactly constant while the height steps cannot be told from a frozen one, so a step of 12 m reads as 6 m/s for 2 s.
-Test, marked as an expected failure: `height_step_through_gpsd_is_no_climb`.
+**Regression,** found by another model: a measured rate that was exactly constant while the height stepped was taken for a frozen one, so a step of 12 m read as 6 m/s for 2 s.
+A rate now counts as frozen only once the heights have contradicted it in two consecutive seconds, which one step does not, and then until it changes.
+**Cost:** the first climb after gpsd has frozen a rate shows up to 1 s later. A receiver that sends no rate still has a step read as a climb, since it sends the same as one that climbs.
+Tests: `height_step_through_gpsd_is_no_climb`, `frozen_climb_of_gpsd_is_replaced_in_a_slow_descent_and_at_any_report_interval`.

@@ -18,8 +18,16 @@ const MAX_CONSTANT_RATE_ERROR_MPS: f64 = 0.5;
 pub(crate) struct ClimbEstimator {
     /// Times and heights, the oldest first.
     samples: VecDeque<(UnixMs, f64)>,
-    /// gpsd's latest rate, and since when it has been the same.
-    gpsd_climb: Option<(UnixMs, f64)>,
+    gpsd_climb: Option<ConstantRate>,
+}
+
+/// gpsd's latest rate.
+#[derive(Debug)]
+struct ConstantRate {
+    climb_mps: f64,
+    since_ms: UnixMs,
+    /// The heights have contradicted it for longer than one step of theirs does.
+    is_frozen: bool,
 }
 
 impl ClimbEstimator {
@@ -40,17 +48,35 @@ impl ClimbEstimator {
                 && (derived_step_m - (altitude_m - last_m)).abs() <= MAX_ROUNDING_ERROR_M
         }) && (self.samples.iter())
             .all(|(_, sample_m)| is_whole(sample_m - altitude_m));
-        self.gpsd_climb
-            .take_if(|(since_ms, last_mps)| *last_mps != climb_mps || *since_ms > time_ms);
-        let (since_ms, _) = *self.gpsd_climb.get_or_insert((time_ms, climb_mps));
-        let is_frozen = time_ms - since_ms >= MIN_BASELINE_MS
+        let is_contradicted = self.is_contradicted_twice(climb_mps);
+        (self.gpsd_climb).take_if(|rate| rate.climb_mps != climb_mps || rate.since_ms > time_ms);
+        let rate = self.gpsd_climb.get_or_insert(ConstantRate {
+            climb_mps,
+            since_ms: time_ms,
+            is_frozen: false,
+        });
+        let is_wrong = time_ms - rate.since_ms >= MIN_BASELINE_MS
             && mean_mps
                 .is_some_and(|mean_mps| (mean_mps - climb_mps).abs() > MAX_CONSTANT_RATE_ERROR_MPS);
-        if is_coarse || is_frozen {
+        rate.is_frozen |= is_wrong && is_contradicted;
+        if is_coarse || is_wrong && rate.is_frozen {
             mean_mps
         } else {
             Some(climb_mps)
         }
+    }
+
+    /// Returns false if the heights agree with `climb_mps` in either half of the latest baseline.
+    fn is_contradicted_twice(&self, climb_mps: f64) -> bool {
+        let find_earlier = |&(later_ms, _): &(UnixMs, f64)| {
+            (self.samples.iter().copied())
+                .rfind(|(sample_ms, _)| later_ms - sample_ms >= MIN_BASELINE_MS / 2)
+        };
+        let ends = std::iter::successors(self.samples.back().copied(), find_earlier);
+        (ends.clone().zip(ends.skip(1)).take(2)).all(|((end_ms, end_m), (start_ms, start_m))| {
+            let mean_mps = (end_m - start_m) * 1000.0 / (end_ms - start_ms) as f64;
+            (mean_mps - climb_mps).abs() > MAX_CONSTANT_RATE_ERROR_MPS
+        })
     }
 
     /// Returns the mean climb rate since the newest height that is `MIN_BASELINE_MS` old.

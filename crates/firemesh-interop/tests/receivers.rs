@@ -722,6 +722,24 @@ fn climb_of_gpsd_counts_at_once_unless_it_is_frozen() {
 }
 
 #[test]
+fn frozen_climb_of_gpsd_is_replaced_in_a_slow_descent_and_at_any_report_interval() {
+    // Heights are whole metres.
+    for (interval_ms, climb_mps) in [(200, -0.8), (1000, -0.8), (2000, -3.0), (3000, -3.0)] {
+        let mut decoder = GpsdDecoder::default();
+        for elapsed_ms in (0..40_000_i64).step_by(interval_ms) {
+            let height_m = (1000.0 + climb_mps * elapsed_ms as f64 / 1000.0).round();
+            let fields = format!(r#"{height_m},"speed":0,"climb":0.2"#);
+            let epochs =
+                decoder.decode_line(format_tpv(elapsed_ms).replace("1107.8", &fields).as_bytes());
+            if elapsed_ms >= 15_000 {
+                let error_mps = epochs[0].epoch.fix.unwrap().climb_mps.unwrap() - climb_mps;
+                assert!(error_mps.abs() < 0.5, "{interval_ms} at {elapsed_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
 fn satellites_of_gns_outweigh_a_gga_that_counts_none() {
     let gns = "GNGNS,235959.00,4404.1305,N,12118.8515,W,NAA,09,0.8,1127.4,-19.6,,";
     let mut decoder = NmeaDecoder::default();
@@ -1264,9 +1282,7 @@ fn gpsd_fix_takes_the_velocity_of_vtg_unless_another_device_may_have_sent_it() {
     }
 }
 
-/// The known issue "A height step through gpsd".
 #[test]
-#[should_panic(expected = "the step is reported as a climb")]
 fn height_step_through_gpsd_is_no_climb() {
     let mut decoder = GpsdDecoder::default();
     for elapsed_ms in (0..8000_i64).step_by(1000) {
