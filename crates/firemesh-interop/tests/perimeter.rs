@@ -174,6 +174,31 @@ fn overlapping_features_are_united() {
 }
 
 #[test]
+fn one_page_of_a_longer_download_is_refused() {
+    let feature = format!(r#"{{"type":"Feature","properties":{{}},"geometry":{SQUARE_GEOJSON}}}"#);
+    for (members, is_complete) in [
+        (r#""numberMatched":2,"numberReturned":1"#, false),
+        (r#""totalFeatures":2"#, false),
+        (r#""links":[{"rel":"self"},{"rel":"next"}]"#, false),
+        (r#""links":[{"rel":"prev"}]"#, false),
+        (r#""numberMatched":1,"links":[{"rel":"next"}]"#, true),
+        (
+            r#""totalFeatures":"unknown","links":[{"rel":"self"}]"#,
+            true,
+        ),
+        (r#""numberMatched":null,"links":"none""#, true),
+    ] {
+        let text = format!(r#"{{"type":"FeatureCollection",{members},"features":[{feature}]}}"#);
+        let error = PerimeterFile::parse(text.as_bytes()).err();
+        assert_eq!(
+            error.map(|error| error.to_string().contains("incomplete")),
+            (!is_complete).then_some(true),
+            "{members}"
+        );
+    }
+}
+
+#[test]
 fn unusable_files_are_refused_with_their_cause() {
     let incomplete =
         r#"{"type":"FeatureCollection","properties":{"exceededTransferLimit":true},"features":[]}"#;

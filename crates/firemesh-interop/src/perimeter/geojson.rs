@@ -1,7 +1,7 @@
 //! GeoJSON.
 
 use geo::LineString;
-use geojson::{GeoJson, Geometry, GeometryValue, JsonValue, Position};
+use geojson::{GeoJson, Geometry, GeometryValue, JsonObject, JsonValue, Position};
 use serde::Deserialize;
 
 use super::datum::check_datum;
@@ -11,6 +11,11 @@ pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
     let features = match serde_json::from_str(text)? {
         GeoJson::FeatureCollection(collection) => {
             check_datum(collection.foreign_members.as_ref())?;
+            if (collection.foreign_members.as_ref())
+                .is_some_and(|members| has_other_pages(members, collection.features.len()))
+            {
+                return Err(ImportError::PagedDownload);
+            }
             collection.features
         }
         GeoJson::Feature(feature) => vec![feature],
@@ -35,6 +40,18 @@ pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
         file.push_feature(&Vec::from_iter(attributes), rings);
     }
     Ok(file)
+}
+
+/// Reads the paging of OGC API Features and WFS. A count outweighs the links, because some servers
+/// link to a next page that is empty.
+fn has_other_pages(members: &JsonObject, feature_count: usize) -> bool {
+    let counts = ["numberMatched", "totalFeatures"].map(|name| members.get(name)?.as_u64());
+    if let Some(total_count) = counts.into_iter().flatten().max() {
+        return total_count > feature_count as u64;
+    }
+    let links = members.get("links").and_then(JsonValue::as_array);
+    (links.into_iter().flatten())
+        .any(|link| matches!(link["rel"].as_str(), Some("next" | "prev" | "previous")))
 }
 
 /// ArcGIS sets the flag on the collection or in its `properties`.

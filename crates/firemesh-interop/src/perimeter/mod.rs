@@ -90,6 +90,12 @@ pub enum ImportError {
     GeoJson(#[from] serde_json::Error),
     #[error("the download is incomplete: the server set exceededTransferLimit")]
     IncompleteDownload,
+    #[error(
+        "the download is incomplete: numberMatched, totalFeatures or a link to another page shows \
+         more features; download it with a higher limit, or remove those members if you have \
+         selected the features yourself"
+    )]
+    PagedDownload,
     #[error("invalid KML")]
     Xml(#[from] roxmltree::Error),
     #[error("line {line}: coordinate {tuple:?} is not longitude,latitude[,altitude]")]
