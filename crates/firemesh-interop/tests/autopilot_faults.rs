@@ -432,6 +432,69 @@ fn second_receiver_confirms_the_estimate_when_the_first_fails() {
 }
 
 #[test]
+fn repeated_receiver_fix_confirms_estimates_no_longer_than_a_single_one() {
+    // The receiver measures once a second until 5 s, and again from 12 s. Its latest fix is sent at 5 Hz.
+    let mut decoder = MavlinkDecoder::new(1);
+    for elapsed_ms in (0..14_000).step_by(200) {
+        let fix_ms = match elapsed_ms {
+            5000..12_000 => 5000,
+            _ => elapsed_ms / 1000 * 1000,
+        };
+        if elapsed_ms == 10_000 {
+            decoder.reset_receiver();
+        }
+        let messages = [
+            MavMessage::GPS_RAW_INT(make_raw(fix_ms)),
+            make_estimate(elapsed_ms),
+        ];
+        let epoch = decode_messages(&mut decoder, elapsed_ms, &messages);
+        assert_eq!(
+            epoch.and_then(|epoch| epoch.fix.and(Some(epoch.time_ms))),
+            (elapsed_ms - fix_ms <= 2500).then_some(START_MS + i64::from(elapsed_ms)),
+            "at {elapsed_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn fix_without_satellites_is_none_from_an_autopilot_that_counts_them() {
+    // 255 is an unknown count.
+    for (counts, expected_has_fix) in [
+        ([12, 0], false),
+        ([0, 0], true),
+        ([255, 0], true),
+        ([12, 255], true),
+    ] {
+        for is_second_receiver in [false, true] {
+            let mut decoder = MavlinkDecoder::new(1);
+            let epochs = [0, 1].map(|index| {
+                let elapsed_ms = 200 * index as u32;
+                let raw = GPS_RAW_INT_DATA {
+                    satellites_visible: counts[index],
+                    ..make_raw(elapsed_ms)
+                };
+                let status = match is_second_receiver {
+                    false => MavMessage::GPS_RAW_INT(raw),
+                    true => MavMessage::GPS2_RAW(GPS2_RAW_DATA {
+                        time_usec: raw.time_usec,
+                        fix_type: raw.fix_type,
+                        satellites_visible: raw.satellites_visible,
+                        ..GPS2_RAW_DATA::default()
+                    }),
+                };
+                decode_messages(
+                    &mut decoder,
+                    elapsed_ms,
+                    &[status, make_estimate(elapsed_ms)],
+                )
+            });
+            let has_fixes = epochs.map(|epoch| epoch.unwrap().fix.is_some());
+            assert_eq!(has_fixes, [true, expected_has_fix], "{counts:?}");
+        }
+    }
+}
+
+#[test]
 fn fix_type_8_is_no_fix_before_the_first_heartbeat() {
     let raw = GPS_RAW_INT_DATA {
         fix_type: GpsFixType::GPS_FIX_TYPE_PPP,

@@ -33,6 +33,7 @@ const MAX_ESTIMATE_ERROR_M: f64 = 25.0;
 const MAX_HEIGHT_DRIFT_M: f64 = 100.0;
 /// The age of a fix when the autopilot reports it, at most.
 const RECEIVER_LATENCY: Duration = Duration::from_millis(500);
+const UNKNOWN_SATELLITE_COUNT: u8 = u8::MAX;
 /// The years 1980 to 2200. A smaller timestamp is an uptime.
 const UNIX_TIME_RANGE_MS: std::ops::Range<u64> = 315_532_800_000..7_258_118_400_000;
 
@@ -46,6 +47,10 @@ pub struct MavlinkDecoder {
     gnss_statuses: [Option<GnssStatus>; 2],
     /// From each receiver. They outlast its status, because a first fix after an outage may be wrong.
     height_drifts: [Option<HeightDrift>; 2],
+    /// Each receiver's latest message. It outlasts the status, so that a repetition cannot renew that.
+    last_raws: [Option<GPS_RAW_INT_DATA>; 2],
+    /// Some receivers always count zero.
+    has_counted_satellites: [bool; 2],
     /// Unix time of the autopilot's boot, according to SYSTEM_TIME.
     boot_time_ms: Option<UnixMs>,
     /// The same according to the receiver, oldest first. A delay can only make a sample too early.
@@ -141,16 +146,19 @@ impl MavlinkDecoder {
             assembler: EpochAssembler::default(),
             gnss_statuses: [None; 2],
             height_drifts: [None; 2],
+            last_raws: Default::default(),
+            has_counted_satellites: [false; 2],
             boot_time_ms: None,
             receiver_boot_times_ms: VecDeque::new(),
             last_uptime: None,
         }
     }
 
-    /// Starts a new connection. The height's drift stays.
+    /// Starts a new connection. The height's drift and the receivers' latest messages stay.
     pub fn reset_receiver(&mut self) {
         *self = Self {
             height_drifts: self.height_drifts,
+            last_raws: std::mem::take(&mut self.last_raws),
             ..Self::new(self.system_id)
         };
     }
@@ -199,10 +207,20 @@ impl MavlinkDecoder {
     }
 
     fn handle_gps_raw(&mut self, now: Monotonic, receiver_index: usize, raw: &GPS_RAW_INT_DATA) {
-        self.gnss_statuses[receiver_index] = Some(GnssStatus {
-            uptime_ms: self.extrapolate_uptime_ms(now),
-            ..convert_gps_raw(now, raw, self.autopilot)
-        });
+        // An autopilot repeats its receiver's last fix at the stream's rate, with that fix's time.
+        let previous = self.last_raws[receiver_index].replace(raw.clone());
+        if raw.time_usec != 0 && previous.as_ref() == Some(raw) {
+            return;
+        }
+        let mut status = convert_gps_raw(now, raw, self.autopilot);
+        status.uptime_ms = self.extrapolate_uptime_ms(now);
+        let has_counted_satellites = &mut self.has_counted_satellites[receiver_index];
+        match raw.satellites_visible {
+            0 if *has_counted_satellites => status.dimension_count = 0,
+            0 | UNKNOWN_SATELLITE_COUNT => {}
+            _ => *has_counted_satellites = true,
+        }
+        self.gnss_statuses[receiver_index] = Some(status);
     }
 
     fn extrapolate_uptime_ms(&self, now: Monotonic) -> Option<i64> {
@@ -317,6 +335,7 @@ fn to_gps_raw(raw: &GPS2_RAW_DATA) -> GPS_RAW_INT_DATA {
         alt: raw.alt,
         alt_ellipsoid: raw.alt_ellipsoid,
         vel: raw.vel,
+        satellites_visible: raw.satellites_visible,
         ..GPS_RAW_INT_DATA::default()
     }
 }
