@@ -412,6 +412,24 @@ fn first_update_without_a_position_does_not_end_an_overdue_alert() {
     }
 }
 
+/// The known issue "A time that jumps forward".
+#[test]
+#[should_panic(expected = "a unit that was just heard is overdue")]
+fn forward_jump_of_the_time_makes_no_unit_overdue() {
+    let mut monitor = create_monitor();
+    let entry = make_entry(0, NOW_MS, [0.0; 3], [0.0; 3]);
+    let units = [to_monitored_unit(UnitKind::Drone, &entry)];
+    assert_eq!(monitor.update_alerts(&units, to_pass_time(NOW_MS)), []);
+    let time = PassTime {
+        gnss_ms: Some(NOW_MS + 60_200),
+        ..to_pass_time(NOW_MS + 200)
+    };
+    assert!(
+        monitor.update_alerts(&units, time).is_empty(),
+        "a unit that was just heard is overdue"
+    );
+}
+
 #[test]
 fn closest_approach_is_the_least_distance_in_three_dimensions() {
     // Position and velocity of the second drone, then time, horizontal and vertical distance.

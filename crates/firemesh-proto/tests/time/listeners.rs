@@ -82,6 +82,27 @@ fn first_fix_beside_a_lone_unit_is_shown_within_a_second() {
     assert!(mesh.get_true_age_ms(1, 0).is_some());
 }
 
+/// The known issue "A start on gpsd".
+#[test]
+#[should_panic(expected = "the first update is late")]
+fn unit_on_gpsd_keeps_the_deadline_from_3_s_after_its_start() {
+    // Each start has other fallback windows.
+    for start_s in 0..16 {
+        let mut mesh = Mesh::new(&[Crew; 2], 500);
+        mesh.run_for(start_s);
+        (mesh.nodes.iter_mut()).for_each(|node| node.has_gnss = false);
+        (0..2).for_each(|index| mesh.start_node(index));
+        // gpsd's decoder withholds two fixes.
+        mesh.run_for(2);
+        mesh.nodes[0].has_gnss = true;
+        mesh.run_for(4);
+        let is_on_time = mesh.get_true_age_ms(1, 0).is_some();
+        mesh.run_for(2);
+        assert!(mesh.get_true_age_ms(1, 0).is_some(), "start_s={start_s}");
+        assert!(is_on_time, "the first update is late");
+    }
+}
+
 /// Node 0 is a listener among four correct units. Units 5 and 6 have run for 15 s, 600 s ahead.
 fn start_wrong_minority(wall_clock_error_ms: i64) -> Mesh {
     let mut mesh = Mesh::new(&[Crew; 7], 500);
