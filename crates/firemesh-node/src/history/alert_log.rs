@@ -58,20 +58,26 @@ pub fn read_alert_log(
     Ok((transitions, unreadable_count))
 }
 
-/// Returns the alerts that some boot raised and did not clear.
-pub(crate) fn read_uncleared_alerts(state_directory: &Path) -> io::Result<Vec<Alert>> {
-    let mut alerts = BTreeMap::new();
-    visit_transitions(
-        state_directory,
-        |AlertTransition { change, alert, .. }| {
-            let key = (alert.kind, alert.unit_ids.clone());
-            match change {
-                AlertChange::Raised => alerts.insert(key, alert),
-                AlertChange::Cleared => alerts.remove(&key),
-            };
-        },
-    )?;
-    Ok(alerts.into_values().collect())
+/// Returns the alerts that some boot raised and did not clear, or cleared within `margin_ms` of the
+/// log's last transition.
+pub(crate) fn read_uncleared_alerts(
+    state_directory: &Path,
+    margin_ms: u64,
+) -> io::Result<Vec<Alert>> {
+    let (mut transitions, mut last_time_ms) = (BTreeMap::new(), None);
+    visit_transitions(state_directory, |transition| {
+        last_time_ms = transition.time_ms.or(last_time_ms);
+        let key = (transition.alert.kind, transition.alert.unit_ids.clone());
+        transitions.insert(key, transition);
+    })?;
+    transitions.retain(|_, transition| {
+        transition.change == AlertChange::Raised
+            || (transition.time_ms.zip(last_time_ms))
+                .is_none_or(|(time_ms, last_ms)| time_ms.abs_diff(last_ms) <= margin_ms)
+    });
+    Ok(Vec::from_iter(
+        transitions.into_values().map(|transition| transition.alert),
+    ))
 }
 
 /// Visits the oldest first. Returns the count of unreadable lines.

@@ -18,6 +18,8 @@ use crate::warning::ThrottledWarning;
 const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A lost datagram would otherwise leave the alert in the client's list.
 const CANCELLATION_COUNT: u8 = 3;
+/// An alert's cancellations have all been sent this long after its end. A kill may come first.
+const CANCELLATION_DURATION_MS: u64 = (CANCELLATION_COUNT as u64 + 2) * 1000;
 
 #[derive(Default)]
 pub(super) struct AlertStream {
@@ -53,10 +55,11 @@ impl AlertStream {
             thread::Builder::new()
                 .name("cot-log".into())
                 .spawn(move || {
-                    let alerts = read_uncleared_alerts(&directory).inspect_err(|error| {
-                        ThrottledWarning::default()
-                            .print(format_args!("cannot read the alert log: {error}"));
-                    });
+                    let alerts = read_uncleared_alerts(&directory, CANCELLATION_DURATION_MS)
+                        .inspect_err(|error| {
+                            ThrottledWarning::default()
+                                .print(format_args!("cannot read the alert log: {error}"));
+                        });
                     sender.send(alerts.unwrap_or_default())
                 })?;
         }
