@@ -20,6 +20,7 @@ pub mod radio;
 pub mod shared;
 pub mod storage;
 pub mod submission;
+mod tcp_listener;
 pub mod tracks;
 mod udp_socket;
 mod verifier;

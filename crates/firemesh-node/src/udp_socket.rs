@@ -1,6 +1,7 @@
 //! The socket that the UDP radio and the CoT output both send from.
 
 use anyhow::Context;
+use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 
 /// Returns an unbound IPv4 socket that may broadcast, and that uses only `interface` if given.
@@ -14,4 +15,9 @@ pub(crate) fn create_udp_socket(interface: Option<&str>) -> anyhow::Result<Socke
             .with_context(|| format!("cannot use network interface {name:?}"))?;
     }
     Ok(socket)
+}
+
+pub(crate) fn is_interface_missing(error: &anyhow::Error) -> bool {
+    let errno = error.downcast_ref().and_then(Errno::from_io_error);
+    matches!(errno, Some(Errno::NODEV | Errno::ADDRNOTAVAIL))
 }

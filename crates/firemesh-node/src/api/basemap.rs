@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
 
 use super::BasemapConfig;
+use crate::warning::ThrottledWarning;
 
 const MAX_ZOOM: u8 = 24;
 const TILE_FORMATS: [(&str, &str); 3] = [
@@ -24,8 +26,41 @@ pub(super) struct Basemap {
     attribution: String,
 }
 
+/// The tiles' drive may be mounted after the node has started.
+#[derive(Clone)]
+pub(super) struct BasemapSource {
+    config: BasemapConfig,
+    basemap: Arc<OnceLock<Basemap>>,
+}
+
+impl BasemapSource {
+    pub fn new(config: &BasemapConfig) -> Self {
+        let source = Self {
+            config: config.clone(),
+            basemap: Arc::default(),
+        };
+        if let Err(error) = source.load_basemap() {
+            ThrottledWarning::default().print(format_args!("{error:#}; the map has no basemap"));
+        }
+        source
+    }
+
+    pub fn get_basemap(&self) -> Option<&Basemap> {
+        self.basemap.get()
+    }
+
+    /// Reads the disk until a call has succeeded.
+    pub fn load_basemap(&self) -> anyhow::Result<&Basemap> {
+        if let Some(basemap) = self.get_basemap() {
+            return Ok(basemap);
+        }
+        let basemap = Basemap::open(&self.config)?;
+        Ok(self.basemap.get_or_init(|| basemap))
+    }
+}
+
 impl Basemap {
-    pub fn open(config: &BasemapConfig) -> anyhow::Result<Self> {
+    fn open(config: &BasemapConfig) -> anyhow::Result<Self> {
         let directory = config.directory.clone();
         let name = format!("api.basemap.directory = \"{}\"", directory.display());
         fs::read_dir(&directory).with_context(|| format!("cannot read {name}"))?;

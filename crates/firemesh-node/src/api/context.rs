@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use super::basemap::Basemap;
+use super::basemap::BasemapSource;
 use super::disk_reader::DiskReader;
 use super::error::ApiError;
 use super::snapshot::Snapshot;
@@ -23,7 +23,7 @@ pub(super) struct Context {
     pub node: NodeHandle,
     pub alerts: AlertEvaluator,
     pub token: Option<String>,
-    pub basemap: Option<Basemap>,
+    pub basemap: Option<BasemapSource>,
     pub tile_reader: DiskReader,
     /// Has one permit, so that the node holds one uploaded file at a time.
     pub upload_limit: Semaphore,
@@ -54,7 +54,7 @@ impl Context {
             node,
             alerts,
             token,
-            basemap: config.basemap.as_ref().map(Basemap::open).transpose()?,
+            basemap: config.basemap.as_ref().map(BasemapSource::new),
             tile_reader: DiskReader::default(),
             upload_limit: Semaphore::new(1),
             stale_after_ms: config.stale_after_ms,

@@ -90,7 +90,17 @@ async fn get_metrics(State(context): SharedContext) -> Result<impl IntoResponse,
 }
 
 async fn get_basemap(State(context): SharedContext) -> impl IntoResponse {
-    Json(context.basemap.clone())
+    let source = context.basemap.as_ref();
+    if let Some(source) = source
+        .filter(|source| source.get_basemap().is_none())
+        .cloned()
+    {
+        // The map must load without its basemap too.
+        let _ = (context.tile_reader)
+            .run_read(move || source.load_basemap().is_ok())
+            .await;
+    }
+    Json(source.and_then(|source| source.get_basemap().cloned()))
 }
 
 async fn get_tile(
@@ -99,7 +109,7 @@ async fn get_tile(
 ) -> Result<impl IntoResponse, ApiError> {
     let Path((zoom, x, y)) = coordinates?;
     let basemap = context.basemap.clone();
-    let read_tile = move || basemap?.read_tile(zoom, x, y);
+    let read_tile = move || basemap?.load_basemap().ok()?.read_tile(zoom, x, y);
     let (content_type, bytes) = (context.tile_reader.run_read(read_tile).await?)
         .ok_or_else(|| ApiError(StatusCode::NOT_FOUND, format!("no tile {zoom}/{x}/{y}")))?;
     Ok(([(header::CONTENT_TYPE, content_type)], bytes))

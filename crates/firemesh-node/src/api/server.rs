@@ -20,6 +20,7 @@ use tokio::runtime::Runtime;
 
 use super::connections::{Connection, ConnectionTable};
 use super::send_queue::SendQueue;
+use crate::tcp_listener::bind_tcp_listener;
 
 /// Also ends an idle keep-alive connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,9 +42,10 @@ impl Server {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let listener = runtime
-            .block_on(TcpListener::bind(address))
+        let listener = bind_tcp_listener(address)
             .with_context(|| format!("cannot listen on api.listen = \"{address}\""))?;
+        listener.set_nonblocking(true)?;
+        let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
         Ok(Self {
             address: listener.local_addr()?,
             listener,

@@ -28,6 +28,20 @@ fn address_other_than_loopback_requires_a_token() {
 }
 
 #[test]
+fn server_starts_before_the_host_has_its_address() {
+    let directory = tempfile::tempdir().unwrap();
+    let token_file = directory.path().join("token");
+    fs::write(&token_file, TOKEN).unwrap();
+    let config = ApiConfig {
+        // Reserved for documentation.
+        listen: "203.0.113.1:0".parse().unwrap(),
+        token_file: Some(token_file),
+        ..ApiConfig::default()
+    };
+    api::start_server(&config, create_node(20)).unwrap();
+}
+
+#[test]
 fn bad_configuration_is_refused_by_key() {
     let directory = tempfile::tempdir().unwrap();
     let token_file = directory.path().join("token");
@@ -35,10 +49,6 @@ fn bad_configuration_is_refused_by_key() {
     assert!(get_start_error(&format!("token_file = {token_file:?}")).contains("16 or more"));
     assert!(
         get_start_error("alerts.crew_overdue_s = -1").contains("api.alerts.crew_overdue_s is -1")
-    );
-    assert!(
-        get_start_error(&format!("basemap.directory = {:?}", directory.path()))
-            .contains("holds no tiles")
     );
 }
 

@@ -326,6 +326,20 @@ fn basemap_serves_the_tiles_of_its_directory() {
 }
 
 #[test]
+fn basemap_that_is_mounted_after_the_start_is_served() {
+    for name in ["", "missing"] {
+        let mount_point = tempfile::tempdir().unwrap();
+        let directory = mount_point.path().join(name);
+        let server = Server::start(20, &format!("basemap.directory = {directory:?}")).unwrap();
+        assert_eq!(server.get_json("/v1/basemap"), json!(null));
+        fs::create_dir_all(directory.join("12/668")).unwrap();
+        fs::write(directory.join("12/668/1552.jpg"), "tile").unwrap();
+        assert_eq!(server.get_json("/v1/basemap")["zoom_levels"], json!([12]));
+        assert_eq!(server.get_text("/v1/basemap/12/668/1552"), "tile");
+    }
+}
+
+#[test]
 fn subscriber_gets_each_transition_without_any_request() {
     let node = create_node(20);
     let evaluator = AlertEvaluator::new(Default::default(), node.clone()).unwrap();

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
 
+use firemesh_node::alerts::{AlertChange, AlertKind};
 use firemesh_node::history::read_alert_log;
 
 use crate::clients::CotEvent;
@@ -70,6 +71,60 @@ fn assert_cancellation_after_restart(added_config: &str) {
     let config = format!("{config}\n{added_config}");
     let _alpha = fleet.start_configured_node("units/0000-alpha", &config);
     wait_for_type("b-a-o-can");
+}
+
+#[test]
+fn cancellation_that_a_kill_prevented_is_sent_after_the_restart() {
+    let receivers = [OUTSIDE_MINUTES, INSIDE_MINUTES].map(Receiver::start_stationary);
+    let fleet = Fleet::enroll();
+    // Without a UDP output, the first boot sends no cancellation, whenever it is killed.
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let _charlie = fleet.start_node("units/0002-charlie", &receivers[1]);
+    alpha.wait_until_live("Charlie");
+    submit_fire(&fleet, &alpha);
+    let wait_for_change = |change| {
+        wait_until("the change is logged", STARTUP_TIMEOUT, || {
+            let log = read_alert_log(&fleet.get_path("units/0000-alpha/state"), |entry| {
+                (entry.change, entry.alert.kind) == (change, AlertKind::InsideBurnedGround)
+            });
+            log.unwrap().0.pop()
+        })
+    };
+    wait_for_change(AlertChange::Raised);
+    receivers[1].set_script(|time_ms| format_epoch(time_ms, OUTSIDE_MINUTES));
+    wait_for_change(AlertChange::Cleared);
+    drop(alpha);
+
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(STARTUP_TIMEOUT)).unwrap();
+    let config = format!(
+        "{}\noutput.cot.udp_destination = '{}'",
+        receivers[0].format_config(),
+        socket.local_addr().unwrap()
+    );
+    let _alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    let deadline = Instant::now() + 2 * STARTUP_TIMEOUT;
+    loop {
+        assert!(Instant::now() < deadline, "the alert was not cancelled");
+        let mut datagram = [0; 65_536];
+        let length = socket.recv(&mut datagram).unwrap();
+        let event = CotEvent(String::from_utf8(datagram[..length].to_vec()).unwrap());
+        let attributes = ["uid", "type"].map(|name| event.get_attribute(name));
+        if attributes == ["firemesh-inside_burned_ground-2", "b-a-o-can"] {
+            break;
+        }
+    }
+}
+
+#[test]
+fn node_signs_after_a_start_without_its_cot_interface() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(OUTSIDE_MINUTES));
+    let config = format!(
+        "{}\noutput.cot.udp_destination = '127.0.0.1:9'\noutput.cot.udp_interface = 'absent0'",
+        receiver.format_config()
+    );
+    let alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    alpha.wait_until_live("Alpha");
 }
 
 #[test]

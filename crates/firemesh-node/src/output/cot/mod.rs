@@ -25,7 +25,8 @@ use super::copy_tracks;
 use crate::alerts::{AlertEvaluator, AlertKind};
 use crate::clock::read_wall_clock_ms;
 use crate::handle::NodeHandle;
-use crate::udp_socket::create_udp_socket;
+use crate::tcp_listener::bind_tcp_listener;
+use crate::udp_socket::{create_udp_socket, is_interface_missing};
 use crate::warning::ThrottledWarning;
 
 const MAX_CLIENT_COUNT: usize = 16;
@@ -103,7 +104,11 @@ pub(super) fn start_output(
             "udp_destination {destination} needs udp_interface, to keep CoT off the radio"
         );
         let interface = config.udp_interface.clone();
-        let socket = create_udp_socket(interface.as_deref())?.into();
+        let socket = match create_udp_socket(interface.as_deref()) {
+            // A tablet can be plugged in after the node has started.
+            Err(error) if is_interface_missing(&error) => None,
+            result => Some(result?.into()),
+        };
         let (events, alerts) = (events.clone(), AlertStream::resume_from_log(&events)?);
         let shapes = PerimeterStream::resume_from_file(&events);
         thread::Builder::new()
@@ -121,7 +126,7 @@ pub(super) fn start_output(
     }
     if let Some(address) = config.tcp_listen {
         let listener =
-            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+            bind_tcp_listener(address).with_context(|| format!("cannot listen on {address}"))?;
         thread::Builder::new()
             .name("cot-accept".into())
             .spawn(move || accept_clients(&listener, &Arc::new(events)))?;
@@ -176,7 +181,7 @@ fn take_batch_share(events: &mut VecDeque<String>) -> Vec<String> {
 }
 
 fn send_datagrams(
-    mut socket: UdpSocket,
+    mut socket: Option<UdpSocket>,
     interface: Option<&str>,
     destination: SocketAddrV4,
     events: &EventSource,
@@ -185,12 +190,15 @@ fn send_datagrams(
 ) -> io::Result<()> {
     let mut warning = ThrottledWarning::default();
     events.send_batches(alert_stream, perimeter_stream, |batch| {
-        let send_event = |event: &String| socket.send_to(event.as_bytes(), destination).map(drop);
+        let send_event = |event: &String| {
+            let socket = socket.as_ref().ok_or(Errno::NODEV)?;
+            socket.send_to(event.as_bytes(), destination).map(drop)
+        };
         if let Err(error) = batch.iter().try_for_each(send_event) {
             warning.print(format_args!("cannot send CoT to {destination}: {error}"));
             // An interface that is plugged in again has a new index.
             if let Ok(reopened) = create_udp_socket(interface) {
-                socket = reopened.into();
+                socket = Some(reopened.into());
             }
         }
         Ok(())

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use firemesh_types::{FrameType, HopKey, Monotonic, RadioProfile};
-use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
 use socket2::{InterfaceIndexOrAddress, Socket};
@@ -20,7 +19,7 @@ use socket2::{InterfaceIndexOrAddress, Socket};
 use super::pacer::Pacer;
 use super::{BroadcastRepeater, FlushOutcome, Radio, RadioEvent};
 use crate::clock::read_monotonic_clock;
-use crate::udp_socket::create_udp_socket;
+use crate::udp_socket::{create_udp_socket, is_interface_missing};
 use crate::warning::ThrottledWarning;
 use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher, REPORT_BYTES};
 use duplicates::DuplicateDetector;
@@ -303,11 +302,6 @@ fn open_sockets(config: &mut UdpConfig) -> anyhow::Result<(UdpSocket, Vec<UdpSoc
         config.interface = find_only_interface()?;
     }
     Ok((open_socket(config)?, open_send_sockets(config)?))
-}
-
-fn is_interface_missing(error: &anyhow::Error) -> bool {
-    let errno = error.downcast_ref().and_then(Errno::from_io_error);
-    matches!(errno, Some(Errno::NODEV | Errno::ADDRNOTAVAIL))
 }
 
 fn create_socket(config: &UdpConfig) -> anyhow::Result<Socket> {
