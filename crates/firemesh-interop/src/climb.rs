@@ -19,6 +19,9 @@ pub(crate) struct ClimbEstimator {
     /// Times and heights, the oldest first.
     samples: VecDeque<(UnixMs, f64)>,
     gpsd_climb: Option<ConstantRate>,
+    /// The latest sample that followed an epoch without a measured height.
+    resumed_ms: Option<UnixMs>,
+    is_height_missing: bool,
 }
 
 /// gpsd's latest rate.
@@ -31,6 +34,11 @@ struct ConstantRate {
 }
 
 impl ClimbEstimator {
+    /// Takes an epoch without a measured height. gpsd may derive its next rate from an assumed one.
+    pub fn observe_missing_height(&mut self) {
+        self.is_height_missing = true;
+    }
+
     /// Returns gpsd's `climb_mps`, or the mean rate where that is wrong: gpsd derives a missing rate from
     /// two consecutive heights, and gpsd 3.22 repeats a u-blox receiver's first rate for good.
     pub fn correct_gpsd_climb_mps(
@@ -39,6 +47,9 @@ impl ClimbEstimator {
         altitude_m: f64,
         climb_mps: f64,
     ) -> Option<f64> {
+        if std::mem::take(&mut self.is_height_missing) {
+            self.resumed_ms = Some(time_ms);
+        }
         let previous = self.samples.back().copied();
         let mean_mps = self.estimate_climb_mps(time_ms, altitude_m);
         let is_whole = |value_m: f64| (value_m - value_m.round()).abs() <= MAX_ROUNDING_ERROR_M;
@@ -59,7 +70,7 @@ impl ClimbEstimator {
             && mean_mps
                 .is_some_and(|mean_mps| (mean_mps - climb_mps).abs() > MAX_CONSTANT_RATE_ERROR_MPS);
         rate.is_frozen |= is_wrong && is_contradicted;
-        if is_coarse || is_wrong && rate.is_frozen {
+        if is_coarse || is_wrong && rate.is_frozen || self.resumed_ms == Some(time_ms) {
             mean_mps
         } else {
             Some(climb_mps)

@@ -262,6 +262,9 @@ impl EpochAssembler {
             }
             fix
         });
+        if fix.is_none_or(|fix| fix.altitude_hae_m.is_none()) {
+            self.climb_estimator.observe_missing_height();
+        }
         Some(ReceiverEpoch {
             epoch: GnssEpoch { time_ms, fix },
             geoid_separation_m,

@@ -1296,3 +1296,37 @@ fn height_step_through_gpsd_is_no_climb() {
         }
     }
 }
+
+#[test]
+fn climb_that_gpsd_derives_from_a_held_height_is_not_signed() {
+    // The receiver holds 1000 m with three satellites from 4 to 12 s, and is then level at 1048 m.
+    let mut decoder = GpsdDecoder::default();
+    let mut fixes = Vec::new();
+    for second in 0..14 {
+        let satellites = if (4..12).contains(&second) {
+            ",03,"
+        } else {
+            ",11,"
+        };
+        for body in [&GGA.replace(",11,", satellites), RMC] {
+            let sentence = retime_sentence(body, second * 1000);
+            decoder.decode_line(&append_checksum(sentence.as_bytes()));
+        }
+        let height_m = if second < 12 { 1000 } else { 1048 };
+        let climb_mps = if second == 12 { 48 } else { 0 };
+        let fields = format!(r#"{height_m},"speed":0,"climb":{climb_mps}"#);
+        let epochs = decoder.decode_line(
+            format_tpv(second * 1000)
+                .replace("1107.8", &fields)
+                .as_bytes(),
+        );
+        let new_fixes = epochs.iter().filter_map(|epoch| epoch.epoch.fix);
+        fixes.extend(new_fixes.map(|fix| (fix.altitude_hae_m, fix.climb_mps)));
+    }
+    let expected = [
+        (None, None),
+        (Some(1048.0), None),
+        (Some(1048.0), Some(0.0)),
+    ];
+    assert_eq!(fixes.last_chunk(), Some(&expected));
+}
