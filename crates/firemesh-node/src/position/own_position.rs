@@ -9,6 +9,8 @@ use firemesh_types::{Fix, GnssFix, Monotonic};
 
 /// An estimator can diverge, so a fix of a 1 Hz receiver is preferred until the next is late.
 const FIX_PREFERENCE: Duration = Duration::from_millis(1500);
+/// An autopilot that sends no estimate for this long may have rebooted, which ends its drift.
+const HEIGHT_OFFSET_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub(crate) struct OwnPosition(Arc<Mutex<Samples>>);
@@ -28,6 +30,9 @@ impl OwnPosition {
     pub fn set_fix(&self, read_at: Monotonic, delay: Duration, fix: GnssFix) {
         let mut samples = self.lock_samples();
         samples.fix = Some((read_at, fix));
+        if (samples.estimate).is_some_and(|(at, _)| read_at > at + HEIGHT_OFFSET_TIMEOUT) {
+            samples.height_offset_m = None;
+        }
         if let (Some(hae_m), Some((estimate_at, estimate))) = (fix.altitude_hae_m, samples.estimate)
             && read_at <= estimate_at + FIX_PREFERENCE
         {
@@ -169,6 +174,16 @@ mod tests {
             make_position(Some(900.0)),
         );
         assert_eq!(get_spacing_m(840.0), -60.0);
+    }
+
+    #[test]
+    fn height_offset_ends_once_the_autopilot_sends_no_estimates() {
+        let own_position = create_own_position();
+        for (time_s, expected_m) in [(0, Some(20.0)), (10, Some(20.0)), (11, None)] {
+            let read_at = Monotonic::from_micros(time_s * 1_000_000);
+            own_position.set_fix(read_at, Duration::ZERO, make_position(Some(900.0)));
+            assert_eq!(own_position.get_height_offset_m(), expected_m);
+        }
     }
 
     #[test]
