@@ -167,6 +167,8 @@ fn print_omission(count: usize, description: &str) {
 
 fn parse_time_argument(text: &str) -> Result<TimeArgument, &'static str> {
     let parse_duration = || {
+        // jiff would read a time of day, such as 14:30:00, as a duration.
+        let text = Some(text).filter(|text| !text.contains(':'))?;
         let duration_ms = text.parse::<SignedDuration>().ok()?.as_millis().abs();
         Some(TimeArgument::BeforeEnd {
             duration_ms: duration_ms.try_into().ok()?,
@@ -175,4 +177,21 @@ fn parse_time_argument(text: &str) -> Result<TimeArgument, &'static str> {
     (parse_time(text).ok().map(TimeArgument::Absolute).or_else(parse_duration)).ok_or(
         "expected a time with its offset, such as 2027-08-11T14:30-07:00, or a duration such as 2h30m",
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_of_day_is_no_duration() {
+        for (text, is_valid) in [
+            ("14:30:00", false),
+            ("14:30", false),
+            ("2h30m", true),
+            ("2027-08-11T14:30:00Z", true),
+        ] {
+            assert_eq!(parse_time_argument(text).is_ok(), is_valid, "{text}");
+        }
+    }
 }
