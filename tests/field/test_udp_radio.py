@@ -133,6 +133,18 @@ def test_radio_that_is_plugged_in_after_the_start_is_used(namespaces, fleet, rad
     bravo.wait_until_live("Alpha")
 
 
+def test_unicast_cot_does_not_follow_the_default_route_to_the_radio(namespaces, fleet):
+    run_command("ip -netns host1 route add default via 192.0.2.10")
+    config = fleet.start_serial_receiver(4) + "output.cot.udp_destination = '198.51.100.2:4242'"
+    bravo = fleet.start_node(1, config, "interface = 'radio0'", namespaces[1].split())
+    # Host 0 would lose some of the requests for its address.
+    run_command("ip -netns host1 neighbour replace 192.0.2.10 lladdr 2:0:0:0:0:1 dev radio0")
+    bravo.wait_until_live("Bravo")
+    assert not any(b"<event" in datagram for datagram in capture_datagrams(3))
+    run_command("ip -netns host1 route add 198.51.100.0/24 via 192.0.2.10")
+    wait_until(lambda: any(b"<event" in datagram for datagram in capture_datagrams(1)))
+
+
 def test_interface_may_be_omitted_only_on_a_host_with_one(namespaces, fleet):
     alpha, bravo = (
         fleet.start_node(index, fleet.start_serial_receiver(4), "", namespaces[index].split())

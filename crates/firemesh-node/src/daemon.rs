@@ -76,7 +76,7 @@ impl Daemon {
             move |command| command_sender.send_command(command),
         );
         let archive = state.directory.open_archive(config.history);
-        let api_server = start_services(config, &handle, archive)?;
+        let api_server = start_services(config, &handle, archive, radio.get_interface())?;
         radio.report_ready(api_server.get_address());
 
         let mut seed = [0; 32];
@@ -167,11 +167,12 @@ fn start_services(
     config: &NodeConfig,
     handle: &NodeHandle,
     archive: Arc<Archive>,
+    radio_interface: Option<&str>,
 ) -> anyhow::Result<api::Server> {
     let alerts = AlertEvaluator::new(config.api.alerts, handle.clone())?;
     start_alert_log(&alerts, Arc::clone(&archive))?;
     let source = position::start_source(config.position.as_ref(), handle, archive.get_directory())?;
-    output::start_outputs(&config.output, handle, &alerts, source)?;
+    output::start_outputs(&config.output, handle, &alerts, source, radio_interface)?;
     let server = api::bind(&config.api, handle.clone(), alerts.clone())?;
     alerts.start_passes()?;
     Ok(server)

@@ -26,7 +26,7 @@ fn start_output(extra_config: &str) -> (SocketAddr, NodeHandle) {
         toml::from_str(&format!("cot.tcp_listen = '{address}'\n{extra_config}")).unwrap();
     let node = NodeHandle::new(NodeState::new(UnitId(0), 500), drop);
     let alerts = AlertEvaluator::new(Default::default(), node.clone()).unwrap();
-    output::start_outputs(&config, &node, &alerts, PositionSource::default()).unwrap();
+    output::start_outputs(&config, &node, &alerts, PositionSource::default(), None).unwrap();
     (address, node)
 }
 

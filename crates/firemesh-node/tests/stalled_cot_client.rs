@@ -100,7 +100,7 @@ fn stalled_client_is_disconnected_and_delays_no_other() {
     let config: OutputConfig = toml::from_str(&format!("cot.tcp_listen = '{address}'")).unwrap();
     let node = start_moving_fleet();
     let alerts = AlertEvaluator::new(Default::default(), node.clone()).unwrap();
-    output::start_outputs(&config, &node, &alerts, PositionSource::default()).unwrap();
+    output::start_outputs(&config, &node, &alerts, PositionSource::default(), None).unwrap();
     let [mut stalled, normal] = [(); 2].map(|()| {
         let stream = TcpStream::connect(address).unwrap();
         stream

@@ -34,9 +34,10 @@ pub fn start_outputs(
     handle: &NodeHandle,
     alerts: &AlertEvaluator,
     source: PositionSource,
+    radio_interface: Option<&str>,
 ) -> anyhow::Result<()> {
     if let Some(config) = &config.cot {
-        cot::start_output(config, handle, alerts).context("[output.cot]")?;
+        cot::start_output(config, handle, alerts, radio_interface).context("[output.cot]")?;
     }
     if let Some(config) = &config.mavlink {
         traffic::start_output(config, handle, alerts.get_config().separation, source)

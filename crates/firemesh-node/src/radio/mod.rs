@@ -42,6 +42,11 @@ pub trait Radio {
     /// Returns the descriptor that becomes readable when `receive` has work.
     fn get_socket(&self) -> BorrowedFd<'_>;
 
+    /// Returns the name of the radio's network interface, if that is known.
+    fn get_interface(&self) -> Option<&str> {
+        None
+    }
+
     /// Hands a bounded number of waiting events to `deliver`.
     fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()>;
 

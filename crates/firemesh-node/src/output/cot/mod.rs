@@ -2,6 +2,7 @@
 
 mod alerts;
 mod perimeter;
+mod route;
 mod source;
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use socket2::{SockRef, TcpKeepalive};
 
 use self::alerts::AlertStream;
 use self::perimeter::PerimeterStream;
+use self::route::uses_default_route;
 use self::source::EventSource;
 use super::copy_tracks;
 use crate::alerts::{AlertEvaluator, AlertKind};
@@ -76,6 +78,7 @@ pub(super) fn start_output(
     config: &CotConfig,
     handle: &NodeHandle,
     alerts: &AlertEvaluator,
+    radio_interface: Option<&str>,
 ) -> anyhow::Result<()> {
     ensure!(
         config.tcp_listen.is_some() || config.udp_destination.is_some(),
@@ -104,6 +107,9 @@ pub(super) fn start_output(
             "udp_destination {destination} needs udp_interface, to keep CoT off the radio"
         );
         let interface = config.udp_interface.clone();
+        let avoided_interface = radio_interface
+            .filter(|_| interface.is_none())
+            .map(str::to_owned);
         let socket = match create_udp_socket(interface.as_deref()) {
             // A tablet can be plugged in after the node has started.
             Err(error) if is_interface_missing(&error) => None,
@@ -117,6 +123,7 @@ pub(super) fn start_output(
                 send_datagrams(
                     socket,
                     interface.as_deref(),
+                    avoided_interface.as_deref(),
                     destination,
                     &events,
                     alerts,
@@ -183,6 +190,7 @@ fn take_batch_share(events: &mut VecDeque<String>) -> Vec<String> {
 fn send_datagrams(
     mut socket: Option<UdpSocket>,
     interface: Option<&str>,
+    avoided_interface: Option<&str>,
     destination: SocketAddrV4,
     events: &EventSource,
     alert_stream: AlertStream,
@@ -190,6 +198,17 @@ fn send_datagrams(
 ) -> io::Result<()> {
     let mut warning = ThrottledWarning::default();
     events.send_batches(alert_stream, perimeter_stream, |batch| {
+        // The route to a tablet goes when it is unplugged.
+        if let Some(name) = avoided_interface
+            && !batch.is_empty()
+            && uses_default_route(*destination.ip(), name)
+        {
+            warning.print(format_args!(
+                "no CoT is sent to {destination}, because only the default route on the radio's \
+                 interface {name:?} leads there; udp_interface overrides this"
+            ));
+            return Ok(());
+        }
         let send_event = |event: &String| {
             let socket = socket.as_ref().ok_or(Errno::NODEV)?;
             socket.send_to(event.as_bytes(), destination).map(drop)

@@ -205,6 +205,10 @@ impl Radio for UdpRadio {
         self.profile
     }
 
+    fn get_interface(&self) -> Option<&str> {
+        self.config.interface.as_deref()
+    }
+
     fn may_relay(&self) -> bool {
         self.config.may_relay
     }
