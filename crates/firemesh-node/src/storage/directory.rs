@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
+use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -39,7 +40,8 @@ pub struct OpenedState {
 
 const VERSION_FILE_NAME: &str = "version";
 const VERSION_PREFIX: &str = "firemesh state ";
-const VERSION: u32 = 1;
+/// A release that wrote 1 would take the proofs, heads and history of 2 for damage.
+const VERSION: u32 = 2;
 pub(super) const HISTORY_PREFIX: &str = "history-";
 
 impl StateDirectory {
@@ -188,7 +190,18 @@ fn check_version(disk: &Disk) -> anyhow::Result<()> {
     } else if number != Some(VERSION) {
         // A missing or damaged file counts as version 1, because each other file has a version too.
         let text = format!("{VERSION_PREFIX}{VERSION}\n");
-        if let Err(error) = disk.replace_file(VERSION_FILE_NAME, text.as_bytes()) {
+        // The file's inode is the directory's instance id, so an upgrade writes it in place.
+        let result = match number {
+            Some(_) => fs::File::options()
+                .write(true)
+                .open(disk.path.join(VERSION_FILE_NAME))
+                .and_then(|mut file| {
+                    file.write_all(text.as_bytes())
+                        .and_then(|()| file.sync_all())
+                }),
+            None => disk.replace_file(VERSION_FILE_NAME, text.as_bytes()),
+        };
+        if let Err(error) = result {
             print_warning(format_args!(
                 "cannot write to {}: {error}",
                 disk.path.display()
