@@ -15,8 +15,8 @@ use crate::identity::Secrets;
 use crate::incident::Signed;
 use crate::record::RecordData;
 use crate::{
-    Certificate, DecodeError, Identity, Incident, MAX_CALLSIGN_BYTES, MAX_PERIMETER_BYTES, Record,
-    Roster, ScheduledHopKey, aggsig, fold_callsign,
+    Certificate, DecodeError, HopKeyChunk, Identity, Incident, MAX_CALLSIGN_BYTES,
+    MAX_PERIMETER_BYTES, Record, Roster, ScheduledHopKey, aggsig, fold_callsign,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -208,6 +208,18 @@ impl Authority {
         let first_epoch = first_epoch.min(self.hop_key.epoch.saturating_sub(1));
         (self.records)
             .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch < first_epoch));
+    }
+
+    /// Returns the chunks of the hop keys that no later one replaces before their time.
+    pub fn list_hop_key_records(&self) -> Vec<Record> {
+        let is_superseded = |chunk: &HopKeyChunk| {
+            (self.previous_hop_keys.iter().chain([&self.hop_key]))
+                .any(|key| key.epoch > chunk.epoch && key.activation_ms <= chunk.activation_ms)
+        };
+        (self.records.iter())
+            .filter(|record| matches!(record, Record::HopKey(chunk) if !is_superseded(chunk)))
+            .cloned()
+            .collect()
     }
 
     /// Issues the next perimeter version, starting at 1.

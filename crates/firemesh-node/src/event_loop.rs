@@ -258,12 +258,18 @@ impl EventLoop {
         for record in records {
             self.handle_input(Input::VerifiedRecord(record));
         }
-        let conflict = self.outputs[output_count..]
-            .iter()
-            .find_map(|output| match output {
-                Output::Feed(FeedEvent::RecordRefused(record)) => Some(describe_conflict(record)),
-                _ => None,
+        // The status keeps the last refusal, so only the one in the reply stays.
+        let mut conflict = None;
+        let later_refusals = self
+            .outputs
+            .extract_if(output_count.., |output| match output {
+                Output::Feed(FeedEvent::RecordRefused(record)) if conflict.is_none() => {
+                    conflict = Some(describe_conflict(record));
+                    false
+                }
+                output => matches!(output, Output::Feed(FeedEvent::RecordRefused(_))),
             });
+        later_refusals.for_each(drop);
         if let Some(conflict) = conflict {
             return Err(conflict + ", and has taken the file's other records");
         }

@@ -120,6 +120,28 @@ fn rotation_keeps_the_configuration_and_locks_the_old_identity_out_of_the_new_ho
 }
 
 #[test]
+fn rotation_of_a_revoked_unit_carries_the_hop_key_that_locks_it_out() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "A,crew\nB,crew\nC,crew\n");
+    workspace.run_command(0, "authority enroll ca units.csv --output units");
+    // The revocation's hop key supersedes the first one, and precedes the last.
+    workspace.run_command(0, "authority rotate ca B --at 2100-01-01T00:00:00Z");
+    workspace.run_command(0, "authority revoke ca A");
+    workspace.run_command(0, "authority rotate ca C --at 2100-01-02T00:00:00Z");
+    workspace.run_command(0, "authority rotate ca A --output spare");
+    let lost = Identity::decode(&workspace.read_file("units/0000-a/identity.key")).unwrap();
+    let records = decode_record_file(&workspace.read_file("spare/records.bin"), &lost.incident);
+    let epochs = records
+        .unwrap()
+        .into_iter()
+        .filter_map(|record| match record {
+            Record::HopKey(chunk) => Some((chunk.epoch, lost.unwrap_hop_key(&chunk))),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(epochs), [(2, None), (3, None)]);
+}
+
+#[test]
 fn rotation_cannot_be_scheduled_behind_a_pending_one() {
     let workspace = Workspace::with_authority();
     workspace.write_file("units.csv", "A,crew\nB,crew\n");

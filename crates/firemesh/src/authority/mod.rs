@@ -160,6 +160,11 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
                 let (identities, chunks) =
                     rotate_units(authority, &callsigns, at, activation_time)?;
                 hop_key_time = (!chunks.is_empty()).then_some(activation_time);
+                // The units were revoked, but that file and its hop key may not have been submitted.
+                let chunks = match chunks.is_empty() {
+                    true => authority.list_hop_key_records(),
+                    false => chunks,
+                };
                 Ok(Issue::from_identities(identities, node_config).with_records(chunks))
             })?;
             if let Some(first_time) = at {
