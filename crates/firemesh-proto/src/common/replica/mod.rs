@@ -3,6 +3,7 @@
 mod announced_perimeter;
 mod chain_store;
 mod key_changes;
+mod last_position_windows;
 mod live_majority;
 mod record_handling;
 mod record_store;
@@ -87,7 +88,10 @@ pub struct Replica<Chains = ()> {
     pub submitted_ids: BTreeSet<u64>,
     /// How often the node has offered its records without a digest, since the last submission.
     pub blind_offer_count: u32,
+    /// How many records of a large submission it has offered in turn since then.
+    pub bulk_offer_count: usize,
     pub retirement_gate: retirement_gate::RetirementGate,
+    pub last_position_windows: last_position_windows::LastPositionWindows,
     /// For each key id that the authority has certified twice, the certificate that is not in the directory.
     pub refused_certificates: BTreeMap<KeyId, Arc<Certificate>>,
     pub peer_time_check: PeerTimeCheck,
@@ -141,7 +145,9 @@ impl<Chains: ChainStore> Replica<Chains> {
             unshared_proof_ids: BTreeSet::new(),
             submitted_ids: BTreeSet::new(),
             blind_offer_count: 0,
+            bulk_offer_count: 0,
             retirement_gate: Default::default(),
+            last_position_windows: Default::default(),
             retiring_ids: BTreeMap::new(),
             refused_certificates: BTreeMap::new(),
             peer_time_check: PeerTimeCheck::default(),
@@ -166,9 +172,15 @@ impl<Chains: ChainStore> Replica<Chains> {
             .directory
             .get_certificate(replica.get_own_key())
             .is_none();
+        let mut stored_ids = BTreeSet::new();
         for record in decode_records(&boot.stored.records) {
             let is_proof = record.kind == RecordKind::Proof;
             let _ = replica.add_held_record(boot.now, is_proof, &record.bytes, &mut outputs);
+            stored_ids.insert(record.id);
+        }
+        // An earlier boot has had their windows.
+        for (key, _) in (replica.retiring_ids.iter()).filter(|(_, id)| stored_ids.contains(id)) {
+            replica.last_position_windows.close_window(*key);
         }
         replica.record_store.cancel_store();
         // A roster has the perimeter that was signed last, which the operator may have discarded.

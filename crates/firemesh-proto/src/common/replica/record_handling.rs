@@ -97,7 +97,7 @@ impl<Chains: ChainStore> Replica<Chains> {
             self.retirement_gate.bind_records(newest_epoch);
         }
         self.submitted_ids.insert(id);
-        self.blind_offer_count = 0;
+        (self.blind_offer_count, self.bulk_offer_count) = (0, 0);
         self.check_hop_key_order(record, &bytes, outputs);
         self.record_store.schedule_store(now);
     }
@@ -238,6 +238,9 @@ impl<Chains: ChainStore> Replica<Chains> {
         if self.insert_into_set(now, held, version) {
             if let Some(key) = retired_key {
                 self.retirement_gate.add_record(id);
+                if !self.retiring_ids.contains_key(&key) {
+                    self.last_position_windows.open_window(now, key);
+                }
                 // A revocation outranks a rotation, which may be scheduled.
                 if matches!(record, Record::Revocation(_)) || !self.retiring_ids.contains_key(&key)
                 {
