@@ -37,6 +37,12 @@ const PERIMETER_YIELD_PROBABILITY: f64 = 0.5;
 pub const MAX_BLIND_OFFER_COUNT: u32 = 60;
 const BLIND_HOP_KEY_COUNT: u32 = 4;
 const BLIND_FRAME_COUNT: usize = 3;
+/// Those frames deliver a submission of up to this many records. A larger one is also sent in turn, at
+/// this share of the channel.
+const MAX_BLIND_RECORD_COUNT: usize = 12;
+const BULK_OFFER_SHARE: f64 = 0.02;
+/// Nothing acknowledges a pass. With one more for each doubling of the records, they all arrive at 40% loss.
+const MIN_BULK_PASS_COUNT: usize = 8;
 /// The perimeter is sent in one of this many windows.
 const BLIND_PERIMETER_INTERVAL: u32 = 3;
 
@@ -273,6 +279,35 @@ pub fn offer_records_blindly(context: &mut Context) {
     {
         queue_perimeter(context, &record, &[]);
     }
+    if context.replica.blind_offer_count > BLIND_HOP_KEY_COUNT && offer_large_submission(context) {
+        let count = &mut context.replica.blind_offer_count;
+        *count = (MAX_BLIND_OFFER_COUNT - 1).min(*count);
+    }
+}
+
+/// Sends the next records of a large submission. Returns whether more remain.
+fn offer_large_submission(context: &mut Context) -> bool {
+    let replica = &context.replica;
+    let submitted = (replica.submitted_ids.iter()).filter_map(|id| replica.records.get(*id));
+    let fitting = submitted.filter(|record| {
+        record.kind != RecordKind::Perimeter && record.bytes.len() <= context.load.get_max_payload()
+    });
+    let records = Vec::from_iter(fitting.map(|record| record.bytes.clone()));
+    if records.len() <= MAX_BLIND_RECORD_COUNT {
+        return false;
+    }
+    let total_count = records.len() * (MIN_BULK_PASS_COUNT + records.len().ilog2() as usize);
+    let mut balance_bytes = BULK_OFFER_SHARE * context.load.get_bytes_per_s();
+    while balance_bytes > 0.0 && context.replica.bulk_offer_count < total_count {
+        let count = context.replica.bulk_offer_count;
+        // Each pass starts one record later, so that the same ones do not always end a window.
+        let bytes = &records[(count + count / records.len()) % records.len()];
+        let frame = encode_record_frame(context.get_own_unit(), bytes, 0);
+        balance_bytes -= context.load.get_cost(frame.len());
+        context.transmit(frame, FrameType::Record, Ticket::None);
+        context.replica.bulk_offer_count += 1;
+    }
+    context.replica.bulk_offer_count < total_count
 }
 
 /// Returns whether it sent one. Half of the frames have an operator's record, however many others there are.
