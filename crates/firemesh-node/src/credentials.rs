@@ -257,6 +257,29 @@ mod tests {
         assert_eq!(epoch, Some(1), "the unread identity is lost");
     }
 
+    /// Known issue "A key that was moved to another device".
+    #[test]
+    #[should_panic(expected = "the moved key signs again")]
+    fn identity_that_was_moved_away_is_not_restored() {
+        let mut authority = Authority::new(&[1; 32], 500);
+        let first = authority.enroll("Alpha", UnitKind::Crew, &[2; 32]).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("identity.key");
+        let load_identity = |identity: &Identity| {
+            fs::write(&path, identity.encode()).unwrap();
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+            Credentials::load(&path).unwrap()
+        };
+        let mut credentials = load_identity(&first);
+        credentials.restore_previous_identity(&[], Some([3; 32]));
+        let stored = credentials.take_identity_to_store(Monotonic::default());
+        fs::rename(&path, directory.path().join("spare.key")).unwrap();
+        let second = authority.rotate(first.certificate.key.unit, 100, &[4; 32]);
+        let mut credentials = load_identity(&second.unwrap());
+        let previous = credentials.restore_previous_identity(&stored.unwrap(), Some([3; 32]));
+        assert!(previous.is_none(), "the moved key signs again");
+    }
+
     #[test]
     fn failed_store_of_the_identity_is_repeated() {
         let identity = Authority::new(&[1; 32], 500).enroll("Alpha", UnitKind::Crew, &[2; 32]);

@@ -122,6 +122,64 @@ fn superseded_file_is_no_conflict_at_a_node_that_started_later() {
     assert!(!has_refused(&mesh.nodes[1]));
 }
 
+/// The known issue "A false report of a second authority".
+#[test]
+#[should_panic(expected = "the only authority is reported")]
+fn late_revocation_of_a_unit_with_an_unknown_replacement_is_no_conflict() {
+    let mut mesh = Mesh::start(4);
+    let (activation_ms, seed) = (mesh.get_unix_ms() + 600_000, mesh.make_seed());
+    let carried = mesh.authority.revoke(&[UnitId(2)], activation_ms, &seed);
+    mesh.rotate_key(2);
+    let revocation = mesh.revoke_unit(3);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(20);
+    mesh.submit_records(0, &carried.unwrap());
+    mesh.run_for(1);
+    assert!(
+        !has_refused(&mesh.nodes[0]),
+        "the only authority is reported"
+    );
+}
+
+/// The known issue "A scheduled rotation skips a slot".
+#[test]
+#[should_panic(expected = "a slot is skipped")]
+fn scheduled_rotation_leaves_no_slot_unsigned() {
+    let mut mesh = Mesh::start(2);
+    let first_slot = (mesh.authority.incident()).to_slot(mesh.get_unix_ms() + 10_000);
+    let seed = mesh.make_seed();
+    let identity = mesh.authority.rotate(UnitId(1), first_slot, &seed).unwrap();
+    mesh.submit_records(0, &[Record::Certificate(identity.certificate.clone())]);
+    mesh.reload_identity(1, identity);
+    mesh.run_for(15);
+    let is_shown = |slot| {
+        mesh.nodes[0].has_event(|event| {
+            matches!(event, FeedEvent::Shown(entry) if entry.key.unit == UnitId(1) && entry.sequence == slot)
+        })
+    };
+    assert!(is_shown(first_slot - 4) && is_shown(first_slot + 4));
+    assert!(
+        (first_slot - 4..first_slot + 4).all(is_shown),
+        "a slot is skipped"
+    );
+}
+
+/// The known issue "A mesh without GNSS time".
+#[test]
+#[should_panic(expected = "the revocation does not spread")]
+fn revocation_spreads_while_no_node_has_gnss_time() {
+    let mut mesh = Mesh::start(3);
+    for index in 0..3 {
+        mesh.nodes[index].has_gnss = false;
+        mesh.start_node(index);
+    }
+    mesh.run_for(5);
+    let revocation = mesh.revoke_unit(2);
+    mesh.submit_records(0, &revocation);
+    let is_spread = mesh.run_until(30, |nodes| is_revoked(&nodes[1], 2));
+    assert!(is_spread, "the revocation does not spread");
+}
+
 #[test]
 fn rotation_of_an_authority_that_is_behind_is_refused_each_time() {
     let mut mesh = Mesh::start(4);
@@ -456,9 +514,7 @@ fn check_submissions_without_the_hop_key(enrolled_count: usize, is_restarted: bo
     }
 }
 
-/// The known issue "A retired unit's outdated position".
 #[test]
-#[should_panic(expected = "the position is outdated")]
 fn node_that_was_away_gets_the_last_position_of_a_revoked_unit() {
     let mut mesh = Mesh::start(3);
     mesh.nodes[0].partition = 1;
@@ -478,9 +534,94 @@ fn node_that_was_away_gets_the_last_position_of_a_revoked_unit() {
     );
 }
 
-/// The known issue "A large file at a locked-out node".
+/// Moves unit 0 out of range of the nodes from `first_away_index` on, stops it 10 s later, and
+/// returns the records that retire its key.
+fn retire_unit_during_partition(
+    mesh: &mut Mesh,
+    first_away_index: usize,
+    is_rotation: bool,
+) -> Vec<Record> {
+    for node in &mut mesh.nodes[first_away_index..] {
+        node.partition = 1;
+    }
+    mesh.run_for(10);
+    mesh.kill_node(0);
+    mesh.run_for(6);
+    match is_rotation {
+        true => vec![mesh.rotate_key(0)],
+        false => mesh.revoke_unit(0),
+    }
+}
+
+fn has_same_last_position(nodes: &[Node]) -> bool {
+    let get_hash = |node: &Node| node.get_entry(0).map(|entry| entry.hash);
+    (nodes[2..].iter()).all(|node| get_hash(node) == get_hash(&nodes[1]))
+}
+
 #[test]
-#[should_panic(expected = "certificates are missing")]
+fn group_that_was_away_gets_the_last_position_of_a_retired_unit_over_a_lossy_chain() {
+    for seed in 0..8 {
+        let kind = [RadioKind::Udp, RadioKind::Hopping][usize::from(seed % 2)];
+        let mut mesh = Mesh::start_units(&[UnitKind::Crew; 7], kind, seed);
+        let records = retire_unit_during_partition(&mut mesh, 3, seed & 2 > 0);
+        mesh.submit_records(1, &records);
+        mesh.run_for(if seed < 4 { 5 } else { 60 });
+        (3..7).for_each(|index| mesh.nodes[index].partition = index as u8);
+        mesh.links = Vec::from_iter((2..6).map(|index| [index, index + 1]));
+        mesh.frame_loss = 0.4;
+        assert!(mesh.run_until(40, has_same_last_position), "seed: {seed}");
+    }
+}
+
+#[test]
+fn node_that_was_off_gets_the_last_position_of_a_retired_unit() {
+    for (is_rotation, has_new_roster) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let mut mesh = Mesh::start(3);
+        mesh.kill_node(2);
+        mesh.nodes[2].stored_picture = Vec::from_iter(mesh.nodes[2].get_entry(0));
+        let records = retire_unit_during_partition(&mut mesh, 3, is_rotation);
+        mesh.submit_records(1, &records);
+        mesh.run_for(60);
+        if has_new_roster {
+            mesh.nodes[2].roster = Arc::new(mesh.authority.build_roster());
+        }
+        mesh.start_node(2);
+        mesh.run_for(1);
+        assert!(
+            mesh.run_until(15, has_same_last_position),
+            "{is_rotation}, {has_new_roster}"
+        );
+    }
+}
+
+#[test]
+fn isolated_node_that_took_the_revocation_gets_the_last_position_when_it_returns() {
+    let mut mesh = Mesh::start(3);
+    let records = retire_unit_during_partition(&mut mesh, 2, false);
+    (1..3).for_each(|index| mesh.submit_records(index, &records));
+    mesh.run_for(60);
+    mesh.nodes[2].partition = 0;
+    assert!(mesh.run_until(10, has_same_last_position));
+}
+
+/// The known issue "A retired unit's outdated position".
+#[test]
+#[should_panic(expected = "the position is outdated")]
+fn last_position_spreads_from_a_node_that_returns_long_after_the_revocation() {
+    let mut mesh = Mesh::start(4);
+    let records = retire_unit_during_partition(&mut mesh, 2, false);
+    mesh.submit_records(2, &records);
+    mesh.run_for(60);
+    mesh.nodes[1].partition = 1;
+    assert!(
+        mesh.run_until(40, has_same_last_position),
+        "the position is outdated"
+    );
+}
+
+#[test]
 fn large_enrolment_leaves_a_node_that_did_not_know_of_its_retirement() {
     let mut mesh = Mesh::start(3);
     mesh.nodes[2].partition = 1;
@@ -494,6 +635,64 @@ fn large_enrolment_leaves_a_node_that_did_not_know_of_its_retirement() {
     mesh.run_for(90);
     assert_eq!(mesh.get_status(2).signing, SigningState::KeyRetired);
     assert_eq!(mesh.nodes[0].count_units(), 303, "certificates are missing");
+}
+
+/// Returns a mesh whose node 2 is out of range, and does not know that it is revoked.
+fn start_mesh_with_uninformed_node(kind: RadioKind) -> Mesh {
+    let mut mesh = Mesh::start_on_radio(3, kind);
+    mesh.nodes[2].partition = 1;
+    let revocation = mesh.revoke_unit(2);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(20);
+    mesh
+}
+
+#[test]
+fn large_rotation_leaves_a_retired_node_over_one_lossy_link_and_its_offers_end() {
+    for kind in [RadioKind::Udp, RadioKind::Hopping] {
+        let mut mesh = start_mesh_with_uninformed_node(kind);
+        let certificates = mesh.enroll_units(100);
+        mesh.nodes.truncate(3);
+        mesh.submit_records(0, &certificates);
+        let units = Vec::from_iter((3..103).map(|index| (UnitId(index), mesh.make_seed())));
+        let (time_ms, seed) = (mesh.get_unix_ms() + 15_000, mesh.make_seed());
+        let result = (mesh.authority).rotate_with_hop_key(&units, 0, time_ms, &seed);
+        let (identities, mut records) = result.unwrap();
+        records.extend((identities.into_iter()).map(|new| Record::Certificate(new.certificate)));
+        mesh.submit_records(2, &records);
+        (mesh.links, mesh.frame_loss) = (vec![[1, 2]], 0.4);
+        mesh.run_for(200);
+        let is_replacement = |event: &&FeedEvent| matches!(event, FeedEvent::KeyReplaced(_));
+        let replaced_count = mesh.nodes[0].feed.iter().filter(is_replacement).count();
+        assert_eq!(
+            (replaced_count, mesh.get_status(0).hop_key_epoch),
+            (100, 2),
+            "{kind:?}"
+        );
+        let byte_count = mesh.nodes[2].record_byte_count;
+        mesh.run_for(10);
+        // The passes take 60,000 bytes. Key requests and answers to overheard digests remain.
+        assert!(
+            mesh.nodes[2].record_byte_count - byte_count < 10_000,
+            "{kind:?}"
+        );
+    }
+}
+
+/// The known issue "A large file at a locked-out node".
+#[test]
+#[should_panic(expected = "certificates are missing")]
+fn large_enrolment_leaves_a_retired_node_that_restarts() {
+    let mut mesh = start_mesh_with_uninformed_node(RadioKind::Udp);
+    let certificates = mesh.enroll_units(100);
+    mesh.nodes.truncate(3);
+    mesh.submit_records(2, &certificates);
+    mesh.run_for(1);
+    mesh.kill_node(2);
+    mesh.start_node(2);
+    mesh.nodes[2].partition = 0;
+    mesh.run_for(90);
+    assert_eq!(mesh.nodes[0].count_units(), 103, "certificates are missing");
 }
 
 /// Locks node 3 out after the rotation of `rotated_count` silent units, whose ids start at 6.
