@@ -135,6 +135,23 @@ fn neighbours_announce_their_perimeter_version() {
     assert_eq!(mesh.get_status(1).announced_perimeter_version, None);
 }
 
+/// The listener must give no all-clear from the perimeter that it has.
+#[test]
+fn perimeter_version_counts_for_as_long_as_its_holder_hears_no_request() {
+    let mut mesh = Mesh::start(3);
+    mesh.nodes[2].partition = 1;
+    let perimeter = mesh.authority.sign_perimeter(vec![1; 5000]).unwrap();
+    mesh.submit_records(0, &[perimeter]);
+    mesh.run_for(10);
+    mesh.one_way_partitions = Some([0, 1]);
+    mesh.run_for(60);
+    let versions = (
+        mesh.nodes[2].get_perimeter_version(),
+        mesh.get_status(2).announced_perimeter_version,
+    );
+    assert_eq!(versions, (None, Some(1)));
+}
+
 #[test]
 fn silent_unit_of_a_later_enrollment_is_shown_by_a_node_with_the_first_roster() {
     let mut mesh = Mesh::start(2);
