@@ -51,6 +51,14 @@ impl NodeConfig {
         Ok(config)
     }
 
+    /// Checks the ranges of the radio's and the API's values, as a node does at its start.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        if let RadioConfig::Udp(radio) = &self.radio {
+            radio.validate()?;
+        }
+        self.api.validate()
+    }
+
     fn resolve_paths(&mut self, base_directory: &Path) {
         let resolve = |path: &mut PathBuf| *path = base_directory.join(&*path);
         resolve(&mut self.identity_file);

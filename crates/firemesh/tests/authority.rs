@@ -142,6 +142,21 @@ fn rotation_of_a_revoked_unit_carries_the_hop_key_that_locks_it_out() {
 }
 
 #[test]
+fn configuration_with_a_value_out_of_range_is_not_issued() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "A,crew\n");
+    for (table, key) in [
+        ("", "bitrate_bps"),
+        ("[api]", "stale_after_ms"),
+        ("[api.alerts]", "crew_overdue_s"),
+    ] {
+        workspace.write_file("bad.toml", format!("[radio.udp]\n{table}\n{key} = 0\n"));
+        let text = workspace.run_command(2, "authority enroll ca units.csv --config bad.toml");
+        assert!(text.contains("bad.toml") && text.contains(key), "{text}");
+    }
+}
+
+#[test]
 fn rotation_cannot_be_scheduled_behind_a_pending_one() {
     let workspace = Workspace::with_authority();
     workspace.write_file("units.csv", "A,crew\nB,crew\n");

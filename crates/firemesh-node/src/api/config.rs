@@ -45,6 +45,14 @@ impl Default for ApiConfig {
 }
 
 impl ApiConfig {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.stale_after_ms > 0,
+            "api.stale_after_ms must be positive"
+        );
+        (self.alerts.validate()).map_err(|error| anyhow::anyhow!("api.alerts.{error}"))
+    }
+
     /// Makes each relative path relative to `base_directory`.
     pub fn resolve_paths(&mut self, base_directory: &Path) {
         if let Some(path) = &mut self.token_file {

@@ -46,10 +46,7 @@ impl Context {
             "api.listen = \"{}\" is not a loopback address, so api.token_file is required",
             config.listen
         );
-        ensure!(
-            config.stale_after_ms > 0,
-            "api.stale_after_ms must be positive"
-        );
+        config.validate()?;
         Ok(Self {
             node,
             alerts,

@@ -103,23 +103,31 @@ pub struct UdpRadio {
     warning: ThrottledWarning,
 }
 
-impl UdpRadio {
-    pub fn open(config: &UdpConfig) -> anyhow::Result<Self> {
-        let destination_count = config.destinations.len();
+impl UdpConfig {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        let destination_count = self.destinations.len();
         ensure!(
             (1..=MAX_DESTINATION_COUNT).contains(&destination_count),
             "[radio.udp] has {destination_count} destinations; expected 1 to {MAX_DESTINATION_COUNT}"
         );
         ensure!(
-            config.bitrate_bps >= MIN_BITRATE_BPS,
+            self.bitrate_bps >= MIN_BITRATE_BPS,
             "[radio.udp] bitrate_bps is {}; expected at least {MIN_BITRATE_BPS}",
-            config.bitrate_bps
+            self.bitrate_bps
         );
         ensure!(
-            config.link_overhead_bytes <= MAX_LINK_OVERHEAD_BYTES,
+            self.link_overhead_bytes <= MAX_LINK_OVERHEAD_BYTES,
             "[radio.udp] link_overhead_bytes is {}; expected at most {MAX_LINK_OVERHEAD_BYTES}",
-            config.link_overhead_bytes
+            self.link_overhead_bytes
         );
+        Ok(())
+    }
+}
+
+impl UdpRadio {
+    pub fn open(config: &UdpConfig) -> anyhow::Result<Self> {
+        let destination_count = config.destinations.len();
+        config.validate()?;
         let profile = RadioProfile {
             bitrate_bps: config.bitrate_bps / destination_count as u32,
             frame_overhead_bytes: CIPHER_OVERHEAD_BYTES as u16
