@@ -164,6 +164,26 @@ fn scheduled_rotation_leaves_no_slot_unsigned() {
     );
 }
 
+/// The known issue "Retired units at the upgrade".
+#[test]
+#[should_panic(expected = "the last position is lost")]
+fn revoked_unit_keeps_its_last_position_on_a_disk_of_the_previous_release() {
+    let mut mesh = Mesh::start(2);
+    mesh.kill_node(1);
+    let revocation = mesh.revoke_unit(1);
+    mesh.submit_records(0, &revocation);
+    mesh.run_for(20);
+    mesh.kill_node(0);
+    // That release stores no head under a retired key, and its history expires after 31 minutes.
+    (mesh.nodes[0].files).retain(|file, _| matches!(file, StateFile::Counter | StateFile::Records));
+    mesh.start_node(0);
+    mesh.run_for(20);
+    assert!(
+        mesh.nodes[0].get_entry(1).is_some(),
+        "the last position is lost"
+    );
+}
+
 /// The known issue "A mesh without GNSS time".
 #[test]
 #[should_panic(expected = "the revocation does not spread")]
