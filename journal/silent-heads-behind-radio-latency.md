@@ -11,4 +11,4 @@ budget of urgent records. Such congestion does not raise the estimate of running
 
 **Cost.** None measured. Latency still reads as congestion elsewhere, and raises the cadence.
 
-**Test.** `a_restarted_node_fetches_a_silent_head_through_a_radio_with_latency`, `a_restarted_node_fetches_a_silent_head_while_latency_counts_as_congestion`.
+**Test.** `a_restarted_node_fetches_a_silent_head_through_a_radio_with_latency`, `a_missing_head_counts_under_congestion_only_on_an_idle_channel`.

@@ -67,25 +67,16 @@ fn a_brief_agreement_after_a_long_disagreement_releases_no_head() {
     assert!(!mesh.nodes[restarted].entries[&silent].is_from_before_restart);
 }
 
+/// Every node has its own partition, and hears the others `LATENCY_MS` late.
 #[test]
 fn a_restarted_node_fetches_a_silent_head_through_a_radio_with_latency() {
-    assert_silent_head_is_fetched(100);
-}
-
-/// A transit time of 150 ms or more is measured as congestion.
-#[test]
-fn a_restarted_node_fetches_a_silent_head_while_latency_counts_as_congestion() {
-    assert_silent_head_is_fetched(200);
-}
-
-/// Every node has its own partition, and hears the others `latency_ms` late.
-fn assert_silent_head_is_fetched(latency_ms: i64) {
+    const LATENCY_MS: i64 = 100;
     let (silent, restarted, unit_count) = (0, 1, 5);
     let run_for = |mesh: &mut Mesh, duration_s| {
         mesh.check_for(duration_s, |mesh| {
             for receiver in 0..unit_count {
                 let senders = Vec::from_iter((0..unit_count).filter(|sender| *sender != receiver));
-                mesh.replay_frames(receiver, &senders, latency_ms);
+                mesh.replay_frames(receiver, &senders, LATENCY_MS);
             }
         });
     };

@@ -600,8 +600,27 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::rotating::recovery_tests::{SLOT, create_context};
 
     const MAX_BYTES: usize = 1100;
+
+    #[test]
+    fn a_missing_head_counts_under_congestion_only_on_an_idle_channel() {
+        let is_sender_ahead = |idle_share| {
+            let (mut context, identities) = create_context(SLOT - 1);
+            // A latency that is not recognized reads as this much congestion.
+            (context.load.congestion, context.load.idle_share) = (30.0, idle_share);
+            let digest = Digest {
+                records: context.replica.records.get_digest(),
+                head_count: identities.len() as u16 + 1,
+                ..Digest::default()
+            };
+            let mut synchronizer = Synchronizer::default();
+            synchronizer.observe_digest(&mut context, UnitId(1), SLOT, &digest);
+            synchronizer.comparisons[&UnitId(1)].0.is_ahead
+        };
+        assert_eq!([0.0, 0.4].map(is_sender_ahead), [false, true]);
+    }
 
     #[test]
     fn one_request_names_a_roster_of_units_that_were_never_heard() {
