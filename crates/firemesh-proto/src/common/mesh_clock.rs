@@ -45,6 +45,8 @@ pub struct MeshClock {
     time_base: Option<TimeBase>,
     /// When the first vote and the last one arrived.
     vote_span: Option<(Monotonic, Monotonic)>,
+    /// The start and the end of the last gap between votes that a late frame has ended.
+    vote_gap: Option<(Monotonic, Monotonic)>,
     /// The last two units that have shown a time to have come, newest first, with its offset.
     witnesses: [Option<(UnitId, i64, Monotonic)>; 2],
     /// When each unit last signed a time near the wall clock's.
@@ -69,6 +71,7 @@ impl MeshClock {
             vote_source: TimeSource::Neighbours,
             time_base: None,
             vote_span: None,
+            vote_gap: None,
             witnesses: [None; 2],
             wall_clock_witnesses: BTreeMap::new(),
             first_offset_micros: None,
@@ -175,7 +178,7 @@ impl MeshClock {
         if vote_count > 0 && self.votes.is_empty() {
             self.vote_source = TimeSource::Neighbours;
         }
-        self.votes.retain(|_, (_, at)| now - *at < VOTE_LIFETIME);
+        self.remove_expired_votes(now, offset_micros);
         let source = match source {
             TimeSource::Disputed => TimeSource::Neighbours,
             source => source,
@@ -212,6 +215,21 @@ impl MeshClock {
         {
             self.time_base = Some(TimeBase { offset_micros });
         }
+    }
+
+    /// After a pause of the node, the first frames come from a buffer and look like an earlier time.
+    /// So the votes outlast a gap until that has been read. `offset_micros` is that of the new vote.
+    fn remove_expired_votes(&mut self, now: Monotonic, offset_micros: i64) {
+        if let Some((_, last_at)) = self.vote_span
+            && now - last_at >= MIN_LIVE_SPAN
+            && offset_micros < self.get_time_base().offset_micros - MAX_DELAY_MICROS
+        {
+            self.vote_gap = Some((last_at, now));
+        }
+        let checked_at = (self.vote_gap)
+            .filter(|(_, end)| now - *end < MIN_LIVE_SPAN)
+            .map_or(now, |(start, _)| start);
+        (self.votes).retain(|_, (_, at)| checked_at < *at + VOTE_LIFETIME);
     }
 
     fn note_dissent(

@@ -237,3 +237,22 @@ fn two_adjacent_late_sources_lower_no_age() {
     mesh.assert_age_is_true(2, 3, 50);
     mesh.assert_age_is_true(1, 3, 200);
 }
+
+/// After a pause of 40 s, the node reads the frames of its first seconds from its socket's buffer.
+#[test]
+fn buffered_frames_do_not_set_back_a_listener_that_was_paused() {
+    let mut mesh = Mesh::start(6, |nodes| {
+        (nodes[0].has_gnss, nodes[0].wall_clock_error_ms) = (false, -40_000);
+    });
+    mesh.kill_node(5);
+    mesh.run_for(10);
+    let entry = mesh.nodes[0].entries[&5];
+    mesh.nodes[0].partition = 1;
+    mesh.run_for(40);
+    for delay_ms in (36_000..=40_000).rev().step_by(10) {
+        mesh.replay_frames(0, &[1, 2, 3, 4], delay_ms);
+    }
+    mesh.nodes[0].partition = 0;
+    mesh.check_for(3, |mesh| assert_eq!(mesh.nodes[0].entries[&5], entry));
+    mesh.check_for(10, |mesh| assert!(mesh.get_true_age_ms(0, 1) < Some(3000)));
+}

@@ -229,3 +229,26 @@ fn frames_that_wait_2_s_for_the_air_outvote_no_pair_with_slow_wall_clocks() {
 fn two_nodes_that_are_1_s_ahead_understate_no_age() {
     join_with_wrong_time(2, 1000, 0).check_for(20, |mesh| mesh.assert_age_is_true(6, 0, 200));
 }
+
+/// The slot of a stored head comes under the wrong time just when the node verifies it.
+#[test]
+fn stored_head_is_neither_live_nor_a_vote_after_a_boot_that_is_behind() {
+    for error_ms in [-6000, -7000] {
+        let mut mesh = Mesh::start(6, |nodes| nodes[0].picture_file = Some(Default::default()));
+        mesh.run_for(10);
+        mesh.kill_node(5);
+        mesh.run_for(5);
+        let node = &mut mesh.nodes[0];
+        (node.power_cycle_count, node.wall_clock_error_ms) = (1, error_ms);
+        restart_node(&mut mesh, 0, error_ms);
+        mesh.check_for(20, |mesh| {
+            let mut entries = mesh.nodes[0].entries.values();
+            assert!(entries.all(|entry| entry.is_from_before_restart));
+        });
+        assert_eq!(mesh.get_status(0).signing, SigningState::WaitingForTime);
+        mesh.nodes[0].receiver_error_ms = 0;
+        mesh.run_for(20);
+        mesh.assert_live(&UNITS[..5], 3000);
+        mesh.assert_age_is_true(0, 5, 200);
+    }
+}

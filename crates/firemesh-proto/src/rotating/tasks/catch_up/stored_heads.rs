@@ -34,10 +34,11 @@ impl CatchUp {
             let Some(item) = self.apply_stored_shift(context, item, has_mesh_time) else {
                 continue;
             };
-            if split_bundle_item(&item).0 == 0 {
-                items.insert(item);
-            } else {
+            let (shift, encoded) = split_bundle_item(&item);
+            if shift > 0 {
                 self.add_stored_shifted_head(context, item);
+            } else if !decode_bundle_slot(encoded).is_some_and(|slot| seems_new(context, slot)) {
+                items.insert(item);
             }
         }
         if !self.has_read_history
@@ -60,7 +61,10 @@ impl CatchUp {
                 }
                 if shift > 0 {
                     self.add_stored_shifted_head(context, item);
-                } else if (context.ledger.get_head(unit)).is_none_or(|head| head.slot < slot) {
+                } else if (context.ledger.get_head(unit)).is_none_or(|head| head.slot < slot)
+                    // After a brief restart a true head can seem new. Any other is offered again.
+                    && (has_mesh_time || !seems_new(context, slot))
+                {
                     items.insert(item);
                 }
             }
@@ -148,6 +152,16 @@ impl CatchUp {
             }
         }
     }
+}
+
+/// Returns whether a stored run of `slot` would be shown as live, or pass for a peer that shares the
+/// node's time. That time is then behind the one under which it was stored.
+fn seems_new(context: &Context, slot: Slot) -> bool {
+    context.replica.has_gnss_time()
+        && context.get_slot_age_ms(slot)
+            < context
+                .get_uptime_ms()
+                .max(LIVE_MS + context.timing.slot_ms)
 }
 
 /// Returns whether a jump back by `slot_count` has moved `item` to `slot`. Two measurements of one

@@ -1,0 +1,13 @@
+# A stored head confirmed a wrong time
+
+A model tester once saw an outvoted node show a 6.6 s old position as live. It repeats in virtual time when a node boots with its receiver and system clock 6 s behind.
+
+**Cause.** The slot of a stored head had just come under that time. Its runs were shown as live, over newer stored entries, and their fixes counted as peers that share
+the time. The node was then no longer outvoted, and signed.
+
+**Fix.** A silent head that seems recent, or of this boot, is not loaded, as one of the future already was not. While the time is in doubt it stays on disk, and the same holds for the history's newest runs.
+
+**Cost.** None under a true time, since a stored silent head is 5 s older than the boot. A node that [hears no peer](../README.md#known-issues) can still take the history's newest
+runs for new, if its error is within 2 s of its outage.
+
+**Test.** `stored_head_is_neither_live_nor_a_vote_after_a_boot_that_is_behind`.
