@@ -401,3 +401,28 @@ fn fork_in_a_fetched_head_is_marked_in_time_after_heavy_loss() {
     assert!(mesh.run_until(10, |nodes| nodes[1..4].iter().all(is_marked)));
     assert!(is_in_time, "the fork is marked late");
 }
+
+/// Nodes 1 and 2 are each alone, and hear a holder of the key for `contact_s`, the second 1 s later.
+#[test]
+fn fork_is_marked_when_two_lone_nodes_each_heard_a_branch_briefly() {
+    for (contact_s, is_listener) in [(3, false), (4, false), (3, true)] {
+        let mut mesh = Mesh::start(3);
+        mesh.nodes[1].has_gnss = !is_listener;
+        restart_nodes(&mut mesh, 1..2, 0);
+        mesh.run_for(12);
+        let clone_index = add_clone(&mut mesh, FORKED_INDEX);
+        set_partition(&mut mesh, 1..2, 2);
+        set_partition(&mut mesh, 2..3, if is_listener { 0 } else { 3 });
+        mesh.start_node(clone_index);
+        mesh.run_for(15);
+        set_partition(&mut mesh, 1..2, CLONE_PARTITION);
+        mesh.run_for(1);
+        set_partition(&mut mesh, 2..3, 0);
+        mesh.run_for(contact_s - 1);
+        mesh.kill_node(clone_index);
+        mesh.run_for(1);
+        mesh.kill_node(FORKED_INDEX);
+        mesh.run_for(10);
+        assert_marked_after_heal(&mut mesh, 0..3);
+    }
+}

@@ -9,6 +9,9 @@ use super::timing::Timing;
 use crate::rotating::parameters::*;
 use crate::rotating::wire::coverage::Coverage;
 
+/// A brief period with more units is a run of the node itself, or a contact with a group that has a gap there.
+const MAX_CONTACT_UNIT_COUNT: usize = 4;
+
 pub struct CoverageIndex {
     /// The longest run, by which the ends of two connected nodes' intervals may differ.
     pub margin: Slot,
@@ -162,13 +165,35 @@ impl CoverageIndex {
 
     /// Returns the hulls of the intervals between the node's long outages, with a slot to spare.
     fn list_running_periods(&self) -> Vec<Range<Slot>> {
+        self.list_periods(self.timing.count_slots(LONG_OUTAGE_MS))
+    }
+
+    /// Returns the periods that have ended, and are too brief for a slot away from both their ends.
+    /// A lone node holds no unit around such a contact, and no other node need have a gap there.
+    fn list_brief_contacts(&self) -> Vec<Range<Slot>> {
+        let mut periods = self.list_periods(self.margin);
+        periods.pop();
+        let count_units = |period: &Range<Slot>| {
+            let is_inside = |held: &Interval| period.contains(&held.slots.start);
+            (self.intervals.iter())
+                .filter(|intervals| intervals.iter().any(is_inside))
+                .count()
+        };
+        periods.retain(|period| {
+            period.end - period.start <= 3 * self.margin
+                && count_units(period) <= MAX_CONTACT_UNIT_COUNT
+        });
+        periods
+    }
+
+    /// Returns the hulls of the intervals between pauses of `min_pause_length`, with a slot to spare.
+    fn list_periods(&self, min_pause_length: Slot) -> Vec<Range<Slot>> {
         let held = self.intervals.iter().flatten();
         let mut periods =
             Vec::from_iter(held.map(|held| held.slots.start.saturating_sub(1)..held.slots.end + 1));
         periods.sort_unstable_by_key(|period| period.start);
-        let min_outage_length = self.timing.count_slots(LONG_OUTAGE_MS);
         periods.dedup_by(|next, period| {
-            let is_merged = next.start < period.end + min_outage_length;
+            let is_merged = next.start < period.end + min_pause_length;
             if is_merged {
                 period.end = period.end.max(next.end);
             }
@@ -192,10 +217,12 @@ impl CoverageIndex {
         let lasts = self.intervals.iter().filter_map(|held| held.last());
         let unit_counts = count_ranges(&slots, lasts.map(|held| 0..held.slots.end));
         // Units end and start a little apart at the node's own outage. The other nodes have a gap there.
+        let brief_counts = count_ranges(&slots, self.list_brief_contacts().into_iter());
         let was_running = |index: usize| {
             let margin = self.margin as usize;
             let end = held_counts.len().min(index + margin + 1);
             !held_counts[index.saturating_sub(margin)..end].contains(&0)
+                || brief_counts[index] > 0 && held_counts[index] > 0
         };
         (slots.enumerate().filter(|(index, _)| was_running(*index)))
             .map(|(index, slot)| SearchSlot {
@@ -371,6 +398,21 @@ mod tests {
         assert_eq!(take_slots(&mut larger, false), Vec::from_iter(20..80));
         // A node that was down held nothing.
         assert!(create_index(100, |_| false).take_gaps(10).is_empty());
+    }
+
+    /// Known issue "A listener's brief contact with a group".
+    #[test]
+    #[should_panic(expected = "the contact is not searched")]
+    fn a_brief_contact_with_five_units_is_searched() {
+        let is_searched = |unit_count| {
+            let mut index = CoverageIndex::new(Timing { slot_ms: 500 });
+            index.insert_run(UnitId(9), 0..20, 1, false);
+            (0..unit_count).for_each(|unit| index.insert_run(UnitId(unit), 50..56, 1, false));
+            index.insert_run(UnitId(9), 80..81, 1, true);
+            !index.take_gaps(10).is_empty()
+        };
+        assert!(is_searched(4));
+        assert!(is_searched(5), "the contact is not searched");
     }
 
     #[test]
