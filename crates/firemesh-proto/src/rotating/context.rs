@@ -200,17 +200,26 @@ impl Context {
                 .random_bool((MAX_SLACK_CONGESTION - self.load.congestion).clamp(0.0, 1.0))
     }
 
-    /// Returns how much of the neighbours' delay is the latency of an IP radio.
+    /// Returns how much of the neighbours' mean delay in this slot is the latency of an IP radio.
     pub fn get_latency_ms(&self) -> Ms {
-        match !self.radio.profile.has_send_reports && self.load.idle_share > 0.0 {
-            true => self.peers.estimate_latency_ms(),
-            false => 0,
-        }
+        self.bound_latency_ms(self.peers.get_mean_constant_delay_ms())
     }
 
     /// Returns how long the neighbours' frames wait for the air. A round trip takes their whole delay.
     pub fn get_queue_delay_ms(&self) -> Ms {
-        (self.peers.delay_ms - self.get_latency_ms()).max(0)
+        let constant_delay_ms = self.peers.delay_ms - self.peers.variable_delay_ms;
+        (self.peers.delay_ms - self.bound_latency_ms(constant_delay_ms)).max(0)
+    }
+
+    /// Returns the part of a delay that counts as latency, if `constant_delay_ms` of it never varies.
+    /// A large fleet hears each sender too rarely to tell that from a standing queue.
+    fn bound_latency_ms(&self, constant_delay_ms: Ms) -> Ms {
+        let is_idle = !self.radio.profile.has_send_reports && self.load.idle_share > 0.0;
+        match (is_idle, self.load.is_fleet_small) {
+            (true, true) => self.peers.estimate_latency_ms().max(constant_delay_ms),
+            (true, false) => self.peers.estimate_latency_ms(),
+            (false, _) => 0,
+        }
     }
 
     /// Returns whether a late item is more likely queued than lost.

@@ -105,6 +105,79 @@ fn a_chain_on_a_radio_with_latency_keeps_the_deadline() {
     }
 }
 
+/// A receiver's output delay sets its node's clock back.
+#[test]
+fn units_with_different_receiver_delays_on_a_radio_with_latency_keep_the_deadline() {
+    let mut mesh = start_mesh("cccccc", 0.4, 10);
+    for (node, delay_ms) in mesh.nodes.iter_mut().zip([100, 400, 50, 250, 450, 150]) {
+        node.gnss_error_ms = -delay_ms;
+    }
+    mesh.restart_with_latency(80, 5);
+    assert_on_time(&mut mesh, 30);
+}
+
+#[test]
+fn one_hop_with_a_long_latency_keeps_the_deadline() {
+    for (latency_ms, frame_loss) in [(200, 0.4), (600, 0.0)] {
+        let mut mesh = start_mesh("cccccc", frame_loss, 10);
+        mesh.restart_with_latency(latency_ms, 5);
+        assert_on_time(&mut mesh, 15);
+    }
+}
+
+/// Returns a fleet whose radio has just gained 300 ms of latency.
+fn start_mesh_with_latency_increase() -> Mesh {
+    let mut mesh = start_mesh("cccccc", 0.2, 10);
+    mesh.latency_ms = 300;
+    mesh
+}
+
+#[test]
+fn a_fleet_recovers_from_a_latency_increase() {
+    let mut mesh = start_mesh_with_latency_increase();
+    mesh.run_for(20);
+    assert_on_time(&mut mesh, 20);
+}
+
+/// Known issue "Latency on the UDP radio".
+#[test]
+#[should_panic(expected = "an update is late")]
+fn a_latency_increase_delays_no_update() {
+    assert_on_time(&mut start_mesh_with_latency_increase(), 20);
+}
+
+/// Known issue "Latency on the UDP radio".
+#[test]
+#[should_panic(expected = "an update is late")]
+fn a_lossy_chain_with_a_long_latency_keeps_the_deadline() {
+    let mut mesh = start_mesh("cccc", 0.4, 10);
+    mesh.restart_with_latency(200, 5);
+    form_chain(&mut mesh);
+    assert_on_time(&mut mesh, 40);
+}
+
+/// Known issue "Latency on the UDP radio".
+#[test]
+#[should_panic(expected = "an update is late")]
+fn six_units_of_a_roster_of_600_with_a_long_latency_keep_the_deadline() {
+    assert_on_time(&mut start_six_units_with_long_latency(600), 20);
+}
+
+#[test]
+fn six_units_of_a_roster_of_100_with_a_long_latency_keep_the_deadline() {
+    assert_on_time(&mut start_six_units_with_long_latency(100), 20);
+}
+
+fn start_six_units_with_long_latency(roster_count: usize) -> Mesh {
+    let mut mesh = start_mesh("cccccc", 0.2, 10);
+    mesh.enroll_units(roster_count - 6);
+    let roster = mesh.nodes[6].roster.clone();
+    mesh.nodes.truncate(6);
+    (mesh.nodes.iter_mut()).for_each(|node| node.roster = roster.clone());
+    mesh.restart_with_latency(300, 5);
+    mesh
+}
+
 /// Known issue "Long chains".
 #[test]
 #[should_panic(expected = "an update is late")]

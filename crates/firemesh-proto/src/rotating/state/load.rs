@@ -31,6 +31,8 @@ pub struct Load {
     /// Until then every unit of the roster counts as running.
     full_roster_until_ms: Ms,
     unit_factor: f64,
+    /// True if few units run, by an estimate that joining and congestion do not raise.
+    pub is_fleet_small: bool,
     pub plan_size: f64,
     /// Fixes per signature.
     pub cadence: u64,
@@ -80,6 +82,7 @@ impl Load {
             unit_count: 1.0,
             full_roster_until_ms: NEVER,
             unit_factor: MIN_UNIT_FACTOR,
+            is_fleet_small: false,
             plan_size: INITIAL_PLAN_SIZE,
             cadence: timing.get_max_cadence(),
             is_past_capacity: false,
@@ -112,6 +115,8 @@ impl Load {
         heard_count: usize,
         is_picture_fresh: bool,
     ) -> usize {
+        self.is_fleet_small =
+            (MIN_UNIT_FACTOR * heard_count as f64).min(roster_count as f64) < MIN_PHASED_UNIT_COUNT;
         let start_ms = if heard_count <= 1 { now_ms } else { joined_ms };
         self.full_roster_until_ms = self.full_roster_until_ms.max(start_ms + JOIN_MS);
         let growth = match self.get_peak_congestion() > DISTURBED_CONGESTION && !is_picture_fresh {

@@ -15,4 +15,5 @@ pub mod push_audit;
 pub mod radio;
 pub mod store;
 pub mod timing;
+pub mod transit;
 pub mod verification_pacer;

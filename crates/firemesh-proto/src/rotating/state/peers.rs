@@ -2,10 +2,13 @@
 //!
 //! Every estimate is a percentile over senders, so that one liar does not move it.
 
+use std::collections::BTreeMap;
+
 use firemesh_types::{KeyId, UnitId};
 
 use super::planner::find_percentile;
 use super::push_audit::PushAudit;
+use super::transit::Transit;
 use crate::common::budget::Budget;
 use crate::rotating::parameters::{
     IDLE_DELAY_MS, IP_DELAY_PERCENTILE, LIAR_UNFULFILLED_COUNT, Ms, NEVER, ROUND_MS,
@@ -25,6 +28,8 @@ const QUEUE_MEMORY_MS: Ms = 60_000;
 const IP_LATENCY_MS: std::ops::Range<Ms> = 15..150;
 /// What the least transit time rises by in each slot.
 const TRANSIT_DRIFT_MS: f64 = 0.25;
+/// A constant part of a peer's delay that is no longer than this is airtime or rounding.
+const MAX_AIRTIME_MS: Ms = 5;
 const MAX_PEER_COUNT: usize = 256;
 /// How long a peer's last frame counts towards the delay.
 const DELAY_WINDOW_MS: Ms = 300;
@@ -77,6 +82,8 @@ pub struct Peer {
     mean_ratios: [Option<f64>; 2],
 
     pub delay_ms: Ms,
+    /// By how much its last transit time exceeded the constant part.
+    excess_transit_ms: Ms,
     /// When the last frame that it confirmed had left, and by how much `delay_ms` exceeded the round trip.
     round_trip: (Ms, Ms),
 }
@@ -89,6 +96,8 @@ pub struct Peers {
     peers: Vec<Peer>,
     /// By unit: the least difference between this node's time and a frame's, which is the clocks' offset.
     min_offsets_ms: Vec<Ms>,
+    /// Outlasts `peers`, so that a sender which returns during a queue is measured against its earlier frames.
+    transits: BTreeMap<UnitId, Transit>,
     /// The offset of the units whose frames have shown no lower one.
     initial_offset_ms: Ms,
     /// The chance that a frame arrives if its sender found the dwell clear, and if it did not.
@@ -97,8 +106,12 @@ pub struct Peers {
     sample_counts: [f64; 2],
     /// How long broadcasts wait for the air.
     pub delay_ms: Ms,
+    /// The same without the constant part of each sender's delay.
+    pub variable_delay_ms: Ms,
+    /// The sum of the differences between the two in this slot.
+    constant_delay_sum_ms: Ms,
     delay_percentile: usize,
-    /// The sum and the number of its values in this slot.
+    /// The sum and the number of the values of `delay_ms` in this slot.
     delay_samples: (Ms, u32),
     pub heard_ms: Ms,
     /// The share of the peers' frames that are lost.
@@ -162,6 +175,13 @@ impl Peer {
         }
     }
 
+    fn get_variable_delay_ms(&self) -> Ms {
+        match self.delay_ms - self.excess_transit_ms > MAX_AIRTIME_MS {
+            true => self.excess_transit_ms,
+            false => self.delay_ms,
+        }
+    }
+
     fn count_reports(&mut self, reports: u32) {
         for age in 1..=REPORT_COUNT {
             if let class @ (1 | 2) = reports >> (2 * (age - 1)) & 3
@@ -181,12 +201,15 @@ impl Peers {
         Self {
             peers: Vec::new(),
             min_offsets_ms: Vec::new(),
+            transits: BTreeMap::new(),
             initial_offset_ms: INITIAL_OFFSET_MS,
             min_transit_ms: None,
             queue_until_ms: NEVER,
             delivery_ratios: [if is_channel_slow { 0.93 } else { 0.9 }, 0.3],
             sample_counts: [0.0; 2],
             delay_ms: 0,
+            variable_delay_ms: 0,
+            constant_delay_sum_ms: 0,
             delay_percentile: if has_send_reports {
                 49
             } else {
@@ -281,6 +304,7 @@ impl Peers {
                 round_trip: (NEVER, 0),
 
                 delay_ms: 0,
+                excess_transit_ms: 0,
             });
         }
         if self.min_offsets_ms.len() <= unit.to_index() {
@@ -296,7 +320,12 @@ impl Peers {
         let delay_ms = offset_ms - *min_offset_ms;
         let min_transit_ms = self.min_transit_ms.get_or_insert(f64::MAX);
         *min_transit_ms = min_transit_ms.min(offset_ms.max(0) as f64);
+        let transit_ms = now_ms - broadcast.time_ms;
+        let excess_transit_ms = (self.transits.entry(unit))
+            .or_insert_with(|| Transit::new(now_ms, transit_ms))
+            .observe_frame(now_ms, transit_ms);
         let peer = self.get_mut(unit).expect("the peer was added above");
+        peer.excess_transit_ms = excess_transit_ms;
         peer.count_frame(sequence);
         peer.count_reports(broadcast.sensor_reports);
         (peer.heard_ms, peer.is_busy) = (now_ms, broadcast.is_busy);
@@ -328,9 +357,13 @@ impl Peers {
         // A replay from afar is late without having waited for the air.
         let has_neighbour = recent.clone().any(|peer| !peer.is_stray());
         let neighbours = recent.filter(|peer| !has_neighbour || !peer.is_stray());
-        let delays = Vec::from_iter(neighbours.map(|peer| peer.delay_ms));
-        self.delay_ms =
-            find_percentile(delays, self.delay_percentile).map_or(0, |ms| ms.min(MAX_DELAY_MS));
+        let find_delay_ms = |get_delay_ms: fn(&Peer) -> Ms| {
+            let delays = Vec::from_iter(neighbours.clone().map(get_delay_ms));
+            find_percentile(delays, self.delay_percentile).map_or(0, |ms| ms.min(MAX_DELAY_MS))
+        };
+        self.delay_ms = find_delay_ms(|peer| peer.delay_ms);
+        self.variable_delay_ms = find_delay_ms(Peer::get_variable_delay_ms);
+        self.constant_delay_sum_ms += self.delay_ms - self.variable_delay_ms;
         let latency_ms = self.estimate_latency_ms();
         if latency_ms > 0 && self.delay_ms > latency_ms + IDLE_DELAY_MS {
             self.queue_until_ms = now_ms + QUEUE_MEMORY_MS;
@@ -379,11 +412,18 @@ impl Peers {
         2 * latency_ms - offsets_ms.min().unwrap_or(0).clamp(0, latency_ms)
     }
 
+    /// Returns the constant part of the value that `take_mean_delay_ms` returns next.
+    pub fn get_mean_constant_delay_ms(&self) -> Ms {
+        self.constant_delay_sum_ms / Ms::from(self.delay_samples.1.max(1))
+    }
+
     /// Returns the mean delay since the last call.
     pub fn take_mean_delay_ms(&mut self) -> f64 {
         let (sum_ms, count) = std::mem::take(&mut self.delay_samples);
+        self.constant_delay_sum_ms = 0;
         if count == 0 {
             self.delay_ms /= 2;
+            self.variable_delay_ms /= 2;
         }
         sum_ms as f64 / f64::from(count.max(1))
     }
@@ -480,6 +520,9 @@ impl Peers {
             } else {
                 0
             };
+            if let Some(transit) = self.transits.get_mut(&peer.unit) {
+                transit.add_drift(1);
+            }
         }
     }
 
