@@ -7,5 +7,5 @@
 - **Failed attempt.** An allowance of 200 ms whenever little airtime was heard. A second model found that it hid real queues: on a radio slower than configured, and in a fleet of several hops, the channel filled and never drained.
   A third found the same with the allowance for jitter, on such a radio with 120 ms of latency: 31 to 43% late. So a delay of 40 ms beyond the allowance now ends it for a minute, which left up to 1.4%, against 0.3% without any.
 - **Cost.** A light fleet yields later to other traffic on its radio. The chain offers 430 kbit/s, as it does without latency.
-- **Open.** Jitter above the latency, and any above 50% load, still counts as a queue. A latency that begins after the start is learned at 0.5 ms a second.
+- **Open.** Jitter above the latency, and any above 50% load, still counts as a queue. A latency that begins after the start is learned at 0.5 ms a second. Small fleets now also have [a least transit time for each sender](constant-delay-throttled-small-fleets.md).
 - **Tests.** `fork_is_marked_on_a_radio_with_latency`, `a_chain_on_a_radio_with_latency_keeps_the_deadline`. The failed attempts have `a_delay_that_some_frames_lack_counts_as_congestion` and `after_a_queue_no_delay_counts_as_latency`.
