@@ -5,12 +5,12 @@
 - **Cause.** A sender's clock offset started at 10 ms and rose by at most 2 ms a second, so the rest of its transit time counted as a queue. The
   [allowance for latency](radio-latency-counted-as-congestion.md) took one least transit time over all senders, which includes the differences of their
   clocks, and was zero outside 15 to 150 ms. The estimate of the radio's queue then dropped most uplinks.
-- **Fix.** In a small fleet under half load, each sender's own least transit time is no queue, whatever its size. It is kept in monotonic time, so a
+- **Fix.** In a small fleet under half load (a roster under 80, or under 20 units heard of a roster of up to 200), each sender's own least transit time is no queue, whatever its size. It is kept in monotonic time, so a
   correction of the node's clock does not change it. An increase of over 40 ms that stays within 25 ms for 2 s and 8 frames becomes the new least time.
   Round trips still use the whole delay. Radios with send reports, and fleets at over half load, are unchanged.
 - **Cost.** A node that first hears a sender during a standing queue takes that wait for latency, until a faster frame arrives.
 - **Open.** An increase of the latency delays updates until it is learned. Four hops of 200 ms at 40% loss take up to 4 s. Large fleets keep the
-  old estimate, because they hear each sender rarely, and a roster of 600 counts as a loaded channel from the start.
+  old estimate, because they hear each sender rarely. Without the limit on the roster, nodes of `ip-power-on-600` that heard few units took its queue for latency.
 - **Tests.** `units_with_different_receiver_delays_on_a_radio_with_latency_keep_the_deadline`, `one_hop_with_a_long_latency_keeps_the_deadline`,
   `a_fleet_recovers_from_a_latency_increase`, `six_units_of_a_roster_of_100_with_a_long_latency_keep_the_deadline`.
 

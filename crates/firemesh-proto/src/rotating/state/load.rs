@@ -23,6 +23,8 @@ const INITIAL_PLAN_SIZE: f64 = 10.0;
 const MIN_UNIT_FACTOR: f64 = 4.0;
 /// Each congested round doubles that factor, and each other round multiplies it by this.
 const UNIT_FACTOR_DECAY: f64 = 0.97;
+/// A larger roster can fill the channel so that a node hears only few of its units.
+const MAX_SMALL_ROSTER_COUNT: usize = 200;
 
 pub struct Load {
     radio: RadioProfile,
@@ -115,8 +117,9 @@ impl Load {
         heard_count: usize,
         is_picture_fresh: bool,
     ) -> usize {
-        self.is_fleet_small =
-            (MIN_UNIT_FACTOR * heard_count as f64).min(roster_count as f64) < MIN_PHASED_UNIT_COUNT;
+        self.is_fleet_small = roster_count <= MAX_SMALL_ROSTER_COUNT
+            && (MIN_UNIT_FACTOR * heard_count as f64).min(roster_count as f64)
+                < MIN_PHASED_UNIT_COUNT;
         let start_ms = if heard_count <= 1 { now_ms } else { joined_ms };
         self.full_roster_until_ms = self.full_roster_until_ms.max(start_ms + JOIN_MS);
         let growth = match self.get_peak_congestion() > DISTURBED_CONGESTION && !is_picture_fresh {
