@@ -229,13 +229,16 @@ fn first_fix_of_a_2_s_receiver_lasts_until_its_second() {
 #[test]
 #[should_panic(expected = "1 states")]
 fn two_adjacent_late_sources_lower_no_age() {
-    let mut mesh = Mesh::new(&[UnitKind::Crew; 5], 500);
-    mesh.is_chain = true;
-    (mesh.nodes[..2].iter_mut()).for_each(|node| node.receiver_delay_ms = 900);
-    mesh.start_nodes();
-    mesh.run_for(20);
-    mesh.assert_age_is_true(2, 3, 50);
-    mesh.assert_age_is_true(1, 3, 200);
+    // With one of the delays, the order of the first frames can happen to correct node 1.
+    for delay_ms in [900, 700, 1100] {
+        let mut mesh = Mesh::new(&[UnitKind::Crew; 5], 500);
+        mesh.is_chain = true;
+        (mesh.nodes[..2].iter_mut()).for_each(|node| node.receiver_delay_ms = delay_ms);
+        mesh.start_nodes();
+        mesh.run_for(20);
+        mesh.assert_age_is_true(2, 3, 50);
+        mesh.assert_age_is_true(1, 3, 200);
+    }
 }
 
 /// After a pause of 40 s, the node reads the frames of its first seconds from its socket's buffer.
