@@ -36,6 +36,16 @@ impl BundleEvidence {
         self.encoded.clone()
     }
 
+    /// As `encode`, with zeros for the padding bits of each bundle, which a sender can choose.
+    pub fn encode_without_padding(&self) -> Vec<u8> {
+        let (_, key, mut encoded): (u8, KeyId, Vec<Vec<u8>>) =
+            deserialize(FORMAT_NAME, &self.encoded).expect("`decode` has read these bytes");
+        for (bytes, bundle) in encoded.iter_mut().zip(&self.bundles) {
+            clear_padding(bytes, bundle);
+        }
+        serialize(&(VERSION, key, encoded))
+    }
+
     pub fn decode(bytes: &[u8], resolve: impl Resolve) -> Result<Self, ProofError> {
         let corrupt = DecodeError::Corrupt(FORMAT_NAME);
         let (_, key, encoded): (u8, KeyId, Vec<Vec<u8>>) = deserialize(FORMAT_NAME, bytes)?;
@@ -58,6 +68,20 @@ impl BundleEvidence {
             bundles,
             encoded: bytes.to_vec(),
         })
+    }
+}
+
+/// `bytes` encode `bundle`. The padding is the low bits before the seal that do not change it.
+fn clear_padding(bytes: &mut [u8], bundle: &Bundle) {
+    let index = bytes.len() - bundle.seal().as_bytes().len() - 1;
+    let resolve = |key| Some(bundle.find_run(key)?.certificate.clone());
+    for width in 1..u8::BITS {
+        let previous = bytes[index];
+        bytes[index] &= u8::MAX << width;
+        if decode_bundle(bytes, resolve).ok().as_ref() != Some(bundle) {
+            bytes[index] = previous;
+            return;
+        }
     }
 }
 

@@ -119,7 +119,9 @@ impl Proof {
             Evidence::Excerpts(excerpts) => {
                 EXCERPT_FORMAT.encode(&(context, ProofData::new(excerpts)))
             }
-            Evidence::Bundles(evidence) => FORMAT.encode(&(context, evidence.encode())),
+            Evidence::Bundles(evidence) => {
+                FORMAT.encode(&(context, evidence.encode_without_padding()))
+            }
         }
     }
 
@@ -149,7 +151,12 @@ impl Proof {
         }
         let evidence = Evidence::decode(&encoded, |key| certificates.get(&key).cloned())?;
         // With one seal in each check, no weight has to be secret.
-        UnverifiedProof::new(evidence, schemes)?.verify_in_batches(1, &[0; 32])
+        let proof = UnverifiedProof::new(evidence, schemes)?.verify_in_batches(1, &[0; 32])?;
+        // No signature covers padding, the width of an integer or an unused certificate.
+        if proof.export() != bytes {
+            return Err(DecodeError::Corrupt(FORMAT.name).into());
+        }
+        Ok(proof)
     }
 }
 

@@ -159,3 +159,42 @@ fn a_proof_is_sent_and_exported_as_it_was_received() {
     let exported = Proof::verify_exported(&proof.export(), &authority_key, &[Scheme::Aggregate]);
     assert_eq!(exported.unwrap().encode(), bytes);
 }
+
+/// Returns whether `file` verifies after its checksum is recomputed.
+fn verify_altered_file(fleet: &Fleet, mut file: Vec<u8>) -> bool {
+    let (body, checksum) = file.split_last_chunk_mut::<8>().unwrap();
+    checksum.copy_from_slice(&blake3::hash(body).as_bytes()[..8]);
+    let authority_key = fleet.units[0].incident.authority_public_key;
+    Proof::verify_exported(&file, &authority_key, &[Scheme::Aggregate]).is_ok()
+}
+
+#[test]
+fn exported_proof_with_a_flipped_bit_and_a_correct_checksum_is_refused() {
+    let fleet = Fleet::new(1);
+    let [first, second] = [1, 2].map(|latitude| sign_pair(&fleet, SLOT, latitude, None));
+    let file = verify_proof(&fleet, &[&first, &second]).unwrap().export();
+    assert!(verify_altered_file(&fleet, file.clone()));
+    let accepted_bits = Vec::from_iter((0..8 * (file.len() - 8)).filter(|bit| {
+        let mut altered = file.clone();
+        altered[bit / 8] ^= 1 << (bit % 8);
+        verify_altered_file(&fleet, altered)
+    }));
+    assert_eq!(accepted_bits, [0; 0], "of {} bytes", file.len());
+}
+
+/// No signature covers the padding, so a rogue must not be able to make its proof unexportable.
+#[test]
+fn proof_that_arrived_with_padding_bits_set_is_exported_without_them() {
+    let fleet = Fleet::new(1);
+    let [first, second] = [1, 2].map(|latitude| sign_pair(&fleet, SLOT, latitude, None));
+    let mut padded = encode_bundle(&first);
+    let index = padded.len() - first.seal().as_bytes().len() - 1;
+    padded[index] |= 1;
+    assert_ne!(padded, encode_bundle(&first));
+    let key = fleet.units[0].certificate.key;
+    let bytes = encode_bundle_proof(key, &[&padded, &encode_bundle(&second)]);
+    let proof = Proof::decode(&bytes, Scheme::Aggregate, |key| fleet.resolve(key));
+    let file = proof.unwrap().verify(&[1; 32]).unwrap().export();
+    let expected = verify_proof(&fleet, &[&first, &second]).unwrap().export();
+    assert_eq!(file, expected);
+}
