@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use firemesh_proto::{Boot, Input, Protocol, StateFile};
+use firemesh_types::UnitId;
 use signal_hook::iterator::Signals;
 
 use crate::airtime::AirtimeMeter;
@@ -75,8 +76,15 @@ impl Daemon {
             },
             move |command| command_sender.send_command(command),
         );
+        let retired_units = state.load_retired_units(&roster)?;
         let archive = state.directory.open_archive(config.history);
-        let api_server = start_services(config, &handle, archive, radio.get_interface())?;
+        let api_server = start_services(
+            config,
+            &handle,
+            archive,
+            radio.get_interface(),
+            retired_units,
+        )?;
         radio.report_ready(api_server.get_address());
 
         let mut seed = [0; 32];
@@ -168,8 +176,10 @@ fn start_services(
     handle: &NodeHandle,
     archive: Arc<Archive>,
     radio_interface: Option<&str>,
+    retired_units: Vec<UnitId>,
 ) -> anyhow::Result<api::Server> {
     let alerts = AlertEvaluator::new(config.api.alerts, handle.clone())?;
+    alerts.set_retired_units(retired_units);
     start_alert_log(&alerts, Arc::clone(&archive))?;
     let source = position::start_source(config.position.as_ref(), handle, archive.get_directory())?;
     output::start_outputs(&config.output, handle, &alerts, source, radio_interface)?;

@@ -24,12 +24,12 @@ use firemesh_proto::common::budget::Budget;
 use firemesh_proto::common::directory::Directory;
 use firemesh_proto::{Output, StateFile, StoredState};
 
-pub(crate) const FILE_VERSION: u8 = 1;
+pub const FILE_VERSION: u8 = 1;
 /// Set in the version of a file whose seals are not aggregates, which no other scheme can parse.
 const ED25519_VERSION_FLAG: u8 = 0x80;
-const RETENTION_MS: u64 = 31 * 60 * 1000;
+pub const RETENTION_MS: u64 = 31 * 60 * 1000;
 const SEGMENT_MS: u64 = 10_000;
-const MIN_SEGMENT_COUNT: usize = (RETENTION_MS / SEGMENT_MS) as usize;
+pub const MIN_SEGMENT_COUNT: usize = (RETENTION_MS / SEGMENT_MS) as usize;
 const APPEND_INTERVAL: Duration = ms(2000);
 /// A bundle is written within this time of its slot.
 const ARRIVAL_MS: u64 = 4000;

@@ -44,6 +44,5 @@ mod test_node;
 mod tip_sweep;
 mod unshared;
 
-pub(crate) use history::FILE_VERSION;
-pub use history::decode_segment;
+pub use history::{FILE_VERSION, MIN_SEGMENT_COUNT, RETENTION_MS, decode_segment};
 pub use node::AggregateNode;

@@ -8,7 +8,7 @@ use super::IncompleteReason;
 /// The node has contact while some other unit's newest update is at most this old.
 const CONTACT_TIMEOUT_MS: u64 = 5000;
 /// The mesh spreads a silent unit's last update within this time.
-const CATCH_UP_MS: u64 = 10_000;
+pub(super) const CATCH_UP_MS: u64 = 10_000;
 /// A new perimeter usually follows its announcement within this time.
 const PERIMETER_TRANSFER_MS: u64 = 3000;
 

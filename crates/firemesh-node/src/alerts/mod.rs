@@ -1,6 +1,7 @@
 //! Evaluates the alerts once a second and at each request, and publishes their transitions.
 
 mod coverage;
+mod lost_positions;
 mod perimeter;
 mod report;
 mod text;
@@ -16,9 +17,10 @@ use firemesh_alerts::{
     AlertConfig, AlertMonitor, BurnedGround, MonitoredUnit, PassTime, Transition,
 };
 use firemesh_interop::time::try_format_time;
-use firemesh_types::{Trust, UnixMs};
+use firemesh_types::{Trust, UnitId, UnixMs};
 
 use self::coverage::{Coverage, PerimeterVersions};
+use self::lost_positions::LostPositions;
 use self::perimeter::PerimeterCache;
 pub use self::perimeter::{LoadedPerimeter, PerimeterSummary};
 pub use self::report::*;
@@ -42,6 +44,7 @@ pub struct AlertEvaluator {
 struct EvaluatorState {
     monitor: AlertMonitor,
     coverage: Coverage,
+    lost_positions: LostPositions,
     perimeter_cache: PerimeterCache,
     subscribers: Vec<Subscriber>,
     log_directory: Option<PathBuf>,
@@ -56,6 +59,7 @@ impl AlertEvaluator {
         let state = EvaluatorState {
             monitor: AlertMonitor::new(config, slot_ms),
             coverage: Coverage::new(own_unit, slot_ms),
+            lost_positions: LostPositions::default(),
             perimeter_cache: PerimeterCache::default(),
             subscribers: Vec::new(),
             log_directory: None,
@@ -80,6 +84,11 @@ impl AlertEvaluator {
 
     pub(crate) fn set_log_directory(&self, directory: &Path) {
         self.lock_state().log_directory = Some(directory.to_owned());
+    }
+
+    /// Each of `units` is overdue while it has no entry.
+    pub(crate) fn set_retired_units(&self, units: Vec<UnitId>) {
+        self.lock_state().lost_positions.units = units;
     }
 
     /// Returns where the transitions are logged, if they are.
@@ -157,11 +166,17 @@ impl EvaluatorState {
             let now = read_monotonic_clock();
             let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
             self.monitor.set_unsigned_fix(unsigned_fix);
-            (self.monitor).set_no_time_ages(state.status.no_time_ages_ms.clone());
-            PassTime {
+            let time = PassTime {
                 monotonic_ms: now.micros / 1000,
                 gnss_ms: state.get_gnss_time_ms(now),
-            }
+            };
+            let mut ages_ms = state.status.no_time_ages_ms.clone();
+            ages_ms.extend(
+                self.lost_positions
+                    .list_ages_ms(time, state.status.has_withheld_position),
+            );
+            self.monitor.set_no_time_ages(ages_ms);
+            time
         });
         let loaded = self.perimeter_cache.get_perimeter().unwrap_or_default();
         let perimeter = PerimeterVersions {

@@ -24,7 +24,7 @@ use crate::warning::print_warning;
 
 /// Every state file but the counter, which has a thread of its own.
 pub struct StateDirectory {
-    disk: Arc<Disk>,
+    pub(super) disk: Arc<Disk>,
     archive: Option<Arc<Archive>>,
     appended_files: BTreeSet<StateFile>,
     /// Of the records or the heads at the start, whichever is longer.

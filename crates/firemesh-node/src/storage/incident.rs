@@ -13,6 +13,7 @@ use super::archive::PREFIX as ARCHIVE_PREFIX;
 use super::directory::{HISTORY_PREFIX, format_file_name};
 use super::disk::{Disk, ignore_not_found, list_files};
 use super::reserve::release_reserve;
+use super::retired_units::RETIRED_UNITS_FILE_NAME;
 use crate::history::HistoryReader;
 use crate::warning::print_warning;
 
@@ -103,6 +104,7 @@ fn is_incident_file(name: &str) -> bool {
         StateFile::Picture,
     ];
     files.into_iter().any(|file| format_file_name(file) == name)
+        || name == RETIRED_UNITS_FILE_NAME
         || [HISTORY_PREFIX, ARCHIVE_PREFIX]
             .iter()
             .any(|prefix| name.starts_with(prefix))

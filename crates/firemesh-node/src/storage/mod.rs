@@ -8,6 +8,7 @@ mod incident;
 mod picture;
 mod queue;
 mod reserve;
+mod retired_units;
 
 pub(crate) use archive::list_archive_files;
 pub use archive::{Archive, HistoryConfig};

@@ -6,11 +6,14 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
+use firemesh_node::alerts::AlertKind;
 use firemesh_node::api::Condition;
 use serde_json::json;
 
-use crate::fleet::{Fleet, STARTUP_TIMEOUT, wait_until};
+use crate::alerts::get_report;
+use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
 use crate::receiver::Receiver;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/937a18a");
@@ -86,5 +89,38 @@ fn authority_keeps_its_units_verifies_the_proof_and_issues_a_hop_key_to_an_old_i
     alpha.submit_records(&fleet.get_path("change/records.bin"));
     wait_until("the new hop key is in use", STARTUP_TIMEOUT, || {
         (alpha.get_mesh_status("hop_key_epoch") == 2).then_some(())
+    });
+}
+
+fn has_overdue_alert(node: &Node, callsign: &str) -> bool {
+    let mut alerts = get_report(node).alerts.into_iter().flatten();
+    alerts.any(|alert| alert.kind == AlertKind::Overdue && alert.callsigns == [callsign])
+}
+
+#[test]
+fn retired_unit_whose_position_may_have_expired_is_overdue_also_after_a_restart() {
+    let fleet = create_workspace();
+    // A full history of version 1, without a bundle of Delta.
+    let paths = (0..186).map(|slot| fleet.get_path(&format!("old/unit/state/history-{slot}")));
+    paths.clone().for_each(|path| fs::write(path, [1]).unwrap());
+    let receiver = Receiver::start_stationary(4.0);
+    for _ in 0..2 {
+        let alpha = fleet.start_node("old/unit", &receiver);
+        wait_until("Delta is overdue", STARTUP_TIMEOUT, || {
+            has_overdue_alert(&alpha, "Delta").then_some(())
+        });
+        drop(alpha);
+        paths.clone().for_each(|path| _ = fs::remove_file(path));
+    }
+}
+
+#[test]
+fn retired_unit_that_a_complete_history_lacks_is_not_overdue() {
+    let fleet = create_workspace();
+    let receiver = Receiver::start_stationary(4.0);
+    let alpha = fleet.start_node("old/unit", &receiver);
+    alpha.wait_until_live("Alpha");
+    check_repeatedly(Duration::from_secs(14), || {
+        assert!(!has_overdue_alert(&alpha, "Delta"));
     });
 }
