@@ -1,9 +1,10 @@
 //! Connected nodes end with the same records and last positions.
 
 use firemesh_log::{Authority, Record};
-use firemesh_types::{FeedEvent, PictureEntry, Trust, UnitId};
+use firemesh_types::{FeedEvent, PictureEntry, Trust, UnitId, UnitKind};
 
 use crate::mesh::{Mesh, Node};
+use crate::radio::RadioKind;
 
 fn has_replaced_key(node: &Node, index: usize) -> bool {
     node.has_event(
@@ -295,4 +296,33 @@ fn check_connection_with_conflicting_ids(id_count: usize) {
     mesh.submit_records(0, &[record]);
     let has_perimeter = |node: &Node| node.get_perimeter_version() == Some(1);
     assert!(mesh.run_until(20, |nodes| nodes[..6].iter().all(has_perimeter)));
+}
+
+/// Known issue "A silent unit while others come and go".
+#[test]
+#[should_panic(expected = "the last position is late")]
+fn restarted_node_shows_a_silent_unit_in_time_while_others_return() {
+    for seed in 8..32 {
+        let mut mesh = Mesh::start_units(&[UnitKind::Crew; 8], RadioKind::Udp, seed);
+        mesh.frame_loss = 0.4;
+        mesh.run_for(5);
+        mesh.kill_node(0);
+        mesh.run_for(7);
+        mesh.kill_node(1);
+        mesh.start_node(0);
+        // The deadline of 10 s counts from 3 s after the start.
+        for second in 0..13 {
+            for index in 4..8 {
+                let is_in_range = (second + 2 * index) % 8 >= 6;
+                mesh.nodes[usize::from(index)].partition = if is_in_range { 0 } else { index };
+            }
+            mesh.run_for(1);
+        }
+        let get_slot = |index: usize| mesh.nodes[index].get_entry(1).map(|entry| entry.sequence);
+        assert_eq!(
+            get_slot(0),
+            get_slot(2),
+            "the last position is late: seed {seed}"
+        );
+    }
 }

@@ -2,6 +2,7 @@
 //! node rejoins.
 
 mod blocked_links;
+mod bursts;
 mod convergence;
 mod durability;
 mod forks;

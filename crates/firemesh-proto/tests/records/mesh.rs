@@ -56,6 +56,8 @@ pub struct Node {
     pub roster: Arc<Roster>,
     /// Only the nodes of one partition hear each other.
     pub partition: u8,
+    /// While true, the node receives no frame, and still sends.
+    pub is_jammed: bool,
     pub wall_clock_error_ms: i64,
     pub has_gnss: bool,
     /// Without it, the receiver reports only the time.
@@ -136,6 +138,7 @@ impl Mesh {
                 identity: Arc::new(identity),
                 roster: roster.clone(),
                 partition: 0,
+                is_jammed: false,
                 wall_clock_error_ms: 0,
                 has_gnss: true,
                 has_fix: true,
@@ -299,7 +302,7 @@ impl Mesh {
             let is_in_range = node.partition == sender.partition
                 || self.links.contains(&pair)
                 || self.one_way_partitions == Some([sender.partition, node.partition]);
-            if index == sender_index || !is_in_range || node.protocol.is_none() {
+            if index == sender_index || !is_in_range || node.is_jammed || node.protocol.is_none() {
                 continue;
             }
             for copy_delay_ms in std::iter::once(0).chain(self.copy_delay_ms) {

@@ -4,6 +4,7 @@ mod corrections;
 mod delays;
 mod future_fixes;
 mod jumps;
+mod leads;
 mod listeners;
 mod mesh;
 mod outvoted;
