@@ -1,7 +1,7 @@
 # A prompt unit is not shown by late ones that have set their system clocks
 
 Open. Found with real processes by a model tester. Four crews' receivers reported 700 ms after each epoch, and their system clocks were behind by as much. A fifth unit with a
-prompt source was `not_heard` at all four for 55 s. It takes a delay of about 1.4 slots.
+prompt source was `not_heard` at all four for 55 s. Five later runs at 700 ms and one at 800 ms were on time, and runs at 1 s, and at 450 ms with slots of 200 ms, were not.
 
 **Cause.** A node [holds an early run](source-delay-sets-the-clock-back.md) only if its system clock differs from its time by over 100 ms (`NodeClock::may_be_late`). Otherwise it drops a run that is over a slot ahead.
 
