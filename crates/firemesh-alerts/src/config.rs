@@ -25,7 +25,7 @@ pub struct AlertConfig {
 #[derive(Debug, PartialEq, thiserror::Error)]
 #[error("{name} is {value}; expected a number from {minimum} to {MAX_THRESHOLD}")]
 pub struct ThresholdError {
-    name: &'static str,
+    pub name: &'static str,
     value: f64,
     minimum: f64,
 }

@@ -2,15 +2,45 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow};
 use firemesh_alternatives::ProtocolKind;
 use serde::Deserialize;
+use toml::de::{DeTable, DeValue};
 
 use crate::api::ApiConfig;
 use crate::output::OutputConfig;
 use crate::position::PositionConfig;
 use crate::radio::RadioConfig;
 use crate::storage::HistoryConfig;
+
+/// A value that has the right type, and that no node starts with.
+#[derive(Debug)]
+pub(crate) struct SettingError {
+    /// As in `api.alerts.crew_overdue_s`.
+    pub key_path: String,
+    pub message: String,
+}
+
+impl std::fmt::Display for SettingError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for SettingError {}
+
+/// Returns a `SettingError` for `$key_path` unless `$condition` holds.
+macro_rules! ensure_setting {
+    ($key_path:literal, $condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::config::SettingError {
+                key_path: $key_path.into(),
+                message: format!($($message)+),
+            });
+        }
+    };
+}
+pub(crate) use ensure_setting;
 
 /// Relative paths in the file are relative to its directory.
 #[derive(Debug, Deserialize)]
@@ -40,19 +70,29 @@ impl NodeConfig {
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
         let mut config: Self = toml::from_str(&text).with_context(|| path.display().to_string())?;
-        ensure!(
-            config.protocol == ProtocolKind::default()
-                || matches!(config.radio, RadioConfig::StandIn(_)),
-            "{}: protocol \"{}\" is only for `sim` and `run`, because it has known faults; remove the key `protocol`",
-            path.display(),
-            config.protocol
-        );
+        config.validate().map_err(|error| {
+            let line = find_line_number(&text, &error.key_path);
+            anyhow!("{}, line {line}: {error}", path.display())
+        })?;
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
     }
 
-    /// Checks the ranges of the radio's and the API's values, as a node does at its start.
-    pub fn validate(&self) -> anyhow::Result<()> {
+    /// Checks all that does not depend on the device.
+    fn validate(&self) -> Result<(), SettingError> {
+        ensure_setting!(
+            "protocol",
+            self.protocol == ProtocolKind::default()
+                || matches!(self.radio, RadioConfig::StandIn(_)),
+            "protocol \"{}\" is only for `sim` and `run`, because it has known faults; remove the key `protocol`",
+            self.protocol
+        );
+        if let Some(cot) = &self.output.cot {
+            cot.validate()?;
+        }
+        if let Some(traffic) = &self.output.mavlink {
+            traffic.validate()?;
+        }
         if let RadioConfig::Udp(radio) = &self.radio {
             radio.validate()?;
         }
@@ -69,6 +109,22 @@ impl NodeConfig {
             position.resolve_paths(base_directory);
         }
     }
+}
+
+/// Returns the line of the deepest value on `key_path` that `text` has.
+fn find_line_number(text: &str, key_path: &str) -> usize {
+    let root = DeTable::parse(text).map(|table| DeValue::Table(table.into_inner()));
+    let values = key_path.split('.').scan(root.as_ref().ok(), |table, key| {
+        let value = (*table)?.get(key)?;
+        *table = Some(value.get_ref());
+        Some(value)
+    });
+    let offset = values.last().map_or(0, |value| value.span().start);
+    1 + text
+        .bytes()
+        .take(offset)
+        .filter(|byte| *byte == b'\n')
+        .count()
 }
 
 fn get_default_identity_file() -> PathBuf {

@@ -157,6 +157,27 @@ fn configuration_with_a_value_out_of_range_is_not_issued() {
 }
 
 #[test]
+fn value_that_no_node_starts_with_is_refused_with_its_line() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "A,crew\n");
+    for lines in [
+        "\n\nbitrate_bps = 2500",
+        "[api]\n\nlisten = '192.0.2.1:7600'",
+        "[api]\n\nalerts.separation.vertical_m = 0",
+        "\n\n[output.cot]",
+        "[output.cot]\n\nudp_destination = '239.2.3.1:6969'",
+        "[output.cot]\ntcp_listen = '127.0.0.1:0'\ninterval_ms = 1",
+        "[output.mavlink]\nlink = 'udpin:127.0.0.1:0'\nvehicle_count = 0",
+    ] {
+        workspace.write_file("bad.toml", format!("[radio.udp]\n{lines}\n"));
+        for command in ["authority enroll ca units.csv", "node"] {
+            let text = workspace.run_command(2, &format!("{command} --config bad.toml"));
+            assert!(text.contains("bad.toml, line 4: "), "{lines}: {text}");
+        }
+    }
+}
+
+#[test]
 fn rotation_cannot_be_scheduled_behind_a_pending_one() {
     let workspace = Workspace::with_authority();
     workspace.write_file("units.csv", "A,crew\nB,crew\n");

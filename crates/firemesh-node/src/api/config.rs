@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use firemesh_alerts::AlertConfig;
 use serde::{Deserialize, Serialize};
 
+use crate::config::{SettingError, ensure_setting};
+
 pub const DEFAULT_LISTEN_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7600);
 
@@ -45,12 +47,22 @@ impl Default for ApiConfig {
 }
 
 impl ApiConfig {
-    pub(crate) fn validate(&self) -> anyhow::Result<()> {
-        anyhow::ensure!(
+    pub(crate) fn validate(&self) -> Result<(), SettingError> {
+        ensure_setting!(
+            "api.listen",
+            self.token_file.is_some() || self.listen.ip().is_loopback(),
+            "api.listen = \"{}\" is not a loopback address, so api.token_file is required",
+            self.listen
+        );
+        ensure_setting!(
+            "api.stale_after_ms",
             self.stale_after_ms > 0,
             "api.stale_after_ms must be positive"
         );
-        (self.alerts.validate()).map_err(|error| anyhow::anyhow!("api.alerts.{error}"))
+        (self.alerts.validate()).map_err(|error| SettingError {
+            key_path: format!("api.alerts.{}", error.name),
+            message: format!("api.alerts.{error}"),
+        })
     }
 
     /// Makes each relative path relative to `base_directory`.

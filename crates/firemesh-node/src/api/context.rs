@@ -3,7 +3,6 @@
 use std::sync::mpsc::{self, SyncSender, TryRecvError};
 use std::time::Duration;
 
-use anyhow::ensure;
 use axum::http::StatusCode;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -41,11 +40,6 @@ impl Context {
             .as_deref()
             .map(read_token_file)
             .transpose()?;
-        ensure!(
-            token.is_some() || config.listen.ip().is_loopback(),
-            "api.listen = \"{}\" is not a loopback address, so api.token_file is required",
-            config.listen
-        );
         config.validate()?;
         Ok(Self {
             node,

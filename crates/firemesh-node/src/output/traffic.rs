@@ -4,7 +4,6 @@ use std::num::NonZeroU8;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::ensure;
 use firemesh_alerts::{AgedFix, Separation, compute_closest_approach};
 use firemesh_interop::geoid::Geoid;
 use firemesh_interop::mavlink::{make_adsb_vehicle, make_traffic_warning};
@@ -13,6 +12,7 @@ use serde::Deserialize;
 
 use super::{Track, copy_tracks};
 use crate::clock::read_monotonic_clock;
+use crate::config::{SettingError, ensure_setting};
 use crate::handle::NodeHandle;
 use crate::link::LinkAddress;
 use crate::position::{
@@ -44,6 +44,26 @@ pub struct TrafficConfig {
     pub vehicle_count: u8,
 }
 
+impl TrafficConfig {
+    pub(crate) fn validate(&self) -> Result<(), SettingError> {
+        let vehicle_count = self.vehicle_count;
+        ensure_setting!(
+            "output.mavlink.vehicle_count",
+            (1..=MAX_VEHICLE_COUNT).contains(&vehicle_count),
+            "vehicle_count is {vehicle_count}; expected 1 to {MAX_VEHICLE_COUNT}"
+        );
+        if let LinkAddress::Serial { baud_rate, .. } = self.link {
+            let max_vehicle_count = baud_rate / BAUD_PER_VEHICLE;
+            ensure_setting!(
+                "output.mavlink.vehicle_count",
+                u32::from(vehicle_count) <= max_vehicle_count,
+                "vehicle_count is {vehicle_count}; {baud_rate} baud carries at most {max_vehicle_count}"
+            );
+        }
+        Ok(())
+    }
+}
+
 /// PX4 tracks 10 conflicts and ignores any more.
 fn get_default_vehicle_count() -> u8 {
     10
@@ -55,18 +75,8 @@ pub(super) fn start_output(
     separation: Separation,
     source: PositionSource,
 ) -> anyhow::Result<()> {
+    config.validate()?;
     let vehicle_count = config.vehicle_count;
-    ensure!(
-        (1..=MAX_VEHICLE_COUNT).contains(&vehicle_count),
-        "vehicle_count is {vehicle_count}; expected 1 to {MAX_VEHICLE_COUNT}"
-    );
-    if let LinkAddress::Serial { baud_rate, .. } = config.link {
-        let max_vehicle_count = baud_rate / BAUD_PER_VEHICLE;
-        ensure!(
-            u32::from(vehicle_count) <= max_vehicle_count,
-            "vehicle_count is {vehicle_count}; {baud_rate} baud carries at most {max_vehicle_count}"
-        );
-    }
     let autopilot = match source.autopilot {
         Some(autopilot) if autopilot.link.address == config.link => autopilot,
         _ => Autopilot::start(

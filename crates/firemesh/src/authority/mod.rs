@@ -281,7 +281,7 @@ fn find_units(authority: &Authority, callsigns: &[String]) -> anyhow::Result<Vec
 
 fn read_node_config(path: Option<PathBuf>) -> anyhow::Result<Option<String>> {
     let read_config = |path: PathBuf| {
-        (NodeConfig::load(&path)?.validate()).with_context(|| path.display().to_string())?;
+        NodeConfig::load(&path)?;
         Ok(std::fs::read_to_string(path)?)
     };
     path.map(read_config).transpose()

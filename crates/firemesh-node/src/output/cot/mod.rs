@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use firemesh_interop::cot::{CotStyle, PingCounter, encode_pong};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
@@ -26,6 +26,7 @@ use self::source::EventSource;
 use super::copy_tracks;
 use crate::alerts::{AlertEvaluator, AlertKind};
 use crate::clock::read_wall_clock_ms;
+use crate::config::{SettingError, ensure_setting};
 use crate::handle::NodeHandle;
 use crate::tcp_listener::bind_tcp_listener;
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
@@ -74,22 +75,39 @@ impl Default for CotConfig {
     }
 }
 
+impl CotConfig {
+    pub(crate) fn validate(&self) -> Result<(), SettingError> {
+        ensure_setting!(
+            "output.cot",
+            self.tcp_listen.is_some() || self.udp_destination.is_some(),
+            "expected tcp_listen or udp_destination"
+        );
+        let max_interval_ms = u32::from(self.style.stale_after_s) * 500;
+        ensure_setting!(
+            "output.cot.interval_ms",
+            (200..=max_interval_ms).contains(&self.interval_ms),
+            "interval_ms is {}; expected at least 200 and at most half of style.stale_after_s",
+            self.interval_ms
+        );
+        if let Some(destination) = self.udp_destination {
+            let is_unicast = !destination.ip().is_multicast() && !destination.ip().is_broadcast();
+            ensure_setting!(
+                "output.cot.udp_destination",
+                is_unicast || self.udp_interface.is_some(),
+                "udp_destination {destination} needs udp_interface, to keep CoT off the radio"
+            );
+        }
+        Ok(())
+    }
+}
+
 pub(super) fn start_output(
     config: &CotConfig,
     handle: &NodeHandle,
     alerts: &AlertEvaluator,
     radio_interface: Option<&str>,
 ) -> anyhow::Result<()> {
-    ensure!(
-        config.tcp_listen.is_some() || config.udp_destination.is_some(),
-        "expected tcp_listen or udp_destination"
-    );
-    let max_interval_ms = u32::from(config.style.stale_after_s) * 500;
-    ensure!(
-        (200..=max_interval_ms).contains(&config.interval_ms),
-        "interval_ms is {}; expected at least 200 and at most half of style.stale_after_s",
-        config.interval_ms
-    );
+    config.validate()?;
     let batch_count = MIN_BATCH_COUNT.max(config.interval_ms.div_ceil(MAX_BATCH_INTERVAL_MS));
     let events = EventSource {
         handle: handle.clone(),
@@ -101,11 +119,6 @@ pub(super) fn start_output(
         batch_count: batch_count as usize,
     };
     if let Some(destination) = config.udp_destination {
-        let is_unicast = !destination.ip().is_multicast() && !destination.ip().is_broadcast();
-        ensure!(
-            is_unicast || config.udp_interface.is_some(),
-            "udp_destination {destination} needs udp_interface, to keep CoT off the radio"
-        );
         let interface = config.udp_interface.clone();
         let avoided_interface = radio_interface
             .filter(|_| interface.is_none())

@@ -10,7 +10,7 @@ use std::num::{NonZeroU8, NonZeroU32};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use firemesh_types::{FrameType, HopKey, Monotonic, RadioProfile};
 use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
@@ -19,6 +19,7 @@ use socket2::{InterfaceIndexOrAddress, Socket};
 use super::pacer::Pacer;
 use super::{BroadcastRepeater, FlushOutcome, Radio, RadioEvent};
 use crate::clock::read_monotonic_clock;
+use crate::config::{SettingError, ensure_setting};
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
 use crate::warning::ThrottledWarning;
 use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher, REPORT_BYTES};
@@ -104,18 +105,21 @@ pub struct UdpRadio {
 }
 
 impl UdpConfig {
-    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+    pub(crate) fn validate(&self) -> Result<(), SettingError> {
         let destination_count = self.destinations.len();
-        ensure!(
+        ensure_setting!(
+            "radio.udp.destinations",
             (1..=MAX_DESTINATION_COUNT).contains(&destination_count),
             "[radio.udp] has {destination_count} destinations; expected 1 to {MAX_DESTINATION_COUNT}"
         );
-        ensure!(
+        ensure_setting!(
+            "radio.udp.bitrate_bps",
             self.bitrate_bps >= MIN_BITRATE_BPS,
             "[radio.udp] bitrate_bps is {}; expected at least {MIN_BITRATE_BPS}",
             self.bitrate_bps
         );
-        ensure!(
+        ensure_setting!(
+            "radio.udp.link_overhead_bytes",
             self.link_overhead_bytes <= MAX_LINK_OVERHEAD_BYTES,
             "[radio.udp] link_overhead_bytes is {}; expected at most {MAX_LINK_OVERHEAD_BYTES}",
             self.link_overhead_bytes
