@@ -210,16 +210,43 @@ impl Authority {
             .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch < first_epoch));
     }
 
-    /// Returns the chunks of the hop keys that no later one replaces before their time.
-    pub fn list_hop_key_records(&self) -> Vec<Record> {
+    /// Returns the chunks of the hop keys that were issued with the revocations of the keys that
+    /// `identities` replace, unless a later one supersedes them. A later hop key may exclude units
+    /// whose records were never submitted.
+    pub fn list_hop_key_records(&self, identities: &[Identity]) -> Vec<Record> {
         let is_superseded = |chunk: &HopKeyChunk| {
             (self.previous_hop_keys.iter().chain([&self.hop_key]))
                 .any(|key| key.epoch > chunk.epoch && key.activation_ms <= chunk.activation_ms)
         };
+        let epochs: BTreeSet<u32> = (identities.iter())
+            .filter_map(|identity| {
+                let key = identity.certificate.key;
+                let epoch = key.epoch.checked_sub(1)?;
+                self.find_revocation_epoch(KeyId { epoch, ..key })
+            })
+            .collect();
         (self.records.iter())
-            .filter(|record| matches!(record, Record::HopKey(chunk) if !is_superseded(chunk)))
+            .filter(|record| {
+                matches!(record, Record::HopKey(chunk)
+                    if epochs.contains(&chunk.epoch) && !is_superseded(chunk))
+            })
             .cloned()
             .collect()
+    }
+
+    /// Returns the epoch of the hop key that was issued with the revocation of `key`. Only the order
+    /// of the records shows it, so it is unknown once the preceding hop key has been removed.
+    fn find_revocation_epoch(&self, key: KeyId) -> Option<u32> {
+        let index = self.records.iter().position(
+            |record| matches!(record, Record::Revocation(revocation) if revocation.key == key),
+        )?;
+        let get_epoch = |record: &Record| match record {
+            Record::HopKey(chunk) => Some(chunk.epoch),
+            _ => None,
+        };
+        let (earlier, later) = self.records.split_at(index);
+        let epoch = earlier.iter().rev().find_map(get_epoch).unwrap_or(0) + 1;
+        (later.iter().find_map(get_epoch) == Some(epoch)).then_some(epoch)
     }
 
     /// Issues the next perimeter version, starting at 1.

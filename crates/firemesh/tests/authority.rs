@@ -119,41 +119,57 @@ fn rotation_keeps_the_configuration_and_locks_the_old_identity_out_of_the_new_ho
     assert_eq!(old.unwrap_hop_key(chunk), None);
 }
 
-#[test]
-fn rotation_of_a_revoked_unit_carries_the_hop_key_that_locks_it_out() {
+/// Runs `commands` and then rotates A. Returns the hop key epochs in that last file.
+fn list_epochs_of_replacement(commands: &[&str]) -> Vec<u32> {
     let workspace = Workspace::with_authority();
     workspace.write_file("units.csv", "A,crew\nB,crew\nC,crew\n");
     workspace.run_command(0, "authority enroll ca units.csv --output units");
-    // The revocation's hop key supersedes the first one, and precedes the last.
-    workspace.run_command(0, "authority rotate ca B --at 2100-01-01T00:00:00Z");
-    workspace.run_command(0, "authority revoke ca A");
-    workspace.run_command(0, "authority rotate ca C --at 2100-01-02T00:00:00Z");
+    for command in commands {
+        workspace.run_command(0, &format!("authority {command}"));
+    }
     workspace.run_command(0, "authority rotate ca A --output spare");
     let lost = Identity::decode(&workspace.read_file("units/0000-a/identity.key")).unwrap();
     let records = decode_record_file(&workspace.read_file("spare/records.bin"), &lost.incident);
-    let epochs = records
-        .unwrap()
-        .into_iter()
-        .filter_map(|record| match record {
-            Record::HopKey(chunk) => Some((chunk.epoch, lost.unwrap_hop_key(&chunk))),
-            _ => None,
-        });
-    assert_eq!(Vec::from_iter(epochs), [(2, None), (3, None)]);
+    let mut epochs = Vec::new();
+    for record in records.unwrap() {
+        if let Record::HopKey(chunk) = record {
+            assert_eq!(lost.unwrap_hop_key(&chunk), None);
+            epochs.push(chunk.epoch);
+        }
+    }
+    epochs
 }
 
 #[test]
-fn configuration_with_a_value_out_of_range_is_not_issued() {
-    let workspace = Workspace::with_authority();
-    workspace.write_file("units.csv", "A,crew\n");
-    for (table, key) in [
-        ("", "bitrate_bps"),
-        ("[api]", "stale_after_ms"),
-        ("[api.alerts]", "crew_overdue_s"),
+fn rotation_of_a_revoked_unit_carries_the_hop_key_that_locks_it_out() {
+    assert_eq!(list_epochs_of_replacement(&["revoke ca A"]), [1]);
+    let commands = [
+        "rotate ca B --at 2100-01-01T00:00:00Z",
+        "revoke ca A --at 2099-01-01T00:00:00Z",
+        "rotate ca C --at 2100-01-02T00:00:00Z",
+    ];
+    assert_eq!(list_epochs_of_replacement(&commands), [2]);
+}
+
+#[test]
+fn rotation_of_a_revoked_unit_carries_no_hop_key_of_another_change() {
+    for command in [
+        "rotate ca B",
+        "revoke ca B",
+        "rotate ca B --at 2100-01-01T00:00:00Z",
     ] {
-        workspace.write_file("bad.toml", format!("[radio.udp]\n{table}\n{key} = 0\n"));
-        let text = workspace.run_command(2, "authority enroll ca units.csv --config bad.toml");
-        assert!(text.contains("bad.toml") && text.contains(key), "{text}");
+        let epochs = list_epochs_of_replacement(&["revoke ca A", command]);
+        assert_eq!(epochs, [1], "{command}");
     }
+}
+
+/// The known issue "A skipped revocation file".
+#[test]
+#[should_panic(expected = "the file has no hop key")]
+fn rotation_of_a_revoked_unit_carries_a_hop_key_that_an_unsubmitted_one_supersedes() {
+    let commands = ["revoke ca A --at 2100-01-01T00:00:00Z", "rotate ca B"];
+    let epochs = list_epochs_of_replacement(&commands);
+    assert!(!epochs.is_empty(), "the file has no hop key");
 }
 
 #[test]

@@ -162,7 +162,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
                 hop_key_time = (!chunks.is_empty()).then_some(activation_time);
                 // The units were revoked, but that file and its hop key may not have been submitted.
                 let chunks = match chunks.is_empty() {
-                    true => authority.list_hop_key_records(),
+                    true => authority.list_hop_key_records(&identities),
                     false => chunks,
                 };
                 Ok(Issue::from_identities(identities, node_config).with_records(chunks))
