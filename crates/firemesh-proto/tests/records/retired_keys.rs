@@ -593,27 +593,81 @@ fn group_that_was_away_gets_the_last_position_of_a_retired_unit_over_a_lossy_cha
     }
 }
 
+/// Starts node 2, which was off while unit 0 moved and was retired.
+fn start_node_after_retirement(is_rotation: bool, has_new_roster: bool) -> Mesh {
+    let mut mesh = Mesh::start(3);
+    mesh.kill_node(2);
+    mesh.nodes[2].stored_picture = Vec::from_iter(mesh.nodes[2].get_entry(0));
+    let records = retire_unit_during_partition(&mut mesh, 3, is_rotation);
+    mesh.submit_records(1, &records);
+    mesh.run_for(60);
+    if has_new_roster {
+        mesh.nodes[2].roster = Arc::new(mesh.authority.build_roster());
+    }
+    mesh.start_node(2);
+    mesh.run_for(1);
+    mesh
+}
+
 #[test]
 fn node_that_was_off_gets_the_last_position_of_a_retired_unit() {
-    for (is_rotation, has_new_roster) in
-        [(false, false), (true, false), (false, true), (true, true)]
-    {
+    for is_rotation in [false, true] {
+        let mut mesh = start_node_after_retirement(is_rotation, false);
+        assert!(mesh.run_until(15, has_same_last_position), "{is_rotation}");
+    }
+}
+
+/// The known issue "A retired unit's outdated position".
+#[test]
+#[should_panic(expected = "the position is outdated")]
+fn node_that_boots_with_the_retirement_in_its_roster_gets_the_last_position() {
+    let is_fetched = [false, true].map(|is_rotation| {
+        start_node_after_retirement(is_rotation, true).run_until(15, has_same_last_position)
+    });
+    assert_eq!(is_fetched, [true; 2], "the position is outdated");
+}
+
+#[test]
+fn node_that_boots_with_the_retirement_in_its_roster_takes_no_position_signed_after_it() {
+    for is_rotation in [false, true] {
         let mut mesh = Mesh::start(3);
         mesh.kill_node(2);
-        mesh.nodes[2].stored_picture = Vec::from_iter(mesh.nodes[2].get_entry(0));
-        let records = retire_unit_during_partition(&mut mesh, 3, is_rotation);
-        mesh.submit_records(1, &records);
-        mesh.run_for(60);
-        if has_new_roster {
-            mesh.nodes[2].roster = Arc::new(mesh.authority.build_roster());
+        let entry = mesh.nodes[2].get_entry(0).unwrap();
+        mesh.nodes[2].stored_picture = vec![entry];
+        // Nodes 0 and 1 do not get the records, so the retired key signs on.
+        let (unit, activation_ms) = (UnitId(0), i64::MAX);
+        match is_rotation {
+            true => drop(mesh.authority.rotate(unit, 0, &[9; 32]).unwrap()),
+            false => drop((mesh.authority.revoke(&[unit], activation_ms, &[9; 32])).unwrap()),
         }
+        mesh.nodes[2].roster = Arc::new(mesh.authority.build_roster());
+        mesh.run_for(40);
+        mesh.kill_node(0);
+        mesh.run_for(6);
         mesh.start_node(2);
-        mesh.run_for(1);
-        assert!(
-            mesh.run_until(15, has_same_last_position),
-            "{is_rotation}, {has_new_roster}"
-        );
+        mesh.run_for(20);
+        let sequence = mesh.nodes[2].get_entry(0).unwrap().sequence;
+        assert_eq!(sequence, entry.sequence, "{is_rotation}");
     }
+}
+
+/// The known issue "A revoked device that was away".
+#[test]
+#[should_panic(expected = "the device does not know of its revocation")]
+fn returning_device_learns_of_its_revocation_before_the_hop_key_changes() {
+    let mut mesh = Mesh::start(3);
+    mesh.nodes[2].partition = 1;
+    mesh.run_for(7);
+    let records = mesh.authority.revoke(&[UnitId(2)], i64::MAX, &[9; 32]);
+    mesh.submit_records(0, &records.unwrap());
+    mesh.run_for(12);
+    mesh.nodes[2].partition = 0;
+    mesh.run_for(70);
+    assert_eq!(
+        mesh.get_status(2).signing,
+        SigningState::KeyRetired,
+        "the device does not know of its revocation"
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! A node that was out of range gets the record that retires a key before the updates that it has
 //! missed. Nothing tells those from a thief's, who can sign any slot. So the node takes one only
-//! for a short time after that record, and only of a slot in which it still trusted the key.
+//! for a short time after that record reaches it while it runs, and only of a slot before that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,10 +39,6 @@ impl LastPositionWindows {
             start_time: None,
         };
         self.windows.insert(key, window);
-    }
-
-    pub(super) fn close_window(&mut self, key: KeyId) {
-        self.windows.remove(&key);
     }
 
     pub fn observe_digest(&mut self, now: Monotonic) {

@@ -172,15 +172,9 @@ impl<Chains: ChainStore> Replica<Chains> {
             .directory
             .get_certificate(replica.get_own_key())
             .is_none();
-        let mut stored_ids = BTreeSet::new();
         for record in decode_records(&boot.stored.records) {
             let is_proof = record.kind == RecordKind::Proof;
             let _ = replica.add_held_record(boot.now, is_proof, &record.bytes, &mut outputs);
-            stored_ids.insert(record.id);
-        }
-        // An earlier boot has had their windows.
-        for (key, _) in (replica.retiring_ids.iter()).filter(|(_, id)| stored_ids.contains(id)) {
-            replica.last_position_windows.close_window(*key);
         }
         replica.record_store.cancel_store();
         // A roster has the perimeter that was signed last, which the operator may have discarded.
@@ -188,6 +182,8 @@ impl<Chains: ChainStore> Replica<Chains> {
         for record in (boot.roster.records.iter()).filter(|record| !is_perimeter(record)) {
             replica.insert_record(boot.now, record, &mut outputs);
         }
+        // The disk and the roster do not tell when a key was retired, so their records open no window.
+        replica.last_position_windows = Default::default();
         replica.insert_identity_records(boot.now, &mut outputs);
         replica.show_boot_flags(&mut outputs);
         for entry in &boot.stored.picture {
