@@ -7,5 +7,5 @@ Found by a model tester, on unchanged nodes with a mock autopilot.
 - **Cause:** Only the first estimate after each GPS_RAW_INT was [compared with it](diverged-autopilot-estimate.md), and the later ones inherited its result.
 - **Fix:** Every estimate is compared with the latest fix. The tolerance grows with the way flown, by the autopilot's uptime too, because a stalled link
   delivers several estimates at once. Only the first is a sample of the drift.
-- **Cost:** None beyond that of the comparison. A spike within the tolerances, 25 m sideways and 20 m in height, is still signed.
+- **Cost:** It caused [a false `no_fix`](false-no-fix-in-acceleration.md). A spike within the tolerances, 25 m sideways and 20 m in height, is still signed.
 - **Tests:** `spike_of_the_estimate_between_two_receiver_fixes_is_not_signed`, `fast_flight_between_two_receiver_fixes_is_no_spike`.

@@ -384,6 +384,44 @@ fn fast_flight_between_two_receiver_fixes_is_no_spike() {
 }
 
 #[test]
+fn change_of_speed_between_two_receiver_fixes_is_no_spike() {
+    // Each returns north and up in metres, and their rates, for the seconds since the last fix.
+    let manoeuvres: [fn(f64) -> [f64; 4]; 2] = [
+        |time_s| [6.0 * time_s * time_s, 0.0, 12.0 * time_s, 0.0],
+        |time_s| {
+            [
+                0.0,
+                (20.0 - 4.0 * time_s) * time_s,
+                0.0,
+                20.0 - 8.0 * time_s,
+            ]
+        },
+    ];
+    for (index, compute_state) in manoeuvres.into_iter().enumerate() {
+        let mut decoder = MavlinkDecoder::new(1);
+        for elapsed_ms in (0..=32_400_u32).step_by(200) {
+            let mut messages = [
+                MavMessage::GPS_RAW_INT(make_raw(elapsed_ms)),
+                make_estimate(elapsed_ms),
+            ];
+            if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[1]
+                && elapsed_ms >= 30_000
+            {
+                let [north_m, up_m, north_mps, up_mps] =
+                    compute_state(f64::from(elapsed_ms - 30_000) / 1000.0);
+                estimate.lat += north_m as i32 * LATITUDE_STEPS_PER_M;
+                estimate.alt += up_m as i32 * 1000;
+                (estimate.vx, estimate.vz) = (north_mps as i16 * 100, up_mps as i16 * -100);
+            }
+            let messages = &messages[usize::from(elapsed_ms > 30_000)..];
+            let epoch = decode_messages(&mut decoder, elapsed_ms, messages).unwrap();
+            let altitude_m = epoch.fix.and_then(|fix| fix.altitude_hae_m);
+            assert!(altitude_m.is_some(), "manoeuvre {index} at {elapsed_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn median_of_two_receivers_and_the_estimate_is_signed() {
     for (offsets_m, expected_m) in [
         ([110.0, 0.0], 967.0),

@@ -71,6 +71,9 @@ struct GnssStatus {
     measurement: Option<Measurement>,
     /// The uptime in the first estimate that was compared with `measurement`.
     compared_uptime_ms: Option<u32>,
+    /// The greatest ground speed and vertical speed of the estimates compared with `measurement`.
+    peak_speed_mps: f64,
+    peak_climb_mps: f64,
     /// The estimate's height above this receiver's, if it makes the height unknown.
     disputed_difference_m: Option<f64>,
 }
@@ -107,8 +110,14 @@ impl GnssStatus {
             measurement.position_deg,
             to_position_deg(estimate.lat, estimate.lon),
         );
-        let speed_mps =
-            (measurement.speed_mps).unwrap_or(to_mps(estimate.vx).hypot(to_mps(estimate.vy)));
+        self.peak_speed_mps =
+            (self.peak_speed_mps).max(to_mps(estimate.vx).hypot(to_mps(estimate.vy)));
+        self.peak_climb_mps = self.peak_climb_mps.max(to_mps(estimate.vz).abs());
+        // A diverged estimate has a wrong speed too, so the first must agree at the receiver's.
+        let speed_mps = match measurement.speed_mps {
+            Some(speed_mps) if is_first => speed_mps,
+            speed_mps => self.peak_speed_mps.max(speed_mps.unwrap_or(0.0)),
+        };
         let heights = HeightPair {
             estimate_m: to_metres(estimate.alt),
             receiver_m: measurement.altitude_msl_m,
@@ -116,8 +125,8 @@ impl GnssStatus {
         if !is_within_tolerance(distance_m, MAX_ESTIMATE_ERROR_M, speed_mps) {
             self.dimension_count = 0;
         } else if self.dimension_count == 3 {
-            let climb_mps = to_mps(estimate.vz);
-            let margin_m = climb_mps.abs() * age_s;
+            let climb_mps = self.peak_climb_mps;
+            let margin_m = climb_mps * age_s;
             let is_height_confirmed = is_within_tolerance(
                 heights.compute_difference_m(),
                 MAX_HEIGHT_DRIFT_M,
@@ -362,6 +371,8 @@ fn convert_gps_raw(
         time_ms: to_unix_ms(raw.time_usec),
         is_time_sampled: false,
         compared_uptime_ms: None,
+        peak_speed_mps: 0.0,
+        peak_climb_mps: 0.0,
         disputed_difference_m: None,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
