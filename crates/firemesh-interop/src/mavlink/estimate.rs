@@ -10,6 +10,7 @@ pub struct Estimate {
     /// It has no ellipsoid height.
     pub position: GnssFix,
     pub altitude_msl_m: f64,
+    pub uptime_ms: u32,
 }
 
 /// Returns the estimate in a GLOBAL_POSITION_INT from the autopilot of `system_id`.
@@ -28,5 +29,6 @@ pub fn decode_estimate(header: MavHeader, system_id: u8, message: &MavMessage) -
             climb_mps: Some(-to_mps(data.vz)),
         },
         altitude_msl_m: f64::from(data.alt) / 1000.0,
+        uptime_ms: data.time_boot_ms,
     })
 }

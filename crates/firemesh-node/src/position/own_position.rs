@@ -21,6 +21,8 @@ struct Samples {
     fix: Option<(Monotonic, GnssFix)>,
     estimate: Option<(Monotonic, Estimate)>,
     height_offset_m: Option<f64>,
+    /// The offset while no estimates arrive. Their uptime will tell a stalled link from a reboot.
+    suspended_offset_m: Option<f64>,
     /// The estimate's height above the receiver's, from when they disagree until a height is known.
     disputed_difference_m: Option<f64>,
 }
@@ -30,8 +32,10 @@ impl OwnPosition {
     pub fn set_fix(&self, read_at: Monotonic, delay: Duration, fix: GnssFix) {
         let mut samples = self.lock_samples();
         samples.fix = Some((read_at, fix));
-        if (samples.estimate).is_some_and(|(at, _)| read_at > at + HEIGHT_OFFSET_TIMEOUT) {
-            samples.height_offset_m = None;
+        if (samples.estimate).is_some_and(|(at, _)| read_at > at + HEIGHT_OFFSET_TIMEOUT)
+            && let Some(offset_m) = samples.height_offset_m.take()
+        {
+            samples.suspended_offset_m = Some(offset_m);
         }
         if let (Some(hae_m), Some((estimate_at, estimate))) = (fix.altitude_hae_m, samples.estimate)
             && read_at <= estimate_at + FIX_PREFERENCE
@@ -75,7 +79,14 @@ impl OwnPosition {
     }
 
     pub fn set_estimate(&self, read_at: Monotonic, estimate: Estimate) {
-        self.lock_samples().estimate = Some((read_at, estimate));
+        let mut samples = self.lock_samples();
+        if let Some((previous_at, _)) = samples.estimate.replace((read_at, estimate))
+            && let Some(offset_m) = samples.suspended_offset_m.take()
+            // The autopilot booted before the previous estimate.
+            && Duration::from_millis(estimate.uptime_ms.into()) > read_at - previous_at
+        {
+            samples.height_offset_m = Some(offset_m);
+        }
     }
 
     /// `get_separation_m` gives the geoid separation at a position. The result has no `time_ms`.
@@ -136,6 +147,7 @@ mod tests {
         let estimate = Estimate {
             position: make_position(None),
             altitude_msl_m: 880.0,
+            uptime_ms: 5000,
         };
         own_position.set_estimate(Monotonic::default(), estimate);
         own_position
@@ -183,6 +195,31 @@ mod tests {
             let read_at = Monotonic::from_micros(time_s * 1_000_000);
             own_position.set_fix(read_at, Duration::ZERO, make_position(Some(900.0)));
             assert_eq!(own_position.get_height_offset_m(), expected_m);
+        }
+    }
+
+    #[test]
+    fn height_offset_outlasts_a_stall_of_the_link_but_not_a_reboot() {
+        // The uptime was 5 s. After a reboot it can be lower or higher.
+        for (uptime_ms, expected_m) in [(18_000, Some(20.0)), (3000, None), (9000, None)] {
+            let own_position = create_own_position();
+            let read_at = Monotonic::from_micros(13_000_000);
+            for fix_at in [Monotonic::default(), read_at] {
+                own_position.set_fix(fix_at, Duration::ZERO, make_position(Some(900.0)));
+            }
+            let (_, estimate) = own_position.lock_samples().estimate.unwrap();
+            own_position.set_estimate(
+                read_at,
+                Estimate {
+                    uptime_ms,
+                    ..estimate
+                },
+            );
+            assert_eq!(
+                own_position.get_height_offset_m(),
+                expected_m,
+                "uptime_ms={uptime_ms}"
+            );
         }
     }
 
