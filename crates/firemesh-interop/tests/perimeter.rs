@@ -179,6 +179,9 @@ fn one_page_of_a_longer_download_is_refused() {
     for (members, is_complete) in [
         (r#""numberMatched":2,"numberReturned":1"#, false),
         (r#""totalFeatures":2"#, false),
+        (r#""numberMatched":"2""#, false),
+        (r#""numberMatched":0,"links":[{"rel":"next"}]"#, false),
+        (r#""numberMatched":0"#, true),
         (r#""links":[{"rel":"self"},{"rel":"next"}]"#, false),
         (r#""links":[{"rel":"prev"}]"#, false),
         (r#""numberMatched":1,"links":[{"rel":"next"}]"#, true),

@@ -45,8 +45,14 @@ pub fn parse(text: &str) -> Result<PerimeterFile, ImportError> {
 /// Reads the paging of OGC API Features and WFS. A count outweighs the links, because some servers
 /// link to a next page that is empty.
 fn has_other_pages(members: &JsonObject, feature_count: usize) -> bool {
-    let counts = ["numberMatched", "totalFeatures"].map(|name| members.get(name)?.as_u64());
-    if let Some(total_count) = counts.into_iter().flatten().max() {
+    let counts = ["numberMatched", "totalFeatures"].map(|name| {
+        let count = members.get(name)?;
+        count.as_u64().or_else(|| count.as_str()?.parse().ok())
+    });
+    // A count below `feature_count` is not the total.
+    if let Some(total_count) = counts.into_iter().flatten().max()
+        && total_count >= feature_count as u64
+    {
         return total_count > feature_count as u64;
     }
     let links = members.get("links").and_then(JsonValue::as_array);
