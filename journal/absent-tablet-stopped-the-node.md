@@ -8,3 +8,4 @@ Found by a model tester, on unchanged nodes in a network namespace. It is the mi
 - **Cost:** A misspelt interface, address or directory no longer stops the node. A map that is open shows later tiles only after a reload.
 - **Tests:** `node_signs_after_a_start_without_its_cot_interface`, `server_starts_before_the_host_has_its_address`, and `basemap_that_is_mounted_after_the_start_is_served`.
   The last replaces the row of `bad_configuration_is_refused_by_key` that required an exit for an empty directory, which is what an unmounted drive leaves.
+  `node_warns_of_a_basemap_without_tiles` checks that row's message, on a process's standard error.

@@ -128,6 +128,22 @@ fn node_signs_after_a_start_without_its_cot_interface() {
 }
 
 #[test]
+fn node_warns_of_a_basemap_without_tiles() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(OUTSIDE_MINUTES));
+    let directory = fleet.get_path("tiles");
+    std::fs::create_dir(&directory).unwrap();
+    let config = format!(
+        "{}\napi.basemap.directory = {directory:?}",
+        receiver.format_config()
+    );
+    let alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    let expected = format!("api.basemap.directory = {directory:?} holds no tiles");
+    wait_until(&expected, STARTUP_TIMEOUT, || {
+        alpha.read_log().contains(&expected).then_some(())
+    });
+}
+
+#[test]
 fn restart_cancels_no_alert_of_a_kind_that_is_not_sent() {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.set_read_timeout(Some(STARTUP_TIMEOUT)).unwrap();
