@@ -7,6 +7,7 @@ import collections
 import contextlib
 import socket
 import subprocess
+import sys
 import time
 
 import pytest
@@ -143,6 +144,39 @@ def test_unicast_cot_does_not_follow_the_default_route_to_the_radio(namespaces, 
     assert not any(b"<event" in datagram for datagram in capture_datagrams(3))
     run_command("ip -netns host1 route add 198.51.100.0/24 via 192.0.2.10")
     wait_until(lambda: any(b"<event" in datagram for datagram in capture_datagrams(1)))
+
+
+def test_unicast_cot_reaches_an_address_of_its_own_host(namespaces, fleet):
+    run_command("ip -netns host1 route add default via 192.0.2.10")
+    run_command("ip -netns host1 address add 198.51.100.2/32 dev radio0")
+    config = fleet.start_serial_receiver(4) + "output.cot.udp_destination = '198.51.100.2:4242'"
+    fleet.start_node(1, config, "interface = 'radio0'", namespaces[1].split())
+    client = (
+        "import socket; client = socket.socket(type=socket.SOCK_DGRAM); client.settimeout(25);"
+        "client.bind(('198.51.100.2', 4242)); assert b'<event' in client.recv(65536)"
+    )
+    subprocess.run([*namespaces[1].split(), sys.executable, "-c", client], check=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README, known issues")
+@pytest.mark.parametrize(
+    ("route", "output_config", "prefix"),
+    [
+        ("198.0.0.0/8", "output.cot.udp_destination = '198.51.100.2:4242'", b"<"),
+        ("default", "output.mavlink.link = 'udpout:198.51.100.2:14550'", b"\xfd"),
+    ],
+    ids=["cot", "mavlink"],
+)
+def test_output_for_an_unplugged_device_stays_off_the_radio(
+    namespaces, fleet, route, output_config, prefix
+):
+    run_command(f"ip -netns host1 route add {route} via 192.0.2.10")
+    run_command("ip -netns host1 neighbour replace 192.0.2.10 lladdr 2:0:0:0:0:1 dev radio0")
+    config = fleet.start_serial_receiver(4) + output_config
+    bravo = fleet.start_node(1, config, "interface = 'radio0'", namespaces[1].split())
+    bravo.wait_until_live("Bravo")
+    if any(datagram.startswith(prefix) for datagram in capture_datagrams(8)):
+        pytest.fail("the output is on the radio in plain text")
 
 
 def test_interface_may_be_omitted_only_on_a_host_with_one(namespaces, fleet):

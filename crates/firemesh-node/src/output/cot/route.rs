@@ -2,13 +2,22 @@
 
 use std::cmp::Reverse;
 use std::fs;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, UdpSocket};
 
 /// Returns whether only a default route on `interface` leads to `destination`.
 pub(super) fn uses_default_route(destination: Ipv4Addr, interface: &str) -> bool {
     !destination.is_loopback()
         && fs::read_to_string("/proc/self/net/route")
             .is_ok_and(|table| find_default_interface(&table, destination) == Some(interface))
+        && !is_local_address(destination)
+}
+
+/// The main routing table omits the host's own addresses. Each is the source of its own route.
+fn is_local_address(address: Ipv4Addr) -> bool {
+    // Connecting a UDP socket sends nothing, so any port serves.
+    let source = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))
+        .and_then(|socket| socket.connect((address, 1)).and(socket.local_addr()));
+    address.is_unspecified() || source.is_ok_and(|source| source.ip() == address)
 }
 
 /// Returns `None` if `table` has a more specific route to `destination`, or none.
