@@ -111,3 +111,39 @@ fn encode_alert_line(transition: &AlertTransition) -> Vec<u8> {
     bytes.push(b'\n');
     bytes
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the third boot does not cancel the first alert")]
+    fn cancellation_outlasts_two_quick_kills() {
+        // The first boot is killed as one alert ends, and the second as it raises another.
+        let lines = [
+            (0, "raised", 1),
+            (60_000, "cleared", 1),
+            (90_000, "raised", 2),
+        ]
+        .map(|(time_ms, change, unit)| {
+            let alert = json!({
+                "id": format!("overdue-{unit}"), "kind": "overdue", "unit_ids": [unit],
+                "callsigns": [], "is_clearing": false, "trust": "trusted",
+                "is_from_before_restart": false,
+            });
+            let line = json!({"version": 1, "time_ms": time_ms, "change": change, "alert": alert});
+            format!("{line}\n")
+        });
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("archive-1-alerts"), lines.concat()).unwrap();
+        let alerts = read_uncleared_alerts(directory.path(), 5000).unwrap();
+        let is_listed = |id| alerts.iter().any(|alert| alert.id == id);
+        assert!(is_listed("overdue-2"));
+        assert!(
+            is_listed("overdue-1"),
+            "the third boot does not cancel the first alert"
+        );
+    }
+}
