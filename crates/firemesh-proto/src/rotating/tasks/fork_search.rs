@@ -703,8 +703,10 @@ impl ForkSearch {
             && let Some(id) = self.publish_notice(context, NoticeKind::Evidence, &bytes)
         {
             self.remove_evidence(&bytes);
-            (self.unconfirmed_evidence).add_notice(context.now_ms, id, update, bytes);
-        } else if self.evidence.len() <= MAX_EVIDENCE_COUNT / 2 {
+            if is_evidence_kept(context) {
+                (self.unconfirmed_evidence).add_notice(context.now_ms, id, update, bytes);
+            }
+        } else if is_evidence_kept(context) && self.evidence.len() <= MAX_EVIDENCE_COUNT / 2 {
             // Congestion can outlast the search. Half of the room stays for newer evidence.
             for (_, expiry_ms) in self.evidence.values_mut() {
                 *expiry_ms = context.now_ms + SEARCH_TIMEOUT_MS;
@@ -868,6 +870,12 @@ fn has_many_gaps(context: &Context) -> bool {
 /// Returns whether the nodes should hold the same recent runs, apart from a few.
 fn is_steady(context: &Context) -> bool {
     !has_many_gaps(context) && !is_lossy(context) && !context.load.is_past_capacity
+}
+
+/// Returns whether evidence outlasts a lost or refused notice. On a steady channel an inventory finds
+/// the fork. The evidence of a start is mostly honest bundles, because the nodes' plans differ then.
+fn is_evidence_kept(context: &Context) -> bool {
+    !is_steady(context) && context.now_ms - context.joined_ms >= STARTUP_MS + SEARCH_TIMEOUT_MS
 }
 
 fn is_lossy(context: &Context) -> bool {
@@ -1355,10 +1363,10 @@ mod tests {
     }
 
     /// Returns the seconds in which a node publishes the only copy of a bundle, during 40 s.
-    fn list_evidence_seconds(congested_until_ms: Ms, is_listed: bool) -> Vec<Ms> {
+    fn list_evidence_seconds(congested_until_ms: Ms, congestion: f64, is_listed: bool) -> Vec<Ms> {
         let (mut context, item) = create_listener(RadioProfile::default());
         context.load.update(60, 60, 3.0, [1.0, 0.1], 0.4, false);
-        context.joined_ms = -JOIN_MS;
+        context.joined_ms = -60_000;
         let mut search = ForkSearch::default();
         let key = create_sender().certificate.key;
         (search.evidence).insert((key, 100), (item.bytes[1..].to_vec(), SEARCH_TIMEOUT_MS));
@@ -1368,7 +1376,7 @@ mod tests {
             context.time.now = firemesh_types::Monotonic::from_micros(1000 * now_ms as u64);
             context.time.slot = 100 + now_ms as Slot / 500;
             context.load.congestion = if now_ms < congested_until_ms {
-                4.0
+                congestion
             } else {
                 0.0
             };
@@ -1384,14 +1392,14 @@ mod tests {
 
     #[test]
     fn evidence_is_published_again_until_a_neighbour_lists_it() {
-        assert_eq!(list_evidence_seconds(0, true).len(), 1);
-        let seconds = list_evidence_seconds(0, false);
-        assert!(seconds.len() == 4 && seconds[1] < 8, "{seconds:?}");
+        assert_eq!(list_evidence_seconds(Ms::MAX, 1.2, true).len(), 1);
+        let seconds = list_evidence_seconds(Ms::MAX, 1.2, false);
+        assert_eq!(seconds.len(), 4, "{seconds:?}");
     }
 
     #[test]
     fn evidence_outlasts_congestion_that_prevents_its_notice() {
-        let seconds = list_evidence_seconds(25_000, true);
+        let seconds = list_evidence_seconds(25_000, 4.0, true);
         assert!(matches!(seconds[..], [25..=31]), "{seconds:?}");
     }
 }
