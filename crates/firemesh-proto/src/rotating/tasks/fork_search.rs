@@ -20,6 +20,7 @@
 mod fetched_heads;
 mod unconfirmed_evidence;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -62,6 +63,8 @@ pub struct ForkSearch {
     unconfirmed_evidence: UnconfirmedEvidence,
     /// The bundles that only their sender has listed, each with its timeout. Oldest first.
     unwitnessed: Vec<(Received, Ms)>,
+    /// The ids and senders of those that have become evidence which is kept, by their key in `evidence`.
+    overdue_witnesses: BTreeMap<(KeyId, Slot), (ItemId, Option<UnitId>)>,
     /// What the notices that the node has just made live are about, each with its expiry.
     forwarded: BTreeMap<Subject, Ms>,
     inventory_check: InventoryCheck,
@@ -176,6 +179,7 @@ impl ForkSearch {
         });
         (self.tips).retain(|(key, _), expiry_ms| is_open(*key, *expiry_ms));
         (self.evidence).retain(|(key, _), (_, expiry_ms)| is_open(*key, *expiry_ms));
+        (self.overdue_witnesses).retain(|update, _| self.evidence.contains_key(update));
         // In a blackout no notice silences the others, so every node would publish one in vain.
         let elapsed_ms = now_ms - std::mem::replace(&mut self.polled_ms, now_ms);
         if is_blackout {
@@ -368,6 +372,13 @@ impl ForkSearch {
         ids: impl IntoIterator<Item = ItemId> + Clone,
     ) {
         self.unconfirmed_evidence.observe_listing(ids.clone());
+        // Congestion delays listings, and the evidence of honest bundles would add to it.
+        let witnessed = self
+            .overdue_witnesses
+            .extract_if(.., |_, (item_id, item_sender)| {
+                *item_sender != Some(sender) && ids.clone().into_iter().any(|id| id == *item_id)
+            });
+        witnessed.for_each(|(update, _)| _ = self.evidence.remove(&update));
         self.unwitnessed.retain(|(item, _)| {
             item.sender == Some(sender) || ids.clone().into_iter().all(|id| id != item.id)
         });
@@ -396,9 +407,12 @@ impl ForkSearch {
             && self.evidence.len() < max_count
         {
             let expiry_ms = context.now_ms + SEARCH_TIMEOUT_MS;
-            self.evidence
-                .entry((key, header.slot))
-                .or_insert((encoded.to_vec(), expiry_ms));
+            if let Entry::Vacant(entry) = self.evidence.entry((key, header.slot)) {
+                entry.insert((encoded.to_vec(), expiry_ms));
+                if is_evidence_kept(context) {
+                    (self.overdue_witnesses).insert((key, header.slot), (item.id, item.sender));
+                }
+            }
             self.due_ms = context.now_ms;
         }
     }
@@ -688,6 +702,8 @@ impl ForkSearch {
                 && self.charge_author(context, (notice.author, Account::Search), bytes.len())
             {
                 (self.evidence).insert((key, slot), (bytes, context.now_ms + SEARCH_TIMEOUT_MS));
+                // No witness makes a known conflict needless.
+                self.overdue_witnesses.remove(&(key, slot));
                 is_needless = true;
             }
             if is_needless {
@@ -873,9 +889,11 @@ fn is_steady(context: &Context) -> bool {
 }
 
 /// Returns whether evidence outlasts a lost or refused notice. On a steady channel an inventory finds
-/// the fork. The evidence of a start is mostly honest bundles, because the nodes' plans differ then.
+/// the fork. At a start or past the capacity it is mostly honest bundles, because the plans differ.
 fn is_evidence_kept(context: &Context) -> bool {
-    !is_steady(context) && context.now_ms - context.joined_ms >= STARTUP_MS + SEARCH_TIMEOUT_MS
+    !is_steady(context)
+        && !context.load.is_past_capacity
+        && context.now_ms - context.joined_ms >= STARTUP_MS + SEARCH_TIMEOUT_MS
 }
 
 fn is_lossy(context: &Context) -> bool {
