@@ -67,7 +67,7 @@ pub fn set_slot_age(context: &mut Context, age_ms: Ms) {
     context.time.slot = SLOT + (age_ms / SLOT_MS) as Slot;
 }
 
-fn set_head(context: &mut Context, identity: &Identity, slot: Slot) {
+pub fn set_head(context: &mut Context, identity: &Identity, slot: Slot) {
     context.ledger.set_head(Head {
         first_slot: 0,
         received_slot: 0,

@@ -889,10 +889,11 @@ fn is_steady(context: &Context) -> bool {
 }
 
 /// Returns whether evidence outlasts a lost or refused notice. On a steady channel an inventory finds
-/// the fork. At a start or past the capacity it is mostly honest bundles, because the plans differ.
+/// the fork. At a start or under overload it is mostly honest bundles, which would delay the recovery.
 fn is_evidence_kept(context: &Context) -> bool {
     !is_steady(context)
         && !context.load.is_past_capacity
+        && context.is_picture_fresh()
         && context.now_ms - context.joined_ms >= STARTUP_MS + SEARCH_TIMEOUT_MS
 }
 
@@ -1027,6 +1028,7 @@ mod tests {
 
     use super::*;
     use crate::Boot;
+    use crate::rotating::recovery_tests::set_head;
     use crate::rotating::tasks::intake::Intake;
     use crate::rotating::wire::item::{Item, encode_bundle_item};
     use crate::rotating::wire::uplink::Uplink;
@@ -1393,6 +1395,9 @@ mod tests {
             (context.now_ms, context.time.unix_ms) = (now_ms, 100 * 500 + now_ms);
             context.time.now = firemesh_types::Monotonic::from_micros(1000 * now_ms as u64);
             context.time.slot = 100 + now_ms as Slot / 500;
+            let own_identity = context.replica.identity.clone();
+            let slot = context.time.slot;
+            set_head(&mut context, &own_identity, slot);
             context.load.congestion = if now_ms < congested_until_ms {
                 congestion
             } else {
@@ -1419,5 +1424,21 @@ mod tests {
     fn evidence_outlasts_congestion_that_prevents_its_notice() {
         let seconds = list_evidence_seconds(25_000, 4.0, true);
         assert!(matches!(seconds[..], [25..=31]), "{seconds:?}");
+    }
+
+    #[test]
+    fn a_late_witness_ends_the_evidence_of_a_bundle_under_congestion() {
+        for (lister, expected_count) in [(SENDER, 1), (UnitId(2), 0)] {
+            let (mut context, item) = create_listener(RadioProfile::default());
+            (context.now_ms, context.load.congestion) = (60_000, 2.0);
+            (context.time.slot, context.time.unix_ms) = (102, 102 * 500);
+            set_head(&mut context, &create_sender(), 102);
+            (context.peers).observe_broadcast(60_000, UnitId(2), 0, &Default::default(), 0, 51);
+            (context.history).append_item(100, 100, &item.bytes, &mut Vec::new());
+            let mut search = ForkSearch::default();
+            search.add_unwitnessed_evidence(&context, &item);
+            search.observe_listing(lister, [item.id]);
+            assert_eq!(search.evidence.len(), expected_count);
+        }
     }
 }
