@@ -49,6 +49,8 @@ use crate::rotating::wire::tip_digests::{
 
 /// The share of the channel that all authors together may take beyond their own budgets.
 const RESERVE_SHARE: f64 = NOTICE_KIND_SHARE / 2.0;
+/// At the price of other notices, a flood on a slow channel would make evidence unaffordable for good.
+const EVIDENCE_DOUBLE_COST_CONGESTION: f64 = 3.0;
 
 #[derive(Default)]
 pub struct ForkSearch {
@@ -744,6 +746,9 @@ impl ForkSearch {
     ) -> Option<ItemId> {
         let length = content.len() + NOTICE_OVERHEAD_BYTES;
         let mut share = NOTICE_SHARE;
+        if kind == NoticeKind::Evidence && is_evidence_kept(context) {
+            share.double_cost_congestion = EVIDENCE_DOUBLE_COST_CONGESTION;
+        }
         // A small fleet could otherwise afford no notice for as long as its radio has jitter.
         if !context.radio.profile.has_send_reports && is_channel_idle(context) {
             share.double_cost_congestion = f64::INFINITY;
@@ -1421,8 +1426,14 @@ mod tests {
     }
 
     #[test]
+    fn evidence_is_affordable_under_lasting_congestion() {
+        let seconds = list_evidence_seconds(Ms::MAX, 4.0, true);
+        assert!(matches!(seconds[..], [0..=7]), "{seconds:?}");
+    }
+
+    #[test]
     fn evidence_outlasts_congestion_that_prevents_its_notice() {
-        let seconds = list_evidence_seconds(25_000, 4.0, true);
+        let seconds = list_evidence_seconds(25_000, 20.0, true);
         assert!(matches!(seconds[..], [25..=31]), "{seconds:?}");
     }
 
