@@ -15,6 +15,8 @@ Parity already starts at 8%. `ip-radio-600`, `fading-600` and `hard-heal-600` ru
 | Half the congestion on IP radios | 160 against 96 |
 | One frame for a signed request under pressure | R: 196,000 and 229,000 against 107,000, together with other changes |
 | All drones are candidates for a plan of over 11 | `terrain-600`, 35 s: 16 members in place of 19, a channel as full, and 1.0 million against 0.7 million |
+| A member sheds none of its own bundles | `equivocation-on-full-channel`: 19% fewer late pairs on 32 seeds, and 3% more on 32 new ones |
+| At four fixes per signature: no retries, dearer requests, or a floor on the congestion | `terrain-600`, 40 s, three seeds: within 10% of 1.15 million |
 | A node that lacks up to 24 certificates asks as urgently as for a key change | `staggered-start`: 289, 565 and 271 against 241, 338 and 529 |
 
 ## What the traces showed
@@ -37,7 +39,7 @@ With their own seeds, `ip-radio-600` went from 608 late pairs to 0, `crash-600` 
 
 ## Open
 
-- **`crash-600`** is still late when ten keys change, and **`fading-600`** in three of its seconds. Neither was traced again.
+- **`fading-600`:** single listeners lose several requests in a row, or ask so often that the holders ration them.
 - **`rogues-600`:** 97% of the late pairs come once the leeches run. The rogues then send 46% of the channel, and a member gets about 6 kB/s through for a stream of 5.5.
 - **`hard-heal-600`:** for about 6 s, the members of three rounds drain their queues together, each with about 2% of the channel.
 - **`terrain-600`:** 19 members each send 5.5 kB/s, of which a third is the headers of 28 bundles a second. The plan has that size only from 15 s on.
@@ -49,3 +51,4 @@ With their own seeds, `ip-radio-600` went from 608 late pairs to 0, `crash-600` 
 - **The cost of the fixes between baf1795 and c535fab**, likewise not traced: `hard-heal-600` rose from 101,897 to 126,732, `rogues-600` from 363,408 to 442,536, `ip-power-on-600` from 270,813 to 336,868,
   `equivocation-on-full-channel` from 3,051 to 3,560 and `crash-600` from 73 to 194. `ip-radio-600` went from 0 to 688, and seed 3 of the sweep from 0 to 262. `power-on-600`, `mutual-aid-600` and `terrain-600` fell.
   They include inventories that are answered under congestion. Builds of that period gave 3,908 to 43,025 for `power-on-600`, so one seed says little.
+  Traces later found three causes: [retired devices](retired-keys-defeated-suppression.md), [notices before bundles](notices-took-a-proofs-turn.md) and [too few uplinks](too-few-uplinks-without-a-poll.md).
