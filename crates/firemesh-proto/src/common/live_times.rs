@@ -23,6 +23,7 @@ pub struct LiveTimes {
 
 struct Answer {
     offset_micros: i64,
+    round_trip_ms: i64,
     hop_key_epoch: u32,
     at: Monotonic,
 }
@@ -31,6 +32,8 @@ struct Answer {
 #[derive(Clone, Copy)]
 pub struct LiveMajority {
     pub(super) offset_micros: i64,
+    /// The shortest time from a challenge to an answer of these units.
+    pub(super) round_trip_micros: i64,
     pub(super) unit_count: usize,
     /// The latest epoch of a hop key that at least half of these units have reached.
     pub(super) hop_key_epoch: u32,
@@ -40,9 +43,17 @@ pub struct LiveMajority {
 }
 
 impl LiveTimes {
-    pub fn add_answer(&mut self, at: Monotonic, unit: UnitId, time_ms: UnixMs, hop_key_epoch: u32) {
+    pub fn add_answer(
+        &mut self,
+        at: Monotonic,
+        unit: UnitId,
+        time_ms: UnixMs,
+        round_trip_ms: i64,
+        hop_key_epoch: u32,
+    ) {
         let answer = Answer {
             offset_micros: compute_offset_micros(at, time_ms),
+            round_trip_ms,
             hop_key_epoch,
             at,
         };
@@ -59,9 +70,11 @@ impl LiveTimes {
         });
         answers.sort_by_key(|(_, answer)| answer.hop_key_epoch);
         let unit_count = answers.len();
+        let round_trip_ms = (answers.iter().map(|(_, answer)| answer.round_trip_ms)).min()?;
         (unit_count >= MIN_MAJORITY_COUNT && 2 * unit_count > self.answers.len()).then(|| {
             LiveMajority {
                 offset_micros,
+                round_trip_micros: round_trip_ms * 1000,
                 unit_count,
                 hop_key_epoch: answers[unit_count / 2].1.hop_key_epoch,
                 unit,

@@ -173,7 +173,12 @@ impl NodeClock {
     pub fn is_outvoted_by_answers(&self, now: Monotonic) -> bool {
         (self.live_majority.zip(self.time_base)).is_some_and(|(majority, base)| {
             let support_count = self.count_wall_clock(majority.offset_micros, base.offset_micros);
+            let lead_micros = majority.offset_micros.saturating_sub(base.offset_micros);
+            // An answer has aged by up to its round trip, and a late source explains the rest.
+            let may_be_delayed = is_near(lead_micros)
+                && lead_micros + majority.round_trip_micros >= -JUMP_LIMIT_MICROS;
             majority.is_recent(now)
+                && !may_be_delayed
                 && majority.unit_count + support_count > 1 + self.votes.get_voter_counts().0
                 && self.is_supported_alternative(majority.offset_micros)
         })

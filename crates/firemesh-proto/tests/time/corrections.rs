@@ -623,3 +623,44 @@ fn last_position_from_a_time_that_was_behind_reaches_a_holder_of_an_earlier_one(
         assert!(is_kept, "{observer} shows an older position");
     }
 }
+
+#[test]
+fn missed_update_from_a_time_that_was_behind_arrives_after_the_return() {
+    for error_ms in [-15_000, -300_000] {
+        let mut mesh = Mesh::new(&[Crew; 4], 500);
+        (0..3).for_each(|index| mesh.start_node(index));
+        mesh.run_for(12);
+        set_errors(&mut mesh, error_ms);
+        mesh.run_for(10);
+        mesh.start_node(3);
+        mesh.run_for(22);
+        mesh.nodes[0].partition = 1;
+        mesh.run_for(10);
+        mesh.kill_node(3);
+        mesh.run_for(3);
+        set_errors(&mut mesh, 0);
+        mesh.run_for(10);
+        let hash = mesh.nodes[1].entries[&3].hash;
+        assert_ne!(mesh.nodes[0].entries[&3].hash, hash);
+        mesh.nodes[0].partition = 0;
+        mesh.run_for(10);
+        let is_shown = mesh.nodes[0].entries[&3].hash == hash;
+        assert!(is_shown, "0 shows an older position after {error_ms} ms");
+    }
+}
+
+/// Known issue: a unit that fell silent under a time that was behind. The error outlasts its step.
+#[test]
+#[should_panic(expected = "0 shows an older position")]
+fn last_position_from_a_time_that_was_behind_outlasts_a_late_return() {
+    let mut mesh = Mesh::start(4, |_| {});
+    set_errors(&mut mesh, -60_000);
+    mesh.run_for(35);
+    mesh.kill_node(3);
+    mesh.run_for(40);
+    let hash = mesh.nodes[0].entries[&3].hash;
+    set_errors(&mut mesh, 0);
+    mesh.run_for(25);
+    let is_kept = mesh.nodes[0].entries[&3].hash == hash;
+    assert!(is_kept, "0 shows an older position");
+}

@@ -252,3 +252,50 @@ fn stored_head_is_neither_live_nor_a_vote_after_a_boot_that_is_behind() {
         mesh.assert_age_is_true(0, 5, 200);
     }
 }
+
+/// Nodes 0 and 1 have the true time and no clock batteries. They join three others, which have the
+/// receiver's `error_ms` and `delay_ms`, over a link with `latency_ms`.
+fn assert_correct_pair_signs(error_ms: i64, delay_ms: i64, latency_ms: i64) {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 5], 500);
+    (mesh.nodes.iter_mut()).for_each(|node| node.wall_clock_error_ms = -24 * HOUR_MS);
+    for node in &mut mesh.nodes[2..] {
+        (node.receiver_error_ms, node.receiver_delay_ms) = (error_ms, delay_ms);
+        node.partition = 1;
+    }
+    let deliver_frames = |mesh: &mut Mesh| {
+        (0..2).for_each(|index| mesh.replay_frames(index, &UNITS[2..], latency_ms));
+        (2..5).for_each(|index| mesh.replay_frames(index, &UNITS[..2], latency_ms));
+    };
+    (2..5).for_each(|index| mesh.start_node(index));
+    mesh.run_for(10);
+    (0..2).for_each(|index| mesh.start_node(index));
+    mesh.check_for(15, deliver_frames);
+    mesh.check_for(25, |mesh| {
+        deliver_frames(mesh);
+        for status in (0..2).map(|index| mesh.get_status(index)) {
+            let is_signing = status.signing == SigningState::Signing;
+            assert!(is_signing, "the correct pair stops signing");
+        }
+    });
+}
+
+#[test]
+fn late_majority_on_a_radio_with_latency_stops_no_correct_pair() {
+    for (delay_ms, latency_ms) in [(1000, 600), (1200, 400), (1400, 150)] {
+        assert_correct_pair_signs(0, delay_ms, latency_ms);
+    }
+}
+
+/// Known issue "A wrong majority beside nodes without clock batteries".
+#[test]
+#[should_panic(expected = "the correct pair stops signing")]
+fn three_cold_receivers_stop_no_correct_pair_without_clock_batteries() {
+    assert_correct_pair_signs(2000, 0, 20);
+}
+
+/// Known issue "A wrong majority beside nodes without clock batteries".
+#[test]
+#[should_panic(expected = "the correct pair stops signing")]
+fn three_receivers_that_are_1700_ms_behind_stop_no_correct_pair() {
+    assert_correct_pair_signs(-1700, 0, 20);
+}

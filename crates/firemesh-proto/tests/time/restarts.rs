@@ -257,6 +257,25 @@ fn segments_are_marked_at_a_step_back_and_a_return_undoes_the_marks() {
     }
 }
 
+/// Known issue "History after a time that was behind".
+#[test]
+#[should_panic(expected = "true history stays marked")]
+fn return_after_two_steps_back_undoes_the_marks_of_the_first() {
+    let mut mesh = start_mesh(0, 0);
+    let mut step_to = |error_ms| {
+        set_errors(&mut mesh, error_ms);
+        mesh.run_for(20);
+        list_marks(&mesh)
+    };
+    let marks = step_to(-4000);
+    let [TimeMark::Abandoned(slot)] = marks[0][..] else {
+        panic!("the first segment has no mark: {marks:?}");
+    };
+    step_to(-8000);
+    let is_undone = step_to(0).contains(&vec![TimeMark::Undone(slot)]);
+    assert!(is_undone, "true history stays marked");
+}
+
 #[test]
 fn marked_segment_supplies_no_head() {
     let mut mesh = start_mesh(18_000, 0);

@@ -112,7 +112,8 @@ impl Ledger {
     }
 
     /// Call it in `current_slot`, when a step back by `step_slots` to `correction_slot` is undone.
-    /// A head that was signed in between is newer than the runs up to `step_slots` above it.
+    /// A head that was signed in between is newer than the runs up to `step_slots` above it, except those
+    /// in slots that the time in between has reached, which may be later runs that this node has missed.
     pub fn supersede_earlier_runs(
         &mut self,
         correction_slot: Slot,
@@ -121,10 +122,12 @@ impl Ledger {
     ) {
         // The step has removed the heads from this slot on.
         let first_slot = correction_slot + 2;
+        let last_reached_slot = (current_slot + 1).saturating_sub(step_slots);
         for head in (self.heads.iter().flatten()).filter(|head| head.slot >= first_slot) {
             // `step_slots` is rounded up.
             let end = (head.slot + step_slots.saturating_sub(1)).min(current_slot);
-            (self.superseded_slots).insert(head.key, head.slot + 1..end);
+            let start = head.slot.max(last_reached_slot) + 1;
+            (self.superseded_slots).insert(head.key, start..end);
         }
     }
 

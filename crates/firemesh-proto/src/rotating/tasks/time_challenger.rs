@@ -82,7 +82,8 @@ impl TimeChallenger {
             .filter(|key| answer.encode(sender, key, challenge).ends_with(body))
             .ok_or(DropReason::Stale)?;
         let (now, epoch) = (context.time.now, answer.hop_key_epoch);
-        (self.live_times).add_answer(now, sender, answer.time_ms, epoch);
+        let round_trip_ms = context.now_ms - self.sent_ms;
+        (self.live_times).add_answer(now, sender, answer.time_ms, round_trip_ms, epoch);
         (self.count_due_ms).get_or_insert(context.now_ms + COLLECTION_MS);
         Ok(())
     }
