@@ -12,6 +12,9 @@ Found by a model that did not write the code, on running nodes.
 - **Third symptom:** Segments that had expired before the correction had no mark, so a wrong time of over 30 minutes was exported. A model read this in the code.
 - **Fix:** The correction archives a segment that holds only its mark, which covers all archive files with a lower number.
 - **Cost:** If the jump was the error and ends during a power cycle, all history after the jump's slot needs `--include-abandoned`, where it was the last 30 minutes.
+- **Open:** A model tester found on real processes that this also holds after a second step back, or a return that is 2 s off, since only a return to the last abandoned time cancels marks.
+  Sparing the archive when the system clock supports the abandoned time was not built. A clock that shared the error would let wrong dates out with no warning, whereas these rows are counted and
+  can be exported. `return_after_two_steps_back_undoes_the_marks_of_the_first` is the expected failure.
 - **Fourth symptom:** `--from` skipped up to 10 s of positions if a segment of another time began just before it. An export now reads each segment that may have been open then.
 - **Tests of these two:** `archived_positions_of_a_time_that_was_ahead_stay_out_after_its_correction` on real processes, `mark_in_the_archive_covers_the_earlier_files_until_it_is_undone`,
   `segment_of_another_time_hides_none_that_was_open_at_the_start_of_a_range`.

@@ -12,6 +12,15 @@ the nodes began to sign, as they cannot otherwise confirm the step without their
 
 **Tests.** `last_position_from_a_time_that_was_behind_outlasts_the_return`, `update_between_two_times_that_were_ahead_yields_to_a_later_one`.
 
+## It then refused a newer update
+
+Found with real processes by a model tester. A node that had been out of range refused a silent unit's later updates for good, because the superseded slots included those of the time in between.
+
+**Fix.** Only slots that the time in between has not reached are superseded. **Test.** `missed_update_from_a_time_that_was_behind_arrives_after_the_return`.
+
+**Cost.** Slots that both times may have signed are ordered by number again. The position can therefore still go back after an error that outlasts its step
+(`last_position_from_a_time_that_was_behind_outlasts_a_late_return`, an expected failure).
+
 ## Open
 
 The update reads too old by the step. Holders of the earlier one keep that, and can give it to a node that starts later. Both need a shift that makes an update younger. Nothing signs a shift, so
