@@ -173,6 +173,21 @@ fn rotation_of_a_revoked_unit_carries_a_hop_key_that_an_unsubmitted_one_supersed
 }
 
 #[test]
+fn configuration_with_a_value_out_of_range_is_not_issued() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "A,crew\n");
+    for (table, key) in [
+        ("", "bitrate_bps"),
+        ("[api]", "stale_after_ms"),
+        ("[api.alerts]", "crew_overdue_s"),
+    ] {
+        workspace.write_file("bad.toml", format!("[radio.udp]\n{table}\n{key} = 0\n"));
+        let text = workspace.run_command(2, "authority enroll ca units.csv --config bad.toml");
+        assert!(text.contains("bad.toml") && text.contains(key), "{text}");
+    }
+}
+
+#[test]
 fn value_that_no_node_starts_with_is_refused_with_its_line() {
     let workspace = Workspace::with_authority();
     workspace.write_file("units.csv", "A,crew\n");
