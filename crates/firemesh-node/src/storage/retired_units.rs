@@ -30,8 +30,8 @@ impl OpenedState {
             return Ok(Vec::new());
         }
         let mut units = Vec::new();
-        // A shorter history has lost no segment.
-        if segments.len() > MIN_SEGMENT_COUNT {
+        // A shorter history has lost no segment. A removal precedes the next file by up to 2 s.
+        if segments.len() >= MIN_SEGMENT_COUNT {
             let mut weight_seed = [0; 32];
             getrandom::fill(&mut weight_seed)?;
             let directory = load_directory(roster, &self.stored.records, &weight_seed);

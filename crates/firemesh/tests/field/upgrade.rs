@@ -115,6 +115,21 @@ fn retired_unit_whose_position_may_have_expired_is_overdue_also_after_a_restart(
 }
 
 #[test]
+fn retired_unit_is_overdue_if_the_earlier_release_stopped_between_two_segments() {
+    let fleet = create_workspace();
+    // With the fixture's 3 segments, the 186 that remain after a removal.
+    for slot in 0..183 {
+        let path = fleet.get_path(&format!("old/unit/state/history-{slot}"));
+        fs::write(path, [1]).unwrap();
+    }
+    let receiver = Receiver::start_stationary(4.0);
+    let alpha = fleet.start_node("old/unit", &receiver);
+    wait_until("Delta is overdue", STARTUP_TIMEOUT, || {
+        has_overdue_alert(&alpha, "Delta").then_some(())
+    });
+}
+
+#[test]
 fn retired_unit_that_a_complete_history_lacks_is_not_overdue() {
     let fleet = create_workspace();
     let receiver = Receiver::start_stationary(4.0);
