@@ -125,6 +125,24 @@ fn one_hop_with_a_long_latency_keeps_the_deadline() {
     }
 }
 
+/// A full buffer has a constant delay, which only less load shortens.
+#[test]
+fn a_constant_delay_of_a_second_reduces_the_load() {
+    let mut mesh = start_mesh(MIXED_KINDS, 0.0, 18);
+    mesh.restart_with_latency(990, 5);
+    mesh.run_for(20);
+    assert_eq!(mesh.get_status(0).fixes_per_signature, 2);
+}
+
+/// Known issue "Latency on the UDP radio".
+#[test]
+#[should_panic(expected = "an update is late")]
+fn one_hop_with_a_latency_of_800_ms_keeps_the_deadline() {
+    let mut mesh = start_mesh("cccccc", 0.0, 10);
+    mesh.restart_with_latency(800, 5);
+    assert_on_time(&mut mesh, 15);
+}
+
 /// Returns a fleet whose radio has just gained 300 ms of latency.
 fn start_mesh_with_latency_increase() -> Mesh {
     let mut mesh = start_mesh("cccccc", 0.2, 10);

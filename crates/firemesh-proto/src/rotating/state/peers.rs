@@ -30,6 +30,8 @@ const IP_LATENCY_MS: std::ops::Range<Ms> = 15..150;
 const TRANSIT_DRIFT_MS: f64 = 0.25;
 /// A constant part of a peer's delay that is no longer than this is airtime or rounding.
 const MAX_AIRTIME_MS: Ms = 5;
+/// A full buffer's delay is constant too, so the part of a peer's delay above this counts as a queue.
+const MAX_CONSTANT_DELAY_MS: Ms = 400;
 const MAX_PEER_COUNT: usize = 256;
 /// How long a peer's last frame counts towards the delay.
 const DELAY_WINDOW_MS: Ms = 300;
@@ -177,7 +179,7 @@ impl Peer {
 
     fn get_variable_delay_ms(&self) -> Ms {
         match self.delay_ms - self.excess_transit_ms > MAX_AIRTIME_MS {
-            true => self.excess_transit_ms,
+            true => (self.excess_transit_ms).max(self.delay_ms - MAX_CONSTANT_DELAY_MS),
             false => self.delay_ms,
         }
     }
