@@ -5,7 +5,7 @@
 - **Cause.** A sender's clock offset started at 10 ms and rose by at most 2 ms a second, so the rest of its transit time counted as a queue. The
   [allowance for latency](radio-latency-counted-as-congestion.md) took one least transit time over all senders, which includes the differences of their
   clocks, and was zero outside 15 to 150 ms. The estimate of the radio's queue then dropped most uplinks.
-- **Fix.** In a small fleet under half load (a roster under 80, or under 20 units heard of a roster of up to 200), each sender's own least transit time is no queue, whatever its size. It is kept in monotonic time, so a
+- **Fix.** In a small fleet under half load (a roster under 80, or under 20 units heard of a roster of up to 200), each sender's own least transit time is no queue, [up to 400 ms](full-buffer-counted-as-latency.md). It is kept in monotonic time, so a
   correction of the node's clock does not change it. An increase of over 40 ms that stays within 25 ms for 2 s and 8 frames becomes the new least time.
   Round trips still use the whole delay. Radios with send reports, and fleets at over half load, are unchanged.
 - **Cost.** A node that first hears a sender during a standing queue takes that wait for latency, until a faster frame arrives.

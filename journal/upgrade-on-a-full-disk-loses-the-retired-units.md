@@ -1,0 +1,7 @@
+# After an upgrade on a full disk, a restart ended the overdue alerts (partly open)
+
+- **Found by:** a model tester, on real processes.
+- **Cause:** The list of retired units could not be stored, and the next start took the trimmed history of 186 segments for complete.
+- **Fix:** [186 count as full](upgrade-all-clear-between-segments.md), so the next start computes the list again. In the tester's case the alerts lasted through two restarts.
+- **Failed attempt:** Storing the list with the reserve's space. 937a18a leaves no reserve, so the store still failed.
+- **Open:** Only a start repeats the store. The alerts end if the history of version 1 has expired by then. No test shows that.
