@@ -136,11 +136,6 @@ impl Picture {
         self.get_lower_bound(unit).is_some()
     }
 
-    /// Of a stored entry too.
-    pub(super) fn get_sequence(&self, unit: UnitId) -> Option<Slot> {
-        Some(self.get_lower_bound(unit)?.entry.sequence)
-    }
-
     /// Returns whether the unit has an entry, and `update` is neither that entry's nor older.
     pub(super) fn is_ahead_of_entry(&self, unit: UnitId, update: &HashedUpdate) -> bool {
         self.get_lower_bound(unit).is_some_and(|shown| {
@@ -240,25 +235,6 @@ impl Picture {
         }) {
             let before = before.map(|shown| shown.entry);
             self.restore_entry(build_entry(key, update, trust, before), trust, outputs);
-        }
-    }
-
-    /// As `restore_update`, but it needs an entry, and replaces one of this boot too.
-    pub(super) fn replace_last_position(
-        &mut self,
-        key: KeyId,
-        update: &HashedUpdate,
-        trust: Trust,
-        outputs: &mut Vec<Output>,
-    ) {
-        if let Some(before) = self.get_lower_bound(key.unit)
-            && before.entry.key <= key
-            && before.entry.sequence < update.slot()
-            && !before.supersedes(update)
-            && !before.loses_fix(key, update)
-        {
-            let entry = build_entry(key, update, trust, Some(before.entry));
-            self.restore_entry(entry, trust, outputs);
         }
     }
 

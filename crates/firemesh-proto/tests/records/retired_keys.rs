@@ -534,7 +534,9 @@ fn check_submissions_without_the_hop_key(enrolled_count: usize, is_restarted: bo
     }
 }
 
+/// The known issue "A retired unit's outdated position".
 #[test]
+#[should_panic(expected = "the position is outdated")]
 fn node_that_was_away_gets_the_last_position_of_a_revoked_unit() {
     let mut mesh = Mesh::start(3);
     mesh.nodes[0].partition = 1;
@@ -578,7 +580,9 @@ fn has_same_last_position(nodes: &[Node]) -> bool {
     (nodes[2..].iter()).all(|node| get_hash(node) == get_hash(&nodes[1]))
 }
 
+/// The known issue "A retired unit's outdated position".
 #[test]
+#[should_panic(expected = "the position is outdated")]
 fn group_that_was_away_gets_the_last_position_of_a_retired_unit_over_a_lossy_chain() {
     for seed in 0..8 {
         let kind = [RadioKind::Udp, RadioKind::Hopping][usize::from(seed % 2)];
@@ -589,7 +593,10 @@ fn group_that_was_away_gets_the_last_position_of_a_retired_unit_over_a_lossy_cha
         (3..7).for_each(|index| mesh.nodes[index].partition = index as u8);
         mesh.links = Vec::from_iter((2..6).map(|index| [index, index + 1]));
         mesh.frame_loss = 0.4;
-        assert!(mesh.run_until(40, has_same_last_position), "seed: {seed}");
+        assert!(
+            mesh.run_until(40, has_same_last_position),
+            "the position is outdated with seed {seed}"
+        );
     }
 }
 
@@ -609,11 +616,16 @@ fn start_node_after_retirement(is_rotation: bool, has_new_roster: bool) -> Mesh 
     mesh
 }
 
+/// The known issue "A retired unit's outdated position".
 #[test]
+#[should_panic(expected = "the position is outdated")]
 fn node_that_was_off_gets_the_last_position_of_a_retired_unit() {
     for is_rotation in [false, true] {
         let mut mesh = start_node_after_retirement(is_rotation, false);
-        assert!(mesh.run_until(15, has_same_last_position), "{is_rotation}");
+        assert!(
+            mesh.run_until(15, has_same_last_position),
+            "the position is outdated: {is_rotation}"
+        );
     }
 }
 
@@ -670,14 +682,19 @@ fn returning_device_learns_of_its_revocation_before_the_hop_key_changes() {
     );
 }
 
+/// The known issue "A retired unit's outdated position".
 #[test]
+#[should_panic(expected = "the position is outdated")]
 fn isolated_node_that_took_the_revocation_gets_the_last_position_when_it_returns() {
     let mut mesh = Mesh::start(3);
     let records = retire_unit_during_partition(&mut mesh, 2, false);
     (1..3).for_each(|index| mesh.submit_records(index, &records));
     mesh.run_for(60);
     mesh.nodes[2].partition = 0;
-    assert!(mesh.run_until(10, has_same_last_position));
+    assert!(
+        mesh.run_until(10, has_same_last_position),
+        "the position is outdated"
+    );
 }
 
 /// The known issue "A retired unit's outdated position".

@@ -11,7 +11,7 @@ use firemesh_types::Trust;
 use crate::clients::{CotClient, TrafficListener};
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
 use crate::perimeters::{INSIDE_MINUTES, OUTSIDE_MINUTES, submit_fire};
-use crate::receiver::{Receiver, format_epoch, format_epoch_at_altitude};
+use crate::receiver::{Receiver, format_epoch_at_altitude};
 
 const INSIDE: AlertKind = AlertKind::InsideBurnedGround;
 
@@ -245,29 +245,4 @@ fn descent_of_an_nmea_drone_onto_another_is_a_collision() {
         (after_request_s - 1.5..before_request_s + 0.5).contains(&time_to_closest_s),
         "{alert:?}"
     );
-}
-
-#[test]
-fn node_that_was_away_alerts_for_the_last_position_of_a_crew_that_is_since_revoked() {
-    let fleet = Fleet::enroll();
-    let receivers = [OUTSIDE_MINUTES; 3].map(Receiver::start_stationary);
-    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
-    let bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
-    let charlie = fleet.start_node("units/0002-charlie", &receivers[2]);
-    alpha.wait_until_live("Charlie");
-    submit_fire(&fleet, &alpha);
-    wait_until("Bravo has the perimeter", STARTUP_TIMEOUT, || {
-        get_report(&bravo).has_perimeter.then_some(())
-    });
-    fleet.set_connected(&alpha, false);
-    receivers[2].set_script(|time_ms| format_epoch(time_ms, INSIDE_MINUTES));
-    wait_for_alert(&bravo, INSIDE);
-    drop(charlie);
-    bravo.wait_for_unit("Charlie", STARTUP_TIMEOUT, |unit| unit.age_ms > Some(6000));
-    fleet.run_command("authority revoke authority Charlie --output revoked");
-    bravo.submit_records(&fleet.get_path("revoked/records.bin"));
-    assert!(find_alert(&alpha, INSIDE).is_none());
-
-    fleet.set_connected(&alpha, true);
-    assert_eq!(wait_for_alert(&alpha, INSIDE).trust, Trust::Revoked);
 }

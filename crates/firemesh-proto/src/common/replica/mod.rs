@@ -3,7 +3,6 @@
 mod announced_perimeter;
 mod chain_store;
 mod key_changes;
-mod last_position_windows;
 mod live_majority;
 mod record_handling;
 mod record_store;
@@ -86,12 +85,12 @@ pub struct Replica<Chains = ()> {
     pub unshared_proof_ids: BTreeSet<u64>,
     /// The records that an operator has submitted since a neighbour last had the same set.
     pub submitted_ids: BTreeSet<u64>,
+
     /// How often the node has offered its records without a digest, since the last submission.
     pub blind_offer_count: u32,
     /// How many records of a large submission it has offered in turn since then.
     pub bulk_offer_count: usize,
     pub retirement_gate: retirement_gate::RetirementGate,
-    pub last_position_windows: last_position_windows::LastPositionWindows,
     /// For each key id that the authority has certified twice, the certificate that is not in the directory.
     pub refused_certificates: BTreeMap<KeyId, Arc<Certificate>>,
     pub peer_time_check: PeerTimeCheck,
@@ -144,10 +143,10 @@ impl<Chains: ChainStore> Replica<Chains> {
             new_records: Vec::new(),
             unshared_proof_ids: BTreeSet::new(),
             submitted_ids: BTreeSet::new(),
+
             blind_offer_count: 0,
             bulk_offer_count: 0,
             retirement_gate: Default::default(),
-            last_position_windows: Default::default(),
             retiring_ids: BTreeMap::new(),
             refused_certificates: BTreeMap::new(),
             peer_time_check: PeerTimeCheck::default(),
@@ -182,8 +181,6 @@ impl<Chains: ChainStore> Replica<Chains> {
         for record in (boot.roster.records.iter()).filter(|record| !is_perimeter(record)) {
             replica.insert_record(boot.now, record, &mut outputs);
         }
-        // The disk and the roster do not tell when a key was retired, so their records open no window.
-        replica.last_position_windows = Default::default();
         replica.insert_identity_records(boot.now, &mut outputs);
         replica.show_boot_flags(&mut outputs);
         for entry in &boot.stored.picture {

@@ -238,9 +238,6 @@ impl<Chains: ChainStore> Replica<Chains> {
         if self.insert_into_set(now, held, version) {
             if let Some(key) = retired_key {
                 self.retirement_gate.add_record(id);
-                if !self.retiring_ids.contains_key(&key) {
-                    self.last_position_windows.open_window(now, key);
-                }
                 // A revocation outranks a rotation, which may be scheduled.
                 if matches!(record, Record::Revocation(_)) || !self.retiring_ids.contains_key(&key)
                 {

@@ -3,13 +3,10 @@
 use std::ops::Range;
 
 use firemesh_log::{HashedUpdate, Run, VerifiedBundle};
-use firemesh_types::{FeedEvent, KeyId, Slot, Trust, UnixMs};
+use firemesh_types::{FeedEvent, KeyId, Slot, Trust};
 
 use super::{ChainStore, Replica, Time};
 use crate::Output;
-
-/// A node whose entry is younger when a key is retired has not been away from that unit.
-const MIN_OUTDATED_AGE_MS: UnixMs = 5000;
 
 impl<Chains: ChainStore> Replica<Chains> {
     /// Shows each update of the run that is its unit's newest, unless it is from before the boot.
@@ -90,9 +87,8 @@ impl<Chains: ChainStore> Replica<Chains> {
         let run = &bundle.runs()[run_index];
         let key = run.certificate.key;
         // A retired key moves no entry, but its last position is better than none.
-        let is_last_position = self.directory.get_trust(key) != Trust::Trusted
-            && !self.picture.has_entry(key.unit)
-            || self.get_last_position_limit(time, key) >= Some(bundle.slot());
+        let is_last_position =
+            self.directory.get_trust(key) != Trust::Trusted && !self.picture.has_entry(key.unit);
         if is_last_position || self.get_showable_run(time, bundle, run_index).is_some() {
             let trust = self.get_shown_trust(key);
             (self.picture).restore_update(key, run.head(), trust, outputs);
@@ -126,33 +122,11 @@ impl<Chains: ChainStore> Replica<Chains> {
     }
 
     /// Returns whether `update` may replace the head that the node passes on. A thief can sign any slot
-    /// under a retired key, so that head does not advance past the entry, which such a key moves only within `get_last_position_limit`.
+    /// under a retired key, so that head does not advance past the entry, which such a key never moves.
     pub fn may_replace_head(&self, key: KeyId, update: &HashedUpdate) -> bool {
         self.directory.is_current(key)
             || self.directory.get_known_trust(key) == Trust::Trusted
             || !self.picture.is_ahead_of_entry(key.unit, update)
-    }
-
-    /// Returns the last slot with which a neighbour may still replace the entry of the retired `key`.
-    /// That needs a unit which was silent when its record came, and a node which may have been away.
-    pub fn get_last_position_limit(&self, time: Time, key: KeyId) -> Option<Slot> {
-        let (windows, incident) = (&self.last_position_windows, self.get_incident());
-        let record_ms = time.unix_ms - windows.get_record_age(time.now, key)?.as_millis() as UnixMs;
-        let was_silent = (self.picture.get_sequence(key.unit)).is_none_or(|slot| {
-            incident.to_start_ms(slot.saturating_add(1)) + MIN_OUTDATED_AGE_MS <= record_ms
-        });
-        let was_away =
-            self.picture.get_entry(key.unit).is_none() || windows.has_recent_return(time.now);
-        let is_retired = !self.directory.is_current(key)
-            && self.directory.get_known_trust(key) != Trust::Trusted;
-        (is_retired && was_silent && was_away).then(|| incident.to_slot(record_ms))
-    }
-
-    /// Shows the head of `run` flagged, if it is later than the entry. Check `get_last_position_limit` first.
-    pub fn restore_last_position(&mut self, run: &Run, outputs: &mut Vec<Output>) {
-        let key = run.certificate.key;
-        let trust = self.get_shown_trust(key);
-        (self.picture).replace_last_position(key, run.head(), trust, outputs);
     }
 
     /// One update from the far future would freeze its unit's entry.

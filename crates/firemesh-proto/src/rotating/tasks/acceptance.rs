@@ -80,21 +80,11 @@ impl Acceptance {
                 }
             }
             if age_ms < LIVE_MS {
-                observe_return(context, key);
                 context.observe_live_unit(key.unit);
-            }
-            let is_last_position = !is_abandoned
-                && context.replica.get_last_position_limit(context.time, key) >= Some(slot);
-            // Only a trusted neighbour's signature shows that the thief did not send it.
-            if is_last_position && source == Source::Neighbour && item.is_signed {
-                (context.replica).restore_last_position(run, &mut context.outputs);
             }
             if !is_abandoned && self.update_head(context, run, &head_item, source) {
                 head_units.push(key.unit);
-                // The catch-up would show a last position that was not signed for.
-                if !is_last_position || context.replica.may_replace_head(key, run.head()) {
-                    self.catch_up.observe_head(context, bundle, run_index);
-                }
+                self.catch_up.observe_head(context, bundle, run_index);
             }
         }
         if needs_history {
@@ -164,23 +154,6 @@ impl Acceptance {
             item: item.clone(),
         });
         true
-    }
-}
-
-/// Call it for a live run of `key`, before its head changes.
-fn observe_return(context: &mut Context, key: KeyId) {
-    let (directory, cutoff) = (
-        &context.replica.directory,
-        context.timing.get_silence_cutoff(context.time.slot),
-    );
-    if key.unit != context.get_own_unit()
-        && context
-            .ledger
-            .get_head(key.unit)
-            .is_none_or(|head| head.slot < cutoff)
-        && directory.is_current(key)
-    {
-        (context.replica.last_position_windows).observe_return(context.time.now);
     }
 }
 
@@ -260,7 +233,7 @@ fn prove_fork(context: &mut Context, key: KeyId, runs: &[(Slot, UpdateHash)]) {
 #[cfg(test)]
 mod tests {
     use firemesh_log::{
-        Authority, Bundle, HashedUpdate, Identity, Record, Scheme, VerifyJob, encode_bundle,
+        Authority, Bundle, HashedUpdate, Identity, Scheme, VerifyJob, encode_bundle,
     };
     use firemesh_types::{FeedEvent, Report, UnitKind};
 
@@ -364,39 +337,9 @@ mod tests {
         }
     }
 
+    /// The known issue "A retired unit's outdated position". Neighbours have learned of the revocation at different slots.
     #[test]
-    fn retired_key_moves_an_entry_only_within_the_limits_of_its_window() {
-        // The age of the record, the slot of the run, its sender, and whether the entry moves.
-        for (age_ms, slot, sender, is_moved) in [
-            (29_000, SLOT, Some(2), true),
-            (29_000, SLOT + 1, Some(2), false),
-            (29_000, SLOT, None, false),
-            (30_000, SLOT, Some(2), false),
-        ] {
-            let mut observer = Observer::new();
-            observer.receive_run(LAST_SLOT, Some(3));
-            observer.revoke_key();
-            let now = observer.context.time.now;
-            (observer.context.replica.last_position_windows).observe_digest(now);
-            set_slot_age(&mut observer.context, age_ms);
-            // A later record for that key opens no second window.
-            let identity = observer.authority.rotate(UnitId(1), 0, &[9; 32]).unwrap();
-            let record = Record::Certificate(identity.certificate).encode();
-            observer.context.add_record(false, &record).unwrap();
-            let now = observer.context.time.now;
-            (observer.context.replica.last_position_windows).observe_return(now);
-            observer.receive_run(slot, sender);
-            let expected_slot = if is_moved { slot } else { LAST_SLOT };
-            assert_eq!(
-                observer.get_slots(),
-                [expected_slot; 2],
-                "{age_ms}, {slot}, {sender:?}"
-            );
-        }
-    }
-
-    /// Neighbours have learned of the revocation at different slots.
-    #[test]
+    #[should_panic(expected = "the first answer is kept")]
     fn node_with_an_empty_disk_takes_the_latest_answer_for_a_revoked_unit() {
         let mut observer = Observer::new();
         observer.revoke_key();

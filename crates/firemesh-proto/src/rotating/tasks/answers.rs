@@ -15,7 +15,7 @@ use super::records::{
     queue_perimeter, queue_record,
 };
 use super::surveyor::may_use_spare_airtime;
-use super::synchronizer::{RETIRED_HEAD_SLOT, Synchronizer, get_compared_slot};
+use super::synchronizer::{Synchronizer, get_compared_slot};
 use crate::common::budget::Budget;
 use crate::common::drops::DropReason;
 use crate::common::records::{HeldRecord, RecordKind};
@@ -91,7 +91,6 @@ impl Answers {
                 if request.records.is_some() {
                     synchronizer.observe_request(context.now_ms);
                 }
-                synchronizer.observe_head_request(context, envelope.target, &request.heads);
                 puller.observe_request(context, &request.items);
                 // The target may be a censor. Nothing authenticates the request here, so it only leads to an offer.
                 if request.is_repeated
@@ -555,11 +554,7 @@ fn answer_heads(context: &mut Context, request: &Request, ranking: &Ranking) -> 
     }
     let cutoff = context.timing.get_silence_cutoff(context.time.slot);
     let queue_newer = |&(unit, slot): &(UnitId, u64)| {
-        // A requester that holds a head compares its slot, also under a retired key.
-        let head_slot = match context.ledger.get_head(unit) {
-            Some(head) if slot > RETIRED_HEAD_SLOT => head.slot,
-            _ => get_compared_slot(context, unit),
-        };
+        let head_slot = get_compared_slot(context, unit);
         if (slot.saturating_add(1)..cutoff).contains(&head_slot)
             && !(context.ledger.get_head(unit))
                 .is_some_and(|head| ranking.is_redundant(context, head.item.id, false))

@@ -2,7 +2,6 @@
 //! that it lacks, and volunteers a digest of its own when a neighbour lacks something.
 
 mod conflict_search;
-mod last_position_search;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -12,7 +11,6 @@ use rand::Rng;
 
 use self::conflict_search::ConflictSearch;
 pub use self::conflict_search::compute_certificate_checksum;
-use self::last_position_search::LastPositionSearch;
 use super::puller::send_request;
 use super::records::{offer_records_in_frames, push_record};
 use super::surveyor::Surveyor;
@@ -33,7 +31,7 @@ const MAX_OWN_RECORD_WAIT_MS: Ms = 3000;
 const MAX_CERTIFICATE_RANGE_COUNT: usize = 64;
 
 /// Stands for a head under a retired key. It is later than none, and earlier than any under the current key.
-pub const RETIRED_HEAD_SLOT: Slot = 1;
+const RETIRED_HEAD_SLOT: Slot = 1;
 /// Above the lag of any head under a current key.
 const RETIRED_HEAD_LAG: u64 = 1 << 30;
 
@@ -46,7 +44,6 @@ pub struct Synchronizer {
     request: Contention,
     proof_push: Contention,
     pub conflict_search: ConflictSearch,
-    last_position_search: LastPositionSearch,
     /// For the records that a node sends once its own key is retired or marked.
     record_frame_budget: Budget,
     unshared_count: usize,
@@ -133,7 +130,6 @@ impl Default for Synchronizer {
             request: Contention::new(2),
             proof_push: Contention::new(3),
             conflict_search: ConflictSearch::default(),
-            last_position_search: LastPositionSearch::default(),
             record_frame_budget: Budget::new(RECORD_FRAME_RATE_HZ, RECORD_FRAME_RATE_HZ),
             unshared_count: 0,
             record_volunteer: Contention::new(1),
@@ -160,19 +156,6 @@ impl Synchronizer {
     pub fn observe_request(&mut self, now_ms: Ms) {
         if now_ms - self.agreement_ms < MAX_SYNC_DEFERRAL_MS {
             self.request.attempt = self.request.attempt.min(1);
-        }
-    }
-
-    /// Takes the `heads` of a neighbour's request to `holder`.
-    pub fn observe_head_request(
-        &mut self,
-        context: &Context,
-        holder: UnitId,
-        heads: &[(UnitId, Slot)],
-    ) {
-        let comparison = self.comparisons.get(&holder);
-        if comparison.is_some_and(|(_, heard_ms)| context.now_ms - heard_ms < ROUND_MS) {
-            self.last_position_search.observe_request(context, heads);
         }
     }
 
@@ -280,13 +263,6 @@ impl Synchronizer {
                 lacks_records.then_some(lacks_urgent),
                 lacks_heads.then_some(cutoff),
             );
-        }
-        (context.replica.last_position_windows).observe_digest(context.time.now);
-        if !context.convergence.is_active(now_ms)
-            && (context.load.congestion < max_congestion || is_channel_idle(context))
-            && !context.peers.is_liar(sender)
-        {
-            self.last_position_search.request_heads(context, sender);
         }
         self.push_unshared_proofs(context);
         // A node whose key was retired while it was away sees only that its records are not taken.
@@ -538,7 +514,7 @@ fn list_certificate_bounds(context: &mut Context, holder: UnitId) -> Vec<UnitId>
 }
 
 /// Returns `Digest::head_count` and `Digest::silent_lag`. Of a head under a retired key only the
-/// presence counts, because honest nodes stop such a key at different slots.
+/// presence counts, because such a key moves no entry.
 pub fn summarize_heads(context: &Context, cutoff: Slot) -> (u16, u64) {
     let directory = &context.replica.directory;
     let summary = context.ledger.summarize_heads(cutoff, directory);

@@ -37,7 +37,9 @@ impl CatchUp {
             let (shift, encoded) = split_bundle_item(&item);
             if shift > 0 {
                 self.add_stored_shifted_head(context, item);
-            } else if !decode_bundle_slot(encoded).is_some_and(|slot| seems_new(context, slot)) {
+            } else if has_mesh_time
+                || !decode_bundle_slot(encoded).is_some_and(|slot| seems_new(context, slot))
+            {
                 items.insert(item);
             }
         }
