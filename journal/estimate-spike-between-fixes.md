@@ -9,3 +9,6 @@ Found by a model tester, on unchanged nodes with a mock autopilot.
   delivers several estimates at once. Only the first is a sample of the drift.
 - **Cost:** It caused [a false `no_fix`](false-no-fix-in-acceleration.md). A spike within the tolerances, 25 m sideways and 20 m in height, is still signed.
 - **Tests:** `spike_of_the_estimate_between_two_receiver_fixes_is_not_signed`, `fast_flight_between_two_receiver_fixes_is_no_spike`.
+
+**Open.** A model tester showed on real processes that a spike with a matching speed is still signed, since the tolerance follows the peak speed. A bound on acceleration was not tried.
+Test: `spike_with_a_speed_that_explains_it_is_not_signed`, an expected failure.

@@ -25,3 +25,6 @@ Found with real processes by a model tester. Three receivers were 1 to 1.4 s lat
 
 The same tester found that a pair which is 1 s ahead is shown 1 s too young (`two_nodes_that_are_1_s_ahead_understate_no_age`). Its repeated runs look like timely ones. The pair sees what prompt
 nodes see beside late receivers, which must follow it (`late_majority_accepts_a_prompt_peer`). Only a system clock that is exact to a fraction of a second tells them apart, and none is assumed.
+
+**Open.** A model tester showed on real processes that a pair 1.7 s ahead gets no warning at 250 ms of latency, since the round trip is added to the limit. No further fix was tried.
+Test: `pair_that_is_1700_ms_ahead_on_a_radio_with_latency_reports_the_conflict`, an expected failure.

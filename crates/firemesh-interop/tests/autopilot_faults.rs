@@ -682,3 +682,28 @@ fn fast_streams_are_not_slowed_on_connecting_or_after_an_outage() {
         assert!(ids.iter().all(|&id| id == 124), "{ids:?}");
     }
 }
+
+/// The known issue "A spike with a matching speed".
+#[test]
+#[should_panic(expected = "the spike is signed")]
+fn spike_with_a_speed_that_explains_it_is_not_signed() {
+    let mut decoder = MavlinkDecoder::new(1);
+    for elapsed_ms in (0..27_000).step_by(100) {
+        if elapsed_ms % 1000 == 0 {
+            let raw = MavMessage::GPS_RAW_INT(make_raw(elapsed_ms));
+            decode_messages(&mut decoder, elapsed_ms, &[raw]);
+        }
+        let mut messages = [make_estimate(elapsed_ms)];
+        if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[0]
+            && elapsed_ms == 25_900
+        {
+            estimate.lat += 100 * LATITUDE_STEPS_PER_M;
+            estimate.vx = 10_000;
+        }
+        let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+        assert!(
+            epoch.fix.is_none_or(|fix| fix.latitude_deg == 34.2),
+            "the spike is signed at {elapsed_ms} ms"
+        );
+    }
+}

@@ -299,3 +299,24 @@ fn three_cold_receivers_stop_no_correct_pair_without_clock_batteries() {
 fn three_receivers_that_are_1700_ms_behind_stop_no_correct_pair() {
     assert_correct_pair_signs(-1700, 0, 20);
 }
+
+/// The known issue "A pair that is ahead on a radio with latency".
+#[test]
+#[should_panic(expected = "the pair reports no conflict")]
+fn pair_that_is_1700_ms_ahead_on_a_radio_with_latency_reports_the_conflict() {
+    let mut mesh = Mesh::new(&[UnitKind::Crew; 5], 500);
+    for node in &mut mesh.nodes[..2] {
+        (node.receiver_error_ms, node.partition) = (1700, 1);
+    }
+    (2..5).for_each(|index| mesh.start_node(index));
+    mesh.run_for(10);
+    (0..2).for_each(|index| mesh.start_node(index));
+    mesh.check_for(30, |mesh| {
+        (0..2).for_each(|index| mesh.replay_frames(index, &UNITS[2..], 250));
+        (2..5).for_each(|index| mesh.replay_frames(index, &UNITS[..2], 250));
+    });
+    assert!(
+        (0..2).all(|index| mesh.get_status(index).has_time_conflict),
+        "the pair reports no conflict"
+    );
+}

@@ -85,7 +85,6 @@ pub struct Replica<Chains = ()> {
     pub unshared_proof_ids: BTreeSet<u64>,
     /// The records that an operator has submitted since a neighbour last had the same set.
     pub submitted_ids: BTreeSet<u64>,
-
     /// How often the node has offered its records without a digest, since the last submission.
     pub blind_offer_count: u32,
     /// How many records of a large submission it has offered in turn since then.
@@ -143,7 +142,6 @@ impl<Chains: ChainStore> Replica<Chains> {
             new_records: Vec::new(),
             unshared_proof_ids: BTreeSet::new(),
             submitted_ids: BTreeSet::new(),
-
             blind_offer_count: 0,
             bulk_offer_count: 0,
             retirement_gate: Default::default(),
