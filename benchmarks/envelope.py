@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the operating envelope, and each protocol's largest fleet, with `firemesh sim`.
+"""Measures the operating envelope, and the largest fleet, with `firemesh sim`.
 
     envelope.py generate SCENARIO_DIRECTORY
     envelope.py run SCENARIO_DIRECTORY RESULT_DIRECTORY [--shard K/N]
@@ -45,14 +45,7 @@ MIN_DURATION_S = 15
 LOSS_PERCENTS = (0, 20, 30, 40, 45, 50, 55, 60)
 FRAME_OVERHEADS_BYTES = (16, 32, 64, 96, 135, 206, 260, 480)
 LENGTHS_KM = (40, 70, 100, 115, 130)
-FLEET_LADDERS = {
-    "rotating": (150, 300, 600, 900, 1050, 1200, 1350, 1500),
-    "aggregate": (150, 300, 600, 900, 1050, 1200, 1350, 1500),
-    "aggregate-every-fix": (150, 300, 400, 500, 600, 700),
-    "half-aggregate": (150, 200, 250, 300, 350, 400, 450, 500, 600),
-    "digest-pull": (60, 90, 120, 150, 180, 210, 240, 300, 600),
-    "flood": (10, 20, 30, 40, 60, 120, 600),
-}
+FLEET_LADDERS = {"rotating": (150, 300, 600, 900, 1050, 1200, 1350, 1500)}
 
 
 @dataclass(frozen=True, order=True)

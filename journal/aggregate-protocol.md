@@ -1,13 +1,13 @@
 # The `aggregate` protocol, as frozen
 
 `aggregate` was the default up to 0.2.0. This is its description from that release's manual, kept because the
-protocol is still selectable. Its code is in `crates/firemesh-alternatives/src/aggregate`.
+protocol is still selectable. Its code is in `archive/firemesh-alternatives/src/aggregate`.
 
 ## Protocol
 
 This page describes how `aggregate`, the default protocol, moves updates and records. Relays covers
 who forwards them, formats the bytes, and cryptography the signature. Timeouts and
-budgets are named constants at the top of each file in `crates/firemesh-alternatives/src/aggregate`.
+budgets are named constants at the top of each file in `archive/firemesh-alternatives/src/aggregate`.
 
 | Term | Meaning |
 | --- | --- |
@@ -468,7 +468,7 @@ Steps are 0.00001 degrees, 1 m and 0.5 m/s.
 
 ## One update, from fix to remote picture
 
-`aggregate/` is under `crates/firemesh-alternatives/src`, and `common/` under `crates/firemesh-proto/src`.
+`aggregate/` is under `archive/firemesh-alternatives/src`, and `common/` under `crates/firemesh-proto/src`.
 
 | Step | Node | What happens | Code |
 | --- | --- | --- | --- |
@@ -484,7 +484,7 @@ Steps are 0.00001 degrees, 1 m and 0.5 m/s.
 
 ## Recovery
 
-Paths are under `crates/firemesh-alternatives/src/aggregate`.
+Paths are under `archive/firemesh-alternatives/src/aggregate`.
 
 | Job | Code |
 | --- | --- |

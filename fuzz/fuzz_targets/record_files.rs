@@ -6,11 +6,11 @@ use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_check::record::get_record_directory;
 use firemesh_fuzz::patch::{Patch, apply_patches, select_element};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_proto::ProtocolKind;
 
 const MAGIC_BYTES: usize = 4;
 
@@ -18,7 +18,7 @@ static FILES: LazyLock<Vec<(OsString, Vec<u8>)>> = LazyLock::new(|| {
     let text = include_str!("../seeds/scenario/small.toml");
     let scenario = Scenario::parse(Path::new("small.toml"), text.into(), Overrides::default());
     let directory = tempfile::tempdir().unwrap();
-    let options = SimOptions::new(ProtocolKind::Aggregate, Some(1));
+    let options = SimOptions::new(ProtocolKind::Rotating, Some(1));
     simulate(scenario.unwrap(), options, directory.path()).unwrap();
     let entries = fs::read_dir(get_record_directory(directory.path())).unwrap();
     let mut files: Vec<_> = entries

@@ -1,4 +1,4 @@
-//! The version file and the counter's two blocks. `aggregate_node` covers the files' contents.
+//! The version file and the counter's two blocks. `rotating_node` covers the files' contents.
 #![no_main]
 
 use std::fs;

@@ -1,6 +1,5 @@
 //! What the fuzz targets share: an enrolled fleet, a small mesh, and a rogue that the fuzzer drives.
 
-pub mod alternatives;
 pub mod fleet;
 pub mod mesh;
 pub mod patch;

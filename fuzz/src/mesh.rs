@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use firemesh_alternatives::ProtocolKind;
 use firemesh_log::Identity;
-use firemesh_proto::{Input, WireFormat};
+use firemesh_proto::Input;
+use firemesh_proto::ProtocolKind;
 use firemesh_types::{
     FeedEvent, GnssEpoch, GnssFix, KeyId, Monotonic, Slot, UnitId, UnixMs, UpdateHash,
 };
@@ -79,7 +79,6 @@ pub trait Rogue {
 /// What a rogue knows.
 pub struct Scene<'a> {
     pub now_ms: UnixMs,
-    pub format: WireFormat,
     pub captured_frames: &'a [Vec<u8>],
 }
 
@@ -153,7 +152,6 @@ impl<R: Rogue> Mesh<R> {
             Action::SendAs { rogue, action } => {
                 let scene = Scene {
                     now_ms,
-                    format: self.nodes[0].protocol.get_wire_format(),
                     captured_frames: &self.captured_frames,
                 };
                 let index = usize::from(*rogue) % self.rogues.len();

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_log::{Identity, VerdictCache};
+use firemesh_proto::ProtocolKind;
 use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
 use firemesh_types::{FeedEvent, Monotonic, RadioProfile};
 

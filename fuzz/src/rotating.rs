@@ -424,7 +424,7 @@ fn sign_runs<'a>(
 /// A target that stops at admission still runs without failing, so these tests guard its depth.
 #[cfg(test)]
 mod tests {
-    use firemesh_alternatives::ProtocolKind;
+    use firemesh_proto::ProtocolKind;
 
     use super::*;
     use crate::mesh::{Action, Mesh};

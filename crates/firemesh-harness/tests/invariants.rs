@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_check::{Report, check_record};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_proto::ProtocolKind;
 use firemesh_proto::rotating::parameters::{
     MAX_SIGNATURE_INTERVAL_MS, REQUEST_SHARE, ROUND_MS, SYNC_SHARE,
 };

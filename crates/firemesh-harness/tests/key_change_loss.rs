@@ -5,8 +5,8 @@ mod support;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::sim::SimOptions;
+use firemesh_proto::ProtocolKind;
 use firemesh_proto::rotating::parameters::MIN_RECORD_BYTES;
 use firemesh_proto::{Input, Output, Protocol};
 use firemesh_types::{FrameType, KeyId, Monotonic, ProtocolStatus};

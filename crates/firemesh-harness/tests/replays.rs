@@ -5,8 +5,8 @@ mod support;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::sim::SimOptions;
+use firemesh_proto::ProtocolKind;
 use firemesh_proto::{Input, Output, Protocol};
 use firemesh_types::{KeyId, Monotonic, ProtocolStatus, UnitId};
 use rand::{Rng, SeedableRng};

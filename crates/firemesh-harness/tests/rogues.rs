@@ -3,11 +3,11 @@
 use std::fs;
 use std::path::Path;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_check::record::get_record_directory;
 use firemesh_check::{Report, check_record};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_proto::ProtocolKind;
 use tempfile::TempDir;
 
 /// Two hops end to end, with a second path around any one node.

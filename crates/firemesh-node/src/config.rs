@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use firemesh_alternatives::ProtocolKind;
+use firemesh_proto::ProtocolKind;
 use serde::Deserialize;
 use toml::de::{DeTable, DeValue};
 
@@ -80,13 +80,6 @@ impl NodeConfig {
 
     /// Checks all that does not depend on the device.
     fn validate(&self) -> Result<(), SettingError> {
-        ensure_setting!(
-            "protocol",
-            self.protocol == ProtocolKind::default()
-                || matches!(self.radio, RadioConfig::StandIn(_)),
-            "protocol \"{}\" is only for `sim` and `run`, because it has known faults; remove the key `protocol`",
-            self.protocol
-        );
         if let Some(cot) = &self.output.cot {
             cot.validate()?;
         }

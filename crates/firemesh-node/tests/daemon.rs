@@ -9,11 +9,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_log::{Authority, VerifyJob};
 use firemesh_node::config::NodeConfig;
 use firemesh_node::daemon::Daemon;
 use firemesh_node::storage::{DiskObserver, DiskStep};
+use firemesh_proto::ProtocolKind;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
 use firemesh_types::{FrameType, KeyId, Monotonic, ProtocolStatus, UnitId, UnitKind};
 use tempfile::TempDir;

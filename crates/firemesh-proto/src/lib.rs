@@ -3,6 +3,9 @@
 pub mod common;
 pub mod rotating;
 
+mod kind;
 mod protocol;
+mod upgrade;
 
+pub use kind::ProtocolKind;
 pub use protocol::*;

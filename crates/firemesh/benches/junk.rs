@@ -19,7 +19,6 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::rogue::{self, FromRogue, Role, Situation, ToRogue};
 use firemesh_log::{Authority, Identity};
 use firemesh_node::api::Status;
@@ -28,6 +27,7 @@ use firemesh_node::config::NodeConfig;
 use firemesh_node::daemon::Daemon;
 use firemesh_node::radio::Radio;
 use firemesh_node::radio::udp::{UdpConfig, UdpRadio};
+use firemesh_proto::ProtocolKind;
 use firemesh_proto::{Input, Output, Protocol};
 use firemesh_types::{FrameType, HopKey, KeyId, Monotonic, ProtocolStatus, UnitId, UnitKind};
 use serde_json::json;

@@ -16,13 +16,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
 use firemesh_node::clock::{read_monotonic_clock, read_wall_clock_ms};
 use firemesh_node::radio::stand_in::StandInConfig;
 use firemesh_node::radio::stand_in::wire::{FromNode, MessageReader, ToNode, append_message};
-use firemesh_proto::{Boot, Input, Output, Protocol, WireFormat};
+use firemesh_proto::ProtocolKind;
+use firemesh_proto::{Boot, Input, Output, Protocol};
 use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus, RadioProfile, UnixMs};
 use serde::{Deserialize, Serialize};
 use tempfile::{NamedTempFile, TempDir};
@@ -326,9 +326,5 @@ impl Protocol for Recorder {
 
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {
         self.protocol.export_proof(key)
-    }
-
-    fn get_wire_format(&self) -> WireFormat {
-        self.protocol.get_wire_format()
     }
 }

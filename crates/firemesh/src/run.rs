@@ -7,11 +7,11 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use clap::value_parser;
-use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::run::{
     ClusterOptions, JoinOptions, NodeEntry, RunOptions, join_run, run_scenario,
 };
 use firemesh_harness::scenario::Scenario;
+use firemesh_proto::ProtocolKind;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::check::check_directory;

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::scenario::{Overrides, Scenario, ScenarioError};
 use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_proto::ProtocolKind;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]

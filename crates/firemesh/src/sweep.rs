@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use firemesh_alternatives::ProtocolKind;
 use firemesh_check::Report;
 use firemesh_check::record::get_record_directory;
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::SimOptions;
+use firemesh_proto::ProtocolKind;
 
 use crate::batch::{BatchArguments, format_violations, simulate_and_check};
 

@@ -266,7 +266,7 @@ fn refused_command_changes_nothing() {
         ("rotate ca A --config bad.toml --output new", "bad.toml"),
         (
             "rotate ca A --config flood.toml --output new",
-            "only for `sim` and `run`",
+            "the only protocol is \"rotating\"",
         ),
         ("revoke ca A Z --output new", "no unit has callsign \"Z\""),
         ("list missing", "cannot read missing/authority.key"),

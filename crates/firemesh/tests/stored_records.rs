@@ -8,8 +8,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_log::{Identity, Roster};
+use firemesh_proto::ProtocolKind;
 use firemesh_proto::{Boot, Input, Output, StoredState};
 use firemesh_types::{FeedEvent, GnssEpoch, KeyId, Monotonic, Perimeter, UnitId, UnixMs};
 

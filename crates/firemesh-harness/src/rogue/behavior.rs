@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_check::record::SignedUpdate;
-use firemesh_log::{Certificate, HashedUpdate, Link, Scheme, Survey, Update};
+use firemesh_log::{Certificate, HashedUpdate, Link, Survey};
 use firemesh_proto::{Boot, Output};
 use firemesh_types::{
-    FeedEvent, FrameType, Monotonic, RADIO_QUEUE_CAPACITY, Report, Slot, TimeBase, UnitId, UnixMs,
+    FrameType, Monotonic, RADIO_QUEUE_CAPACITY, Report, Slot, TimeBase, UnitId, UnixMs,
 };
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -51,8 +51,6 @@ pub struct Context {
     pub now: Monotonic,
     /// The node's current identity, its roster and its radio. The stored state is empty.
     pub boot: Boot,
-    /// The signature scheme of the honest protocol.
-    pub scheme: Scheme,
     /// GNSS time once the honest protocol knows it, and the wall clock before.
     pub time_base: TimeBase,
     pub situation: Situation,
@@ -78,7 +76,6 @@ impl Context {
     pub fn new(boot: Boot) -> Self {
         Self {
             now: boot.now,
-            scheme: Scheme::Aggregate,
             time_base: TimeBase {
                 offset_micros: boot.wall_clock_ms * 1000 - boot.now.micros as i64,
             },
@@ -151,30 +148,6 @@ impl Context {
         let certificates = &self.boot.roster.certificates;
         let index = certificates.binary_search_by_key(&unit, |certificate| certificate.key.unit);
         Some(&certificates[index.ok()?])
-    }
-
-    /// Hashes `update` under this node's key.
-    pub fn hash_update(&self, update: Update) -> HashedUpdate {
-        HashedUpdate::new(&self.boot.identity.certificate, update)
-    }
-
-    /// Returns the update that `output` reports as appended to the honest log.
-    pub fn read_made_update(&self, output: &Output) -> Option<HashedUpdate> {
-        let &Output::Feed(FeedEvent::Made {
-            sequence,
-            report,
-            previous,
-            ..
-        }) = output
-        else {
-            return None;
-        };
-        let previous = previous.map(|(slot, hash)| Link { slot, hash });
-        Some(self.hash_update(Update {
-            slot: sequence,
-            report,
-            previous,
-        }))
     }
 
     pub fn can_transmit(&self) -> bool {

@@ -1,14 +1,11 @@
 //! Rogues: a wrapper around a node's honest protocol, and the behaviours that it can start.
 
-mod aggregate;
 mod behavior;
 mod factory;
 mod flood;
-mod generic;
 mod message;
 mod replay;
 mod rotating;
-mod signed_heads;
 mod thief;
 mod wrapper;
 

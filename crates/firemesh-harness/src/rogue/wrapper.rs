@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use firemesh_proto::{Boot, Input, Output, Protocol, StoredState, WireFormat};
+use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
 use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::behavior::{Behavior, Context, FrameOwner};
 use super::thief::Thief;
-use super::{FromRogue, ProtocolFactory, ToRogue, aggregate, generic, rotating, signed_heads};
+use super::{FromRogue, ProtocolFactory, ToRogue, rotating};
 
 /// Starts the honest protocol inside a wrapper that obeys the director's messages.
 pub fn wrap(factory: ProtocolFactory, mut boot: Boot) -> Box<dyn Protocol> {
@@ -105,19 +105,7 @@ impl Wrapper {
         match ToRogue::decode(message) {
             Ok(ToRogue::Start(role)) => {
                 self.context.rng = ChaCha8Rng::from_seed(role.seed);
-                self.behavior = match self.inner.get_wire_format() {
-                    WireFormat::Aggregate(scheme) => {
-                        self.context.scheme = scheme;
-                        Some(aggregate::create_behavior(&role, &mut self.context))
-                    }
-                    WireFormat::SignedHeads => {
-                        signed_heads::create_behavior(&role, &mut self.context)
-                    }
-                    WireFormat::Rotating => {
-                        Some(rotating::create_behavior(&role, &mut self.context))
-                    }
-                    WireFormat::Other => generic::create_behavior(&role, &mut self.context),
-                };
+                self.behavior = Some(rotating::create_behavior(&role, &mut self.context));
             }
             Ok(ToRogue::StartThief) => {
                 let placeholder = (self.factory)(self.context.boot.clone());

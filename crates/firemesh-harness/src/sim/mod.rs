@@ -15,9 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use firemesh_alternatives::ProtocolKind;
 use firemesh_check::record::{Mode, TruthWriter, create_record_directory, write_manifest};
 use firemesh_log::{VerdictCache, enable_simulation_cache};
+use firemesh_proto::ProtocolKind;
 use firemesh_types::UnixMs;
 use rand::Rng;
 use rayon::prelude::*;

@@ -2,10 +2,10 @@
 
 use std::path::Path;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_check::{Clause, Promise, Report, check_record};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_proto::ProtocolKind;
 
 #[allow(dead_code, reason = "each test file compiles this module")]
 pub fn simulate_text(text: &str) -> Report {

@@ -1,7 +1,7 @@
 //! Makes a unit overdue whose last position expired before an upgrade, as that position would have.
 
 use firemesh_alerts::PassTime;
-use firemesh_alternatives::aggregate::RETENTION_MS;
+use firemesh_log::archive::version_1::RETENTION_MS;
 use firemesh_types::UnitId;
 
 use super::coverage::CATCH_UP_MS;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::{fs, io};
 
-use firemesh_alternatives::aggregate::decode_segment;
+use firemesh_log::archive::version_1::decode_segment;
 use firemesh_log::archive::{TIME_MARK_BYTES, TimeMark};
 use firemesh_log::{Bundle, archive, decode_bundle, decode_bundle_header, decode_bundle_slot};
 use firemesh_proto::StateFile;
@@ -107,11 +107,11 @@ impl Corrections {
 /// Returns the unverified bundles of `file` that can be read.
 pub(super) fn decode_bundles(file: &[u8], directory: &Directory) -> Vec<Bundle> {
     let file = archive::split_time_marks(file).0;
-    let decode_entry =
-        |entry| decode_bundle(entry, |key| directory.get_certificate(key).cloned()).ok();
+    let resolve = |key| directory.get_certificate(key).cloned();
+    let decode_entry = |entry| decode_bundle(entry, resolve).ok();
     match archive::read_entries(file) {
         Some(entries) => entries.filter_map(decode_entry).collect(),
-        None => decode_segment(file, directory)
+        None => decode_segment(file, resolve)
             .into_iter()
             .flatten()
             .collect(),
@@ -147,12 +147,13 @@ pub(super) fn select_bundles(
     unit: UnitId,
     slots: &RangeInclusive<Slot>,
 ) -> Vec<Option<Bundle>> {
+    let resolve = |key| directory.get_certificate(key).cloned();
     let Some(entries) = archive::read_entries(file) else {
         let is_selected = |bundle: &Bundle| {
             let mut keys = bundle.runs().iter().map(|run| run.certificate.key);
             slots.contains(&bundle.slot()) && keys.any(|key| key.unit == unit)
         };
-        let mut bundles = decode_segment(file, directory);
+        let mut bundles = decode_segment(file, resolve);
         bundles.retain(|bundle| bundle.as_ref().is_none_or(is_selected));
         return bundles;
     };
@@ -164,7 +165,7 @@ pub(super) fn select_bundles(
             && decode_bundle_header(entry)
                 .is_none_or(|header| header.keys.iter().any(|key| key.unit == unit))
         {
-            bundles.push(decode_bundle(entry, |key| directory.get_certificate(key).cloned()).ok());
+            bundles.push(decode_bundle(entry, resolve).ok());
         }
     }
     let is_torn = last_entry.as_ptr_range().end != file.as_ptr_range().end;

@@ -2,8 +2,8 @@
 //!
 //! That protocol stores no head under a retired key, and its history expires.
 
-use firemesh_alternatives::aggregate::{FILE_VERSION, MIN_SEGMENT_COUNT};
 use firemesh_log::Roster;
+use firemesh_log::archive::version_1::{FILE_VERSION, MIN_SEGMENT_COUNT};
 use firemesh_proto::StateFile;
 use firemesh_proto::common::record_file::load_directory;
 use firemesh_types::UnitId;

@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
 use std::thread;
 
-use firemesh_alternatives::ProtocolKind;
 use firemesh_harness::fleet::Fleet;
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_interop::perimeter::PerimeterFile;
 use firemesh_log::encode_record_file;
+use firemesh_proto::ProtocolKind;
 use jiff::Timestamp;
 
 use crate::remote::NodeClient;

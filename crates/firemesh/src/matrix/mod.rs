@@ -13,10 +13,10 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use firemesh_alternatives::ProtocolKind;
 use firemesh_check::record::get_record_directory;
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::SimOptions;
+use firemesh_proto::ProtocolKind;
 
 use self::row::{Row, RowWriter, format_table, read_rows};
 use crate::batch::{BatchArguments, simulate_and_check};

@@ -22,7 +22,7 @@ pub struct VerifyArguments {
     /// The 64 hexadecimal digits that `firemesh authority public-key` prints.
     #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
     authority: [u8; 32],
-    /// Also accept the seals of `--protocol half-aggregate`, which exists only for comparison.
+    /// Also accept the seals of the archived `half-aggregate` protocol.
     #[arg(long)]
     allow_half_aggregate: bool,
 }

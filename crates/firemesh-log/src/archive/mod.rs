@@ -6,6 +6,8 @@
 //!
 //! A history segment may end with time marks. They are read from the end, so a torn entry hides none.
 
+pub mod version_1;
+
 use firemesh_types::Slot;
 
 pub const FILE_HEADER: [u8; 1] = [2];

@@ -1,0 +1,386 @@
+//! State directories of format version 1, which every later release must open. Their keys protect nothing.
+//!
+//! - `v1`: node 0 after a 28 s run of six units, in which unit 4 equivocated and unit 5 was killed.
+//! - `v1-silent` and `v1-conflict`: the first 36 s and 29 s of the two scenarios in `archive/tests/upgrade.rs`.
+//! - `v1-half-aggregate`: node 0 of six under `half-aggregate`, after unit 3 equivocated.
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+use std::slice;
+use std::sync::Arc;
+use std::time::Duration;
+
+use firemesh_log::archive::version_1::decode_segment;
+use firemesh_log::{Bundle, Identity, Roster, VerifyJob, encode_bundle};
+use firemesh_node::storage::StateDirectory;
+use firemesh_proto::common::record_file::load_directory;
+use firemesh_proto::{Boot, Input, Output, Protocol, ProtocolKind, StoredState};
+use firemesh_types::{
+    FeedEvent, GnssEpoch, GnssFix, KeyId, Monotonic, PictureEntry, RadioProfile, Slot, UnitId,
+};
+use tempfile::TempDir;
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const SLOT_MS: u64 = 500;
+const TICK_MS: u64 = 10;
+/// The last slot of the run of `v1`.
+const LAST_SIGNED_SLOT: Slot = 3_598_785_533;
+/// The first slot of the runs of the other fixtures.
+const SIMULATION_START_SLOT: Slot = 3_571_214_418;
+
+/// A node whose requests are answered at once. It writes nothing to its disk.
+struct Node {
+    protocol: Box<dyn Protocol>,
+    directory: StateDirectory,
+    feed: Vec<FeedEvent>,
+    has_fix: bool,
+    /// Each epoch was read this long before the protocol gets it.
+    queue_delay: Duration,
+    _copy: TempDir,
+}
+
+impl Node {
+    /// Boots the unit at `unit_path` of `fixture` on a copy of its state directory, if it has one.
+    fn boot(
+        fixture: &str,
+        unit_path: &str,
+        slot: Slot,
+        change_state: impl FnOnce(&mut StoredState),
+    ) -> Self {
+        let unit_directory = Path::new(FIXTURES).join(fixture).join(unit_path);
+        let copy = tempfile::tempdir().unwrap();
+        for entry in fs::read_dir(unit_directory.join("state"))
+            .into_iter()
+            .flatten()
+        {
+            let entry = entry.unwrap();
+            fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+        }
+        let mut state = StateDirectory::open(copy.path(), None).unwrap();
+        change_state(&mut state.stored);
+        let identity_file = fs::read(unit_directory.join("identity.key")).unwrap();
+        let identity = Identity::decode(&identity_file).unwrap();
+        let protocol = ProtocolKind::default().start(Boot {
+            seed: [identity.certificate.key.unit.0 as u8; 32],
+            identity: Arc::new(identity),
+            roster: Arc::new(read_roster(fixture)),
+            radio: RadioProfile::default(),
+            may_relay: true,
+            now: Monotonic::from_micros(slot * SLOT_MS * 1000),
+            wall_clock_ms: 0,
+            stored: state.stored,
+        });
+        Self {
+            protocol,
+            directory: state.directory,
+            feed: Vec::new(),
+            has_fix: true,
+            queue_delay: Duration::ZERO,
+            _copy: copy,
+        }
+    }
+
+    /// Returns the frames that the node sends.
+    fn run_tick(&mut self, time_ms: u64, received_frames: &[Vec<u8>]) -> Vec<Vec<u8>> {
+        let now = Monotonic::from_micros(time_ms * 1000);
+        let (mut outputs, mut sent_frames) = (Vec::new(), Vec::new());
+        if time_ms.is_multiple_of(SLOT_MS) {
+            let fix = GnssFix {
+                latitude_deg: 39.9,
+                longitude_deg: -121.2,
+                altitude_hae_m: Some(0.0),
+                ground_velocity_mps: Some([0.0; 2]),
+                climb_mps: Some(0.0),
+            };
+            let epoch = GnssEpoch {
+                time_ms: time_ms as i64,
+                fix: self.has_fix.then_some(fix),
+            };
+            let queue_delay = self.queue_delay;
+            (self.protocol).handle_input(now, Input::Gnss { epoch, queue_delay }, &mut outputs);
+        }
+        for frame in received_frames {
+            (self.protocol).handle_input(now, Input::Frame(frame), &mut outputs);
+        }
+        self.protocol.poll(now, &mut outputs);
+        while !outputs.is_empty() {
+            let input = match outputs.remove(0) {
+                Output::Store { file, .. } => Input::Stored {
+                    file,
+                    is_durable: true,
+                },
+                Output::Load(file) => Input::Loaded {
+                    file,
+                    bytes: &self.directory.load_file(file).unwrap(),
+                },
+                Output::Verify { job_id, job, .. } => Input::Verified {
+                    job_id,
+                    verdicts: job.run(),
+                },
+                Output::Transmit { frame, .. } => {
+                    sent_frames.push(frame);
+                    Input::FramesSent(1)
+                }
+                Output::Feed(event) => {
+                    self.feed.push(event);
+                    continue;
+                }
+                _ => continue,
+            };
+            self.protocol.handle_input(now, input, &mut outputs);
+        }
+        sent_frames
+    }
+
+    fn list_marked_units(&self) -> Vec<UnitId> {
+        Vec::from_iter(self.feed.iter().filter_map(|event| match event {
+            FeedEvent::KeyMarked(key) => Some(key.unit),
+            _ => None,
+        }))
+    }
+}
+
+/// Runs one node, or two in range of each other, during `slots`.
+fn run_nodes(nodes: &mut [Node], slots: Range<Slot>) {
+    let mut frames = Vec::new();
+    for time_ms in (slots.start * SLOT_MS..slots.end * SLOT_MS).step_by(TICK_MS as usize) {
+        for node in &mut *nodes {
+            frames = node.run_tick(time_ms, &frames);
+        }
+        if nodes.len() == 1 {
+            frames.clear();
+        }
+    }
+}
+
+fn read_roster(fixture: &str) -> Roster {
+    Roster::decode(&fs::read(format!("{FIXTURES}/{fixture}/roster.bin")).unwrap()).unwrap()
+}
+
+fn decode_file(fixture: &str, path: &str) -> Vec<Bundle> {
+    let certificates = read_roster(fixture).certificates;
+    let file = fs::read(format!("{FIXTURES}/{fixture}/{path}")).unwrap();
+    let bundles = decode_segment(&file, |key| certificates.get(key.unit.to_index()).cloned());
+    bundles.into_iter().map(Option::unwrap).collect()
+}
+
+/// Boots `v1` with GNSS time from 5 s before its run's end, and returns the feed.
+fn boot_from_fixture(change_state: impl FnOnce(&mut StoredState)) -> Vec<FeedEvent> {
+    boot_with_queue_delay(Duration::ZERO, change_state)
+}
+
+fn boot_with_queue_delay(
+    queue_delay: Duration,
+    change_state: impl FnOnce(&mut StoredState),
+) -> Vec<FeedEvent> {
+    let slots = LAST_SIGNED_SLOT - 10..LAST_SIGNED_SLOT + 60;
+    let mut node = Node::boot("v1", "", slots.start, |stored| {
+        let expected_segments = [3_598_785_479, 3_598_785_499, 3_598_785_519];
+        assert_eq!(stored.history_segments, expected_segments);
+        change_state(stored);
+    });
+    (node.has_fix, node.queue_delay) = (false, queue_delay);
+    run_nodes(slice::from_mut(&mut node), slots);
+    node.feed
+}
+
+/// Returns the first slot at `elapsed_s` into a fixture's simulation.
+fn to_slot(elapsed_s: u64) -> Slot {
+    SIMULATION_START_SLOT + elapsed_s * 1000 / SLOT_MS
+}
+
+#[test]
+fn silent_unit_survives_the_upgrade_and_reaches_a_node_with_an_empty_disk() {
+    let (unit, expected_slot) = (UnitId(149), 3_571_214_445);
+    let heads = decode_file("v1-silent", "crew/state/heads");
+    let key = KeyId { unit, epoch: 0 };
+    let bundle = heads.iter().find(|bundle| bundle.find_run(key).is_some());
+    let max_frame_bytes = RadioProfile::default().max_frame_bytes.into();
+    assert!(encode_bundle(bundle.unwrap()).len() > max_frame_bytes);
+
+    let mut crew = Node::boot("v1-silent", "crew", to_slot(37), |_| {});
+    run_nodes(slice::from_mut(&mut crew), to_slot(37)..to_slot(46));
+    let mut nodes = [crew, Node::boot("v1-silent", "wiped", to_slot(46), |_| {})];
+    // A node is running 3 s after its start, and then has 10 s.
+    run_nodes(&mut nodes, to_slot(46)..to_slot(59));
+    for node in nodes {
+        let last_entry = node.feed.iter().rev().find_map(|event| match event {
+            FeedEvent::Shown(entry) | FeedEvent::Restored(entry) if entry.key.unit == unit => {
+                Some(entry)
+            }
+            _ => None,
+        });
+        let entry = last_entry.expect("the node shows the silent unit");
+        let fix = entry.report.fix.unwrap();
+        assert_eq!(
+            (entry.sequence, fix.latitude, fix.longitude),
+            (expected_slot, 3_990_245, -12_119_691)
+        );
+        assert_eq!(node.list_marked_units(), []);
+    }
+}
+
+/// Returns the units that each side has marked 10 s after the partition ends.
+fn heal_partition(change_state: fn(&mut StoredState)) -> [Vec<UnitId>; 2] {
+    let mut nodes = ["west", "east"].map(|side| {
+        let mut node = Node::boot("v1-conflict", side, to_slot(30), change_state);
+        run_nodes(slice::from_mut(&mut node), to_slot(30)..to_slot(44));
+        assert_eq!(node.list_marked_units(), []);
+        node
+    });
+    run_nodes(&mut nodes, to_slot(44)..to_slot(54));
+    nodes.each_ref().map(Node::list_marked_units)
+}
+
+#[test]
+fn conflict_from_before_the_upgrade_is_proved_after_it() {
+    assert_eq!(heal_partition(|_| {}), [[UnitId(10)]; 2]);
+    // Only the history files hold the two conflicting updates.
+    assert_eq!(
+        heal_partition(|stored| stored.history_segments.clear()),
+        [[]; 2]
+    );
+}
+
+fn find_first_made_slot(feed: &[FeedEvent]) -> Slot {
+    let mut slots = feed.iter().filter_map(|event| match event {
+        FeedEvent::Made { sequence, .. } => Some(*sequence),
+        _ => None,
+    });
+    slots.next().expect("the node signs")
+}
+
+#[test]
+fn stored_counter_keeps_the_node_from_signing_a_slot_again() {
+    assert!(find_first_made_slot(&boot_from_fixture(|_| {})) > LAST_SIGNED_SLOT);
+    assert!(
+        find_first_made_slot(&boot_from_fixture(|stored| stored.counter.clear()))
+            < LAST_SIGNED_SLOT
+    );
+}
+
+#[test]
+fn stored_proof_marks_its_key() {
+    let key = KeyId {
+        unit: UnitId(4),
+        epoch: 0,
+    };
+    assert!(boot_from_fixture(|_| {}).contains(&FeedEvent::KeyMarked(key)));
+}
+
+#[test]
+fn stored_proof_of_another_scheme_marks_nothing() {
+    let mut node = Node::boot("v1-half-aggregate", "", to_slot(22), |stored| {
+        let directory =
+            load_directory(&read_roster("v1-half-aggregate"), &stored.records, &[0; 32]);
+        let key = KeyId {
+            unit: UnitId(3),
+            epoch: 0,
+        };
+        assert!(directory.get_proof(key).is_some(), "the proof verifies");
+    });
+    run_nodes(slice::from_mut(&mut node), to_slot(22)..to_slot(57));
+    assert_eq!(node.list_marked_units(), []);
+}
+
+#[test]
+fn time_base_excludes_the_queue_delay_of_epochs() {
+    let [prompt_micros, delayed_micros] = [0, 246].map(|delay_ms| {
+        let feed = boot_with_queue_delay(Duration::from_millis(delay_ms), |_| {});
+        let mut offsets = feed.iter().filter_map(|event| match event {
+            FeedEvent::TimeSet(time_base) => Some(time_base.offset_micros),
+            _ => None,
+        });
+        offsets.next_back().expect("the node sets its time")
+    });
+    assert_eq!(delayed_micros - prompt_micros, 246_000);
+}
+
+#[test]
+fn stored_head_of_a_silent_unit_is_shown_flagged() {
+    assert_eq!(
+        list_restart_flags(&boot_from_fixture(|_| {}), UnitId(5)),
+        [true]
+    );
+}
+
+#[test]
+fn stored_entry_stays_flagged_without_a_neighbour_and_only_a_newer_head_replaces_it() {
+    let find_entry = |event| match event {
+        FeedEvent::Restored(entry) if entry.key.unit == UnitId(5) => Some(entry),
+        _ => None,
+    };
+    let head = boot_from_fixture(|_| {})
+        .into_iter()
+        .find_map(find_entry)
+        .unwrap();
+    for (sequence, expected_count) in [
+        (head.sequence - 1, 2),
+        (head.sequence, 1),
+        (head.sequence + 1, 1),
+    ] {
+        let feed =
+            boot_from_fixture(|stored| stored.picture = vec![PictureEntry { sequence, ..head }]);
+        assert_eq!(
+            list_restart_flags(&feed, UnitId(5)),
+            vec![true; expected_count],
+            "sequence {sequence}"
+        );
+    }
+}
+
+/// A node loads a segment only for a neighbour's query. The heads file has the same format and reader.
+#[test]
+fn stored_history_holds_verifiable_updates_of_every_other_running_unit() {
+    let segment = fs::read(Path::new(FIXTURES).join("v1/state/history-3598785519")).unwrap();
+    let feed = boot_from_fixture(|stored| stored.heads = segment);
+    for unit in (1..=3).map(UnitId) {
+        assert!(is_shown(&feed, unit), "unit {unit}");
+        assert!(!is_shown(
+            &boot_from_fixture(|stored| stored.heads.clear()),
+            unit
+        ));
+    }
+}
+
+#[test]
+fn every_stored_bundle_of_either_scheme_decodes_and_verifies() {
+    for (fixture, unit_path) in [
+        ("v1", ""),
+        ("v1-silent", "crew"),
+        ("v1-conflict", "west"),
+        ("v1-half-aggregate", ""),
+    ] {
+        let mut slots = Vec::new();
+        Node::boot(fixture, unit_path, 0, |stored| {
+            slots = stored.history_segments.clone()
+        });
+        let decode_segment =
+            |slot| decode_file(fixture, &format!("{unit_path}/state/history-{slot}"));
+        let job = VerifyJob {
+            bundles: slots.into_iter().flat_map(decode_segment).collect(),
+            weight_seed: [1; 32],
+        };
+        let verdicts = job.run();
+        assert!(
+            verdicts.len() > 20 && verdicts.iter().all(Result::is_ok),
+            "{fixture}"
+        );
+    }
+}
+
+fn is_shown(feed: &[FeedEvent], unit: UnitId) -> bool {
+    feed.iter()
+        .any(|event| matches!(event, FeedEvent::Shown(entry) if entry.key.unit == unit))
+}
+
+/// Returns `is_from_before_restart` for each entry of `unit` that the node served.
+fn list_restart_flags(feed: &[FeedEvent], unit: UnitId) -> Vec<bool> {
+    Vec::from_iter(feed.iter().filter_map(|event| match event {
+        FeedEvent::Shown(entry) | FeedEvent::Restored(entry) if entry.key.unit == unit => {
+            Some(entry.is_from_before_restart)
+        }
+        _ => None,
+    }))
+}
