@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::{HopKey, UnitKind};
+use firemesh_types::HopKey;
 use rand::distr::Bernoulli;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -11,7 +11,7 @@ use crate::access::Scheduler;
 use crate::hopping::Tuning;
 use crate::jammer::Jammer;
 use crate::topology::Topology;
-use crate::{ChannelConfig, JammerConfig, Position, RadioSet};
+use crate::{ChannelConfig, Elevation, JammerConfig, Position, RadioSet};
 
 /// The channel. It never reads a frame's payload `P`.
 ///
@@ -27,6 +27,8 @@ pub struct Channel<P> {
     jammers: Vec<Jammer>,
     fading_rng: ChaCha8Rng,
     powered: RadioSet,
+    /// Radios that transmit and receive nothing.
+    deaf: RadioSet,
     /// Frames that each radio holds, the one on air included.
     queue_depths: Vec<usize>,
     scheduler: Scheduler<Frame<P>>,
@@ -72,26 +74,27 @@ struct Transmission<P> {
 }
 
 impl<P> Channel<P> {
-    /// `kinds` has one element for each radio. No radio is in range until it has a position.
+    /// `elevations` has one element for each radio. No radio is in range until it has a position.
     pub fn new(
         config: ChannelConfig,
         jammers: Vec<JammerConfig>,
-        kinds: Vec<UnitKind>,
+        elevations: Vec<Elevation>,
         seed: [u8; 32],
     ) -> Self {
-        let radio_count = kinds.len();
+        let radio_count = elevations.len();
         let mut rng = ChaCha8Rng::from_seed(seed);
         let dwell = Duration::from_millis(config.radio.dwell_ms.into());
         Self {
             now: Duration::ZERO,
             dwell_phase: rng.random_range(Duration::ZERO..dwell),
-            topology: Topology::new(kinds),
+            topology: Topology::new(elevations),
             tuning: Tuning::new(radio_count, config.frequency_count),
             jammers: (jammers.into_iter())
                 .map(|jammer| Jammer::new(jammer, config.frequency_count, rng.random()))
                 .collect(),
             fading_rng: rng,
             powered: RadioSet::with_capacity(radio_count),
+            deaf: RadioSet::with_capacity(radio_count),
             queue_depths: vec![0; radio_count],
             scheduler: Scheduler::new(radio_count),
             next_frame: None,
@@ -145,6 +148,7 @@ impl<P> Channel<P> {
     pub fn find_neighbours(&self, radio: usize) -> RadioSet {
         let mut neighbours = self.topology.find_neighbours(radio);
         neighbours.intersect_with(&self.powered);
+        neighbours.difference_with(&self.deaf);
         neighbours
     }
 
@@ -172,6 +176,11 @@ impl<P> Channel<P> {
 
     pub fn switch_on(&mut self, radio: usize) {
         self.powered.insert(radio);
+    }
+
+    /// A deaf radio still transmits, and is in no radio's [`Channel::find_neighbours`].
+    pub fn set_deaf(&mut self, radio: usize, is_deaf: bool) {
+        self.deaf.set(radio, is_deaf);
     }
 
     /// The radio loses its key and its queue. A frame that is on air completes.

@@ -1,11 +1,18 @@
 //! The physical parameters of the channel.
 
-use firemesh_types::{RADIO_QUEUE_CAPACITY, RadioProfile, UnitKind};
+use firemesh_types::{RADIO_QUEUE_CAPACITY, RadioProfile};
 
 const IP_RADIO_QUEUE_CAPACITY: usize = 1000;
 
 /// Metres east and north of the scenario's origin.
 pub type Position = [f64; 2];
+
+/// Selects a radio's ranges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Elevation {
+    Ground,
+    Air,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ChannelConfig {
@@ -43,10 +50,10 @@ impl ChannelConfig {
         }
     }
 
-    pub fn get_range_m(&self, first: UnitKind, second: UnitKind) -> f64 {
+    pub fn get_range_m(&self, first: Elevation, second: Elevation) -> f64 {
         match (first, second) {
-            (UnitKind::Crew, UnitKind::Crew) => self.range_ground_ground_m,
-            (UnitKind::Drone, UnitKind::Drone) => self.range_air_air_m,
+            (Elevation::Ground, Elevation::Ground) => self.range_ground_ground_m,
+            (Elevation::Air, Elevation::Air) => self.range_air_air_m,
             _ => self.range_air_ground_m,
         }
     }

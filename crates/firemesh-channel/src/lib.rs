@@ -7,11 +7,13 @@ mod channel;
 mod config;
 mod hopping;
 mod jammer;
+mod reception;
 mod topology;
 
 pub use channel::{Channel, Delivery, Frame, Refusal};
-pub use config::{ChannelConfig, Position};
+pub use config::{ChannelConfig, Elevation, Position};
 pub use jammer::{Area, JamPattern, JammerConfig};
+pub use reception::ReceiveQueue;
 
 /// A set of radio indexes.
 pub type RadioSet = fixedbitset::FixedBitSet;

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use firemesh_types::UnitKind;
-
 use crate::config::is_within;
-use crate::{ChannelConfig, Position, RadioSet};
+use crate::{ChannelConfig, Elevation, Position, RadioSet};
 
 pub(crate) struct Topology {
-    kinds: Vec<UnitKind>,
+    elevations: Vec<Elevation>,
     /// For each radio, the radios in its range, itself included.
     coverage: Vec<RadioSet>,
     /// For each radio, the radios that terrain hides from it.
@@ -20,14 +18,14 @@ pub(crate) struct Topology {
 }
 
 impl Topology {
-    pub fn new(kinds: Vec<UnitKind>) -> Self {
-        let empty = RadioSet::with_capacity(kinds.len());
+    pub fn new(elevations: Vec<Elevation>) -> Self {
+        let empty = RadioSet::with_capacity(elevations.len());
         Self {
-            coverage: vec![empty.clone(); kinds.len()],
-            blocked: vec![empty.clone(); kinds.len()],
+            coverage: vec![empty.clone(); elevations.len()],
+            blocked: vec![empty.clone(); elevations.len()],
             partitions: BTreeMap::new(),
             bridges: empty,
-            kinds,
+            elevations,
         }
     }
 
@@ -35,7 +33,7 @@ impl Topology {
         self.coverage.iter_mut().for_each(RadioSet::clear);
         for (first, &position) in positions.iter().enumerate() {
             for (second, &other_position) in positions[..=first].iter().enumerate() {
-                let range_m = config.get_range_m(self.kinds[first], self.kinds[second]);
+                let range_m = config.get_range_m(self.elevations[first], self.elevations[second]);
                 if is_within(position, other_position, range_m) {
                     self.coverage[first].insert(second);
                     self.coverage[second].insert(first);

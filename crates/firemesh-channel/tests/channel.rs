@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use firemesh_channel::Elevation::{self, Air, Ground};
 use firemesh_channel::{
     Area, Channel, ChannelConfig, Delivery, Frame, JamPattern, JammerConfig, RadioSet, Refusal,
 };
 use firemesh_types::HopKey;
-use firemesh_types::UnitKind::{self, Crew, Drone};
 
 const KEY: HopKey = HopKey([1; 32]);
 const OTHER_KEY: HopKey = HopKey([2; 32]);
@@ -18,7 +18,7 @@ const SAMPLE_COUNT: usize = 20_000;
 fn create_channel(
     config: ChannelConfig,
     jammers: Vec<JammerConfig>,
-    radios: &[(UnitKind, f64)],
+    radios: &[(Elevation, f64)],
 ) -> Channel<()> {
     let mut channel = Channel::new(
         config,
@@ -39,7 +39,7 @@ fn create_channel(
     channel
 }
 
-fn create_default_channel(radios: &[(UnitKind, f64)]) -> Channel<()> {
+fn create_default_channel(radios: &[(Elevation, f64)]) -> Channel<()> {
     create_channel(ChannelConfig::default(), Vec::new(), radios)
 }
 
@@ -53,7 +53,7 @@ fn create_lossy_channel(fading_loss: f64, jammers: Vec<JammerConfig>) -> Channel
     create_channel(
         config,
         jammers,
-        &[(Crew, 0.0), (Crew, 500.0), (Crew, 1000.0)],
+        &[(Ground, 0.0), (Ground, 500.0), (Ground, 1000.0)],
     )
 }
 
@@ -141,7 +141,7 @@ fn collect_radios(radios: &[usize]) -> RadioSet {
 
 #[test]
 fn frames_take_turns_however_far_apart_their_transmitters_are() {
-    let mut channel = create_default_channel(&[(Crew, 0.0), (Crew, 100_000.0)]);
+    let mut channel = create_default_channel(&[(Ground, 0.0), (Ground, 100_000.0)]);
     enqueue_frame(&mut channel, 0, 1200).unwrap();
     enqueue_frame(&mut channel, 1, 109).unwrap();
     let times: Vec<_> = deliver_all_frames(&mut channel)
@@ -154,7 +154,7 @@ fn frames_take_turns_however_far_apart_their_transmitters_are() {
 
 #[test]
 fn a_frame_is_not_delivered_before_its_airtime_ends() {
-    let mut channel = create_default_channel(&[(Crew, 0.0), (Crew, 1.0)]);
+    let mut channel = create_default_channel(&[(Ground, 0.0), (Ground, 1.0)]);
     let mut deliveries = Vec::new();
     channel.advance(Duration::from_secs(1), &mut deliveries);
     enqueue_frame(&mut channel, 0, 109).unwrap();
@@ -166,7 +166,7 @@ fn a_frame_is_not_delivered_before_its_airtime_ends() {
 
 #[test]
 fn busy_radios_share_airtime_equally_whatever_their_frame_lengths() {
-    let mut channel = create_default_channel(&[(Crew, 0.0); 4]);
+    let mut channel = create_default_channel(&[(Ground, 0.0); 4]);
     assert_shares(
         &measure_shares(&mut channel, &[1200, 20, 300, 77]),
         &[0.25; 4],
@@ -175,7 +175,7 @@ fn busy_radios_share_airtime_equally_whatever_their_frame_lengths() {
 
 #[test]
 fn a_short_frame_does_not_wait_for_a_round_of_long_frames() {
-    let mut channel = create_default_channel(&[(Crew, 0.0); 10]);
+    let mut channel = create_default_channel(&[(Ground, 0.0); 10]);
     for radio in 0..9 {
         enqueue_frame(&mut channel, radio, 1200).unwrap();
     }
@@ -185,7 +185,7 @@ fn a_short_frame_does_not_wait_for_a_round_of_long_frames() {
 
 #[test]
 fn a_radio_refuses_a_33rd_frame_and_a_long_frame() {
-    let mut channel = create_default_channel(&[(Crew, 0.0)]);
+    let mut channel = create_default_channel(&[(Ground, 0.0)]);
     assert_eq!(enqueue_frame(&mut channel, 0, 1201), Err(Refusal::TooLong));
     for _ in 0..32 {
         enqueue_frame(&mut channel, 0, 10).unwrap();
@@ -197,7 +197,7 @@ fn a_radio_refuses_a_33rd_frame_and_a_long_frame() {
 
 #[test]
 fn switching_off_drops_the_queue_and_the_key() {
-    let mut channel = create_default_channel(&[(Crew, 0.0), (Crew, 1.0)]);
+    let mut channel = create_default_channel(&[(Ground, 0.0), (Ground, 1.0)]);
     for _ in 0..3 {
         enqueue_frame(&mut channel, 0, 10).unwrap();
     }
@@ -217,15 +217,15 @@ fn switching_off_drops_the_queue_and_the_key() {
 #[test]
 fn range_depends_on_both_kinds() {
     let mut channel = create_default_channel(&[
-        (Crew, 0.0),
-        (Drone, 0.0),
-        (Crew, 1500.0),
-        (Crew, 1501.0),
-        (Drone, 6000.0),
-        (Drone, 6001.0),
-        (Crew, 6001.0),
-        (Drone, 15_000.0),
-        (Drone, 15_001.0),
+        (Ground, 0.0),
+        (Air, 0.0),
+        (Ground, 1500.0),
+        (Ground, 1501.0),
+        (Air, 6000.0),
+        (Air, 6001.0),
+        (Ground, 6001.0),
+        (Air, 15_000.0),
+        (Air, 15_001.0),
     ]);
     assert_eq!(send_frame(&mut channel, 0, 10), [1, 2, 4]);
     assert_eq!(send_frame(&mut channel, 1, 10), [0, 2, 3, 4, 5, 7]);
@@ -233,8 +233,12 @@ fn range_depends_on_both_kinds() {
 
 #[test]
 fn an_aimed_frame_reaches_only_its_audience_in_range() {
-    let mut channel =
-        create_default_channel(&[(Crew, 0.0), (Crew, 1.0), (Crew, 2.0), (Crew, 9000.0)]);
+    let mut channel = create_default_channel(&[
+        (Ground, 0.0),
+        (Ground, 1.0),
+        (Ground, 2.0),
+        (Ground, 9000.0),
+    ]);
     channel
         .enqueue_frame(
             0,
@@ -255,7 +259,7 @@ fn an_aimed_frame_reaches_only_its_audience_in_range() {
 
 #[test]
 fn only_a_bridge_crosses_a_partition() {
-    let mut channel = create_default_channel(&[(Crew, 0.0); 4]);
+    let mut channel = create_default_channel(&[(Ground, 0.0); 4]);
     channel.add_partition(5, vec![collect_radios(&[0, 1]), collect_radios(&[2, 3])]);
     assert_eq!(send_frame(&mut channel, 0, 10), [1]);
     channel.set_bridge(3, true);
@@ -275,7 +279,7 @@ fn another_key_hears_one_dwell_in_fifty() {
 
 #[test]
 fn a_frame_keeps_the_keys_of_its_start() {
-    let mut channel = create_default_channel(&[(Crew, 0.0), (Crew, 1.0)]);
+    let mut channel = create_default_channel(&[(Ground, 0.0), (Ground, 1.0)]);
     for _ in 0..20 {
         channel.load_hop_key(1, KEY);
         enqueue_frame(&mut channel, 0, 1200).unwrap();
@@ -312,7 +316,7 @@ fn a_share_between_two_frequency_counts_is_met_on_average() {
     config.radio.max_frame_bytes = 4000;
     let jammers = vec![create_jammer(JamPattern::Random { loss: 0.3 })];
     assert_shares(
-        &measure_loss(&mut create_channel(config, jammers, &[(Crew, 0.0); 3])),
+        &measure_loss(&mut create_channel(config, jammers, &[(Ground, 0.0); 3])),
         &[0.3; 3],
     );
 }
@@ -377,12 +381,16 @@ fn spatial_reuse_overlaps_frames_only_without_a_common_neighbour() {
         spatial_reuse: true,
         ..ChannelConfig::default()
     };
-    let mut apart = create_channel(config.clone(), Vec::new(), &[(Crew, 0.0), (Crew, 3000.0)]);
+    let mut apart = create_channel(
+        config.clone(),
+        Vec::new(),
+        &[(Ground, 0.0), (Ground, 3000.0)],
+    );
     assert_shares(&measure_shares(&mut apart, &[1200, 200]), &[1.0, 1.0]);
     let mut joined = create_channel(
         config,
         Vec::new(),
-        &[(Crew, 0.0), (Crew, 3000.0), (Crew, 1500.0)],
+        &[(Ground, 0.0), (Ground, 3000.0), (Ground, 1500.0)],
     );
     assert_shares(&measure_shares(&mut joined, &[1200, 200]), &[0.5, 0.5]);
 }
@@ -395,10 +403,10 @@ fn spatial_reuse_leaves_airtime_to_a_long_range_radio() {
     };
     // The crews are out of range of each other, but the drone hears both.
     let radios = [
-        (Crew, -5000.0),
-        (Crew, 5000.0),
-        (Drone, 0.0),
-        (Crew, 50_000.0),
+        (Ground, -5000.0),
+        (Ground, 5000.0),
+        (Air, 0.0),
+        (Ground, 50_000.0),
     ];
     let shares = measure_shares(
         &mut create_channel(config, Vec::new(), &radios),

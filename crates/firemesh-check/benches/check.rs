@@ -67,10 +67,11 @@ fn create_header(node_count: u16, duration_s: u16) -> Header {
         callsign: format!("unit-{index}"),
         group: "fleet".into(),
         is_enrolled_late: false,
+        source_delay_ms: [0.0; 2],
         kind: if index % 10 < 3 {
-            UnitKind::Drone
+            NodeKind::Drone
         } else {
-            UnitKind::Crew
+            NodeKind::Crew
         },
     };
     Header {
@@ -89,6 +90,7 @@ fn create_header(node_count: u16, duration_s: u16) -> Header {
         range_air_air_m: 15000.0,
         fading_loss: 0.4,
         channel: None,
+        far_pairs: None,
         jammers: Vec::new(),
         nodes: (0..node_count).map(create_node).collect(),
     }

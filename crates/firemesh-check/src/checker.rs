@@ -67,8 +67,8 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
         latency_near_ms: latencies.near.compute_percentiles(),
         latency_near_drones_ms: latencies.near_drones.compute_percentiles(),
         latency_rostered_ms: latencies.rostered.compute_percentiles(),
-        on_time_fraction: compute_fraction(latencies.on_time_count, obligations.running_pair_count),
-        connected_pair_fraction: compute_fraction(pair_count, obligations.running_pair_count),
+        on_time_fraction: compute_fraction(latencies.on_time_count, latencies.running_count),
+        connected_pair_fraction: compute_fraction(pair_count, latencies.running_count),
         exact_delivery_fraction: compute_fraction(latencies.exact_count, pair_count),
         detection_ms_max,
         heal: Heal {

@@ -38,7 +38,7 @@ pub enum Clause {
     /// A node's time, and so every age that it shows, is off by more than twice `clock_skew_ms`
     /// plus 100 ms. A node that reports no time shows no age.
     WrongAge,
-    /// A pair's latency is over 3 s.
+    /// A pair's latency is over its deadline.
     LateUpdate,
     /// A running node had a fix and made no update. Each of its pairs is infinitely late.
     MissingUpdate,

@@ -12,7 +12,8 @@
 //! | missed a hop key | Not connected to the node that was handed the key until the first node switched, and did not switch too; or started later from a disk without the key. |
 //! | link | Two nodes are in range, not blocked by terrain or a partition, and the nominal loss at each is at most 0.4001. A burst of over 500 ms or a keyed jammer breaks it meanwhile. |
 //! | connected | One path of links between running honest nodes holds throughout the interval. Two paths that take turns do not count. |
-//! | pair | One update of an honest origin, and another honest node that is connected to the origin for the 3 s after the update's fix. |
+//! | deaf | A node that receives nothing at any time of the interval is no observer, and can only be the first node of a path for `delivery`. |
+//! | pair | One update of an honest origin, and another honest node that is connected to the origin from the update's fix until its deadline: 3 s, or that of [`record::FarPairs`]. |
 //! | latency | From the fix's GNSS epoch until the observer shows that update or a later one. |
 //!
 //! Deadlines apply to updates made after the warm-up, if they fall within the run. Everything else

@@ -1,6 +1,7 @@
 //! Which nodes are connected over an interval.
 
-use firemesh_types::UnitKind;
+use std::collections::BTreeSet;
+
 use rayon::prelude::*;
 
 use crate::interval::{FOREVER, IntervalSet, Window};
@@ -21,6 +22,8 @@ pub struct Network<'a> {
 pub struct Components {
     labels: Vec<Option<u16>>,
     pub count: usize,
+    /// Sorted. Each deaf node with the label of each component that has a member in its range.
+    one_way_links: Vec<(u16, u16)>,
 }
 
 impl Components {
@@ -31,6 +34,14 @@ impl Components {
 
     pub fn are_connected(&self, first_index: usize, second_index: usize) -> bool {
         self.labels[first_index].is_some() && self.labels[first_index] == self.labels[second_index]
+    }
+
+    /// Returns whether a path leads from `origin` to `observer`. Only its first node may be deaf.
+    pub fn has_path(&self, origin: usize, observer: usize) -> bool {
+        self.labels[observer].is_some_and(|label| match self.labels[origin] {
+            Some(origin_label) => origin_label == label,
+            None => (self.one_way_links.binary_search(&(origin as u16, label))).is_ok(),
+        })
     }
 
     /// Returns, for each component, the first of `node_indexes` that is in it.
@@ -86,6 +97,9 @@ impl<'a> Network<'a> {
             times.extend(running.iter().map(|(start, _)| start));
             times.extend(jamming.list_ends());
         }
+        for node in &self.world.nodes {
+            times.extend(node.deaf.iter().map(|(_, end)| end));
+        }
         times.retain(|&time| time < FOREVER);
         times.sort_unstable();
         times.dedup();
@@ -104,17 +118,18 @@ impl<'a> Network<'a> {
         is_admitted: impl Fn(usize) -> bool,
     ) -> Components {
         let world = self.world;
-        let mut unvisited: Vec<usize> = (0..world.nodes.len())
+        let (deaf_nodes, mut unvisited): (Vec<usize>, Vec<usize>) = (0..world.nodes.len())
             .filter(|&index| {
                 let is_present = self.is_running(index, window)
                     || is_admitted(index) && world.nodes[index].active.covers(window);
                 is_present && !self.jamming[index].breaks_links(window, rule)
             })
-            .collect();
+            .partition(|&index| world.nodes[index].deaf.overlaps(window));
         let links = Links::new(world, window);
         let mut components = Components {
             labels: vec![None; world.nodes.len()],
             count: 0,
+            one_way_links: Vec::new(),
         };
         let mut frontier = Vec::new();
         while let Some(seed) = unvisited.pop() {
@@ -126,6 +141,13 @@ impl<'a> Network<'a> {
             }
             components.count += 1;
         }
+        for deaf_node in deaf_nodes {
+            let labels: BTreeSet<u16> = (components.labels.iter().enumerate())
+                .filter_map(|(other, label)| label.filter(|_| links.is_up(deaf_node, other)))
+                .collect();
+            let pairs = labels.into_iter().map(|label| (deaf_node as u16, label));
+            components.one_way_links.extend(pairs);
+        }
         components
     }
 }
@@ -135,7 +157,7 @@ pub struct Links<'a> {
     world: &'a World<'a>,
     samples: &'a [(HarnessMicros, Vec<[f32; 2]>)],
     partition_sides: Vec<&'a [u8]>,
-    /// Indexed by the number of drones at the link's ends.
+    /// Indexed by the number of nodes with air ranges at the link's ends.
     squared_ranges: [f32; 3],
 }
 
@@ -161,9 +183,9 @@ impl<'a> Links<'a> {
     }
 
     pub fn is_up(&self, first: usize, second: usize) -> bool {
-        let count_drones =
-            |index: usize| usize::from(self.world.header.nodes[index].kind == UnitKind::Drone);
-        let squared_range = self.squared_ranges[count_drones(first) + count_drones(second)];
+        let count_air_ends =
+            |index: usize| usize::from(self.world.header.nodes[index].kind.has_air_ranges());
+        let squared_range = self.squared_ranges[count_air_ends(first) + count_air_ends(second)];
         self.partition_sides
             .iter()
             .all(|sides| sides[first] == sides[second])

@@ -43,6 +43,8 @@ pub struct NodeTruth {
     pub boots: Vec<Boot>,
     /// The times at which its process exists and is not paused.
     pub active: IntervalSet,
+    /// The times at which it receives nothing.
+    pub deaf: IntervalSet,
     /// The fixes that it was handed, sorted by time.
     fixes: Vec<(UnixMs, GnssFix)>,
     pub hop_keys: Vec<(HarnessMicros, HopKeyDigest)>,
@@ -138,6 +140,20 @@ impl<'a> World<'a> {
 
     pub fn get_positions(&self, time: HarnessMicros) -> &[[f32; 2]] {
         &self.position_samples[self.find_sample_index(time)].1
+    }
+
+    /// Returns the limit on the error of the ages that the node shows. It grows by the width of
+    /// the node's `source_delay_ms`, or of the widest if it takes its time from other nodes.
+    pub fn compute_age_error_limit_ms(&self, node_index: usize) -> f64 {
+        let nodes = &self.header.nodes[..];
+        let time_sources = match nodes[node_index].kind.has_position_source() {
+            true => &nodes[node_index..=node_index],
+            false => nodes,
+        };
+        let width_ms = (time_sources.iter())
+            .map(|node| node.source_delay_ms[1] - node.source_delay_ms[0])
+            .fold(0.0, f64::max);
+        2.0 * self.header.clock_skew_ms + 100.0 + width_ms
     }
 
     /// Returns whether anyone but an honest node holds `key` at `time`.
@@ -242,6 +258,7 @@ impl<'a> World<'a> {
     fn index_faults(&mut self) {
         let mut partitions = BTreeMap::new();
         let mut floods = BTreeMap::new();
+        let mut deaf_spans = vec![Vec::new(); self.nodes.len()];
         for &(time, ref event) in &self.events {
             match event {
                 TruthEvent::PartitionStarted {
@@ -268,8 +285,19 @@ impl<'a> World<'a> {
                 TruthEvent::RogueEnded { unit } => {
                     floods.entry(unit).and_modify(|(_, end)| *end = time);
                 }
+                TruthEvent::ReceptionLost { unit } => {
+                    deaf_spans[unit.to_index()].push((time, FOREVER));
+                }
+                TruthEvent::ReceptionRestored { unit } => {
+                    if let Some((_, end)) = deaf_spans[unit.to_index()].last_mut() {
+                        *end = time;
+                    }
+                }
                 _ => {}
             }
+        }
+        for (node, spans) in self.nodes.iter_mut().zip(deaf_spans) {
+            node.deaf = spans.into_iter().collect();
         }
         self.partitions = partitions.into_values().collect();
         self.floods = floods.into_values().collect();
@@ -327,6 +355,8 @@ fn validate_event(event: &TruthEvent, node_count: usize) -> anyhow::Result<()> {
         | TruthEvent::Killed { unit }
         | TruthEvent::Paused { unit }
         | TruthEvent::Resumed { unit }
+        | TruthEvent::ReceptionLost { unit }
+        | TruthEvent::ReceptionRestored { unit }
         | TruthEvent::RogueStarted { unit, .. }
         | TruthEvent::Resources { unit, .. } => validate_unit(*unit),
         TruthEvent::LinksBlocked { unit, others } => {

@@ -4,8 +4,9 @@ use std::iter::repeat_n;
 use std::sync::Arc;
 
 use anyhow::Context;
+use firemesh_check::record::NodeKind;
 use firemesh_log::{Authority, AuthorityError, MAX_CALLSIGN_BYTES, Record, Roster};
-use firemesh_types::{HopKey, KeyId, Slot, UnitId, UnixMs};
+use firemesh_types::{HopKey, KeyId, Slot, UnitId, UnitKind, UnixMs};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -54,7 +55,7 @@ impl Fleet {
         .map(|(unit_index, group)| {
             (
                 format_callsign(&group.name, unit_index),
-                group.kind,
+                to_certified_kind(group.kind),
                 rng.random(),
             )
         })
@@ -116,6 +117,14 @@ impl Fleet {
             hop_key_epoch: self.hop_key_epoch,
             records: records.iter().map(Record::encode).collect(),
         })
+    }
+}
+
+/// Certificates have two kinds, so each other kind is enrolled as the one whose ranges it has.
+fn to_certified_kind(kind: NodeKind) -> UnitKind {
+    match kind {
+        NodeKind::Crew | NodeKind::Viewer => UnitKind::Crew,
+        NodeKind::Drone | NodeKind::Repeater | NodeKind::Aircraft => UnitKind::Drone,
     }
 }
 

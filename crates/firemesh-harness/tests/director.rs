@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use firemesh_check::record::TruthEvent;
 use firemesh_harness::director::{Command, Director, NodeCommand, NodeOutput};
+use firemesh_harness::rogue::{Audience, FromRogue, Label};
 use firemesh_harness::scenario::{DiskMode, Overrides, Scenario};
 use firemesh_log::Identity;
-use firemesh_types::{FrameType, UnitId};
+use firemesh_types::{FrameType, UnitId, UnitKind};
 
 /// Not a multiple of the slot length.
 const START_UNIX_MS: i64 = 1_800_000_000_123;
@@ -22,9 +23,13 @@ group = [
 "#;
 
 fn start_director(script: &str) -> Director {
+    start_director_with_fleet(FLEET, script)
+}
+
+fn start_director_with_fleet(fleet: &str, script: &str) -> Director {
     let scenario = Scenario::parse(
         Path::new("test.toml"),
-        format!("{FLEET}{script}"),
+        format!("{fleet}{script}"),
         Overrides::default(),
     );
     let mut director = Director::new(scenario.unwrap()).unwrap();
@@ -68,7 +73,12 @@ fn send_frame(director: &mut Director, time_s: f64, radio: usize, length: usize)
         frame_type: FrameType::Uplink,
     };
     director.handle_output(Duration::from_secs_f64(time_s), radio, output);
-    director.advance(Duration::from_secs_f64(time_s + 0.01));
+    collect_receivers(director, time_s + 0.01)
+}
+
+/// Advances to `time_s`, and returns the receivers of the frames since the last call.
+fn collect_receivers(director: &mut Director, time_s: f64) -> Vec<usize> {
+    director.advance(Duration::from_secs_f64(time_s));
     (director.drain_commands())
         .flat_map(|command| match command {
             Command::Deliver { receivers, .. } => receivers.ones().collect(),
@@ -463,4 +473,117 @@ fn start_spread_delays_each_unit_by_its_own_draw() {
         panic!("{start_counts:?}");
     };
     assert_eq!(first_half + second_half, 40);
+}
+
+#[test]
+fn a_frame_in_transit_is_lost_to_a_node_that_restarts_or_turns_deaf() {
+    let mut director = start_director(
+        r#"channel = { latency_ms = [200, 300] }
+        event = [
+            { at_s = 2.1, action = "kill", group = "east", duration_s = 0.01 },
+            { at_s = 2.1, action = "deafen", group = "west", duration_s = 1 },
+        ]"#,
+    );
+    send_frame(&mut director, 1.0, 0, 10);
+    assert_eq!(collect_receivers(&mut director, 1.2), [0; 0]);
+    assert_eq!(collect_receivers(&mut director, 1.301).len(), 7);
+    send_frame(&mut director, 2.0, 0, 10);
+    assert_eq!(collect_receivers(&mut director, 3.0), [0; 0]);
+}
+
+#[test]
+fn a_conflicting_update_counts_as_delivered_when_the_batch_arrives() {
+    let mut director = start_director(
+        r#"channel = { latency_ms = [200, 200], batch_interval_ms = 100 }
+        rogue = [{ group = "west", count = 4, behavior = "equivocate" }]"#,
+    );
+    let label = Label {
+        key: director.get_fleet().members[0].key,
+        sequence: 1,
+        hash: [1; 16],
+        actors: Audience::Except(Vec::new()),
+    };
+    let message = FromRogue::Transmit {
+        frame: vec![0; 10],
+        frame_type: FrameType::Uplink,
+        audience: Audience::Except(Vec::new()),
+        labels: vec![label],
+    };
+    director.handle_output(
+        Duration::from_secs(1),
+        0,
+        NodeOutput::Harness(message.encode()),
+    );
+    director.advance(Duration::from_secs(2));
+    let times_ms: Vec<i64> = (director.drain_truth())
+        .filter(|(_, event)| matches!(event, TruthEvent::Delivered { .. }))
+        .map(|(time, _)| time / 1000 - START_UNIX_MS)
+        .collect();
+    assert!(matches!(times_ms[..], [1200..=1300]), "{times_ms:?}");
+}
+
+#[test]
+fn deaf_nodes_transmit_and_receive_again_when_the_last_event_ends() {
+    let mut director = start_director(
+        r#"event = [
+            { at_s = 1, action = "deafen", group = "west", duration_s = 2 },
+            { at_s = 2, action = "deafen", group = "west", duration_s = 2 },
+        ]"#,
+    );
+    assert_eq!(send_frame(&mut director, 1.5, 0, 10), [4, 5, 6, 7]);
+    assert_eq!(send_frame(&mut director, 3.5, 7, 10), [4, 5, 6]);
+    assert_eq!(send_frame(&mut director, 4.5, 7, 10), [0, 1, 2, 3, 4, 5, 6]);
+    let changes: Vec<_> = (director.drain_truth())
+        .filter_map(|(time, event)| match event {
+            TruthEvent::ReceptionLost { unit: UnitId(0) } => {
+                Some((time / 1000 - START_UNIX_MS, true))
+            }
+            TruthEvent::ReceptionRestored { unit: UnitId(0) } => {
+                Some((time / 1000 - START_UNIX_MS, false))
+            }
+            _ => None,
+        })
+        .collect();
+    assert_eq!(changes, [(1000, true), (4000, false)]);
+}
+
+#[test]
+fn each_late_source_has_its_own_constant_delay() {
+    let fleet = FLEET.replace("roam_m = 50", "source_delay_ms = [100, 700]");
+    let mut director = start_director_with_fleet(&fleet, "");
+    let mut delays_ms = vec![Vec::new(); 8];
+    for time_ms in 0..3000 {
+        for (radio, command) in advance_to(&mut director, time_ms as f64 / 1000.0) {
+            if let NodeCommand::Gnss(epoch) = command {
+                delays_ms[radio].push(START_UNIX_MS + time_ms - epoch.time_ms);
+            }
+        }
+    }
+    for (radio, delays_ms) in delays_ms.iter().enumerate() {
+        let expected = if radio < 4 { 100..=700 } else { 0..=0 };
+        assert!(delays_ms.len() >= 4 && expected.contains(&delays_ms[0]));
+        assert!(delays_ms.iter().all(|&delay_ms| delay_ms == delays_ms[0]));
+    }
+    assert_ne!(delays_ms[0][0], delays_ms[1][0]);
+}
+
+#[test]
+fn a_viewer_gets_no_epoch_and_repeaters_and_aircraft_have_the_ranges_of_drones() {
+    let fleet = r#"
+        name = "test"
+        duration_s = 30
+        group = [
+            { name = "viewers", kind = "viewer", count = 4, layout = { shape = "line", from_m = [-9000, 0], to_m = [-3000, 0] } },
+            { name = "repeaters", kind = "repeater", count = 2, layout = { shape = "line", from_m = [0, 0], to_m = [14000, 0] } },
+            { name = "aircraft", kind = "aircraft", count = 2, layout = { shape = "line", from_m = [0, 14000], to_m = [0, 16000] } },
+        ]"#;
+    let mut director = start_director_with_fleet(fleet, "");
+    let commands = advance_to(&mut director, 1.0);
+    let addressees = list_addressees(&commands, |command| matches!(command, NodeCommand::Gnss(_)));
+    assert_eq!(addressees, [4, 5, 6, 7]);
+    assert_eq!(send_frame(&mut director, 1.0, 4, 10), [2, 3, 5, 6]);
+    assert_eq!(send_frame(&mut director, 2.0, 3, 10), [4]);
+    let certificates = &director.get_fleet().roster.certificates;
+    let kinds = [0, 4, 6].map(|unit| certificates[unit].kind);
+    assert_eq!(kinds, [UnitKind::Crew, UnitKind::Drone, UnitKind::Drone]);
 }

@@ -229,3 +229,91 @@ fn a_third_of_the_generated_scenarios_have_the_full_load_and_large_ones_are_vali
         assert!((300..=600).contains(&scenario.get_node_count()));
     }
 }
+
+#[test]
+fn impossible_delays_and_far_deadlines_are_refused() {
+    let in_channel = |line: &str| BASE.replace("dwell_ms = 5", line);
+    let viewers = BASE.replace("\"crew\"", "\"viewer\"");
+    let event = "[[event]]\nat_s = 1\ngroup = \"crews\"\n";
+    for (text, expected) in [
+        (
+            in_channel("latency_ms = [50, 10]"),
+            "6: latency_ms is [50, 10], but its minimum must come first",
+        ),
+        (
+            in_channel("latency_ms = [-1, 10]"),
+            "6: latency_ms must be from 0 to 10000, not -1",
+        ),
+        (
+            in_channel("latency_ms = 10"),
+            "6: invalid type: integer `10`, expected an array of length 2",
+        ),
+        (
+            in_channel("batch_interval_ms = inf"),
+            "6: batch_interval_ms must be from 0 to 10000, not inf",
+        ),
+        (
+            format!("{BASE}source_delay_ms = [2, 1]"),
+            "13: source_delay_ms is [2, 1], but",
+        ),
+        (
+            format!("{viewers}source_delay_ms = [1, 2]"),
+            "13: source_delay_ms does not apply to kind \"viewer\"",
+        ),
+        (
+            format!("{viewers}{event}action = \"gnss_loss\"\nduration_s = 1"),
+            "16: action is \"gnss_loss\", but group \"crews\" has no GNSS",
+        ),
+        (
+            format!("{BASE}{event}action = \"deafen\""),
+            "13: duration_s is required for action \"deafen\"",
+        ),
+        (
+            format!("near_m = 1500\n{BASE}"),
+            "1: near_m needs far_deadline_s",
+        ),
+        (
+            format!("far_deadline_s = 15\n{BASE}"),
+            "1: far_deadline_s needs near_m",
+        ),
+        (
+            format!("near_m = 1500\nfar_deadline_s = 2\n{BASE}"),
+            "2: far_deadline_s must be from 3 to",
+        ),
+    ] {
+        let error = parse_text(&text).unwrap_err();
+        assert!(
+            error.starts_with(&format!("test.toml:{expected}")),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn nets_backhauls_and_messages_are_refused_as_unsupported() {
+    parse_text(&format!("{BASE}nets = [\"main\"]")).unwrap();
+    let event = |action| format!("{BASE}[[event]]\nat_s = 1\naction = \"{action}\"\nto = []");
+    for (text, expected) in [
+        (format!("{BASE}nets = []"), "13: nets = []"),
+        (
+            format!("{BASE}nets = [\"main\", \"air\"]"),
+            "13: nets = [\"main\", \"air\"]",
+        ),
+        (format!("{BASE}backhaul = \"hub\""), "13: backhaul"),
+        (format!("{BASE}role = \"command\""), "13: role"),
+        (format!("{BASE}[backhaul]\nloss = 0.01"), "13: [backhaul]"),
+        (event("backhaul_outage"), "15: action \"backhaul_outage\""),
+        (event("emergency"), "15: action \"emergency\""),
+        (event("order"), "15: action \"order\""),
+        (
+            format!("informational = [\"messages\"]\n{BASE}"),
+            "1: the promise \"messages\"",
+        ),
+    ] {
+        let error = parse_text(&text).unwrap_err();
+        assert!(
+            error.starts_with(&format!("test.toml:{expected} is not supported: ")),
+            "{error}"
+        );
+    }
+}

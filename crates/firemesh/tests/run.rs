@@ -60,12 +60,12 @@ impl Drop for Program {
 }
 
 fn start_run(script: &str, extra_arguments: &str) -> (TempDir, Program) {
+    start_scenario(&format!("{FLEET}{script}"), extra_arguments)
+}
+
+fn start_scenario(text: &str, extra_arguments: &str) -> (TempDir, Program) {
     let directory = tempfile::tempdir().unwrap();
-    fs::write(
-        directory.path().join("small.toml"),
-        format!("{FLEET}{script}"),
-    )
-    .unwrap();
+    fs::write(directory.path().join("small.toml"), text).unwrap();
     let run = Program::start(
         directory.path(),
         &format!("run small.toml --output out {extra_arguments}"),
@@ -149,6 +149,42 @@ fn promises_hold_through_kills_bad_disks_a_pause_and_a_key_change() {
     );
     assert!(
         report["node"]["rss_mib_max"].as_f64().unwrap() > 1.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn delays_deafness_and_every_kind_apply_to_real_processes() {
+    let scenario = r#"
+        name = "devices"
+        warmup_s = 8
+        duration_s = 14
+        informational = ["delivery"]
+        channel = { latency_ms = [150, 170], batch_interval_ms = 50 }
+        event = [{ at_s = 0, action = "deafen", group = "deaf", duration_s = 20 }]
+        group = [
+            { name = "crews", kind = "crew", count = 2, source_delay_ms = [50, 150], layout = { shape = "disc", center_m = [0, 0], radius_m = 100 } },
+            { name = "deaf", kind = "crew", count = 1, layout = { shape = "disc", center_m = [0, 0], radius_m = 100 } },
+            { name = "viewer", kind = "viewer", count = 1, layout = { shape = "disc", center_m = [0, 0], radius_m = 100 } },
+            { name = "repeater", kind = "repeater", count = 1, layout = { shape = "disc", center_m = [0, 0], radius_m = 100 } },
+            { name = "aircraft", kind = "aircraft", count = 1, layout = { shape = "disc", center_m = [0, 0], radius_m = 100 } },
+        ]"#;
+    let (directory, run) = start_scenario(scenario, "");
+    run.expect_exit_status(0);
+    let report = read_report(&directory);
+    // Five origins and five observers, four of which are both, in the slots from 8 s to 11 s.
+    let pair_count = report["promises"]["delivery"]["checked"].as_u64().unwrap();
+    assert!([6 * 21, 7 * 21].contains(&pair_count), "{report}");
+    // `a_deaf_crew_is_shown_by_every_node` covers the deaf origin.
+    let late_origins = report["late_pairs"]["top_origins"].as_array().unwrap();
+    assert!(
+        late_origins
+            .iter()
+            .all(|origin| origin["callsign"] == "deaf-2"),
+        "{report}"
+    );
+    assert!(
+        report["latency_ms"]["p50"].as_u64().unwrap() > 150,
         "{report}"
     );
 }

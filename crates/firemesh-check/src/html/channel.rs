@@ -17,6 +17,13 @@ pub fn render_table(header: &Header) -> Markup {
                     }
                 }
                 tr { th { "blocked links" } td { (format_share(channel.blocked_link_fraction)) } }
+                tr { th { "latency" } td { (channel.latency_ms[0]) " to " (channel.latency_ms[1]) " ms" } }
+                @if channel.batch_interval_ms > 0.0 {
+                    tr { th { "batch interval" } td { (channel.batch_interval_ms) " ms" } }
+                }
+            }
+            @if let Some(far) = header.far_pairs {
+                tr { th { "far deadline" } td { (far.deadline_s) " s for units over " (far.near_m) " m apart" } }
             }
             tr {
                 th { "range" }

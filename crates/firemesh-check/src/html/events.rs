@@ -99,6 +99,8 @@ fn describe_event(event: &TruthEvent) -> Option<(String, Vec<UnitId>)> {
         TruthEvent::PartitionEnded { .. } => ("heal", Vec::new()),
         TruthEvent::GnssLost { unit } => ("GNSS lost", vec![*unit]),
         TruthEvent::GnssRestored { unit } => ("GNSS restored", vec![*unit]),
+        TruthEvent::ReceptionLost { unit } => ("reception lost", vec![*unit]),
+        TruthEvent::ReceptionRestored { unit } => ("reception restored", vec![*unit]),
         TruthEvent::ClockStepped { unit, .. } => ("clock step", vec![*unit]),
         TruthEvent::RogueStarted { unit, behavior } => {
             return Some((format!("rogue starts ({behavior})"), vec![*unit]));

@@ -1,6 +1,5 @@
 //! The map of the nodes' start positions.
 
-use firemesh_types::UnitKind;
 use maud::{Markup, html};
 
 use super::{WIDTH, find_round_step, format_node, get_color, render_legend, round_coordinate};
@@ -47,10 +46,7 @@ pub fn render_layout(world: &World) -> Markup {
                 @let [x, y] = project(positions[index]);
                 g transform={ "translate(" (x) " " (y) ")" } fill=(get_color(groups.iter().position(|&group| group == node.group).unwrap_or(0))) {
                     title { (format_node(world, index)) }
-                    @match node.kind {
-                        UnitKind::Crew => circle r="3" {},
-                        UnitKind::Drone => path d="M0-5L5 4H-5Z" {},
-                    }
+                    @if node.kind.has_air_ranges() { path d="M0-5L5 4H-5Z" {} } @else { circle r="3" {} }
                     @if !world.nodes[index].is_honest() { circle r="9" fill="none" stroke="#b3261e" stroke-width="2" {} }
                 }
             }

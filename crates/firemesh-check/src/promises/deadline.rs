@@ -1,6 +1,7 @@
-//! The 3 s deadline and the latency of every (update, observer) pair.
+//! The deadline and the latency of every (update, observer) pair.
 
-use firemesh_types::{Slot, UnitKind};
+use firemesh_types::Slot;
+use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 
 use super::Evidence;
@@ -8,14 +9,12 @@ use crate::findings::{Clause, Findings, Violation};
 use crate::histogram::Histogram;
 use crate::interval::{MILLISECOND, SECOND, Window};
 use crate::link::{LinkRule, compute_squared_distance};
-use crate::record::HarnessMicros;
+use crate::network::Components;
+use crate::record::{HarnessMicros, NodeKind};
 use crate::report::INFINITE_MS;
 
 pub const DEADLINE_MICROS: i64 = 3 * SECOND;
-const DEADLINE_MS: u64 = (DEADLINE_MICROS / MILLISECOND) as u64;
 const NEAR_DISTANCE_M: f32 = 1000.0;
-/// The label of a node that has no path.
-const ISOLATED: u16 = u16::MAX;
 
 /// Exact up to 8 s.
 pub type LatencyHistogram = Histogram<12>;
@@ -24,25 +23,37 @@ pub type LatencyHistogram = Histogram<12>;
 pub struct Obligations {
     first_slot: Slot,
     rows: Vec<Row>,
-    /// The pairs in which both nodes are honest and running, connected or not.
-    pub running_pair_count: u64,
+    /// Pairs that are farther apart have the far deadline. It is infinite without one.
+    squared_near_distance: f32,
 }
 
 struct Row {
     time: HarnessMicros,
     second_index: usize,
-    is_flooded: bool,
     /// The end of a partition, if this is the first slot after it.
     heal_time: Option<HarnessMicros>,
     cells: Vec<Cell>,
+    near: Deadline,
+    /// `None` if the scenario has no far deadline, or if that falls after the end of the run.
+    far: Option<Deadline>,
+}
+
+/// What holds throughout the time from one slot's fixes until their deadline.
+struct Deadline {
+    duration_ms: u64,
+    is_flooded: bool,
+    connected: Components,
+    connected_at_any_loss: Components,
+    /// The nodes that are honest and running.
+    running: FixedBitSet,
+    /// Those of them that are never deaf.
+    observers: FixedBitSet,
 }
 
 /// One node in one slot.
 struct Cell {
     position: [f32; 2],
-    label: u16,
-    any_loss_label: u16,
-    is_running: bool,
+    is_origin: bool,
     is_enrolled_late: bool,
     is_drone: bool,
     is_made: bool,
@@ -63,7 +74,9 @@ pub struct Latencies {
     pub seconds: Vec<SecondLatencies>,
     pub late_counts_by_origin: Vec<u64>,
     pub late_counts_by_observer: Vec<u64>,
-    /// The pairs of running nodes, connected or not, that met the deadline.
+    /// The pairs in which both nodes are honest and running, connected or not.
+    pub running_count: u64,
+    /// Those of them that met their deadline.
     pub on_time_count: u64,
     pub exact_count: u64,
     pub flooded_count: u64,
@@ -91,71 +104,86 @@ impl Obligations {
         let world = evidence.world;
         let first_slot = world.find_next_slot(world.to_time(world.header.warmup_s));
         let end_slot = world.find_next_slot(world.end - DEADLINE_MICROS + 1);
-        let (rows, pair_counts): (_, Vec<u64>) = (first_slot..end_slot)
-            .into_par_iter()
-            .map(|slot| build_row(evidence, slot))
-            .unzip();
+        let near_m = (world.header.far_pairs).map_or(f64::INFINITY, |far| far.near_m);
         Self {
             first_slot,
-            rows,
-            running_pair_count: pair_counts.iter().sum(),
+            rows: (first_slot..end_slot)
+                .into_par_iter()
+                .map(|slot| build_row(evidence, slot))
+                .collect(),
+            squared_near_distance: (near_m * near_m) as f32,
         }
+    }
+
+    /// Returns `None` unless `origin` owes the row's update and both nodes run until the deadline.
+    fn find_deadline<'a>(
+        &self,
+        row: &'a Row,
+        origin: usize,
+        observer: usize,
+    ) -> Option<&'a Deadline> {
+        let (source, target) = (&row.cells[origin], &row.cells[observer]);
+        let is_far =
+            compute_squared_distance(source.position, target.position) > self.squared_near_distance;
+        let deadline = if is_far { row.far.as_ref()? } else { &row.near };
+        (source.is_due()
+            && deadline.running.contains(origin)
+            && deadline.observers.contains(observer))
+        .then_some(deadline)
     }
 }
 
-fn build_row(evidence: &Evidence, slot: Slot) -> (Row, u64) {
-    let Evidence {
-        world,
-        network,
-        logs,
-        ..
-    } = evidence;
+fn build_row(evidence: &Evidence, slot: Slot) -> Row {
+    let Evidence { world, logs, .. } = evidence;
     let time = world.get_slot_time(slot);
-    let window = Window::new(time, DEADLINE_MICROS);
-    let components = [LinkRule::Promised, LinkRule::AnyLoss]
-        .map(|rule| network.compute_components(window, rule));
     let positions = world.get_positions(time);
-    let cells: Vec<Cell> = (0..world.nodes.len())
-        .map(|index| {
-            let [label, any_loss_label] = components.each_ref().map(|components| {
-                components
-                    .get_label(index)
-                    .map_or(ISOLATED, |label| label as u16)
-            });
-            Cell {
-                position: positions[index],
-                label,
-                any_loss_label,
-                is_running: network.is_running(index, window),
-                is_enrolled_late: world.header.nodes[index].is_enrolled_late,
-                is_drone: world.header.nodes[index].kind == UnitKind::Drone,
-                is_made: logs[index].has_made(slot),
-                has_fix: world.nodes[index].find_fix(time / MILLISECOND).is_some(),
-            }
-        })
-        .collect();
-    let running_cells = cells.iter().filter(|cell| cell.is_running);
-    let running_count = running_cells.clone().count();
-    let update_count = running_cells.filter(|cell| cell.is_due()).count();
-    let row = Row {
+    let cells = (world.header.nodes.iter().enumerate()).map(|(index, node)| Cell {
+        position: positions[index],
+        is_origin: node.kind.has_position_source(),
+        is_enrolled_late: node.is_enrolled_late,
+        is_drone: node.kind == NodeKind::Drone,
+        is_made: logs[index].has_made(slot),
+        has_fix: world.nodes[index].find_fix(time / MILLISECOND).is_some(),
+    });
+    Row {
         time,
         second_index: ((time - world.start) / SECOND) as usize,
-        is_flooded: world.floods.overlaps(window),
         heal_time: world
             .partitions
             .iter()
             .map(|partition| partition.end)
             .filter(|&end| world.find_next_slot(end) == slot)
             .min(),
-        cells,
-    };
-    (row, (update_count * running_count.saturating_sub(1)) as u64)
+        cells: cells.collect(),
+        near: build_deadline(evidence, Window::new(time, DEADLINE_MICROS)),
+        far: (world.header.far_pairs)
+            .map(|far| Window::new(time, (far.deadline_s * SECOND as f64).round() as i64))
+            .filter(|window| window.end <= world.end)
+            .map(|window| build_deadline(evidence, window)),
+    }
+}
+
+fn build_deadline(evidence: &Evidence, window: Window) -> Deadline {
+    let Evidence { world, network, .. } = evidence;
+    let running: FixedBitSet = (0..world.nodes.len())
+        .filter(|&index| network.is_running(index, window))
+        .collect();
+    Deadline {
+        duration_ms: ((window.end - window.start) / MILLISECOND) as u64,
+        is_flooded: world.floods.overlaps(window),
+        connected: network.compute_components(window, LinkRule::Promised),
+        connected_at_any_loss: network.compute_components(window, LinkRule::AnyLoss),
+        observers: (running.ones())
+            .filter(|&index| !world.nodes[index].deaf.overlaps(window))
+            .collect(),
+        running,
+    }
 }
 
 impl Cell {
     /// An update that a node with a fix did not make counts as made.
     fn is_due(&self) -> bool {
-        self.is_made || self.has_fix
+        self.is_origin && (self.is_made || self.has_fix)
     }
 }
 
@@ -187,6 +215,7 @@ impl Latencies {
             self.late_counts_by_origin[index] += other.late_counts_by_origin[index];
             self.late_counts_by_observer[index] += other.late_counts_by_observer[index];
         }
+        self.running_count += other.running_count;
         self.on_time_count += other.on_time_count;
         self.exact_count += other.exact_count;
         self.flooded_count += other.flooded_count;
@@ -218,9 +247,9 @@ impl<'a> DeadlineTracker<'a> {
             &mut self.received_bits[bit_index / 64],
             1 << (bit_index % 64),
         );
-        let label = row.cells[origin].label;
-        let is_pair =
-            label != ISOLATED && label == row.cells[self.observer].label && origin != self.observer;
+        let is_pair = origin != self.observer
+            && (self.obligations.find_deadline(row, origin, self.observer))
+                .is_some_and(|deadline| deadline.connected.has_path(origin, self.observer));
         latencies.exact_count += u64::from(is_pair && *word & mask == 0);
         *word |= mask;
     }
@@ -254,19 +283,23 @@ impl<'a> DeadlineTracker<'a> {
     ) {
         let row = &self.obligations.rows[row_index];
         let (source, target) = (&row.cells[origin], &row.cells[self.observer]);
-        if !(source.is_due() && source.is_running && target.is_running) {
+        let Some(deadline) = self.obligations.find_deadline(row, origin, self.observer) else {
             return;
-        }
+        };
         let measure_ms = |start: HarnessMicros| {
             shown_time.map(|time| ((time - start).max(0) as u64).div_ceil(MILLISECOND as u64))
         };
         let latency_ms = measure_ms(row.time).filter(|_| source.is_made);
-        let is_on_time = latency_ms.is_some_and(|latency_ms| latency_ms <= DEADLINE_MS);
+        let is_on_time = latency_ms.is_some_and(|latency_ms| latency_ms <= deadline.duration_ms);
+        latencies.running_count += 1;
         latencies.on_time_count += u64::from(is_on_time);
-        if source.any_loss_label == ISOLATED || source.any_loss_label != target.any_loss_label {
+        if !deadline
+            .connected_at_any_loss
+            .has_path(origin, self.observer)
+        {
             return;
         }
-        if source.label == ISOLATED || source.label != target.label {
+        if !deadline.connected.has_path(origin, self.observer) {
             latencies.lossy.add(latency_ms);
             return;
         }
@@ -274,7 +307,7 @@ impl<'a> DeadlineTracker<'a> {
         if !source.is_enrolled_late && !target.is_enrolled_late {
             latencies.rostered.add(latency_ms);
         }
-        latencies.flooded_count += u64::from(row.is_flooded);
+        latencies.flooded_count += u64::from(deadline.is_flooded);
         let second = &mut latencies.seconds[row.second_index];
         second.histogram.add(latency_ms);
         let squared_distance = compute_squared_distance(source.position, target.position);
@@ -317,7 +350,7 @@ impl<'a> DeadlineTracker<'a> {
             },
         };
         findings.add_violation(violation, describe);
-        if row.is_flooded {
+        if deadline.is_flooded {
             findings.add_violation(
                 Violation {
                     clause: Clause::LateDuringFlood,

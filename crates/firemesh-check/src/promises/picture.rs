@@ -214,7 +214,7 @@ impl<'a> Observer<'a> {
             return;
         };
         let error_ms = time_base_offset.saturating_add(self.clock.monotonic_offset) as f64 / 1e3;
-        let limit_ms = 2.0 * self.evidence.world.header.clock_skew_ms + 100.0;
+        let limit_ms = self.evidence.world.compute_age_error_limit_ms(self.index);
         if error_ms.abs() > limit_ms {
             let violation = Violation {
                 time,
@@ -400,7 +400,11 @@ impl<'a> Observer<'a> {
         } = self.entries[origin];
         let world = self.evidence.world;
         let age_start = sequence.map_or(since, |sequence| world.get_slot_time(sequence));
-        if end - age_start > SPREAD_MICROS && since < end && world.nodes[origin].is_honest() {
+        if end - age_start > SPREAD_MICROS
+            && since < end
+            && world.nodes[origin].is_honest()
+            && world.header.nodes[origin].kind.has_position_source()
+        {
             self.replay.stale_spans.push(StaleSpan {
                 origin: origin as u16,
                 observer: self.index as u16,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use firemesh_types::{MAX_UNIT_COUNT, UnitKind, UnixMs};
+use firemesh_types::{MAX_UNIT_COUNT, UnixMs};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub struct Header {
     pub fading_loss: f64,
     /// `None` in the records of version 0.2.
     pub channel: Option<Channel>,
+    /// `None` gives every pair 3 s.
+    pub far_pairs: Option<FarPairs>,
     pub jammers: Vec<Jammer>,
     /// Indexed by `UnitId`. Thieves' radios are not nodes.
     pub nodes: Vec<Node>,
@@ -62,10 +64,33 @@ pub enum Promise {
 pub struct Node {
     pub callsign: String,
     pub group: String,
-    pub kind: UnitKind,
+    pub kind: NodeKind,
     /// It is in no other node's first roster.
     #[serde(default)]
     pub is_enrolled_late: bool,
+    /// The range in which the constant delay of its fixes was drawn.
+    #[serde(default)]
+    pub source_delay_ms: [f64; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeKind {
+    Crew,
+    Drone,
+    /// Has a drone's ranges.
+    Repeater,
+    /// Has a drone's ranges.
+    Aircraft,
+    /// Has a crew's ranges and no GNSS. It is an observer and no origin.
+    Viewer,
+}
+
+/// Units that are over `near_m` apart at an update's fix have `deadline_s` in place of 3 s.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FarPairs {
+    pub near_m: f64,
+    pub deadline_s: f64,
 }
 
 /// What the report states of the channel. No promise depends on it.
@@ -75,6 +100,10 @@ pub struct Channel {
     pub frame_overhead_bytes: u16,
     pub is_ip_radio: bool,
     pub blocked_link_fraction: f64,
+    #[serde(default)]
+    pub latency_ms: [f64; 2],
+    #[serde(default)]
+    pub batch_interval_ms: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,7 +186,12 @@ impl Header {
             "start_unix_ms {} is out of range",
             self.start_unix_ms
         );
-        for (name, value) in [("duration_s", self.duration_s), ("warmup_s", self.warmup_s)] {
+        let far_deadline_s = self.far_pairs.map_or(0.0, |far| far.deadline_s);
+        for (name, value) in [
+            ("duration_s", self.duration_s),
+            ("warmup_s", self.warmup_s),
+            ("far_pairs.deadline_s", far_deadline_s),
+        ] {
             ensure!(
                 (0.0..=MAX_DURATION_S).contains(&value),
                 "{name} is {value}, expected 0 to {MAX_DURATION_S}"
@@ -170,6 +204,17 @@ impl Header {
             "the run has {update_count:.0} updates, expected at most {MAX_UPDATE_COUNT}"
         );
         Ok(())
+    }
+}
+
+impl NodeKind {
+    pub fn has_air_ranges(self) -> bool {
+        matches!(self, Self::Drone | Self::Repeater | Self::Aircraft)
+    }
+
+    /// Only a node with a position source is an origin.
+    pub fn has_position_source(self) -> bool {
+        self != Self::Viewer
     }
 }
 

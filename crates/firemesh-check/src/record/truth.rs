@@ -150,6 +150,13 @@ pub enum TruthEvent {
         unit: UnitId,
         others: Vec<UnitId>,
     },
+    /// The node receives nothing from now on, and still transmits.
+    ReceptionLost {
+        unit: UnitId,
+    },
+    ReceptionRestored {
+        unit: UnitId,
+    },
 }
 
 /// The state of a node's disk when its process starts.

@@ -1,9 +1,9 @@
 //! Compares the streaming checker with the definitions, evaluated directly on random records.
 
-use firemesh_check::record::{DiskMode, JammerArea, JammerPattern, TruthEvent};
+use firemesh_check::record::{DiskMode, JammerArea, JammerPattern, NodeKind, TruthEvent};
 use firemesh_check::report::INFINITE_MS;
 use firemesh_check::{Clause, Promise};
-use firemesh_types::{FeedEvent, Slot, UnitKind};
+use firemesh_types::{FeedEvent, Slot};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -104,7 +104,7 @@ fn generate_run(rng: &mut ChaCha8Rng) -> Run {
                 (span.end, TruthEvent::Resumed { unit }),
             ]),
             4 => run.start_rogue(index, "blackhole", span.start),
-            5 => run.header.nodes[index].kind = UnitKind::Drone,
+            5 => run.header.nodes[index].kind = NodeKind::Drone,
             _ => {}
         }
     }
@@ -272,8 +272,8 @@ fn list_links(run: &Run, time_s: f64, ignores_loss: bool) -> Links {
     std::array::from_fn(|first| {
         std::array::from_fn(|second| {
             let range_m = match [first, second].map(|index| run.header.nodes[index].kind) {
-                [UnitKind::Crew, UnitKind::Crew] => 1500.0,
-                [UnitKind::Drone, UnitKind::Drone] => 15000.0,
+                [NodeKind::Crew, NodeKind::Crew] => 1500.0,
+                [NodeKind::Drone, NodeKind::Drone] => 15000.0,
                 _ => 6000.0,
             };
             is_usable[first]

@@ -1,8 +1,8 @@
 //! What counts as connected. No node here delivers anything, so every checked pair is late.
 
 use firemesh_check::Promise;
-use firemesh_check::record::{JammerArea, JammerPattern, TruthEvent};
-use firemesh_types::{HopKey, UnitKind};
+use firemesh_check::record::{JammerArea, JammerPattern, NodeKind, TruthEvent};
+use firemesh_types::HopKey;
 
 use crate::fixture::*;
 
@@ -23,18 +23,23 @@ fn count_pairs(node_count: usize, edit: impl FnOnce(&mut Run)) -> u64 {
 
 #[test]
 fn range_depends_on_both_kinds() {
-    for (drone_count, range_m) in [(0, 1500.0), (1, 6000.0), (2, 15000.0)] {
-        for (distance_m, expected) in [(range_m, 2 * SLOT_COUNT), (range_m + 1.0, 0)] {
+    use NodeKind::*;
+    for (kinds, range_m) in [
+        ([Crew, Crew], 1500.0),
+        ([Drone, Crew], 6000.0),
+        ([Drone, Drone], 15000.0),
+        ([Crew, Repeater], 6000.0),
+        ([Aircraft, Repeater], 15000.0),
+        ([Viewer, Crew], 1500.0),
+        ([Viewer, Aircraft], 6000.0),
+    ] {
+        let origin_count = if kinds[0] == Viewer { 1 } else { 2 };
+        for (distance_m, expected) in [(range_m, origin_count * SLOT_COUNT), (range_m + 1.0, 0)] {
             let pair_count = count_pairs(2, |run| {
-                run.header.nodes[..drone_count]
-                    .iter_mut()
-                    .for_each(|node| node.kind = UnitKind::Drone);
+                [run.header.nodes[0].kind, run.header.nodes[1].kind] = kinds;
                 run.set_positions(0.0, [0.0, distance_m]);
             });
-            assert_eq!(
-                pair_count, expected,
-                "{drone_count} drones, {distance_m} m apart"
-            );
+            assert_eq!(pair_count, expected, "{kinds:?}, {distance_m} m apart");
         }
     }
 }
@@ -182,4 +187,21 @@ fn a_pair_that_terrain_blocks_is_connected_only_through_a_third_node() {
     assert_eq!(play_without_node_0(&[1]).check().get_exit_status(), 1);
     let report = play_without_node_0(&[1, 2]).assert_passes();
     assert_eq!(report.on_time_fraction, 1.0 / 3.0);
+}
+
+#[test]
+fn a_deaf_node_reaches_both_sides_and_does_not_join_them() {
+    let count_with_deafness = |span| {
+        count_pairs(4, |run| {
+            run.set_positions(0.0, [0.0, 1400.0, 2800.0, 4200.0]);
+            run.deafen(1, span);
+        })
+    };
+    // Node 1 reaches the three others, and nodes 2 and 3 reach each other.
+    assert_eq!(count_with_deafness(0.0..30.0), 5 * SLOT_COUNT);
+    // The 8 slots from 11 s to 14.5 s overlap it.
+    assert_eq!(
+        count_with_deafness(14.0..15.0),
+        5 * 8 + 12 * (SLOT_COUNT - 8)
+    );
 }

@@ -1,7 +1,7 @@
-use firemesh_check::record::{DiskMode, TruthEvent};
+use firemesh_check::record::{DiskMode, FarPairs, NodeKind, TruthEvent};
 use firemesh_check::report::INFINITE_MS;
 use firemesh_check::{Clause, Promise};
-use firemesh_types::{FeedEvent, UnitKind};
+use firemesh_types::FeedEvent;
 
 use crate::fixture::*;
 
@@ -211,8 +211,8 @@ fn a_stored_entry_does_not_stand_for_a_last_update_and_must_be_signed() {
 fn near_figures_cover_pairs_within_one_kilometre() {
     let mut run = Run::new(4, 20.0);
     run.set_positions(0.0, [0.0, 1000.0, 1900.0, 3000.0]);
-    run.header.nodes[0].kind = UnitKind::Drone;
-    run.header.nodes[1].kind = UnitKind::Drone;
+    run.header.nodes[0].kind = NodeKind::Drone;
+    run.header.nodes[1].kind = NodeKind::Drone;
     let report = run
         .play_with(
             |origin, observer, _| match (origin.min(observer), origin.max(observer)) {
@@ -259,4 +259,72 @@ fn healing_is_timed_and_stale_relays_are_counted() {
     );
     run.publish(1, 32.0, relay(&[(1, 15.0), (2, 15.0)]));
     assert_eq!(run.assert_passes().heal.stale_updates_sent, Some(2));
+}
+
+/// Only nodes 0 and 2 are over 150 m apart. Their pairs have 5 s, and the 11 slots from 10 s to 15 s.
+fn create_run_with_far_pairs() -> Run {
+    let mut run = Run::new(3, 20.0);
+    run.header.far_pairs = Some(FarPairs {
+        near_m: 150.0,
+        deadline_s: 5.0,
+    });
+    run
+}
+
+#[test]
+fn only_far_pairs_have_the_far_deadline() {
+    let delay_origin = |delayed_origin, latency_s| {
+        create_run_with_far_pairs().play_with(|origin, observer, _| {
+            let is_delayed = (origin, observer) == (delayed_origin, 0);
+            Some(if is_delayed { latency_s } else { LATENCY_S })
+        })
+    };
+    let report = delay_origin(2, 5.0).assert_passes();
+    assert_eq!(report.promises[&Promise::Delivery].checked, 4 * 15 + 2 * 11);
+    assert_eq!(
+        (report.on_time_fraction, report.exact_delivery_fraction),
+        (1.0, 1.0)
+    );
+    delay_origin(2, 5.001).assert_violations(&[(Clause::LateUpdate, 11)]);
+    delay_origin(1, 3.001).assert_violations(&[(Clause::LateUpdate, 15)]);
+}
+
+#[test]
+fn a_far_pair_must_be_connected_until_the_far_deadline() {
+    let run = create_run_with_far_pairs().with(|run| run.partition(&[0, 0, 1], 18.0..19.0));
+    let report = run.play().assert_passes();
+    // Node 2 has 10 slots before 15 s with node 1, and 6 before 13 s with node 0.
+    assert_eq!(
+        report.promises[&Promise::Delivery].checked,
+        2 * (15 + 10 + 6)
+    );
+}
+
+#[test]
+fn a_deaf_node_is_an_origin_and_no_observer() {
+    let run = Run::new(3, 20.0).with(|run| run.deafen(0, 0.0..30.0));
+    let report = (run.clone())
+        .play_with(|_, observer, _| (observer != 0).then_some(LATENCY_S))
+        .assert_passes();
+    assert_eq!(report.promises[&Promise::Delivery].checked, 4 * 15);
+    assert_eq!(report.on_time_fraction, 1.0);
+    run.play_with(|origin, observer, _| {
+        Some(if (origin, observer) == (0, 2) {
+            3.5
+        } else {
+            LATENCY_S
+        })
+    })
+    .assert_violations(&[(Clause::LateUpdate, 15)]);
+}
+
+#[test]
+fn a_viewer_is_an_observer_and_no_origin() {
+    let run = Run::new(3, 20.0).with(|run| run.header.nodes[0].kind = NodeKind::Viewer);
+    let report = (run.clone())
+        .play_with(|origin, _, _| (origin != 0).then_some(LATENCY_S))
+        .assert_passes();
+    assert_eq!(report.promises[&Promise::Delivery].checked, 4 * 15);
+    run.play_with(|_, observer, _| Some(if observer == 0 { 3.5 } else { LATENCY_S }))
+        .assert_violations(&[(Clause::LateUpdate, 2 * 15)]);
 }

@@ -28,7 +28,8 @@ impl Run {
         let create_node = |index| Node {
             callsign: format!("CREW-{index}"),
             group: "crews".into(),
-            kind: UnitKind::Crew,
+            kind: NodeKind::Crew,
+            source_delay_ms: [0.0; 2],
             is_enrolled_late: false,
         };
         let header = Header {
@@ -47,6 +48,7 @@ impl Run {
             range_air_air_m: 15000.0,
             fading_loss: 0.0,
             channel: None,
+            far_pairs: None,
             jammers: Vec::new(),
             nodes: (0..node_count).map(create_node).collect(),
         };
@@ -111,6 +113,14 @@ impl Run {
             .push((span.end, TruthEvent::PartitionEnded { partition_id }));
     }
 
+    pub fn deafen(&mut self, index: usize, span: Range<f64>) {
+        let unit = to_unit(index);
+        self.truth.extend([
+            (span.start, TruthEvent::ReceptionLost { unit }),
+            (span.end, TruthEvent::ReceptionRestored { unit }),
+        ]);
+    }
+
     pub fn start_rogue(&mut self, index: usize, behavior: &str, time_s: f64) {
         self.truth.push((
             time_s,
@@ -140,7 +150,7 @@ impl Run {
                     let profile = UnitProfile {
                         unit: to_unit(index),
                         callsign: node.callsign.clone(),
-                        kind: node.kind,
+                        kind: UnitKind::Crew,
                     };
                     self.feeds[origin].push((boot_time_s, FeedEvent::Enrolled(profile)));
                 }

@@ -1,5 +1,5 @@
 use firemesh_check::Clause;
-use firemesh_check::record::{DiskMode, FeedWriter, TruthEvent};
+use firemesh_check::record::{DiskMode, FeedWriter, NodeKind, TruthEvent};
 use firemesh_types::{FeedEvent, Monotonic, Trust};
 
 use crate::fixture::*;
@@ -81,6 +81,21 @@ fn an_age_may_be_off_by_twice_the_skew_plus_100_ms() {
     without_time
         .with(|run| run.feeds[1].insert(0, (0.0, create_time_event(-5000))))
         .assert_violations(&[(Clause::WrongAge, 1)]);
+}
+
+#[test]
+fn the_limit_on_an_age_grows_by_the_width_of_the_source_delay() {
+    let mut run = Run::new(3, 20.0);
+    run.header.nodes[1].source_delay_ms = [100.0, 400.0];
+    run.header.nodes[2].kind = NodeKind::Viewer;
+    let clean = run.play();
+    for (observer, limit_ms) in [(0, 200), (1, 500), (2, 500)] {
+        let understate = |error_ms: i64| {
+            clean.with(|run| run.publish(observer, 5.0, create_time_event(-error_ms)))
+        };
+        understate(limit_ms).assert_passes();
+        understate(limit_ms + 1).assert_violations(&[(Clause::WrongAge, 1)]);
+    }
 }
 
 #[test]

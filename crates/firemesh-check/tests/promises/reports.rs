@@ -189,6 +189,8 @@ fn a_mesh_in_which_nobody_hears_anyone_is_not_tested() {
         frame_overhead_bytes: 480,
         is_ip_radio: true,
         blocked_link_fraction: 0.0,
+        latency_ms: [0.0; 2],
+        batch_interval_ms: 0.0,
     });
     run.header.jammers.push(Jammer {
         pattern: JammerPattern::Sweep,

@@ -7,7 +7,7 @@ use firemesh_channel::{Delivery, Frame, RadioSet, Refusal};
 use firemesh_check::record::TruthEvent;
 use firemesh_types::FrameType;
 
-use super::state::{Director, Payload};
+use super::state::{Director, Payload, Reception};
 use super::{Command, NodeCommand};
 use crate::scenario::RadioKind;
 
@@ -70,11 +70,27 @@ impl Director {
         let mut deliveries = Vec::new();
         self.channel.advance(now, &mut deliveries);
         for delivery in deliveries {
+            self.release_frames(delivery.end);
             self.now = delivery.end;
             self.account_airtime(&delivery);
             self.deliver_frame(delivery);
         }
+        self.release_frames(now);
         self.now = self.now.max(now);
+    }
+
+    /// Passes frames that left the air now to the receivers' nodes, after the channel's latency.
+    pub(super) fn receive_frames(&mut self, receivers: RadioSet, reception: Reception) {
+        if reception.labels.is_some() {
+            self.count_misbehavior(reception.transmitter, &reception.frames);
+        }
+        (self.receive_queue).push_frame(self.now, receivers, reception);
+        self.release_frames(self.now);
+    }
+
+    pub(super) fn switch_off_radio(&mut self, radio: usize) {
+        self.channel.switch_off(radio);
+        self.receive_queue.clear_radio(radio);
     }
 
     /// Returns each radio's airtime within the last [`BUSIEST_WINDOW`].
@@ -102,6 +118,23 @@ impl Director {
     pub(super) fn record_relay_count(&mut self) {
         let radio_count = std::mem::take(&mut self.airtime.relaying_radios).len() as u32;
         self.record_truth(TruthEvent::Relaying { radio_count });
+    }
+
+    /// Hands over the frames that arrive by `now`.
+    fn release_frames(&mut self, now: Duration) {
+        while let Some((time, receivers, reception)) = self.receive_queue.pop_arrival(now) {
+            self.now = self.now.max(time);
+            if let Some(labels) = &reception.labels {
+                self.record_misbehavior_receipt(reception.transmitter, &receivers, labels);
+            }
+            if !receivers.is_clear() {
+                self.commands.push(Command::Deliver {
+                    receivers,
+                    frames: reception.frames,
+                    dwell_index: reception.dwell_index,
+                });
+            }
+        }
     }
 
     fn account_airtime(&mut self, delivery: &Delivery<Payload>) {
@@ -140,22 +173,15 @@ impl Director {
             }
             self.report_departure(transmitter, payload.labels.is_some());
         }
-        if let Some(labels) = &payload.labels {
-            self.account_misbehavior(
-                transmitter,
-                &receivers,
-                std::slice::from_ref(&payload.bytes),
-                labels,
-            );
-        } else {
+        if payload.labels.is_none() {
             self.share_with_rogues(transmitter, &mut receivers, &payload.bytes);
         }
-        if !receivers.is_clear() {
-            self.commands.push(Command::Deliver {
-                receivers,
-                frames: Arc::new([payload.bytes]),
-                dwell_index,
-            });
-        }
+        let reception = Reception {
+            transmitter,
+            frames: Arc::new([payload.bytes]),
+            dwell_index,
+            labels: payload.labels.map(Arc::from),
+        };
+        self.receive_frames(receivers, reception);
     }
 }

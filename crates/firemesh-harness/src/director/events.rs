@@ -1,4 +1,4 @@
-//! The scripted events: crashes, pauses, partitions, clock steps, GNSS loss and key changes.
+//! The scripted events: crashes, pauses, partitions, clock steps, GNSS loss, deafness and key changes.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -51,6 +51,13 @@ impl Director {
                     self.radios[node].gnss_loss_count -= 1;
                     if self.radios[node].gnss_loss_count == 0 {
                         self.record_truth(TruthEvent::GnssRestored { unit });
+                    }
+                }
+                Action::Deafen => {
+                    self.radios[node].deafen_count -= 1;
+                    if self.radios[node].deafen_count == 0 {
+                        self.channel.set_deaf(node, false);
+                        self.record_truth(TruthEvent::ReceptionRestored { unit });
                     }
                 }
                 Action::Partition | Action::RotateKey | Action::Revoke => {}
@@ -147,7 +154,7 @@ impl Director {
             match event.action {
                 Action::Kill => {
                     self.radios[node].process = ProcessState::Killed;
-                    self.channel.switch_off(node);
+                    self.switch_off_radio(node);
                     let disk = event.disk.unwrap_or_default();
                     self.send_command(node, NodeCommand::Kill { disk, event_index });
                     self.record_truth(TruthEvent::Killed { unit });
@@ -162,6 +169,14 @@ impl Director {
                     self.radios[node].gnss_loss_count += 1;
                     if self.radios[node].gnss_loss_count == 1 {
                         self.record_truth(TruthEvent::GnssLost { unit });
+                    }
+                }
+                Action::Deafen => {
+                    self.radios[node].deafen_count += 1;
+                    if self.radios[node].deafen_count == 1 {
+                        self.channel.set_deaf(node, true);
+                        self.receive_queue.clear_radio(node);
+                        self.record_truth(TruthEvent::ReceptionLost { unit });
                     }
                 }
                 Action::RotateKey => self.rotate_key(node)?,

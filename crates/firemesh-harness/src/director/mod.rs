@@ -125,6 +125,7 @@ impl Director {
     fn run_step(&mut self, step: Step) {
         match step {
             Step::GnssEpoch => self.run_gnss_epoch(),
+            Step::DeliverEpoch { radio, epoch } => self.deliver_epoch(radio, epoch),
             Step::Routine => {
                 self.record_airtime();
                 self.record_relay_count();
@@ -149,9 +150,10 @@ impl Director {
         for radio in 0..self.radios.len() {
             let mut error_m = draw_gnss_error(self.scenario.gnss_noise_m, &mut self.gnss_rng);
             let state = &self.radios[radio];
-            if !self.is_switched_on(radio) || state.gnss_loss_count > 0 {
+            let has_fix = self.is_switched_on(radio) && state.gnss_loss_count == 0;
+            let Some(source_delay) = state.source_delay.filter(|_| has_fix) else {
                 continue;
-            }
+            };
             if state.victim.is_some() {
                 error_m[0] += THIEF_OFFSET_M;
                 error_m[1] += THIEF_OFFSET_M;
@@ -161,11 +163,21 @@ impl Director {
                 time_ms: self.get_unix_ms(),
                 fix: Some(track.measure_fix(self.scenario.origin_deg, error_m)),
             };
-            self.send_command(radio, NodeCommand::Gnss(epoch));
-            self.record_for_node(radio, |unit| TruthEvent::GnssEpoch { unit, epoch });
+            if source_delay.is_zero() {
+                self.deliver_epoch(radio, epoch);
+            } else {
+                self.schedule_step(self.now + source_delay, Step::DeliverEpoch { radio, epoch });
+            }
         }
         let slot = Duration::from_millis(self.scenario.get_slot_ms().into());
         self.schedule_step(self.now + slot, Step::GnssEpoch);
+    }
+
+    fn deliver_epoch(&mut self, radio: usize, epoch: GnssEpoch) {
+        if self.is_switched_on(radio) {
+            self.send_command(radio, NodeCommand::Gnss(epoch));
+            self.record_for_node(radio, |unit| TruthEvent::GnssEpoch { unit, epoch });
+        }
     }
 
     /// The channel gets the positions at the record's precision, so that both agree on ranges.

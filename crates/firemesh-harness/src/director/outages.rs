@@ -39,7 +39,7 @@ impl Director {
                 _ => self.now,
             };
             state.process = ProcessState::Killed;
-            self.channel.switch_off(node);
+            self.switch_off_radio(node);
             self.truth.push((
                 time,
                 TruthEvent::Killed {

@@ -6,8 +6,8 @@ use firemesh_channel::RadioSet;
 use firemesh_check::record::TruthEvent;
 use rand::Rng;
 
-use super::state::{Director, Payload, Phase, ProcessState, RogueState, to_unit};
-use super::{Command, NodeCommand};
+use super::NodeCommand;
+use super::state::{Director, Payload, Phase, ProcessState, Reception, RogueState, to_unit};
 use crate::rogue::{Audience, FromRogue, Label, Role, Situation, ToRogue};
 use crate::scenario::{Action, BehaviorKind, Rogue, Selection};
 use crate::seed::derive_rng;
@@ -112,13 +112,13 @@ impl Director {
                 );
             }
             Ok(FromRogue::Inject(frames)) => {
-                let receivers = self.channel.find_neighbours(radio);
-                self.account_misbehavior(radio, &receivers, &frames, &[]);
-                self.commands.push(Command::Deliver {
-                    receivers,
+                let reception = Reception {
+                    transmitter: radio,
                     frames: frames.into(),
                     dwell_index: self.find_reported_dwell(self.now),
-                });
+                    labels: Some([].into()),
+                };
+                self.receive_frames(self.channel.find_neighbours(radio), reception);
             }
             Ok(FromRogue::Signed(update)) => self.record_truth(TruthEvent::Signed(update)),
             Ok(FromRogue::Failure(cause)) => {
@@ -134,11 +134,18 @@ impl Director {
         }
     }
 
-    pub(super) fn account_misbehavior(
+    pub(super) fn count_misbehavior(&mut self, radio: usize, frames: &[Vec<u8>]) {
+        if let Some(rogue) = self.rogues.get_mut(&radio) {
+            rogue.unrecorded_frame_count += frames.len() as u64;
+            rogue.unrecorded_byte_count +=
+                frames.iter().map(|frame| frame.len() as u64).sum::<u64>();
+        }
+    }
+
+    pub(super) fn record_misbehavior_receipt(
         &mut self,
         radio: usize,
         receivers: &RadioSet,
-        frames: &[Vec<u8>],
         labels: &[Label],
     ) {
         let recipients: Vec<_> = receivers
@@ -149,8 +156,6 @@ impl Director {
         let Some(rogue) = self.rogues.get_mut(&radio) else {
             return;
         };
-        rogue.unrecorded_frame_count += frames.len() as u64;
-        rogue.unrecorded_byte_count += frames.iter().map(|frame| frame.len() as u64).sum::<u64>();
         if recipients.is_empty() {
             return;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_channel::{Area, Channel, JamPattern, JammerConfig};
+use firemesh_channel::{Area, Channel, JamPattern, JammerConfig, ReceiveQueue};
 use firemesh_check::record::{self, Header, Mode, TruthEvent};
 use firemesh_types::HopKey;
 use rand::Rng;
@@ -36,13 +36,20 @@ impl Director {
                 .collect(),
             radios
                 .iter()
-                .map(|radio| scenario.groups[radio.group_index].kind)
+                .map(|radio| scenario.groups[radio.group_index].get_elevation())
                 .collect(),
             derive_seed(scenario.seed, "channel", 0),
+        );
+        let [min_latency, max_latency] = scenario.channel.latency_ms.map(convert_milliseconds);
+        let receive_queue = ReceiveQueue::new(
+            min_latency..=max_latency,
+            convert_milliseconds(scenario.channel.batch_interval_ms),
+            derive_seed(scenario.seed, "latency", 0),
         );
         let mut director = Self {
             fleet,
             channel,
+            receive_queue,
             airtime: AirtimeLedger::default(),
             radios,
             tracks,
@@ -99,7 +106,10 @@ impl Director {
                 frame_overhead_bytes: scenario.channel.get_frame_overhead_bytes(),
                 is_ip_radio: scenario.channel.radio == RadioKind::Ip,
                 blocked_link_fraction: scenario.channel.blocked_link_fraction,
+                latency_ms: scenario.channel.latency_ms,
+                batch_interval_ms: scenario.channel.batch_interval_ms,
             }),
+            far_pairs: scenario.get_far_pairs(),
             jammers: (0..scenario.jammers.len())
                 .map(|index| describe_jammer(scenario, index))
                 .collect(),
@@ -110,6 +120,7 @@ impl Director {
                     kind: scenario.groups[member.group_index].kind,
                     is_enrolled_late: scenario.groups[member.group_index].enrolled
                         == Enrolment::Late,
+                    source_delay_ms: scenario.groups[member.group_index].source_delay_ms,
                 })
                 .collect(),
         }
@@ -181,7 +192,8 @@ fn create_radios(scenario: &Scenario) -> Vec<RadioState> {
     let skew_ms = scenario.clock_skew_ms as i64;
     (nodes.chain(thieves))
         .flat_map(|(group_index, count)| std::iter::repeat_n(group_index, count))
-        .map(|group_index| RadioState {
+        .enumerate()
+        .map(|(radio, group_index)| RadioState {
             group_index,
             process: ProcessState::NotStarted,
             running_since: Duration::ZERO,
@@ -189,11 +201,26 @@ fn create_radios(scenario: &Scenario) -> Vec<RadioState> {
             boot_count: 0,
             wall_clock_offset_ms: rng.random_range(-skew_ms..=skew_ms),
             gnss_loss_count: 0,
+            deafen_count: 0,
+            source_delay: draw_source_delay(scenario, group_index, radio),
             is_revoked: false,
             has_taken_revocation: false,
             victim: None,
         })
         .collect()
+}
+
+/// Delays are whole milliseconds above the minimum, so that nodes share the script's steps.
+fn draw_source_delay(scenario: &Scenario, group_index: usize, radio: usize) -> Option<Duration> {
+    let group = &scenario.groups[group_index];
+    let [min_ms, max_ms] = group.source_delay_ms;
+    let mut rng = derive_rng(scenario.seed, "source delay", radio);
+    let delay_ms = min_ms + f64::from(rng.random_range(0..=(max_ms - min_ms) as u32));
+    (group.kind.has_position_source()).then(|| convert_milliseconds(delay_ms))
+}
+
+fn convert_milliseconds(milliseconds: f64) -> Duration {
+    Duration::from_secs_f64(milliseconds / 1000.0)
 }
 
 fn create_jammer(scenario: &Scenario, index: usize, initial_hop_key: HopKey) -> JammerConfig {

@@ -1,14 +1,15 @@
 //! The director's state. The other modules of `director` hold its methods.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_channel::Channel;
+use firemesh_channel::{Channel, ReceiveQueue};
 use firemesh_check::record::TruthEvent;
-use firemesh_types::{FrameType, UnitId, UnixMs, UpdateHash};
+use firemesh_types::{FrameType, GnssEpoch, UnitId, UnixMs, UpdateHash};
 use rand_chacha::ChaCha8Rng;
 
-use super::Command;
+use super::{Command, FrameBatch};
 use crate::fleet::Fleet;
 use crate::motion::Track;
 use crate::rogue::Label;
@@ -18,6 +19,7 @@ pub struct Director {
     pub(super) scenario: Scenario,
     pub(super) fleet: Fleet,
     pub(super) channel: Channel<Payload>,
+    pub(super) receive_queue: ReceiveQueue<Reception>,
     pub(super) airtime: AirtimeLedger,
     /// The nodes, then the thieves.
     pub(super) radios: Vec<RadioState>,
@@ -43,6 +45,10 @@ pub(super) struct RadioState {
     pub wall_clock_offset_ms: i64,
     /// The number of `gnss_loss` events in force.
     pub gnss_loss_count: u32,
+    /// The number of `deafen` events in force.
+    pub deafen_count: u32,
+    /// The time from a GNSS epoch until the node gets it. `None` without a position source.
+    pub source_delay: Option<Duration>,
     pub is_revoked: bool,
     /// It was chosen as the honest node that takes a revocation, so it must never turn rogue.
     pub has_taken_revocation: bool,
@@ -60,6 +66,11 @@ pub(super) enum ProcessState {
 
 pub(super) enum Step {
     GnssEpoch,
+    /// Hands over the epoch of a late source.
+    DeliverEpoch {
+        radio: usize,
+        epoch: GnssEpoch,
+    },
     /// Records airtime, and sends each rogue its `Situation`.
     Routine,
     StartNode(usize),
@@ -78,6 +89,16 @@ pub(super) struct Payload {
     pub frame_type: FrameType,
     /// `Some` marks the frame as misbehaviour, and lists the conflicting updates in it.
     pub labels: Option<Vec<Label>>,
+}
+
+/// Frames between the air and their receivers' nodes.
+#[derive(Clone)]
+pub(super) struct Reception {
+    pub transmitter: usize,
+    pub frames: FrameBatch,
+    pub dwell_index: Option<u64>,
+    /// As in [`Payload`].
+    pub labels: Option<Arc<[Label]>>,
 }
 
 #[derive(Default)]

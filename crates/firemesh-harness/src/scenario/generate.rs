@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use firemesh_channel::Position;
-use firemesh_types::UnitKind;
+use firemesh_check::record::NodeKind;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -26,6 +26,16 @@ const CONFLICT_DURATION_S: f64 = 2.0;
 /// The fleet for which the default bit rate is meant.
 const FULL_FLEET_NODE_COUNT: usize = 600;
 const SIDE_NAMES: [&str; 2] = ["west", "east"];
+/// A change of this list changes the scenario of every seed.
+const ACTIONS: [Action; 7] = [
+    Action::Kill,
+    Action::Pause,
+    Action::Partition,
+    Action::ClockStep,
+    Action::GnssLoss,
+    Action::RotateKey,
+    Action::Revoke,
+];
 
 impl Scenario {
     /// Returns 20 to 150 nodes. Every third seed has at least 100, and a bit rate that gives each
@@ -91,8 +101,8 @@ impl Generator {
         let shape_index = self.rng.random_range(0..4);
         for (side_name, direction) in SIDE_NAMES.into_iter().zip([-1.0, 1.0]) {
             for (kind, kind_name, count) in [
-                (UnitKind::Crew, "crews", crew_count),
-                (UnitKind::Drone, "drones", drone_count),
+                (NodeKind::Crew, "crews", crew_count),
+                (NodeKind::Drone, "drones", drone_count),
             ] {
                 if count > 0 {
                     let layout =
@@ -117,13 +127,13 @@ impl Generator {
     fn create_group(
         &mut self,
         name: String,
-        kind: UnitKind,
+        kind: NodeKind,
         count: usize,
         layout: Layout,
     ) -> Group {
-        let (speed_mps, roam_m) = match kind {
-            UnitKind::Crew => self.choose(&[(0.0, 0.0), (1.5, 100.0), (12.0, 300.0)]),
-            UnitKind::Drone => self.choose(&[(18.0, 750.0), (30.0, 2000.0)]),
+        let (speed_mps, roam_m) = match kind.has_air_ranges() {
+            false => self.choose(&[(0.0, 0.0), (1.5, 100.0), (12.0, 300.0)]),
+            true => self.choose(&[(18.0, 750.0), (30.0, 2000.0)]),
         };
         Group {
             name,
@@ -136,6 +146,8 @@ impl Generator {
             start_s: 0.0,
             start_spread_s: 0.0,
             enrolled: Enrolment::Roster,
+            source_delay_ms: [0.0; 2],
+            nets: None,
         }
     }
 
@@ -185,7 +197,7 @@ impl Generator {
         let action = if self.rng.random_bool(0.25) {
             Action::Kill
         } else {
-            self.choose(Action::VARIANTS)
+            self.choose(&ACTIONS)
         };
         let mut event = Event {
             at_s: self.draw_start_s(),
@@ -216,7 +228,7 @@ impl Generator {
                 event.duration_s = None;
                 event.count = event.count.map(|count| count.min(3));
             }
-            Action::Pause | Action::Partition | Action::GnssLoss => {}
+            Action::Pause | Action::Partition | Action::GnssLoss | Action::Deafen => {}
         }
         self.scenario.events.push(event);
     }

@@ -1,12 +1,13 @@
 //! The keys of a scenario file, with their meanings and defaults.
 
-use firemesh_channel::{ChannelConfig, Position};
-use firemesh_check::record::Promise;
-use firemesh_types::{RadioProfile, UnitKind};
+use firemesh_channel::{ChannelConfig, Elevation, Position};
+use firemesh_check::record::{FarPairs, NodeKind, Promise};
+use firemesh_types::RadioProfile;
 use serde::{Deserialize, Serialize};
 
 /// Ethernet, IP and UDP headers, and the datagram cipher.
 const IP_FRAME_OVERHEAD_BYTES: u16 = 71;
+pub(super) const MAIN_NET_NAME: &str = "main";
 
 /// Coordinates are metres `[east, north]` from `origin_deg`. Times are seconds from the moment at
 /// which all nodes have started.
@@ -35,6 +36,10 @@ pub struct Scenario {
     pub gnss_noise_m: f64,
     /// Each wall clock is off by a uniform draw within this. Default: 50.
     pub clock_skew_ms: f64,
+    /// With `far_deadline_s`. Nodes are told neither. Default: 3 s for every pair.
+    pub near_m: Option<f64>,
+    /// Replaces the 3 s for units that are over `near_m` apart at the update's fix.
+    pub far_deadline_s: Option<f64>,
     pub channel: ChannelSection,
     #[serde(rename = "group")]
     pub groups: Vec<Group>,
@@ -75,6 +80,12 @@ pub struct ChannelSection {
     /// The probability that terrain blocks a pair, both ways and for the whole run. Default: 0.
     pub blocked_link_fraction: f64,
     pub radio: RadioKind,
+    /// Each frame reaches each node after its own uniform draw in this range, so frames can overtake
+    /// each other. Default: `[0, 0]`.
+    pub latency_ms: [f64; 2],
+    /// After that latency, all nodes get their frames together at this interval, as with Wi-Fi power
+    /// saving. Default: 0, for no batching.
+    pub batch_interval_ms: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +103,7 @@ pub enum RadioKind {
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub name: String,
-    pub kind: UnitKind,
+    pub kind: NodeKind,
     pub count: usize,
     pub layout: Layout,
     /// Units move on straight legs between random waypoints. Default: 0.
@@ -101,7 +112,7 @@ pub struct Group {
     /// The waypoints' largest distance from the start. Default: 300.
     #[serde(default = "get_default_roam_m")]
     pub roam_m: f64,
-    /// Default: 0 for crews and 100 for drones.
+    /// Default: 100 for the kinds with a drone's ranges, and otherwise 0.
     pub altitude_m: Option<f64>,
     /// A later group joins with empty disks.
     #[serde(default)]
@@ -111,6 +122,11 @@ pub struct Group {
     pub start_spread_s: f64,
     #[serde(default)]
     pub enrolled: Enrolment,
+    /// Each unit's fixes arrive late by a constant that is drawn in this range. Default: `[0, 0]`.
+    #[serde(default)]
+    pub source_delay_ms: [f64; 2],
+    /// Only the default, `["main"]`, is supported.
+    pub nets: Option<Vec<String>>,
 }
 
 /// Selected by the key `shape`. Units are distributed uniformly.
@@ -268,18 +284,7 @@ pub struct Event {
     pub offset_ms: Option<i64>,
 }
 
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    strum::Display,
-    strum::VariantArray,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Action {
@@ -301,6 +306,8 @@ pub enum Action {
     /// Revokes the nodes, rogues first, and issues a hop key that takes effect 12 s later. The
     /// records enter at the first honest running node.
     Revoke,
+    /// The node receives nothing for `duration_s`, and still transmits.
+    Deafen,
 }
 
 /// What a killed node finds on its disk when it restarts.
@@ -328,6 +335,11 @@ impl Scenario {
         (1000.0 / self.report_rate_hz).round() as u32
     }
 
+    pub fn get_far_pairs(&self) -> Option<FarPairs> {
+        let (near_m, deadline_s) = self.near_m.zip(self.far_deadline_s)?;
+        Some(FarPairs { near_m, deadline_s })
+    }
+
     pub fn find_group_index(&self, name: &str) -> Option<usize> {
         self.groups.iter().position(|group| group.name == name)
     }
@@ -346,6 +358,8 @@ impl Default for Scenario {
             origin_deg: [39.9, -121.2],
             gnss_noise_m: 0.5,
             clock_skew_ms: 50.0,
+            near_m: None,
+            far_deadline_s: None,
             channel: ChannelSection::default(),
             groups: Vec::new(),
             jammers: Vec::new(),
@@ -407,16 +421,25 @@ impl Default for ChannelSection {
             spatial_reuse: config.spatial_reuse,
             blocked_link_fraction: 0.0,
             radio: RadioKind::default(),
+            latency_ms: [0.0; 2],
+            batch_interval_ms: 0.0,
         }
     }
 }
 
 impl Group {
     pub fn get_altitude_m(&self) -> f64 {
-        self.altitude_m.unwrap_or(match self.kind {
-            UnitKind::Crew => 0.0,
-            UnitKind::Drone => 100.0,
+        self.altitude_m.unwrap_or(match self.get_elevation() {
+            Elevation::Ground => 0.0,
+            Elevation::Air => 100.0,
         })
+    }
+
+    pub fn get_elevation(&self) -> Elevation {
+        match self.kind.has_air_ranges() {
+            true => Elevation::Air,
+            false => Elevation::Ground,
+        }
     }
 }
 

@@ -13,6 +13,7 @@ const DURATION_S: RangeInclusive<f64> = 0.001..=MAX_TIME_S;
 const COORDINATE_M: RangeInclusive<f64> = -500_000.0..=500_000.0;
 const DISTANCE_M: RangeInclusive<f64> = 0.0..=1_000_000.0;
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+const DELAY_MS: RangeInclusive<f64> = 0.0..=10_000.0;
 const MAX_JAMMER_COUNT: usize = 256;
 const MAX_GROUP_NAME_BYTES: usize = 64;
 
@@ -75,6 +76,11 @@ impl Table<'_> {
             [scenario.clock_skew_ms],
             0.0..=MAX_TIME_S * 1000.0,
         )?;
+        let (has_near, has_far) = (scenario.near_m.is_some(), scenario.far_deadline_s.is_some());
+        self.require("near_m", has_far || !has_near, "needs far_deadline_s")?;
+        self.require("far_deadline_s", has_near || !has_far, "needs near_m")?;
+        self.check_range("near_m", scenario.near_m, DISTANCE_M)?;
+        self.check_range("far_deadline_s", scenario.far_deadline_s, 3.0..=MAX_TIME_S)?;
         self.require(
             "group",
             !scenario.groups.is_empty(),
@@ -98,6 +104,8 @@ impl Table<'_> {
             1.0..=10_000.0,
         )?;
         self.check_range("dwell_ms", [channel.dwell_ms.into()], 1.0..=60_000.0)?;
+        self.check_delay_range("latency_ms", channel.latency_ms)?;
+        self.check_range("batch_interval_ms", [channel.batch_interval_ms], DELAY_MS)?;
         self.check_range("fading_loss", [channel.fading_loss], SHARE)?;
         self.check_range(
             "blocked_link_fraction",
@@ -144,6 +152,10 @@ impl Table<'_> {
         self.check_range("altitude_m", group.altitude_m, -1000.0..=30_000.0)?;
         self.check_interval("start_s", group.start_s, None)?;
         self.check_range("start_spread_s", [group.start_spread_s], TIME_S)?;
+        self.check_delay_range("source_delay_ms", group.source_delay_ms)?;
+        let is_allowed = group.source_delay_ms == [0.0; 2] || group.kind.has_position_source();
+        let cause = "does not apply to kind \"viewer\", which has no GNSS";
+        self.require("source_delay_ms", is_allowed, cause)?;
         match group.layout {
             Layout::Ellipse {
                 center_m,
@@ -240,7 +252,10 @@ impl Table<'_> {
         self.check_interval("at_s", event.at_s, None)?;
         self.check_range("duration_s", event.duration_s, DURATION_S)?;
         let is_instant = matches!(action, Action::RotateKey | Action::Revoke);
-        let has_end = matches!(action, Action::Pause | Action::Partition | Action::GnssLoss);
+        let has_end = matches!(
+            action,
+            Action::Pause | Action::Partition | Action::GnssLoss | Action::Deafen
+        );
         let is_clock_step = action == Action::ClockStep;
         for (key, is_set, is_allowed, is_required) in [
             ("group", event.group.is_some(), !is_partition, !is_partition),
@@ -280,6 +295,9 @@ impl Table<'_> {
         if let Some(name) = &event.group {
             let group = self.find_group("group", name)?;
             self.check_count(event.count.unwrap_or(group.count), group, group.count)?;
+            let is_possible = action != Action::GnssLoss || group.kind.has_position_source();
+            let cause = format!("is \"gnss_loss\", but group {name:?} has no GNSS");
+            self.require("action", is_possible, &cause)?;
         }
         event
             .sides
@@ -340,6 +358,12 @@ impl Table<'_> {
         self.check_range("end_s", end_s, TIME_S)?;
         let cause = format!("must be after start_s, which is {start_s}");
         self.require("end_s", end_s.is_none_or(|end_s| end_s > start_s), &cause)
+    }
+
+    fn check_delay_range(&self, key: &str, [min_ms, max_ms]: [f64; 2]) -> Validation {
+        self.check_range(key, [min_ms, max_ms], DELAY_MS)?;
+        let cause = format!("is [{min_ms}, {max_ms}], but its minimum must come first");
+        self.require(key, min_ms <= max_ms, &cause)
     }
 
     fn check_range(
