@@ -11,36 +11,8 @@ use crate::api::ApiConfig;
 use crate::output::OutputConfig;
 use crate::position::PositionConfig;
 use crate::radio::RadioConfig;
+use crate::setting::SettingError;
 use crate::storage::HistoryConfig;
-
-/// A value that has the right type, and that no node starts with.
-#[derive(Debug)]
-pub(crate) struct SettingError {
-    /// As in `api.alerts.crew_overdue_s`.
-    pub key_path: String,
-    pub message: String,
-}
-
-impl std::fmt::Display for SettingError {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.message)
-    }
-}
-
-impl std::error::Error for SettingError {}
-
-/// Returns a `SettingError` for `$key_path` unless `$condition` holds.
-macro_rules! ensure_setting {
-    ($key_path:literal, $condition:expr, $($message:tt)+) => {
-        if !$condition {
-            return Err($crate::config::SettingError {
-                key_path: $key_path.into(),
-                message: format!($($message)+),
-            });
-        }
-    };
-}
-pub(crate) use ensure_setting;
 
 /// Relative paths in the file are relative to its directory.
 #[derive(Debug, Deserialize)]

@@ -9,6 +9,7 @@ use firemesh_types::UnitId;
 use signal_hook::iterator::Signals;
 
 use crate::airtime::AirtimeMeter;
+use crate::alert_log::start_alert_log;
 use crate::alerts::AlertEvaluator;
 use crate::api;
 use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
@@ -16,7 +17,7 @@ use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::event_loop::EventLoop;
 use crate::handle::NodeHandle;
-use crate::history::start_alert_log;
+use crate::history::verify_contents;
 use crate::inbox::{Message, create_inbox};
 use crate::radio::stand_in::StandInRadio;
 use crate::radio::udp::UdpRadio;
@@ -44,8 +45,12 @@ impl Daemon {
         let reload_signals = Signals::new([signal_hook::consts::SIGHUP])?;
         let mut credentials = Credentials::load(&config.identity_file)?;
         let roster = Arc::new(credentials.load_roster(&config.roster_file)?);
-        let mut state =
-            StateDirectory::open_for_incident(&config.state_directory, &roster, disk_observer)?;
+        let mut state = StateDirectory::open_for_incident(
+            &config.state_directory,
+            &roster,
+            verify_contents,
+            disk_observer,
+        )?;
         let picture_file;
         (picture_file, state.stored.picture) = (state.directory).open_picture(
             &roster.incident.authority_public_key,

@@ -4,28 +4,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::UNIX_EPOCH;
 
 use firemesh_log::Identity;
 
-use crate::storage::ignore_not_found;
+use crate::storage::{ignore_not_found, read_file_instance_id};
 use crate::warning::print_warning;
-
-/// Returns a hash of the inode and birth time of `path`.
-pub(crate) fn read_file_instance_id(path: &Path) -> Option<[u8; 32]> {
-    let metadata = fs::metadata(path).ok()?;
-    let birth_time =
-        (metadata.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let fields = [
-        metadata.ino().into(),
-        birth_time.unwrap_or_default().as_nanos(),
-    ];
-    Some(blake3::hash(&fields.map(u128::to_le_bytes).concat()).into())
-}
 
 pub(crate) fn encode_copy(instance_id: [u8; 32], identities: &[Arc<Identity>]) -> Vec<u8> {
     let files = Vec::from_iter(identities.iter().map(|identity| identity.encode()));

@@ -1,6 +1,7 @@
 //! The daemon: sockets, disk, clock, configuration and the HTTP API.
 
 mod airtime;
+pub mod alert_log;
 pub mod alerts;
 pub mod api;
 pub mod clock;
@@ -17,7 +18,9 @@ pub mod link;
 pub mod output;
 pub mod position;
 pub mod radio;
+mod setting;
 pub mod shared;
+mod source_health;
 pub mod storage;
 pub mod submission;
 mod tcp_listener;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use firemesh_log::{Authority, Roster};
+use firemesh_node::history::verify_contents;
 use firemesh_node::storage::{DiskObserver, DiskStep, StateDirectory};
 use firemesh_types::UnitKind;
 use tempfile::TempDir;
@@ -32,9 +33,10 @@ fn prepare_directory() -> (TempDir, Roster, Roster) {
 fn first_start_with_the_wrong_keys_loses_nothing() {
     let (directory, roster, other_roster) = prepare_directory();
     let open_state = |roster| {
-        let stored = (StateDirectory::open_for_incident(directory.path(), roster, None))
-            .unwrap()
-            .stored;
+        let stored =
+            (StateDirectory::open_for_incident(directory.path(), roster, verify_contents, None))
+                .unwrap()
+                .stored;
         (stored.records, stored.history_segments)
     };
     let records = fs::read(directory.path().join("records")).unwrap();
@@ -60,11 +62,19 @@ impl DiskObserver for FullDisk {
 #[test]
 fn full_disk_takes_a_new_incident() {
     let (directory, roster, other_roster) = prepare_directory();
-    drop(StateDirectory::open_for_incident(directory.path(), &roster, None).unwrap());
+    drop(
+        StateDirectory::open_for_incident(directory.path(), &roster, verify_contents, None)
+            .unwrap(),
+    );
     let reserve_file = directory.path().join("reserve");
     fs::write(&reserve_file, [0; 4096]).unwrap();
     let disk = Arc::new(FullDisk { reserve_file });
-    let state = StateDirectory::open_for_incident(directory.path(), &other_roster, Some(disk));
+    let state = StateDirectory::open_for_incident(
+        directory.path(),
+        &other_roster,
+        verify_contents,
+        Some(disk),
+    );
     let stored = state.unwrap().stored;
     assert!(stored.history_segments.is_empty() && !stored.counter.is_empty());
 }
@@ -75,7 +85,12 @@ fn full_disk_without_a_reserve_takes_a_new_incident() {
     // This file stays, so no write ever succeeds.
     let reserve_file = directory.path().join("version");
     let disk = Arc::new(FullDisk { reserve_file });
-    let state = StateDirectory::open_for_incident(directory.path(), &other_roster, Some(disk));
+    let state = StateDirectory::open_for_incident(
+        directory.path(),
+        &other_roster,
+        verify_contents,
+        Some(disk),
+    );
     assert!(state.unwrap().stored.history_segments.is_empty());
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use firemesh_alerts::AlertConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{SettingError, ensure_setting};
+use crate::setting::{SettingError, ensure_setting};
 
 pub const DEFAULT_LISTEN_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7600);

@@ -1,6 +1,5 @@
 //! The incident's history in a state directory. Reading takes no lock, so the node may be running.
 
-mod alert_log;
 mod authenticate;
 mod segment;
 
@@ -13,15 +12,12 @@ use firemesh_log::archive::{TimeMark, split_time_marks};
 use firemesh_log::{Bundle, Incident, MAX_RUN_LENGTH, Roster, Run, VerifyJob};
 use firemesh_proto::StateFile;
 use firemesh_proto::common::directory::Directory;
-use firemesh_proto::common::record_file::load_directory;
+use firemesh_proto::common::record_file::{load_directory, verify_any_record};
 use firemesh_proto::rotating::parameters::HISTORY_SEGMENT_MS;
 use firemesh_types::{Fix, Slot, Trust, UnitId, UnitProfile, UnixMs};
 use rayon::prelude::*;
 use serde::Serialize;
 
-pub use self::alert_log::read_alert_log;
-pub(crate) use self::alert_log::read_uncleared_alerts;
-pub(crate) use self::alert_log::start_alert_log;
 use self::authenticate::authenticate_runs;
 use self::segment::{
     Corrections, Segment, decode_bundles, find_last_slot, list_segments, read_corrections,
@@ -139,7 +135,7 @@ impl<'a> HistoryReader<'a> {
     }
 
     /// Returns whether the roster's keys signed any of a few recent bundles, if there are some.
-    pub(crate) fn verify_sample(&self) -> Option<bool> {
+    fn verify_sample(&self) -> Option<bool> {
         let segments = list_segments(self.state_directory).ok()?;
         let files = (segments.iter().rev().take(SAMPLE_COUNT))
             .filter_map(|segment| segment.read_bytes(self.state_directory).ok());
@@ -283,4 +279,12 @@ impl<'a> HistoryReader<'a> {
             })
         })
     }
+}
+
+/// Returns whether any record or recent bundle is of the roster's incident, if there are some.
+pub fn verify_contents(directory: &Path, roster: &Roster) -> Option<bool> {
+    let records =
+        fs::read(directory.join(format_file_name(StateFile::Records))).unwrap_or_default();
+    let history = HistoryReader::open(directory, roster).ok();
+    verify_any_record(roster, &records).max(history.and_then(|reader| reader.verify_sample()))
 }

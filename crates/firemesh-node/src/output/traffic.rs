@@ -12,12 +12,12 @@ use serde::Deserialize;
 
 use super::{Track, copy_tracks};
 use crate::clock::read_monotonic_clock;
-use crate::config::{SettingError, ensure_setting};
 use crate::handle::NodeHandle;
 use crate::link::LinkAddress;
 use crate::position::{
     Autopilot, GeoidSeparation, OwnPosition, PositionSource, get_default_system_id,
 };
+use crate::setting::{SettingError, ensure_setting};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// ArduPilot drops a report over 5 s old. PX4 ignores the age, so older ones must not be sent.

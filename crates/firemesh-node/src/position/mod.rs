@@ -3,7 +3,6 @@
 mod autopilot;
 mod datum_flag;
 mod flushing_reader;
-mod health;
 mod own_position;
 mod replay;
 mod sink;
@@ -21,11 +20,11 @@ use serde::Deserialize;
 
 use crate::handle::NodeHandle;
 use crate::link::{Link, LinkAddress};
+pub use crate::source_health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 use crate::warning::ThrottledWarning;
 pub(crate) use autopilot::Autopilot;
 use datum_flag::DatumFlag;
 use flushing_reader::FlushingReader;
-pub use health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;

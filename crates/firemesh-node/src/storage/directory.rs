@@ -15,11 +15,10 @@ use firemesh_types::PictureEntry;
 
 use super::archive::{Archive, HistoryConfig};
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
-use super::disk::{Disk, DiskObserver, ignore_not_found, list_files};
-use super::incident::select_incident;
+use super::disk::{Disk, DiskObserver, ignore_not_found, list_files, read_file_instance_id};
+use super::incident::{VerifyContents, select_incident};
 use super::picture::{PICTURE_FILE_NAME, PictureFile};
 use super::reserve::{fill_reserve, replace_with_reserve};
-use crate::identity_copy::read_file_instance_id;
 use crate::warning::print_warning;
 
 /// Every state file but the counter, which has a thread of its own.
@@ -59,10 +58,11 @@ impl StateDirectory {
     pub fn open_for_incident(
         path: &Path,
         roster: &Roster,
+        verify_contents: VerifyContents,
         observer: Option<Arc<dyn DiskObserver>>,
     ) -> anyhow::Result<OpenedState> {
         let state = Self::open(path, observer.clone())?;
-        let has_moved = select_incident(&state.directory.disk, roster)
+        let has_moved = select_incident(&state.directory.disk, roster, verify_contents)
             .with_context(|| format!("cannot set another incident aside in {}", path.display()))?;
         if !has_moved {
             return Ok(state);

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use crate::warning::print_warning;
 
@@ -140,4 +141,16 @@ pub(super) fn list_files<T: Ord>(
     }
     files.sort_unstable();
     Ok(files)
+}
+
+/// Returns a hash of the inode and birth time of `path`.
+pub(crate) fn read_file_instance_id(path: &Path) -> Option<[u8; 32]> {
+    let metadata = fs::metadata(path).ok()?;
+    let birth_time =
+        (metadata.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let fields = [
+        metadata.ino().into(),
+        birth_time.unwrap_or_default().as_nanos(),
+    ];
+    Some(blake3::hash(&fields.map(u128::to_le_bytes).concat()).into())
 }

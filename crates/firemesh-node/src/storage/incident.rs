@@ -7,14 +7,12 @@ use std::path::{Path, PathBuf};
 
 use firemesh_log::Roster;
 use firemesh_proto::StateFile;
-use firemesh_proto::common::record_file::verify_any_record;
 
 use super::archive::PREFIX as ARCHIVE_PREFIX;
 use super::directory::{HISTORY_PREFIX, format_file_name};
 use super::disk::{Disk, ignore_not_found, list_files};
 use super::reserve::release_reserve;
 use super::retired_units::RETIRED_UNITS_FILE_NAME;
-use crate::history::HistoryReader;
 use crate::warning::print_warning;
 
 /// Holds the authority's public key and its hash.
@@ -22,9 +20,16 @@ const INCIDENT_FILE_NAME: &str = "incident";
 /// For the files of another incident in a directory that does not name it.
 const UNKNOWN_SUBDIRECTORY_NAME: &str = "incident-unknown";
 
+/// Returns whether a directory's contents are of the roster's incident, if it has any.
+pub type VerifyContents = fn(&Path, &Roster) -> Option<bool>;
+
 /// Moves another incident's files to a subdirectory, and brings back any of this one. Returns
 /// whether a file moved. Each step can be repeated after a crash.
-pub(super) fn select_incident(disk: &Disk, roster: &Roster) -> io::Result<bool> {
+pub(super) fn select_incident(
+    disk: &Disk,
+    roster: &Roster,
+    verify_contents: VerifyContents,
+) -> io::Result<bool> {
     let key = &roster.incident.authority_public_key;
     let stored_key = read_authority_key(&disk.path);
     let contents = [*key, blake3::hash(key).into()].concat();
@@ -66,14 +71,6 @@ pub(super) fn select_incident(disk: &Disk, roster: &Roster) -> io::Result<bool> 
 pub(crate) fn read_authority_key(state_directory: &Path) -> Option<[u8; 32]> {
     let bytes = fs::read(state_directory.join(INCIDENT_FILE_NAME)).ok()?;
     (bytes.split_first_chunk()).and_then(|(key, hash)| (blake3::hash(key) == *hash).then_some(*key))
-}
-
-/// Returns whether any record or recent bundle is of the roster's incident, if there are some.
-fn verify_contents(directory: &Path, roster: &Roster) -> Option<bool> {
-    let records =
-        fs::read(directory.join(format_file_name(StateFile::Records))).unwrap_or_default();
-    let history = HistoryReader::open(directory, roster).ok();
-    verify_any_record(roster, &records).max(history.and_then(|reader| reader.verify_sample()))
 }
 
 fn get_subdirectory(state_directory: &Path, authority_public_key: &[u8; 32]) -> PathBuf {

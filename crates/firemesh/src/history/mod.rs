@@ -11,9 +11,10 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use firemesh_interop::time::{format_time, parse_time};
 use firemesh_log::Roster;
+use firemesh_node::alert_log::read_alert_log;
 use firemesh_node::alerts::AlertTransition;
 use firemesh_node::config::NodeConfig;
-use firemesh_node::history::{HistoryReader, PositionQuery, read_alert_log};
+use firemesh_node::history::{HistoryReader, PositionQuery};
 use firemesh_types::{UnitProfile, UnixMs};
 use jiff::SignedDuration;
 

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
 
+use firemesh_node::alert_log::read_alert_log;
 use firemesh_node::alerts::{AlertChange, AlertKind};
-use firemesh_node::history::read_alert_log;
 
 use crate::clients::CotEvent;
 use crate::fleet::{Fleet, STARTUP_TIMEOUT, wait_until};

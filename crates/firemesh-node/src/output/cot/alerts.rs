@@ -9,9 +9,9 @@ use firemesh_interop::cot::CotAlert;
 use firemesh_types::{Fix, GnssFix, UnitId};
 
 use super::source::EventSource;
+use crate::alert_log::read_uncleared_alerts;
 use crate::alerts::{Alert, AlertKind, AlertReport, IncompleteReason};
 use crate::api::to_variant_name;
-use crate::history::read_uncleared_alerts;
 use crate::output::read_output_time_ms;
 use crate::warning::ThrottledWarning;
 

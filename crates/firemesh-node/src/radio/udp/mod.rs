@@ -19,7 +19,7 @@ use socket2::{InterfaceIndexOrAddress, Socket};
 use super::pacer::Pacer;
 use super::{BroadcastRepeater, FlushOutcome, Radio, RadioEvent};
 use crate::clock::read_monotonic_clock;
-use crate::config::{SettingError, ensure_setting};
+use crate::setting::{SettingError, ensure_setting};
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
 use crate::warning::ThrottledWarning;
 use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher, REPORT_BYTES};
