@@ -25,8 +25,10 @@ SCRATCH_DIRECTORY = REPOSITORY / "target" / "defences"
 SELECTOR_VARIABLE = "FIREMESH_REMOVED_DEFENCES"
 SEEDS = (1, 2, 3)
 LOG = "crates/firemesh-log/src"
-COMMON = "crates/firemesh-proto/src/common"
-ROTATING = "crates/firemesh-proto/src/rotating"
+REPLICA = "crates/firemesh-replica/src"
+LINK = "crates/firemesh-link/src"
+DISSEMINATION = "crates/firemesh-dissemination/src"
+PROTO = "crates/firemesh-proto/src"
 
 
 @dataclass(frozen=True)
@@ -85,12 +87,12 @@ DEFENCES = [
     ),
     Defence(
         "checkpoints",
-        (Edit(f"{ROTATING}/state/ledger.rs", "find_fork", "return None;"),),
+        (Edit(f"{REPLICA}/ledger.rs", "find_fork", "return None;"),),
         {"fork": "accountability"},
     ),
     Defence(
         "tips",
-        (Edit(f"{ROTATING}/tasks/fork_search.rs", "compare_tips", "return false;"),),
+        (Edit(f"{PROTO}/tasks/fork_search.rs", "compare_tips", "return false;"),),
         {"across-partition": "accountability"},
     ),
     Defence(
@@ -98,7 +100,7 @@ DEFENCES = [
         (
             # Recent updates overtake each other without any attack.
             Edit(
-                f"{COMMON}/picture.rs",
+                f"{REPLICA}/picture.rs",
                 "set_entry",
                 "if update.update().report.fix.is_some_and(|fix| now_ms - fix.time_ms > 3000)"
                 "{ *self.get_unit_mut(key.unit) = None; }",
@@ -109,8 +111,8 @@ DEFENCES = [
     Defence(
         "tokens and receiver tags",
         (
-            Edit(f"{COMMON}/token_chain.rs", "advance", "return false;"),
-            Edit(f"{ROTATING}/wire/broadcast.rs", "get_tag", "return None;"),
+            Edit(f"{LINK}/token_chain.rs", "advance", "return false;"),
+            Edit(f"{DISSEMINATION}/wire/broadcast.rs", "get_tag", "return None;"),
         ),
         {"spoofed-flood": "overload"},
     ),
@@ -118,27 +120,27 @@ DEFENCES = [
         "routing around a forwarder",
         (
             Edit(
-                f"{ROTATING}/plan.rs",
+                f"{DISSEMINATION}/plan.rs",
                 "compute_plan",
                 "if round > 0 { return self.compute_plan(0); }",
             ),
-            Edit(f"{ROTATING}/tasks/origin.rs", "is_lost", "return false;"),
-            Edit(f"{ROTATING}/tasks/puller.rs", "add_offers", "return;"),
+            Edit(f"{DISSEMINATION}/tasks/origin.rs", "is_lost", "return false;"),
+            Edit(f"{DISSEMINATION}/tasks/puller.rs", "add_offers", "return;"),
         ),
         {"blackhole": "delivery", "censor": "delivery"},
     ),
     Defence(
         "budgets",
-        (Edit(f"{COMMON}/budget.rs", "charge", "return;"),),
+        (Edit(f"{LINK}/budget.rs", "charge", "return;"),),
         {"leech": "delivery", "signed-flood": "overload"},
     ),
     Defence(
         "key retirement",
         (
-            Edit(f"{COMMON}/directory.rs", "is_current", "return true;"),
-            Edit(f"{COMMON}/directory.rs", "has_current", "return true;"),
+            Edit(f"{REPLICA}/directory.rs", "is_current", "return true;"),
+            Edit(f"{REPLICA}/directory.rs", "has_current", "return true;"),
             Edit(
-                f"{COMMON}/directory.rs",
+                f"{REPLICA}/directory.rs",
                 "get_current",
                 "return self.certificates.get(unit.to_index())?.first();",
             ),
@@ -147,12 +149,12 @@ DEFENCES = [
     ),
     Defence(
         "fallback hop key",
-        (Edit(f"{COMMON}/hop_schedule.rs", "find_phase", "return (Phase::Other, now_ms + 1000);"),),
+        (Edit(f"{LINK}/hop_schedule.rs", "find_phase", "return (Phase::Other, now_ms + 1000);"),),
         {"missed-hop-key": "authenticity"},
     ),
     Defence(
         "hold-back after a restart",
-        (Edit(f"{COMMON}/picture.rs", "show", "self.first_safe_slot = 0;"),),
+        (Edit(f"{REPLICA}/picture.rs", "show", "self.first_safe_slot = 0;"),),
         {"restart": "monotonicity"},
     ),
 ]

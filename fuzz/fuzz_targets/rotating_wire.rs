@@ -2,18 +2,16 @@
 //! must survive a round trip.
 #![no_main]
 
+use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags, is_unsigned};
+use firemesh_dissemination::wire::item::{Item, Tips};
+use firemesh_dissemination::wire::parity::{MAX_UNKNOWN_SYMBOL_COUNT, count_symbols, solve_items};
+use firemesh_dissemination::wire::poll::Poll;
+use firemesh_dissemination::wire::request::Envelope;
+use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_fuzz::fleet::{FIRST_SLOT, FLEET, START_MS};
-use firemesh_proto::rotating::wire::broadcast::{Broadcast, ReceiverTags, is_unsigned};
-use firemesh_proto::rotating::wire::coverage::Coverage;
-use firemesh_proto::rotating::wire::inventory::Inventory;
-use firemesh_proto::rotating::wire::item::{Item, Tips};
-use firemesh_proto::rotating::wire::parity::{
-    MAX_UNKNOWN_SYMBOL_COUNT, count_symbols, solve_items,
-};
-use firemesh_proto::rotating::wire::poll::Poll;
-use firemesh_proto::rotating::wire::request::Envelope;
-use firemesh_proto::rotating::wire::uplink::Uplink;
-use firemesh_proto::rotating::wire::{FrameKind, HEADER_BYTES, Header, Stamp};
+use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, Stamp};
+use firemesh_proto::wire::inventory::Inventory;
+use firemesh_replica::coverage::Coverage;
 use firemesh_types::UnitId;
 
 const KEY: [u8; 16] = [0; 16];

@@ -5,21 +5,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arbitrary::Arbitrary;
+use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, ReceiverTags};
+use firemesh_dissemination::wire::item::{
+    NoticeKind, Tips, compute_item_id, encode_fragments, encode_notice,
+};
+use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
+use firemesh_dissemination::wire::poll::Poll;
+use firemesh_dissemination::wire::request::{RecordFilter, Request};
+use firemesh_dissemination::wire::uplink::Uplink;
+use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
+use firemesh_link::token_chain::TokenChain;
 use firemesh_log::aggsig::{Signature, add_signatures};
 use firemesh_log::{Bundle, Identity, Scheme, Seal, encode_bundle, encode_bundle_proof};
-use firemesh_proto::common::records::RecordDigest;
-use firemesh_proto::common::token_chain::TokenChain;
-use firemesh_proto::rotating::wire::broadcast::{Broadcast, Digest, ReceiverTags};
-use firemesh_proto::rotating::wire::coverage::Coverage;
-use firemesh_proto::rotating::wire::item::{
-    NoticeKind, Tips, compute_item_id, encode_bundle_item, encode_fragments, encode_notice,
-};
-use firemesh_proto::rotating::wire::parity::{Parity, SYMBOL_BYTES};
-use firemesh_proto::rotating::wire::poll::Poll;
-use firemesh_proto::rotating::wire::record::encode_record_frame;
-use firemesh_proto::rotating::wire::request::{RecordFilter, Request};
-use firemesh_proto::rotating::wire::uplink::Uplink;
-use firemesh_proto::rotating::wire::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
+use firemesh_proto::wire::record::encode_record_frame;
+use firemesh_replica::coverage::Coverage;
+use firemesh_replica::item::encode_bundle_item;
+use firemesh_sync::records::RecordDigest;
 use firemesh_types::{KeyId, RadioProfile, Slot, UnitId};
 
 use crate::fleet::{FLEET, get_unit, move_near, to_slot};

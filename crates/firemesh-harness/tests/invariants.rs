@@ -7,13 +7,11 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use firemesh_check::{Report, check_record};
+use firemesh_dissemination::parameters::{REQUEST_SHARE, ROUND_MS, SYNC_SHARE};
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
-use firemesh_proto::ProtocolKind;
-use firemesh_proto::rotating::parameters::{
-    MAX_SIGNATURE_INTERVAL_MS, REQUEST_SHARE, ROUND_MS, SYNC_SHARE,
-};
-use firemesh_proto::{Input, Output, Protocol};
+use firemesh_proto::{Input, Output, Protocol, ProtocolKind};
+use firemesh_replica::parameters::MAX_SIGNATURE_INTERVAL_MS;
 use firemesh_types::{FeedEvent, FrameType, KeyId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
 const FLEET: &str = r#"

@@ -6,9 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use firemesh_harness::sim::SimOptions;
-use firemesh_proto::ProtocolKind;
-use firemesh_proto::rotating::parameters::MIN_RECORD_BYTES;
-use firemesh_proto::{Input, Output, Protocol};
+use firemesh_proto::parameters::MIN_RECORD_BYTES;
+use firemesh_proto::{Input, Output, Protocol, ProtocolKind};
 use firemesh_types::{FrameType, KeyId, Monotonic, ProtocolStatus};
 use support::simulate_with_options;
 

@@ -32,12 +32,11 @@ impl Incident {
 
     /// Times before 1970 map to slot 0.
     pub fn to_slot(&self, time_ms: UnixMs) -> Slot {
-        time_ms.max(0) as u64 / u64::from(self.slot_ms)
+        firemesh_types::to_slot(time_ms, self.slot_ms)
     }
 
-    /// Saturates, because `slot` may come from a hostile frame.
     pub fn to_start_ms(&self, slot: Slot) -> UnixMs {
-        UnixMs::try_from(slot.saturating_mul(self.slot_ms.into())).unwrap_or(UnixMs::MAX)
+        firemesh_types::to_start_ms(slot, self.slot_ms)
     }
 }
 

@@ -4,18 +4,17 @@
 //! - `v1-silent` and `v1-conflict`: the first 36 s and 29 s of the two scenarios in `archive/tests/upgrade.rs`.
 //! - `v1-half-aggregate`: node 0 of six under `half-aggregate`, after unit 3 equivocated.
 
-use std::fs;
 use std::ops::Range;
 use std::path::Path;
-use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, slice};
 
 use firemesh_log::archive::version_1::decode_segment;
 use firemesh_log::{Bundle, Identity, Roster, VerifyJob, encode_bundle};
 use firemesh_node::storage::StateDirectory;
-use firemesh_proto::common::record_file::load_directory;
 use firemesh_proto::{Boot, Input, Output, Protocol, ProtocolKind, StoredState};
+use firemesh_replica::record_file::load_directory;
 use firemesh_types::{
     FeedEvent, GnssEpoch, GnssFix, KeyId, Monotonic, PictureEntry, RadioProfile, Slot, UnitId,
 };

@@ -1,11 +1,20 @@
-//! The sans-I/O node: admission, dissemination and the picture.
+//! The sans-I/O node. It composes the clock, the replica, the link and the live path.
 
-pub mod common;
-pub mod rotating;
-
+#[cfg(test)]
+mod announcement_tests;
+#[cfg(test)]
+mod blame_tests;
+mod composition;
 mod kind;
+mod node;
+pub mod parameters;
 mod protocol;
+#[cfg(test)]
+mod recovery_tests;
+mod tasks;
 mod upgrade;
+pub mod wire;
 
 pub use kind::ProtocolKind;
+pub use node::RotatingNode;
 pub use protocol::*;

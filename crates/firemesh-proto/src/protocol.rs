@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use firemesh_log::{Identity, Record, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Monotonic, PictureEntry, ProtocolStatus,
-    RadioProfile, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Monotonic, ProtocolStatus, RadioProfile, UnixMs,
 };
+
+pub use firemesh_replica::{StateFile, StoredState};
 
 /// A node without I/O. The driver hands over every input that is ready, then calls `poll` once.
 pub trait Protocol: Send {
@@ -63,35 +64,6 @@ pub struct Boot {
     /// The wall clock at `now`. It never selects a slot to sign and never lowers an age.
     pub wall_clock_ms: UnixMs,
     pub stored: StoredState,
-}
-
-/// The state files as found at boot. A missing file is empty.
-#[derive(Clone, Debug, Default)]
-pub struct StoredState {
-    pub counter: Vec<u8>,
-    pub records: Vec<u8>,
-    pub heads: Vec<u8>,
-    pub history_segments: Vec<u64>,
-    /// Each unit's last shown entry. The driver writes it before it publishes a new one.
-    pub picture: Vec<PictureEntry>,
-}
-
-/// A file in the node's state directory. The protocol defines and versions the contents.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum StateFile {
-    /// The slots that may have been signed. Under 200 bytes, stored about once a second.
-    Counter,
-    /// Certificates, revocations, hop keys, proofs and the perimeter.
-    Records,
-    /// The last updates of silent units, and the time under which the node has stored its updates.
-    Heads,
-    /// The source of [`StoredState::picture`]. Only the driver writes it.
-    Picture,
-    /// The identity that signed last, which bridges a restart before a scheduled key's first slot.
-    /// Only the driver writes it.
-    Identity,
-    /// Ten seconds of verified updates.
-    History(u64),
 }
 
 #[derive(Debug)]

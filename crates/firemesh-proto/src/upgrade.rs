@@ -10,12 +10,11 @@ use std::time::Duration;
 
 use firemesh_log::archive::version_1::{FILE_VERSION, decode_segment};
 use firemesh_log::{Roster, Survey, archive, encode_bundle};
+use firemesh_replica::directory::Directory;
+use firemesh_replica::record_file::load_directory;
 use firemesh_types::{KeyId, Monotonic, ProtocolStatus};
 
-use crate::common::directory::Directory;
-use crate::common::record_file::load_directory;
-use crate::rotating::RotatingNode;
-use crate::{Boot, Input, Output, Protocol, StateFile, WireFormat};
+use crate::{Boot, Input, Output, Protocol, RotatingNode, StateFile, WireFormat};
 
 pub struct UpgradingNode {
     node: RotatingNode,

@@ -2,6 +2,7 @@
 
 mod feed;
 mod fix;
+mod math;
 mod perimeter;
 mod picture;
 mod radio;
@@ -11,6 +12,7 @@ mod unit;
 
 pub use feed::*;
 pub use fix::*;
+pub use math::*;
 pub use perimeter::*;
 pub use picture::*;
 pub use radio::*;

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 /// Milliseconds since the Unix epoch, in UTC.
 pub type UnixMs = i64;
+/// Milliseconds, as a duration or on the node's monotonic clock.
+pub type Ms = i64;
+/// A time before every other, from which any time can be subtracted.
+pub const NEVER: Ms = Ms::MIN / 2;
 
 /// A GNSS time slot: Unix milliseconds divided by the incident's slot length.
 /// It is also the sequence number of the update made in it.
@@ -63,4 +67,13 @@ impl TimeBase {
     pub fn to_monotonic(self, time_ms: UnixMs) -> Monotonic {
         Monotonic::from_micros((time_ms * 1000 - self.offset_micros).max(0) as u64)
     }
+}
+
+pub fn to_slot(time_ms: UnixMs, slot_ms: u32) -> Slot {
+    time_ms.max(0) as u64 / u64::from(slot_ms)
+}
+
+/// Saturates, because `slot` may come from a hostile frame.
+pub fn to_start_ms(slot: Slot, slot_ms: u32) -> UnixMs {
+    UnixMs::try_from(slot.saturating_mul(slot_ms.into())).unwrap_or(UnixMs::MAX)
 }

@@ -9,7 +9,7 @@ use firemesh_log::archive::version_1::decode_segment;
 use firemesh_log::archive::{TIME_MARK_BYTES, TimeMark};
 use firemesh_log::{Bundle, archive, decode_bundle, decode_bundle_header, decode_bundle_slot};
 use firemesh_proto::StateFile;
-use firemesh_proto::common::directory::Directory;
+use firemesh_replica::directory::Directory;
 use firemesh_types::{Slot, UnitId};
 
 use crate::storage::{

@@ -5,7 +5,7 @@
 use firemesh_log::Roster;
 use firemesh_log::archive::version_1::{FILE_VERSION, MIN_SEGMENT_COUNT};
 use firemesh_proto::StateFile;
-use firemesh_proto::common::record_file::load_directory;
+use firemesh_replica::record_file::load_directory;
 use firemesh_types::UnitId;
 
 use super::OpenedState;

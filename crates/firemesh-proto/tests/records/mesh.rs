@@ -5,13 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_log::{Authority, Identity, Record, Roster, VerdictCache};
-use firemesh_proto::rotating::RotatingNode;
-use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
+use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
     FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, Monotonic, PictureEntry, ProtocolStatus,
     RadioProfile, UnitId, UnitKind, UnixMs,
 };
-
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use firemesh_log::{Identity, Record};
-use firemesh_proto::rotating::wire::key_request::KeyRequest;
+use firemesh_proto::wire::key_request::KeyRequest;
 use firemesh_types::{KeyId, UnitId};
 
 use crate::mesh::{Mesh, Node};

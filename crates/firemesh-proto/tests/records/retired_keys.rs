@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use firemesh_log::{Authority, MAX_PERIMETER_BYTES, Record, decode_record_file};
 use firemesh_proto::StateFile;
-use firemesh_proto::rotating::wire::record::PerimeterFrame;
+use firemesh_proto::wire::record::PerimeterFrame;
 use firemesh_types::{FeedEvent, SigningState, Trust, UnitId, UnitKind};
 
 use crate::mesh::{Mesh, Node};

@@ -1,7 +1,7 @@
 //! Parity yields exactly the lost items, or nothing.
 
-use firemesh_proto::rotating::wire::item::compute_item_id;
-use firemesh_proto::rotating::wire::parity::{Parity, SYMBOL_BYTES, count_symbols, solve_items};
+use firemesh_dissemination::wire::item::compute_item_id;
+use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES, count_symbols, solve_items};
 use proptest::collection::vec;
 use proptest::prelude::*;
 

@@ -1,7 +1,7 @@
 //! A plan is a connected dominating set that rotates, and that liars can enlarge only a little.
 
-use firemesh_proto::rotating::parameters::CLASS_COUNT;
-use firemesh_proto::rotating::plan::Topology;
+use firemesh_dissemination::parameters::CLASS_COUNT;
+use firemesh_dissemination::plan::Topology;
 use firemesh_types::UnitId;
 use fixedbitset::FixedBitSet;
 use proptest::prelude::*;

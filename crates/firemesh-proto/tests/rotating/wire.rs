@@ -2,21 +2,20 @@
 
 use std::sync::LazyLock;
 
+use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, OVERHEAD_BYTES, ReceiverTags};
+use firemesh_dissemination::wire::item::{
+    Item, NoticeKind, Tips, compute_item_id, encode_fragments, encode_notice,
+};
+use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
+use firemesh_dissemination::wire::poll::Poll;
+use firemesh_dissemination::wire::request::{Envelope, RecordFilter, Request};
+use firemesh_dissemination::wire::uplink::Uplink;
+use firemesh_link::acknowledgement::{decode_acknowledgement, encode_acknowledgement};
+use firemesh_link::frame::{HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp};
 use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
-use firemesh_proto::common::records::RecordDigest;
-use firemesh_proto::rotating::wire::acknowledgement::{
-    decode_acknowledgement, encode_acknowledgement,
-};
-use firemesh_proto::rotating::wire::broadcast::{Broadcast, Digest, OVERHEAD_BYTES, ReceiverTags};
-use firemesh_proto::rotating::wire::coverage::Coverage;
-use firemesh_proto::rotating::wire::item::{
-    Item, NoticeKind, Tips, compute_item_id, encode_bundle_item, encode_fragments, encode_notice,
-};
-use firemesh_proto::rotating::wire::parity::{Parity, SYMBOL_BYTES};
-use firemesh_proto::rotating::wire::poll::Poll;
-use firemesh_proto::rotating::wire::request::{Envelope, RecordFilter, Request};
-use firemesh_proto::rotating::wire::uplink::Uplink;
-use firemesh_proto::rotating::wire::{HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp};
+use firemesh_replica::coverage::Coverage;
+use firemesh_replica::item::encode_bundle_item;
+use firemesh_sync::records::RecordDigest;
 use firemesh_types::{KeyId, MAX_UNIT_COUNT, Report, Slot, UnitId, UnitKind, UnixMs};
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::option;

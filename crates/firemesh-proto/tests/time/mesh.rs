@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use firemesh_link::frame::{FrameKind, Header};
 use firemesh_log::{Authority, Identity, Roster};
-use firemesh_proto::rotating::RotatingNode;
-use firemesh_proto::rotating::wire::{FrameKind, Header};
-use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
+use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
     FeedEvent, GnssEpoch, GnssFix, Monotonic, PictureEntry, ProtocolStatus, RadioProfile, TimeBase,
     UnitId, UnitKind, UnixMs,

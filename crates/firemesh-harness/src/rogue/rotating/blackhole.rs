@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
+use firemesh_dissemination::wire::broadcast::Broadcast;
 use firemesh_proto::Output;
-use firemesh_proto::rotating::wire::broadcast::Broadcast;
 use firemesh_types::FrameType;
 
 use super::frames::{decode_broadcast, decode_poll, encode_item, get_frame};

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use firemesh_dissemination::wire::broadcast::Broadcast;
+use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::aggsig::{Signature, add_signatures};
 use firemesh_log::{Bundle, Seal};
 use firemesh_proto::Output;
-use firemesh_proto::rotating::wire::broadcast::Broadcast;
-use firemesh_proto::rotating::wire::item::{ItemId, compute_item_id};
+use firemesh_replica::item::ItemId;
 use firemesh_types::{Slot, UnitId};
 
 use super::blackhole::claim_to_be_sending;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use firemesh_log::Run;
 use firemesh_proto::Output;
-use firemesh_proto::common::checkpoints::CheckpointChain;
+use firemesh_replica::checkpoints::CheckpointChain;
 use firemesh_types::{Slot, UpdateHash};
 use rand::Rng;
 

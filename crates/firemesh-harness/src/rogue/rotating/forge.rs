@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use firemesh_dissemination::wire::broadcast::OVERHEAD_BYTES;
+use firemesh_dissemination::wire::item::{NoticeKind, encode_fragments, encode_notice};
 use firemesh_log::{Bundle, Checkpoint, Preamble, Run, encode_bundle, encode_bundle_proof};
 use firemesh_proto::Output;
-use firemesh_proto::rotating::wire::broadcast::OVERHEAD_BYTES;
-use firemesh_proto::rotating::wire::item::{NoticeKind, encode_fragments, encode_notice};
 use firemesh_types::Monotonic;
 use rand::Rng;
 use rand::seq::IndexedRandom;

@@ -1,12 +1,13 @@
 //! Reads frames without checking a tag, a token or a signature.
 
+use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
+use firemesh_dissemination::wire::item::Item;
+use firemesh_dissemination::wire::poll::Poll;
+use firemesh_dissemination::wire::uplink::Uplink;
+use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
 use firemesh_log::{Bundle, decode_bundle, decode_bundle_header, encode_bundle};
 use firemesh_proto::Output;
-use firemesh_proto::rotating::wire::broadcast::{Broadcast, ReceiverTags};
-use firemesh_proto::rotating::wire::item::{Item, encode_bundle_item};
-use firemesh_proto::rotating::wire::poll::Poll;
-use firemesh_proto::rotating::wire::uplink::Uplink;
-use firemesh_proto::rotating::wire::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
+use firemesh_replica::item::encode_bundle_item;
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use super::transmitter::EVERY_DUTY;

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use firemesh_dissemination::parameters::MAX_TAG_COUNT;
+use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, REPORT_COUNT};
+use firemesh_dissemination::wire::item::{NoticeKind, Tips, encode_notice};
+use firemesh_dissemination::wire::request::{RecordFilter, Request};
+use firemesh_dissemination::wire::uplink::Uplink;
+use firemesh_link::frame::{FrameKind, Header};
 use firemesh_log::Identity;
 use firemesh_proto::Output;
-use firemesh_proto::common::records::RecordDigest;
-use firemesh_proto::rotating::parameters::{MAX_TAG_COUNT, MIN_SHARED_UNIT_LIMIT};
-use firemesh_proto::rotating::wire::broadcast::{Broadcast, Digest, REPORT_COUNT};
-use firemesh_proto::rotating::wire::coverage::Coverage;
-use firemesh_proto::rotating::wire::item::{NoticeKind, Tips, encode_notice};
-use firemesh_proto::rotating::wire::request::{RecordFilter, Request};
-use firemesh_proto::rotating::wire::uplink::Uplink;
-use firemesh_proto::rotating::wire::{FrameKind, Header};
+use firemesh_replica::coverage::Coverage;
+use firemesh_replica::parameters::MIN_SHARED_UNIT_LIMIT;
+use firemesh_sync::records::RecordDigest;
 use firemesh_types::{FeedEvent, FrameType, KeyId, Slot, UnitId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_proto::rotating::wire::broadcast::Digest;
-use firemesh_proto::rotating::wire::{Header, Stamp};
+use firemesh_dissemination::wire::broadcast::Digest;
+use firemesh_link::frame::{Header, Stamp};
 use firemesh_types::{Monotonic, UnitId};
 use rand::seq::IteratorRandom;
 

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
+use firemesh_dissemination::parameters::MAX_TAG_COUNT;
+use firemesh_dissemination::wire::broadcast::{ReceiverTags, is_unsigned};
+use firemesh_dissemination::wire::uplink::Uplink;
+use firemesh_link::frame::{Header, SIGNATURE_BYTES, Stamp};
 use firemesh_log::{Bundle, Seal};
 use firemesh_proto::Output;
-use firemesh_proto::rotating::parameters::MAX_TAG_COUNT;
-use firemesh_proto::rotating::wire::broadcast::{ReceiverTags, is_unsigned};
-use firemesh_proto::rotating::wire::uplink::Uplink;
-use firemesh_proto::rotating::wire::{Header, SIGNATURE_BYTES, Stamp};
 use firemesh_types::{FrameType, Monotonic, UnitId};
 use rand::Rng;
 use rand::seq::IndexedRandom;

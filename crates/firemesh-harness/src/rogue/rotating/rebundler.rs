@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use firemesh_dissemination::wire::broadcast::{LENGTH_BITS, OVERHEAD_BYTES};
+use firemesh_dissemination::wire::item::compute_item_id;
+use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_log::aggsig::{Signature, add_signatures};
 use firemesh_log::{Bundle, MAX_BUNDLE_MEMBERS, Seal};
-use firemesh_proto::rotating::wire::broadcast::{LENGTH_BITS, OVERHEAD_BYTES};
-use firemesh_proto::rotating::wire::item::compute_item_id;
-use firemesh_proto::rotating::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_types::{FrameType, Slot, UnitId};
 
 use super::frames::encode_item;

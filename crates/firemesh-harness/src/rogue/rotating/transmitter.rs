@@ -4,14 +4,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
+use firemesh_dissemination::wire::item::compute_item_id;
+use firemesh_dissemination::wire::parity::Parity;
+use firemesh_dissemination::wire::poll::Poll;
+use firemesh_link::frame::Stamp;
+use firemesh_link::token_chain::TokenChain;
 use firemesh_log::Identity;
 use firemesh_proto::Output;
-use firemesh_proto::common::token_chain::TokenChain;
-use firemesh_proto::rotating::wire::Stamp;
-use firemesh_proto::rotating::wire::broadcast::{Broadcast, ReceiverTags};
-use firemesh_proto::rotating::wire::item::{ItemId, compute_item_id};
-use firemesh_proto::rotating::wire::parity::Parity;
-use firemesh_proto::rotating::wire::poll::Poll;
+use firemesh_replica::item::ItemId;
 use firemesh_types::{FrameType, KeyId, UnitId};
 use rand::Rng;
 

@@ -7,7 +7,7 @@
 use std::io;
 use std::time::Duration;
 
-use firemesh_proto::rotating::wire::record::requires_hop_key;
+use firemesh_proto::wire::record::requires_hop_key;
 use firemesh_types::{FrameType, HopKey, Monotonic};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
@@ -194,7 +194,7 @@ mod tests {
 
     #[test]
     fn revoked_unit_can_send_only_records_and_key_requests() {
-        use firemesh_proto::rotating::wire::{FrameKind, Header};
+        use firemesh_link::frame::{FrameKind, Header};
         let (mut revoked, mut receiver) = (make_cipher(OLD_KEY), make_cipher(NEW_KEY));
         let kinds = (0..8).filter_map(FrameKind::from_repr).filter(|&kind| {
             let sender = firemesh_types::UnitId(1);

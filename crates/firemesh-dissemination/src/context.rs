@@ -1,0 +1,514 @@
+//! The state of the live path on one link at one instant, and the operations that its tasks share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use firemesh_clock::Time;
+use firemesh_link::Link;
+use firemesh_link::budget::Budget;
+use firemesh_link::radio::Ticket;
+use firemesh_log::{Bundle, CodecError, VerifyJob, decode_received_bundle};
+use firemesh_replica::item::ItemId;
+use firemesh_replica::timing::Timing;
+use firemesh_replica::{Output, Replica, ReplicaBoot};
+use firemesh_types::{FrameType, RadioProfile, UnitId, UnitKind, find_percentile};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use crate::parameters::*;
+use crate::rounds::RoundTiming;
+use crate::state::convergence::Convergence;
+use crate::state::load::Load;
+use crate::state::outbox::{GenerationId, Outbox, Outgoing};
+use crate::state::peers::{Peer, Peers};
+use crate::state::planner::Planner;
+use crate::state::store::{LiveItem, Store};
+use crate::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
+use crate::wire::item::compute_item_id;
+
+/// The task that waits for a signature check. It is the job's id, since each has one at a time.
+#[derive(Clone, Copy, strum::FromRepr)]
+#[repr(u64)]
+pub enum Verifier {
+    Intake,
+    Collector,
+    NearUnits,
+}
+
+/// A signature check for the driver. Other nodes wait on an urgent one.
+pub struct Verification {
+    pub verifier: Verifier,
+    pub job: VerifyJob,
+    pub is_urgent: bool,
+}
+
+pub struct Context {
+    pub time: Time,
+    /// `time.now` in milliseconds.
+    pub now_ms: Ms,
+    /// The earliest time for which a task has asked in this poll.
+    pub wake_ms: Ms,
+    /// The replica's. The link keeps its own.
+    pub outputs: Vec<Output>,
+    pub verifications: Vec<Verification>,
+    pub rng: ChaCha12Rng,
+    pub timing: Timing,
+    pub replica: Replica,
+    pub link: Link,
+    pub peers: Peers,
+    pub planner: Planner,
+    pub load: Load,
+    pub store: Store,
+    pub convergence: Convergence,
+    pub outbox: Outbox,
+    /// False on radios that repeat frames by themselves.
+    pub may_relay: bool,
+    /// True if the roster has a drone.
+    pub has_drones: bool,
+    /// When the node started, or resumed after a pause.
+    pub joined_ms: Ms,
+    /// How much of the budget for data frames is left, from 0 to 1.
+    pub push_fill_fraction: f64,
+    /// Until then the node sends digests although no plan has it.
+    pub advertise_until_ms: Ms,
+    /// When the node last listed an item, in a digest or in parity.
+    pub advertised_ms: Ms,
+    /// When the node last published a notice.
+    pub published_ms: Ms,
+    /// Secret, for the ids of items that collide.
+    pub id_salt: [u8; 8],
+}
+
+impl Context {
+    /// `seed` must be secret and fresh for each boot.
+    pub fn new(boot: &ReplicaBoot, radio: RadioProfile, may_relay: bool, seed: [u8; 32]) -> Self {
+        let timing = Timing::new(&boot.identity.incident);
+        let load = Load::new(radio, timing);
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let mut context = Self {
+            replica: Replica::new(boot, &mut rng),
+            id_salt: rng.random(),
+            rng,
+            time: Time::default(),
+            now_ms: 0,
+            wake_ms: 0,
+            outputs: Vec::new(),
+            verifications: Vec::new(),
+            timing,
+            link: Link::new(radio, boot.identity),
+            peers: Peers::new(radio.has_send_reports, load.is_slow()),
+            planner: Planner::new(timing, boot.identity.certificate.key.unit, load.is_slow()),
+            load,
+            store: Store::default(),
+            convergence: Convergence::default(),
+            outbox: Outbox::default(),
+            may_relay,
+            has_drones: (boot.roster.certificates.iter()).any(|unit| unit.kind == UnitKind::Drone),
+            joined_ms: 0,
+            push_fill_fraction: 1.0,
+            advertise_until_ms: NEVER,
+            advertised_ms: NEVER,
+            published_ms: NEVER,
+        };
+        context.schedule_hop_keys();
+        context
+    }
+
+    /// Call it after the replica may have got a hop key.
+    pub fn schedule_hop_keys(&mut self) {
+        for key in self.replica.take_changed_hop_keys() {
+            self.link.hop_schedule.add_key(key);
+        }
+    }
+
+    pub fn get_own_unit(&self) -> UnitId {
+        self.replica.get_own_key().unit
+    }
+
+    pub fn is_drone(&self) -> bool {
+        self.replica.identity.certificate.kind == UnitKind::Drone
+    }
+
+    /// Returns for how long units have been returning to this node, which has not just started itself.
+    /// With long slots it returns `None`, because no newer run supersedes theirs in time.
+    pub fn get_heal_age_ms(&self) -> Option<Ms> {
+        (self.convergence.is_active(self.now_ms)
+            && self.get_uptime_ms() >= STARTUP_MS
+            && !self.timing.has_long_slots())
+        .then(|| self.now_ms - self.convergence.start_ms)
+    }
+
+    pub fn get_round(&self) -> u64 {
+        self.timing.to_round(self.time.slot)
+    }
+
+    pub fn get_uptime_ms(&self) -> Ms {
+        self.replica.clock.get_uptime(self.time.now).as_millis() as Ms
+    }
+
+    /// Returns the time since `slot` began.
+    pub fn get_slot_age_ms(&self, slot: u64) -> Ms {
+        (self.time.unix_ms).saturating_sub(self.replica.get_incident().to_start_ms(slot))
+    }
+
+    /// Returns the last slot that a peer may have reached, if this node's source is late.
+    pub fn get_max_peer_slot(&self) -> u64 {
+        let lead_ms = if self.replica.clock.may_be_late() {
+            FRAME_AGE_MS
+        } else {
+            0
+        };
+        let slot = (self.replica.get_incident()).to_slot(self.time.unix_ms + lead_ms);
+        slot.max(self.time.slot + 1)
+    }
+
+    /// Returns when a run of `slot` is no longer too far ahead to be shown.
+    pub fn get_acceptance_ms(&self, slot: u64) -> Ms {
+        self.now_ms - self.get_slot_age_ms(slot - 1) + 1
+    }
+
+    /// Returns whether the node pushes the bundles of this round, or may still push the last one's.
+    pub fn is_member(&self) -> bool {
+        self.planner.is_on_duty(self.time.slot)
+            || self.planner.is_on_duty(self.time.slot.saturating_sub(1))
+    }
+
+    /// Returns whether the node sends digests and answers requests.
+    pub fn is_advertising(&self) -> bool {
+        self.now_ms < self.advertise_until_ms
+            || self
+                .planner
+                .is_planned(self.get_own_unit(), self.get_round())
+    }
+
+    pub fn advertise_for(&mut self, duration_ms: Ms) {
+        self.advertise_until_ms = self.advertise_until_ms.max(self.now_ms + duration_ms);
+    }
+
+    /// Returns whether `due_ms` has come. If not, the node is polled then.
+    pub fn is_due(&mut self, due_ms: Ms) -> bool {
+        if due_ms > self.now_ms {
+            self.wake_ms = self.wake_ms.min(due_ms);
+        }
+        due_ms <= self.now_ms
+    }
+
+    /// Returns a delay of up to `max_ms` whose density doubles six times, so that few of many draw an early one.
+    pub fn draw_backoff_ms(&mut self, max_ms: Ms) -> Ms {
+        (max_ms as f64 * self.rng.random_range(1.0..64f64).log2() / 6.0) as Ms
+    }
+
+    /// Returns true if the channel has room for an optional frame: always on a calm one, and never
+    /// on one that is congested or silent.
+    pub fn draw_slack(&mut self) -> bool {
+        self.now_ms - self.peers.heard_ms < ROUND_MS
+            && self
+                .rng
+                .random_bool((MAX_SLACK_CONGESTION - self.load.congestion).clamp(0.0, 1.0))
+    }
+
+    /// Returns how much of the neighbours' mean delay in this slot is the latency of an IP radio.
+    pub fn get_latency_ms(&self) -> Ms {
+        self.bound_latency_ms(self.peers.get_mean_constant_delay_ms())
+    }
+
+    /// Returns how long the neighbours' frames wait for the air. A round trip takes their whole delay.
+    pub fn get_queue_delay_ms(&self) -> Ms {
+        let constant_delay_ms = self.peers.delay_ms - self.peers.variable_delay_ms;
+        (self.peers.delay_ms - self.bound_latency_ms(constant_delay_ms)).max(0)
+    }
+
+    /// Returns the part of a delay that counts as latency, if `constant_delay_ms` of it never varies.
+    /// A large fleet hears each sender too rarely to tell that from a standing queue.
+    fn bound_latency_ms(&self, constant_delay_ms: Ms) -> Ms {
+        let is_idle = !self.link.radio.profile.has_send_reports && self.load.idle_share > 0.0;
+        match (is_idle, self.load.is_fleet_small) {
+            (true, true) => self.peers.estimate_latency_ms().max(constant_delay_ms),
+            (true, false) => self.peers.estimate_latency_ms(),
+            (false, _) => 0,
+        }
+    }
+
+    /// Returns whether a late item is more likely queued than lost.
+    pub fn is_congested(&self) -> bool {
+        self.load.congestion > 1.0
+    }
+
+    /// Returns how long a frame waits for a receipt if no other frame is heard in its dwell.
+    pub fn get_receipt_wait_ms(&self) -> Ms {
+        if let Some(interval_ms) = self.load.get_acknowledgement_interval_ms() {
+            return (MAX_ACKNOWLEDGER_COUNT as Ms - 1) * interval_ms + self.load.get_frame_ms();
+        }
+        let doubt = ((self.peers.delivery_ratios[1] - MIN_RECEIPT_RATIO) / 0.2).clamp(0.0, 1.0);
+        (doubt * (RECEIPT_WAIT_MS + RECEIPT_FRAME_COUNT * self.load.get_frame_ms() as f64)) as Ms
+    }
+
+    /// Returns whether the peer is planned, and the items that it lists exist.
+    pub fn is_reliable(&self, peer: &Peer) -> bool {
+        peer.unfulfilled_count < MAX_UNFULFILLED_COUNT
+            && !peer.is_suspect()
+            && self.planner.is_planned(peer.unit, self.get_round())
+    }
+
+    /// Returns whether nearly all live units' runs arrive, so that few origins have a reason to retry.
+    pub fn is_picture_fresh(&self) -> bool {
+        let max_age_ms = self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
+        let ages_ms =
+            (self.replica.ledger.iter_heads()).map(|head| self.get_slot_age_ms(head.slot));
+        let live_ages_ms = ages_ms.filter(|age_ms| *age_ms < SILENCE_MS).collect();
+        self.now_ms - self.joined_ms >= JOIN_MS
+            && find_percentile(live_ages_ms, FRESH_PERCENTILE)
+                .is_some_and(|age_ms| age_ms < max_age_ms)
+    }
+
+    pub fn has_reliable_peer(&self) -> bool {
+        (self.peers.iter())
+            .any(|peer| self.now_ms - peer.heard_ms < ROUND_MS && self.is_reliable(peer))
+    }
+
+    /// Returns the last round's claims of reliable senders, or all if there are none. Any unit can
+    /// send digests, so liars could outnumber the members.
+    pub fn select_voters<'a, Claim>(
+        &'a self,
+        claims: &'a BTreeMap<UnitId, (Claim, Ms)>,
+    ) -> impl Iterator<Item = &'a Claim> + Clone {
+        let recent = (claims.iter()).filter(|(_, (_, heard_ms))| self.now_ms - heard_ms < ROUND_MS);
+        let is_reliable = |unit| (self.peers.get(unit)).is_some_and(|peer| self.is_reliable(peer));
+        let has_reliable = recent.clone().any(|(unit, _)| is_reliable(*unit));
+        (recent.filter(move |(unit, _)| !has_reliable || is_reliable(**unit)))
+            .map(|(_, (claim, _))| claim)
+    }
+
+    /// Returns true for about `2^attempt` of the node's neighbours.
+    pub fn draw_contention(&mut self, attempt: u32) -> bool {
+        let neighbour_count = self.planner.neighbour_count.max(1);
+        self.rng.random_range(0..neighbour_count) < 1 << attempt.min(16)
+    }
+
+    /// Spends the airtime of `length` bytes from this node's part of `share`. The frame only helps
+    /// if the channel has room for what it causes, so it costs more under congestion.
+    pub fn try_spend_share(&self, budget: &mut Budget, share: Share, length: usize) -> bool {
+        budget.set_rate(
+            self.load.get_unit_rate(share.fraction),
+            share.burst_count * self.load.get_cost(share.frame_bytes),
+        );
+        let mut cost = self.load.get_cost(length);
+        if self.is_member() {
+            cost *= (self.load.get_unit_rate(1.0) / self.load.get_member_rate(0.5)).min(1.0);
+        }
+        let congestion = match self.load.is_slow() {
+            true => self.load.get_peak_congestion(),
+            false => self.load.congestion,
+        };
+        let surcharge = cost * (congestion / share.double_cost_congestion).powi(2);
+        let is_allowed = budget.has_balance(self.time.now) && budget.get_balance() > surcharge;
+        if is_allowed {
+            budget.charge(cost + surcharge);
+        }
+        is_allowed
+    }
+
+    /// Drops the frame if an IP radio's queue is estimated to be full.
+    pub fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
+        if !self.link.radio.profile.has_send_reports {
+            // Broadcasts wait for room. The other frames are repeated by their tasks.
+            if self.now_ms < self.link.radio.backlog.get_ready_ms() {
+                return;
+            }
+            self.link.radio.backlog.add_frame(
+                self.now_ms,
+                self.get_queue_delay_ms(),
+                self.peers.heard_ms,
+            );
+        }
+        self.transmit_at_once(frame, frame_type, ticket);
+    }
+
+    /// As `transmit`, whatever the estimate of an IP radio's queue is.
+    pub fn transmit_at_once(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
+        tracing::debug!(
+            ?frame_type,
+            length = frame.len(),
+            is_member = self.is_member(),
+            "frame queued"
+        );
+        self.link.transmit(self.now_ms, frame, frame_type, ticket);
+    }
+
+    /// Queues a live item. Returns its length, or `None` if it is not live.
+    pub fn push_item(&mut self, id: ItemId, is_own: bool) -> Option<usize> {
+        let item = self.store.get_mut(id)?;
+        let live = item.live.as_mut().filter(|_| is_own || self.may_relay)?;
+        live.is_pushed = true;
+        let generation = GenerationId {
+            slot: self.timing.to_first_slot(self.timing.to_round(live.slot)),
+            is_live: !live.units.is_empty(),
+        };
+        self.outbox.push_item(Outgoing {
+            id,
+            bytes: item.bytes.clone(),
+            generation,
+            rank: if is_own {
+                0
+            } else {
+                1 + (live.distance_m / NEAR_M) as u32
+            },
+            expiry_ms: live.expiry_ms,
+            sends: Default::default(),
+        });
+        Some(item.bytes.len())
+    }
+
+    /// Drops the items that have expired or are superseded.
+    pub fn retire_items(&mut self) {
+        let is_head = |unit, id| {
+            self.replica
+                .ledger
+                .get_head(unit)
+                .is_some_and(|head| head.item.id == id)
+        };
+        let retired = self.store.retire_items(self.now_ms, is_head);
+        self.outbox.remove_items(self.now_ms, &retired);
+        // On an overloaded channel, a small bundle from afar costs the most for what it brings.
+        // Congestion alone does not show overload: bursts of uplinks raise it as high.
+        if self.load.congestion > SHED_CONGESTION {
+            let is_shed = |live: &LiveItem| {
+                (1..SHED_MEMBER_COUNT).contains(&live.units.len())
+                    && live.distance_m > SHED_DISTANCE_M
+                    && self.get_slot_age_ms(live.slot) > SHED_AGE_MS
+            };
+            let ids = Vec::from_iter(
+                self.store
+                    .iter_live()
+                    .filter(|(_, live)| is_shed(live))
+                    .map(|(item, _)| item.id),
+            );
+            if !ids.is_empty() && !self.is_picture_fresh() {
+                self.outbox.remove_items(self.now_ms, &ids);
+                ids.into_iter().for_each(|id| self.store.end_life(id));
+            }
+        }
+    }
+
+    /// Call it on evidence that `unit` is live, before its head changes.
+    pub fn observe_live_unit(&mut self, unit: UnitId) {
+        let cutoff = self.timing.get_silence_cutoff(self.time.slot);
+        if self
+            .replica
+            .ledger
+            .get_head(unit)
+            .is_none_or(|head| head.slot < cutoff)
+            && self.convergence.observe_return(self.time.now, self.now_ms)
+        {
+            let silent = self
+                .replica
+                .ledger
+                .iter_heads()
+                .filter(|head| head.slot < cutoff);
+            let ids = BTreeSet::from_iter(silent.map(|head| head.item.id));
+            self.outbox.remove_items(self.now_ms, &Vec::from_iter(ids));
+        }
+    }
+
+    /// Returns when an idle processor finishes the job.
+    pub fn start_verification(&mut self, verifier: Verifier, bundles: Vec<Bundle>) -> Ms {
+        let job = VerifyJob {
+            bundles,
+            weight_seed: self.rng.random(),
+        };
+        let expected_end_ms = self.now_ms + (job.estimate_micros() / 1000) as Ms;
+        self.verifications.push(Verification {
+            verifier,
+            job,
+            is_urgent: self.is_advertising(),
+        });
+        expected_end_ms
+    }
+
+    pub fn decode_bundle(&self, bytes: &[u8]) -> Result<Bundle, CodecError> {
+        decode_received_bundle(bytes, |key| self.replica.directory.get_certificate(key))
+    }
+
+    /// Decodes `bytes` as a node does that holds the refused certificates, if the bundle has such a key.
+    pub fn decode_with_refused_certificates(&self, bytes: &[u8]) -> Option<Bundle> {
+        let refused = Some(&self.replica.refused_certificates).filter(|map| !map.is_empty())?;
+        let resolve = |key| (refused.get(&key)).or(self.replica.directory.get_certificate(key));
+        let bundle = decode_received_bundle(bytes, resolve).ok()?;
+        self.has_refused_certificate(&bundle).then_some(bundle)
+    }
+
+    pub fn has_refused_certificate(&self, bundle: &Bundle) -> bool {
+        let refused = &self.replica.refused_certificates;
+        (bundle.runs().iter())
+            .any(|run| refused.get(&run.certificate.key) == Some(&run.certificate))
+    }
+
+    pub fn get_send_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {
+        self.link.get_send_key(&self.replica, unit)
+    }
+
+    pub fn get_receive_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {
+        self.link.get_receive_key(&self.replica, unit)
+    }
+
+    /// Call it only for a unit that signed a frame with data that no honest node sends.
+    pub fn blame_sender(&mut self, unit: UnitId) {
+        (self.link).ignore_sender(self.now_ms, &self.replica.directory, unit);
+        self.peers.remove(unit);
+    }
+
+    /// Returns whether the node takes `unit` for a forwarder, a collector or a requester.
+    pub fn is_credible(&self, unit: UnitId) -> bool {
+        let directory = &self.replica.directory;
+        unit != self.get_own_unit()
+            && directory.get_trusted_kind(unit).is_some()
+            && !self.link.is_ignored(self.now_ms, directory, unit)
+    }
+
+    /// Takes data in the name of `unit` that no honest node sends. If it was not signed, the node
+    /// needs signatures for a while, and says so in its uplinks.
+    pub fn reject_data(&mut self, unit: UnitId, is_signed: bool) {
+        if is_signed {
+            self.blame_sender(unit);
+        } else if let Some(peer) = self.peers.get_mut(unit) {
+            (peer.polluted_ms, self.link.radio.polluted_ms) = (self.now_ms, self.now_ms);
+        }
+    }
+
+    /// Returns whether `unit` is beyond the nominal range, and its last frames may be replays.
+    pub fn is_out_of_reach(&self, unit: UnitId) -> bool {
+        let (topology, own_index) = (&self.planner.topology, self.get_own_unit().to_index());
+        let range_m = topology.get_range_m(own_index, unit.to_index());
+        range_m > 0.0
+            && topology.get_distance_m(own_index, unit.to_index()) > Some(1.2 * range_m)
+            && self
+                .peers
+                .get(unit)
+                .is_none_or(|peer| !peer.has_working_link())
+    }
+
+    /// Returns whether the node has its own reason to expect that `unit` forwards nothing of use.
+    pub fn is_distrusted(&self, unit: UnitId) -> bool {
+        unit != self.get_own_unit() && (self.peers.is_suspect(unit) || !self.is_credible(unit))
+    }
+}
+
+/// A shared item, with the neighbour that vouched for it.
+#[derive(Clone)]
+pub struct Received {
+    pub id: ItemId,
+    pub bytes: Arc<[u8]>,
+    /// `None` for the node's own, and for one from disk.
+    pub sender: Option<UnitId>,
+    /// False if a frame without a signature took part, so that `sender` is only a claim.
+    pub is_signed: bool,
+}
+
+pub fn to_own_item(bytes: Arc<[u8]>) -> Received {
+    Received {
+        id: compute_item_id(&bytes),
+        bytes,
+        is_signed: true,
+        sender: None,
+    }
+}

@@ -1,0 +1,416 @@
+//! The live path's tunable values. `docs/protocol.md` explains the principal ones.
+
+pub(crate) use firemesh_link::parameters::{FLOOD_MEMORY_MS, IDLE_DELAY_MS};
+pub(crate) use firemesh_replica::parameters::{
+    LIVE_MS, MAX_SIGNATURE_INTERVAL_MS, SEARCH_TIMEOUT_MS, SILENCE_MS,
+};
+pub(crate) use firemesh_types::{Ms, NEVER};
+
+// Plan.
+
+pub const ROUND_MS: Ms = 1000;
+/// A unit is preferred as a member in one round of this many.
+pub const CLASS_COUNT: u64 = 3;
+/// The plan uses the picture of this long ago, which every node has by now.
+pub(crate) const SNAPSHOT_LAG_MS: Ms = 1500;
+/// A unit this far behind most others is no candidate.
+pub(crate) const CANDIDATE_AGE_MS: Ms = 2500;
+/// How long an outage of most of the fleet leaves the candidates unchanged.
+pub(crate) const OUTAGE_TOLERANCE_MS: Ms = 6000;
+/// Above this frame loss or this congestion the channel is disturbed: silence is no evidence
+/// against a unit.
+pub const DISTURBED_LOSS: f64 = 0.6;
+pub const DISTURBED_CONGESTION: f64 = 1.8;
+/// The candidates of before a disturbance remain until this long after it, unless silent for the limit.
+pub(crate) const DISTURBANCE_HOLD_MS: Ms = 4000;
+pub(crate) const MAX_DISTURBANCE_MS: Ms = 30_000;
+/// How long the plan covers a silent unit's last position.
+pub const COVERAGE_RETENTION_MS: Ms = 15 * 60_000;
+/// The percentile of the reported ranges that the plan uses.
+pub(crate) const RANGE_PERCENTILE: usize = 70;
+/// Members that serve one unit alone may be this many, or as many as the others.
+pub(crate) const MIN_SOLE_MEMBER_LIMIT: usize = 6;
+/// A drone is no candidate if this many crews, and this share of those in range, do not hear or trust it.
+pub(crate) const MIN_EXCLUSION_REPORT_COUNT: usize = 20;
+pub(crate) const EXCLUSION_FRACTION: f64 = 0.36;
+/// Parts of the mesh are joined by their shortest link, if it is within this many nominal ranges.
+pub(crate) const MAX_BRIDGE_RATIO: f32 = 3.0;
+/// Above this congestion, crews yield their duty to drones, because one drone replaces many crews.
+pub(crate) const OVERLOAD_CONGESTION: f64 = 2.5;
+/// Of the drones in range of each other that have no picture yet, this many forward.
+pub(crate) const INTERIM_MEMBER_COUNT: usize = 6;
+/// A node listens for this long after it joins, to know its neighbours before it becomes such a member.
+pub(crate) const LISTEN_MS: Ms = 600;
+/// This long after it joins, a node takes its picture as complete, and may replace members and
+/// publish notices.
+pub const JOIN_MS: Ms = 4800;
+/// It acts on its own plans once it knows most of its neighbours, or after this long.
+pub(crate) const MAX_INTERIM_MS: Ms = 6800;
+/// At this uptime a node has the surveys of the units that started with it.
+pub const STARTUP_MS: Ms = 10_000;
+/// A neighbour that is silent for one signing period and this long is replaced as a member, up to this loss.
+pub(crate) const ABSENCE_MARGIN_MS: Ms = 500;
+pub(crate) const MAX_REPLACEMENT_LOSS: f64 = 0.55;
+/// Of the drones in range of each other that have no position, this many replace crews as members.
+pub(crate) const UNLOCATED_MEMBER_COUNT: usize = 2;
+/// A node forwards for this many rounds after a sign that the plan lacks it.
+pub const FORCED_ROUND_COUNT: u64 = 10;
+
+// Survey.
+
+/// A range is the longest working link of the last one to two such windows.
+pub(crate) const RANGE_WINDOW_MS: Ms = 30_000;
+/// Unsigned frames count towards a range until signed ones have for this long.
+pub(crate) const OVERHEARD_RANGE_MS: Ms = 15_000;
+/// Signatures of a unit that arrive without any frame of it, after which it counts as unheard.
+pub(crate) const UNHEARD_RUN_COUNT: u32 = 3;
+/// A link counts towards a range for a while after two thirds of this many runs were overheard.
+pub(crate) const LINK_SAMPLE_COUNT: u32 = 6;
+pub(crate) const CONFIRMATION_MS: Ms = 5000;
+/// A frame that is this much later than usual may be a replay, and does not count towards a range.
+pub(crate) const MAX_LINK_DELAY_MS: Ms = 50;
+/// The least time between two surveys that do not wait for a checkpoint.
+pub(crate) const SURVEY_INTERVAL_MS: Ms = 1500;
+
+// Airtime, as shares of the channel.
+
+/// The cadence is the least whose predicted uplinks and pushes fit in this.
+pub(crate) const LOAD_SHARE: f64 = 0.82;
+/// The same for one fix per signature, which gains half a slot for twice the airtime.
+pub(crate) const UNBATCHED_LOAD_SHARE: f64 = 0.45;
+/// A slow channel needs more headroom, because one burst of repeats fills it for seconds.
+pub(crate) const SLOW_UNBATCHED_LOAD_SHARE: f64 = 0.25;
+/// The same at two fixes per signature, and at three: a fourth leaves its frames too little time.
+pub(crate) const SLOW_LOAD_SHARE: f64 = 0.76;
+pub(crate) const SLOW_STRAINED_LOAD_SHARE: f64 = 0.9;
+/// Below this, a data frame takes over a third of a usual dwell, and digests are far apart.
+pub(crate) const SLOW_BITRATE_BPS: u32 = 1_300_000;
+/// The cadence falls only when the prediction is this far below `LOAD_SHARE`.
+pub(crate) const LOAD_HYSTERESIS: f64 = 0.06;
+/// The copies of a pushed byte that the prediction adds on a radio without send reports.
+pub(crate) const RECEIPT_REPEAT_FACTOR: f64 = 1.15;
+/// The copies that it adds in proportion to the suspect frames that arrive, and are repeated needlessly.
+pub(crate) const FALSE_REPEAT_FACTOR: f64 = 3.0;
+/// The parity that it adds, as a multiple of the unsensed loss's square root, because most covers its variance.
+pub(crate) const PARITY_FACTOR: f64 = 2.6;
+/// Below this unsensed loss, requests cost less than parity.
+pub(crate) const MIN_PARITY_LOSS: f64 = 0.08;
+/// What the load share leaves for tags and for rogues' requests near a flood, and for repairs
+/// under independent loss.
+pub(crate) const FLOOD_SHARE: f64 = 0.15;
+/// The limit of all members' data frames.
+pub(crate) const PUSH_SHARE: f64 = 0.9;
+/// A share is divided among at most this many members, so that an inflated plan cannot throttle them.
+pub(crate) const MAX_BUDGET_PLAN_SIZE: f64 = 14.0;
+/// The part of it that records may use when nothing else waits, and the part that goes first.
+pub const RECORD_SHARE: f64 = 0.3;
+pub(crate) const RESERVED_RECORD_SHARE: f64 = 0.1;
+/// On an IP radio, the members' frames are spaced as if the channel had this many times its rate.
+pub(crate) const PACING_SHARE: f64 = 1.0;
+pub(crate) const DIGEST_SHARE: f64 = 0.05;
+/// The interval between digests grows by this many channel delays, so that they yield to a backlog.
+pub(crate) const DIGEST_DELAY_COUNT: Ms = 2;
+/// A bundle of this age goes before records, unless those have waited this long.
+pub(crate) const URGENT_BUNDLE_AGE_MS: Ms = 200;
+pub(crate) const MAX_RECORD_WAIT_MS: Ms = 1000;
+/// A share that all units divide equally. Each may save up `burst_count` frames of `frame_bytes`.
+#[derive(Clone, Copy)]
+pub struct Share {
+    pub fraction: f64,
+    pub burst_count: f64,
+    pub frame_bytes: usize,
+    /// At this congestion a frame costs twice its airtime.
+    pub double_cost_congestion: f64,
+}
+pub const fn define_share(
+    fraction: f64,
+    burst_count: f64,
+    frame_bytes: usize,
+    double_cost_congestion: f64,
+) -> Share {
+    Share {
+        fraction,
+        burst_count,
+        frame_bytes,
+        double_cost_congestion,
+    }
+}
+pub const REQUEST_SHARE: Share = define_share(0.08, 10.0, 28, 0.7);
+pub(crate) const RECRUIT_POLL_SHARE: Share = define_share(0.03, 3.0, 20, 1.0);
+pub(crate) const REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 1.5);
+/// The same budget under independent loss, where no neighbour's request serves the node.
+pub(crate) const LONE_REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 20.0);
+pub const SYNC_SHARE: Share = define_share(0.06, 10.0, 60, 0.6);
+pub(crate) const BLIND_SHARE: Share = define_share(0.1, 5.0, 70, 8.0);
+/// Congestion adds one fix per signature, and it stays for this long after the congestion.
+pub(crate) const CADENCE_HOLD_MS: Ms = 1000;
+/// It stays this long if the congestion has returned within this time.
+pub(crate) const RECURRING_HOLD_MS: Ms = 20_000;
+/// The channel is congested when a broadcast waits for this many bytes of other frames.
+pub(crate) const CONGESTED_BACKLOG_BYTES: f64 = 3000.0;
+/// The pressure is 0 up to this congestion, and rises to 1 over this span.
+pub(crate) const CALM_CONGESTION: f64 = 0.7;
+pub(crate) const PRESSURE_SPAN: f64 = 1.0;
+/// Above this congestion a cadence of one round rises by one.
+pub const CADENCE_CONGESTION: f64 = 2.0;
+pub(crate) const ON_TIME_AGE_MS: Ms = 500;
+pub(crate) const DOUBLE_CONGESTION_LATENESS_MS: f64 = 400.0;
+
+// Uplink and collection.
+
+pub const MAX_TAG_COUNT: usize = 3;
+/// A member unheard for this long is not chosen as a collector.
+pub const COLLECTOR_TIMEOUT_MS: Ms = 1500;
+/// After one collector has failed, a peer unheard for this long is skipped, because it may have failed too.
+pub(crate) const STALE_PEER_MS: Ms = 600;
+/// A smaller fleet signs in one slot of each period, because its bundles would be mostly overhead.
+pub(crate) const MIN_PHASED_UNIT_COUNT: f64 = 80.0;
+/// The window of a slot's first uplinks, in milliseconds per second of their airtime, and what full
+/// scarcity adds to it. A longer window has less contention and more latency.
+pub(crate) const WINDOW_FACTOR: f64 = 1100.0;
+pub(crate) const SCARCE_WINDOW_FACTOR: f64 = 600.0;
+pub(crate) const SCARCE_IP_WINDOW_FACTOR: f64 = 1000.0;
+/// An origin that hears no poll repeats its uplink after this long, and a retry after the shorter time.
+pub(crate) const UPLINK_TIMEOUT_MS: Ms = 200;
+pub(crate) const RETRY_TIMEOUT_MS: Ms = 50;
+/// On an IP radio the retry's timeout grows to this at most, so that about four uplinks fit its slot.
+pub(crate) const MAX_IP_RETRY_TIMEOUT_MS: Ms = 100;
+/// If the collector is a crew, the timeout is at most this, and the repeats go on for this much longer.
+pub(crate) const CREW_UPLINK_TIMEOUT_MS: Ms = 80;
+pub(crate) const CREW_UPLINK_EXTENSION_MS: Ms = 600;
+/// Those timeouts and `CLAIM_TIMEOUT_MS` grow by this many channel delays.
+pub const TIMEOUT_DELAY_COUNT: Ms = 4;
+/// An origin's timeouts also grow by this for each unit of congestion above 1, because polls are late.
+pub(crate) const TIMEOUT_CONGESTION_MS: f64 = 50.0;
+/// An uplink that the sensor found clear has probably arrived, so its timeout is at least this.
+pub(crate) const CLEAR_TIMEOUT_MS: Ms = 250;
+/// After this many timeouts it tries another collector.
+pub(crate) const COLLECTOR_ATTEMPT_COUNT: u8 = 3;
+/// The repeats of one run that the sensor alone may cause. It errs on a quiet channel.
+pub(crate) const MAX_SENSED_REPEAT_COUNT: u8 = 4;
+pub(crate) const MAX_UPLINK_COUNT: u8 = 12;
+pub(crate) const MIN_UPLINK_END_MS: Ms = 500;
+/// Under congestion, collectors poll for this much longer.
+pub(crate) const MAX_UPLINK_EXTENSION_MS: Ms = 150;
+pub(crate) const MIN_CLEAR_FRACTION: f64 = 0.35;
+/// An acknowledged run that is in no bundle at this age is lost.
+pub(crate) const BUNDLE_TIMEOUT_MS: Ms = 1000;
+/// If the next run would be late, it is lost earlier: this long after the expected end of collection.
+pub(crate) const BUNDLE_MARGIN_MS: Ms = 260;
+/// An origin avoids a collector that, within this time, has omitted this many acknowledged runs.
+pub(crate) const FAILURE_MEMORY_MS: Ms = 15_000;
+pub(crate) const MAX_FAILURE_COUNT: usize = 2;
+/// Below this congestion, an origin always retries a run that was polled and not acknowledged.
+pub(crate) const MAX_RETRY_CONGESTION: f64 = 4.0;
+/// It also retries at any congestion while this percentage of the live units is on time.
+pub(crate) const FRESH_PERCENTILE: usize = 85;
+/// From this congestion on, an origin neither signs before its turn nor repeats without a poll.
+pub(crate) const MAX_SLACK_CONGESTION: f64 = 2.2;
+/// The percentile of the neighbours' delays that counts there. Queues build only at the senders of data.
+pub(crate) const IP_DELAY_PERCENTILE: usize = 65;
+/// A unit outside the plan collects only if it is among this many first by rendezvous hash.
+pub(crate) const RECRUIT_RANK_LIMIT: usize = 4;
+pub(crate) const RECRUIT_BACKOFF_MS: Ms = 200;
+/// The longest backoff of a recruit that the origin should not have chosen. It sends no polls.
+pub(crate) const IMPLAUSIBLE_BACKOFF_MS: Ms = 700;
+pub(crate) const POPULAR_RECRUIT_COUNT: usize = 8;
+pub(crate) const POLL_INTERVAL_MS: Ms = 21;
+/// The interval grows by this many frame times and channel delays, so that repeats can arrive in it.
+pub(crate) const POLL_FRAME_COUNT: f64 = 0.7;
+pub(crate) const POLL_DELAY_FACTOR: f64 = 0.7;
+/// Polls end when this many have brought no uplink.
+pub(crate) const QUIET_POLL_COUNT: u8 = 4;
+/// How long after the first uplinks a collector waits for repeats.
+pub(crate) const COLLECT_MS: Ms = 105;
+/// What that grows by if senders can sense none of a 40% loss.
+pub(crate) const LOSS_MARGIN_MS: Ms = 125;
+/// It also grows by this many frame times, by this for each unit of congestion above 0.7, and by
+/// this at full scarcity, because one late bundle costs less airtime than two.
+pub(crate) const COLLECT_FRAME_COUNT: f64 = 3.0;
+pub(crate) const CONGESTED_COLLECT_MS: f64 = 15.0;
+pub(crate) const SCARCE_COLLECT_MS: f64 = 70.0;
+/// The least time between two bundles of one collector and slot.
+pub(crate) const BUNDLE_INTERVAL_MS: Ms = 250;
+/// A run that replaces a lost one is sent within this window, and bundled this long after it arrives.
+pub const RETRY_WINDOW_MS: Ms = 40;
+/// That applies while the first fix that the collector lacks has such an age.
+pub(crate) const RETRY_AGE_MS: std::ops::Range<Ms> = 1500..3000;
+/// A backup bundles a missing run this long, and this many channel delays, after the uplinks end.
+pub(crate) const BACKUP_MARGIN_MS: Ms = 200;
+pub(crate) const BACKUP_DELAY_COUNT: Ms = 3;
+
+// Push.
+
+/// A bundle with a member this near goes first, and may use the whole budget.
+pub(crate) const NEAR_M: f32 = 2000.0;
+/// The part of the budget that other bundles leave to those.
+pub(crate) const FAR_RESERVE: f64 = 0.2;
+/// Above this congestion, a member drops bundles of fewer members than this, beyond this distance
+/// and this age. They cost the most airtime for each run.
+pub const SHED_CONGESTION: f64 = 3.0;
+pub(crate) const SHED_MEMBER_COUNT: usize = 8;
+pub const SHED_DISTANCE_M: f32 = 1000.0;
+pub(crate) const SHED_AGE_MS: Ms = 1000;
+/// The payload of a frame that only parity repairs, in frame overheads. Shorter frames even out losses.
+pub(crate) const CODED_PAYLOAD_FACTOR: f64 = 4.5;
+/// Parity continues until the expected symbols exceed the needed ones by this many deviations.
+pub(crate) const PARITY_DEVIATIONS: f64 = 1.2;
+/// The same margin for requested parity.
+pub(crate) const REPAIR_DEVIATIONS: f64 = 0.5;
+/// Parity waits this long for more bundles, because it protects many better than few.
+pub(crate) const PARITY_HOLD_MS: Ms = 80;
+/// Senders wait for receipts if more than this share of suspect frames arrives. Listeners send them
+/// from half of it on.
+pub(crate) const MIN_RECEIPT_RATIO: f64 = 0.15;
+/// The longest wait for a receipt before a suspect frame is repeated: this time and this many frame times.
+pub(crate) const RECEIPT_WAIT_MS: f64 = 50.0;
+pub(crate) const RECEIPT_FRAME_COUNT: f64 = 4.0;
+/// After this long and this many channel delays, parity goes before new bundles.
+pub(crate) const PARITY_DEADLINE_MS: Ms = 220;
+pub(crate) const PARITY_DELAY_COUNT: Ms = 12;
+/// A frame is sent again if the chance that it arrived is below this.
+pub(crate) const REPEAT_THRESHOLD: f64 = 0.22;
+/// A suspect data frame is sent again if a clear one is this much more likely to arrive.
+pub(crate) const MIN_SENSOR_CONTRAST: f64 = 0.3;
+/// Repeats end when the chance that every copy was lost is at most this. Full pressure adds this
+/// multiple of the suspect frames' delivery ratio, to save airtime.
+pub(crate) const RESIDUAL_LOSS: f64 = 0.04;
+pub(crate) const PRESSURE_RESIDUAL_LOSS: f64 = 1.2;
+pub(crate) const MAX_REPEAT_COUNT: u8 = 10;
+/// How often one sender repairs an item that seemed to have arrived.
+pub const MAX_REPAIR_COUNT: usize = 3;
+/// A receipt takes ten times as long as a sensor, so a sender without one repeats in groups of up to this.
+pub(crate) const MAX_BLIND_COPY_COUNT: u8 = 3;
+pub(crate) const MIN_FRAME_INTERVAL_MS: Ms = 4;
+/// Frames this far apart are jammed independently, on a radio that states no dwell.
+pub(crate) const INDEPENDENT_INTERVAL_MS: Ms = 10;
+
+// Pull.
+
+/// How long a listed bundle may be on its way before a member asks for it, and before any other node does.
+pub(crate) const MEMBER_HOLD_MS: Ms = 120;
+pub(crate) const LISTENER_HOLD_MS: Ms = 150;
+/// A listener waits this long instead if it has heard a member within the timeout, which will push
+/// the bundle.
+pub(crate) const COVERED_HOLD_MS: Ms = 250;
+pub(crate) const MEMBER_TIMEOUT_MS: Ms = 500;
+/// For this long only members that pushed a bundle are asked, because any other holder becomes a forwarder.
+pub(crate) const PUSHER_HOLD_MS: Ms = 900;
+/// Holds and claim timeouts grow by this multiple of the bundles' lateness on a congested channel.
+pub(crate) const BACKLOG_FACTOR: f64 = 1.0;
+/// Without pressure, holds elapse faster by this fraction, because an early request costs little.
+pub(crate) const CALM_HASTE: f64 = 0.7;
+/// A node ignores listed items for this long after it joins, because newer runs supersede them.
+pub(crate) const JOIN_QUIET_MS: Ms = 1700;
+/// So it does with what returning units list in the first moments of a heal, and it forwards none of
+/// their earlier bundles from this age on.
+pub(crate) const HEAL_QUIET_MS: Ms = 300;
+pub const MIN_OUTDATED_AGE_MS: Ms = 600;
+/// A sender that is silent for this long and this many frame times is no longer sending.
+pub(crate) const IDLE_MS: Ms = 60;
+pub const IDLE_FRAME_COUNT: f64 = 6.0;
+/// The longest that a neighbour's claim to be sending delays a request.
+pub(crate) const MAX_HOLD_MS: Ms = 400;
+/// What full pressure adds to that.
+pub(crate) const PRESSURE_HOLD_MS: f64 = 400.0;
+/// A listener's longest backoff before a request on a calm channel.
+pub(crate) const BACKOFF_MS: Ms = 120;
+/// A listener's backoff grows by this many frame times, and at full pressure by this many channel
+/// delays, so that one answer suppresses the other requests.
+pub(crate) const BACKOFF_FRAME_COUNT: f64 = 5.0;
+pub(crate) const BACKOFF_DELAY_FACTOR: f64 = 5.0;
+/// It shrinks by this multiple of the unsensed loss, because few others then lack the same item.
+pub(crate) const INDEPENDENT_BACKOFF_FACTOR: f64 = 1.4;
+/// The least time between two requests, besides the round trip.
+pub const RETRY_MS: Ms = 60;
+/// How often overheard requests for an item delay the node's own.
+pub(crate) const MAX_DEFERRAL_COUNT: u8 = 5;
+/// After this many requests for one item, the other holders are preferred.
+pub(crate) const ITEM_ATTEMPT_COUNT: u8 = 5;
+/// After this many requests for one item, a request is flagged as repeated.
+pub const OPEN_REQUEST_COUNT: u8 = 4;
+/// Above this unsensed loss, a listener is alone with its losses. Unless the pressure is high, it
+/// flags a request after this many, skips the backoff, and retries after this long.
+pub const INDEPENDENT_LOSS: f64 = 0.12;
+pub(crate) const URGENT_REQUEST_COUNT: u8 = 2;
+pub(crate) const URGENT_RETRY_MS: Ms = 35;
+/// Its longest backoff until then.
+pub(crate) const INDEPENDENT_BACKOFF_MS: Ms = 60;
+/// A sender is unreliable when this many items that it alone listed have not arrived.
+pub(crate) const MAX_UNFULFILLED_COUNT: u8 = 8;
+/// With this many it is a suspect: the last choice as a collector or a holder.
+pub(crate) const LIAR_UNFULFILLED_COUNT: u8 = 32;
+/// A false claim adds 2 to a peer's score, and a confirmed one takes 1. From this score on
+/// the peer is a suspect.
+pub(crate) const WITHHOLDING_SCORE: i8 = 8;
+pub(crate) const MAX_WITHHOLDING_SCORE: i8 = 40;
+/// Besides the members, about this many neighbours ask for an item that no reliable sender lists.
+pub(crate) const PROBER_COUNT: u64 = 4;
+/// A requester's budget at one holder, in seconds of the whole stream: the burst, and the rate.
+pub const ANSWER_BURST_S: f64 = 0.8;
+pub(crate) const MIN_ANSWER_RATE: f64 = 0.3;
+/// The rate rises while it stays within this share of the channel.
+pub(crate) const ANSWER_SHARE: f64 = 0.01;
+/// That share grows by this fraction of what the predicted load is below the limit.
+pub const IDLE_ANSWER_FRACTION: f64 = 0.1;
+pub(crate) const IDLE_LOAD_SHARE: f64 = 0.5;
+/// Any holder but the nearest charges this many times as much.
+pub const FARTHER_HOLDER_COST: f64 = 3.0;
+/// A unit that asks within this rate and burst, of all holders together, is exempt from the limits on copies.
+pub(crate) const OCCASIONAL_REQUEST_RATE_HZ: f64 = 2.0;
+pub(crate) const OCCASIONAL_REQUEST_COUNT: f64 = 16.0;
+/// A request for more items than this counts as several.
+pub(crate) const USUAL_REQUEST_ITEM_COUNT: f64 = 4.0;
+/// The rate grows by this multiple of the unsensed loss. It is higher in a flood, which has every name.
+pub(crate) const LOSS_REQUEST_RATE_HZ: f64 = 15.0;
+pub(crate) const FLOOD_REQUEST_RATE_HZ: f64 = 10.0;
+/// After this many unanswered requests a node signs its next, which has an allowance of its own.
+pub(crate) const UNSIGNED_REQUEST_COUNT: u32 = 6;
+pub(crate) const SIGNED_REQUEST_RATE_HZ: f64 = 0.5;
+pub(crate) const SIGNED_REQUEST_COUNT: f64 = 8.0;
+/// Only the nearest holder adds to this many copies of an item, or to as many as fit the share.
+pub(crate) const MIN_COPY_COUNT: usize = 2;
+pub(crate) const COPY_SHARE: f64 = 0.04;
+
+// Records, silent units and forks.
+
+/// A certificate fits one fragment.
+pub const FRAGMENT_BYTES: usize = 720;
+/// An item sent this recently may still be on its way to the requester.
+pub const RESEND_GUARD_MS: Ms = 200;
+pub(crate) const MAX_ASSEMBLY_COUNT: usize = 32;
+pub(crate) const MAX_SENDER_ASSEMBLY_COUNT: usize = 4;
+/// It fits 255 fragments of the shortest frame, so a node can pass on whatever it has assembled.
+pub const MAX_ASSEMBLY_BYTES: usize = 30 << 10;
+pub const ASSEMBLY_TIMEOUT_MS: Ms = 10_000;
+/// Silent heads wait this long after a silent unit returns: at most so long in a row, and at most
+/// that share of the time. A unit whose first key request is lost returns a second later, and its
+/// bundle takes up to a slot.
+pub(crate) const CONVERGENCE_MS: Ms = 1500;
+pub(crate) const MAX_CONVERGENCE_MS: Ms = 3000;
+pub(crate) const CONVERGENCE_SHARE: f64 = 0.25;
+
+// Admission and verification.
+
+/// A frame older than this is a replay or useless.
+pub const FRAME_AGE_MS: Ms = 1500;
+/// Signature checks a second for a sender in the plan. Each budget of checks holds this many.
+pub const CHECK_RATE_HZ: f64 = 120.0;
+pub const UNPLANNED_CHECK_RATE_HZ: f64 = 40.0;
+/// How long it tags them for a unit that claims to be flooded. That outlasts one lost run.
+pub(crate) const FLOOD_CLAIM_MS: Ms = 4500;
+pub(crate) const TAG_INTERVAL_MS: Ms = 300;
+/// A sender signs every frame while this many units claim to be flooded, and for this long after a
+/// pause, when few listeners have one of its tokens.
+pub(crate) const MIN_FLOOD_CLAIM_COUNT: usize = 12;
+pub(crate) const ANCHOR_MS: Ms = 500;
+/// After a round of broadcasts, most listeners have a token.
+pub(crate) const SETTLED_TAG_INTERVAL_MS: Ms = 800;
+/// Tags wait for a frame with room for this many.
+pub(crate) const MIN_TAGGED_COUNT: usize = 250;
+/// After a check it pauses for this multiple of what the check took beyond its estimate and the margin, up to the limit.
+pub(crate) const VERIFY_PAUSE_FACTOR: Ms = 6;
+pub const VERIFY_MARGIN_MS: Ms = 5;
+pub const MAX_VERIFY_PAUSE_MS: Ms = 250;
+/// How long a listener lets frames wait, so that they share one wake-up.
+pub const RECEIVE_DELAY_MS: Ms = 15;

@@ -1,0 +1,63 @@
+//! Tells whether silent units are returning, as after a boot or a heal. Other heads that look
+//! silent are then likely to be superseded in a moment, so none is requested or sent.
+
+use firemesh_link::budget::Budget;
+use firemesh_types::{Monotonic, UnitId};
+
+use crate::parameters::*;
+
+pub struct Convergence {
+    /// When the last convergence began.
+    pub start_ms: Ms,
+    end_ms: Ms,
+    /// The last two senders whose digests had a newer silent head, each with the time. The latest is first.
+    senders_ahead: [(UnitId, Ms); 2],
+    /// In milliseconds, so that units that keep returning cannot hide a silent one.
+    budget: Budget,
+}
+
+impl Default for Convergence {
+    fn default() -> Self {
+        Self {
+            end_ms: NEVER,
+            start_ms: NEVER,
+            senders_ahead: [(UnitId(0), NEVER); 2],
+            budget: Budget::new(1000.0 * CONVERGENCE_SHARE, MAX_CONVERGENCE_MS as f64),
+        }
+    }
+}
+
+impl Convergence {
+    pub fn is_active(&self, now_ms: Ms) -> bool {
+        now_ms < self.end_ms
+    }
+
+    pub fn observe_sender_ahead(&mut self, now_ms: Ms, sender: UnitId) {
+        if self.senders_ahead[0].0 != sender {
+            self.senders_ahead.swap(0, 1);
+        }
+        self.senders_ahead[0] = (sender, now_ms);
+    }
+
+    /// Returns whether the node has yet to fetch the heads that the last convergence brought into reach.
+    /// `requester` is left out, since two nodes that are each ahead in one unit would wait for each other.
+    /// A liar is always ahead, so this ends `CONVERGENCE_MS` after the convergence.
+    pub fn has_outdated_heads(&self, now_ms: Ms, requester: UnitId) -> bool {
+        now_ms < self.end_ms + CONVERGENCE_MS
+            && (self.senders_ahead.iter())
+                .any(|(sender, heard_ms)| *sender != requester && now_ms - heard_ms < ROUND_MS)
+    }
+
+    /// Returns whether this starts a convergence.
+    pub fn observe_return(&mut self, now: Monotonic, now_ms: Ms) -> bool {
+        let was_active = self.is_active(now_ms);
+        if !was_active {
+            self.start_ms = now_ms;
+        }
+        let extension_ms = now_ms + CONVERGENCE_MS - self.end_ms.max(now_ms);
+        if self.budget.try_spend(now, extension_ms as f64) {
+            self.end_ms = now_ms + CONVERGENCE_MS;
+        }
+        !was_active && self.is_active(now_ms)
+    }
+}

@@ -1,0 +1,439 @@
+//! The airtime arithmetic: the cadence, and each sender's part of each share of the channel.
+//!
+//! It follows the fleet's size, the plan's size and the loss. Delay can only lower the load.
+
+use firemesh_replica::timing::Timing;
+use firemesh_types::{RadioProfile, Slot, find_percentile};
+
+use crate::parameters::*;
+use crate::rounds::RoundTiming;
+use crate::wire::broadcast::{LENGTH_BITS, OVERHEAD_BYTES};
+
+/// The mean sizes that the prediction uses.
+const UPLINK_BYTES: f64 = 70.0;
+const BUNDLE_HEADER_BYTES: f64 = 64.0;
+const MEMBER_BYTES: f64 = 6.6;
+const FIX_BYTES: f64 = 1.1;
+const DIGEST_BYTES: f64 = 90.0;
+/// Frames sent for each one needed at 40% loss, if the sender learns of every loss.
+const REPEAT_FACTOR: f64 = 1.8;
+/// The plan's size for a large fleet of which nothing is known.
+const INITIAL_PLAN_SIZE: f64 = 10.0;
+/// The units that are taken to run for each that has been heard, on a channel that stays calm.
+const MIN_UNIT_FACTOR: f64 = 4.0;
+/// Each congested round doubles that factor, and each other round multiplies it by this.
+const UNIT_FACTOR_DECAY: f64 = 0.97;
+/// A larger roster can fill the channel so that a node hears only few of its units.
+const MAX_SMALL_ROSTER_COUNT: usize = 200;
+
+pub struct Load {
+    radio: RadioProfile,
+    timing: Timing,
+    unit_count: f64,
+    /// Until then every unit of the roster counts as running.
+    full_roster_until_ms: Ms,
+    unit_factor: f64,
+    /// True if few units run, by an estimate that joining and congestion do not raise.
+    pub is_fleet_small: bool,
+    pub plan_size: f64,
+    /// Fixes per signature.
+    pub cadence: u64,
+    /// The cadence that this node asks for in its broadcasts.
+    pub proposed_cadence: u64,
+    predicted_cadence: u64,
+    is_near_flood: bool,
+    /// When congestion last raised the cadence.
+    congested_ms: Ms,
+    /// How long that outlasts the congestion.
+    hold_ms: Ms,
+    /// The loss of uplinks that origins cannot sense.
+    uplink_loss: f64,
+    repeat_factor: f64,
+    /// From 0 while two fixes per signature fit, to 1 when airtime is worth more than latency, as on any
+    /// slow channel.
+    scarcity: f64,
+    /// How far the predicted load is below `IDLE_LOAD_SHARE`.
+    pub idle_share: f64,
+    /// How many forwarders besides the members an idle channel has room for.
+    pub spare_member_count: usize,
+    /// Of the runs that were new in this slot.
+    arrival_ages_ms: Vec<Ms>,
+    /// How much later than expected most runs arrive.
+    lateness_ms: Ms,
+    /// How long broadcasts wait for the air, where 1 is the most of a channel that keeps up. It
+    /// only ever makes the node send less.
+    pub congestion: f64,
+    /// Its last values, by slot. A fleet that signs in one slot is congested once in each period.
+    recent_congestion: [f64; 4],
+    /// When congestion or loss last disturbed the channel.
+    pub disturbed_ms: Ms,
+    /// True if even the highest cadence does not fit, so that far units age.
+    pub is_past_capacity: bool,
+}
+
+/// Returns the usual size of a fleet's plans.
+pub fn estimate_plan_size(unit_count: usize) -> f64 {
+    INITIAL_PLAN_SIZE.min((unit_count as f64).sqrt() / 2.0)
+}
+
+impl Load {
+    pub fn new(radio: RadioProfile, timing: Timing) -> Self {
+        Self {
+            radio,
+            timing,
+            unit_count: 1.0,
+            full_roster_until_ms: NEVER,
+            unit_factor: MIN_UNIT_FACTOR,
+            is_fleet_small: false,
+            plan_size: INITIAL_PLAN_SIZE,
+            cadence: timing.get_max_cadence(),
+            is_past_capacity: false,
+            proposed_cadence: timing.get_max_cadence(),
+            predicted_cadence: timing.get_max_cadence(),
+            congested_ms: NEVER,
+            hold_ms: CADENCE_HOLD_MS,
+            is_near_flood: false,
+            uplink_loss: 0.0,
+            repeat_factor: REPEAT_FACTOR,
+            scarcity: 1.0,
+            idle_share: 0.0,
+            spare_member_count: 0,
+            arrival_ages_ms: Vec::new(),
+            lateness_ms: 0,
+            congestion: 0.0,
+            recent_congestion: [0.0; 4],
+            disturbed_ms: NEVER,
+        }
+    }
+
+    /// Call it once in each round. Returns how many of `roster_count` units may be running, if
+    /// `heard_count` have signed lately. Units out of reach use the same channel, so all count while
+    /// the node is joining or alone, and congestion raises the estimate if it makes runs late.
+    pub fn estimate_unit_count(
+        &mut self,
+        now_ms: Ms,
+        joined_ms: Ms,
+        roster_count: usize,
+        heard_count: usize,
+        is_picture_fresh: bool,
+    ) -> usize {
+        self.is_fleet_small = roster_count <= MAX_SMALL_ROSTER_COUNT
+            && (MIN_UNIT_FACTOR * heard_count as f64).min(roster_count as f64)
+                < MIN_PHASED_UNIT_COUNT;
+        let start_ms = if heard_count <= 1 { now_ms } else { joined_ms };
+        self.full_roster_until_ms = self.full_roster_until_ms.max(start_ms + JOIN_MS);
+        let growth = match self.get_peak_congestion() > DISTURBED_CONGESTION && !is_picture_fresh {
+            true => 2.0,
+            false => UNIT_FACTOR_DECAY,
+        };
+        self.unit_factor = (growth * self.unit_factor)
+            .min(roster_count as f64 / heard_count.max(1) as f64)
+            .max(MIN_UNIT_FACTOR);
+        match now_ms < self.full_roster_until_ms {
+            true => roster_count,
+            false => roster_count.min((self.unit_factor * heard_count as f64).round() as usize),
+        }
+    }
+
+    /// `unit_count` is the result of `estimate_unit_count`.
+    /// `live_count` of them are in the plans, whose size understates the rest.
+    pub fn update(
+        &mut self,
+        unit_count: usize,
+        live_count: usize,
+        plan_size: f64,
+        [clear_ratio, suspect_ratio]: [f64; 2],
+        frame_loss: f64,
+        is_near_flood: bool,
+    ) {
+        let unsensed_loss = 1.0 - clear_ratio;
+        self.is_near_flood = is_near_flood;
+        // A frame that seems lost is sent again although it has arrived.
+        self.repeat_factor = REPEAT_FACTOR
+            + if self.radio.has_send_reports {
+                0.0
+            } else {
+                RECEIPT_REPEAT_FACTOR
+            }
+            + FALSE_REPEAT_FACTOR
+                * (suspect_ratio - 0.2).max(0.0)
+                * (1.0 - unsensed_loss / 0.4).max(0.0);
+        // Junk hides from an origin which dwells are jammed.
+        self.uplink_loss = if self.radio.has_send_reports && !is_near_flood {
+            unsensed_loss
+        } else {
+            frame_loss
+        };
+        self.unit_count = unit_count.max(1) as f64;
+        let missing_fraction = 1.0 - (live_count as f64 / self.unit_count).min(1.0);
+        self.plan_size = (plan_size + missing_fraction * estimate_plan_size(unit_count)).max(1.0);
+        let fits = |cadence: &u64| {
+            let margin = if *cadence < self.predicted_cadence {
+                LOAD_HYSTERESIS
+            } else {
+                0.0
+            };
+            let share = match (*cadence, self.is_slow()) {
+                (1, true) => SLOW_UNBATCHED_LOAD_SHARE,
+                (1, false) => UNBATCHED_LOAD_SHARE,
+                (2, true) => SLOW_LOAD_SHARE,
+                (3, true) => SLOW_STRAINED_LOAD_SHARE,
+                _ => LOAD_SHARE,
+            };
+            self.predict_share(*cadence, unsensed_loss)
+                <= share
+                    - margin
+                    - if (is_near_flood || unsensed_loss > INDEPENDENT_LOSS)
+                        && self.get_period_s(*cadence) <= 1.0
+                    {
+                        FLOOD_SHARE
+                    } else {
+                        0.0
+                    }
+        };
+        let cadence = (1..=self.timing.get_max_cadence()).find(fits);
+        self.is_past_capacity = cadence.is_none();
+        self.predicted_cadence = cadence.unwrap_or(self.timing.get_max_cadence());
+        self.idle_share =
+            (IDLE_LOAD_SHARE - self.predict_share(self.cadence, unsensed_loss)).max(0.0);
+        // One burst fills a slow channel for seconds.
+        let spare_share = if self.is_slow() { 0.0 } else { self.idle_share };
+        self.spare_member_count =
+            (spare_share / self.predict_member_share(self.cadence, unsensed_loss)) as usize;
+        self.scarcity = if self.is_slow() || self.get_period_s(self.cadence) > 1.0 {
+            1.0
+        } else {
+            ((self.predict_share(2, unsensed_loss) / LOAD_SHARE - 0.95) * 4.0).clamp(0.0, 1.0)
+        };
+    }
+
+    /// Call it once in each slot. Neighbours must share a cadence to share bundles, so the node
+    /// takes the median of their proposals and its own.
+    pub fn update_cadence(
+        &mut self,
+        slot: Slot,
+        now_ms: Ms,
+        mean_delay_ms: f64,
+        mut proposals: Vec<u64>,
+        is_joining: bool,
+    ) {
+        let age_ms = find_percentile(std::mem::take(&mut self.arrival_ages_ms), 50).unwrap_or(0);
+        self.lateness_ms = (age_ms - ON_TIME_AGE_MS)
+            .clamp(0, LIVE_MS / 2)
+            .midpoint(self.lateness_ms);
+
+        let scale = (self.unit_count / 600.0).sqrt().max(0.3);
+        // Part of the delay is this node's own sleep, which must not weigh more in a small fleet.
+        let sleep_ms = RECEIVE_DELAY_MS as f64 / 2.0 * (1.0 - scale).max(0.0);
+        let mean_delay_ms = (mean_delay_ms - sleep_ms).max(0.0);
+        // Each sender queues one frame, so the delay alone understates a backlog.
+        let backlog_bytes = mean_delay_ms * self.get_bytes_per_s() / 1000.0
+            * (1.0 + self.lateness_ms as f64 / DOUBLE_CONGESTION_LATENESS_MS);
+        let congestion = backlog_bytes / (CONGESTED_BACKLOG_BYTES * scale);
+        self.congestion = congestion
+            .min(2.0 * self.congestion + 1.0)
+            .midpoint(self.congestion.min(congestion + 1.0));
+        self.recent_congestion[slot as usize % 4] = self.congestion;
+
+        // Each further fix takes half a second from the deadline, and saves less airtime.
+        let may_increase = self.get_period_s(self.predicted_cadence) <= 1.0;
+        let is_congested = self.congestion > CADENCE_CONGESTION && may_increase;
+        let calm_ms = now_ms - self.congested_ms;
+        if is_congested && calm_ms > self.hold_ms + ROUND_MS {
+            // Congestion that returns with the lower cadence has a cause that the prediction lacks.
+            self.hold_ms = match calm_ms < self.hold_ms + RECURRING_HOLD_MS {
+                true => RECURRING_HOLD_MS,
+                false => CADENCE_HOLD_MS,
+            };
+        }
+        if is_congested {
+            self.congested_ms = now_ms;
+        }
+        let increase = u64::from(may_increase && now_ms - self.congested_ms < self.hold_ms);
+        self.proposed_cadence =
+            (self.predicted_cadence + increase).min(self.timing.get_max_cadence());
+        proposals.push(self.proposed_cadence);
+        let median = find_percentile(proposals, 49).unwrap_or(self.proposed_cadence);
+        let target = median.clamp(1, self.timing.get_max_cadence());
+        // Where two schedules begin together, a change makes no unit sign twice in a row.
+        let is_aligned =
+            |cadence: &u64| slot.is_multiple_of(*cadence) && slot.is_multiple_of(self.cadence);
+        let between = self.cadence.min(target)..=self.cadence.max(target);
+        let aligned = between
+            .filter(is_aligned)
+            .min_by_key(|cadence| cadence.abs_diff(target));
+        // A flood fills the channel sooner than the schedules align.
+        self.cadence = if is_joining || self.is_near_flood && target > self.cadence {
+            target
+        } else {
+            aligned.unwrap_or(self.cadence)
+        };
+    }
+
+    /// Takes the age at which `run_count` new runs have arrived.
+    pub fn count_arrivals(&mut self, age_ms: Ms, run_count: usize) {
+        self.arrival_ages_ms
+            .extend(std::iter::repeat_n(age_ms, run_count));
+    }
+
+    /// Returns how long bundles wait in the members' queues. Lateness on an idle channel is not that.
+    pub fn get_backlog_ms(&self) -> Ms {
+        (self.lateness_ms as f64 * self.congestion.min(1.0) * BACKLOG_FACTOR) as Ms
+    }
+
+    /// Returns how long a collector waits for repeats. Every step takes longer where origins cannot
+    /// sense their losses, and under congestion.
+    pub fn get_collect_ms(&self) -> Ms {
+        let margin_ms = LOSS_MARGIN_MS as f64 * self.uplink_loss / 0.4;
+        let extension_ms = CONGESTED_COLLECT_MS * (self.congestion - 0.7).max(0.0)
+            + self.scarcity * SCARCE_COLLECT_MS;
+        COLLECT_MS
+            + (margin_ms + extension_ms) as Ms
+            + (COLLECT_FRAME_COUNT * self.get_frame_ms() as f64) as Ms
+    }
+
+    /// Returns the age of a slot until which its collectors poll.
+    pub fn get_uplink_end_ms(&self) -> Ms {
+        let extension = ((self.congestion - MAX_SLACK_CONGESTION) / 3.0).clamp(0.0, 1.0);
+        self.timing.get_uplink_end_ms() + (extension * MAX_UPLINK_EXTENSION_MS as f64) as Ms
+    }
+
+    /// Returns a value that rises from 0 while the channel has room, to 1 when it has none.
+    pub fn get_pressure(&self) -> f64 {
+        ((self.congestion - CALM_CONGESTION) / PRESSURE_SPAN).clamp(0.0, 1.0)
+    }
+
+    /// Returns over how many slots the signatures of one period are spread. A small fleet signs in
+    /// one, because its bundles would otherwise be mostly overhead.
+    pub fn get_phase_count(&self) -> u64 {
+        if self.unit_count < MIN_PHASED_UNIT_COUNT {
+            1
+        } else {
+            self.cadence
+        }
+    }
+
+    pub fn get_peak_congestion(&self) -> f64 {
+        self.recent_congestion.into_iter().fold(0.0, f64::max)
+    }
+
+    pub fn is_scarce(&self) -> bool {
+        self.scarcity > 0.5
+    }
+
+    /// Returns the airtime of a typical data frame.
+    pub fn get_frame_ms(&self) -> Ms {
+        (1000.0 * self.get_cost(self.get_coded_payload()) / self.get_bytes_per_s()) as Ms
+    }
+
+    /// Returns the time between two acknowledgements of one frame, or `None` if the channel needs none.
+    pub fn get_acknowledgement_interval_ms(&self) -> Option<Ms> {
+        (self.radio.has_send_reports && self.is_slow())
+            .then(|| Ms::from(self.radio.dwell_ms) + self.get_frame_ms() / 2)
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.radio.bitrate_bps < SLOW_BITRATE_BPS
+    }
+
+    pub fn get_bytes_per_s(&self) -> f64 {
+        f64::from(self.radio.bitrate_bps) / 8.0
+    }
+
+    /// Returns the bytes of airtime that a frame of `length` bytes takes.
+    pub fn get_cost(&self, length: usize) -> f64 {
+        length as f64 + f64::from(self.radio.frame_overhead_bytes)
+    }
+
+    /// Returns the bytes a second of `share` that fall to one of all units.
+    pub fn get_unit_rate(&self, share: f64) -> f64 {
+        share * self.get_bytes_per_s() / self.unit_count
+    }
+
+    /// Returns the bytes a second of `share` that fall to one member.
+    pub fn get_member_rate(&self, share: f64) -> f64 {
+        // A plan that is out of date, or that liars have enlarged, must not throttle its members.
+        share * self.get_bytes_per_s() / self.plan_size.min(MAX_BUDGET_PLAN_SIZE)
+    }
+
+    /// Returns the bytes a second of all bundles, sent once.
+    pub fn get_stream_rate(&self) -> f64 {
+        self.predict_stream_bytes(self.cadence) / self.get_period_s(self.cadence)
+    }
+
+    /// Returns how many senders of one item a requester may need.
+    pub fn get_max_copy_count(&self) -> usize {
+        ((COPY_SHARE / self.get_copy_share()) as usize).max(MIN_COPY_COUNT)
+    }
+
+    /// Returns the part of the stream that one holder may go on sending to one requester.
+    pub fn get_answer_rate(&self) -> f64 {
+        let share = ANSWER_SHARE + IDLE_ANSWER_FRACTION * self.idle_share;
+        (share / self.get_copy_share()).clamp(MIN_ANSWER_RATE, FARTHER_HOLDER_COST)
+    }
+
+    /// The most item bytes in one frame.
+    pub fn get_max_payload(&self) -> usize {
+        let room = usize::from(self.radio.max_frame_bytes).saturating_sub(OVERHEAD_BYTES);
+        room.clamp(128, (1 << LENGTH_BITS) - 1)
+    }
+
+    /// The payload of a frame whose loss only parity repairs. Shorter frames even out the losses,
+    /// and longer ones spend less on overhead.
+    pub fn get_coded_payload(&self) -> usize {
+        ((CODED_PAYLOAD_FACTOR * self.get_cost(OVERHEAD_BYTES)) as usize)
+            .min(self.get_max_payload())
+    }
+
+    /// How long the first uplinks of one slot take on air, over which they are spread.
+    pub fn get_uplink_window_ms(&self) -> Ms {
+        let bytes =
+            self.unit_count / self.get_phase_count() as f64 * self.get_cost(UPLINK_BYTES as usize);
+        let scarce_factor = match self.radio.has_send_reports {
+            true => SCARCE_WINDOW_FACTOR,
+            false => SCARCE_IP_WINDOW_FACTOR,
+        };
+        (((WINDOW_FACTOR + scarce_factor * self.scarcity) * bytes / self.get_bytes_per_s()) as Ms)
+            .clamp(10, self.timing.slot_ms / 2)
+    }
+
+    /// The members of three rounds share the digests' airtime, or all senders heard if those are more.
+    pub fn get_digest_interval_ms(&self, heard_count: usize) -> Ms {
+        let cost = self.get_cost(OVERHEAD_BYTES) + DIGEST_BYTES;
+        let sender_count = CLASS_COUNT as f64 * self.plan_size;
+        let interval_ms = (1000.0 * cost * sender_count / (DIGEST_SHARE * self.get_bytes_per_s()))
+            .clamp(100.0, 500.0);
+        (interval_ms * (heard_count as f64 / sender_count).max(1.0)) as Ms
+    }
+
+    /// Returns the share of the channel that one more sender of all bundles takes.
+    fn get_copy_share(&self) -> f64 {
+        self.get_stream_rate() * REPEAT_FACTOR / self.get_bytes_per_s()
+    }
+
+    fn get_period_s(&self, cadence: u64) -> f64 {
+        cadence as f64 * self.timing.slot_ms as f64 / 1000.0
+    }
+
+    fn predict_stream_bytes(&self, cadence: u64) -> f64 {
+        self.unit_count * (MEMBER_BYTES + FIX_BYTES * cadence as f64)
+            + 2.0 * self.plan_size * BUNDLE_HEADER_BYTES
+    }
+
+    fn predict_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
+        let uplink_bytes = self.unit_count * self.get_cost(UPLINK_BYTES as usize) * REPEAT_FACTOR;
+        uplink_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
+            + self.plan_size * self.predict_member_share(cadence, unsensed_loss)
+    }
+
+    fn predict_member_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
+        let stream_bytes = self.predict_stream_bytes(cadence);
+        let frame_count = stream_bytes / (1.5 * self.get_coded_payload() as f64) + cadence as f64;
+        let copy_bytes = stream_bytes + frame_count * self.get_cost(OVERHEAD_BYTES);
+        // Parity must also cover the variance of the losses that the sender cannot sense.
+        let push_bytes = copy_bytes
+            * (self.repeat_factor
+                + PARITY_FACTOR * (unsensed_loss - MIN_PARITY_LOSS).max(0.0).sqrt());
+        push_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
+    }
+}

@@ -1,0 +1,10 @@
+//! The state that the live path's tasks share. Nothing here sends a frame on its own.
+
+pub mod convergence;
+pub mod load;
+pub mod outbox;
+pub mod peers;
+pub mod planner;
+pub mod push_audit;
+pub mod store;
+pub mod verification_pacer;

@@ -1,0 +1,135 @@
+//! The items of the last seconds: what the node lists, sends, and subtracts from parity.
+
+pub mod assemblies;
+
+use std::sync::Arc;
+
+use firemesh_replica::item::ItemId;
+use firemesh_types::{Ms, Slot, UnitId};
+
+use self::assemblies::Assemblies;
+use crate::parameters::LIVE_MS;
+
+const MAX_ITEM_COUNT: usize = 1024;
+/// Longer than any neighbour lists an item.
+const RETENTION_MS: Ms = LIVE_MS + 1400;
+
+pub struct StoredItem {
+    pub id: ItemId,
+    pub bytes: Arc<[u8]>,
+    pub received_ms: Ms,
+    /// The neighbours that have sent it, each with the last time.
+    pub copies: Vec<(UnitId, Ms)>,
+    /// `Some` while the item is verified and worth sending.
+    pub live: Option<LiveItem>,
+}
+
+pub struct LiveItem {
+    pub slot: Slot,
+    pub expiry_ms: Ms,
+    /// The members for which a bundle may be the head. Empty for a notice.
+    pub units: Vec<UnitId>,
+    /// To the nearest member.
+    pub distance_m: f32,
+    pub is_pushed: bool,
+}
+
+#[derive(Default)]
+pub struct Store {
+    pub assemblies: Assemblies,
+    /// Apart from `items`, because every digest and request searches it.
+    ids: Vec<ItemId>,
+    /// Oldest first.
+    items: Vec<StoredItem>,
+}
+
+impl Store {
+    pub fn contains(&self, id: ItemId) -> bool {
+        self.ids.contains(&id)
+    }
+
+    pub fn get(&self, id: ItemId) -> Option<&StoredItem> {
+        Some(&self.items[self.ids.iter().rposition(|other| *other == id)?])
+    }
+
+    pub fn get_mut(&mut self, id: ItemId) -> Option<&mut StoredItem> {
+        Some(&mut self.items[self.ids.iter().rposition(|other| *other == id)?])
+    }
+
+    /// Oldest first.
+    pub fn iter_live(&self) -> impl DoubleEndedIterator<Item = (&StoredItem, &LiveItem)> {
+        self.items
+            .iter()
+            .filter_map(|item| Some((item, item.live.as_ref()?)))
+    }
+
+    /// Adds an item that is not live, unless it is there. It replaces other bytes with its id, which
+    /// an insider can make collide, so that the node never sends those in its place.
+    pub fn insert(&mut self, now_ms: Ms, id: ItemId, bytes: &Arc<[u8]>) {
+        match self.get(id) {
+            Some(held) if held.bytes == *bytes => return,
+            Some(_) => self.remove(id),
+            None => {}
+        }
+        if self.items.len() == MAX_ITEM_COUNT {
+            let index = self.items.iter().position(|item| item.live.is_none());
+            self.remove(self.ids[index.unwrap_or(0)]);
+        }
+        self.ids.push(id);
+        self.items.push(StoredItem {
+            id,
+            bytes: bytes.clone(),
+            received_ms: now_ms,
+            copies: Vec::new(),
+            live: None,
+        });
+    }
+
+    pub fn count_copy(&mut self, now_ms: Ms, id: ItemId, sender: UnitId) {
+        if let Some(item) = self.get_mut(id) {
+            item.copies.retain(|(other, _)| *other != sender);
+            item.copies.push((sender, now_ms));
+        }
+    }
+
+    pub fn end_life(&mut self, id: ItemId) {
+        if let Some(item) = self.get_mut(id) {
+            item.live = None;
+        }
+    }
+
+    pub fn remove(&mut self, id: ItemId) {
+        self.ids.retain(|other| *other != id);
+        self.items.retain(|item| item.id != id);
+    }
+
+    /// Ends the life of expired items and of bundles that are no unit's head. Returns their ids.
+    pub fn retire_items(
+        &mut self,
+        now_ms: Ms,
+
+        is_head: impl Fn(UnitId, ItemId) -> bool,
+    ) -> Vec<ItemId> {
+        let mut retired = Vec::new();
+        for StoredItem { id, live, .. } in &mut self.items {
+            let is_superseded = |units: &[UnitId]| {
+                !units.is_empty() && !units.iter().any(|unit| is_head(*unit, *id))
+            };
+            if live
+                .take_if(|live| now_ms >= live.expiry_ms || is_superseded(&live.units))
+                .is_some()
+            {
+                retired.push(*id);
+            }
+        }
+        let old_count =
+            (self.items).partition_point(|item| now_ms - item.received_ms > RETENTION_MS);
+        self.ids.drain(..old_count);
+        retired.extend(
+            self.items
+                .drain(..old_count)
+                .filter_map(|item| item.live.and(Some(item.id))),
+        );
+        retired
+    }
+}

@@ -1,0 +1,577 @@
+//! Measures the node's own links, and puts the result in its signed log for every node's plan.
+
+use firemesh_log::{MAX_UNHEARD_COUNT, Survey};
+use firemesh_types::{Slot, UnitId, UnitKind};
+use rand::Rng;
+
+use crate::context::Context;
+use crate::parameters::*;
+use crate::plan::compute_rendezvous_hash;
+use crate::rounds::RoundTiming;
+use crate::state::peers::Peer;
+use crate::state::planner::encode_range;
+
+/// A range that grew by this many steps is reported at once.
+const URGENT_STEP_COUNT: u8 = 4;
+/// With more neighbours of its own kind, a unit has other paths to each that it does not hear.
+const SPARSE_NEIGHBOUR_COUNT: usize = 24;
+/// A crew that hears this many drones does not depend on other crews.
+const SUFFICIENT_DRONE_COUNT: usize = 3;
+const OVERHEARD_MS: Ms = 3000;
+const OVERHEARD_SLOT_COUNT: Ms = 3;
+const MIN_OVERHEARD_RANGE_UNIT_COUNT: usize = 32;
+
+#[derive(Default)]
+pub struct Surveyor {
+    /// By unit.
+    links: Vec<Link>,
+    /// For crews and drones: the longest link of the previous window and of this one.
+    signed_codes: [[u8; 2]; 2],
+    overheard_codes: [u8; 2],
+    first_signed_ms: [Option<Ms>; 2],
+    /// The ranges of the mesh that the node joined. Its first estimates rest on too few frames to exceed them.
+    joined_codes: [Option<u8>; 2],
+    window_started_ms: Ms,
+    /// When any unit was last overheard, and when the last period without one ended.
+    overheard_ms: Ms,
+    silence_end_ms: Ms,
+    /// Set if the last report was made under congestion or in a partition, so that some nodes may lack it.
+    is_report_doubtful: bool,
+    reported: Survey,
+    reported_ms: Ms,
+    /// For test harnesses.
+    pub forced_survey: Option<Survey>,
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    /// When a frame last claimed to be from the unit. Nothing authenticates that.
+    overheard_ms: Ms,
+    /// The same for a frame with a current time. Anyone can replay older ones, out of range too.
+    current_frame_ms: Ms,
+    head_slot: Slot,
+    /// A bit for each of the unit's last runs, newest lowest: whether a frame of it was overheard.
+    heard_mask: u16,
+    run_count: u32,
+    is_newly_overheard: bool,
+    /// When most of its runs were last overheard, which stray replays do not achieve.
+    confirmed_ms: Ms,
+    is_unheard: bool,
+}
+
+impl Link {
+    const NEW: Self = Self {
+        overheard_ms: NEVER,
+        current_frame_ms: NEVER,
+        head_slot: 0,
+        heard_mask: 0,
+        run_count: 0,
+        is_newly_overheard: false,
+        confirmed_ms: NEVER,
+        is_unheard: false,
+    };
+
+    fn count_heard(&self, run_count: u32) -> u32 {
+        (self.heard_mask & ((1 << run_count.min(15)) - 1)).count_ones()
+    }
+
+    /// The link counts as unheard after `silent_count` runs without a frame.
+    fn count_run(&mut self, now_ms: Ms, silent_count: u32) {
+        self.heard_mask =
+            self.heard_mask << 1 | u16::from(std::mem::take(&mut self.is_newly_overheard));
+        self.run_count = self.run_count.saturating_add(1);
+        let sample_count = self.run_count.min(LINK_SAMPLE_COUNT);
+        if 3 * self.count_heard(sample_count) >= 2 * sample_count {
+            self.confirmed_ms = now_ms;
+        }
+        let silent_count = silent_count - u32::from(self.current_frame_ms == NEVER);
+        self.is_unheard = match self.is_unheard {
+            true => self.count_heard(3) < 2,
+            false => self.run_count >= silent_count && self.count_heard(silent_count) == 0,
+        };
+    }
+}
+
+impl Surveyor {
+    /// Only a frame with a current time is evidence of a link, and of a sender that still runs. A long
+    /// slot has too few frames to leave any out, and a busy channel delays real ones.
+    pub fn observe_sender(&mut self, context: &Context, unit: UnitId, has_current_time: bool) {
+        let now_ms = context.now_ms;
+        self.get_link(unit).overheard_ms = now_ms;
+        if !has_current_time && is_channel_prompt(context) {
+            return;
+        }
+        if now_ms - std::mem::replace(&mut self.overheard_ms, now_ms) > ROUND_MS {
+            self.silence_end_ms = now_ms;
+        }
+        let link = self.get_link(unit);
+        (link.current_frame_ms, link.is_newly_overheard) = (now_ms, true);
+    }
+
+    pub fn get_current_frame_ms(&self, unit: UnitId) -> Ms {
+        (self.links.get(unit.to_index())).map_or(NEVER, |link| link.current_frame_ms)
+    }
+
+    pub fn get_overheard_ms(&self, unit: UnitId) -> Ms {
+        self.links
+            .get(unit.to_index())
+            .map_or(NEVER, |link| link.overheard_ms)
+    }
+
+    /// During a flood any name is overheard, so the picture must make the link plausible.
+    pub fn list_overheard(&self, context: &Context) -> Vec<UnitId> {
+        let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+        let is_noisy =
+            context.link.radio.is_overrun(context.now_ms) && context.planner.neighbour_count > 1;
+        // A neighbour may send only one frame in each slot.
+        let timeout_ms = OVERHEARD_MS.max(OVERHEARD_SLOT_COUNT * context.timing.slot_ms);
+        let is_plausible = |unit: UnitId| match is_noisy {
+            true => {
+                topology.candidates.contains(unit.to_index())
+                    && topology.is_linked(own_index, unit.to_index())
+            }
+            false => context.now_ms - self.get_overheard_ms(unit) < timeout_ms,
+        };
+        let units = context.replica.directory.iter_current();
+        units
+            .filter(|unit| is_plausible(*unit) && context.is_credible(*unit))
+            .filter(|unit| {
+                context
+                    .replica
+                    .clock
+                    .may_share_time(context.time.now, *unit)
+            })
+            .collect()
+    }
+
+    /// Call it with each new plan. A node whose picture is out of date does not act on its plan.
+    pub fn correct_membership(&self, context: &mut Context) {
+        let (overheard, round) = (self.list_overheard(context), context.get_round());
+        let joined_ms = context.now_ms - context.joined_ms;
+        let fresh = overheard
+            .iter()
+            .filter(|unit| context.planner.is_fresh(**unit, context.time.slot));
+        let is_complete = joined_ms >= MAX_INTERIM_MS
+            || joined_ms >= ROUND_MS && fresh.count() * 10 >= overheard.len() * 7;
+        if !is_complete {
+            let is_member = [round, round + 1].map(|round| {
+                joined_ms >= LISTEN_MS && is_interim_member(context, &overheard, round)
+            });
+            context
+                .planner
+                .set_own_membership(|other| is_member[usize::from(other > round)]);
+        } else if is_unlocated_drone(context, context.get_own_unit()) && is_crew_plan(context) {
+            let rivals = Vec::from_iter(
+                overheard
+                    .into_iter()
+                    .filter(|unit| is_unlocated_drone(context, *unit)),
+            );
+            let own_index = context.get_own_unit().to_index();
+            context.planner.set_own_membership(|round| {
+                let own_hash = compute_rendezvous_hash(round, own_index);
+                let is_earlier =
+                    |unit: &&UnitId| compute_rendezvous_hash(round, unit.to_index()) < own_hash;
+                rivals.iter().filter(is_earlier).count() < UNLOCATED_MEMBER_COUNT
+            });
+        }
+    }
+
+    /// Call it once in each slot. If no bundle brings the runs of a neighbour, the plan lacks this link.
+    /// The node then forwards until the surveys have crossed it.
+    pub fn forward_on_unplanned_link(&self, context: &mut Context) {
+        if context.get_queue_delay_ms() > IDLE_DELAY_MS {
+            context.planner.spare_round = 0;
+        }
+        let period_ms = context.load.cadence as Ms * context.timing.slot_ms;
+        let late_ages_ms = period_ms + BUNDLE_TIMEOUT_MS..MAX_DISTURBANCE_MS;
+        let is_unconnected = |unit: UnitId| {
+            let head_slot =
+                (context.replica.ledger).get_head_slot(unit, &context.replica.directory);
+            context.now_ms - self.get_current_frame_ms(unit) < period_ms
+                && context.get_slot_age_ms(head_slot) >= late_ages_ms.start
+                && context.is_credible(unit)
+                // One late unit may be deaf, which no forwarder helps.
+                && context.replica.ledger.iter_heads().any(|head| {
+                    head.key.unit != unit && late_ages_ms.contains(&context.get_slot_age_ms(head.slot))
+                })
+        };
+        if may_use_spare_airtime(context)
+            // A blackout makes all runs late.
+            && context.now_ms - self.silence_end_ms >= LIVE_MS
+            && context.replica.directory.iter_current().any(is_unconnected)
+        {
+            context.planner.spare_round = context.get_round() + FORCED_ROUND_COUNT;
+        }
+    }
+
+    /// Call it once in each slot.
+    pub fn yield_to_drones(context: &mut Context) {
+        if is_replaced_by_drone(context) {
+            context.planner.set_own_membership(|_| false);
+            context
+                .outbox
+                .queue
+                .retain(|item| item.rank == 0 || !item.generation.is_live);
+        }
+    }
+
+    /// Call it once in each slot. A small plan has no other member where one is missing, so each
+    /// node completes the plan without the units that it finds absent or distrusts.
+    pub fn replace_absent_members(&self, context: &mut Context) {
+        let (mut absent, round) = (self.list_absent(context), context.get_round());
+        if (context.planner.iter_members(round)).any(|unit| context.is_distrusted(unit)) {
+            context.planner.replaced_round = round;
+        } else if !(absent.iter()).any(|unit| context.planner.is_member(*unit, round)) {
+            return;
+        }
+        let candidates =
+            (context.planner.topology.candidates.ones()).map(|index| UnitId(index as u16));
+        absent.extend(candidates.filter(|unit| context.is_distrusted(*unit)));
+        // A claim costs a liar nothing.
+        let claimants = (context.peers.iter())
+            .filter(|peer| {
+                peer.claims_duty(round)
+                    && !peer.claims_duty(round.saturating_sub(1))
+                    && peer.push_audit.has_pushed()
+            })
+            .map(|peer| peer.unit);
+        context.planner.replace_members(round, &absent, claimants);
+    }
+
+    /// Returns the candidates in range that will not forward in this round: they have died, or their
+    /// own plans differ.
+    fn list_absent(&self, context: &Context) -> Vec<UnitId> {
+        let (planner, round, own_unit) = (
+            &context.planner,
+            context.get_round(),
+            context.get_own_unit(),
+        );
+        let timeout_ms = context.load.cadence as Ms * context.timing.slot_ms + ABSENCE_MARGIN_MS;
+        let is_absent = |unit: &UnitId| {
+            let has_declined = |peer: &Peer| peer.knows_round(round) && !peer.claims_duty(round);
+            // A blackout silences all units alike.
+            is_calm(context)
+                && self.overheard_ms - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
+                    > timeout_ms
+                || context.now_ms - context.joined_ms >= JOIN_MS
+                    && planner.is_member(*unit, round)
+                    && context.peers.get(*unit).is_some_and(has_declined)
+        };
+        let mut neighbours = planner.topology.find_neighbours(own_unit.to_index());
+        neighbours.intersect_with(&planner.topology.candidates);
+        let units = neighbours.ones().map(|index| UnitId(index as u16));
+        units
+            .filter(|unit| *unit != own_unit)
+            .filter(is_absent)
+            .collect()
+    }
+
+    /// Call it once in each round.
+    pub fn update_survey(&mut self, context: &mut Context, range_codes: [u8; 2]) {
+        // Under independent loss a working link is silent for longer.
+        let silent_count = UNHEARD_RUN_COUNT + (10.0 * context.peers.get_unsensed_loss()) as u32;
+        let is_calm = is_calm(context)
+            && !context.load.is_slow()
+            && !context.link.radio.is_flooded(context.now_ms);
+        let round = context.get_round().saturating_sub(1);
+        for head in context.replica.ledger.iter_heads() {
+            let link = self.get_link(head.key.unit);
+            // A node that broadcasts sends many frames, so that replays of a few would hide a missing link.
+            let peer = context.peers.get(head.key.unit);
+            let is_stray = match peer.filter(|peer| context.now_ms - peer.heard_ms < ROUND_MS) {
+                Some(peer) => peer.is_stray(),
+                None => context.planner.is_planned(head.key.unit, round),
+            };
+            link.is_newly_overheard &= !(is_calm && is_stray);
+            if std::mem::replace(&mut link.head_slot, head.slot) < head.slot {
+                link.count_run(context.now_ms, silent_count);
+            }
+        }
+        let survey = Survey {
+            range_codes,
+            unheard: self.list_unheard(context),
+        };
+        let survey = self.forced_survey.clone().unwrap_or(survey);
+        // A unit that hears a drone leaves its range to crews for the next checkpoint.
+        let has_grown = |(new, old): (&u8, u8)| *new >= old.saturating_add(URGENT_STEP_COUNT);
+        let is_news = survey
+            .range_codes
+            .iter()
+            .zip(self.reported.range_codes)
+            .skip(usize::from(range_codes[1] > 0))
+            .any(has_grown)
+            || survey
+                .unheard
+                .iter()
+                .any(|unit| !self.reported.unheard.contains(unit));
+        let topology = &context.planner.topology;
+        let is_unreliable = context.load.congestion > MAX_SLACK_CONGESTION
+            || 4 * topology.candidates.count_ones(..) < 3 * topology.known.count_ones(..);
+        let is_repeated = self.is_report_doubtful
+            && !is_unreliable
+            && !survey.unheard.is_empty()
+            && context.rng.random_bool(0.3);
+        let is_urgent =
+            (is_news || is_repeated) && context.now_ms - self.reported_ms >= SURVEY_INTERVAL_MS;
+        if is_urgent {
+            tracing::debug!(?survey, "survey changed");
+            self.is_report_doubtful = is_unreliable;
+            (self.reported, self.reported_ms) = (survey.clone(), context.now_ms);
+        }
+        context.replica.own_log.set_survey(survey, is_urgent);
+    }
+
+    /// Call it once in each slot. Returns the ranges to crews and to drones.
+    ///
+    /// Anyone can send a frame in a far unit's name, so overheard names count only until the node
+    /// has had signed frames from that kind of unit for a while.
+    pub fn measure_ranges(&mut self, context: &mut Context) -> [u8; 2] {
+        if context.now_ms - self.window_started_ms >= RANGE_WINDOW_MS {
+            self.window_started_ms = context.now_ms;
+            // A kind that has not been heard lately keeps its range.
+            for codes in self.signed_codes.iter_mut().filter(|codes| codes[1] > 0) {
+                *codes = [codes[1], 0];
+            }
+        }
+        let recent = context
+            .peers
+            .iter()
+            .filter(|peer| context.now_ms - peer.heard_ms < ROUND_MS);
+        let signers = recent
+            // A replay from afar is older than the frames of real neighbours.
+            .filter(|peer| {
+                peer.has_steady_link() && peer.delay_ms < MAX_LINK_DELAY_MS + context.peers.delay_ms
+            })
+            .map(|peer| peer.unit);
+        for (kind, distance_m) in signers.filter_map(|unit| locate_unit(context, unit)) {
+            // A false position lengthens one link, and not the distance at which most units are heard.
+            let overheard_code = self.overheard_codes[kind];
+            if overheard_code > 0 && encode_range(distance_m) > overheard_code.saturating_add(1) {
+                continue;
+            }
+            let code = &mut self.signed_codes[kind][1];
+            *code = encode_range(distance_m).max(*code);
+            self.first_signed_ms[kind].get_or_insert(context.now_ms);
+        }
+        let is_noisy = context
+            .link
+            .radio
+            .was_overrun(context.now_ms, CONFIRMATION_MS)
+            || context.link.radio.is_flooded(context.now_ms);
+        if context.get_uptime_ms() < 2 * ROUND_MS {
+            let own_kind = get_kind_index(context, context.get_own_unit());
+            // A mesh without drones, or one that is overloaded, knows too little of a drone's ranges.
+            self.joined_codes = [0, 1].map(|kind| {
+                context.planner.peer_codes[own_kind + kind].filter(|_| {
+                    own_kind == 0
+                        || context.planner.peer_codes[2].is_some() && !context.is_congested()
+                })
+            });
+        }
+        context.planner.is_measuring =
+            context.get_uptime_ms() < STARTUP_MS && self.joined_codes[0].is_none();
+        // Among few units one replayed name moves the estimate, and a range that is too short costs
+        // only idle airtime. Long slots have too few signed frames.
+        let needs_signed_range = is_channel_prompt(context)
+            && context.planner.topology.known.count_ones(..) < MIN_OVERHEARD_RANGE_UNIT_COUNT;
+        let is_round_start = context.time.slot == context.timing.to_first_slot(context.get_round());
+        [0, 1].map(|kind| {
+            let signed_code = self.signed_codes[kind].into_iter().max().unwrap_or(0);
+            if is_round_start
+                && !is_noisy
+                && let Some(range_m) = self.estimate_range_m(context, kind)
+            {
+                self.overheard_codes[kind] =
+                    encode_range(range_m).min(self.joined_codes[kind].unwrap_or(u8::MAX));
+            }
+            if needs_signed_range
+                || self.first_signed_ms[kind]
+                    .is_some_and(|signed_ms| context.now_ms - signed_ms >= OVERHEARD_RANGE_MS)
+            {
+                return signed_code;
+            }
+            signed_code.max(self.overheard_codes[kind])
+        })
+    }
+
+    /// Returns the distance that best divides the overheard units from the others. A few false
+    /// names do not move it.
+    fn estimate_range_m(&self, context: &Context, kind: usize) -> Option<f32> {
+        let mut samples = Vec::from_iter((0..).map(UnitId).zip(&self.links).filter_map(
+            |(unit, link)| {
+                let (_, distance_m) = locate_unit(context, unit)
+                    .filter(|(other, _)| *other == kind && unit != context.get_own_unit())?;
+                let heard_ms = if link.run_count == 0 {
+                    link.current_frame_ms
+                } else {
+                    link.confirmed_ms
+                };
+                // Terrain blocks links within range, so an unheard unit weighs less.
+                Some((
+                    distance_m as u32,
+                    if context.now_ms - heard_ms < CONFIRMATION_MS {
+                        2
+                    } else {
+                        -1
+                    },
+                ))
+            },
+        ));
+        samples.sort_unstable();
+        let scores = samples.into_iter().scan(0, |score, (distance_m, weight)| {
+            *score += weight;
+            Some((*score, distance_m))
+        });
+        scores
+            .max()
+            .filter(|(score, _)| *score > 0)
+            .map(|(_, distance_m)| distance_m as f32)
+    }
+
+    fn list_unheard(&self, context: &Context) -> Vec<UnitId> {
+        let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+        let is_unheard = |unit: &usize| {
+            self.links.get(*unit).is_some_and(|link| link.is_unheard)
+                || context.is_distrusted(UnitId(*unit as u16))
+        };
+        let in_range = (topology.candidates.ones())
+            .filter(|unit| *unit != own_index && topology.is_in_range(own_index, *unit, 1.0));
+        let (drones, crews): (Vec<_>, Vec<_>) =
+            in_range.partition(|unit| topology.drones.contains(*unit));
+        let is_drone = topology.drones.contains(own_index);
+        let mut relevant = if is_drone && drones.len() > SPARSE_NEIGHBOUR_COUNT {
+            Vec::new()
+        } else {
+            drones
+        };
+        let heard_count = relevant.iter().filter(|unit| !is_unheard(unit)).count();
+        // Where half of the drones are out of reach, crews may be the only path to them.
+        if !is_drone
+            && (heard_count < SUFFICIENT_DRONE_COUNT
+                || 2 * heard_count <= relevant.len()
+                    && context.load.spare_member_count > 0
+                    && context.get_uptime_ms() >= STARTUP_MS)
+            && crews.len() <= 2 * SPARSE_NEIGHBOUR_COUNT
+        {
+            relevant.extend(crews);
+        }
+        let unheard = relevant
+            .into_iter()
+            .filter(is_unheard)
+            .take(MAX_UNHEARD_COUNT);
+        let mut units = Vec::from_iter(unheard.map(|unit| UnitId(unit as u16)));
+        units.sort_unstable();
+        units
+    }
+
+    fn get_link(&mut self, unit: UnitId) -> &mut Link {
+        if self.links.len() <= unit.to_index() {
+            self.links.resize(unit.to_index() + 1, Link::NEW);
+        }
+        &mut self.links[unit.to_index()]
+    }
+}
+
+/// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard member
+/// that is not among those stands for several, so that a drone that joins a working mesh does not.
+fn is_interim_member(context: &Context, overheard: &[UnitId], round: u64) -> bool {
+    let is_drone = |unit: UnitId| get_kind_index(context, unit) == 1;
+    let count_earlier = |unit: UnitId, round: u64| {
+        let hash = compute_rendezvous_hash(round, unit.to_index());
+        let drones = overheard.iter().filter(|other| is_drone(**other));
+        drones
+            .filter(|other| compute_rendezvous_hash(round, other.to_index()) < hash)
+            .count()
+    };
+    let max_rank = INTERIM_MEMBER_COUNT.min(
+        overheard
+            .iter()
+            .filter(|unit| is_drone(**unit))
+            .count()
+            .div_ceil(4),
+    );
+    let current_round = context.get_round();
+    let members = context.peers.iter().filter(|peer| {
+        is_drone(peer.unit)
+            && peer.claims_duty(current_round)
+            && count_earlier(peer.unit, current_round) >= 2 * max_rank
+    });
+    is_drone(context.get_own_unit())
+        && count_earlier(context.get_own_unit(), round) + 2 * members.count() < max_rank
+}
+
+/// Crews that forward for a large fleet fill the channel, and then learn of new drones late.
+fn is_replaced_by_drone(context: &Context) -> bool {
+    let (planner, round) = (&context.planner, context.get_round());
+    let is_drone = |unit: UnitId| get_kind_index(context, unit) == 1;
+    let is_overloaded = context.load.congestion > OVERLOAD_CONGESTION || is_crew_plan(context);
+    let is_new_member = |peer: &Peer| {
+        is_drone(peer.unit)
+            && (peer.claims_duty(round.saturating_sub(1)) || peer.claims_duty(round))
+            && (is_overloaded
+                || !planner.topology.candidates.contains(peer.unit.to_index())
+                    && !context.is_picture_fresh())
+            && !peer.is_suspect()
+    };
+    !is_drone(context.get_own_unit()) && context.peers.iter().any(is_new_member)
+}
+
+/// No plan has a drone that has never had a fix, although it reaches as far as any other.
+fn is_unlocated_drone(context: &Context, unit: UnitId) -> bool {
+    get_kind_index(context, unit) == 1 && !context.planner.topology.known.contains(unit.to_index())
+}
+
+/// Returns whether the plan is too large for the channel, and mostly crews.
+fn is_crew_plan(context: &Context) -> bool {
+    let members = context.planner.iter_members(context.get_round());
+    let (drones, crews): (Vec<_>, Vec<_>) =
+        members.partition(|unit| get_kind_index(context, *unit) == 1);
+    context.load.is_past_capacity && crews.len() > drones.len()
+}
+
+/// Returns whether a neighbour's silence says something of that neighbour.
+fn is_calm(context: &Context) -> bool {
+    context.load.congestion < DISTURBED_CONGESTION
+        && context.peers.frame_loss <= Some(MAX_REPLACEMENT_LOSS)
+        && context.now_ms - context.joined_ms >= JOIN_MS
+}
+
+/// Returns whether the node may forward outside the plan. All nodes may see a reason together, so
+/// only as many of the fleet may as fit, and only while a missing run says nothing of the channel.
+pub fn may_use_spare_airtime(context: &Context) -> bool {
+    let period = context.get_round() / FORCED_ROUND_COUNT;
+    let rank = compute_rendezvous_hash(period, context.get_own_unit().to_index())
+        % context.planner.topology.known.count_ones(..).max(1) as u64;
+    rank < context.load.spare_member_count as u64
+        // The first plans understate the load.
+        && context.now_ms - context.joined_ms >= STARTUP_MS
+        && is_calm(context)
+        && !context.is_congested()
+        && context.now_ms - context.load.disturbed_ms >= LIVE_MS
+}
+
+/// Returns whether each neighbour sends several frames a second, which do not wait for the air.
+fn is_channel_prompt(context: &Context) -> bool {
+    context.load.idle_share > 0.0 && !context.timing.has_long_slots()
+}
+
+fn get_kind_index(context: &Context, unit: UnitId) -> usize {
+    usize::from(context.replica.directory.get_trusted_kind(unit) == Some(UnitKind::Drone))
+}
+
+/// Returns the kind and the distance of a trusted unit with a live fix.
+fn locate_unit(context: &Context, unit: UnitId) -> Option<(usize, f32)> {
+    let kind = context.replica.directory.get_trusted_kind(unit)?;
+    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+    let entry = context
+        .replica
+        .picture
+        .get_entry(unit)
+        .filter(|entry| entry.report.has_fix && entry.sequence >= cutoff)?;
+    let distance_m = context
+        .replica
+        .own_log
+        .get_fix()?
+        .compute_distance_m(&entry.report.fix?);
+    Some((usize::from(kind == UnitKind::Drone), distance_m as f32))
+}

@@ -1,0 +1,706 @@
+//! The one scheduler of the node's broadcasts: items, parity and digests, each within its budget.
+
+use firemesh_link::acknowledgement::get_code;
+use firemesh_link::budget::Budget;
+use firemesh_link::frame::Stamp;
+use firemesh_link::precedence::Precedence;
+use firemesh_link::radio::Ticket;
+use firemesh_link::token_chain::TokenChain;
+use firemesh_log::decode_bundle_header;
+use firemesh_replica::Output;
+use firemesh_types::{FeedEvent, FrameType};
+use rand::Rng;
+
+use crate::context::Context;
+use crate::parameters::*;
+use crate::state::outbox::Outgoing;
+use crate::tasks::acknowledger::choose_acknowledgers;
+use crate::tasks::surveyor::Surveyor;
+use crate::tasks::tagger::Tagger;
+use crate::wire::broadcast::{
+    Broadcast, Digest, MAX_DIGEST_ITEM_COUNT, REPORT_COUNT, ReceiverTags,
+};
+use crate::wire::item::Item;
+use crate::wire::parity::{Parity, SYMBOL_BYTES};
+use crate::wire::poll::Poll;
+
+/// The budgets hold this long at their rates.
+const PUSH_BURST_S: f64 = 0.6;
+const RECORD_BURST_S: f64 = 1.0;
+const BUDGET_RETRY_MS: Ms = 20;
+/// The feed reports a bundle that is sent at this age.
+const OLD_BUNDLE_MS: Ms = 5000;
+/// Below this unsensed loss, frames are as long as they can be and need no spacing.
+const CODED_LOSS: f64 = 0.15;
+
+pub struct Transmitter {
+    tokens: Option<TokenChain>,
+    sequence: u16,
+    /// As in a broadcast, with the last frame sent in the lowest bits.
+    sensor_reports: u32,
+    push_budget: Budget,
+    record_budget: Budget,
+    next_frame_ms: Ms,
+    precedence: Precedence,
+    /// From then on, a record goes before bundles.
+    reserved_record_ms: Ms,
+    /// When a record was last sent, or none waited.
+    record_wait_start_ms: Ms,
+    digest_due_ms: Ms,
+    tagger: Tagger,
+    /// When the first broadcast after a pause was sent.
+    resumed_ms: Ms,
+}
+
+/// What a data frame carries.
+enum Payload {
+    Items(Vec<Outgoing>),
+    /// The index of the generation, and the number of symbols.
+    Parity(usize, usize),
+}
+
+/// Selects the queued items that a data frame may carry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Bundles,
+    /// Every other item, with proofs and notices.
+    Records,
+    Proofs,
+}
+
+impl Default for Transmitter {
+    fn default() -> Self {
+        Self {
+            tokens: None,
+            sequence: 0,
+            sensor_reports: 0,
+            push_budget: Budget::default(),
+            record_budget: Budget::default(),
+            next_frame_ms: NEVER,
+            precedence: Precedence::default(),
+            reserved_record_ms: NEVER,
+            record_wait_start_ms: NEVER,
+            digest_due_ms: NEVER,
+            tagger: Tagger::default(),
+            resumed_ms: NEVER,
+        }
+    }
+}
+
+impl Transmitter {
+    pub fn send_poll(&mut self, context: &mut Context, poll: &Poll) {
+        let frame = poll.encode(context.get_own_unit(), self.take_stamp(context));
+        context.transmit(frame, FrameType::Poll, Ticket::None);
+    }
+
+    pub fn handle_outcome(&mut self, context: &mut Context, sequence: u16, is_clear: bool) {
+        let age = u32::from(self.sequence.wrapping_sub(sequence));
+        if age < REPORT_COUNT {
+            self.sensor_reports |= (if is_clear { 1 } else { 2 }) << (2 * age);
+        }
+        context.outbox.set_outcome(
+            sequence,
+            is_clear,
+            context.peers.delivery_ratios,
+            RESIDUAL_LOSS
+                + PRESSURE_RESIDUAL_LOSS
+                    * context.load.get_pressure()
+                    * context.peers.delivery_ratios[1],
+        );
+    }
+
+    /// The members change each round, so the burst of the records' budget is shared with those heard.
+    pub fn count_heard_records(&mut self, context: &Context, byte_count: usize) {
+        self.set_rates(context);
+        if self.record_budget.has_balance(context.time.now)
+            && self.record_budget.get_fill_fraction() > 0.2
+        {
+            self.record_budget.charge(byte_count as f64 / 2.0);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context, surveyor: &Surveyor) {
+        if context.link.radio.get_queue_length() == 0 {
+            self.precedence.observe_departure(
+                context.link.radio.departed_ms,
+                !context.is_drone() && context.has_drones,
+                context.load.get_peak_congestion() > 1.0,
+            );
+        }
+        let is_advertising = context.is_advertising();
+        if !context.link.may_send_positions(&context.replica) {
+            return;
+        }
+        if !is_advertising
+            && context.outbox.queue.is_empty()
+            && context.outbox.generations.is_empty()
+        {
+            return;
+        }
+        let max_symbol_count = context.load.get_coded_payload() / SYMBOL_BYTES;
+        context
+            .outbox
+            .close_batches(context.peers.delivery_ratios, max_symbol_count);
+        let yield_ms = if context.outbox.has_proof || context.outbox.push_credit > 0.0 {
+            NEVER
+        } else {
+            self.precedence.frame_ms
+        };
+        // The radio's report of a departure wakes the node.
+        if context.link.radio.get_queue_length() > 0
+            || self.precedence.is_contended
+                && context.link.radio.has_sensor()
+                && context.get_receipt_wait_ms() == 0
+                && context.link.radio.has_pending_frames()
+            || !context.is_due(
+                self.next_frame_ms
+                    .max(yield_ms)
+                    .max(context.link.radio.backlog.get_ready_ms()),
+            )
+        {
+            return;
+        }
+        self.set_rates(context);
+        let payload = self.choose_payload(context);
+        // A digest that is nearly due saves a frame by joining the data.
+        let early_ms = if payload.is_some() {
+            get_digest_interval_ms(context) / 3
+        } else {
+            0
+        };
+        let is_digest_due = is_advertising && context.is_due(self.digest_due_ms - early_ms);
+        if payload.is_some() || is_digest_due {
+            self.send_broadcast(context, surveyor, payload, is_digest_due);
+            context.is_due(self.next_frame_ms);
+        }
+    }
+
+    fn set_rates(&mut self, context: &Context) {
+        // Records are the members' job, and give way to bundles.
+        let record_share = RECORD_SHARE
+            / (1.0 + context.load.congestion.powi(2))
+            / if context.is_member() || !context.outbox.perimeter.fragments.is_empty() {
+                1.0
+            } else {
+                CLASS_COUNT as f64
+            };
+        let budgets = [
+            (&mut self.push_budget, PUSH_SHARE, PUSH_BURST_S),
+            (
+                &mut self.record_budget,
+                record_share.max(RESERVED_RECORD_SHARE / 2.0),
+                RECORD_BURST_S,
+            ),
+        ];
+        for (budget, share, burst_s) in budgets {
+            let sender_count = if context.is_member() {
+                0
+            } else {
+                context.peers.count_heard(context.now_ms, ROUND_MS)
+            };
+            // The more nodes send outside the plan, the less each may.
+            let rate = context.load.get_member_rate(share)
+                / (sender_count as f64 / (CLASS_COUNT as f64 * context.load.plan_size)).max(1.0);
+            budget.set_rate(rate, rate * burst_s);
+        }
+    }
+
+    fn choose_payload(&mut self, context: &mut Context) -> Option<Payload> {
+        let has_push_balance = self.push_budget.has_balance(context.time.now);
+        context.push_fill_fraction = self.push_budget.get_fill_fraction();
+        // No other node can send this node's own bundles.
+        let has_own_item = context.outbox.queue.first().is_some_and(|item| {
+            item.rank == 0 && item.generation.is_live && item.sends.repeat_count < 3
+        });
+        let is_yielding = context.now_ms < self.precedence.record_ms
+            || context.convergence.is_active(context.now_ms) && context.is_congested();
+        let has_record_balance = self.record_budget.has_balance(context.time.now)
+            && (!is_yielding || context.outbox.has_proof);
+        let generations = context
+            .outbox
+            .generations
+            .iter()
+            .map(|generation| generation.id);
+        if generations
+            .chain(context.outbox.queue.iter().map(|item| item.generation))
+            .all(|id| id.is_live)
+        {
+            (context.outbox.push_credit, context.outbox.has_proof) = (0.0, false);
+            self.record_wait_start_ms = context.now_ms;
+        }
+        context.outbox.has_proof = context.outbox.has_proof && context.outbox.is_proof_pending();
+        // Records have more time than a bundle that has waited already.
+        let has_urgent_bundle = context.outbox.has_work_before(
+            context.now_ms + LIVE_MS - URGENT_BUNDLE_AGE_MS,
+            context.peers.delivery_ratios,
+            context.load.get_coded_payload() / SYMBOL_BYTES,
+        );
+        let has_record_turn = context.outbox.push_credit > 0.0
+            || has_record_balance && context.now_ms >= self.reserved_record_ms;
+        let is_record_first = match has_urgent_bundle {
+            true => context.now_ms - self.record_wait_start_ms >= MAX_RECORD_WAIT_MS,
+            false => has_record_turn,
+        };
+        let order = [
+            (Class::Bundles, has_own_item),
+            // Notices are ahead of a proof in the queue, and must not take its turn.
+            (
+                Class::Proofs,
+                has_urgent_bundle && context.outbox.has_proof && has_record_turn,
+            ),
+            (Class::Records, is_record_first),
+            (Class::Bundles, has_push_balance),
+            (
+                Class::Records,
+                has_push_balance && has_record_balance || context.outbox.push_credit > 0.0,
+            ),
+        ];
+        let payload = order.into_iter().find_map(|(class, is_allowed)| {
+            is_allowed.then(|| self.take_payload(context, class))?
+        });
+        if payload.is_none()
+            && (!context.outbox.queue.is_empty() || !has_push_balance || !has_record_balance)
+        {
+            context.is_due(context.now_ms + BUDGET_RETRY_MS);
+        }
+        payload
+    }
+
+    fn take_payload(&self, context: &mut Context, class: Class) -> Option<Payload> {
+        let is_live = class == Class::Bundles;
+        let (ratios, max_count) = (
+            context.peers.delivery_ratios,
+            context.load.get_coded_payload() / SYMBOL_BYTES,
+        );
+        let generations = context.outbox.generations.iter().enumerate();
+        let parity = (generations.filter(|(_, generation)| generation.id.is_live == is_live))
+            .filter(|(_, generation)| class != Class::Proofs || generation.has_proof_in_batch())
+            .filter_map(|(index, generation)| {
+                let (due_ms, count) = generation.get_due_parity(ratios, max_count)?;
+                Some((due_ms, generation.get_deadline_ms(), index, count))
+            })
+            .min();
+        // Where each frame waits for the air, a batch would end after one or two, and parity for so
+        // few frames is as long as they are.
+        let extension_ms = PARITY_DELAY_COUNT * context.get_queue_delay_ms();
+        let is_parity_first = parity
+            .is_some_and(|(_, deadline_ms, ..)| context.now_ms >= deadline_ms + extension_ms)
+            && context
+                .outbox
+                .queue
+                .first()
+                .is_none_or(|item| item.rank > 0);
+        // Past capacity, far bundles leave half of the budget to near ones.
+        let max_rank = if is_live && context.now_ms < self.precedence.forward_ms {
+            0
+        } else if !is_live || self.push_budget.get_fill_fraction() > FAR_RESERVE {
+            u32::MAX
+        } else {
+            1
+        };
+
+        let is_selected =
+            |item: &Outgoing| item.rank <= max_rank && (class != Class::Proofs || item.is_proof());
+        let first = (context.outbox.queue.iter())
+            .find(|item| item.generation.is_live == is_live && is_selected(item));
+        if let Some(generation) = first
+            .filter(|_| !is_parity_first)
+            .map(|item| item.generation)
+        {
+            let limit = match context.peers.get_unsensed_loss() < CODED_LOSS {
+                true => context.load.get_max_payload(),
+                false => context.load.get_coded_payload() * 3 / 2,
+            };
+            let mut length = 0;
+            let is_taken = |item: &mut Outgoing| {
+                let fits = length == 0
+                    || length + item.bytes.len() + 2 <= limit.min(context.load.get_max_payload());
+                let is_taken = fits && item.generation == generation && is_selected(item);
+                length += if is_taken { item.bytes.len() + 2 } else { 0 };
+                is_taken
+            };
+            return Some(Payload::Items(
+                context.outbox.queue.extract_if(.., is_taken).collect(),
+            ));
+        }
+        let (_, _, index, count) = parity.filter(|(due_ms, ..)| context.is_due(*due_ms))?;
+        Some(Payload::Parity(index, count))
+    }
+
+    fn send_broadcast(
+        &mut self,
+        context: &mut Context,
+        surveyor: &Surveyor,
+        payload: Option<Payload>,
+        is_digest_due: bool,
+    ) {
+        let sensor_reports = self.sensor_reports;
+        let (stamp, now_ms) = (self.take_stamp(context), context.now_ms);
+        let (mut items, mut parity) = (Vec::new(), None);
+        let mut room = context.load.get_max_payload();
+        // A listener that forged frames have misled asks for a repair, which it must be able to verify.
+        let is_first_push = match &payload {
+            Some(Payload::Items(outgoing)) => outgoing.iter().all(|item| !item.sends.is_requested),
+            Some(Payload::Parity(index, _)) => !context.outbox.generations[*index].has_repair(),
+            None => false,
+        };
+        let is_live = match payload {
+            Some(Payload::Items(outgoing)) => {
+                items.extend(outgoing.iter().map(|item| item.bytes.clone()));
+                room = room.saturating_sub(items.iter().map(|item| item.len() + 2).sum());
+                items
+                    .iter()
+                    .for_each(|item| report_old_bundle(context, item));
+                let is_live = outgoing[0].generation.is_live;
+                for item in &outgoing {
+                    tracing::debug!(
+                        item.id,
+                        kind = item.bytes[0],
+                        length = item.bytes.len(),
+                        item.rank,
+                        item.sends.repeat_count,
+                        is_on_duty = context.planner.is_on_duty(item.generation.slot),
+                        age_ms = LIVE_MS - item.expiry_ms + now_ms,
+                        "item sent"
+                    );
+                }
+                let max_copy_count = if context.link.radio.has_sensor()
+                    || context.peers.delivery_ratios[1] > REPEAT_THRESHOLD
+                {
+                    1
+                } else {
+                    MAX_BLIND_COPY_COUNT
+                };
+                context
+                    .outbox
+                    .count_plain(now_ms, stamp.sequence, outgoing, max_copy_count);
+                Some(is_live)
+            }
+            Some(Payload::Parity(index, count)) => {
+                let made = parity.insert(make_parity(context, index, count, stamp.sequence));
+                room = room.saturating_sub(
+                    made.symbols.len() + Parity::estimate_window_length(made.window.len()),
+                );
+                tracing::debug!(
+                    length = made.symbols.len(),
+                    window = made.window.len(),
+                    is_first_push,
+                    "parity sent"
+                );
+                Some(made.is_live)
+            }
+            None => None,
+        };
+        let mut receipts = context.link.radio.list_receipts(
+            now_ms,
+            context.peers.delay_ms + 3 * context.load.get_frame_ms(),
+        );
+        let is_useful = !context.link.radio.has_sensor()
+            || context.peers.delivery_ratios[1] > MIN_RECEIPT_RATIO / 2.0;
+        receipts.drain(
+            ..receipts
+                .len()
+                .saturating_sub(if is_useful { room / 2 } else { 0 }),
+        );
+        room -= size_of_val(&receipts[..]);
+        let digest = is_digest_due
+            .then(|| make_digest(context, room))
+            .filter(|digest| digest.estimate_length() <= room);
+        if let Some(digest) = &digest {
+            room -= digest.estimate_length();
+            let interval_ms = get_digest_interval_ms(context);
+            self.digest_due_ms = now_ms
+                + context
+                    .rng
+                    .random_range(interval_ms * 3 / 4..interval_ms * 5 / 4);
+        }
+        if now_ms - context.advertised_ms > ROUND_MS {
+            self.resumed_ms = now_ms;
+        }
+        let tags = self.tagger.make_tags(context, stamp, room, self.resumed_ms);
+        let next_round = context.get_round() + 1;
+        let is_member = |age: &u8| {
+            context.planner.is_member(
+                context.get_own_unit(),
+                next_round.saturating_sub((*age).into()),
+            )
+        };
+        let broadcast = Broadcast {
+            time_ms: context.time.unix_ms,
+            time_source: context
+                .replica
+                .clock
+                .get_advertised_time_source(context.time.now),
+            duty_mask: (0..4).filter(is_member).map(|age| 1 << age).sum(),
+            cadence: context.load.proposed_cadence as u8,
+            is_busy: context.outbox.has_work_before(
+                Ms::MAX,
+                context.peers.delivery_ratios,
+                context.load.get_coded_payload() / SYMBOL_BYTES,
+            ),
+            receipts,
+            acknowledgers: is_live.and_then(|_| choose_acknowledgers(context, surveyor)),
+            is_flooded: context.link.radio.is_flooded(now_ms),
+            sensor_reports,
+            digest,
+            items: items.iter().map(|item| &**item).collect(),
+            parity,
+        };
+        // The window of the last parity tells the listeners what they lack.
+        let needs_signature = !is_first_push
+            // An IP radio's queue is estimated from the times in signed frames.
+|| !context.link.radio.profile.has_send_reports || is_live != Some(true)
+            || broadcast.digest.is_some()
+            || broadcast.parity.is_some() && !broadcast.is_busy
+            || tags != ReceiverTags::EMPTY
+            || now_ms - self.resumed_ms < ANCHOR_MS
+            || context.link.radio.is_overrun(now_ms)
+            || context.link.radio.flood_claims_ms.len() >= MIN_FLOOD_CLAIM_COUNT;
+        let frame = match needs_signature {
+            true => broadcast.encode(&context.replica.identity, stamp, &tags),
+            false => broadcast.encode_unsigned(context.get_own_unit(), stamp),
+        };
+        self.charge_frame(context, frame.len(), is_live);
+        context.advertised_ms = now_ms;
+        if broadcast.acknowledgers.is_some() {
+            context
+                .link
+                .radio
+                .expect_acknowledgement(get_code(stamp), stamp.sequence);
+        }
+        let (frame_type, ticket) = match is_live {
+            Some(_) => (FrameType::Relay, Ticket::Data(stamp.sequence)),
+            None => (FrameType::Digest, Ticket::None),
+        };
+        context.transmit(frame, frame_type, ticket);
+    }
+
+    fn charge_frame(&mut self, context: &mut Context, length: usize, is_live: Option<bool>) {
+        let (cost, load) = (context.load.get_cost(length), &context.load);
+        let has_credit = is_live == Some(false) && context.outbox.push_credit > 0.0;
+        let airtime_ms = (1000.0 * cost / load.get_bytes_per_s()) as Ms;
+        self.precedence
+            .add_frame(context.now_ms, airtime_ms, is_live == Some(false));
+        if is_live == Some(false) {
+            self.record_wait_start_ms = context.now_ms;
+        }
+        if has_credit {
+            context.outbox.push_credit -= cost;
+        } else if is_live.is_some() {
+            self.push_budget.charge(cost);
+        }
+        if is_live == Some(false) && !has_credit {
+            self.record_budget.charge(cost);
+            self.reserved_record_ms = context.now_ms
+                + (1000.0 * cost / load.get_member_rate(RESERVED_RECORD_SHARE)) as Ms;
+        }
+        let interval_ms = if !context.link.radio.profile.has_send_reports {
+            // Nothing tells when the frame leaves, so the node waits for its turn among the members.
+            let turn_ms = (1000.0 * cost / load.get_member_rate(PACING_SHARE)) as Ms;
+            turn_ms
+                .max(INDEPENDENT_INTERVAL_MS)
+                .max(context.get_queue_delay_ms())
+        } else if context.peers.get_unsensed_loss() < CODED_LOSS {
+            MIN_FRAME_INTERVAL_MS
+        } else {
+            Ms::from(context.link.radio.profile.dwell_ms)
+                .clamp(MIN_FRAME_INTERVAL_MS, 2 * INDEPENDENT_INTERVAL_MS)
+        };
+        self.next_frame_ms = context.now_ms + interval_ms;
+    }
+
+    fn take_stamp(&mut self, context: &mut Context) -> Stamp {
+        let (sequence, token) = loop {
+            match self.tokens.as_mut().and_then(TokenChain::take_token) {
+                Some(next) => break next,
+                None => {
+                    self.tokens = Some(TokenChain::new(
+                        context.get_own_unit(),
+                        0,
+                        context.rng.random(),
+                    ))
+                }
+            }
+        };
+        self.sequence = sequence;
+        self.sensor_reports = self.sensor_reports << 2 & ((1 << (2 * REPORT_COUNT)) - 1);
+        Stamp {
+            time: context.time.unix_ms as u16,
+            sequence,
+            token,
+        }
+    }
+}
+
+fn get_digest_interval_ms(context: &Context) -> Ms {
+    context
+        .load
+        .get_digest_interval_ms(context.peers.count_heard(context.now_ms, ROUND_MS))
+        + DIGEST_DELAY_COUNT * context.get_queue_delay_ms()
+}
+
+fn make_parity(
+    context: &mut Context,
+    generation_index: usize,
+    symbol_count: usize,
+    seed: u16,
+) -> Parity {
+    let generation = &mut context.outbox.generations[generation_index];
+    let window = generation.list_window();
+    let room = context
+        .load
+        .get_max_payload()
+        .saturating_sub(Parity::estimate_window_length(window.len()));
+    let symbol_count = symbol_count.min(room / SYMBOL_BYTES).max(1);
+    let mut parity = Parity {
+        slot: generation.id.slot,
+        is_live: generation.id.is_live,
+        window: window
+            .iter()
+            .map(|item| (item.id, item.bytes.len()))
+            .collect(),
+        seed,
+        symbols: vec![0; symbol_count * SYMBOL_BYTES],
+    };
+    window
+        .iter()
+        .for_each(|item| parity.add_item(item.id, &item.bytes));
+    generation.count_parity(context.now_ms, seed, symbol_count);
+    parity
+}
+
+fn make_digest(context: &Context, room: usize) -> Digest {
+    let live = context
+        .store
+        .iter_live()
+        .rev()
+        .filter(|(_, live)| context.may_relay || live.is_pushed);
+    let max_count = MAX_DIGEST_ITEM_COUNT.min(room.max(context.load.get_max_payload()) / 8);
+    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+    let listed = live
+        .map(|(item, live)| (item.id, live.is_pushed))
+        .take(max_count);
+    let (queued, others): (Vec<_>, Vec<_>) =
+        listed.partition(|(id, is_pushed)| *is_pushed && context.outbox.is_pending(*id));
+    let (head_count, silent_lag) = context.replica.summarize_heads(cutoff);
+    Digest {
+        queued_count: queued.len() as u8,
+        items: [queued, others].concat(),
+        records: context.replica.records.get_digest(),
+        range_codes: context.planner.surveyed_codes,
+        urgent_counts: context.replica.records.get_urgent_counts(),
+        first_unknown_unit: context.replica.records.find_first_unknown_unit(),
+        head_count,
+        silent_lag,
+        certificate_checksum: context
+            .replica
+            .compute_certificate_checksum(context.time.slot),
+    }
+}
+
+fn report_old_bundle(context: &mut Context, item: &[u8]) {
+    if let Some(Item::Bundle(bytes)) = Item::decode(item)
+        && firemesh_log::decode_bundle_slot(bytes)
+            .is_some_and(|slot| context.get_slot_age_ms(slot) > OLD_BUNDLE_MS)
+        && let Some(header) = decode_bundle_header(bytes)
+    {
+        let updates = header.keys.iter().map(|key| (key.unit, header.slot));
+        context
+            .outputs
+            .push(Output::Feed(FeedEvent::RelayedOld(updates.collect())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_replica::item::ItemId;
+
+    use super::*;
+    use crate::state::outbox::GenerationId;
+    use crate::testing::{ITEM_ID, SLOT, SLOT_MS, create_context, set_slot_age};
+    use crate::wire::item::encode_fragments;
+
+    /// A member that has sent one bundle at the start of `SLOT`, and has queued another 300 ms later.
+    struct Member {
+        context: Context,
+        transmitter: Transmitter,
+    }
+
+    impl Member {
+        fn new(delivery_ratios: [f64; 2], delay_ms: Ms) -> Self {
+            let (mut context, _) = create_context(SLOT - 1);
+            (context.peers.delivery_ratios, context.peers.delay_ms) = (delivery_ratios, delay_ms);
+            context.planner.forced_round = u64::MAX;
+            let mut member = Self {
+                context,
+                transmitter: Transmitter::default(),
+            };
+            member.queue_item(ITEM_ID + 1, vec![0; 400], true);
+            member.send_frame();
+            assert!(member.context.outbox.queue.is_empty());
+            set_slot_age(&mut member.context, 300);
+            member.queue_item(ITEM_ID, vec![0; 400], true);
+            member
+        }
+
+        fn queue_item(&mut self, id: ItemId, bytes: Vec<u8>, is_live: bool) {
+            self.context.outbox.push_item(Outgoing {
+                id,
+                bytes: bytes.into(),
+                generation: GenerationId {
+                    slot: SLOT,
+                    is_live,
+                },
+                rank: 1,
+                expiry_ms: SLOT as Ms * SLOT_MS + LIVE_MS,
+                sends: Default::default(),
+            });
+        }
+
+        /// Returns whether the second bundle has been sent.
+        fn send_frame(&mut self) -> bool {
+            let context = &mut self.context;
+            self.transmitter.set_rates(context);
+            let payload = self.transmitter.choose_payload(context);
+            assert!(payload.is_some());
+            (self.transmitter).send_broadcast(context, &Surveyor::default(), payload, false);
+            !context.outbox.is_queued(ITEM_ID)
+        }
+    }
+
+    #[test]
+    fn parity_waits_for_new_bundles_while_frames_wait_for_the_air() {
+        assert!(!Member::new([0.7; 2], 0).send_frame());
+        assert!(Member::new([0.7; 2], 40).send_frame());
+    }
+
+    #[test]
+    fn only_a_pending_proof_goes_before_a_bundle_that_has_waited() {
+        for (is_proof, had_proof) in [(false, false), (false, true), (true, true)] {
+            let mut member = Member::new([1.0, 0.1], 40);
+            let fragment = encode_fragments(is_proof, &[1; 300], FRAGMENT_BYTES).remove(0);
+            member.queue_item(ITEM_ID + 2, fragment, false);
+            let outbox = &mut member.context.outbox;
+            (outbox.has_proof, outbox.push_credit) = (had_proof, 1000.0);
+            assert_eq!(member.send_frame(), !is_proof, "had_proof = {had_proof}");
+        }
+    }
+
+    #[test]
+    fn a_notice_does_not_go_before_a_bundle_in_the_turn_of_a_proof() {
+        let mut member = Member::new([1.0, 0.1], 40);
+        let [notice_id, proof_id] = [ITEM_ID + 2, ITEM_ID + 3];
+        member.queue_item(notice_id, vec![0; 900], false);
+        let fragment = encode_fragments(true, &[1; 600], FRAGMENT_BYTES).remove(0);
+        member.queue_item(proof_id, fragment, false);
+        let outbox = &mut member.context.outbox;
+        (outbox.has_proof, outbox.push_credit) = (true, 5000.0);
+        assert!(!member.send_frame());
+        assert!(
+            !member.context.outbox.is_queued(proof_id),
+            "the proof waits"
+        );
+        assert!(member.send_frame());
+        assert!(member.context.outbox.is_queued(notice_id));
+    }
+}

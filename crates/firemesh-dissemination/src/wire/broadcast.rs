@@ -1,0 +1,377 @@
+//! A frame with any of a digest, items and parity.
+//!
+//! Its layout is the header, the stamp, the receiver tags, bit fields, the items' and the parity's
+//! bytes, and an Ed25519 signature of all that. Bundles authenticate themselves, so an unsigned form
+//! carries them and their parity for a third of the overhead.
+
+use firemesh_clock::TimeSource;
+use firemesh_link::frame::{
+    FrameKind, HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp, compute_mac, expand_slot,
+    expand_time,
+};
+use firemesh_log::Identity;
+use firemesh_log::bits::{BitReader, BitWriter};
+use firemesh_replica::item::ItemId;
+use firemesh_sync::records::RecordDigest;
+use firemesh_types::{Slot, UnitId, UnixMs};
+
+use crate::wire::parity::{MAX_WINDOW_ITEM_COUNT, Parity, SYMBOL_BYTES};
+
+/// The most that a frame takes besides its tags, digest, items and parity.
+pub const OVERHEAD_BYTES: usize = HEADER_BYTES + Stamp::BYTES + 1 + 13 + SIGNATURE_BYTES;
+pub const MAX_DIGEST_ITEM_COUNT: usize = 64;
+/// How many earlier frames `sensor_reports` covers.
+pub const REPORT_COUNT: u32 = 12;
+/// An item's length has this many bits.
+pub const LENGTH_BITS: u32 = 11;
+pub const MAX_ACKNOWLEDGER_COUNT: usize = 4;
+const RECEIPT_BITS: u32 = u16::BITS;
+
+const TIME_HIGH_BITS: u32 = 27;
+/// In place of the length of the receiver tags' bitmap, which is always less.
+const UNSIGNED_MARKER: u8 = u8::MAX;
+
+/// `frame` is a broadcast.
+pub fn is_unsigned(frame: &[u8]) -> bool {
+    frame.get(HEADER_BYTES + Stamp::BYTES) == Some(&UNSIGNED_MARKER)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Broadcast<'a> {
+    pub time_ms: UnixMs,
+    pub time_source: TimeSource,
+    /// Bit `n` claims membership in the plan of `n` rounds before the next one.
+    pub duty_mask: u8,
+    /// The fixes per signature that the sender proposes, from 1 to 16.
+    pub cadence: u8,
+    /// True while bundles or their parity wait to be sent.
+    pub is_busy: bool,
+
+    /// True if the sender is flooded.
+    pub is_flooded: bool,
+    /// Two bits for each earlier frame, newest lowest: 1 for data that the sender believes left in
+    /// a clear dwell, 2 for data that it does not, and 0 for anything else.
+    pub sensor_reports: u32,
+    /// From [`compute_receipt`], for the data frames that the sender has just heard.
+    pub receipts: Vec<u16>,
+    /// The low bytes of the units that are asked to acknowledge the frame, in their order.
+    pub acknowledgers: Option<[u8; MAX_ACKNOWLEDGER_COUNT]>,
+    pub digest: Option<Digest>,
+    pub items: Vec<&'a [u8]>,
+    pub parity: Option<Parity>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Digest {
+    /// Each live item, and whether the sender has sent or queued it.
+    pub items: Vec<(ItemId, bool)>,
+    /// The first this many items, or their parity, are still to be sent.
+    pub queued_count: u8,
+    pub records: RecordDigest,
+    /// The units with a head. The higher of two is ahead in at least one unit.
+    pub head_count: u16,
+    /// A weighted sum of the silent heads' ages. At equal counts, the lower is ahead likewise.
+    pub silent_lag: u64,
+    /// The ranges of the sender's plans, for a node that has yet to receive most surveys.
+    pub range_codes: [u8; 3],
+    /// The lowest unit of which the sender has no first certificate. `records.count` includes
+    /// the units before it.
+    pub first_unknown_unit: UnitId,
+    /// How many of the records are proofs, and how many retire a key. Each has a deadline.
+    pub urgent_counts: [u16; 2],
+    /// Of the first certificates' public keys, which `records` does not cover. The slot salts it.
+    pub certificate_checksum: u8,
+}
+
+/// One byte for each of some receivers, with which a frame passes a flood without a known token.
+/// The encoding is the length of a bitmap of units, the bitmap, and the tags in the order of units.
+#[derive(Clone, Copy)]
+pub struct ReceiverTags<'a> {
+    bitmap: &'a [u8],
+    tags: &'a [u8],
+}
+
+impl<'a> ReceiverTags<'a> {
+    pub const EMPTY: [u8; 1] = [0];
+    /// The bitmap covers this many units from a multiple of 64.
+    pub const MAX_UNIT_SPAN: usize = 2032;
+
+    pub fn compute_tag(key: &[u8; 16], stamp: Stamp) -> u8 {
+        let mut message = [FrameKind::Broadcast as u8; 7];
+        message[1..].copy_from_slice(&stamp.token);
+        compute_mac(key, stamp.time.into(), &message)[0]
+    }
+
+    /// `tags` is in increasing order of units, and within `MAX_UNIT_SPAN` less 64 of the first.
+    pub fn encode(tags: &[(UnitId, u8)]) -> Vec<u8> {
+        let (Some(first), Some(last)) = (tags.first(), tags.last()) else {
+            return Self::EMPTY.to_vec();
+        };
+        let base = first.0.to_index() / 64 * 64;
+        let mut bytes = vec![0; 3 + (last.0.to_index() - base) / 8];
+        (bytes[0], bytes[1]) = ((bytes.len() - 2) as u8, (base / 64) as u8);
+        for (unit, _) in tags {
+            bytes[2 + (unit.to_index() - base) / 8] |= 1 << (unit.0 % 8);
+        }
+        bytes.extend(tags.iter().map(|(_, tag)| tag));
+        bytes
+    }
+
+    /// `body` follows the stamp. Returns the tags and what follows them.
+    pub fn decode(body: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (&length, body) = body.split_first()?;
+        let (bitmap, body) =
+            body.split_at_checked(usize::from(length) + usize::from(length > 0))?;
+        let (tags, body) =
+            body.split_at_checked(count_ones(bitmap.get(1..).unwrap_or_default()))?;
+        Some((Self { bitmap, tags }, body))
+    }
+
+    pub fn get_tag(&self, unit: UnitId) -> Option<u8> {
+        let (&base, bitmap) = self.bitmap.split_first()?;
+        let index = unit.to_index().checked_sub(usize::from(base) * 64)?;
+        let (byte, mask) = (*bitmap.get(index / 8)?, 1 << (index % 8));
+        let rank = count_ones(&bitmap[..index / 8]) + count_ones(&[byte & (mask - 1)]);
+        (byte & mask != 0).then(|| self.tags[rank])
+    }
+}
+
+impl Digest {
+    /// An upper bound.
+    pub fn estimate_length(&self) -> usize {
+        37 + (self.items.len() * 33).div_ceil(8)
+    }
+
+    fn write(&self, writer: &mut BitWriter) {
+        writer.write_unsigned(3, self.items.len() as u64);
+        for &(id, is_pushed) in &self.items {
+            writer.write_bits(ItemId::BITS, id.into());
+            writer.write_flag(is_pushed);
+        }
+        writer.write_unsigned(0, self.queued_count.into());
+        // Both counts are usually equal to this one.
+        let prefix_count = self.first_unknown_unit.0;
+        writer.write_unsigned(10, prefix_count.into());
+        writer.write_signed(0, i64::from(self.head_count) - i64::from(prefix_count));
+        let records = self.records;
+        let other_count = records.count.saturating_sub(prefix_count.into());
+        for value in [
+            records.hop_key_epoch,
+            records.perimeter_version,
+            other_count,
+        ] {
+            writer.write_unsigned(0, value.into());
+        }
+        if other_count > 0 {
+            writer.write_bits(u32::BITS, records.checksum.into());
+        }
+        writer.write_unsigned(8, self.silent_lag);
+        for code in self.range_codes {
+            writer.write_bits(u8::BITS, code.into());
+        }
+        for count in self.urgent_counts {
+            writer.write_unsigned(0, count.into());
+        }
+        writer.write_bits(u8::BITS, self.certificate_checksum.into());
+    }
+
+    fn read(reader: &mut BitReader) -> Option<Self> {
+        let count =
+            (reader.read_unsigned(3)).filter(|count| *count <= MAX_DIGEST_ITEM_COUNT as u64)?;
+        let read_item = |_| {
+            Some((
+                reader.read_bits(ItemId::BITS)? as ItemId,
+                reader.read_flag()?,
+            ))
+        };
+        let items = (0..count).map(read_item).collect::<Option<_>>()?;
+        let queued_count = reader.read_unsigned(0)?.try_into().ok()?;
+        let prefix_count = u16::try_from(reader.read_unsigned(10)?).ok()?;
+        let head_count = reader.read_signed(0)?.checked_add(prefix_count.into())?;
+        let mut read_value = || u32::try_from(reader.read_unsigned(0)?).ok();
+        let (hop_key_epoch, perimeter_version, other_count) =
+            (read_value()?, read_value()?, read_value()?);
+        let checksum = if other_count > 0 {
+            reader.read_bits(u32::BITS)? as u32
+        } else {
+            0
+        };
+        Some(Self {
+            items,
+            queued_count,
+            records: RecordDigest {
+                hop_key_epoch,
+                perimeter_version,
+                count: other_count.checked_add(prefix_count.into())?,
+                checksum,
+            },
+            head_count: head_count.try_into().ok()?,
+            silent_lag: reader.read_unsigned(8)?,
+            range_codes: [
+                reader.read_bits(u8::BITS)?,
+                reader.read_bits(u8::BITS)?,
+                reader.read_bits(u8::BITS)?,
+            ]
+            .map(|code| code as u8),
+            first_unknown_unit: UnitId(prefix_count),
+            urgent_counts: [
+                reader.read_unsigned(0)?.try_into().ok()?,
+                reader.read_unsigned(0)?.try_into().ok()?,
+            ],
+            certificate_checksum: reader.read_bits(u8::BITS)? as u8,
+        })
+    }
+}
+
+impl<'a> Broadcast<'a> {
+    /// Returns the frame without its signature. `receiver_tags` is from [`ReceiverTags::encode`].
+    pub fn encode_message(&self, sender: UnitId, stamp: Stamp, receiver_tags: &[u8]) -> Vec<u8> {
+        let kind = FrameKind::Broadcast;
+        let mut frame = Header { kind, sender }.encode().to_vec();
+        stamp.write(&mut frame);
+        frame.extend(receiver_tags);
+        let mut writer = BitWriter::default();
+        writer.write_bits(TIME_HIGH_BITS, self.time_ms as u64 >> u16::BITS);
+        writer.write_bits(2, self.time_source as u64);
+        writer.write_bits(4, self.duty_mask.into());
+        writer.write_bits(4, self.cadence.wrapping_sub(1).into());
+        writer.write_flag(self.is_flooded);
+        writer.write_bits(2 * REPORT_COUNT, self.sensor_reports.into());
+        writer.write_optional(self.digest.as_ref(), |writer, digest| digest.write(writer));
+        self.append_data(frame, writer)
+    }
+
+    /// Returns a frame with the data and the receipts alone.
+    pub fn encode_unsigned(&self, sender: UnitId, stamp: Stamp) -> Vec<u8> {
+        let kind = FrameKind::Broadcast;
+        let mut frame = Header { kind, sender }.encode().to_vec();
+        stamp.write(&mut frame);
+        frame.push(UNSIGNED_MARKER);
+        self.append_data(frame, BitWriter::default())
+    }
+
+    fn append_data(&self, mut frame: Vec<u8>, mut writer: BitWriter) -> Vec<u8> {
+        writer.write_flag(self.is_busy);
+        writer.write_bits(4, self.receipts.len() as u64);
+        for &receipt in &self.receipts {
+            writer.write_bits(RECEIPT_BITS, receipt.into());
+        }
+        writer.write_optional(self.acknowledgers.as_ref(), |writer, bytes| {
+            writer.write_bits(u32::BITS, u32::from_be_bytes(*bytes).into())
+        });
+        writer.write_unsigned(0, self.items.len() as u64);
+        for item in &self.items {
+            writer.write_bits(LENGTH_BITS, item.len() as u64);
+        }
+        writer.write_optional(self.parity.as_ref(), |writer, parity| {
+            writer.write_bits(SLOT_BITS, parity.slot);
+            writer.write_flag(parity.is_live);
+            writer.write_unsigned(2, parity.window.len() as u64);
+            for &(id, length) in &parity.window {
+                writer.write_bits(ItemId::BITS, id.into());
+                writer.write_bits(LENGTH_BITS, length as u64);
+            }
+        });
+        frame.extend(writer.finish());
+        self.items.iter().for_each(|item| frame.extend(*item));
+        frame.extend(self.parity.iter().flat_map(|parity| &parity.symbols));
+        frame
+    }
+
+    pub fn encode(&self, identity: &Identity, stamp: Stamp, receiver_tags: &[u8]) -> Vec<u8> {
+        let mut frame = self.encode_message(identity.certificate.key.unit, stamp, receiver_tags);
+        frame.extend(identity.sign_frame(&frame));
+        frame
+    }
+
+    /// `body` follows the receiver tags, and has no signature.
+    pub fn decode(stamp: Stamp, body: &'a [u8], current_slot: Slot) -> Option<Self> {
+        let mut reader = BitReader::new(body);
+        let broadcast = Self {
+            time_ms: (reader.read_bits(TIME_HIGH_BITS)? << u16::BITS | u64::from(stamp.time))
+                as UnixMs,
+            time_source: TimeSource::from_repr(reader.read_bits(2)? as u8)?,
+            duty_mask: reader.read_bits(4)? as u8,
+            cadence: reader.read_bits(4)? as u8 + 1,
+            is_flooded: reader.read_flag()?,
+            sensor_reports: reader.read_bits(2 * REPORT_COUNT)? as u32,
+            digest: reader.read_optional(Digest::read)?,
+            ..Self::default()
+        };
+        broadcast.read_data(reader, stamp, current_slot)
+    }
+
+    /// `body` follows the stamp. The fields that only a signed frame has get their defaults.
+    pub fn decode_unsigned(
+        stamp: Stamp,
+        body: &'a [u8],
+        now_ms: UnixMs,
+        current_slot: Slot,
+    ) -> Option<Self> {
+        let broadcast = Self {
+            time_ms: expand_time(stamp.time, now_ms),
+            ..Self::default()
+        };
+        broadcast.read_data(
+            BitReader::new(body.strip_prefix(&[UNSIGNED_MARKER])?),
+            stamp,
+            current_slot,
+        )
+    }
+
+    fn read_data(
+        self,
+        mut reader: BitReader<'a>,
+        stamp: Stamp,
+        current_slot: Slot,
+    ) -> Option<Self> {
+        let mut broadcast = Self {
+            is_busy: reader.read_flag()?,
+            receipts: (0..reader.read_bits(4)?)
+                .map(|_| Some(reader.read_bits(RECEIPT_BITS)? as u16))
+                .collect::<Option<_>>()?,
+            acknowledgers: reader.read_optional(|reader| {
+                Some((reader.read_bits(u32::BITS)? as u32).to_be_bytes())
+            })?,
+            ..self
+        };
+        let lengths: Vec<_> = (0..reader.read_unsigned(0)?)
+            .map(|_| reader.read_bits(LENGTH_BITS))
+            .collect::<Option<_>>()?;
+        broadcast.parity =
+            reader.read_optional(|reader| read_parity_window(reader, current_slot))?;
+        let mut remainder = reader.into_remainder();
+        for length in lengths {
+            broadcast
+                .items
+                .push(remainder.split_off(..length as usize)?);
+        }
+        match &mut broadcast.parity {
+            Some(parity) if remainder.len().is_multiple_of(SYMBOL_BYTES) => {
+                (parity.seed, parity.symbols) = (stamp.sequence, remainder.to_vec());
+            }
+            None if remainder.is_empty() => {}
+            _ => return None,
+        }
+        Some(broadcast)
+    }
+}
+
+fn read_parity_window(reader: &mut BitReader, current_slot: Slot) -> Option<Parity> {
+    let (slot, is_live) = (reader.read_bits(SLOT_BITS)?, reader.read_flag()?);
+    let count = (reader.read_unsigned(2)).filter(|count| *count <= MAX_WINDOW_ITEM_COUNT as u64)?;
+    let read_entry = |_| {
+        let id = reader.read_bits(ItemId::BITS)? as ItemId;
+        Some((id, reader.read_bits(LENGTH_BITS)? as usize))
+    };
+    Some(Parity {
+        slot: expand_slot(slot, current_slot),
+        is_live,
+        window: (0..count).map(read_entry).collect::<Option<_>>()?,
+        ..Parity::default()
+    })
+}
+
+fn count_ones(bytes: &[u8]) -> usize {
+    bytes.iter().map(|byte| byte.count_ones() as usize).sum()
+}

@@ -1,0 +1,19 @@
+//! One radio: its keys, its queue, and which of its senders are ignored.
+
+pub mod acknowledgement;
+pub mod backlog;
+pub mod budget;
+pub mod contact;
+pub mod drops;
+pub mod frame;
+pub mod hop_schedule;
+mod link;
+mod pair_keys;
+pub mod parameters;
+pub mod precedence;
+pub mod radio;
+pub mod token_chain;
+pub mod transit;
+pub mod work_stamp;
+
+pub use link::{Link, Output};

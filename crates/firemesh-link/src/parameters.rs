@@ -1,0 +1,34 @@
+//! The link's tunable values.
+
+pub(crate) use firemesh_types::{Ms, NEVER};
+
+/// For how long a frame counts as recent.
+pub(crate) const RECENT_MS: Ms = 1000;
+/// A sender pauses for this many of its last waits for the air, up to the limit: before a record,
+/// as a crew on a congested channel, and as a crew before it forwards.
+pub(crate) const RECORD_YIELD_COUNT: Ms = 8;
+pub(crate) const CREW_YIELD_COUNT: Ms = 4;
+pub(crate) const CREW_FORWARD_YIELD_COUNT: Ms = 30;
+pub(crate) const MAX_YIELD_MS: Ms = 1500;
+/// After a longer wait it learns a frame's outcome before it queues the next, so that a repeat is first.
+pub(crate) const CONTENDED_WAIT_MS: Ms = 15;
+/// The longest estimated queue that a node builds in an IP radio.
+pub(crate) const MAX_IP_BACKLOG_MS: Ms = 400;
+/// The part of a frame's delay that is not a wait for the air.
+pub const IDLE_DELAY_MS: Ms = 40;
+/// The time for which a frame occupies that queue, in access delays.
+pub(crate) const SERVICE_DELAY_COUNT: Ms = 2;
+/// The same while only stale frames arrive. The fleet then offers under half of the channel.
+pub(crate) const SATURATED_SERVICE_MS: Ms = 1500;
+/// How long a node names a data frame that it has heard.
+pub(crate) const RECEIPT_MS: Ms = 150;
+/// A sender without a sensor waits that long for a receipt, and this many channel delays.
+pub(crate) const RECEIPT_DELAY_COUNT: Ms = 4;
+/// A node that has had no authentic frame for this long suspects its keys. After a start it waits
+/// longer, because it has just asked for them.
+pub const ISOLATION_MS: Ms = 3000;
+pub(crate) const FIRST_CONTACT_MS: Ms = 5000;
+/// How long the node tags its frames after a sign of a flood.
+pub const FLOOD_MEMORY_MS: Ms = 2000;
+/// How long a sender of provably invalid data is ignored.
+pub(crate) const BLAME_MS: Ms = 10 * 60_000;

@@ -1,0 +1,192 @@
+//! The operations that need both the replica and the link, which know nothing of each other's changes.
+
+use firemesh_clock::{LiveMajority, TimeChange, TimeSource};
+use firemesh_dissemination::context::Context;
+use firemesh_log::{Record, encode_bundle_proof};
+use firemesh_replica::{RecordError, ReplicaBoot};
+use firemesh_sync::records::{compute_proof_id, compute_record_id};
+use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus, UnitId, UnixMs};
+
+use crate::{Boot, Input, Output};
+
+pub fn start_context(boot: &Boot) -> Context {
+    let replica_boot = ReplicaBoot {
+        identity: &boot.identity,
+        roster: &boot.roster,
+        stored: &boot.stored,
+        now: boot.now,
+        wall_clock_ms: boot.wall_clock_ms,
+    };
+    Context::new(&replica_boot, boot.radio, boot.may_relay, boot.seed)
+}
+
+/// Handles the inputs that no task needs to see. Call it for every input.
+pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input<'_>) {
+    let (replica, outputs) = (&mut context.replica, &mut context.outputs);
+    let schedule = &mut context.link.hop_schedule;
+    replica.flush_outputs(outputs);
+    match *input {
+        Input::Frame(_) => return schedule.count_frame(),
+        Input::Gnss {
+            ref epoch,
+            queue_delay,
+        } => {
+            // A clock that counted the wait for this thread would understate every age.
+            let read_at = now.saturating_sub(queue_delay);
+            if let Some(change) = replica.observe_epoch(now, read_at, epoch, outputs) {
+                schedule.apply_time_change(change);
+            }
+            replica.resume_stored_time(now, schedule.is_key_unchecked(), outputs);
+        }
+        Input::HostClock {
+            monotonic_id,
+            wall_clock_ms,
+        } => replica.set_host_clock(now, monotonic_id, wall_clock_ms),
+        Input::Stored { file, is_durable } => replica.handle_store_result(now, file, is_durable),
+        Input::Record(bytes) => {
+            if let Ok(record) = Record::decode(bytes, replica.get_incident()) {
+                replica.add_submitted_record(now, &record, outputs);
+            }
+        }
+        Input::VerifiedRecord(record) => replica.add_submitted_record(now, record, outputs),
+        Input::Identity(ref identity) => replica.add_identity(now, identity, outputs),
+        _ => {}
+    }
+    context.schedule_hop_keys();
+}
+
+/// Saves records, switches hop keys and makes the node's own update. Returns the next deadline.
+pub fn poll_replica(context: &mut Context, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
+    context.replica.flush_outputs(&mut context.outputs);
+    context.replica.poll_records(now, &mut context.outputs);
+    context.schedule_hop_keys();
+    let Some(time) = context.replica.clock.get_time(now) else {
+        return (context.replica).limit_deadline(context.replica.clock.get_fallback_instant());
+    };
+    let hop_deadline_ms = context.link.poll_hop_keys(time);
+    // The feed shows a new hop key before the first update under it.
+    drain_outputs(context, outputs);
+    let log_deadline_ms = context.replica.poll_own_log(
+        time,
+        context.link.hop_schedule.is_key_unchecked(),
+        context.link.may_send_positions(&context.replica),
+        &mut context.outputs,
+    );
+    (context.replica).limit_deadline(time.to_monotonic(hop_deadline_ms.min(log_deadline_ms)))
+}
+
+pub fn drain_outputs(context: &mut Context, outputs: &mut Vec<Output>) {
+    use firemesh_link::Output as LinkOutput;
+    use firemesh_replica::Output as ReplicaOutput;
+
+    outputs.extend(context.outputs.drain(..).map(|output| match output {
+        ReplicaOutput::Store { file, bytes } => Output::Store { file, bytes },
+        ReplicaOutput::Append { file, bytes } => Output::Append { file, bytes },
+        ReplicaOutput::Load(file) => Output::Load(file),
+        ReplicaOutput::Remove(file) => Output::Remove(file),
+        ReplicaOutput::Feed(event) => Output::Feed(event),
+    }));
+    outputs.extend(context.link.drain_outputs().map(|output| match output {
+        LinkOutput::Transmit { frame, frame_type } => Output::Transmit { frame, frame_type },
+        LinkOutput::LoadHopKey(key) => Output::LoadHopKey(key),
+        LinkOutput::LoadFallbackHopKey(key) => Output::LoadFallbackHopKey(key),
+        LinkOutput::ScheduleHopKeys(loads) => Output::ScheduleHopKeys(loads),
+        LinkOutput::HopKeyAdopted { epoch } => Output::Feed(FeedEvent::HopKeyAdopted { epoch }),
+    }));
+    outputs.extend(
+        context
+            .verifications
+            .drain(..)
+            .map(|verification| Output::Verify {
+                job_id: verification.verifier as u64,
+                job: verification.job,
+                is_urgent: verification.is_urgent,
+            }),
+    );
+}
+
+/// Returns the status fields that do not depend on the live path.
+pub fn get_replica_status(context: &Context, now: Monotonic) -> ProtocolStatus {
+    let (replica, schedule) = (&context.replica, &context.link.hop_schedule);
+    let pending_hop_key = schedule.get_pending_change();
+    // A key that was just submitted takes effect at the next poll.
+    let has_due_hop_key = (pending_hop_key.zip(replica.clock.get_time_base(now))).is_some_and(
+        |(change, time_base)| {
+            change.epoch > replica.records.get_active_hop_epoch()
+                && change.activation_ms <= time_base.to_unix_ms(now)
+        },
+    );
+    ProtocolStatus {
+        signing: replica.get_signing_state(now, schedule.is_key_unchecked()),
+        has_time_conflict: replica.clock.has_conflict(now),
+        has_peer_time_conflict: replica.clock.has_peer_conflict(now),
+        has_missed_hop_key: context.link.has_missed_hop_key(replica) && !has_due_hop_key,
+        hop_key_epoch: schedule.get_epoch(),
+        pending_hop_key,
+        announced_perimeter_version: replica.spread.announced_perimeter.get_version(now),
+        dropped_frames: context.link.drops.to_map(),
+        ..ProtocolStatus::default()
+    }
+}
+
+pub fn add_record(context: &mut Context, is_proof: bool, bytes: &[u8]) -> Result<(), RecordError> {
+    let (replica, now) = (&mut context.replica, context.time.now);
+    let refused_count = replica.refused_certificates.len();
+    replica.add_held_record(now, is_proof, bytes, &mut context.rng, &mut context.outputs)?;
+    // A blamed sender may have verified its bundle with this certificate.
+    if replica.refused_certificates.len() > refused_count {
+        context.link.clear_ignored_senders();
+    }
+    (replica.spread.retirement_gate).remove_record(compute_record_id(bytes));
+    context.schedule_hop_keys();
+    Ok(())
+}
+
+/// Marks `key` if the encoded bundles prove that it lied. Returns whether it is marked.
+pub fn try_prove(context: &mut Context, key: KeyId, encoded_bundles: &[&[u8]]) -> bool {
+    if context.replica.directory.get_proof(key).is_none()
+        && add_record(context, true, &encode_bundle_proof(key, encoded_bundles)).is_ok()
+    {
+        (context.replica.spread.unshared_proof_ids).insert(compute_proof_id(key));
+    }
+    context.replica.directory.get_proof(key).is_some()
+}
+
+/// Takes the time in a frame that `unit` has signed.
+pub fn observe_peer_time(context: &mut Context, unit: UnitId, time_ms: UnixMs, source: TimeSource) {
+    let change = (context.replica).observe_peer_time(context.time.now, unit, time_ms, source);
+    apply_time_change(context, change);
+}
+
+pub fn apply_live_majority(context: &mut Context, majority: Option<LiveMajority>) {
+    let now = context.time.now;
+    let change = context.replica.apply_live_majority(now, majority);
+    apply_time_change(context, change);
+    // A revoked device may hold the earlier key, so the node's time, its wall clock and the
+    // neighbours must all show that the change was early. A spoofer alone cannot cause that.
+    let schedule = &mut context.link.hop_schedule;
+    if let Some(majority) =
+        majority.filter(|majority| majority.hop_key_epoch < schedule.get_epoch())
+        && let Some(now_ms) = context.replica.clock.find_agreed_bound_ms(now, majority)
+    {
+        schedule.undo_confirmed_changes(now_ms);
+    }
+}
+
+/// Returns whether nothing that outlasts a restart may depend on the node's time yet.
+pub fn is_time_doubted(context: &Context) -> bool {
+    let is_hop_key_unchecked = context.link.hop_schedule.is_key_unchecked();
+    (context.replica.clock).is_time_doubted(context.time.now, is_hop_key_unchecked)
+}
+
+/// Returns whether the hop key in use is not yet due according to the wall clock.
+pub fn may_use_early_hop_key(context: &Context) -> bool {
+    let wall_clock_ms = context.replica.clock.get_wall_clock_ms(context.time.now);
+    context.link.hop_schedule.is_key_early(wall_clock_ms)
+}
+
+fn apply_time_change(context: &mut Context, change: Option<TimeChange>) {
+    if let Some(change) = change {
+        context.link.hop_schedule.apply_time_change(change);
+    }
+}

@@ -1,0 +1,384 @@
+//! Takes a verified bundle: shows it, tests it against what the node holds, and makes it live.
+
+use std::sync::Arc;
+
+use firemesh_dissemination::context::{Context, Received};
+use firemesh_dissemination::state::store::LiveItem;
+use firemesh_log::{Bundle, Run, VerifiedBundle};
+use firemesh_replica::ledger::{Comparison, Head, HeadItem};
+use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
+
+use crate::composition::try_prove;
+use crate::parameters::*;
+use crate::tasks::catch_up::CatchUp;
+use crate::tasks::catch_up::shifted_heads::is_before_shifted_head;
+use crate::tasks::fork_search::compare_with_history;
+use crate::tasks::stored_spans::StoredSpans;
+
+/// How a verified bundle came to this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Neighbour,
+    Collector,
+    Disk,
+}
+
+pub struct Acceptance {
+    pub catch_up: CatchUp,
+    /// For each bundle that has brought silent heads: its sender, and one of their units.
+    pub new_silent_heads: Vec<(UnitId, UnitId)>,
+    stored_spans: StoredSpans,
+}
+
+impl Acceptance {
+    pub fn new(heads_file: &[u8]) -> Self {
+        Self {
+            catch_up: CatchUp::new(heads_file),
+            new_silent_heads: Vec::new(),
+            stored_spans: StoredSpans::default(),
+        }
+    }
+
+    pub fn accept_bundle(
+        &mut self,
+        context: &mut Context,
+        bundle: &VerifiedBundle,
+        item: &Received,
+        source: Source,
+    ) {
+        let slot = bundle.slot();
+        // Time has stepped back during the verification.
+        if slot > context.time.slot + 1 {
+            return;
+        }
+        let head_item = Arc::new(HeadItem {
+            id: item.id,
+            member_count: bundle.runs().len(),
+            bytes: item.bytes.clone(),
+        });
+        let age_ms = context.get_slot_age_ms(slot);
+        tracing::trace!(item.id, age_ms, sender = ?item.sender.map(|unit| unit.0), "bundle accepted");
+        let mut needs_history = is_beyond_ledger(context, bundle);
+        let is_outdated = source != Source::Collector && is_from_before_heal(context, bundle);
+        let (mut head_units, mut forks, mut has_new_run) = (Vec::new(), Vec::new(), false);
+        for (run_index, run) in bundle.runs().iter().enumerate() {
+            let key = run.certificate.key;
+            let comparison = context.replica.ledger.compare_run(run);
+            let is_marked = comparison == Comparison::Rival
+                && context.replica.directory.get_proof(key).is_some();
+            let is_abandoned = is_before_shifted_head(context, run);
+            if comparison != Comparison::Known && !is_marked {
+                has_new_run = true;
+                needs_history |= comparison == Comparison::Rival;
+                forks.extend(
+                    context
+                        .replica
+                        .ledger
+                        .insert_run(run)
+                        .map(|runs| (key, runs)),
+                );
+                if !is_abandoned {
+                    (context.replica).show_run(
+                        context.time,
+                        bundle,
+                        run_index,
+                        &mut context.outputs,
+                    );
+                }
+            }
+            if age_ms < LIVE_MS {
+                context.observe_live_unit(key.unit);
+            }
+            if !is_abandoned && self.update_head(context, run, &head_item, source) {
+                head_units.push(key.unit);
+                self.catch_up.observe_head(context, bundle, run_index);
+            }
+        }
+        if needs_history {
+            compare_with_history(context, bundle, &item.bytes[1..]);
+        }
+        if has_new_run && source != Source::Disk {
+            (context.replica.history).add_coverage(context.time.slot, context.load.cadence, bundle);
+            (context.replica.history).append_item(
+                context.time.slot,
+                slot,
+                &item.bytes,
+                &mut context.outputs,
+            );
+        }
+        forks.extend(self.stored_spans.find_forks(context, bundle));
+        for (key, runs) in forks {
+            prove_fork(context, key, &runs);
+        }
+        if age_ms >= SILENCE_MS {
+            (self.new_silent_heads).extend(item.sender.zip(head_units.first().copied()));
+        }
+        if !head_units.is_empty() && age_ms < LIVE_MS {
+            context.load.count_arrivals(age_ms, head_units.len());
+            if !is_outdated {
+                publish_bundle(context, item, slot, head_units, source == Source::Collector);
+            }
+        }
+    }
+
+    /// Returns whether the bundle is now the unit's head. Of two with the same run the larger is,
+    /// so that nobody forwards both.
+    fn update_head(
+        &mut self,
+        context: &mut Context,
+        run: &Run,
+        item: &Arc<HeadItem>,
+        source: Source,
+    ) -> bool {
+        let (key, update) = (run.certificate.key, run.head());
+        let previous = context.replica.ledger.get_head(key.unit);
+        let get_order =
+            |key: KeyId, slot: Slot, item: &HeadItem| (key.epoch, slot, item.member_count);
+        if previous.is_some_and(|head| {
+            get_order(head.key, head.slot, &head.item) >= get_order(key, update.slot(), item)
+                || !(context.replica).may_replace_head(key, update)
+        }) {
+            return false;
+        }
+        if previous.is_none_or(|head| head.slot < update.slot()) {
+            context.planner.observe_run(run);
+        }
+        let first_slot = previous
+            .filter(|head| {
+                head.key == key && head.first_slot >= context.replica.clock.get_time_start_slot()
+            })
+            .map_or(Slot::MAX, |head| head.first_slot);
+        context.replica.ledger.set_head(Head {
+            key,
+            slot: update.slot(),
+            first_slot: first_slot.min(update.slot()),
+            received_slot: match source {
+                Source::Neighbour => context.time.slot,
+                Source::Collector | Source::Disk => 0,
+            },
+            run_length: run.updates.len() as u8,
+            hash: *update.hash(),
+            item: item.clone(),
+        });
+        true
+    }
+}
+
+/// The ledger reaches back neither far nor past the boot. The history does, but a search of it decodes
+/// dozens of bundles, which would keep a node late whose processor has made it late.
+pub fn is_beyond_ledger(context: &Context, bundle: &Bundle) -> bool {
+    let age_ms = context.get_slot_age_ms(bundle.slot());
+    age_ms > 2 * SILENCE_MS
+        || context.get_uptime_ms() < age_ms + LIVE_MS
+        || age_ms > LIVE_MS
+            && !(bundle.runs().iter()).all(|run| context.replica.ledger.covers_run(run))
+}
+
+/// Such a bundle has no deadline here, and would take the airtime from those that have one.
+fn is_from_before_heal(context: &Context, bundle: &VerifiedBundle) -> bool {
+    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+    let was_silent = |run: &Run| {
+        (context.replica.ledger).get_head_slot(run.certificate.key.unit, &context.replica.directory)
+            < cutoff
+    };
+    context.get_heal_age_ms().is_some_and(|heal_age_ms| {
+        context.get_slot_age_ms(bundle.slot()) > heal_age_ms.max(MIN_OUTDATED_AGE_MS)
+            && bundle.runs().iter().all(was_silent)
+    })
+}
+
+fn publish_bundle(
+    context: &mut Context,
+    item: &Received,
+    slot: Slot,
+    units: Vec<UnitId>,
+    is_own: bool,
+) {
+    let own_unit = context.get_own_unit();
+    let distances = units
+        .iter()
+        .filter_map(|unit| context.planner.get_distance_m(own_unit, *unit));
+    let live = LiveItem {
+        slot,
+        expiry_ms: context.now_ms + LIVE_MS - context.get_slot_age_ms(slot),
+        distance_m: distances.reduce(f32::min).unwrap_or(0.0),
+        units,
+        is_pushed: false,
+    };
+    context.store.insert(context.now_ms, item.id, &item.bytes);
+    if let Some(stored) = context.store.get_mut(item.id) {
+        stored.live = Some(live);
+    }
+    if is_own || context.planner.is_on_duty(slot) {
+        context.push_item(item.id, is_own);
+    }
+}
+
+/// `runs` are the slots and hashes of the runs that a checkpoint covers, and of its own.
+fn prove_fork(context: &mut Context, key: KeyId, runs: &[(Slot, UpdateHash)]) {
+    let find_bundle = |&(slot, hash): &(Slot, UpdateHash)| {
+        let has_run = |bytes: &&[u8]| {
+            let bundle = context.decode_bundle(bytes);
+            bundle.is_ok_and(|bundle| {
+                bundle
+                    .find_run(key)
+                    .is_some_and(|run| *run.head().hash() == hash)
+            })
+        };
+        context
+            .replica
+            .history
+            .iter_bundles_of(key, slot..=slot)
+            .find(has_run)
+            .map(<[u8]>::to_vec)
+    };
+    if context.replica.directory.get_proof(key).is_none()
+        && let Some(bundles) = runs.iter().map(find_bundle).collect::<Option<Vec<_>>>()
+    {
+        try_prove(
+            context,
+            key,
+            &Vec::from_iter(bundles.iter().map(Vec::as_slice)),
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_dissemination::testing::{SLOT, set_slot_age};
+    use firemesh_dissemination::wire::item::compute_item_id;
+    use firemesh_log::{
+        Authority, Bundle, HashedUpdate, Identity, Scheme, VerifyJob, encode_bundle,
+    };
+    use firemesh_replica::Output;
+    use firemesh_replica::item::encode_bundle_item;
+    use firemesh_types::{FeedEvent, Report, UnitKind};
+
+    use super::*;
+    use crate::Boot;
+    use crate::composition::{add_record, start_context};
+
+    /// A node, and a unit whose key is revoked after its last update.
+    struct Observer {
+        authority: Authority,
+        context: Context,
+        acceptance: Acceptance,
+        lost_identity: Identity,
+    }
+
+    const LAST_SLOT: Slot = SLOT - 50;
+
+    impl Observer {
+        fn new() -> Self {
+            let mut authority = Authority::new(&[1; 32], 500);
+            let [own, lost_identity, ..] = [2, 3, 4, 5, 6].map(|seed| {
+                (authority.enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32])).unwrap()
+            });
+            let mut context = start_context(&Boot {
+                identity: Arc::new(own),
+                roster: Arc::new(authority.build_roster()),
+                radio: Default::default(),
+                may_relay: true,
+                seed: [7; 32],
+                now: Default::default(),
+                wall_clock_ms: 0,
+                stored: Default::default(),
+            });
+            set_slot_age(&mut context, 0);
+            Self {
+                authority,
+                context,
+                acceptance: Acceptance::new(&[]),
+                lost_identity,
+            }
+        }
+
+        fn revoke_key(&mut self) {
+            for record in self.authority.revoke(&[UnitId(1)], 0, &[8; 32]).unwrap() {
+                add_record(&mut self.context, false, &record.encode()).unwrap();
+            }
+        }
+
+        /// Takes a run of `slot` from `sender` or the disk, and releases it as the catch-up does.
+        fn receive_run(&mut self, slot: Slot, sender: Option<u16>) {
+            let certificate = self.lost_identity.certificate.clone();
+            let update = HashedUpdate::open_run(&certificate, slot, Report::default(), None);
+            let seal = self.lost_identity.sign_update(Scheme::Aggregate, &update);
+            let run = Run {
+                certificate,
+                updates: [update].into_iter().collect(),
+                preamble: None,
+            };
+            let job = VerifyJob {
+                bundles: vec![Bundle::new(slot, vec![run], seal).unwrap()],
+                weight_seed: [9; 32],
+            };
+            let bundle = job.run().remove(0).unwrap();
+            let bytes = encode_bundle_item(&encode_bundle(&bundle));
+            let item = Received {
+                id: compute_item_id(&bytes),
+                bytes: bytes.into(),
+                sender: sender.map(UnitId),
+                is_signed: true,
+            };
+            let source = sender.map_or(Source::Disk, |_| Source::Neighbour);
+            let context = &mut self.context;
+            (self.acceptance).accept_bundle(context, &bundle, &item, source);
+            if context.replica.ledger.get_head(UnitId(1)).unwrap().slot == slot {
+                (context.replica).release_run(context.time, &bundle, 0, &mut context.outputs);
+            }
+        }
+
+        /// Returns the slot of the head that the node serves to others, and of the entry that it shows.
+        fn get_slots(&self) -> [Slot; 2] {
+            let entry = (self.context.outputs.iter().rev()).find_map(|output| match output {
+                Output::Feed(FeedEvent::Shown(entry) | FeedEvent::Restored(entry)) => Some(entry),
+                _ => None,
+            });
+            let head = self.context.replica.ledger.get_head(UnitId(1));
+            [head.unwrap().slot, entry.unwrap().sequence]
+        }
+    }
+
+    #[test]
+    fn retired_key_does_not_replace_the_last_position_that_a_node_passes_on() {
+        // A bundle in the history comes from the disk after a restart.
+        for (slot, sender) in [(SLOT, Some(2)), (SLOT - 20, Some(2)), (SLOT - 20, None)] {
+            let mut observer = Observer::new();
+            observer.receive_run(LAST_SLOT, Some(3));
+            observer.revoke_key();
+            observer.receive_run(slot, sender);
+            assert_eq!(observer.get_slots(), [LAST_SLOT; 2], "{slot}, {sender:?}");
+            assert_eq!(observer.context.store.iter_live().count(), 0);
+        }
+    }
+
+    /// The known issue "A retired unit's outdated position". Neighbours have learned of the revocation at different slots.
+    #[test]
+    #[should_panic(expected = "the first answer is kept")]
+    fn node_with_an_empty_disk_takes_the_latest_answer_for_a_revoked_unit() {
+        let mut observer = Observer::new();
+        observer.revoke_key();
+        observer.receive_run(LAST_SLOT - 2, Some(2));
+        observer.receive_run(LAST_SLOT, Some(3));
+        assert_eq!(
+            observer.get_slots(),
+            [LAST_SLOT; 2],
+            "the first answer is kept"
+        );
+    }
+
+    /// The known issue "Lies without a proof".
+    #[test]
+    #[should_panic(expected = "the insider's position is shown")]
+    fn insider_cannot_choose_the_first_position_under_a_retired_key() {
+        let mut observer = Observer::new();
+        observer.revoke_key();
+        observer.receive_run(LAST_SLOT + 1, Some(2));
+        for sender in [3, 4] {
+            observer.receive_run(LAST_SLOT, Some(sender));
+        }
+        let [_, shown_slot] = observer.get_slots();
+        assert_eq!(shown_slot, LAST_SLOT, "the insider's position is shown");
+    }
+}

@@ -1,0 +1,604 @@
+//! Answers requests within each requester's budget. One broadcast answer serves all listeners.
+
+use std::collections::BTreeMap;
+
+use firemesh_dissemination::context::Context;
+use firemesh_dissemination::tasks::allowances::Allowances;
+use firemesh_dissemination::tasks::puller::Puller;
+use firemesh_dissemination::tasks::surveyor::may_use_spare_airtime;
+use firemesh_dissemination::wire::parity::{SYMBOL_BYTES, count_symbols};
+use firemesh_dissemination::wire::request::{Envelope, Request};
+use firemesh_link::budget::Budget;
+use firemesh_link::drops::DropReason;
+use firemesh_log::Record;
+use firemesh_replica::item::ItemId;
+use firemesh_sync::records::{HeldRecord, RecordKind};
+use firemesh_types::{KeyId, UnitId, UnixMs};
+use rand::seq::SliceRandom;
+
+use crate::parameters::*;
+use crate::tasks::admission::check_time;
+use crate::tasks::record_push::RecordPush;
+use crate::tasks::records::{
+    URGENT_RANK, compute_last_item_id, count_sync_bytes, get_rank, push_record, queue_head,
+    queue_perimeter, queue_record,
+};
+use crate::tasks::synchronizer::Synchronizer;
+
+/// An honest node asks one holder no more often.
+const MIN_REQUEST_INTERVAL_MS: Ms = 20;
+/// The roster's certificates that a holder may send at once, in seconds of its rate. A rogue draws
+/// the bursts of all holders together.
+const CERTIFICATE_BURST_S: f64 = 2.0;
+/// What full pressure adds to the cost of such a certificate.
+const PRESSURE_CERTIFICATE_COST: f64 = 15.0;
+
+#[derive(Default)]
+pub struct Answers {
+    /// Only authenticated units get an entry, so the roster bounds it.
+    requesters: BTreeMap<UnitId, Requester>,
+    allowances: Allowances,
+    certificate_budget: Budget,
+}
+
+struct Requester {
+    time_ms: UnixMs,
+    /// For the answers to a unit that seems to ask all the time.
+    ration_budget: Budget,
+    /// In seconds of the whole stream.
+    item_budget: Budget,
+    /// In copies of all records and silent heads.
+    record_budget: Budget,
+}
+
+/// This node's rank among the holders that one requester could ask.
+struct Ranking {
+    requester: UnitId,
+    /// What each byte costs the requester.
+    cost: f64,
+    /// True for the nearest planned holder outside the round, which answers in case the members lie.
+    is_fallback: bool,
+    /// True if the requester is believed against the copies that this node has overheard.
+    is_exempt: bool,
+    /// True if the requester seems to ask all the time, where a copy of the stream is expensive.
+    is_rationed: bool,
+    /// A marked unit has no position in the plans, and needs only the proof that says so.
+    is_marked: bool,
+}
+
+impl Answers {
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        synchronizer: &mut Synchronizer,
+        puller: &mut Puller,
+        record_push: &RecordPush,
+        unit: UnitId,
+        frame: &[u8],
+    ) -> Result<(), DropReason> {
+        let envelope =
+            Envelope::decode(frame, context.time.unix_ms).ok_or(DropReason::Malformed)?;
+        let is_overrun = context.link.radio.is_overrun(context.now_ms);
+        if envelope.target != context.get_own_unit() {
+            let request = (!is_overrun)
+                .then(|| envelope.read_request(context.time.slot))
+                .flatten();
+            if self
+                .allowances
+                .count_request(context, unit, &envelope, request.as_ref())
+                && let Some(request) = request
+            {
+                if request.records.is_some() {
+                    synchronizer.observe_request(context.now_ms);
+                }
+                puller.observe_request(context, &request.items);
+                // The target may be a censor. Nothing authenticates the request here, so it only leads to an offer.
+                if request.is_repeated
+                    && request.items.iter().any(|id| {
+                        context
+                            .store
+                            .get(*id)
+                            .is_some_and(|item| item.live.is_some())
+                    })
+                {
+                    synchronizer.offer_live_items(context);
+                }
+            }
+            return Err(DropReason::NotAddressed);
+        }
+        check_time(context, unit, envelope.time_ms)?;
+        if !context
+            .get_receive_key(unit)
+            .is_some_and(|key| envelope.is_authentic(&key))
+        {
+            return Err(DropReason::NotAddressed);
+        }
+        let is_liar = context.peers.is_liar(unit);
+        let request = envelope
+            .read_request(context.time.slot)
+            .ok_or(DropReason::Malformed)?;
+        if request.records.is_some() && context.is_credible(unit) {
+            (context.replica).observe_neighbour_epoch(request.hop_key_epoch);
+        }
+        let is_occasional = self
+            .allowances
+            .count_request(context, unit, &envelope, Some(&request))
+            && !is_liar;
+        let requester = self.requesters.entry(unit).or_insert_with(|| Requester {
+            time_ms: 0,
+            ration_budget: Budget::new(RATIONED_ANSWER_RATE_HZ, f64::EPSILON),
+            item_budget: Budget::new(0.0, ANSWER_BURST_S),
+            record_budget: Budget::new(SYNC_ANSWER_RATE_HZ, SYNC_ANSWER_BURST_COUNT),
+        });
+        if (envelope.time_ms - requester.time_ms) < MIN_REQUEST_INTERVAL_MS
+            && requester.time_ms <= context.time.unix_ms + FRAME_AGE_MS
+        {
+            return Err(DropReason::Duplicate);
+        }
+        requester.time_ms = envelope.time_ms;
+        if request.is_flooded {
+            context
+                .link
+                .radio
+                .flood_claims_ms
+                .insert(unit, context.now_ms);
+        }
+        // A node that has listed nothing lately was asked by a rogue.
+        if context.now_ms - context.advertised_ms > LIVE_MS / 2 {
+            return Err(DropReason::OverBudget);
+        }
+        if let Some(filter) = &request.certificates {
+            (synchronizer.conflict_search).answer_request(context, unit, filter);
+        }
+        let ranking = rank_holder(context, unit, is_occasional);
+        // Its name may be forged in the other requests, so each of its nearest holders still sends one item.
+        if ranking.is_rationed
+            && !(ranking.cost <= FARTHER_HOLDER_COST
+                && (context.is_member() || ranking.is_fallback)
+                && requester.ration_budget.has_balance(context.time.now))
+        {
+            return Ok(());
+        }
+        let mut byte_count = requester.answer_sync(
+            context,
+            record_push,
+            &mut self.certificate_budget,
+            &request,
+            &ranking,
+        );
+        if !ranking.is_rationed || byte_count == 0 {
+            let live_count = requester.answer_live(context, &request, &ranking);
+            // No plan can have a node without a position, and a chain of pulls misses the deadline.
+            if live_count > 0
+                && context.replica.own_log.get_fix().is_none()
+                && !context.is_congested()
+            {
+                context.planner.forced_round = context.get_round() + FORCED_ROUND_COUNT;
+            } else if live_count > 0 && is_spare_member(context) {
+                context.planner.spare_round = context.get_round() + FORCED_ROUND_COUNT;
+            }
+            byte_count += live_count;
+        }
+        if ranking.is_rationed && byte_count > 0 {
+            requester.ration_budget.charge(1.0);
+        }
+        Ok(())
+    }
+}
+
+impl Requester {
+    /// Answers the request's live items. Returns the bytes that it adds.
+    fn answer_live(
+        &mut self,
+        context: &mut Context,
+        request: &Request,
+        ranking: &Ranking,
+    ) -> usize {
+        let (pressure, cost) = (get_pressure(context), ranking.get_burst_cost(context));
+        let rate = context.load.get_answer_rate() / (1.0 + 3.0 * pressure);
+        (self.item_budget).set_rate(rate * cost / ranking.cost, ANSWER_BURST_S);
+        // Answers must leave a member the budget for its pushes.
+        if !self.item_budget.has_balance(context.time.now)
+            || ranking.is_marked
+            || cost >= MAX_ANSWER_COST
+            || context.push_fill_fraction <= ANSWER_RESERVE
+        {
+            return 0;
+        }
+        let byte_cost = cost / context.load.get_stream_rate();
+        let max_byte_count = match ranking.is_rationed {
+            true => 0,
+            false => (self.item_budget.get_balance() / byte_cost) as usize,
+        };
+        let byte_count = answer_items(context, request, ranking, max_byte_count);
+        tracing::debug!(unit = %ranking.requester, cost = ranking.cost, member = context.is_member(), fallback = ranking.is_fallback, byte_count, "request answered");
+        self.item_budget.charge(byte_cost * byte_count as f64);
+        byte_count
+    }
+
+    /// Answers the request's records, silent heads and certificates. Returns the bytes that it adds.
+    fn answer_sync(
+        &mut self,
+        context: &mut Context,
+        record_push: &RecordPush,
+        certificate_budget: &mut Budget,
+        request: &Request,
+        ranking: &Ranking,
+    ) -> usize {
+        // The members must be able to fetch a record from its only holder, in a flood too.
+        let is_restricted = ranking.is_marked
+            || context.link.radio.is_overrun(context.now_ms)
+                && !context
+                    .planner
+                    .is_planned(ranking.requester, context.get_round());
+        if request.records.is_none() && request.heads.is_empty()
+            || is_restricted && !context.is_member() && !ranking.is_fallback
+            || !self.record_budget.has_balance(context.time.now)
+        {
+            return 0;
+        }
+        let mut byte_count = answer_records(context, record_push, request, ranking);
+        if !ranking.is_rationed || byte_count == 0 {
+            byte_count += answer_heads(context, request, ranking);
+        }
+        let copy_count = byte_count as f64 / count_sync_bytes(context) as f64;
+        if ranking.cost < MAX_ANSWER_COST && (!ranking.is_rationed || byte_count == 0) {
+            byte_count += answer_roster_certificates(context, certificate_budget, request, ranking);
+        }
+        let is_far = ranking.get_burst_cost(context) >= MAX_ANSWER_COST;
+        (self.record_budget).charge(copy_count * if is_far { FAR_SYNC_ANSWER_COST } else { 1.0 });
+        byte_count
+    }
+}
+
+/// Returns whether this node may continue a path that the plan lacks: it is outside the plan, like a
+/// forwarder that it hears.
+fn is_spare_member(context: &Context) -> bool {
+    let round = context.get_round();
+    let is_unplanned = |unit| !context.planner.is_planned(unit, round);
+    is_unplanned(context.get_own_unit())
+        && may_use_spare_airtime(context)
+        && (context.peers.iter()).any(|peer| peer.claims_duty(round) && is_unplanned(peer.unit))
+}
+
+/// A flooder asks every holder at once, before any delay shows it.
+fn get_pressure(context: &Context) -> f64 {
+    match context.link.radio.is_overrun(context.now_ms) {
+        true => context.load.get_pressure().max(FLOOD_PRESSURE),
+        false => context.load.get_pressure(),
+    }
+}
+
+/// Every holder has a budget of its own. Ranking by signed positions keeps a rogue from drawing
+/// the stream out of all at once, and an honest requester asks its nearest holders first.
+fn rank_holder(context: &Context, requester: UnitId, is_occasional: bool) -> Ranking {
+    let (planner, round) = (&context.planner, context.get_round());
+    let is_marked = context
+        .replica
+        .directory
+        .get_trusted_kind(requester)
+        .is_none();
+    // A unit at the edge of a sparse mesh asks often too, and there a copy costs little.
+    let is_rationed = !is_occasional
+        && context.load.get_answer_rate() < 1.0
+        && (!planner.is_member(requester, round) || context.peers.is_liar(requester));
+    let Some(own_distance_m) = planner.get_distance_m(requester, context.get_own_unit()) else {
+        return Ranking {
+            requester,
+            cost: 1.0,
+            is_fallback: false,
+            is_exempt: false,
+            is_rationed,
+            is_marked,
+        };
+    };
+    let linked = context.peers.iter().filter(|peer| {
+        context.now_ms - peer.heard_ms < ROUND_MS
+            && peer.unit != requester
+            && !peer.is_suspect()
+            && planner
+                .topology
+                .is_linked(requester.to_index(), peer.unit.to_index())
+    });
+    // A holder far out of range does not hear its rivals, and a requester could report all as unheard.
+    let (topology, own_index) = (&planner.topology, context.get_own_unit().to_index());
+    let range_m = topology.get_range_m(requester.to_index(), own_index);
+    let is_far = range_m > 0.0 && own_distance_m > FAR_REQUESTER_RATIO * range_m
+        || topology.is_blocked(requester.to_index(), own_index);
+    let (mut member_count, mut planned_count, mut rank) = (0, 0, 2 * i32::from(is_far));
+    for peer in linked {
+        let is_member = planner.is_member(peer.unit, round);
+        member_count += i32::from(is_member);
+        // A member that repairs its own pushes has only the others of its round as rivals.
+        let is_rival = match context.is_member() {
+            true => is_member && planner.is_on_duty(context.time.slot),
+            false => !is_member && planner.is_planned(peer.unit, round),
+        };
+        rank += i32::from(
+            is_rival && planner.get_distance_m(requester, peer.unit) < Some(own_distance_m),
+        );
+        planned_count += i32::from(planner.is_planned(peer.unit, round));
+    }
+    // A rogue can make its nearest neighbours volunteer.
+    let is_planned = planner.is_planned(context.get_own_unit(), round);
+    if !is_planned {
+        rank = rank.max(planned_count.min(2));
+    }
+    let is_member = |round| planner.is_member(requester, round);
+    let cost = match is_member(round) || is_member(round.saturating_sub(1)) {
+        // Where the plan has a gap, a member needs the whole stream from one holder.
+        true => {
+            FARTHER_HOLDER_COST.powi(rank.clamp(1, 2) - i32::from(context.load.idle_share > 0.0))
+        }
+        // A unit that hears many members lacks little.
+        false => FARTHER_HOLDER_COST.powi(rank) * f64::from(member_count - 1).max(1.0).powi(2),
+    };
+    let is_fallback = rank == 0 && !context.is_member() && is_planned;
+    Ranking {
+        requester,
+        cost,
+        is_fallback,
+        is_exempt: is_occasional && (rank <= 1 || is_member(round)),
+        is_rationed,
+        is_marked,
+    }
+}
+
+impl Ranking {
+    /// The burst is generous on a calm channel, and the rate, which only a rogue uses up, is not.
+    fn get_burst_cost(&self, context: &Context) -> f64 {
+        self.cost
+            .powf(MIN_ANSWER_EXPONENT.max(get_pressure(context)))
+    }
+
+    fn get_max_item_count(&self) -> usize {
+        if self.is_rationed { 1 } else { usize::MAX }
+    }
+
+    /// Returns whether enough others have just sent the item to the requester. That bounds its
+    /// copies however many rogues ask. Of its senders, the nearest repair it.
+    fn is_redundant(&self, context: &Context, id: ItemId, is_repair: bool) -> bool {
+        let Some(item) = context.store.get(id).filter(|_| !self.is_fallback) else {
+            return false;
+        };
+        let (planner, own_unit) = (&context.planner, context.get_own_unit());
+        let is_linked =
+            |unit: UnitId| (planner.topology).is_linked(self.requester.to_index(), unit.to_index());
+        let get_distance_m = |unit| planner.get_distance_m(self.requester, unit);
+        // A far copy of a record must not count, because no later one supersedes it.
+        let is_reach_unknown = match item.live {
+            Some(_) => !is_linked(own_unit),
+            None => !context
+                .planner
+                .topology
+                .known
+                .contains(self.requester.to_index()),
+        };
+        let copies = item.copies.iter().filter(|(sender, heard_ms)| {
+            (item.live.is_some() || context.now_ms - heard_ms < ROUND_MS)
+                && *sender != self.requester
+                && (is_linked(*sender) || is_reach_unknown)
+                && (!is_repair || get_distance_m(*sender) < get_distance_m(own_unit))
+        });
+        copies.count() + usize::from(is_repair) >= context.load.get_max_copy_count()
+    }
+}
+
+/// Returns the bytes that the request adds.
+fn answer_items(
+    context: &mut Context,
+    request: &Request,
+    ranking: &Ranking,
+    max_byte_count: usize,
+) -> usize {
+    let (mut byte_count, mut deficits) = (0, BTreeMap::new());
+    let (now_ms, round_trip_ms) = (context.now_ms, 2 * context.peers.delay_ms + 5);
+    let max_copy_count = match ranking.is_exempt {
+        true => MAX_REPAIR_COUNT.max(context.load.get_max_copy_count() - 1),
+        false => context.load.get_max_copy_count() - 1,
+    };
+    for &id in &request.items {
+        let Some(length) = context
+            .store
+            .get(id)
+            .filter(|item| item.live.is_some())
+            .map(|item| item.bytes.len())
+        else {
+            continue;
+        };
+        if context.outbox.is_queued(id)
+            || byte_count > max_byte_count
+            || ranking.is_rationed && !deficits.is_empty()
+        {
+            continue;
+        }
+        let is_repair = context.outbox.find_generation(id).is_some();
+        if !ranking.is_exempt && ranking.is_redundant(context, id, is_repair) {
+            continue;
+        }
+        // Where listeners lose the same frames, parity gains nothing over the item itself.
+        if is_repair && context.peers.get_unsensed_loss() < INDEPENDENT_LOSS {
+            byte_count += (context
+                .outbox
+                .resend_item(id, now_ms - round_trip_ms, max_copy_count))
+            .unwrap_or(0);
+            continue;
+        }
+        match context.outbox.find_generation(id) {
+            Some(generation) if generation.is_in_batch(id) && !request.is_repeated => {}
+            Some(generation) => {
+                deficits.entry(generation.id).or_insert((id, 0)).1 += count_symbols(length)
+            }
+            None => byte_count += context.push_item(id, false).unwrap_or(0),
+        }
+    }
+    let ratio = (f64::from(request.delivery_eighths) / 8.0).clamp(0.5, 1.0)
+        * if request.is_repeated && request.delivery_eighths < 7 {
+            REPEATED_RATIO_FACTOR
+        } else {
+            1.0
+        };
+    let ratio = if ranking.is_rationed { 1.0 } else { ratio };
+    for (generation_id, (id, deficit)) in deficits {
+        let held = request
+            .symbol_counts
+            .iter()
+            .find(|(slot, _)| *slot == generation_id.slot);
+        let symbol_count = deficit
+            .saturating_sub(held.map_or(0, |(_, count)| *count))
+            .min(max_byte_count.max(context.load.get_coded_payload()) / SYMBOL_BYTES)
+            .max(1);
+        if (context.outbox.find_generation(id)).is_some_and(|generation| {
+            generation.may_repair(max_copy_count)
+                && generation.request_repair(now_ms, round_trip_ms, symbol_count, ratio)
+        }) {
+            byte_count += ((symbol_count * SYMBOL_BYTES) as f64 / ratio) as usize;
+        }
+    }
+    if byte_count > 0 {
+        context.outbox.mark_requested(&request.items);
+        context.advertise_for(VOLUNTEER_MS);
+    }
+    byte_count
+}
+
+/// Returns the bytes that it adds. Anyone can ask for the whole roster, so all holders together
+/// stay within a share of the channel.
+fn answer_roster_certificates(
+    context: &mut Context,
+    budget: &mut Budget,
+    request: &Request,
+    ranking: &Ranking,
+) -> usize {
+    let rate = context.load.get_member_rate(CERTIFICATE_ANSWER_SHARE) / CLASS_COUNT as f64;
+    budget.set_rate(rate, rate * CERTIFICATE_BURST_S);
+    let cost_factor = 1.0 + PRESSURE_CERTIFICATE_COST * get_pressure(context);
+    let units = (0..context.replica.directory.get_unit_count() as u16).map(UnitId);
+    let mut units = Vec::from_iter(units.filter(|unit| request.lacks_certificate(*unit)));
+    // The requester can show a unit only with its certificate, and a silent one cannot introduce itself.
+    units.sort_by_key(|unit| {
+        (context.replica.ledger.get_head(*unit)).map_or(u64::MAX, |head| head.slot)
+    });
+    let mut byte_count = 0;
+    for unit in units {
+        if !budget.has_balance(context.time.now) || ranking.is_rationed && byte_count > 0 {
+            break;
+        }
+        let key = KeyId { unit, epoch: 0 };
+        let Some(certificate) = context.replica.directory.get_certificate(key) else {
+            continue;
+        };
+        let bytes = Record::Certificate(certificate.clone()).encode();
+        let record = HeldRecord::new(RecordKind::Certificate, &bytes);
+        if context.replica.records.get(record.id).is_none() {
+            let length = queue_record(context, &record);
+            if length == 0 {
+                break;
+            }
+            budget.charge(cost_factor * context.load.get_cost(length));
+            byte_count += length;
+        }
+    }
+    byte_count
+}
+
+fn answer_records(
+    context: &mut Context,
+    record_push: &RecordPush,
+    request: &Request,
+    ranking: &Ranking,
+) -> usize {
+    let Some(filter) = &request.records else {
+        return 0;
+    };
+    let mut missing = Vec::from_iter(
+        context
+            .replica
+            .records
+            .iter()
+            .filter(|record| {
+                (record.enrolled_unit).map_or_else(
+                    || filter.is_missing(record.id),
+                    |unit| request.lacks_certificate(unit),
+                ) && !record_push.is_backlogged(context.now_ms, record.id)
+                    && !context.replica.is_record_withheld(record.id)
+            })
+            .filter(|record| {
+                !ranking.is_redundant(context, compute_last_item_id(context, record), false)
+            })
+            .map(|record| context.replica.to_outgoing_record(record)),
+    );
+    // Holders that are asked at once start with different records. A proof needs its members' certificates.
+    missing.shuffle(&mut context.rng);
+    missing.truncate(ranking.get_max_item_count());
+    missing.sort_by_key(|record| (get_rank(record), record.kind));
+    // A member, or a node across a gap that has just closed, asks for all that are behind it.
+    let (planner, requester) = (&context.planner, ranking.requester);
+    let is_forwarder = planner.is_member(requester, context.get_round())
+        || !planner.topology.candidates.contains(requester.to_index());
+    let is_small = context.is_member() && missing.len() <= MIN_BACKLOG_COUNT;
+    let send_record = |record: &HeldRecord| match get_rank(record) == URGENT_RANK
+        && !ranking.is_rationed
+        && (is_forwarder
+            || is_small
+            || record.replaces_key
+            || record.kind == RecordKind::Proof && !context.is_drone())
+    {
+        true => push_record(context, record),
+        false if record.kind == RecordKind::Perimeter => {
+            queue_perimeter(context, record, &request.items)
+        }
+        false => queue_record(context, record),
+    };
+    missing.iter().map(send_record).sum()
+}
+
+/// Live units need no answer, because their next run is on its way.
+fn answer_heads(context: &mut Context, request: &Request, ranking: &Ranking) -> usize {
+    if (context.convergence).has_outdated_heads(context.now_ms, ranking.requester) {
+        return 0;
+    }
+    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+    let queue_newer = |&(unit, slot): &(UnitId, u64)| {
+        let head_slot = context.replica.get_compared_slot(unit);
+        if (slot.saturating_add(1)..cutoff).contains(&head_slot)
+            && !(context.replica.ledger.get_head(unit))
+                .is_some_and(|head| ranking.is_redundant(context, head.item.id, false))
+        {
+            queue_head(context, unit)
+        } else {
+            0
+        }
+    };
+    request
+        .heads
+        .iter()
+        .map(queue_newer)
+        .filter(|length| *length > 0)
+        .take(ranking.get_max_item_count())
+        .sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_dissemination::testing::{SLOT, create_context};
+
+    use super::*;
+
+    #[test]
+    fn a_member_can_pull_the_whole_stream_from_one_holder_on_an_idle_channel() {
+        let ((mut context, _), member) = (create_context(SLOT - 1), UnitId(1));
+        let (round, planner) = (context.get_round(), &mut context.planner);
+        planner.advance(SLOT, &context.replica.directory, [0; 2], false);
+        planner.topology.known.insert_range(..2);
+        planner.topology.candidates.insert(member.to_index());
+        planner.replace_members(round, &[], [member].into_iter());
+        assert!(planner.is_member(member, round));
+        let mut compute_rate = |idle_share| {
+            context.load.idle_share = idle_share;
+            context.load.get_answer_rate() / rank_holder(&context, member, true).cost
+        };
+        assert!(compute_rate(0.3) >= 1.0, "{}", compute_rate(0.3));
+        assert!(compute_rate(0.0) < 0.5);
+    }
+}

@@ -1,0 +1,175 @@
+//! Verifies the overheard uplinks of near units, so that they stay on time without any forwarder.
+//!
+//! A check of one run costs as much as one of a whole bundle. So only drones, which can collide,
+//! check each other's at once. Any other run waits for its bundle until its deadline is near.
+
+use firemesh_dissemination::context::{Context, Received, Verifier};
+use firemesh_dissemination::state::verification_pacer::VerificationPacer;
+use firemesh_dissemination::wire::item::compute_item_id;
+use firemesh_dissemination::wire::uplink::Uplink;
+use firemesh_link::budget::Budget;
+use firemesh_log::{Bundle, Verdict, VerifiedBundle, encode_bundle};
+use firemesh_replica::item::encode_bundle_item;
+use firemesh_replica::ledger::Comparison;
+use firemesh_types::UnitId;
+
+use crate::parameters::*;
+use crate::tasks::acceptance::{Acceptance, Source};
+use crate::tasks::fork_search::{ForkSearch, compare_with_history};
+
+const MAX_WAITING_COUNT: usize = 512;
+/// Forged uplinks in one name displace no other unit's.
+const MAX_ORIGIN_COUNT: usize = 8;
+
+#[derive(Default)]
+pub struct NearUnits {
+    /// The runs that are not verified, each with the time of its check. Earliest first.
+    waiting: Vec<(Ms, UnitId, Bundle)>,
+    is_verifying: bool,
+    pacer: VerificationPacer,
+    failure_budget: Budget,
+    /// The runs that are shown. They stay out of the ledger while they are live, because a member
+    /// forwards no bundle of known runs.
+    shown: Vec<(VerifiedBundle, Received)>,
+}
+
+impl NearUnits {
+    /// Takes an uplink that is for another collector. Nothing authenticates it yet.
+    pub fn observe_uplink(
+        &mut self,
+        context: &Context,
+        origin: UnitId,
+        frame: &[u8],
+    ) -> Option<Ms> {
+        let own_unit = context.get_own_unit();
+        if context.planner.get_distance_m(own_unit, origin)? > DIRECT_RANGE_M
+            || context.link.radio.is_overrun(context.now_ms)
+            || self.waiting.len() == MAX_WAITING_COUNT
+        {
+            return None;
+        }
+        let certificate = context.replica.directory.get_current(origin)?;
+        let bundle = Uplink::decode(frame, context.time.slot)?.read_bundle(certificate.clone())?;
+        if context.get_slot_age_ms(bundle.slot()) >= LIVE_MS {
+            return None;
+        }
+        let earlier = self.waiting.iter().filter(|(_, unit, _)| *unit == origin);
+        let held = (earlier.clone().map(|(.., other)| other))
+            .chain(self.shown.iter().map(|(other, _)| &**other));
+        if earlier.count() == MAX_ORIGIN_COUNT
+            || held
+                .into_iter()
+                .any(|other| other.seal() == bundle.seal() && other.id() == bundle.id())
+        {
+            return None;
+        }
+        let drones = &context.planner.topology.drones;
+        let delay_ms =
+            match drones.contains(own_unit.to_index()) && drones.contains(origin.to_index()) {
+                true => 0,
+                false => {
+                    let shown_slot = context.replica.picture.get_entry(origin)?.sequence;
+                    DIRECT_CHECK_AGE_MS - context.get_slot_age_ms(shown_slot + 1)
+                }
+            };
+        let due_ms = context.now_ms + delay_ms.max(0);
+        let index = self
+            .waiting
+            .partition_point(|(other_ms, ..)| *other_ms <= due_ms);
+        self.waiting.insert(index, (due_ms, origin, bundle));
+        Some(due_ms)
+    }
+
+    /// Call it when time has stepped back.
+    pub fn remove_runs(&mut self) {
+        self.waiting.clear();
+        self.shown.clear();
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        acceptance: &mut Acceptance,
+        fork_search: &mut ForkSearch,
+    ) {
+        let expired = (self.shown).extract_if(.., |(bundle, _)| {
+            context.get_slot_age_ms(bundle.slot()) >= LIVE_MS
+                || context.replica.ledger.compare_run(&bundle.runs()[0]) == Comparison::Rival
+        });
+        for (bundle, item) in Vec::from_iter(expired) {
+            if !is_known(context, &bundle) {
+                // The history has it already, like a bundle from disk.
+                acceptance.accept_bundle(context, &bundle, &item, Source::Disk);
+                // Under overload most runs are in no bundle, and would crowd out other evidence.
+                if context.is_picture_fresh() && !context.load.is_past_capacity {
+                    fork_search.add_unwitnessed_evidence(context, &item);
+                }
+            }
+        }
+        let mut bundles = Vec::new();
+        while let Some((due_ms, _, bundle)) = self
+            .waiting
+            .first()
+            .filter(|_| !self.is_verifying && bundles.len() < MAX_ORIGIN_COUNT)
+        {
+            let is_needed = !is_known(context, bundle);
+            if is_needed && !context.is_due((*due_ms).max(self.pacer.ready_ms)) {
+                break;
+            }
+            let (.., bundle) = self.waiting.remove(0);
+            bundles.extend((is_needed && !is_superseded(context, &bundle)).then_some(bundle));
+        }
+        (self.failure_budget).set_rate(DIRECT_FAILURE_RATE_HZ, MAX_ORIGIN_COUNT as f64);
+        if !bundles.is_empty() && self.failure_budget.has_balance(context.time.now) {
+            self.is_verifying = true;
+            self.pacer.expected_end_ms = context.start_verification(Verifier::NearUnits, bundles);
+        }
+    }
+
+    pub fn handle_verdicts(&mut self, context: &mut Context, verdicts: Vec<Verdict>) {
+        self.is_verifying = false;
+        self.pacer.finish_job(context.now_ms);
+        for verdict in verdicts {
+            let Ok(bundle) = verdict else {
+                self.failure_budget.charge(1.0);
+                continue;
+            };
+            if bundle.slot() > context.time.slot + 1
+                || (self.shown.iter()).any(|(other, _)| other.id() == bundle.id())
+            {
+                continue;
+            }
+            let encoded = encode_bundle(&bundle);
+            compare_with_history(context, &bundle, &encoded);
+            let bytes = encode_bundle_item(&encoded);
+            let item = Received {
+                id: compute_item_id(&bytes),
+                bytes: bytes.into(),
+                is_signed: true,
+                sender: None,
+            };
+            // It adds no coverage, because an overheard uplink says nothing of a path through the mesh.
+            (context.replica.history).append_item(
+                context.time.slot,
+                bundle.slot(),
+                &item.bytes,
+                &mut context.outputs,
+            );
+            (context.replica).show_run(context.time, &bundle, 0, &mut context.outputs);
+            tracing::trace!(origin = %bundle.runs()[0].certificate.key.unit, age_ms = context.get_slot_age_ms(bundle.slot()), "uplink shown");
+            self.shown.push((bundle, item));
+        }
+    }
+}
+
+fn is_known(context: &Context, single: &Bundle) -> bool {
+    context.replica.ledger.compare_run(&single.runs()[0]) == Comparison::Known
+}
+
+/// Returns whether the run was lost, and its origin's next one has arrived.
+fn is_superseded(context: &Context, single: &Bundle) -> bool {
+    let run = &single.runs()[0];
+    context.replica.ledger.compare_run(run) == Comparison::New
+        && (context.replica.ledger.get_head(run.certificate.key.unit))
+            .is_some_and(|head| head.slot > single.slot())
+}

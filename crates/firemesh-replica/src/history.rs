@@ -1,0 +1,335 @@
+//! The verified bundles of the node's last 30 minutes of operation, in memory and on disk. Encoded,
+//! they take 7 kB a second for 600 units.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use firemesh_log::archive::TimeMark;
+use firemesh_log::{Bundle, BundleHeader, archive, decode_bundle_header};
+use firemesh_types::{KeyId, Slot, UnitId};
+
+use crate::coverage_index::CoverageIndex;
+use crate::item::encode_bundle_item;
+use crate::parameters::*;
+use crate::timing::Timing;
+use crate::{Output, StateFile};
+
+pub struct History {
+    pub coverage: CoverageIndex,
+    /// Earlier bundles have expired.
+    pub oldest_slot: Slot,
+    timing: Timing,
+    /// Bundle items by slot.
+    items: BTreeMap<Slot, Vec<Arc<[u8]>>>,
+    byte_count: usize,
+    /// Each file is named by the slot in which it was begun.
+    segments: BTreeSet<Slot>,
+    open_segment: Option<Slot>,
+    /// The files of earlier boots, and those of a time that a jump back may have abandoned.
+    stored_segments: BTreeSet<Slot>,
+    suspended_segments: BTreeSet<Slot>,
+    /// Each unit's newest bundle item in the files of earlier boots that are of no abandoned time.
+    stored_heads: BTreeMap<UnitId, (Slot, Arc<[u8]>)>,
+    /// The files of earlier boots that are still to be read, oldest first.
+    unread: Vec<Slot>,
+    is_reading: bool,
+    /// The last boot may have ended before it dealt with the gaps that closed from this slot on.
+    unsearched_slot: Slot,
+}
+
+impl History {
+    pub fn new(timing: Timing, stored_segments: &[Slot]) -> Self {
+        let segments = BTreeSet::from_iter(stored_segments.iter().copied());
+        Self {
+            coverage: CoverageIndex::new(timing),
+            unsearched_slot: (segments.last().unwrap_or(&0))
+                .saturating_sub(timing.count_slots(SEARCH_TIMEOUT_MS)),
+            oldest_slot: 0,
+            timing,
+            items: BTreeMap::new(),
+            byte_count: 0,
+            unread: segments.iter().copied().collect(),
+            stored_segments: segments.clone(),
+            suspended_segments: BTreeSet::new(),
+            stored_heads: BTreeMap::new(),
+            segments,
+            open_segment: None,
+            is_reading: false,
+        }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.unread.is_empty() && !self.is_reading
+    }
+
+    /// Returns the encoded bundles of `slots`, oldest first. Those from disk are not verified.
+    pub fn iter_bundles(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &[u8]> {
+        self.items
+            .range(slots)
+            .flat_map(|(_, items)| items)
+            .map(|item| &item[1..])
+    }
+
+    /// As `iter_bundles`, for those with a run of `key`.
+    pub fn iter_bundles_of(
+        &self,
+        key: KeyId,
+        slots: RangeInclusive<Slot>,
+    ) -> impl Iterator<Item = &[u8]> {
+        (self.iter_bundles(slots)).filter(move |bytes| {
+            decode_bundle_header(bytes).is_some_and(|header| header.keys.contains(&key))
+        })
+    }
+
+    pub fn add_coverage(&mut self, current_slot: Slot, cadence: Slot, bundle: &Bundle) {
+        let slot = bundle.slot();
+        // A silent unit's head says nothing of which units the node was connected to.
+        if slot >= self.timing.get_silence_cutoff(current_slot) {
+            for run in bundle.runs() {
+                let slots = run.updates[0].slot()..slot + 1;
+                (self.coverage).insert_run(run.certificate.key.unit, slots, 2 * cadence - 1, true);
+            }
+        }
+    }
+
+    /// `item` is a bundle of `slot`.
+    pub fn append_item(
+        &mut self,
+        current_slot: Slot,
+        slot: Slot,
+        item: &Arc<[u8]>,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.append_to_segment(current_slot, &item[1..], outputs);
+        self.insert_item(slot, item.clone());
+    }
+
+    /// Writes a bundle to disk only, so that it does not count as one that the mesh has carried.
+    pub fn append_to_segment(
+        &mut self,
+        current_slot: Slot,
+        encoded_bundle: &[u8],
+        outputs: &mut Vec<Output>,
+    ) {
+        let mut entry = Vec::new();
+        archive::append_entry(&mut entry, encoded_bundle);
+        self.append_entry(current_slot, entry, outputs);
+    }
+
+    fn append_entry(&mut self, current_slot: Slot, mut bytes: Vec<u8>, outputs: &mut Vec<Output>) {
+        let segment_slot_count = self.timing.count_slots(HISTORY_SEGMENT_MS);
+        let is_open = |first: &Slot| first.abs_diff(current_slot) < segment_slot_count;
+        let segment = self.open_segment.filter(is_open).unwrap_or_else(|| {
+            // A file of an earlier boot may end torn, so no bundle is appended to it.
+            let segment = (current_slot..).find(|slot| self.segments.insert(*slot));
+            bytes.splice(..0, archive::FILE_HEADER);
+            segment.expect("the range has no end")
+        });
+        self.open_segment = Some(segment);
+        let file = StateFile::History(segment);
+        outputs.push(Output::Append { file, bytes });
+    }
+
+    /// Reads the files of earlier boots one at a time, newest first.
+    pub fn request_segment(&mut self, outputs: &mut Vec<Output>) {
+        if !self.is_reading
+            && let Some(segment) = self.unread.pop()
+        {
+            self.is_reading = true;
+            outputs.push(Output::Load(StateFile::History(segment)));
+        }
+    }
+
+    pub fn add_segment(&mut self, file: &[u8]) {
+        self.is_reading = false;
+        let is_abandoned = !archive::split_time_marks(file).1.is_empty();
+        for bytes in archive::read_entries(file).into_iter().flatten() {
+            if let Some(BundleHeader { slot, keys, .. }) = decode_bundle_header(bytes) {
+                let item = Arc::<[u8]>::from(encode_bundle_item(bytes));
+                for key in keys {
+                    let head = self.stored_heads.get(&key.unit);
+                    if !is_abandoned && head.is_none_or(|(head_slot, _)| *head_slot < slot) {
+                        self.stored_heads.insert(key.unit, (slot, item.clone()));
+                    }
+                    (self.coverage).insert_run(
+                        key.unit,
+                        slot..slot + 1,
+                        self.timing.get_max_cadence(),
+                        slot >= self.unsearched_slot,
+                    );
+                }
+                self.insert_item(slot, item);
+            }
+        }
+    }
+
+    /// Returns each unit's newest bundle item of the earlier boots, and forgets them if `is_last_call`.
+    pub fn list_stored_heads(&mut self, is_last_call: bool) -> Vec<(UnitId, Slot, Arc<[u8]>)> {
+        let heads = match is_last_call {
+            true => std::mem::take(&mut self.stored_heads),
+            false => self.stored_heads.clone(),
+        };
+        Vec::from_iter(
+            heads
+                .into_iter()
+                .map(|(unit, (slot, item))| (unit, slot, item)),
+        )
+    }
+
+    /// Keeps the newest files and their bundles however old they look, so that neither an outage of the
+    /// node nor a wrong time deletes any.
+    pub fn remove_expired(&mut self, current_slot: Slot, outputs: &mut Vec<Output>) {
+        let oldest_slot = current_slot.saturating_sub(self.timing.count_slots(HISTORY_MS));
+        while self.segments.len() as Ms > HISTORY_MS / HISTORY_SEGMENT_MS
+            && let Some(&segment) = self.segments.first().filter(|first| **first < oldest_slot)
+        {
+            self.segments.remove(&segment);
+            outputs.push(Output::Remove(StateFile::History(segment)));
+        }
+        let first_segment = self.segments.first().copied().unwrap_or(Slot::MAX);
+        self.oldest_slot =
+            oldest_slot.min(first_segment.saturating_sub(self.timing.count_slots(LIVE_MS)));
+        self.coverage.remove_before(self.oldest_slot);
+        while self
+            .items
+            .first_key_value()
+            .is_some_and(|(slot, _)| *slot < self.oldest_slot)
+        {
+            self.remove_oldest_slot();
+        }
+    }
+
+    /// Removes the bundles and files from `first_slot` on, which are of a time that was ahead.
+    pub fn remove_from(
+        &mut self,
+        first_slot: Slot,
+        correction_slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.coverage.remove_from(first_slot);
+        let items = self.items.split_off(&first_slot).into_values().flatten();
+        self.byte_count -= items.map(|item| item.len()).sum::<usize>();
+        self.unread.retain(|segment| *segment < first_slot);
+        self.open_segment.take_if(|segment| *segment >= first_slot);
+        // A later file may take the name.
+        self.stored_segments.split_off(&first_slot);
+        self.suspended_segments.split_off(&first_slot);
+        for segment in self.segments.split_off(&first_slot) {
+            outputs.push(mark_segment(segment, correction_slot));
+            outputs.push(Output::Remove(StateFile::History(segment)));
+        }
+    }
+
+    /// Call it when time has stepped back. The next bundle begins a file, so that none holds two times.
+    pub fn suspend_segments(&mut self, start_slot: Slot) {
+        self.open_segment = None;
+        let segments = self.segments.range(self.get_first_segment(start_slot)..);
+        self.suspended_segments.extend(segments);
+    }
+
+    /// Call it when the step is confirmed. A later boot takes the marked files as evidence of forks, and no heads from them.
+    pub fn mark_suspended_segments(&mut self, correction_slot: Slot, outputs: &mut Vec<Output>) {
+        let suspended = std::mem::take(&mut self.suspended_segments);
+        let segments = suspended.intersection(&self.segments);
+        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
+    }
+
+    /// As `mark_suspended_segments`, for a step between the last boot and this one.
+    pub fn mark_stored_segments(
+        &self,
+        start_slot: Slot,
+        correction_slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) {
+        let stored = self
+            .stored_segments
+            .range(self.get_first_segment(start_slot)..);
+        let segments = stored.filter(|segment| self.segments.contains(segment));
+        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
+    }
+
+    /// Call it with either of those two. The files that have expired cannot be marked, so one that
+    /// holds only the mark follows them into the archive, unless one of the corrected time may be there.
+    pub fn mark_archive(
+        &self,
+        current_slot: Slot,
+        correction_slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) {
+        if current_slot < correction_slot + self.timing.count_slots(HISTORY_MS)
+            && let Some(segment) = (correction_slot..).find(|slot| !self.segments.contains(slot))
+        {
+            let (file, mark) = (
+                StateFile::History(segment),
+                TimeMark::Abandoned(correction_slot),
+            );
+            let bytes = [&archive::FILE_HEADER[..], &mark.encode()].concat();
+            outputs.extend([Output::Append { file, bytes }, Output::Remove(file)]);
+        }
+    }
+
+    /// Call it when the step is undone. Marked files may be in the archive, so a new file says so.
+    pub fn undo_marks(
+        &mut self,
+        current_slot: Slot,
+        correction_slot: Slot,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.suspended_segments.clear();
+        self.open_segment = None;
+        self.append_entry(
+            current_slot,
+            TimeMark::Undone(correction_slot).encode(),
+            outputs,
+        );
+        self.open_segment = None;
+    }
+
+    /// Returns the least name of a file that was open in `slot`.
+    fn get_first_segment(&self, slot: Slot) -> Slot {
+        slot.saturating_sub(self.timing.count_slots(HISTORY_SEGMENT_MS))
+    }
+
+    fn insert_item(&mut self, slot: Slot, item: Arc<[u8]>) {
+        self.byte_count += item.len();
+        self.items.entry(slot).or_default().push(item);
+        while self.byte_count > MAX_HISTORY_BYTES {
+            self.remove_oldest_slot();
+        }
+    }
+
+    fn remove_oldest_slot(&mut self) {
+        let (_, items) = self.items.pop_first().unwrap_or_default();
+        self.byte_count -= items.iter().map(|item| item.len()).sum::<usize>();
+    }
+}
+
+fn mark_segment(segment: Slot, correction_slot: Slot) -> Output {
+    Output::Append {
+        file: StateFile::History(segment),
+        bytes: TimeMark::Abandoned(correction_slot).encode(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Known issue "Evidence that is gone".
+    #[test]
+    #[should_panic(expected = "the bundle has expired")]
+    fn a_bundle_is_held_after_32_minutes_of_operation() {
+        let timing = Timing { slot_ms: 500 };
+        let is_held_after = |minute_count: Ms| {
+            let mut history = History::new(timing, &[]);
+            for slot in 0..timing.count_slots(minute_count * 60_000) {
+                history.append_item(slot, slot, &[0; 2].into(), &mut Vec::new());
+                history.remove_expired(slot, &mut Vec::new());
+            }
+            history.iter_bundles(0..=0).count() == 1
+        };
+        assert!(is_held_after(30));
+        assert!(is_held_after(32), "the bundle has expired");
+    }
+}

@@ -1,0 +1,245 @@
+//! Each unit's head and latest runs, and the test of every new run against them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use firemesh_log::{Checkpoint, MAX_SPAN_RUN_COUNT, Run};
+use firemesh_types::{KeyId, Slot, UnitId, UpdateHash, mix_pair};
+
+use crate::directory::Directory;
+use crate::item::ItemId;
+
+/// A whole span, its checkpoint, and the runs that can overtake a late one.
+const DEPTH: usize = MAX_SPAN_RUN_COUNT + 4;
+/// The greatest lag that counts, in slots.
+const MAX_LAG: u64 = 1 << 24;
+
+/// A unit's newest run under its current key.
+#[derive(Clone)]
+pub struct Head {
+    pub key: KeyId,
+    pub slot: Slot,
+    /// The slot of the key's first head under the node's present time.
+    pub first_slot: Slot,
+    /// When a neighbour sent it without a shift, or else 0.
+    pub received_slot: Slot,
+    pub run_length: u8,
+    pub hash: UpdateHash,
+    /// The largest bundle that holds the run.
+    pub item: Arc<HeadItem>,
+}
+
+pub struct HeadItem {
+    pub id: ItemId,
+    pub member_count: usize,
+    pub bytes: Arc<[u8]>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Comparison {
+    Known,
+    New,
+    /// A held run overlaps it, or lies inside its link.
+    Rival,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    heads: Vec<Option<Head>>,
+    /// By unit, then by increasing slot.
+    runs: Vec<VecDeque<RunSummary>>,
+    /// For each head of a time that was behind: the higher slots that its key signed before it.
+    superseded_slots: BTreeMap<KeyId, Range<Slot>>,
+}
+
+struct RunSummary {
+    slot: Slot,
+    epoch: u16,
+    length: u8,
+    hash: UpdateHash,
+    hash_suffixes: Option<[u8; 16]>,
+    checkpoint: Option<Checkpoint>,
+}
+
+impl RunSummary {
+    fn get_first_slot(&self) -> Slot {
+        self.slot + 1 - Slot::from(self.length)
+    }
+}
+
+impl Ledger {
+    pub fn get_head(&self, unit: UnitId) -> Option<&Head> {
+        self.heads.get(unit.to_index())?.as_ref()
+    }
+
+    /// Returns 0 if the unit has no head under its current key.
+    pub fn get_head_slot(&self, unit: UnitId, directory: &Directory) -> Slot {
+        let head = self
+            .get_head(unit)
+            .filter(|head| directory.is_current(head.key));
+        head.map_or(0, |head| head.slot)
+    }
+
+    pub fn iter_heads(&self) -> impl Iterator<Item = &Head> + Clone {
+        self.heads.iter().flatten()
+    }
+
+    pub fn set_head(&mut self, head: Head) {
+        let index = head.key.unit.to_index();
+        if self.heads.len() <= index {
+            self.heads.resize(index + 1, None);
+        }
+        self.heads[index] = Some(head);
+    }
+
+    /// Forgets the unit's head and runs.
+    pub fn remove_unit(&mut self, unit: UnitId) {
+        self.heads.get_mut(unit.to_index()).map(Option::take);
+        self.runs.get_mut(unit.to_index()).map(std::mem::take);
+    }
+
+    /// Forgets the heads above `slot`, which were accepted under a time that was ahead.
+    pub fn remove_heads_after(&mut self, slot: Slot) {
+        self.superseded_slots.clear();
+        for head in &mut self.heads {
+            head.take_if(|head| head.slot > slot);
+        }
+        self.runs
+            .iter_mut()
+            .for_each(|runs| runs.retain(|run| run.slot <= slot));
+    }
+
+    /// Call it in `current_slot`, when a step back by `step_slots` to `correction_slot` is undone.
+    /// A head that was signed in between is newer than the runs up to `step_slots` above it, except those
+    /// in slots that the time in between has reached, which may be later runs that this node has missed.
+    pub fn supersede_earlier_runs(
+        &mut self,
+        correction_slot: Slot,
+        step_slots: Slot,
+        current_slot: Slot,
+    ) {
+        // The step has removed the heads from this slot on.
+        let first_slot = correction_slot + 2;
+        let last_reached_slot = (current_slot + 1).saturating_sub(step_slots);
+        for head in (self.heads.iter().flatten()).filter(|head| head.slot >= first_slot) {
+            // `step_slots` is rounded up.
+            let end = (head.slot + step_slots.saturating_sub(1)).min(current_slot);
+            let start = head.slot.max(last_reached_slot) + 1;
+            (self.superseded_slots).insert(head.key, start..end);
+        }
+    }
+
+    pub fn is_superseded(&self, key: KeyId, slot: Slot) -> bool {
+        (self.superseded_slots.get(&key)).is_some_and(|slots| slots.contains(&slot))
+    }
+
+    /// Returns the number of units with a head, and the weighted sum of the silent heads' ages. The
+    /// weights change with `cutoff`, so that of two nodes that are each ahead in one unit, either
+    /// sum is the lower at times. A unit without a head adds to neither, so rosters do not matter.
+    pub fn summarize_heads(&self, cutoff: Slot, directory: &Directory) -> (u16, u64) {
+        let get_lag = |head: &Head| match cutoff.saturating_sub(head.slot) {
+            0 => 0,
+            lag => lag.min(MAX_LAG) * (1 + mix_pair(cutoff, head.key.unit.0.into()) % 32),
+        };
+        (self
+            .iter_heads()
+            .filter(|head| directory.is_current(head.key)))
+        .fold((0, 0), |(count, sum), head| {
+            (count + 1, sum + get_lag(head))
+        })
+    }
+
+    /// Returns whether `compare_run` sees every run that the ledger has had in the slots of `run`.
+    pub fn covers_run(&self, run: &Run) -> bool {
+        let runs = self.runs.get(run.certificate.key.unit.to_index());
+        runs.is_some_and(|runs| {
+            (runs.front()).is_some_and(|oldest| oldest.slot < get_claimed_slot(run))
+                // The ledger lacks the link of a run that was cut.
+                && runs.iter().all(|held| held.hash_suffixes.is_some())
+        })
+    }
+
+    pub fn compare_run(&self, run: &Run) -> Comparison {
+        let (key, head, first) = (run.certificate.key, run.head(), run.updates[0].update());
+        let claimed_from = get_claimed_slot(run);
+        let held_runs = self
+            .runs
+            .get(key.unit.to_index())
+            .into_iter()
+            .flatten()
+            .rev();
+        let (mut comparison, hash_suffixes) = (Comparison::New, combine_hash_suffixes(run));
+        for held in held_runs.take_while(|held| held.slot >= claimed_from) {
+            let has_other_content =
+                (held.hash_suffixes.zip(hash_suffixes)).is_some_and(|(held, new)| held != new);
+            if held.hash == *head.hash() && !has_other_content {
+                return Comparison::Known;
+            }
+            let is_predecessor = first.previous.is_some_and(|link| link.hash == held.hash);
+            if held.epoch == key.epoch && held.get_first_slot() <= head.slot() && !is_predecessor {
+                comparison = Comparison::Rival;
+            }
+        }
+        comparison
+    }
+
+    /// Adds a run that is not known. If a checkpoint then contradicts the runs that it covers,
+    /// returns the slot and hash of each of them, and last of the checkpoint's run.
+    pub fn insert_run(&mut self, run: &Run) -> Option<Vec<(Slot, UpdateHash)>> {
+        let (key, slot) = (run.certificate.key, run.head().slot());
+        if self.runs.len() <= key.unit.to_index() {
+            self.runs
+                .resize_with(key.unit.to_index() + 1, VecDeque::new);
+        }
+        let runs = &mut self.runs[key.unit.to_index()];
+        if runs.len() == DEPTH {
+            runs.pop_front_if(|oldest| oldest.slot < slot)?;
+        }
+        let index = runs
+            .iter()
+            .rposition(|held| held.slot <= slot)
+            .map_or(0, |index| index + 1);
+        let summary = RunSummary {
+            slot,
+            epoch: key.epoch,
+            length: run.updates.len() as u8,
+            hash: *run.head().hash(),
+            hash_suffixes: combine_hash_suffixes(run),
+            checkpoint: run.get_checkpoint(),
+        };
+        runs.insert(index, summary);
+        (index..runs.len()).find_map(|index| find_fork(runs, index))
+    }
+}
+
+/// Returns the first slot of which `run` says anything.
+fn get_claimed_slot(run: &Run) -> Slot {
+    let first = run.updates[0].update();
+    first.previous.map_or(first.slot, |link| link.slot)
+}
+
+/// Returns `None` for a run whose first updates a forwarder may have cut.
+fn combine_hash_suffixes(run: &Run) -> Option<[u8; 16]> {
+    (run.updates[0].opens_run()).then(|| run.combine_hash_suffixes(Slot::MAX).to_le_bytes())
+}
+
+fn find_fork(runs: &VecDeque<RunSummary>, index: usize) -> Option<Vec<(Slot, UpdateHash)>> {
+    let last = &runs[index];
+    let checkpoint = last
+        .checkpoint
+        .filter(|checkpoint| checkpoint.slot_count > 0)?;
+    let mut next_slot = last.get_first_slot();
+    let first_slot = next_slot.checked_sub(checkpoint.slot_count.into())?;
+    let mut covered = Vec::new();
+    for run in runs.range(..index).rev() {
+        if run.epoch == last.epoch && run.slot + 1 == next_slot && next_slot > first_slot {
+            covered.push((run.slot, run.hash));
+            next_slot = run.get_first_slot();
+        }
+    }
+    covered.reverse();
+    let digest = Checkpoint::compute_digest(covered.iter().map(|(_, hash)| hash));
+    covered.push((last.slot, last.hash));
+    (next_slot == first_slot && digest != checkpoint.digest).then_some(covered)
+}

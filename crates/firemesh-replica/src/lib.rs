@@ -1,0 +1,20 @@
+//! A node's verified state: keys, records, the picture and the history. It has no radio state.
+
+pub mod checkpoints;
+pub mod coverage;
+pub mod coverage_index;
+pub mod directory;
+pub mod history;
+mod hop_keyring;
+pub mod item;
+pub mod ledger;
+pub mod own_log;
+pub mod parameters;
+pub mod picture;
+pub mod record_file;
+mod replica;
+mod storage;
+pub mod timing;
+
+pub use replica::{RecordError, Replica, ReplicaBoot};
+pub use storage::{Output, StateFile, StoredState};
