@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use firemesh_log::Identity;
-use firemesh_proto::Input;
-use firemesh_proto::ProtocolKind;
+use firemesh_proto::{Input, ProtocolKind};
 use firemesh_types::{
-    FeedEvent, GnssEpoch, GnssFix, KeyId, Monotonic, Slot, UnitId, UnixMs, UpdateHash,
+    FeedEvent, GnssEpoch, GnssFix, KeyId, LinkId, Monotonic, Slot, UnitId, UnixMs, UpdateHash,
 };
 
 use crate::fleet::{FLEET, SLOT_MS, START_MS};
@@ -222,7 +221,7 @@ impl<R: Rogue> Mesh<R> {
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let is_lost = self.loss_masks[index] >> (self.captured_frames.len() % 8) & 1 == 1;
             if Some(index) != sender_index && !is_lost {
-                node.handle_input(now, Input::Frame(&frame));
+                node.handle_input(now, Input::Frame(LinkId::PRIMARY, &frame));
             }
         }
         self.captured_frames.push(frame);

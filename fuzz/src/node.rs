@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use firemesh_log::{Identity, VerdictCache};
-use firemesh_proto::ProtocolKind;
-use firemesh_proto::{Boot, Input, Output, Protocol, StateFile, StoredState};
-use firemesh_types::{FeedEvent, Monotonic, RadioProfile};
+use firemesh_proto::{Boot, Input, Output, Protocol, ProtocolKind, StateFile, StoredState};
+use firemesh_types::{FeedEvent, LinkId, Monotonic, RadioProfile};
 
 use crate::fleet::{FLEET, START_MS};
 
@@ -75,7 +74,7 @@ impl Node {
                 Output::Transmit { frame, .. } => {
                     assert!(frame.len() <= RadioProfile::default().max_frame_bytes.into());
                     self.sent_frames.push(frame);
-                    Input::FramesSent(1)
+                    Input::FramesSent(LinkId::PRIMARY, 1)
                 }
                 Output::Store { file, bytes } => {
                     self.disk.insert(file, bytes);

@@ -65,7 +65,9 @@ impl Meter {
         let time_ms = unix_ms - start_ms;
         for output in outputs {
             match output {
-                Output::Transmit { frame, frame_type } => {
+                Output::Transmit {
+                    frame, frame_type, ..
+                } => {
                     self.queued_times.push_back(now);
                     log.transmissions.push(Transmission {
                         time_ms,
@@ -88,7 +90,7 @@ impl Meter {
 
 impl Protocol for Meter {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
-        if let Input::FramesSent(count) = input {
+        if let Input::FramesSent(_, count) = input {
             self.queued_times.drain(..count);
         }
         let first_index = outputs.len();

@@ -24,7 +24,9 @@ impl RecordLoss {
     /// A lost frame keeps its airtime and its send report, and no receiver can decode it.
     fn corrupt_records(&mut self, now: Monotonic, outputs: &mut [Output]) {
         for output in outputs {
-            if let Output::Transmit { frame, frame_type } = output
+            if let Output::Transmit {
+                frame, frame_type, ..
+            } = output
                 && *frame_type == FrameType::Record
                 && frame.len() >= MIN_RECORD_BYTES
                 && self.remaining_count > 0

@@ -6,9 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use firemesh_harness::sim::SimOptions;
-use firemesh_proto::ProtocolKind;
-use firemesh_proto::{Input, Output, Protocol};
-use firemesh_types::{KeyId, Monotonic, ProtocolStatus, UnitId};
+use firemesh_proto::{Input, Output, Protocol, ProtocolKind};
+use firemesh_types::{KeyId, LinkId, Monotonic, ProtocolStatus, UnitId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use support::simulate_with_options;
@@ -50,7 +49,8 @@ impl Protocol for ReplayTarget {
     fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
         let mut replayer = self.replayer.lock().unwrap();
         for frame in replayer.inboxes[self.unit.to_index()].drain(..) {
-            self.inner.handle_input(now, Input::Frame(&frame), outputs);
+            self.inner
+                .handle_input(now, Input::Frame(LinkId::PRIMARY, &frame), outputs);
         }
         let next_poll = self.inner.poll(now, outputs);
         for output in outputs.iter() {

@@ -11,7 +11,7 @@ use firemesh_check::record::get_record_directory;
 use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
 use firemesh_proto::{Boot, Input, Output, Protocol, StateFile};
-use firemesh_types::{FeedEvent, FrameType, KeyId, Monotonic, ProtocolStatus, UnixMs};
+use firemesh_types::{FeedEvent, FrameType, KeyId, LinkId, Monotonic, ProtocolStatus, UnixMs};
 
 const FRAME_BYTES: usize = 1200;
 const FLEET: &str = r#"
@@ -60,8 +60,12 @@ impl Protocol for Probe {
         match input {
             Input::Gnss { epoch, .. } => {
                 let bytes = epoch.time_ms.to_le_bytes().to_vec();
-                outputs.push(Output::LoadHopKey(self.boot.identity.hop_key));
+                outputs.push(Output::LoadHopKey(
+                    LinkId::PRIMARY,
+                    self.boot.identity.hop_key,
+                ));
                 outputs.push(Output::Transmit {
+                    link: LinkId::PRIMARY,
                     frame: bytes.repeat(FRAME_BYTES / 8),
                     frame_type: FrameType::Uplink,
                 });
@@ -70,7 +74,7 @@ impl Protocol for Probe {
                     bytes,
                 });
             }
-            Input::Frame(frame) => {
+            Input::Frame(_, frame) => {
                 outputs.push(Output::Feed(FeedEvent::PerimeterSet {
                     version: 0,
                     payload: frame[..8].to_vec(),
@@ -84,12 +88,12 @@ impl Protocol for Probe {
                     }
                 }
             }
-            Input::FramesSent(count) if self.boot.identity.certificate.key.unit.0 == 1 => {
+            Input::FramesSent(_, count) if self.boot.identity.certificate.key.unit.0 == 1 => {
                 let delays_ms = vec![self.get_unix_ms(now) % 500; count];
                 let mut observations = self.observations.lock().unwrap();
                 observations.report_delays_ms.extend(delays_ms);
             }
-            Input::Dwell(dwell_index) => {
+            Input::Dwell(_, dwell_index) => {
                 let unit = self.boot.identity.certificate.key.unit.to_index();
                 let mut observations = self.observations.lock().unwrap();
                 if let Some(indexes) = observations.dwell_indexes.get_mut(unit) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use firemesh_log::Record;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::{FeedEvent, Monotonic};
+use firemesh_types::{FeedEvent, LinkId, Monotonic};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
@@ -84,7 +84,7 @@ impl EventLoop {
         if outcome.sent_frame_count > 0 {
             self.queued_frame_count =
                 (self.queued_frame_count).saturating_sub(outcome.sent_frame_count);
-            self.handle_input(Input::FramesSent(outcome.sent_frame_count));
+            self.handle_input(Input::FramesSent(LinkId::PRIMARY, outcome.sent_frame_count));
             deadline = now;
         }
         self.next_receive_time = match self.queued_frame_count {
@@ -139,13 +139,13 @@ impl EventLoop {
             let input = match event {
                 RadioEvent::Frame(frame) => {
                     self.heard_airtime.count_frame(frame);
-                    Input::Frame(frame)
+                    Input::Frame(LinkId::PRIMARY, frame)
                 }
                 RadioEvent::FramesSent(frame_count) => {
                     self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
-                    Input::FramesSent(frame_count)
+                    Input::FramesSent(LinkId::PRIMARY, frame_count)
                 }
-                RadioEvent::Dwell(dwell_index) => Input::Dwell(dwell_index),
+                RadioEvent::Dwell(dwell_index) => Input::Dwell(LinkId::PRIMARY, dwell_index),
                 RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
                     epoch,
                     queue_delay: now - read_at,
@@ -156,7 +156,7 @@ impl EventLoop {
             self.protocol.handle_input(now, input, &mut self.outputs);
         })?;
         if self.radio.get_undecryptable_count() > undecryptable_count {
-            self.handle_input(Input::UndecryptableFrames);
+            self.handle_input(Input::UndecryptableFrames(LinkId::PRIMARY));
         }
         Ok(())
     }
@@ -298,14 +298,16 @@ impl EventLoop {
         self.publish_feed();
         for output in outputs.drain(..) {
             match output {
-                Output::Transmit { frame, frame_type } => {
+                Output::Transmit {
+                    frame, frame_type, ..
+                } => {
                     self.sent_airtime.count_frame(&frame);
                     self.queued_frame_count += 1;
                     self.radio.transmit(frame, frame_type);
                 }
-                Output::LoadHopKey(hop_key) => self.radio.load_hop_key(hop_key),
-                Output::LoadFallbackHopKey(hop_key) => self.radio.load_fallback_hop_key(hop_key),
-                Output::ScheduleHopKeys(loads) => self.radio.schedule_hop_keys(loads),
+                Output::LoadHopKey(_, hop_key) => self.radio.load_hop_key(hop_key),
+                Output::LoadFallbackHopKey(_, hop_key) => self.radio.load_fallback_hop_key(hop_key),
+                Output::ScheduleHopKeys(_, loads) => self.radio.schedule_hop_keys(loads),
                 Output::Store { file, bytes } => {
                     self.push_disk_request(file, DiskRequest::Store(bytes))
                 }

@@ -13,9 +13,8 @@ use firemesh_log::{Authority, VerifyJob};
 use firemesh_node::config::NodeConfig;
 use firemesh_node::daemon::Daemon;
 use firemesh_node::storage::{DiskObserver, DiskStep};
-use firemesh_proto::ProtocolKind;
-use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::{FrameType, KeyId, Monotonic, ProtocolStatus, UnitId, UnitKind};
+use firemesh_proto::{Input, Output, Protocol, ProtocolKind, StateFile};
+use firemesh_types::{FrameType, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId, UnitKind};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -79,7 +78,7 @@ impl Node {
             daemon.unwrap().run()
         });
         outputs
-            .send(Output::LoadHopKey(started.recv().unwrap()))
+            .send(Output::LoadHopKey(LinkId::PRIMARY, started.recv().unwrap()))
             .unwrap();
         Self {
             directory,
@@ -154,6 +153,7 @@ fn store_then_receive(observer: impl DiskObserver + 'static, input_count: usize)
     let mut inputs: Vec<_> = (1..input_count).map(|_| receiver.receive_input()).collect();
     inputs.retain(|input| !input.starts_with("Loaded"));
     let transmit = Output::Transmit {
+        link: LinkId::PRIMARY,
         frame: vec![7],
         frame_type: FrameType::Uplink,
     };

@@ -16,7 +16,8 @@ use firemesh_node::storage::StateDirectory;
 use firemesh_proto::{Boot, Input, Output, Protocol, ProtocolKind, StoredState};
 use firemesh_replica::record_file::load_directory;
 use firemesh_types::{
-    FeedEvent, GnssEpoch, GnssFix, KeyId, Monotonic, PictureEntry, RadioProfile, Slot, UnitId,
+    FeedEvent, GnssEpoch, GnssFix, KeyId, LinkId, Monotonic, PictureEntry, RadioProfile, Slot,
+    UnitId,
 };
 use tempfile::TempDir;
 
@@ -100,7 +101,7 @@ impl Node {
             (self.protocol).handle_input(now, Input::Gnss { epoch, queue_delay }, &mut outputs);
         }
         for frame in received_frames {
-            (self.protocol).handle_input(now, Input::Frame(frame), &mut outputs);
+            (self.protocol).handle_input(now, Input::Frame(LinkId::PRIMARY, frame), &mut outputs);
         }
         self.protocol.poll(now, &mut outputs);
         while !outputs.is_empty() {
@@ -119,7 +120,7 @@ impl Node {
                 },
                 Output::Transmit { frame, .. } => {
                     sent_frames.push(frame);
-                    Input::FramesSent(1)
+                    Input::FramesSent(LinkId::PRIMARY, 1)
                 }
                 Output::Feed(event) => {
                     self.feed.push(event);

@@ -5,7 +5,7 @@ use firemesh_dissemination::context::Context;
 use firemesh_log::{Record, encode_bundle_proof};
 use firemesh_replica::{RecordError, ReplicaBoot};
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
-use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus, UnitId, UnixMs};
+use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
 use crate::{Boot, Input, Output};
 
@@ -26,7 +26,7 @@ pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input
     let schedule = &mut context.link.hop_schedule;
     replica.flush_outputs(outputs);
     match *input {
-        Input::Frame(_) => return schedule.count_frame(),
+        Input::Frame(..) => return schedule.count_frame(),
         Input::Gnss {
             ref epoch,
             queue_delay,
@@ -87,10 +87,14 @@ pub fn drain_outputs(context: &mut Context, outputs: &mut Vec<Output>) {
         ReplicaOutput::Feed(event) => Output::Feed(event),
     }));
     outputs.extend(context.link.drain_outputs().map(|output| match output {
-        LinkOutput::Transmit { frame, frame_type } => Output::Transmit { frame, frame_type },
-        LinkOutput::LoadHopKey(key) => Output::LoadHopKey(key),
-        LinkOutput::LoadFallbackHopKey(key) => Output::LoadFallbackHopKey(key),
-        LinkOutput::ScheduleHopKeys(loads) => Output::ScheduleHopKeys(loads),
+        LinkOutput::Transmit { frame, frame_type } => Output::Transmit {
+            link: LinkId::PRIMARY,
+            frame,
+            frame_type,
+        },
+        LinkOutput::LoadHopKey(key) => Output::LoadHopKey(LinkId::PRIMARY, key),
+        LinkOutput::LoadFallbackHopKey(key) => Output::LoadFallbackHopKey(LinkId::PRIMARY, key),
+        LinkOutput::ScheduleHopKeys(loads) => Output::ScheduleHopKeys(LinkId::PRIMARY, loads),
         LinkOutput::HopKeyAdopted { epoch } => Output::Feed(FeedEvent::HopKeyAdopted { epoch }),
     }));
     outputs.extend(

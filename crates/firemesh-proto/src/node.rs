@@ -745,15 +745,15 @@ fn check_witness(context: &mut Context, header: Header) -> bool {
 impl Protocol for RotatingNode {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
         handle_replica_input(&mut self.context, now, &input);
-        if let Input::Dwell(dwell) = input {
+        if let Input::Dwell(_, dwell) = input {
             drain_outputs(&mut self.context, outputs);
             return self.context.link.radio.set_dwell(dwell);
         }
         let has_time = self.set_time(now);
         let context = &mut self.context;
         match input {
-            Input::Frame(_) if !has_time => {}
-            Input::Frame(frame) => {
+            Input::Frame(..) if !has_time => {}
+            Input::Frame(_, frame) => {
                 let result = self.handle_frame(frame);
                 self.update_contact(frame, result);
                 let (context, is_authentic) = (&mut self.context, result == Ok(true));
@@ -776,11 +776,11 @@ impl Protocol for RotatingNode {
                     self.replica_due = now;
                 }
             }
-            Input::UndecryptableFrames => {
+            Input::UndecryptableFrames(_) => {
                 self.contact.observe_undecryptable_frame(context.now_ms);
                 context.link.hop_schedule.observe_other_key();
             }
-            Input::FramesSent(count) => {
+            Input::FramesSent(_, count) => {
                 context.link.radio.count_departures(
                     context.now_ms,
                     context.peers.delay_ms,

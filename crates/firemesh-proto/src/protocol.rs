@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use firemesh_log::{Identity, Record, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Monotonic, ProtocolStatus, RadioProfile, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, LinkId, Monotonic, ProtocolStatus,
+    RadioProfile, UnixMs,
 };
 
 pub use firemesh_replica::{StateFile, StoredState};
@@ -54,6 +55,7 @@ pub enum WireFormat {
 pub struct Boot {
     pub identity: Arc<Identity>,
     pub roster: Arc<Roster>,
+    /// Of [`LinkId::PRIMARY`], the only link.
     pub radio: RadioProfile,
     /// False for radios that flood frames by themselves, where relaying would multiply traffic.
     /// The node may still sum the signatures that it collects at first hand.
@@ -68,14 +70,14 @@ pub struct Boot {
 
 #[derive(Debug)]
 pub enum Input<'a> {
-    Frame(&'a [u8]),
+    Frame(LinkId, &'a [u8]),
     /// The radio has dropped frames that none of its hop keys decrypts.
-    UndecryptableFrames,
+    UndecryptableFrames(LinkId),
     /// This many more of the node's own frames have left the radio's queue, sent or refused.
-    FramesSent(usize),
+    FramesSent(LinkId, usize),
     /// The dwell index in which the following `Frame` and `FramesSent` inputs started on air. Only
     /// a hopping radio reports it, on each change. Reports of adjacent dwells can be out of order.
-    Dwell(u64),
+    Dwell(LinkId, u64),
     Gnss {
         epoch: GnssEpoch,
         /// The time since the driver read the epoch from the receiver.
@@ -119,16 +121,17 @@ pub enum Input<'a> {
 #[derive(Debug)]
 pub enum Output {
     Transmit {
+        link: LinkId,
         frame: Vec<u8>,
         frame_type: FrameType,
     },
-    LoadHopKey(HopKey),
+    LoadHopKey(LinkId, HopKey),
     /// As `LoadHopKey`, for the key that revoked units hold too. It must not protect positions. A radio
     /// that receives on several keys at once sends every `FrameType::Record` under it from then on.
-    LoadFallbackHopKey(HopKey),
+    LoadFallbackHopKey(LinkId, HopKey),
     /// The next key loads with their times, for a radio that can change keys by its own clock. It
     /// replaces the previous schedule. Each load is still output when it is due.
-    ScheduleHopKeys(Vec<(Monotonic, HopKey)>),
+    ScheduleHopKeys(LinkId, Vec<(Monotonic, HopKey)>),
     /// Replaces the file atomically and durably.
     Store {
         file: StateFile,

@@ -5,6 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// The index of one of a node's links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u8);
+
+impl LinkId {
+    pub const PRIMARY: Self = Self(0);
+}
+
 /// Frames that a radio queues before it refuses more.
 pub const RADIO_QUEUE_CAPACITY: usize = 32;
 

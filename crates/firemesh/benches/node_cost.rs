@@ -300,8 +300,8 @@ impl Drop for Node<'_> {
 impl Protocol for Recorder {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
         let message = match input {
-            Input::Frame(frame) => Some(ToNode::Frame(frame)),
-            Input::Dwell(index) => Some(ToNode::Dwell(index)),
+            Input::Frame(_, frame) => Some(ToNode::Frame(frame)),
+            Input::Dwell(_, index) => Some(ToNode::Dwell(index)),
             Input::Gnss { epoch, .. } => Some(ToNode::Gnss {
                 epoch,
                 read_at: now,

@@ -67,7 +67,7 @@ impl Thief {
 impl Protocol for Thief {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
         let answer_count = match input {
-            Input::FramesSent(count) => count,
+            Input::FramesSent(_, count) => count,
             Input::Stored { .. } | Input::Loaded { .. } | Input::Verified { .. } => 1,
             _ => 0,
         };

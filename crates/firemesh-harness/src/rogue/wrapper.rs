@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
-use firemesh_types::{FeedEvent, KeyId, Monotonic, ProtocolStatus};
+use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -41,7 +41,7 @@ impl Protocol for Wrapper {
         self.context.now = now;
         match input {
             Input::Harness(message) => self.handle_message(message),
-            Input::FramesSent(count) => {
+            Input::FramesSent(_, count) => {
                 let queued = &mut self.context.queued_frames;
                 let sent = queued.drain(..count.min(queued.len()));
                 let inner_count = sent.filter(|&owner| owner == FrameOwner::Protocol).count();
@@ -49,7 +49,7 @@ impl Protocol for Wrapper {
             }
             mut input => {
                 match (&mut input, &mut self.behavior) {
-                    (Input::Frame(frame), Some(behavior)) => {
+                    (Input::Frame(_, frame), Some(behavior)) => {
                         behavior.observe_frame(&mut self.context, frame)
                     }
                     (Input::Identity(identity), _) => self.context.boot.identity = identity.clone(),
@@ -151,7 +151,7 @@ impl Wrapper {
         if count > 0 {
             self.inner.handle_input(
                 self.context.now,
-                Input::FramesSent(count),
+                Input::FramesSent(LinkId::PRIMARY, count),
                 &mut self.inner_outputs,
             );
         }

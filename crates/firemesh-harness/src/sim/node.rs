@@ -7,7 +7,7 @@ use std::time::Duration;
 use firemesh_check::record::FeedWriter;
 use firemesh_log::Identity;
 use firemesh_proto::{Boot, Input};
-use firemesh_types::{Monotonic, UnitId};
+use firemesh_types::{LinkId, Monotonic, UnitId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -137,10 +137,10 @@ impl Node {
             }
         } else if let Some(process) = &mut self.process {
             if let Some(dwell_index) = dwell_index {
-                process.handle_input(now, Input::Dwell(dwell_index));
+                process.handle_input(now, Input::Dwell(LinkId::PRIMARY, dwell_index));
             }
             for frame in frames.iter() {
-                process.handle_input(now, Input::Frame(frame));
+                process.handle_input(now, Input::Frame(LinkId::PRIMARY, frame));
             }
         }
     }
@@ -152,8 +152,8 @@ impl Node {
         environment: &Environment,
     ) -> anyhow::Result<()> {
         let input = match command {
-            NodeCommand::FramesSent(count) => Input::FramesSent(*count),
-            NodeCommand::Dwell(dwell_index) => Input::Dwell(*dwell_index),
+            NodeCommand::FramesSent(count) => Input::FramesSent(LinkId::PRIMARY, *count),
+            NodeCommand::Dwell(dwell_index) => Input::Dwell(LinkId::PRIMARY, *dwell_index),
             NodeCommand::Gnss(epoch) => Input::Gnss {
                 epoch: *epoch,
                 queue_delay: Duration::ZERO,

@@ -7,7 +7,7 @@ use firemesh_check::record::FeedWriter;
 use firemesh_log::{VerifyJob, take_modelled_time};
 use firemesh_node::radio::pacer::Pacer;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::{FrameType, Monotonic, RadioProfile};
+use firemesh_types::{FrameType, LinkId, Monotonic, RadioProfile};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -87,12 +87,12 @@ impl Process {
 
     /// Hands over an input. Its outputs are carried out by the next [`Process::run`].
     pub fn handle_input(&mut self, now: Duration, input: Input<'_>) {
-        if let Input::Dwell(index) = input
+        if let Input::Dwell(_, index) = input
             && self.dwell_index.replace(index) == Some(index)
         {
             return;
         }
-        if let Input::FramesSent(frame_count) = input {
+        if let Input::FramesSent(_, frame_count) = input {
             self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
         }
         let clock = self.clock_origin + now;
@@ -190,7 +190,10 @@ impl Process {
             self.next_poll = self.next_poll.min(now + (next_flush - clock));
         }
         if outcome.sent_frame_count > 0 {
-            self.handle_input(now, Input::FramesSent(outcome.sent_frame_count));
+            self.handle_input(
+                now,
+                Input::FramesSent(LinkId::PRIMARY, outcome.sent_frame_count),
+            );
             // A protocol that answers each refusal with another frame must not stop time.
             self.next_poll = now + MIN_POLL_INTERVAL;
         }
@@ -208,15 +211,17 @@ impl Process {
     ) -> std::io::Result<()> {
         self.queued_frame_count += usize::from(matches!(output, Output::Transmit { .. }));
         match output {
-            Output::Transmit { frame, frame_type } => match &mut self.pacer {
+            Output::Transmit {
+                frame, frame_type, ..
+            } => match &mut self.pacer {
                 Some(pacer) => pacer.push_frame(frame, frame_type),
                 None => (host.outbox).push((now, NodeOutput::Transmit { frame, frame_type })),
             },
-            Output::LoadHopKey(key) | Output::LoadFallbackHopKey(key) => {
+            Output::LoadHopKey(_, key) | Output::LoadFallbackHopKey(_, key) => {
                 host.outbox.push((now, NodeOutput::LoadHopKey(key)))
             }
             // A simulated node polls on time, and so loads each key itself.
-            Output::ScheduleHopKeys(_) => {}
+            Output::ScheduleHopKeys(..) => {}
             Output::Harness(message) => host.outbox.push((now, NodeOutput::Harness(message))),
             Output::Store { file, bytes } => {
                 host.disk.begin_store(file, bytes);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use firemesh_log::{Authority, Identity, Record, Roster, VerdictCache};
 use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, Monotonic, PictureEntry, ProtocolStatus,
-    RadioProfile, UnitId, UnitKind, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, LinkId, Monotonic, PictureEntry,
+    ProtocolStatus, RadioProfile, UnitId, UnitKind, UnixMs,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -391,14 +391,16 @@ impl Node {
         let mut frames = Vec::new();
         for output in std::mem::take(&mut self.outputs) {
             match output {
-                Output::LoadHopKey(key) => self.radio.load_key(key, false),
-                Output::LoadFallbackHopKey(key) => self.radio.load_key(key, true),
-                Output::Transmit { frame, frame_type } => {
+                Output::LoadHopKey(_, key) => self.radio.load_key(key, false),
+                Output::LoadFallbackHopKey(_, key) => self.radio.load_key(key, true),
+                Output::Transmit {
+                    frame, frame_type, ..
+                } => {
                     if frame_type == FrameType::Record {
                         self.record_byte_count += frame.len();
                     }
                     frames.push((self.radio.select_key(frame_type), frame));
-                    self.handle_input(now, Input::FramesSent(1));
+                    self.handle_input(now, Input::FramesSent(LinkId::PRIMARY, 1));
                 }
                 Output::Store {
                     file: file @ StateFile::Counter,

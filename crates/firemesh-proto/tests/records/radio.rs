@@ -1,7 +1,7 @@
 //! What a radio does with its hop keys.
 
 use firemesh_proto::Input;
-use firemesh_types::{FrameType, HopKey};
+use firemesh_types::{FrameType, HopKey, LinkId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RadioKind {
@@ -47,11 +47,13 @@ impl Radio {
 
     pub fn receive_frame<'a>(&self, key: HopKey, frame: &'a [u8]) -> Option<Input<'a>> {
         match self.kind {
-            RadioKind::Hopping => (key == self.loaded_key).then_some(Input::Frame(frame)),
-            RadioKind::Udp if [self.hop_key, self.fallback_key].contains(&key) => {
-                Some(Input::Frame(frame))
+            RadioKind::Hopping => {
+                (key == self.loaded_key).then_some(Input::Frame(LinkId::PRIMARY, frame))
             }
-            RadioKind::Udp => Some(Input::UndecryptableFrames),
+            RadioKind::Udp if [self.hop_key, self.fallback_key].contains(&key) => {
+                Some(Input::Frame(LinkId::PRIMARY, frame))
+            }
+            RadioKind::Udp => Some(Input::UndecryptableFrames(LinkId::PRIMARY)),
         }
     }
 }

@@ -8,8 +8,8 @@ use firemesh_link::frame::{FrameKind, Header};
 use firemesh_log::{Authority, Identity, Roster};
 use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
-    FeedEvent, GnssEpoch, GnssFix, Monotonic, PictureEntry, ProtocolStatus, RadioProfile, TimeBase,
-    UnitId, UnitKind, UnixMs,
+    FeedEvent, GnssEpoch, GnssFix, LinkId, Monotonic, PictureEntry, ProtocolStatus, RadioProfile,
+    TimeBase, UnitId, UnitKind, UnixMs,
 };
 
 pub const HOUR_MS: i64 = 3_600_000;
@@ -184,7 +184,7 @@ impl Mesh {
         let now = self.get_now();
         for (time_ms, sender, frame) in &self.recording {
             if time_ms + delay_ms == self.now_ms && senders.contains(sender) {
-                self.nodes[receiver].handle_input(now, Input::Frame(frame));
+                self.nodes[receiver].handle_input(now, Input::Frame(LinkId::PRIMARY, frame));
             }
         }
     }
@@ -266,7 +266,7 @@ impl Mesh {
                 for (other_index, other) in self.nodes.iter_mut().enumerate() {
                     let is_in_range = !self.is_chain || other_index.abs_diff(index) == 1;
                     if other_index != index && other.partition == partition && is_in_range {
-                        other.handle_input(now, Input::Frame(&frame));
+                        other.handle_input(now, Input::Frame(LinkId::PRIMARY, &frame));
                     }
                 }
                 self.recording.push((self.now_ms, index, frame));
@@ -316,7 +316,7 @@ impl Node {
             match output {
                 Output::Transmit { frame, .. } => {
                     frames.push(frame);
-                    self.handle_input(now, Input::FramesSent(1));
+                    self.handle_input(now, Input::FramesSent(LinkId::PRIMARY, 1));
                 }
                 Output::Store {
                     file: StateFile::Counter,

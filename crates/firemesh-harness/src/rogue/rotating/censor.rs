@@ -148,7 +148,10 @@ impl Behavior for Censor {
         if let Output::Verify { job, .. } = &output {
             self.collect_signatures(context, &job.bundles);
         }
-        let Output::Transmit { frame, frame_type } = &output else {
+        let Output::Transmit {
+            frame, frame_type, ..
+        } = &output
+        else {
             return Some(output);
         };
         let mut victims = context.situation.honest_neighbours.clone();

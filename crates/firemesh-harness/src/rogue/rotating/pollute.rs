@@ -242,7 +242,10 @@ impl Behavior for Pollute {
 
     fn filter_output(&mut self, context: &mut Context, output: Output) -> Option<Output> {
         self.steering.observe_output(&output);
-        if let Output::Transmit { frame, frame_type } = &output {
+        if let Output::Transmit {
+            frame, frame_type, ..
+        } = &output
+        {
             if self
                 .corrupt_broadcast(context, frame, *frame_type)
                 .is_some()
