@@ -54,9 +54,8 @@ def main() -> None:
             totals[key[2]].update(dict(enumerate(increments)))
             cpu_by_process[key[0]] += increments[0]
         node_seconds += len(cpu_by_process) * elapsed_s
-        ticks = subtract_lists(sample.ticks, previous.ticks)
         cpu = statistics.quantiles((ns / 1e6 / elapsed_s for ns in cpu_by_process.values()), n=20)
-        busy_fraction = 1 - (ticks[3] + ticks[4]) / sum(ticks)
+        busy_fraction = compute_busy_fraction(previous, sample)
         print(f" {time_s}:{100 * busy_fraction:.0f},{cpu[9]:.0f},{cpu[18]:.0f}", end="")
         previous = sample
 
@@ -79,6 +78,11 @@ def take_sample(nodes_path: Path) -> Sample:
                 key = (node["pid"], task.name, (task / "comm").read_text().strip())
                 threads[key] = [int(field) for field in (task / "schedstat").read_text().split()]
     return Sample(time_s, threads, ticks)
+
+
+def compute_busy_fraction(earlier: Sample, later: Sample) -> float:
+    ticks = subtract_lists(later.ticks, earlier.ticks)
+    return 1 - (ticks[3] + ticks[4]) / sum(ticks)
 
 
 def subtract_lists(later: list[int], earlier: list[int]) -> list[int]:

@@ -11,12 +11,14 @@ use crate::record::Promise;
 use crate::report::{Example, Heal, LateNode, LatePairs, PromiseReport, Report, TimelineSecond};
 use crate::summary::NodeSummary;
 use crate::topology::measure_topology;
+use crate::trace::trace_pairs;
 use crate::updates::UnitLog;
 use crate::world::World;
 
 const TOP_NODE_COUNT: usize = 10;
 
-pub fn check_world(world: &World) -> anyhow::Result<Report> {
+/// Also returns the frames of `traced_count` slow pairs as text.
+pub fn check_world(world: &World, traced_count: usize) -> anyhow::Result<(Report, String)> {
     let mut summaries = NodeSummary::read_all(world)?;
     let logs = UnitLog::build_all(world, &mut summaries);
     let mut evidence = Evidence {
@@ -41,7 +43,8 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
         .merge(restart::check_regressions(&evidence, &replay.regressions)?)
         .merge(silence::check_silent_units(&evidence, replay.stale_spans));
 
-    let latencies = replay.latencies;
+    let mut latencies = replay.latencies;
+    let traces = trace_pairs(world, std::mem::take(&mut latencies.sample), traced_count)?;
     let pair_count = latencies.connected.count_samples();
     findings.add_checked(Promise::Delivery, pair_count);
     findings.add_checked(Promise::Overload, latencies.flooded_count);
@@ -66,7 +69,10 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
         latency_all_pairs_ms: all_pairs.compute_percentiles(),
         latency_near_ms: latencies.near.compute_percentiles(),
         latency_near_drones_ms: latencies.near_drones.compute_percentiles(),
+        latency_close_drones_ms: latencies.close_drones.compute_percentiles(),
         latency_rostered_ms: latencies.rostered.compute_percentiles(),
+        latency_phases_ms: traces.phases_ms,
+        traced_pairs: traces.traced_pairs,
         on_time_fraction: compute_fraction(latencies.on_time_count, latencies.running_count),
         connected_pair_fraction: compute_fraction(pair_count, latencies.running_count),
         exact_delivery_fraction: compute_fraction(latencies.exact_count, pair_count),
@@ -84,7 +90,7 @@ pub fn check_world(world: &World) -> anyhow::Result<Report> {
         timeline: build_timeline(&latencies),
     };
     report.passed = report.get_exit_status() == 0;
-    Ok(report)
+    Ok((report, traces.text))
 }
 
 fn build_promise_report(world: &World, findings: &Findings, promise: Promise) -> PromiseReport {

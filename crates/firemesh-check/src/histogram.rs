@@ -43,17 +43,16 @@ impl<const PRECISION_BITS: u32> Histogram<PRECISION_BITS> {
 
     /// Uses the nearest rank and rounds up. Returns `None` without samples.
     pub fn compute_percentiles(&self) -> Option<Percentiles> {
-        let sample_count = self.count_samples();
-        let find = |per_mille: u64| self.find_value((sample_count * per_mille).div_ceil(1000));
-        (sample_count > 0).then(|| Percentiles {
-            p50: find(500),
-            p99: find(990),
-            p999: find(999),
-            max: find(1000),
+        (self.count_samples() > 0).then(|| Percentiles {
+            p50: self.find_percentile(500),
+            p99: self.find_percentile(990),
+            p999: self.find_percentile(999),
+            max: self.find_percentile(1000),
         })
     }
 
-    fn find_value(&self, rank: u64) -> u64 {
+    pub fn find_percentile(&self, per_mille: u64) -> u64 {
+        let rank = (self.count_samples() * per_mille).div_ceil(1000);
         let mut seen_count = 0;
         for (index, count) in self.bucket_counts.iter().enumerate() {
             seen_count += count;

@@ -34,6 +34,7 @@ mod network;
 mod promises;
 mod summary;
 mod topology;
+mod trace;
 mod updates;
 mod verdict;
 mod world;
@@ -50,14 +51,23 @@ use world::World;
 
 /// Judges the record in `output_directory`, and writes nothing.
 pub fn check_record(output_directory: &Path) -> anyhow::Result<Report> {
-    checker::check_world(&World::read(output_directory)?)
+    Ok(checker::check_world(&World::read(output_directory)?, 0)?.0)
 }
 
 /// Judges the record in `output_directory`, and writes `report.json` and `report.html` there.
 pub fn check_and_write(output_directory: &Path) -> anyhow::Result<Report> {
+    Ok(check_and_trace(output_directory, 0)?.0)
+}
+
+/// As [`check_and_write`], and also returns the frames of `traced_count` pairs as text: the slowest
+/// pair, then a uniform sample of the late ones, then the slowest of a uniform sample of all.
+pub fn check_and_trace(
+    output_directory: &Path,
+    traced_count: usize,
+) -> anyhow::Result<(Report, String)> {
     let world = World::read(output_directory)?;
     record::list_reports(output_directory)?;
-    let report = checker::check_world(&world)?;
+    let (report, traces) = checker::check_world(&world, traced_count)?;
     let json = serde_json::to_string_pretty(&report)? + "\n";
     for (name, content) in [
         (record::JSON_REPORT_NAME, json),
@@ -66,5 +76,5 @@ pub fn check_and_write(output_directory: &Path) -> anyhow::Result<Report> {
         let path = output_directory.join(name);
         fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    Ok(report)
+    Ok((report, traces))
 }

@@ -7,6 +7,7 @@ use crate::interval::SECOND;
 use crate::promises::Evidence;
 use crate::record::{Mode, Promise, TruthEvent};
 use crate::report::{Airtime, Harness, NodeResources, Rogue};
+use crate::trace::{measure_airtime_causes, measure_radio_time};
 use crate::world::World;
 
 const MAX_LAG_MS: u64 = 250;
@@ -45,11 +46,15 @@ pub fn measure_airtime(world: &World) -> Airtime {
             .iter()
             .map(|(&frame_type, (_, busy_seconds))| (frame_type, busy_seconds / duration_s))
             .collect(),
+        utilization_by_cause: measure_airtime_causes(world),
+        radio_time_fraction: measure_radio_time(world),
     }
 }
 
-/// Measures the honest nodes, and checks their memory limit.
+/// Measures the honest nodes, and checks their memory limit. Call it after the flooded pairs have
+/// been counted: without any, memory within the limit says nothing of `overload`.
 pub fn measure_resources(world: &World, findings: &mut Findings) -> Option<NodeResources> {
+    let is_flooded = findings.get_checked_count(Promise::Overload) > 0;
     // For each node and boot: the time of the last sample, and the CPU time by then.
     // CPU time from before the run, while the fleet starts, is a baseline to subtract.
     let mut baseline_micros = vec![0; world.nodes.len()];
@@ -70,7 +75,10 @@ pub fn measure_resources(world: &World, findings: &mut Findings) -> Option<NodeR
                 baseline_micros[observer] = cpu_micros;
             }
             let rss_mib = peak_rss_bytes as f64 / f64::from(1 << 20);
-            findings.add_checked(Promise::Overload, 1);
+            findings.add_checked(
+                Promise::Overload,
+                u64::from(is_flooded || rss_mib > MAX_RSS_MIB),
+            );
             if rss_mib > MAX_RSS_MIB && rss_mib_peaks[observer] <= MAX_RSS_MIB {
                 let violation = Violation {
                     time,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use firemesh_types::{FrameType, Slot};
 use serde::Serialize;
+use strum::{EnumCount, EnumIter};
 
 use crate::Clause;
 use crate::record::{Mode, Promise};
@@ -33,8 +34,14 @@ pub struct Report {
     pub latency_near_ms: Option<Percentiles>,
     /// Over such pairs of two drones.
     pub latency_near_drones_ms: Option<Percentiles>,
+    /// Over pairs of two drones within 200 m of each other.
+    pub latency_close_drones_ms: Option<Percentiles>,
     /// Over pairs without a unit of `enrolled = "late"`.
     pub latency_rostered_ms: Option<Percentiles>,
+    /// Over the sample of `traced_pairs`, with each phase summed over a pair's hops. Both are `None`
+    /// for a record without frames.
+    pub latency_phases_ms: Option<BTreeMap<Phase, Distribution>>,
+    pub traced_pairs: Option<TracedPairs>,
     /// Pairs, as a share of those in which both nodes are honest and running. A share of none is 0.
     pub connected_pair_fraction: f64,
     /// The share of all pairs of running honest nodes, connected or not, that met 3 s.
@@ -84,6 +91,107 @@ pub struct Percentiles {
     pub max: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Distribution {
+    #[serde(flatten)]
+    pub percentiles: Percentiles,
+    pub p90: u64,
+    pub mean: f64,
+}
+
+/// A part of a pair's latency. A pair's phases sum to its latency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, EnumCount, EnumIter)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// From the fix until the slot of the origin's next run that went on air.
+    Signature,
+    /// From the slot of a run that no bundle carried until that of the next run.
+    LostUplink,
+    /// The same for a run that was bundled, and that the observer did not show before a later one.
+    LostBundle,
+    /// From the run's slot until the origin hands its first uplink to the radio.
+    UplinkTurn,
+    /// That frame's time in the radio's queue and on air.
+    UplinkAir,
+    /// From then until an uplink first reaches the collector.
+    UplinkRepeats,
+    /// From then until the collector hands a bundle to its radio, or shows the run itself.
+    CollectorHold,
+    /// From a forwarder's verification of the bundle until it first hands it to its radio.
+    NodeQueue,
+    /// That frame's time in the radio's queue.
+    RadioQueue,
+    /// That frame's time on air.
+    Air,
+    /// From then until a repeat or parity of the same sender reaches the next node.
+    Repeats,
+    /// In place of `NodeQueue` and `Repeats`, if the frame that ends them follows a request.
+    Pull,
+    /// From a bundle's arrival until a forwarder or the observer has verified it. That includes the
+    /// radio's latency, the batching of received frames and the wait for the processor.
+    Verification,
+    /// What no honest frame explains, such as an update that a rogue replayed.
+    Untraced,
+}
+
+/// The pairs whose frames were followed. A hash of each pair decides whether it is one of them, and
+/// a pair that was never shown is not.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct TracedPairs {
+    /// The size of the uniform sample: one pair in 512, or about 4,096 pairs if that is more.
+    pub count: usize,
+    /// Of that sample.
+    pub latency_ms: Distribution,
+    pub hop_count_mean: f64,
+    /// The slowest 1% of that sample.
+    pub slowest_percent: SlowPairs,
+    /// A uniform sample of up to 4,096 late pairs.
+    pub late: Option<SlowPairs>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SlowPairs {
+    pub traced_count: usize,
+    pub min_latency_ms: u64,
+    /// The largest phase of a pair is never `Signature`, which the cadence fixes.
+    pub fraction_by_largest_phase: BTreeMap<Phase, f64>,
+    pub mean_ms_by_phase: BTreeMap<Phase, f64>,
+}
+
+/// What bytes on air achieved. The causes up to `Lost` divide the frames with live data: uplinks,
+/// bundles within the deadline, and their parity. The others include their own overhead and losses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AirtimeCause {
+    /// An uplink that reached a node which had had no copy of it.
+    Uplink,
+    /// A bundle that did so.
+    Bundle,
+    /// Parity that reached a node which had had no copy of one of its bundles.
+    Parity,
+    /// A repeat or parity that reached only nodes which had had a copy.
+    NeedlessRepeat,
+    /// A forwarder's first copy to reach any node, which reached only such nodes.
+    NeedlessForwarding,
+    /// The channel's overhead and the headers of the frames with those five.
+    FrameOverhead,
+    FrameSignature,
+    /// Live data that reached no node, with its overhead.
+    Lost,
+    /// A bundle past its deadline, such as a silent unit's last.
+    OldBundle,
+    Notice,
+    Record,
+    /// Polls, receipts and acknowledgements.
+    Poll,
+    Digest,
+    /// Requests. Their answers are bundles and parity.
+    Pull,
+    /// The frames of misbehaviour and of thieves.
+    Rogue,
+    Other,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Heal {
     /// From the end of a partition until every connected node shows a new update of every connected
@@ -101,6 +209,25 @@ pub struct Airtime {
     pub utilization: f64,
     pub bits_per_second_by_frame_type: BTreeMap<FrameType, u64>,
     pub utilization_by_frame_type: BTreeMap<FrameType, f64>,
+    /// Sums to `utilization`. `None` for a record without frames.
+    pub utilization_by_cause: Option<BTreeMap<AirtimeCause, f64>>,
+    /// `None` for a record without frames.
+    pub radio_time_fraction: Option<RadioTime>,
+}
+
+/// The shares of the run in which a node's radio sends, and in which it only holds frames.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RadioTime {
+    pub on_air: NodeShares,
+    pub waiting: NodeShares,
+}
+
+/// Percentiles over the nodes.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct NodeShares {
+    pub p50: f64,
+    pub p90: f64,
+    pub max: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

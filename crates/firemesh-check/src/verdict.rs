@@ -3,10 +3,13 @@
 use std::fmt::Write;
 
 use crate::findings::format_name;
-use crate::report::{Example, INFINITE_MS, LateNode, Percentiles, PromiseReport, Report};
+use crate::report::{
+    Example, INFINITE_MS, LateNode, Percentiles, PromiseReport, Report, SlowPairs,
+};
 
 const EXAMPLES_PER_PROMISE: usize = 3;
 const LISTED_NODE_COUNT: usize = 4;
+const LISTED_PHASE_COUNT: usize = 4;
 
 impl Report {
     /// Returns the verdict for a terminal, with a final newline.
@@ -49,11 +52,7 @@ impl Report {
                 .map(|failure| format!("harness failure: {failure}")),
         );
         lines.extend([String::new(), self.get_outcome().to_owned()]);
-        // Names come from scenario files, and must not reach the terminal as control sequences.
-        lines
-            .iter()
-            .map(|line| line.replace(char::is_control, "\u{fffd}") + "\n")
-            .collect()
+        join_terminal_lines(&lines)
     }
 
     pub(crate) fn format_title(&self) -> String {
@@ -128,6 +127,7 @@ impl Report {
                 self.harness.lag_ms_max, self.harness.dropped_frames, self.harness.spot_checks
             )
         });
+        let traced = self.traced_pairs.as_ref();
         let figures = [
             (
                 "latency",
@@ -151,6 +151,10 @@ impl Report {
                 self.latency_near_drones_ms.map(format_percentiles),
             ),
             (
+                "  close drones",
+                self.latency_close_drones_ms.map(format_percentiles),
+            ),
+            (
                 "  rostered",
                 self.latency_rostered_ms
                     .filter(|&rostered| Some(rostered) != self.latency_ms)
@@ -158,6 +162,14 @@ impl Report {
             ),
             ("on time", Some(on_time)),
             ("pairs", Some(pairs)),
+            (
+                "slowest 1%",
+                traced.map(|traced| format_largest_phases(&traced.slowest_percent)),
+            ),
+            (
+                "late pairs",
+                traced.and_then(|traced| traced.late.as_ref().map(format_largest_phases)),
+            ),
             ("late origins", format_late_nodes(&late.top_origins)),
             ("late observers", format_late_nodes(&late.top_observers)),
             ("detection", self.detection_ms_max.map(format_ms)),
@@ -199,7 +211,24 @@ impl Example {
     }
 }
 
-fn format_ms(milliseconds: u64) -> String {
+/// Names come from scenario files, and must not reach the terminal as control sequences.
+pub(crate) fn join_terminal_lines(lines: &[String]) -> String {
+    lines
+        .iter()
+        .map(|line| line.replace(char::is_control, "\u{fffd}") + "\n")
+        .collect()
+}
+
+/// Lists the phases that are most often a pair's largest.
+fn format_largest_phases(pairs: &SlowPairs) -> String {
+    let mut fractions = Vec::from_iter(&pairs.fraction_by_largest_phase);
+    fractions.sort_by(|first, second| second.1.total_cmp(first.1));
+    let items = (fractions.into_iter().take(LISTED_PHASE_COUNT))
+        .map(|(phase, fraction)| format!("{} {:.0}%", format_name(phase), 100.0 * fraction));
+    format!("largest phase: {}", Vec::from_iter(items).join(", "))
+}
+
+pub(crate) fn format_ms(milliseconds: u64) -> String {
     if milliseconds == INFINITE_MS {
         "infinite".to_owned()
     } else {

@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 
 use crate::interval::{FOREVER, IntervalSet, MILLISECOND, SECOND};
 use crate::record::{
-    DiskMode, FeedReader, HarnessMicros, Header, HopKeyDigest, TruthEvent, read_truth,
+    AirFrame, DiskMode, FeedReader, HarnessMicros, Header, HopKeyDigest, TruthEvent, read_truth,
     verify_manifest,
 };
 
@@ -27,7 +27,9 @@ pub struct World<'a> {
     pub partitions: Vec<Partition>,
     /// The times at which any rogue floods.
     pub floods: IntervalSet,
-    /// Every event but the positions and GNSS epochs, sorted by time.
+    /// Sorted by the end of their airtime. The records of version 0.3 and earlier have none.
+    pub frames: Vec<(HarnessMicros, AirFrame)>,
+    /// Every event but the positions, frames and GNSS epochs, sorted by time.
     pub events: Vec<(HarnessMicros, TruthEvent)>,
     pub torn_file_names: Vec<String>,
     /// `None` if the record has no manifest.
@@ -80,6 +82,7 @@ impl<'a> World<'a> {
             position_samples: Vec::new(),
             partitions: Vec::new(),
             floods: IntervalSet::default(),
+            frames: Vec::new(),
             events: Vec::new(),
             torn_file_names: Vec::new(),
             manifest_failures: verify_manifest(output_directory)?,
@@ -92,6 +95,7 @@ impl<'a> World<'a> {
             output_directory.display()
         );
         world.position_samples.sort_by_key(|&(time, _)| time);
+        world.frames.sort_by_key(|&(time, _)| time);
         world.events.sort_by_key(|&(time, _)| time);
         for node in &mut world.nodes {
             node.fixes.sort_by_key(|&(time_ms, _)| time_ms);
@@ -175,6 +179,7 @@ impl<'a> World<'a> {
         validate_event(&event, self.nodes.len())?;
         match event {
             TruthEvent::Positions(positions) => self.position_samples.push((time, positions)),
+            TruthEvent::Frame(frame) => self.frames.push((time, *frame)),
             TruthEvent::GnssEpoch { unit, epoch } => {
                 self.nodes[unit.to_index()]
                     .fixes

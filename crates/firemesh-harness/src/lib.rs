@@ -2,6 +2,7 @@
 
 pub mod director;
 pub mod fleet;
+mod frame_inspector;
 mod motion;
 pub mod rogue;
 pub mod run;

@@ -87,7 +87,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Sweep(arguments) => sweep::run_sweep(arguments),
         Command::Matrix(arguments) => matrix::run_matrix(arguments),
         Command::Sim(arguments) => sim::run_sim(arguments),
-        Command::Check(arguments) => check::check_directory(&arguments.output_directory),
+        Command::Check(arguments) => {
+            check::check_and_trace(&arguments.output_directory, arguments.trace_late)
+        }
         Command::Authority(command) => authority::run_authority_command(command),
         Command::Inspect(command) => inspect::run_inspect_command(command),
         Command::Status(arguments) => remote::show_status(&arguments),

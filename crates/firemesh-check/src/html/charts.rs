@@ -9,6 +9,7 @@ use super::{WIDTH, find_round_step, get_color, render_legend, round_coordinate};
 use crate::findings::format_name;
 use crate::record::TruthEvent;
 use crate::report::{Report, TimelineSecond};
+use crate::verdict::format_ms;
 use crate::world::World;
 
 const HEIGHT: f64 = 280.0;
@@ -17,7 +18,7 @@ const RIGHT: f64 = WIDTH - 20.0;
 const TOP: f64 = 34.0;
 const BOTTOM: f64 = HEIGHT - 26.0;
 const DEADLINE_S: f64 = 3.0;
-/// Longer latencies, infinite ones included, are drawn at the top edge.
+/// Longer latencies, infinite ones included, get a marker at the top edge, so that the deadline stays legible.
 const MAX_LATENCY_S: f64 = 12.0;
 const MAX_AIRTIME_BIN_COUNT: f64 = 480.0;
 
@@ -41,6 +42,9 @@ pub fn render_latency(report: &Report, events: &[Event]) -> Markup {
         max_value: peak_s.min(MAX_LATENCY_S),
         unit: " s",
     };
+    let clipped_seconds: Vec<_> = (report.timeline.iter())
+        .filter(|second| second.max_ms as f64 / 1e3 > MAX_LATENCY_S)
+        .collect();
     let content = html! {
         @for second in report.timeline.iter().filter(|second| second.late_pairs > 0) {
             @let time_s = second.time_s as f64;
@@ -57,10 +61,24 @@ pub fn render_latency(report: &Report, events: &[Event]) -> Markup {
                 polyline.series stroke=(get_color(index)) points=(axes.format_points(points)) {}
             }
         }
+        @for second in &clipped_seconds {
+            path.clipped d={ "M" (axes.to_x(second.time_s as f64 + 0.5)) " " (TOP - 6.0) "l4 7h-8z" } {
+                title {
+                    (second.time_s) " s: p50 " (format_ms(second.p50_ms)) ", p99 " (format_ms(second.p99_ms))
+                    ", max " (format_ms(second.max_ms))
+                }
+            }
+        }
     };
     html! {
         (render_legend(["p50", "p99", "max"].map(String::from).into_iter().enumerate()))
         (axes.render("Latency over time", content, events))
+        @if let (Some(latency), false) = (report.latency_ms, clipped_seconds.is_empty()) {
+            p.note.failed {
+                "The chart is cut at " (MAX_LATENCY_S) " s. Triangles mark the seconds with longer latencies: "
+                (clipped_seconds.len()) " of " (report.timeline.len()) ". The longest is " (format_ms(latency.max)) "."
+            }
+        }
     }
 }
 

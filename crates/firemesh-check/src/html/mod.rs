@@ -4,6 +4,7 @@ mod channel;
 mod charts;
 mod events;
 mod layout;
+mod phases;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
@@ -44,9 +45,12 @@ pub fn render_page(world: &World, report: &Report) -> String {
                 p.note { "From a fix to its display at each connected node, by the second of the fix. Shaded seconds have late pairs." }
                 (charts::render_latency(report, &events))
                 (events::render_table(&events))
+                h2 { "Phases of delivery" }
+                (phases::render_phases(report))
                 h2 { "Airtime" }
                 p.note { "The share of the channel's time that each type of frame took." }
                 (charts::render_airtime(world, &events))
+                (phases::render_airtime_causes(report))
                 h2 { "Layout" }
                 p.note { "Positions at the start, north up. Circles are crews, triangles are drones, and rings mark rogue or revoked units." }
                 (layout::render_layout(world))

@@ -12,9 +12,11 @@ use crate::link::{LinkRule, compute_squared_distance};
 use crate::network::Components;
 use crate::record::{HarnessMicros, NodeKind};
 use crate::report::INFINITE_MS;
+use crate::trace::{PairSample, ShownPair};
 
 pub const DEADLINE_MICROS: i64 = 3 * SECOND;
 const NEAR_DISTANCE_M: f32 = 1000.0;
+const CLOSE_DISTANCE_M: f32 = 200.0;
 
 /// Exact up to 8 s.
 pub type LatencyHistogram = Histogram<12>;
@@ -70,6 +72,8 @@ pub struct Latencies {
     pub rostered: LatencyHistogram,
     pub near: LatencyHistogram,
     pub near_drones: LatencyHistogram,
+    pub close_drones: LatencyHistogram,
+    pub sample: PairSample,
     /// Indexed by the second of the run in which the update was made.
     pub seconds: Vec<SecondLatencies>,
     pub late_counts_by_origin: Vec<u64>,
@@ -195,6 +199,7 @@ impl Latencies {
             .map_or(0, |row| row.second_index + 1);
         Self {
             seconds: vec![SecondLatencies::default(); second_count],
+            sample: PairSample::new(obligations.rows.len() as u64 * (node_count as u64).pow(2)),
             late_counts_by_origin: vec![0; node_count],
             late_counts_by_observer: vec![0; node_count],
             ..Self::default()
@@ -207,6 +212,8 @@ impl Latencies {
         self.rostered.merge(&other.rostered);
         self.near.merge(&other.near);
         self.near_drones.merge(&other.near_drones);
+        self.close_drones.merge(&other.close_drones);
+        self.sample.merge(&other.sample);
         for (second, other) in self.seconds.iter_mut().zip(&other.seconds) {
             second.histogram.merge(&other.histogram);
             second.late_count += other.late_count;
@@ -268,7 +275,7 @@ impl<'a> DeadlineTracker<'a> {
             .saturating_sub(self.obligations.first_slot);
         let end_row = row_count.min(self.obligations.rows.len() as u64) as usize;
         for row_index in self.next_rows[origin]..end_row {
-            self.judge_pair(origin, row_index, shown_time, latencies, findings);
+            self.judge_pair(origin, row_index, sequence, shown_time, latencies, findings);
         }
         self.next_rows[origin] = self.next_rows[origin].max(end_row);
     }
@@ -277,6 +284,7 @@ impl<'a> DeadlineTracker<'a> {
         &self,
         origin: usize,
         row_index: usize,
+        shown_sequence: Slot,
         shown_time: Option<HarnessMicros>,
         latencies: &mut Latencies,
         findings: &mut Findings,
@@ -315,12 +323,27 @@ impl<'a> DeadlineTracker<'a> {
             latencies.near.add(latency_ms);
             if source.is_drone && target.is_drone {
                 latencies.near_drones.add(latency_ms);
+                if squared_distance <= CLOSE_DISTANCE_M.powi(2) {
+                    latencies.close_drones.add(latency_ms);
+                }
             }
         }
         if let Some(heal_time) = row.heal_time.filter(|_| source.has_fix) {
             latencies.convergence_ms_max = latencies
                 .convergence_ms_max
                 .max(measure_ms(heal_time).or(Some(INFINITE_MS)));
+        }
+        let sequence = self.obligations.first_slot + row_index as u64;
+        if let Some(shown_time) = shown_time.filter(|_| source.is_made) {
+            let pair = ShownPair {
+                latency_micros: (shown_time - row.time).max(0),
+                sequence,
+                origin,
+                observer: self.observer,
+                shown_sequence,
+                shown_time,
+            };
+            latencies.sample.offer_pair(pair, !is_on_time);
         }
         if is_on_time {
             return;
@@ -342,7 +365,7 @@ impl<'a> DeadlineTracker<'a> {
             time: row.time,
             origin: Some(origin),
             observer: self.observer,
-            sequence: Some(self.obligations.first_slot + row_index as u64),
+            sequence: Some(sequence),
             clause: if source.is_made {
                 Clause::LateUpdate
             } else {

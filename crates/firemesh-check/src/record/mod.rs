@@ -3,7 +3,7 @@
 //! | file | writer | content |
 //! | --- | --- | --- |
 //! | `header.json` | [`Header::write`] | the scenario's fixed facts |
-//! | `truth-PART.bin` | [`TruthWriter`] | what the harness did and measured |
+//! | `truth-PART.bin` | [`TruthWriter`] | what the harness did and measured, every frame on air included |
 //! | `feed-UNIT-BOOT.bin` | [`FeedWriter`] | what one process of one node published |
 //! | `manifest.bin` | [`write_manifest`] | the size of each truth file and feed when the run ended |
 //!
@@ -16,6 +16,7 @@
 mod chunk;
 mod feed;
 mod feed_reader;
+mod frame;
 mod header;
 mod manifest;
 mod truth;
@@ -27,6 +28,7 @@ use std::{fs, io};
 pub use feed::FeedWriter;
 pub(crate) use feed::compute_fingerprint;
 pub(crate) use feed_reader::*;
+pub use frame::*;
 pub use header::*;
 pub(crate) use manifest::verify_manifest;
 pub use manifest::write_manifest;

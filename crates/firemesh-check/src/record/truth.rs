@@ -10,7 +10,7 @@ use firemesh_types::{
 use serde::{Deserialize, Serialize};
 
 use super::chunk::{ChunkReader, ChunkWriter, decode_items};
-use super::{HarnessMicros, get_record_directory};
+use super::{AirFrame, HarnessMicros, get_record_directory};
 
 /// Appends [`TruthEvent`]s to one part of the record. The checker sorts all parts by time, so
 /// events may be pushed in any order; events of one instant keep their order.
@@ -157,6 +157,7 @@ pub enum TruthEvent {
     ReceptionRestored {
         unit: UnitId,
     },
+    Frame(Box<AirFrame>),
 }
 
 /// The state of a node's disk when its process starts.

@@ -8,5 +8,6 @@ mod delivery;
 mod fixture;
 mod monotonicity;
 mod overload;
+mod phases;
 mod record_files;
 mod reports;

@@ -57,3 +57,20 @@ fn honest_nodes_are_measured_and_stay_within_64_mib() {
     run.truth.push(measure(1, 10_000_000, (64 << 20) + 1));
     run.assert_violations(&[(Clause::MemoryExceeded, 1)]);
 }
+
+#[test]
+fn without_a_flood_the_promise_is_not_tested_and_can_still_be_broken() {
+    let create_run = |peak_rss_bytes| {
+        let resources = TruthEvent::Resources {
+            unit: to_unit(0),
+            boot_index: 0,
+            cpu_micros: 0,
+            peak_rss_bytes,
+        };
+        (Run::new(2, 20.0).play()).with(|run| run.truth.push((20.0, resources)))
+    };
+    let verdict = create_run(1 << 20).assert_passes().format_verdict();
+    assert!(verdict.contains("overload        not tested"), "{verdict}");
+    let report = create_run(1 << 30).assert_violations(&[(Clause::MemoryExceeded, 1)]);
+    assert_eq!(report.promises[&Promise::Overload].checked, 1);
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use firemesh_check::record::{Channel, Jammer, JammerPattern, TruthEvent};
+use firemesh_check::record::{Channel, Jammer, JammerPattern, NodeKind, TruthEvent};
 use firemesh_check::{Promise, check_and_write};
 use firemesh_types::FrameType;
 use serde_json::{Value, json};
@@ -227,4 +227,32 @@ fn on_time_fraction_counts_unconnected_pairs_and_rostered_latency_omits_late_uni
     assert_eq!(report.on_time_fraction, 7.0 / 12.0);
     assert_eq!(report.latency_ms.unwrap().max, 2000);
     assert_eq!(report.latency_rostered_ms.unwrap().max, 1000);
+}
+
+#[test]
+fn the_page_says_when_it_cuts_latencies() {
+    let render_page = |latency_s| {
+        write_reports(&Run::new(2, 40.0).play_with(|_, _, time_s| match time_s {
+            10.0.. if time_s < 9.0 + latency_s => None,
+            _ => Some(1.0),
+        }))
+        .1
+    };
+    assert!(!render_page(12.0).contains("is cut"));
+    let page = render_page(14.0);
+    assert!(page.contains("The chart is cut at 12 s") && page.contains("The longest is 14000 ms."));
+}
+
+#[test]
+fn close_drones_are_within_200_metres() {
+    let mut run = Run::new(4, 20.0);
+    run.set_positions(1.0, [0.0, 200.0, 401.0, 100.0]);
+    for node in &mut run.header.nodes[..3] {
+        node.kind = NodeKind::Drone;
+    }
+    let run =
+        run.play_with(|origin, observer, _| Some(if origin + observer == 1 { 0.4 } else { 0.9 }));
+    let report = run.assert_passes();
+    assert_eq!(report.latency_close_drones_ms.unwrap().max, 400);
+    assert_eq!(report.latency_near_drones_ms.unwrap().max, 900);
 }

@@ -29,6 +29,7 @@ impl Director {
             Payload {
                 bytes,
                 frame_type,
+                queued_time: self.now,
                 labels: None,
             },
         );
@@ -139,14 +140,16 @@ impl Director {
 
     fn account_airtime(&mut self, delivery: &Delivery<Payload>) {
         let airtime = delivery.end - delivery.start;
-        let overhead_bytes = u64::from(self.scenario.channel.get_frame_overhead_bytes());
+        let overhead_bytes = u32::from(self.scenario.channel.get_frame_overhead_bytes());
+        let byte_count = delivery.payload.bytes.len() as u32 + overhead_bytes;
+        self.record_frame(delivery, byte_count);
         let usage = self
             .airtime
             .unrecorded
             .entry(delivery.payload.frame_type)
             .or_default();
         usage.frame_count += 1;
-        usage.bit_count += (delivery.payload.bytes.len() as u64 + overhead_bytes) * 8;
+        usage.bit_count += u64::from(byte_count) * 8;
         usage.airtime += airtime;
         if delivery.payload.frame_type == FrameType::Relay {
             self.airtime.relaying_radios.insert(delivery.transmitter);

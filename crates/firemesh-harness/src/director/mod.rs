@@ -11,6 +11,7 @@
 mod air;
 mod command;
 mod events;
+mod frame_record;
 mod outages;
 mod rogues;
 mod setup;

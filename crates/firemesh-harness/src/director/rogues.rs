@@ -107,6 +107,7 @@ impl Director {
                     Payload {
                         bytes: frame,
                         frame_type,
+                        queued_time: self.now,
                         labels: Some(labels),
                     },
                 );

@@ -87,6 +87,7 @@ pub(super) enum Step {
 pub(super) struct Payload {
     pub bytes: Vec<u8>,
     pub frame_type: FrameType,
+    pub queued_time: Duration,
     /// `Some` marks the frame as misbehaviour, and lists the conflicting updates in it.
     pub labels: Option<Vec<Label>>,
 }
