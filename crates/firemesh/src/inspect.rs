@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use clap::Subcommand;
 use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::nmea::NmeaDecoder;
+use firemesh_interop::perimeter::Feature;
 use firemesh_interop::time::{correct_week_rollover, format_time};
 use firemesh_node::position::read_sentences;
 use firemesh_types::{GnssFix, UnixMs};
@@ -94,6 +95,7 @@ fn inspect_perimeter(input: &PerimeterInput, point: Option<[f64; 2]>) -> anyhow:
         "mapped_time": perimeter.mapped_time_ms.map(format_time),
         "acres": round_decimals(area.compute_acres(), 2),
         "burned": point.map(|[latitude, longitude]| area.contains_point(latitude, longitude)),
+        "shapes": Vec::from_iter(file.features.iter().map(Feature::describe_shape)),
         "vertex_count": file.count_vertices(),
         "signed_outline": {
             "contains_point": point

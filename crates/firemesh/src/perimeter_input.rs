@@ -19,7 +19,7 @@ pub struct PerimeterInput {
     /// the refusal lists. Repeat it to merge fires.
     #[arg(long, value_name = "FIRE")]
     fire: Vec<String>,
-    /// Merge every fire and shape of the file.
+    /// Merge every fire of the file.
     #[arg(long, conflicts_with = "fire")]
     all_fires: bool,
     /// The name to show [default: the features' names, or else the file's].
@@ -48,6 +48,9 @@ impl PerimeterInput {
         if file.obscured_area_count > 0 {
             let (path, count) = (self.file.display(), file.obscured_area_count);
             eprintln!("warning: {path}: areas that the sensor could not see are ignored ({count})");
+        }
+        for shape in &file.omitted_shapes {
+            eprintln!("warning: {}: left out {shape}", self.file.display());
         }
         if file.ignored_geometry_count > 0 {
             let (path, count) = (self.file.display(), file.ignored_geometry_count);

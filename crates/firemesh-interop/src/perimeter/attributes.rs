@@ -1,59 +1,79 @@
-//! A feature's attributes, under the names of the interagency perimeter service (WFIGS)
-//! and of infrared mapping products.
+//! A feature's attributes, under the names of the interagency perimeter services, the NWCG event
+//! schema, infrared mapping products and drawing tools such as CalTopo.
+
+use std::borrow::Cow;
 
 use firemesh_types::UnixMs;
 use geo::LineString;
 use jiff::Timestamp;
 use jiff::fmt::rfc2822;
 
-use super::{Feature, PerimeterFile};
+use super::labels::{
+    HEAT_PERIMETER_PHRASE, HEAT_PHRASES, OBSCURED_PHRASES, contains_phrase, has_fire_word,
+    is_fire_category, is_layer_label, is_obscured_label, is_other_area, may_be_other_area,
+};
+use super::{Exclusion, Feature, ImportError};
 use crate::time::parse_time;
 
-/// The key under which a KML placemark's folder is passed.
-pub(super) const FOLDER_KEY: &str = "kml:Folder";
+/// The key of the name of the folder that holds a feature.
+pub(super) const FOLDER_KEY: &str = "firemesh:folder";
+/// The key of the name of a container further out, which may describe other shapes too.
+pub(super) const CONTAINER_KEY: &str = "firemesh:container";
 
-const FIRE_NAME_KEYS: [&str; 3] = ["poly_IncidentName", "attr_IncidentName", "IncidentName"];
+const FIRE_NAME_KEYS: [&str; 7] = [
+    "poly_IncidentName",
+    "attr_IncidentName",
+    "IncidentName",
+    "incident_name",
+    "INCIDENT",
+    "FIRE_NAME",
+    "FireName",
+];
+const TITLE_KEYS: [&str; 4] = ["name", "title", "label", "callsign"];
 const IRWIN_KEYS: [&str; 3] = ["poly_IRWINID", "attr_IrwinID", "IRWINID"];
 const FIRE_NUMBER_KEYS: [&str; 2] = ["attr_UniqueFireIdentifier", "UniqueFireIdentifier"];
-const CATEGORY_KEYS: [&str; 2] = ["poly_FeatureCategory", "FeatureCategory"];
-const HEAT_PERIMETER_PHRASE: &str = "heat perimeter";
-/// The layers of an infrared product, which together are one fire.
-const HEAT_PHRASES: [&str; 4] = [
-    HEAT_PERIMETER_PHRASE,
-    "intense heat",
-    "scattered heat",
-    "isolated heat",
+/// A shapefile cuts a key to ten characters.
+const CATEGORY_KEYS: [&str; 5] = [
+    "poly_FeatureCategory",
+    "FeatureCategory",
+    "Feature Category",
+    "FeatureCat",
+    "FEATURE_CA",
 ];
-/// A label of only these words names a layer, and no fire.
-const HEAT_WORDS: [&str; 7] = [
-    "heat",
-    "perimeter",
-    "intense",
-    "scattered",
-    "isolated",
-    "sources",
-    "ir",
-];
-/// Ground that the infrared sensor could not see.
-const OBSCURED_PHRASES: [&str; 4] = ["imagery obscured", "cloud cover", "cloud aoi", "no data"];
-const FIRE_CATEGORY_PHRASES: [&str; 2] = ["fire perimeter", "prescribed fire"];
+const DELETION_KEYS: [&str; 2] = ["poly_DeleteThis", "DeleteThis"];
 /// `poly_DateCurrent` is not listed: it is the time of the last edit, which can be months later.
 const MAPPED_TIME_KEYS: [&str; 2] = ["poly_PolygonDateTime", "PolygonDateTime"];
+/// Longer values are cut, because a folder's name is copied to each of its features.
+const MAX_VALUE_BYTES: usize = 256;
+/// A longer value is prose, which may mention other areas.
+const MAX_LABEL_BYTES: usize = 48;
+const MAX_ATTRIBUTE_COUNT: usize = 4096;
 
-impl PerimeterFile {
-    /// `attributes` are pairs of a key and a value.
-    pub(super) fn push_feature(&mut self, attributes: &[(&str, String)], rings: Vec<LineString>) {
-        let find_value = |keys: &[&str]| {
-            keys.iter().find_map(|expected_key| {
-                let mut values = (attributes.iter())
-                    .filter(|(key, _)| key.eq_ignore_ascii_case(expected_key))
-                    .map(|(_, value)| value.trim());
-                values.find(|value| !value.is_empty())
-            })
-        };
-        let [own_name, category, folder] =
-            [&["name"][..], &CATEGORY_KEYS, &[FOLDER_KEY]].map(find_value);
-        let special_label = [own_name, category, folder]
+/// Pairs of a key and a value that is not empty.
+#[derive(Default)]
+pub(super) struct Attributes<'a>(Vec<(Cow<'a, str>, String)>);
+
+impl<'a> Attributes<'a> {
+    pub fn insert(&mut self, key: impl Into<Cow<'a, str>>, value: &str) -> Result<(), ImportError> {
+        if self.0.len() == MAX_ATTRIBUTE_COUNT {
+            let items = "attributes in one feature";
+            return Err(ImportError::OverLimit(MAX_ATTRIBUTE_COUNT, items));
+        }
+        let value = truncate_value(value);
+        if !value.is_empty() {
+            self.0.push((key.into(), value.to_owned()));
+        }
+        Ok(())
+    }
+
+    pub fn find_value(&self, keys: &[&str]) -> Option<&str> {
+        self.iter_values(keys).next()
+    }
+
+    pub fn to_feature(&self, rings: Vec<LineString>) -> Feature {
+        let [title, category, folder] =
+            [&TITLE_KEYS[..], &CATEGORY_KEYS, &[FOLDER_KEY]].map(|keys| self.find_value(keys));
+        let special_label = [title, category, folder]
             .into_iter()
             .flatten()
             .find(|label| {
@@ -62,46 +82,82 @@ impl PerimeterFile {
         let layer_name = special_label.filter(|label| contains_phrase(label, &HEAT_PHRASES));
         let obscured_label = special_label.filter(|_| layer_name.is_none());
         // Within a product, a layer's name or a serial number does not tell fires apart.
-        let fallback_name = [own_name, folder].into_iter().flatten().find(|label| {
+        let fallback_name = [title, folder].into_iter().flatten().find(|label| {
             layer_name.is_none() || !contains_phrase(label, &HEAT_PHRASES) && !is_layer_label(label)
         });
-        let fire_name = find_value(&FIRE_NAME_KEYS);
+        let fire_name = self.find_value(&FIRE_NAME_KEYS);
         let is_heat_detail = layer_name.is_some_and(|label| !is_heat_perimeter(label))
             && fire_name.is_none()
             && (fallback_name.is_none() || folder.is_some_and(is_layer_label));
-        let is_other_category = |category: &&str| {
-            layer_name.is_none() && !contains_phrase(category, &FIRE_CATEGORY_PHRASES)
-        };
-        let mapped_time = find_value(&MAPPED_TIME_KEYS);
+        let mapped_time = self.find_value(&MAPPED_TIME_KEYS);
         let mapped_time_ms = mapped_time.and_then(parse_mapped_time);
-        self.features.push(Feature {
+        Feature {
             name: fire_name.or(fallback_name).map(str::to_owned),
+            title: title.map(str::to_owned),
             identifiers: [&IRWIN_KEYS[..], &FIRE_NUMBER_KEYS]
                 .into_iter()
-                .filter_map(|keys| find_value(keys).map(str::to_owned))
+                .filter_map(|keys| self.find_value(keys).map(str::to_owned))
                 .collect(),
             layer_name: layer_name.map(str::to_owned),
             is_heat_detail,
             is_obscured: obscured_label.is_some_and(is_obscured_label),
-            // Such a shape is never merged with a fire unasked.
-            category: (obscured_label.or(category.filter(is_other_category))).map(str::to_owned),
+            category: category.map(str::to_owned),
+            exclusion: (obscured_label.map(|label| Exclusion::Obscured(label.to_owned())))
+                .or_else(|| self.find_exclusion(layer_name.is_some())),
             mapped_time_ms,
             unreadable_time: (mapped_time.filter(|_| mapped_time_ms.is_none())).map(str::to_owned),
             rings,
+        }
+    }
+
+    /// The more a feature says that it is a fire, the fewer of its attributes can contradict that.
+    fn find_exclusion(&self, is_heat_layer: bool) -> Option<Exclusion> {
+        let category = self.find_value(&CATEGORY_KEYS);
+        match category {
+            Some(category) if is_other_area(category) => {
+                return Some(Exclusion::Category(category.to_owned()));
+            }
+            Some(category) if !is_heat_layer && !is_fire_category(category) => {
+                return Some(Exclusion::Label(category.to_owned()));
+            }
+            _ => {}
+        }
+        if (self.iter_values(&DELETION_KEYS)).any(|value| contains_phrase(value, &["yes"])) {
+            return Some(Exclusion::Deleted);
+        }
+        let (title, folder) = (self.find_value(&TITLE_KEYS), self.find_value(&[FOLDER_KEY]));
+        let mut labels = self.iter_values(&TITLE_KEYS).chain(folder);
+        let label = labels.find(|label| is_other_area(label)).or_else(|| {
+            if category.is_some() || is_heat_layer {
+                return None;
+            }
+            let is_named_as_fire =
+                title.is_some_and(has_fire_word) || self.find_value(&FIRE_NAME_KEYS).is_some();
+            let is_label = |key: &str, value: &str| {
+                value.len() <= MAX_LABEL_BYTES && key != CONTAINER_KEY || !is_named_as_fire
+            };
+            (title.or(folder).filter(|label| may_be_other_area(label))).or_else(|| {
+                let mut pairs = self.0.iter();
+                let pair = pairs.find(|(key, value)| is_label(key, value) && is_other_area(value));
+                pair.map(|(_, value)| value.as_str())
+            })
         });
+        label.map(|label| Exclusion::Label(label.to_owned()))
+    }
+
+    /// Follows the order of `keys`, which match in any letter case.
+    fn iter_values(&self, keys: &[&str]) -> impl Iterator<Item = &str> {
+        keys.iter().flat_map(|expected_key| {
+            (self.0.iter())
+                .filter(move |(key, _)| key.eq_ignore_ascii_case(expected_key))
+                .map(|(_, value)| value.as_str())
+        })
     }
 }
 
-/// Removes the obscured areas if `features` are an infrared product, and returns their count.
-pub(super) fn remove_obscured_areas(features: &mut Vec<Feature>) -> usize {
-    let is_infrared = features.iter().any(|feature| feature.layer_name.is_some());
-    (features.extract_if(.., |feature| is_infrared && feature.is_obscured))
-        .filter(|feature| !feature.rings.is_empty())
-        .count()
-}
-
-pub(super) fn has_obscured_phrase(feature: &Feature) -> bool {
-    (feature.category.as_deref()).is_some_and(|label| contains_phrase(label, &OBSCURED_PHRASES))
+pub(super) fn truncate_value(value: &str) -> &str {
+    let value = value.trim();
+    &value[..value.floor_char_boundary(MAX_VALUE_BYTES)]
 }
 
 /// Gives the heat details the name of the heat perimeters, if those all have the same.
@@ -120,46 +176,6 @@ pub(super) fn name_heat_details(features: &mut [Feature]) {
 
 fn is_heat_perimeter(label: &str) -> bool {
     contains_phrase(label, &[HEAT_PERIMETER_PHRASE])
-}
-
-/// Returns whether `label` has only numbers and `HEAT_WORDS`.
-fn is_layer_label(label: &str) -> bool {
-    (label
-        .to_lowercase()
-        .split(|character: char| !character.is_alphabetic()))
-    .all(|word| word.is_empty() || HEAT_WORDS.contains(&word))
-}
-
-/// Returns whether `label` has only numbers and `OBSCURED_PHRASES`, and so names no fire.
-fn is_obscured_label(label: &str) -> bool {
-    let letters = (label.to_lowercase()).replace(|character: char| !character.is_alphabetic(), "");
-    let rest = (OBSCURED_PHRASES.iter()).fold(letters, |rest, phrase| {
-        rest.replace(&phrase.replace(' ', ""), "")
-    });
-    ["", "or", "ir"].contains(&rest.as_str())
-}
-
-/// Ignores letter case and separators, which differ between products. A phrase must begin a word,
-/// as in "Oak_NoData" or "OakNoData" and unlike in "Mendocino Data".
-fn contains_phrase(label: &str, phrases: &[&str]) -> bool {
-    let (mut text, mut word_starts) = (String::new(), Vec::new());
-    let (mut characters, mut previous) = (label.chars().peekable(), ' ');
-    while let Some(character) = characters.next() {
-        let is_next_lowercase = characters.peek().is_some_and(|next| next.is_lowercase());
-        if character.is_alphanumeric() {
-            if !previous.is_alphabetic()
-                || character.is_uppercase() && (previous.is_lowercase() || is_next_lowercase)
-            {
-                word_starts.push(text.len());
-            }
-            text.extend(character.to_lowercase());
-        }
-        previous = character;
-    }
-    phrases.iter().any(|phrase| {
-        let phrase = phrase.replace(' ', "");
-        (word_starts.iter()).any(|&start| text[start..].starts_with(&phrase))
-    })
 }
 
 /// Reads Unix milliseconds, RFC 3339, RFC 2822 and GDAL's `2022/07/01 10:00:00+00`.

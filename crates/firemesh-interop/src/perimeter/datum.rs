@@ -1,6 +1,6 @@
 //! The `crs` member of GeoJSON from before RFC 7946, which GDAL and ArcGIS still write.
 
-use geojson::{JsonObject, JsonValue};
+use serde_json::Value;
 
 use super::ImportError;
 
@@ -30,20 +30,17 @@ const EQUIVALENT_NAMES: [&str; 5] = ["WGS84", "WGS 84", "CRS84", "NAD83", "ETRS8
 /// What may follow the code in a link.
 const LINK_SUFFIXES: [&str; 4] = ["", "PROJ4", "OGCWKT", "ESRIWKT"];
 
-/// Refuses an object whose foreign `members` declare another coordinate reference system.
+/// Refuses a `crs` that declares another coordinate reference system.
 ///
 /// A conversion needs shift grids that depend on the region, so it is left to GIS tools.
-pub(super) fn check_datum(members: Option<&JsonObject>) -> Result<(), ImportError> {
-    let Some(crs) = members.and_then(|members| members.get("crs")) else {
-        return Ok(());
-    };
+pub(super) fn check_datum(crs: &Value) -> Result<(), ImportError> {
     let properties = &crs["properties"];
     let name_or_link = properties.get("name").unwrap_or(&properties["href"]);
     let name = match (crs, name_or_link, &properties["code"]) {
-        (JsonValue::Null, ..) => return Ok(()),
-        (JsonValue::String(name), ..) | (_, JsonValue::String(name), _) => name.clone(),
-        (.., JsonValue::Number(code)) if crs["type"] == "EPSG" => format!("EPSG:{code}"),
-        (.., JsonValue::String(code)) if crs["type"] == "EPSG" => format!("EPSG:{code}"),
+        (Value::Null, ..) => return Ok(()),
+        (Value::String(name), ..) | (_, Value::String(name), _) => name.clone(),
+        (.., Value::Number(code)) if crs["type"] == "EPSG" => format!("EPSG:{code}"),
+        (.., Value::String(code)) if crs["type"] == "EPSG" => format!("EPSG:{code}"),
         _ => crs.to_string(),
     };
     let uppercase_name = name.trim().to_ascii_uppercase();

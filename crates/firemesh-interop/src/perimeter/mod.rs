@@ -1,10 +1,13 @@
 //! Fire perimeters as agencies publish them: GeoJSON, KML and KMZ.
 
 mod attributes;
+mod collector;
 mod crossings;
 mod datum;
 mod geojson;
 mod kml;
+mod kmz;
+mod labels;
 mod outline;
 mod replacement;
 mod selection;
@@ -14,9 +17,12 @@ use firemesh_types::{Perimeter, UnixMs};
 use geo::orient::Direction;
 use geo::{
     BooleanOps, BoundingRect, Coord, GeodesicArea, Intersects, LineString, MultiPolygon, Orient,
-    Polygon, unary_union,
+    Polygon, Rect, unary_union,
 };
+use unicode_normalization::UnicodeNormalization;
 
+use self::collector::Collector;
+use self::crossings::{MAX_CROSSING_COUNT, check_crossings};
 pub use self::replacement::{ReplacementError, check_replacement};
 pub use self::selection::{CandidateList, Selection};
 
@@ -24,8 +30,6 @@ pub use self::selection::{CandidateList, Selection};
 pub const MAX_FILE_BYTES: usize = 256 << 20;
 /// Upper bound of the selected features.
 pub const MAX_VERTEX_COUNT: usize = 500_000;
-/// Upper bound of the crossings within each selected feature, summed.
-const MAX_CROSSING_COUNT: usize = 500_000;
 
 const SQUARE_METRES_PER_ACRE: f64 = 4_046.856_422_4;
 
@@ -37,11 +41,15 @@ pub struct PerimeterFile {
     pub ignored_geometry_count: usize,
     /// Areas of an infrared product that the sensor could not see.
     pub obscured_area_count: usize,
+    /// Describes the shapes that [`Selection::All`] has left out for their category.
+    pub omitted_shapes: Vec<String>,
 }
 
 #[derive(Debug, Default)]
 pub struct Feature {
+    /// The fire's name, or else the shape's title or its folder's.
     pub name: Option<String>,
+    pub title: Option<String>,
     /// The fire's IRWIN identifier and its unique fire identifier, where given.
     pub identifiers: Vec<String>,
     /// The heat layer of an infrared product.
@@ -50,14 +58,29 @@ pub struct Feature {
     pub is_heat_detail: bool,
     /// Its label is that of ground which an infrared sensor could not see.
     pub is_obscured: bool,
-    /// A category that does not mean burned ground, such as a flight restriction.
+    /// The NWCG feature category.
     pub category: Option<String>,
+    pub exclusion: Option<Exclusion>,
     pub mapped_time_ms: Option<UnixMs>,
     /// A mapping time that is neither Unix milliseconds nor a time with an offset.
     pub unreadable_time: Option<String>,
     /// Closed, with x as longitude. Shells and holes are not told apart, because published files
     /// list detached burns as holes and islands as shells.
     pub rings: Vec<LineString>,
+}
+
+/// Why a shape does not count as burned ground.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Exclusion {
+    /// The only cause that no selection overrides.
+    #[error("category {0:?} is not burned ground")]
+    Category(String),
+    #[error("{0:?} suggests no burned ground")]
+    Label(String),
+    #[error("{0:?} suggests an area that the sensor could not see")]
+    Obscured(String),
+    #[error("DeleteThis is set")]
+    Deleted,
 }
 
 /// The burned ground of a file, without its unburned islands.
@@ -77,6 +100,8 @@ pub struct SimplifiedPerimeter {
 pub enum ImportError {
     #[error("the file is over the limit of {} MiB", MAX_FILE_BYTES >> 20)]
     FileTooLarge,
+    #[error("the file has over {0} {1}; export only the fire")]
+    OverLimit(usize, &'static str),
     #[error("the selected fire has {0} vertices, over the limit of {MAX_VERTEX_COUNT}")]
     TooManyVertices(usize),
     #[error(
@@ -88,6 +113,8 @@ pub enum ImportError {
     UnknownFormat,
     #[error("invalid GeoJSON")]
     GeoJson(#[from] serde_json::Error),
+    #[error("invalid GeoJSON in feature {0}")]
+    InvalidFeature(usize, #[source] serde_json::Error),
     #[error("the download is incomplete: the server set exceededTransferLimit")]
     IncompleteDownload,
     #[error(
@@ -96,10 +123,14 @@ pub enum ImportError {
          selected the features yourself"
     )]
     PagedDownload,
-    #[error("invalid KML")]
-    Xml(#[from] roxmltree::Error),
-    #[error("line {line}: coordinate {tuple:?} is not longitude,latitude[,altitude]")]
-    KmlCoordinate { line: u32, tuple: String },
+    #[error("invalid KML in line {0}: {1}")]
+    InvalidKml(usize, String),
+    #[error(transparent)]
+    Xml(#[from] quick_xml::Error),
+    #[error("{0}")]
+    KmlStructure(&'static str),
+    #[error("coordinate {0:?} is not longitude,latitude[,altitude]")]
+    KmlCoordinate(String),
     #[error(
         "the KML has a NetworkLink to {0:?}, so part of its content is elsewhere; \
          download the linked file"
@@ -130,10 +161,12 @@ pub enum ImportError {
     )]
     SeveralFires(CandidateList),
     #[error(
-        "the only shape's label suggests an area that the sensor could not see; \
-         if it is burned ground, select it with --fire:{0}"
+        "refusing shapes that may be no fire; if one is burned ground, select it with \
+         --fire '#NUMBER':{0}"
     )]
-    PossiblyObscured(CandidateList),
+    DoubtfulShapes(CandidateList),
+    #[error("refusing shapes that are no fire:{0}")]
+    NoFire(CandidateList),
     #[error("no fire has the name or identifier {0:?}; the file holds:{1}")]
     UnknownFire(String, CandidateList),
     #[error("{0:?} matches several; give --fire an identifier or a '#NUMBER':{1}")]
@@ -153,24 +186,20 @@ impl PerimeterFile {
         if bytes.len() > MAX_FILE_BYTES {
             return Err(ImportError::FileTooLarge);
         }
-        let mut file = if bytes.starts_with(b"PK") {
-            kml::parse_archive(bytes)?
+        let mut collector = Collector::default();
+        if bytes.starts_with(b"PK") {
+            kmz::parse(bytes, &mut collector)?;
         } else {
             let text = decode_text(bytes);
             match text.trim_start().chars().next() {
-                Some('{') => geojson::parse(&text)?,
-                Some('<') => kml::parse(&text)?,
+                Some('{') => geojson::parse(&text, &mut collector)?,
+                Some('<') => kml::parse(&text, &mut collector, &|_| false)?,
                 _ => return Err(ImportError::UnknownFormat),
             }
-        };
-        for feature in &mut file.features {
-            feature.rings.retain(|ring| !ring.0.is_empty());
-            feature.rings.iter_mut().for_each(LineString::close);
         }
-        // A product's heat layers may hold only points.
-        file.obscured_area_count = attributes::remove_obscured_areas(&mut file.features);
-        file.features.retain(|feature| !feature.rings.is_empty());
-        file.features = selection::select_features(file.features, selection)?;
+        let mut file = collector.into_file();
+        (file.features, file.omitted_shapes) =
+            selection::select_features(file.features, selection)?;
         file.validate()?;
         Ok(file)
     }
@@ -200,11 +229,7 @@ impl PerimeterFile {
     /// Applies the even-odd rule to each feature's rings, and unites the features.
     pub fn compute_burned_area(&self) -> BurnedArea {
         let mut areas: Vec<_> = (self.features.iter())
-            .map(|feature| {
-                let rings = feature.rings.iter();
-                MultiPolygon::from_iter(rings.map(|ring| Polygon::new(ring.clone(), Vec::new())))
-                    .union(&MultiPolygon::empty())
-            })
+            .map(|feature| feature.compute_burned_area().0)
             .filter(|area| !area.0.is_empty())
             .collect();
         BurnedArea(union::unite_shapes(
@@ -253,13 +278,43 @@ impl PerimeterFile {
                 return Err(ImportError::CrossesAntimeridian);
             }
         }
-        let mut remaining_count = MAX_CROSSING_COUNT;
-        for feature in &self.features {
-            let count = crossings::count_crossings(&feature.rings, remaining_count + 1);
-            remaining_count =
-                (remaining_count.checked_sub(count)).ok_or(ImportError::TooManyCrossings)?;
+        check_crossings(&self.features)
+    }
+}
+
+impl Feature {
+    /// Applies the even-odd rule to the rings.
+    pub fn compute_burned_area(&self) -> BurnedArea {
+        let polygons = (self.rings.iter()).map(|ring| Polygon::new(ring.clone(), Vec::new()));
+        BurnedArea(MultiPolygon::from_iter(polygons).union(&MultiPolygon::empty()))
+    }
+
+    /// Returns its labels, area and position in one line.
+    pub fn describe_shape(&self) -> String {
+        let acres = self.compute_burned_area().compute_acres();
+        let position = self.compute_bounds().map(describe_position);
+        let (labels, position) = (self.describe_labels(), position.unwrap_or_default());
+        format!("{labels} {position}, {acres:.1} acres")
+    }
+
+    fn describe_labels(&self) -> String {
+        let mut labels = Vec::new();
+        let options = [&self.name, &self.title, &self.layer_name, &self.category];
+        for label in options.into_iter().flatten().chain(&self.identifiers) {
+            let words = Vec::from_iter(label.split_whitespace());
+            let label = format!("{:?}", String::from_iter(words.join(" ").nfc()));
+            if !labels.contains(&label) {
+                labels.push(label);
+            }
         }
-        Ok(())
+        match labels.is_empty() {
+            true => "unnamed".to_owned(),
+            false => labels.join(" "),
+        }
+    }
+
+    fn compute_bounds(&self) -> Option<Rect> {
+        (self.rings.iter().filter_map(BoundingRect::bounding_rect)).reduce(unite_bounds)
     }
 }
 
@@ -282,6 +337,19 @@ impl SimplifiedPerimeter {
             Polygon::new(ring, Vec::new()).intersects(&Coord::from([longitude_deg, latitude_deg]))
         })
     }
+}
+
+fn unite_bounds(first: Rect, second: Rect) -> Rect {
+    let (mins, maxes) = ([first.min(), second.min()], [first.max(), second.max()]);
+    Rect::new(
+        (mins[0].x.min(mins[1].x), mins[0].y.min(mins[1].y)),
+        (maxes[0].x.max(maxes[1].x), maxes[0].y.max(maxes[1].y)),
+    )
+}
+
+fn describe_position(bounds: Rect) -> String {
+    let (longitude_deg, latitude_deg) = bounds.center().x_y();
+    format!("at {latitude_deg:.3},{longitude_deg:.3}")
 }
 
 /// Decodes UTF-8, or the encoding that a byte-order mark names.

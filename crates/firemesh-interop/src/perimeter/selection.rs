@@ -3,12 +3,12 @@
 use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 
-use geo::{BoundingRect, Distance, Euclidean, MultiPoint, Rect};
+use geo::{Distance, Euclidean, Rect};
 use unicode_normalization::UnicodeNormalization;
 
-use super::attributes::{has_obscured_phrase, name_heat_details};
+use super::attributes::name_heat_details;
 use super::outline::METRES_PER_DEGREE;
-use super::{Feature, ImportError};
+use super::{Exclusion, Feature, ImportError, describe_position, unite_bounds};
 
 /// Features of one name that are further apart are different fires. Spot fires are nearer.
 const MAX_GAP_M: f64 = 30_000.0;
@@ -19,10 +19,12 @@ const MAX_LISTED_CANDIDATE_COUNT: usize = 40;
 /// Which of a file's candidates are the burned ground.
 #[derive(Clone, Copy, Debug)]
 pub enum Selection<'a> {
-    /// The file must have one candidate, whose label does not suggest an obscured area.
+    /// The file must have one candidate, without an [`Exclusion`].
     Only,
-    /// Each is the name, an identifier or the `#NUMBER` of exactly one candidate.
+    /// Each is the name, an identifier or the `#NUMBER` of exactly one candidate. Only a number
+    /// overrides an [`Exclusion`].
     Listed(&'a [String]),
+    /// Leaves out the candidates of other categories, and refuses any other [`Exclusion`].
     All,
 }
 
@@ -30,55 +32,80 @@ pub enum Selection<'a> {
 #[derive(Debug)]
 pub struct CandidateList(Vec<String>);
 
-/// Features that share their name, identifiers and category, and lie near each other.
+/// Features that share their name, identifiers and exclusion, and lie near each other.
 struct Candidate {
     number: usize,
     features: Vec<Feature>,
     bounds: Rect,
 }
 
-/// Every feature must have a vertex.
+/// Returns the selected features, and the descriptions of the candidates that `All` leaves out.
 pub(super) fn select_features(
     mut features: Vec<Feature>,
     selection: Selection,
-) -> Result<Vec<Feature>, ImportError> {
+) -> Result<(Vec<Feature>, Vec<String>), ImportError> {
     name_heat_details(&mut features);
-    let may_be_obscured = features.iter().any(has_obscured_phrase);
     let mut candidates = group_features(features);
+    let mut omitted_shapes = Vec::new();
     match selection {
         Selection::Only if candidates.len() > 1 => {
             return Err(ImportError::SeveralFires(list_candidates(&candidates)));
         }
-        Selection::Only if may_be_obscured => {
-            return Err(ImportError::PossiblyObscured(list_candidates(&candidates)));
-        }
+        Selection::Only => refuse_exclusions(&candidates)?,
         Selection::Listed(selectors) => {
             let numbers = selectors.iter().map(|text| find_number(&candidates, text));
             let numbers = numbers.collect::<Result<BTreeSet<_>, _>>()?;
             candidates.retain(|candidate| numbers.contains(&candidate.number));
         }
-        Selection::Only | Selection::All => {}
+        Selection::All => {
+            if !candidates.iter().all(Candidate::has_other_category) {
+                let others = candidates.extract_if(.., |other| other.has_other_category());
+                omitted_shapes.extend(others.map(|other| other.describe()));
+            }
+            refuse_exclusions(&candidates)?;
+        }
     }
-    Ok(Vec::from_iter(
-        candidates
-            .into_iter()
-            .flat_map(|candidate| candidate.features),
-    ))
+    let features = candidates.into_iter().flat_map(|other| other.features);
+    Ok((features.collect(), omitted_shapes))
+}
+
+fn refuse_exclusions<'a>(
+    candidates: impl IntoIterator<Item = &'a Candidate>,
+) -> Result<(), ImportError> {
+    let excluded = (candidates.into_iter()).filter(|other| other.get_exclusion().is_some());
+    let excluded = Vec::from_iter(excluded);
+    if excluded.is_empty() {
+        Ok(())
+    } else if excluded.iter().all(|other| other.has_other_category()) {
+        Err(ImportError::NoFire(list_candidates(excluded)))
+    } else {
+        Err(ImportError::DoubtfulShapes(list_candidates(excluded)))
+    }
 }
 
 fn find_number(candidates: &[Candidate], selector: &str) -> Result<usize, ImportError> {
-    let matches = Vec::from_iter(candidates.iter().filter(|other| other.matches(selector)));
-    let selector = selector.to_owned();
-    match matches[..] {
-        [candidate] => Ok(candidate.number),
-        [] => Err(ImportError::UnknownFire(
-            selector,
-            list_candidates(candidates),
-        )),
-        _ => Err(ImportError::AmbiguousFire(
-            selector,
-            list_candidates(matches),
-        )),
+    let number = (selector.trim().strip_prefix('#')).and_then(|digits| digits.parse().ok());
+    if let Some(candidate) = (candidates.iter()).find(|other| Some(other.number) == number) {
+        refuse_exclusions(Some(candidate).filter(|other| other.has_other_category()))?;
+        return Ok(candidate.number);
+    }
+    // The other areas of an incident carry its name and identifiers too.
+    let (fires, others): (Vec<_>, Vec<_>) = (candidates.iter())
+        .filter(|other| other.matches(selector))
+        .partition(|other| other.get_exclusion().is_none());
+    let is_doubtful = |other: &&Candidate| !other.has_other_category();
+    match fires[..] {
+        [] => {
+            refuse_exclusions(others)?;
+            let list = list_candidates(candidates);
+            Err(ImportError::UnknownFire(selector.to_owned(), list))
+        }
+        // A doubtful shape may be a part of the fire, so it is not left out silently.
+        [fire] if !others.iter().any(is_doubtful) => Ok(fire.number),
+        _ => {
+            let list = list_candidates(fires.into_iter().chain(others));
+            Err(ImportError::AmbiguousFire(selector.to_owned(), list))
+        }
     }
 }
 
@@ -86,14 +113,13 @@ fn group_features(features: Vec<Feature>) -> Vec<Candidate> {
     let mut candidates = Vec::<Candidate>::new();
     let mut indexes_by_key = HashMap::<_, Vec<usize>>::new();
     for feature in features {
-        let ring_bounds = feature.rings.iter().filter_map(BoundingRect::bounding_rect);
-        let Some(bounds) = ring_bounds.reduce(unite_bounds) else {
+        let Some(bounds) = feature.compute_bounds() else {
             continue;
         };
         let key = (
             feature.name.as_deref().map(normalize_selector),
             feature.identifiers.clone(),
-            feature.category.clone(),
+            feature.exclusion.clone(),
         );
         let indexes = indexes_by_key.entry(key).or_default();
         let is_same_fire = |&&index: &&usize| {
@@ -116,11 +142,6 @@ fn group_features(features: Vec<Feature>) -> Vec<Candidate> {
     candidates
 }
 
-fn unite_bounds(first: Rect, second: Rect) -> Rect {
-    let corners = MultiPoint::from(vec![first.min(), first.max(), second.min(), second.max()]);
-    corners.bounding_rect().unwrap_or(first)
-}
-
 /// Ignores letter case, spacing and accents, which upper case often omits, and the braces that
 /// IRWIN identifiers are published with and without.
 fn normalize_selector(text: &str) -> String {
@@ -141,20 +162,28 @@ impl Candidate {
         let mut labels = self.features.iter().flat_map(|feature| {
             (feature.name.iter().chain(&feature.layer_name)).chain(&feature.identifiers)
         });
-        selector == format!("#{}", self.number)
-            || labels.any(|label| normalize_selector(label) == selector)
+        labels.any(|label| normalize_selector(label) == selector)
+    }
+
+    fn get_exclusion(&self) -> Option<&Exclusion> {
+        self.features[0].exclusion.as_ref()
+    }
+
+    fn has_other_category(&self) -> bool {
+        matches!(self.get_exclusion(), Some(Exclusion::Category(_)))
     }
 
     fn describe(&self) -> String {
-        let feature = &self.features[0];
-        let name = feature.name.as_ref().or(feature.layer_name.as_ref());
-        let labels = (name.into_iter().chain(&feature.category)).chain(&feature.identifiers);
-        let labels: String = labels.map(|label| format!("{label:?} ")).collect();
-        let (longitude_deg, latitude_deg) = self.bounds.center().x_y();
-        format!(
-            "#{} {labels}at {latitude_deg:.3},{longitude_deg:.3}",
-            self.number
-        )
+        let labels = self.features[0].describe_labels();
+        let line = format!(
+            "#{} {labels} {}",
+            self.number,
+            describe_position(self.bounds)
+        );
+        match self.get_exclusion() {
+            Some(exclusion) => format!("{line}: {exclusion}"),
+            None => line,
+        }
     }
 }
 

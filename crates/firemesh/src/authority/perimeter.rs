@@ -22,6 +22,9 @@ pub(super) fn sign_perimeter(
         let record = authority.sign_perimeter(simplified.payload)?;
         Ok(Issue::from_records(vec![record]))
     })?;
+    for feature in &file.features {
+        report_change(&format!("Signed as burned: {}", feature.describe_shape()));
+    }
     let (name, growth_m) = (simplified.perimeter.name, simplified.max_growth_m.ceil());
     let acres = file.compute_burned_area().compute_acres();
     report_change(&format!(

@@ -1,5 +1,7 @@
 //! Perimeter import and outward simplification.
 
+mod other_areas;
+#[path = "../samples/mod.rs"]
 mod samples;
 
 use std::error::Error;
@@ -275,6 +277,7 @@ fn different_fires_and_shapes_are_merged_only_on_request() {
         (&["ab-2"][..], 1.0),
         (&["{AB-1}", " oak", "#3"], 3.0),
         (&["#5"], 1.0),
+        (&["Ash"], 1.0),
     ] {
         assert_eq!(
             count_squares(&file, selectors),
@@ -286,7 +289,7 @@ fn different_fires_and_shapes_are_merged_only_on_request() {
         (&[][..], 8, "#3 \"Oak\" at 37.005,-118.945"),
         (&["Juniper"], 2, "{AB-2}"),
         (&["Elm"], 2, "#5"),
-        (&["Ash"], 2, "Evacuation Zone"),
+        (&["#7"], 1, "Evacuation Zone"),
         (&["Pine"], 8, "no fire has"),
     ] {
         let error = count_squares(&file, selectors).unwrap_err();
