@@ -316,7 +316,8 @@ impl Authority {
         Ok(authority)
     }
 
-    fn get_certificate(&self, unit: UnitId) -> Result<&Arc<Certificate>, AuthorityError> {
+    /// Returns the unit's newest certificate.
+    pub fn get_certificate(&self, unit: UnitId) -> Result<&Arc<Certificate>, AuthorityError> {
         let epochs = self.certificates.get(unit.to_index());
         epochs
             .and_then(|epochs| epochs.last())
@@ -340,12 +341,7 @@ impl Authority {
         kind: UnitKind,
         keys: ProvenKeys,
     ) -> Result<Identity, AuthorityError> {
-        if !(1..=MAX_CALLSIGN_BYTES).contains(&callsign.len())
-            || callsign.trim() != callsign
-            || callsign.contains(char::is_control)
-        {
-            return Err(AuthorityError::InvalidCallsign(callsign.to_owned()));
-        }
+        check_callsign(callsign)?;
         if let Some(existing_unit) = self.find_unit(callsign) {
             return Err(AuthorityError::RepeatedCallsign {
                 callsign: callsign.to_owned(),
@@ -477,6 +473,16 @@ impl Authority {
     fn to_record(&self, data: RecordData) -> Record {
         Record::from_authentic(data, &self.incident).expect("only a certificate can be malformed")
     }
+}
+
+pub fn check_callsign(callsign: &str) -> Result<(), AuthorityError> {
+    if !(1..=MAX_CALLSIGN_BYTES).contains(&callsign.len())
+        || callsign.trim() != callsign
+        || callsign.contains(char::is_control)
+    {
+        return Err(AuthorityError::InvalidCallsign(callsign.to_owned()));
+    }
+    Ok(())
 }
 
 /// New keys whose proof of possession is valid. A key without one could forge for any other.

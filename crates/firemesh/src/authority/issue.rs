@@ -9,12 +9,13 @@ use anyhow::{Context, ensure};
 use firemesh_log::{Certificate, Identity, Record, encode_record_file};
 
 use super::directory::{AuthorityDirectory, SECRET_MODE, create_private_directory, write_file};
+use super::node_configs::NodeConfigs;
 use super::pending_output::PendingOutput;
 
 pub struct Issue {
     pub(super) identities: Vec<Identity>,
     records: Vec<Record>,
-    node_config: Option<String>,
+    configs: NodeConfigs,
 }
 
 pub(super) const RECORD_FILE_NAME: &str = "records.bin";
@@ -26,19 +27,23 @@ impl Issue {
         Self {
             identities: Vec::new(),
             records,
-            node_config: None,
+            configs: NodeConfigs::default(),
         }
     }
 
-    pub fn from_identities(identities: Vec<Identity>, node_config: Option<String>) -> Self {
-        Self {
+    pub fn from_identities(
+        identities: Vec<Identity>,
+        configs: NodeConfigs,
+    ) -> anyhow::Result<Self> {
+        configs.check_kinds(&identities)?;
+        Ok(Self {
             records: identities
                 .iter()
                 .map(|identity| Record::Certificate(identity.certificate.clone()))
                 .collect(),
             identities,
-            node_config,
-        }
+            configs,
+        })
     }
 
     pub fn with_records(mut self, records: Vec<Record>) -> Self {
@@ -106,7 +111,7 @@ impl Issue {
             // A copy for each unit would grow with the square of the fleet.
             fs::hard_link(&roster_file, unit_directory.join(ROSTER_FILE_NAME))?;
             write_file(&identity_file, &identity.encode(), SECRET_MODE)?;
-            if let Some(node_config) = &self.node_config {
+            if let Some(node_config) = self.configs.get_text(identity.certificate.kind) {
                 write_file(&config_file, node_config.as_bytes(), PUBLIC_MODE)?;
             }
             sync_directory(&unit_directory)?;

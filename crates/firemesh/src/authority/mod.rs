@@ -1,7 +1,9 @@
 //! `firemesh authority`: the offline commands that issue and withdraw keys.
 
 mod directory;
+mod enroll;
 mod issue;
+mod node_configs;
 mod pending_output;
 mod perimeter;
 mod unit_kind;
@@ -15,13 +17,13 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use firemesh_interop::time::format_time;
 use firemesh_log::{Authority, Identity, Record};
-use firemesh_node::config::NodeConfig;
 use firemesh_types::{UnitId, UnitKind};
 use jiff::{SignedDuration, Timestamp};
 
 use crate::perimeter_input::PerimeterInput;
 pub use directory::AuthorityDirectory;
 pub use issue::Issue;
+use node_configs::ConfigArguments;
 
 #[derive(Subcommand)]
 pub enum AuthorityCommand {
@@ -32,25 +34,25 @@ pub enum AuthorityCommand {
         #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(50..=10_000))]
         slot_ms: u32,
     },
-    /// Issue keys to new units, before or during the incident.
+    /// Issue keys to the units of a list that are not enrolled yet, before or during the incident.
     Enroll {
         #[command(flatten)]
         target: Target,
         /// A CSV file with a callsign column and a kind column (crew, engine, drone, UAS and so on).
         unit_list: PathBuf,
-        /// The node.toml to give to each unit.
-        #[arg(long)]
-        config: Option<PathBuf>,
+        #[command(flatten)]
+        configs: ConfigArguments,
     },
     /// Issue new keys to enrolled units, and replace the hop key. This also readmits a wiped or revoked unit.
+    ///
+    /// Without --config or --drone-config, each unit keeps its own node.toml.
     Rotate {
         #[command(flatten)]
         target: Target,
         #[arg(required = true)]
         callsigns: Vec<String>,
-        /// A node.toml to give to each unit [default: none, so that each keeps its own].
-        #[arg(long)]
-        config: Option<PathBuf>,
+        #[command(flatten)]
+        configs: ConfigArguments,
         /// When the new keys replace the old ones, in RFC 3339 [default: at once].
         #[arg(long)]
         at: Option<Timestamp>,
@@ -133,27 +135,15 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
         AuthorityCommand::Enroll {
             target,
             unit_list,
-            config,
-        } => {
-            let units = unit_list::read_unit_list(&unit_list)?;
-            let node_config = read_node_config(config)?.unwrap_or(DEFAULT_NODE_CONFIG.to_owned());
-            target.apply_change(|authority| {
-                let mut identities = Vec::new();
-                for unit in units {
-                    let identity = authority.enroll(&unit.callsign, unit.kind, &generate_seed()?);
-                    let describe_row = || format!("{}:{}", unit_list.display(), unit.line);
-                    identities.push(identity.with_context(describe_row)?);
-                }
-                Ok(Issue::from_identities(identities, Some(node_config)))
-            })?;
-        }
+            configs,
+        } => enroll::enroll_units(&target, &unit_list, configs.read_configs()?.with_defaults())?,
         AuthorityCommand::Rotate {
             target,
             callsigns,
-            config,
+            configs,
             at,
         } => {
-            let node_config = read_node_config(config)?;
+            let configs = configs.read_configs()?;
             let mut hop_key_time = None;
             target.apply_change(|authority| {
                 let activation_time = choose_hop_key_time(at);
@@ -165,7 +155,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
                     true => authority.list_hop_key_records(&identities),
                     false => chunks,
                 };
-                Ok(Issue::from_identities(identities, node_config).with_records(chunks))
+                Ok(Issue::from_identities(identities, configs)?.with_records(chunks))
             })?;
             if let Some(first_time) = at {
                 report_change(&format!("The new keys sign from {first_time:.0}."));
@@ -202,7 +192,6 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
     Ok(ExitCode::SUCCESS)
 }
 
-const DEFAULT_NODE_CONFIG: &str = include_str!("node.toml");
 /// Time to submit the record file, and for a mesh of 600 units to spread it. Nodes that get the key
 /// after its time change to it 1.5 s later.
 const HOP_KEY_DELAY: SignedDuration = SignedDuration::from_secs(15);
@@ -279,22 +268,18 @@ fn find_units(authority: &Authority, callsigns: &[String]) -> anyhow::Result<Vec
     Ok(units)
 }
 
-fn read_node_config(path: Option<PathBuf>) -> anyhow::Result<Option<String>> {
-    let read_config = |path: PathBuf| {
-        NodeConfig::load(&path)?;
-        Ok(std::fs::read_to_string(path)?)
-    };
-    path.map(read_config).transpose()
+fn get_kind_name(kind: UnitKind) -> &'static str {
+    match kind {
+        UnitKind::Crew => "crew",
+        UnitKind::Drone => "drone",
+    }
 }
 
 fn print_units(authority: &Authority) -> io::Result<()> {
     let mut stdout = io::stdout().lock();
     writeln!(stdout, "  id  kind   epoch  status   callsign")?;
     for certificate in authority.iter_certificates() {
-        let kind = match certificate.kind {
-            UnitKind::Crew => "crew",
-            UnitKind::Drone => "drone",
-        };
+        let kind = get_kind_name(certificate.kind);
         let status = match authority.is_revoked(certificate.key) {
             true => "revoked",
             false => "active",

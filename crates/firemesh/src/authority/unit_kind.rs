@@ -1,40 +1,119 @@
-//! The names that resource lists give to kinds of units.
+//! The names that resource lists give to kinds of units: those of the NWCG resource types and
+//! position catalogue, their codes, and everyday ones.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
 
 use firemesh_types::UnitKind;
 
-/// People on the ground, on foot or in a vehicle.
-const CREW_WORDS: &str = "ambulance bulldozer chief crew dozer engine excavator firefighter ground \
-    handcrew helitack hotshot ihc lookout medic module overhead patrol safety smokejumper squad \
-    supervisor team tender tractor";
-const DRONE_WORDS: &str = "drone quadcopter rpa rpas suas uas uav";
+/// These never fly, so any other word but an aircraft's may qualify them.
+const GROUND_WORDS: &str = "ambulance apparatus atv backhoe buggy bulldozer buncher chipper dozer \
+    engine excavator faller feller forwarder grader handcrew harvester hotshot ihc loader lowboy \
+    masticator pickup plow pumper sawyer skidder skidgine snowcat suv tender tractor truck utv van";
+/// People and ground resources, unless an unknown word is an aircraft, as in "Skycrane crew".
+const CREW_WORDS: &str = "advisor analyst boss captain chief commander coordinator crew crewmember \
+    director emt equipment firefighter force ground helitack investigator \
+    leader liaison lookout manager mechanic medic meteorologist module monitor observer officer \
+    overhead paramedic patrol personnel rappeller representative safety shot smokejumper \
+    specialist squad superintendent supervisor supt team technician vehicle";
+/// Without their type numbers, as in ENG6, HC2I and FFT1.
+const CREW_CODES: &str = "aemf aemt arep bc crep crwb divs doz dozb dzr empf emtb emtf emtp eng engb \
+    exca fal fban felb femo fft firb fobs hc hcia hci heqb hsc ic icc ict imet invf ltan medl opbd ops osc \
+    oscc pio piof read reaf rems rxb sitl smkj sof sofc sofr stam stcr stdz sten steq stps tfld wfm wt wts \
+    wtt";
+const DRONE_WORDS: &str = "drone hexacopter multicopter multirotor octocopter quadcopter rpa rpas \
+    suas uas uav uncrewed unmanned";
+/// These may have people aboard, unless a drone word says otherwise.
+const AIRCRAFT_WORDS: &str = "aerial aero air airbus aircraft airplane airtanker asm astar atgs aviation \
+    beechcraft bell blackhawk cessna chinook copter firehawk fixed flight hel heli helicopter \
+    helitanker helo hlco huey jet lat leadplane multi multiengine otter piston plane rotary rotor \
+    rotorcraft rotorwing scooper seat sikorsky skycrane tanker turbine turboprop twin vlat vtol wing";
 /// These fit either kind, or only qualify another word.
-const QUALIFIER_WORDS: &str =
-    "brush fire hand i ia ii iii iv officer plow strike truck type water wildland";
+const QUALIFIER_WORDS: &str = "a advanced agency als and assistant attack b basic battalion behavior bia \
+    blm bls branch brush burn c cal camp cdcr ccc command complex conservation contract contractor \
+    county deputy district division dnr effects emergency extraction federal felling field fire fireline \
+    firing fs fuel fws g group guard hand heavy i ia ignition ii iii incident infrared initial inmate \
+    interagency intermediate ir iv l large light line local mapping medical medium military mitigation \
+    mod national nps nwcg of off oes operation prescribed prevention private protection public \
+    quick rapid recon regular rescue resource response road rx saw section single small st staging state \
+    strike structural structure support suppression system t tactical task thermal trainee tribal type \
+    unit urban use usfs utility v veteran vi vii volunteer water wd wildfire wildland wui x";
 
-/// Reads names such as "Type 3 Engine". Returns `None` for a name with an unknown word or with words
-/// of both kinds, such as "UAS module": a wrong kind would cost the unit its alerts.
-pub fn parse_kind(text: &str) -> Option<UnitKind> {
-    let text = text.to_lowercase();
-    let mut kind = None;
-    for word in text.split(|character: char| !character.is_alphanumeric()) {
-        let is_in = |list: &str| {
-            (list.split(' ')).any(|known| word == known || word.strip_suffix('s') == Some(known))
-        };
-        let is_number = (word.trim_start_matches('t').bytes()).all(|byte| byte.is_ascii_digit());
-        let word_kind = if is_in(CREW_WORDS) {
-            UnitKind::Crew
-        } else if is_in(DRONE_WORDS) {
-            UnitKind::Drone
-        } else if is_number || is_in(QUALIFIER_WORDS) {
-            continue;
-        } else {
-            return None;
-        };
-        if *kind.get_or_insert(word_kind) != word_kind {
-            return None;
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WordClass {
+    Ground,
+    Crew,
+    Drone,
+    Aircraft,
+    Qualifier,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum KindError {
+    Unknown,
+    /// A crewed aircraft, or the people who work with one.
+    Aircraft,
+    /// A drone or the people who fly it, as in "UAS module".
+    DroneOrOperator,
+}
+
+impl KindError {
+    pub fn get_advice(&self) -> &'static str {
+        match self {
+            Self::Unknown => "write crew, drone or a resource type such as engine or UAS",
+            Self::Aircraft => {
+                "that may be a crewed aircraft, which is no kind of unit; write crew for people on \
+                 the ground or drone for an uncrewed aircraft, or remove the row"
+            }
+            Self::DroneOrOperator => "write drone for the aircraft or crew for its operators",
         }
     }
-    kind
+}
+
+/// Reads names such as "Type 2IA Hand Crew". It never guesses, because a wrong kind would cost the
+/// unit its alerts.
+pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
+    static CLASSES: LazyLock<HashMap<&str, WordClass>> = LazyLock::new(|| {
+        let lists = [
+            (QUALIFIER_WORDS, WordClass::Qualifier),
+            (AIRCRAFT_WORDS, WordClass::Aircraft),
+            (DRONE_WORDS, WordClass::Drone),
+            (CREW_CODES, WordClass::Crew),
+            (CREW_WORDS, WordClass::Crew),
+            (GROUND_WORDS, WordClass::Ground),
+        ];
+        (lists.into_iter())
+            .flat_map(|(list, class)| list.split(' ').map(move |word| (word, class)))
+            .collect()
+    });
+    let text = text.to_lowercase();
+    let (mut classes, mut previous_word) = (Vec::new(), "");
+    let words = text.split(|character: char| !character.is_alphabetic());
+    for word in words.filter(|word| !word.is_empty()) {
+        let class = match (previous_word, word) {
+            ("single", "engine") | ("bird", "dog") => Some(WordClass::Aircraft),
+            _ => (CLASSES
+                .get(word)
+                .or_else(|| CLASSES.get(word.strip_suffix('s')?)))
+            .copied(),
+        };
+        if !classes.contains(&class) {
+            classes.push(class);
+        }
+        previous_word = word;
+    }
+    let has_class = |class| classes.contains(&Some(class));
+    let (is_ground, has_unknown_word) = (has_class(WordClass::Ground), classes.contains(&None));
+    let is_crew = is_ground || has_class(WordClass::Crew);
+    match has_class(WordClass::Drone) {
+        // "Unmanned Aerial Vehicle" is the one name of a drone that has a crew word.
+        true if is_crew && !text.ends_with("aerial vehicle") => Err(KindError::DroneOrOperator),
+        true if has_unknown_word => Err(KindError::DroneOrOperator),
+        true => Ok(UnitKind::Drone),
+        false if has_class(WordClass::Aircraft) => Err(KindError::Aircraft),
+        false if is_ground || is_crew && !has_unknown_word => Ok(UnitKind::Crew),
+        false => Err(KindError::Unknown),
+    }
 }
 
 #[cfg(test)]
@@ -42,30 +121,30 @@ mod tests {
     use super::*;
 
     #[test]
-    fn resource_names_give_their_kind_and_ambiguous_ones_none() {
-        let crews = [
-            "CREW",
-            "Type 3 Engine",
-            "Engine (T6)",
-            "Hotshots",
-            "Water Tender",
-            "Hand crew, Type 2 IA",
-        ];
-        let drones = ["Drone", "sUAS", "UAS Type 3", "UAV"];
-        let refused = [
-            "",
-            "3",
-            "Helicopter",
-            "Helicopter crew",
-            "UAS Module",
-            "Drone pilot",
-        ];
+    fn resource_names_give_their_kind_and_ambiguous_ones_their_cause() {
+        let crews = "CREW;Type 3 Engine;Engine (T6);Hotshots;Water Tender;Hand crew, Type 2 IA;\
+            Type 2IA Hand Crew;Structure Engine;Fuels Crew;Brush Truck;Division Supervisor;\
+            Division/Group Supervisor;Task Force Leader;Strike Team Leader Engine;Safety Officer, Line;\
+            Engine Boss, Single Resource;Heavy Equipment Boss;Wildland Fire Module;Feller Buncher;\
+            Tractor Plow;Rapid Extraction Module Support;Fireline EMT;Resource Advisor;\
+            Incident Commander Type 3;Structure Protection Specialist;Interagency Hotshot Crew;\
+            Plumas NF Engine;Caterpillar D6 Dozer;T2IA crew;HC2I;ENG6;ENG3X;DOZ2;WTT1;DIVS;TFLD(T);FFT1";
+        let drones = "Drone;sUAS;UAS Type 3;UAV;UAS, Type 1 Fixed Wing;Rotor-wing UAS;\
+            Unmanned Aircraft System;Unmanned Aerial Vehicle;Aerial Ignition UAS;Thermal drone";
+        let aircraft = "Helicopter;Helicopter crew;Type 1 Helitanker;Single Engine Air Tanker;\
+            Single Engine;Twin Engine;Multi-engine;Air Attack;Lead Plane;Air Tactical Group Supervisor;\
+            Aerial Supervision Module;Tanker;SEAT;Skycrane crew;Smokejumper Aircraft;HEL2";
+        let unknown =
+            ";3;Type 1;Fuels;Kestrel crew;UH-60 crew;S-2T;Matrice team;Lead 5;Jumper 42;Ranger 206";
+        let operators = "UAS Module;Drone pilot;UAS Manager;Drone truck;Unmanned ground vehicle";
         for (names, expected) in [
-            (&crews[..], Some(UnitKind::Crew)),
-            (&drones, Some(UnitKind::Drone)),
-            (&refused, None),
+            (crews, Ok(UnitKind::Crew)),
+            (drones, Ok(UnitKind::Drone)),
+            (aircraft, Err(KindError::Aircraft)),
+            (unknown, Err(KindError::Unknown)),
+            (operators, Err(KindError::DroneOrOperator)),
         ] {
-            for name in names {
+            for name in names.split(';') {
                 assert_eq!(parse_kind(name), expected, "{name:?}");
             }
         }

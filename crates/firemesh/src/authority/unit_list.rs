@@ -1,13 +1,14 @@
 //! The CSV file of units to enrol, as spreadsheets save it.
 
 use std::collections::HashMap;
+use std::io::{Cursor, SeekFrom};
 use std::path::Path;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use firemesh_log::fold_callsign;
 use firemesh_types::{MAX_UNIT_COUNT, UnitKind};
 
-use super::unit_kind::parse_kind;
+use super::unit_kind::{KindError, parse_kind};
 use crate::io::read_file_prefix;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -17,8 +18,14 @@ pub struct UnitRow {
     pub kind: UnitKind,
 }
 
-/// An error names the file, the line and the cause.
-pub fn read_unit_list(path: &Path) -> anyhow::Result<Vec<UnitRow>> {
+#[derive(Debug)]
+pub struct RowError {
+    pub line: usize,
+    pub cause: String,
+}
+
+/// Fails only if the rows cannot be told apart, and then names the file, the line and the cause.
+pub fn read_unit_list(path: &Path) -> anyhow::Result<Vec<Result<UnitRow, RowError>>> {
     let name = path.display().to_string();
     let bytes =
         read_file_prefix(path, MAX_FILE_BYTES).with_context(|| format!("cannot read {name}"))?;
@@ -62,22 +69,29 @@ struct Table {
     header: Option<Row>,
     rows: Vec<Row>,
     callsign_column: usize,
-    kind_column: usize,
+    /// Best first. There is one at least.
+    kind_columns: Vec<usize>,
 }
 
-fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<UnitRow>> {
+fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<Result<UnitRow, RowError>>> {
     let (table, delimiter) = [b',', b';', b'\t']
         .into_iter()
-        .find_map(|delimiter| Some((find_table(split_rows(text, delimiter))?, delimiter)))
+        .find_map(|delimiter| {
+            Some((
+                find_table(Splitter::new(delimiter).split_rows(text))?,
+                delimiter,
+            ))
+        })
         .with_context(|| {
             format!(
                 "{name}:1: expected a header with columns callsign and kind; a list without one \
                  must have only those two columns, and no title"
             )
         })?;
+    let mut splitter = Splitter::new(delimiter);
     for row in table.header.iter().chain(&table.rows) {
         ensure!(
-            !has_runaway_quote(row, &table, delimiter),
+            !has_runaway_quote(row, &table, &mut splitter),
             "{name}:{}: a quote (\") is not closed on this line, and hides the rows below it",
             row.line
         );
@@ -93,46 +107,75 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<UnitRow>> {
         "{name} lists more than {MAX_UNIT_COUNT} units"
     );
     let mut lines_by_callsign = HashMap::new();
-    let mut units = Vec::new();
-    for Row { line, fields, .. } in table.rows {
-        let get_field = |column: usize| fields.get(column).map_or("", String::as_str);
-        let (callsign, kind) = (
-            get_field(table.callsign_column),
-            get_field(table.kind_column),
-        );
-        let kind = parse_kind(kind)
-            .ok_or_else(|| anyhow!("{name}:{line}: kind is {kind:?}; expected crew, drone or a resource such as engine or UAS"))?;
-        ensure!(!callsign.is_empty(), "{name}:{line}: callsign is empty");
-        if let Some(first_line) = lines_by_callsign.insert(fold_callsign(callsign), line) {
-            bail!("{name}:{line}: callsign {callsign:?} is also on line {first_line}");
+    let parse_row = |row: &Row| {
+        let (line, callsign) = (row.line, row.get_field(table.callsign_column));
+        let mut causes = Vec::new();
+        if callsign.is_empty() {
+            causes.push("callsign is empty".to_owned());
+        } else if let first_line = *lines_by_callsign
+            .entry(fold_callsign(callsign))
+            .or_insert(line)
+            && first_line != line
+        {
+            causes.push(format!(
+                "callsign {callsign:?} is also on line {first_line}"
+            ));
         }
-        units.push(UnitRow {
-            line,
-            callsign: callsign.to_owned(),
-            kind,
-        });
+        match table.parse_row_kind(row) {
+            Ok(kind) if causes.is_empty() => {
+                let callsign = callsign.to_owned();
+                return Ok(UnitRow {
+                    line,
+                    callsign,
+                    kind,
+                });
+            }
+            Ok(_) => {}
+            Err(error) => {
+                let (kind, advice) = (row.get_field(table.kind_columns[0]), error.get_advice());
+                causes.push(format!("kind is {kind:?}; {advice}"));
+            }
+        }
+        let cause = causes.join(", and ");
+        Err(RowError { line, cause })
+    };
+    Ok(table.rows.iter().map(parse_row).collect())
+}
+
+impl Row {
+    fn get_field(&self, column: usize) -> &str {
+        self.fields.get(column).map_or("", String::as_str)
     }
-    Ok(units)
+}
+
+impl Table {
+    /// Another column may complete the first, as the type "UAS" does the kind "Aircraft".
+    fn parse_row_kind(&self, row: &Row) -> Result<UnitKind, KindError> {
+        let fields = Vec::from_iter(
+            self.kind_columns
+                .iter()
+                .map(|column| row.get_field(*column)),
+        );
+        parse_kind(fields[0]).or_else(|error| parse_kind(&fields.join(" ")).or(Err(error)))
+    }
 }
 
 /// A note may span lines, but not if its quote stays open or if several of its lines are units.
-fn has_runaway_quote(row: &Row, table: &Table, delimiter: u8) -> bool {
+fn has_runaway_quote(row: &Row, table: &Table, splitter: &mut Splitter) -> bool {
     let Some(text) = &row.multiline_text else {
         return false;
     };
-    let has_unit = |fields: &[String]| {
-        fields.len() > table.callsign_column
-            && (fields.get(table.kind_column)).is_some_and(|kind| parse_kind(kind).is_some())
-    };
+    let is_open = splitter.split_rows(&format!("{text}\nnext")).len() == 1;
+    let has_unit =
+        |row: &Row| row.fields.len() > table.callsign_column && table.parse_row_kind(row).is_ok();
     // A line may have quoted fields of its own, or begin with a stray quote.
     let is_unit = |line: &&str| {
-        [(*line).to_owned(), line.replace('"', "")]
+        [*line, &line.replace('"', "")]
             .iter()
-            .any(|line| (split_rows(line, delimiter).iter()).any(|row| has_unit(&row.fields)))
+            .any(|line| splitter.split_rows(line).iter().any(has_unit))
     };
     let is_header = (table.header.as_ref()).is_some_and(|header| header.line == row.line);
     let unit_count = text.split(['\r', '\n']).filter(is_unit).count();
-    let is_open = split_rows(&format!("{text}\nnext"), delimiter).len() == 1;
     is_open || unit_count > usize::from(!is_header)
 }
 
@@ -155,7 +198,7 @@ fn find_second_list(table: &Table) -> Option<usize> {
             && count_columns(&|heading| KIND_HEADINGS.contains(&heading)) > 1;
         return is_repeated.then_some(header.line);
     }
-    let is_unit = |pair: &[String]| !pair[0].is_empty() && parse_kind(&pair[1]).is_some();
+    let is_unit = |pair: &[String]| !pair[0].is_empty() && parse_kind(&pair[1]).is_ok();
     (table.rows.iter())
         .find(|row| row.fields.windows(2).skip(2).any(is_unit))
         .map(|row| row.line)
@@ -165,70 +208,95 @@ fn normalize_heading(field: &str) -> String {
     (field.to_lowercase()).replace(|character: char| !character.is_alphanumeric(), "")
 }
 
-fn split_rows(text: &str, delimiter: u8) -> Vec<Row> {
-    let line_ends: Vec<usize> = text.match_indices('\n').map(|(offset, _)| offset).collect();
-    let mut builder = csv::ReaderBuilder::new();
-    builder
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true);
-    let mut records = builder.from_reader(text.as_bytes()).into_records();
-    let rows = std::iter::from_fn(|| {
+/// One reader for many texts, because building one costs as much as reading 100 lines.
+struct Splitter(csv::Reader<Cursor<Vec<u8>>>);
+
+impl Splitter {
+    fn new(delimiter: u8) -> Self {
+        let mut builder = csv::ReaderBuilder::new();
+        builder
+            .delimiter(delimiter)
+            .has_headers(false)
+            .flexible(true);
+        Self(builder.from_reader(Cursor::default()))
+    }
+
+    fn split_rows(&mut self, text: &str) -> Vec<Row> {
+        let (reader, mut record) = (&mut self.0, csv::StringRecord::new());
+        // Otherwise a seek reads the first record as the headers.
+        reader.set_headers(csv::StringRecord::new());
+        *reader.get_mut() = Cursor::new(text.into());
+        (reader.seek_raw(SeekFrom::Start(0), csv::Position::new()))
+            .expect("a cursor can seek to its start");
+        let (mut rows, mut line, mut previous_start) = (Vec::new(), 1, 0);
         // A flexible reader of valid UTF-8 in memory has no errors.
-        let record = records.next()?.ok()?;
-        let end = records.reader().position().byte() as usize;
-        // A record's position includes the line ends that precede it.
-        let offset = record.position().map_or(0, |position| position.byte());
-        let start = text.len()
-            - text[offset as usize..]
-                .trim_start_matches(['\r', '\n'])
-                .len();
-        let source = text[start..end].trim_end_matches(['\r', '\n']);
-        Some(Row {
-            multiline_text: source.contains(['\r', '\n']).then(|| source.to_owned()),
-            line: 1 + line_ends.partition_point(|&line_end| line_end < start),
-            fields: record
-                .iter()
-                .map(|field| field.trim().replace('\u{a0}', " "))
-                .collect(),
-        })
-    });
-    rows.filter(|row| row.fields.iter().any(|field| !field.is_empty()))
-        .collect()
+        while reader.read_record(&mut record).unwrap_or(false) {
+            let end = reader.position().byte() as usize;
+            // A record's position includes the line ends that precede it.
+            let offset = record.position().map_or(0, |position| position.byte());
+            let source = text[offset as usize..end].trim_start_matches(['\r', '\n']);
+            let start = end - source.len();
+            let skipped_text = &text[std::mem::replace(&mut previous_start, start)..start];
+            line += skipped_text
+                .replace("\r\n", "\n")
+                .matches(['\r', '\n'])
+                .count();
+            let source = source.trim_end_matches(['\r', '\n']);
+            if record.iter().any(|field| !field.trim().is_empty()) {
+                rows.push(Row {
+                    multiline_text: source.contains(['\r', '\n']).then(|| source.to_owned()),
+                    line,
+                    fields: (record.iter())
+                        .map(|field| field.trim().replace('\u{a0}', " "))
+                        .collect(),
+                });
+            }
+        }
+        rows
+    }
 }
 
-/// Skips any title above the header. Without a header, the columns are callsign and kind.
+/// Skips any title above the header, and the header's repeats on later pages. Without a header, the
+/// columns are callsign and kind.
 fn find_table(mut rows: Vec<Row>) -> Option<Table> {
-    let find_column = |row: &Row, names: &[&str]| {
-        let headings: Vec<_> = (row.fields.iter())
-            .map(|field| normalize_heading(field))
-            .collect();
-        (names.iter()).find_map(|name| headings.iter().position(|heading| heading == name))
-    };
     for (index, row) in rows.iter().enumerate() {
-        if let Some((callsign_column, kind_column)) =
-            find_column(row, &CALLSIGN_HEADINGS).zip(find_column(row, &KIND_HEADINGS))
+        let headings = Vec::from_iter(row.fields.iter().map(|field| normalize_heading(field)));
+        let find_column = |name: &&str| headings.iter().position(|heading| heading == name);
+        let kind_columns = Vec::from_iter(KIND_HEADINGS.iter().filter_map(find_column));
+        if let Some(callsign_column) = CALLSIGN_HEADINGS.iter().find_map(find_column)
+            && !kind_columns.is_empty()
         {
+            // A unit above a header is not a title, and must not be dropped as one.
+            let is_unit = |row: &Row| {
+                [(callsign_column, kind_columns[0]), (0, 1)]
+                    .iter()
+                    .any(|columns| {
+                        let callsign = row.get_field(columns.0);
+                        !callsign.is_empty()
+                            && !callsign.ends_with(':')
+                            && parse_kind(row.get_field(columns.1)).is_ok()
+                    })
+            };
+            if rows[..index].iter().any(is_unit) {
+                break;
+            }
+            let mut unit_rows = rows.split_off(index + 1);
+            unit_rows.retain(|row| row.fields != rows[index].fields);
             return Some(Table {
-                rows: rows.split_off(index + 1),
+                rows: unit_rows,
                 header: rows.pop(),
                 callsign_column,
-                kind_column,
+                kind_columns,
             });
-        }
-        // A unit above a header is not a title, and must not be dropped as one.
-        let field_count = row.fields.iter().filter(|field| !field.is_empty()).count();
-        if field_count > 1 && row.fields.iter().any(|field| parse_kind(field).is_some()) {
-            break;
         }
     }
     let is_headerless = matches!(&rows.first()?.fields[..], [_, kind, rest @ ..]
-        if parse_kind(kind).is_some() && rest.iter().all(String::is_empty));
+        if parse_kind(kind).is_ok() && rest.iter().all(String::is_empty));
     is_headerless.then_some(Table {
         header: None,
         rows,
         callsign_column: 0,
-        kind_column: 1,
+        kind_columns: vec![1],
     })
 }
 
@@ -247,13 +315,16 @@ mod tests {
             "callsign,kind,notes\nEngine 7,crew,\"3\"\" hose,\r\nno pump\"\n007,drone,2\" lens",
             "notes,callsign,kind\n\"two\nlines\",Engine 7,crew\n,007,drone",
             "Strike Team 4,\nCall Sign,Type\nEngine 7,Engine\n007,UAS\n",
+            "Incident Commander,J. Smith\nAssignment:,Task Force 2\nCall Sign,Type\nEngine 7,ENG6\n007,UAS",
             "Type,Kind,Radio call-sign:\n3,Type 3 Engine,Engine 7\n4,sUAS,007\n",
             "sep=;\r\nDivision A;\r\n\r\nKind;Call Sign;Notes\r\nCREW; Engine 7 ;a,b\r\n;;\r\nDrone;007",
+            "Call Sign,Kind,Type\nEngine 7,Equipment,Engine\nCall Sign,Kind,Type\n007,Aircraft,UAS",
             "callsign\tkind\r\"Engine\u{a0}7\"\tcrew\r007\u{a0}\tdrone\r",
         ] {
             let units = parse_unit_list("units.csv", text).unwrap();
             let units: Vec<_> = units
                 .iter()
+                .map(|row| row.as_ref().unwrap())
                 .map(|unit| (&*unit.callsign, unit.kind))
                 .collect();
             let expected = [("Engine 7", UnitKind::Crew), ("007", UnitKind::Drone)];
@@ -264,7 +335,8 @@ mod tests {
     #[test]
     fn errors_name_the_line_and_cause() {
         for (text, expected) in [
-            ("callsign,kind\r\n\r\nA,truck", ":3: kind is \"truck\""),
+            ("callsign,kind\r\n\r\nA,boat", ":3: kind is \"boat\""),
+            ("callsign,kind\r\rA,boat", ":3: kind is \"boat\""),
             (
                 "callsign,kind\nA,crew\n\na,drone",
                 ":4: callsign \"a\" is also on line 2",
@@ -298,7 +370,13 @@ mod tests {
             ("Division A\nA,crew", "and no title"),
             ("callsign,kind\n", "lists no unit"),
         ] {
-            let error = parse_unit_list("units.csv", text).unwrap_err().to_string();
+            let error = match parse_unit_list("units.csv", text) {
+                Ok(rows) => {
+                    let RowError { line, cause } = rows.into_iter().find_map(Result::err).unwrap();
+                    format!("units.csv:{line}: {cause}")
+                }
+                Err(error) => error.to_string(),
+            };
             assert!(error.contains(expected), "{error}");
         }
     }

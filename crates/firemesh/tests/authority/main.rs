@@ -1,5 +1,8 @@
 //! The authority and proof commands, run as an operator runs them.
 
+mod perimeters;
+mod unit_lists;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -51,11 +54,23 @@ impl Workspace {
 
     /// Returns standard output followed by standard error.
     fn run_command(&self, expected_status: i32, arguments: &str) -> String {
-        let output = self.build_command(arguments).output().unwrap();
-        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert_eq!(output.status.code(), Some(expected_status), "{text}");
-        text
+        check_output(&mut self.build_command(arguments), expected_status)
     }
+
+    /// As `run_command`, under the `ulimit` options in `limits`.
+    fn run_limited_command(&self, limits: &str, expected_status: i32, arguments: &str) -> String {
+        let script = format!("ulimit {limits} && exec \"$0\" {arguments}");
+        let mut command = Command::new("bash");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_firemesh")]);
+        check_output(command.current_dir(self.0.path()), expected_status)
+    }
+}
+
+fn check_output(command: &mut Command, expected_status: i32) -> String {
+    let output = command.output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(expected_status), "{text}");
+    text
 }
 
 #[test]
@@ -255,7 +270,7 @@ fn refused_command_changes_nothing() {
         ("init ca", "already exists"),
         (
             "enroll ca repeat.csv --output new",
-            "repeat.csv:3: callsign \"a\" for unit 2 is already used by unit 0",
+            "repeat.csv:3: callsign \"a\" is already used by unit 0",
         ),
         ("rotate ca A --output first", "first already exists"),
         (
@@ -400,7 +415,7 @@ fn first_release_files_still_open() {
 /// Both were written while a hop key was pending, which version 1 could not express.
 #[test]
 fn version_2_identity_and_authority_still_open() {
-    let identity = Identity::decode(include_bytes!("fixtures/v2/identity.key")).unwrap();
+    let identity = Identity::decode(include_bytes!("../fixtures/v2/identity.key")).unwrap();
     assert_eq!(
         (identity.hop_key_epoch, identity.previous_hop_keys.len()),
         (1, 1)
@@ -409,7 +424,7 @@ fn version_2_identity_and_authority_still_open() {
     let workspace = Workspace::with_authority();
     workspace.write_file(
         "ca/authority.key",
-        include_bytes!("fixtures/v2/authority.key"),
+        include_bytes!("../fixtures/v2/authority.key"),
     );
     workspace.write_file("late.csv", "Late,crew");
     workspace.run_command(0, "authority enroll ca late.csv --output late");
@@ -450,7 +465,7 @@ fn exact_callsign_selects_among_two_that_the_last_release_kept_apart() {
         ("Pen\u{303}a", "1  crew       0  revoked"),
     ] {
         let workspace = Workspace::with_authority();
-        let file = include_bytes!("fixtures/937a18a/authority-with-equivalent-callsigns.key");
+        let file = include_bytes!("../fixtures/937a18a/authority-with-equivalent-callsigns.key");
         workspace.write_file("ca/authority.key", file);
         workspace.run_command(0, &format!("authority revoke ca {callsign}"));
         let list = workspace.run_command(0, "authority list ca");

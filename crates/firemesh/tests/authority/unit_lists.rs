@@ -1,0 +1,108 @@
+//! Unit lists as people keep them.
+
+use firemesh_node::config::NodeConfig;
+use firemesh_node::position::PositionConfig;
+
+use crate::Workspace;
+
+#[test]
+fn every_faulty_row_is_reported_at_once() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("first.csv", "K1,UAS\n");
+    workspace.run_command(0, "authority enroll ca first.csv");
+    let long_callsign = "x".repeat(65);
+    workspace.write_file(
+        "units.csv",
+        format!(
+            "Call Sign,Type\nC1,Type 2IA Hand Crew\nH1,Helicopter\n,Engine\nc1,Boat\n\
+             {long_callsign},Brush Truck\nK1,Engine\nD1,Division Supervisor\n"
+        ),
+    );
+    let text = workspace.run_command(2, "authority enroll ca units.csv");
+    let expected_lines = [
+        "rows to correct: 5",
+        "units.csv:3: kind is \"Helicopter\"; that may be a crewed aircraft",
+        "units.csv:4: callsign is empty",
+        "units.csv:5: callsign \"c1\" is also on line 2, and kind is \"Boat\"",
+        "units.csv:6: callsign \"xxx",
+        "units.csv:7: callsign \"K1\" is already used by unit 0, a drone",
+    ];
+    assert_eq!(text.lines().count(), expected_lines.len(), "{text}");
+    for (line, expected) in text.lines().zip(expected_lines) {
+        assert!(line.contains(expected), "{text}");
+    }
+}
+
+#[test]
+fn list_that_has_grown_enrols_its_new_rows_and_readmits_no_unit() {
+    let workspace = Workspace::with_authority();
+    let write_list = |row_count: usize| {
+        let rows = (0..row_count)
+            .rev()
+            .map(|index| format!("E{index},Structure Engine\n"));
+        workspace.write_file(
+            "units.csv",
+            format!("Call Sign,Type\n{}", String::from_iter(rows)),
+        );
+    };
+    write_list(3);
+    workspace.run_command(0, "authority enroll ca units.csv");
+    workspace.run_command(0, "authority revoke ca E1");
+    write_list(43);
+    let text = workspace.run_command(0, "authority enroll ca units.csv --output more");
+    assert!(
+        text.contains("no keys (2): E2, E0") && text.contains("them (1): E1"),
+        "{text}"
+    );
+    let names = workspace.list_directory("more");
+    assert_eq!(
+        (names.len(), &*names[0], &*names[39]),
+        (42, "0003-e42", "0042-e3")
+    );
+    let list = workspace.run_command(0, "authority list ca");
+    assert!(list.contains("0  revoked  E1") && list.matches("0  active").count() == 42);
+    let text = workspace.run_command(2, "authority enroll ca units.csv");
+    assert!(text.contains("already enrolled"), "{text}");
+}
+
+#[test]
+fn drones_are_not_issued_the_position_source_of_crews() {
+    let workspace = Workspace::with_authority();
+    let read_source = |directory: &str| {
+        let path = workspace.get_path(directory).join("node.toml");
+        NodeConfig::load(&path).unwrap().position
+    };
+    workspace.write_file("units.csv", "E7,Engine\nK1,UAS\n");
+    workspace.write_file("gpsd.toml", "[radio.udp]\n[position.gpsd]\n");
+    let text = workspace.run_command(2, "authority enroll ca units.csv --config gpsd.toml");
+    assert!(text.contains("--drone-config"), "{text}");
+    workspace.run_command(0, "authority enroll ca units.csv --output first");
+    assert!(matches!(
+        read_source("first/0000-e7"),
+        Some(PositionConfig::Gpsd { .. })
+    ));
+    assert!(matches!(
+        read_source("first/0001-k1"),
+        Some(PositionConfig::Mavlink { .. })
+    ));
+
+    workspace.write_file("none.toml", "[radio.udp]\n");
+    let options = "--config gpsd.toml --drone-config none.toml --output second";
+    workspace.run_command(0, &format!("authority rotate ca E7 K1 {options}"));
+    assert!(matches!(
+        read_source("second/0000-e7"),
+        Some(PositionConfig::Gpsd { .. })
+    ));
+    assert!(read_source("second/0001-k1").is_none());
+}
+
+#[test]
+fn list_of_the_largest_size_is_read_within_a_processor_limit() {
+    let workspace = Workspace::with_authority();
+    let note = "x,\n".repeat(1_390_000);
+    workspace.write_file(
+        "units.csv",
+        format!("callsign,kind,note\na,crew,\"{note}\"\n"),
+    );
+    workspace.run_limited_command("-t 10", 0, "authority enroll ca units.csv");
+}
