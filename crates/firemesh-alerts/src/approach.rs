@@ -52,6 +52,11 @@ pub struct Approach {
     pub horizontal_m: f64,
     /// `None` if an altitude is unknown, which counts as the same level.
     pub vertical_m: Option<f64>,
+    /// The least distance in three dimensions within the look-ahead.
+    pub least_distance_m: f64,
+    pub present_distance_m: f64,
+    /// How fast the reported velocities reduce `present_distance_m`.
+    pub closing_speed_mps: f64,
     /// Within the look-ahead window: the least horizontal distance at the same level over the
     /// widened horizontal separation, or the height difference over the widened vertical one if the
     /// pair is never at the same level. Below 1, it is a conflict.
@@ -212,17 +217,20 @@ pub(crate) fn compute_approach(
             vertical_m.map(|vertical_m| subtract_drift(vertical_m, vertical_limit)),
         )
     };
+    let compute_squared_distance = |time_s: f64| {
+        let (horizontal_m, vertical_m) = compute_least_distances_m(time_s);
+        horizontal_m.powi(2) + vertical_m.unwrap_or_default().powi(2)
+    };
     let has_drift =
         horizontal_limit.growth_mps > 0.0 || height_m.is_some() && vertical_limit.growth_mps > 0.0;
+    let [known_height_m, known_climb_mps] =
+        height_m.map_or([0.0; 2], |height_m| [height_m, climb_mps]);
+    let spatial_closing = closing - known_height_m * known_climb_mps;
     let time_s = if has_drift {
-        find_first_minimum_s(look_ahead_s, |time_s| {
-            let (horizontal_m, vertical_m) = compute_least_distances_m(time_s);
-            horizontal_m.powi(2) + vertical_m.unwrap_or_default().powi(2)
-        })
+        find_first_minimum_s(look_ahead_s, compute_squared_distance)
     } else {
-        let [height_m, climb_mps] = height_m.map_or([0.0; 2], |height_m| [height_m, climb_mps]);
         // Without relative motion the quotient is NaN, for which `max` gives zero.
-        ((closing - height_m * climb_mps) / (speed_squared + climb_mps.powi(2))).max(0.0)
+        (spatial_closing / (speed_squared + known_climb_mps.powi(2))).max(0.0)
     };
     let (horizontal_m, vertical_m) = compute_least_distances_m(time_s);
     let separation_ratio = horizontal_ratio.max(vertical_ratio);
@@ -247,10 +255,14 @@ pub(crate) fn compute_approach(
     } else {
         (f64::from(height_m.is_none()) + separation_ratio) / 4.0
     };
+    let present_distance_m = compute_squared_distance(0.0).sqrt();
     Approach {
         time_s,
         horizontal_m,
         vertical_m,
+        least_distance_m: compute_squared_distance(time_s.min(look_ahead_s)).sqrt(),
+        present_distance_m,
+        closing_speed_mps: spatial_closing / present_distance_m.max(f64::EPSILON),
         separation_ratio,
         threat_rank,
     }

@@ -8,6 +8,7 @@ mod config;
 mod conflict;
 mod crew;
 mod monitor;
+mod severity;
 
 pub use age::*;
 pub use approach::{AgedFix, Approach, Separation, compute_closest_approach};

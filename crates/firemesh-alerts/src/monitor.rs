@@ -8,6 +8,7 @@ use firemesh_types::{PictureEntry, Trust, UnitId, UnitKind, UnixMs};
 use crate::approach::Motion;
 use crate::conflict::find_conflicts;
 use crate::crew::CrewMonitor;
+use crate::severity::Severity;
 use crate::{AgedFix, AlertConfig, BurnedGround, Cause, compute_fix_age_ms, compute_last_heard_ms};
 
 /// What a pass reads of one enrolled unit.
@@ -40,6 +41,10 @@ pub struct PassTime {
 pub struct Alert {
     pub unit: UnitId,
     pub cause: Cause,
+    /// Differs for each [`Transition::Raised`] of one monitor.
+    pub occurrence_number: u64,
+    /// How often this occurrence has grown worse, or the trust in one of its units has changed.
+    pub escalation_count: u32,
     /// The first pass with a known GNSS time that found a cause of this kind.
     pub raised_ms: Option<UnixMs>,
     /// The latest pass did not find the cause.
@@ -47,7 +52,13 @@ pub struct Alert {
     /// The unit whose position in `cause` is unsigned, and that position.
     pub unsigned_fix: Option<(UnitId, AgedFix)>,
     confirmed_monotonic_ms: u64,
+    severity: Severity,
+    /// Of `unit`, and of the other unit of a conflict.
+    distrusts: [Option<Distrust>; 2],
 }
+
+/// The trust in a unit that is not trusted, and the epoch of the key that its entry shows.
+type Distrust = (Trust, Option<u16>);
 
 /// A change of an alert's kind is the clearing of one alert and the raising of another.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -65,6 +76,9 @@ pub struct AlertMonitor {
     unknown_age_start_ms: BTreeMap<UnitId, i64>,
     unsigned_fix: Option<(UnitId, UnsignedFix)>,
     no_time_ages_ms: BTreeMap<UnitId, u64>,
+    /// The units of the latest pass that are not trusted.
+    distrusts: BTreeMap<UnitId, Distrust>,
+    occurrence_count: u64,
     time: PassTime,
     transitions: Vec<Transition>,
 }
@@ -87,6 +101,8 @@ impl AlertMonitor {
             unknown_age_start_ms: BTreeMap::new(),
             unsigned_fix: None,
             no_time_ages_ms: BTreeMap::new(),
+            distrusts: BTreeMap::new(),
+            occurrence_count: 0,
             time: PassTime::default(),
             transitions: Vec::new(),
         }
@@ -117,6 +133,14 @@ impl AlertMonitor {
     /// ground. Without GNSS time no age is known, so there are no conflict or overdue alerts.
     pub fn update_alerts(&mut self, units: &[MonitoredUnit], time: PassTime) -> Vec<Transition> {
         self.time = time;
+        self.distrusts = (units.iter().filter(|unit| unit.trust != Trust::Trusted))
+            .map(|unit| {
+                (
+                    unit.unit,
+                    (unit.trust, unit.entry.map(|entry| entry.key.epoch)),
+                )
+            })
+            .collect();
         for alert in self.alerts.values_mut() {
             alert.is_clearing = true;
         }
@@ -268,13 +292,38 @@ impl AlertMonitor {
         };
         let previous = self.alerts.get(&key).copied();
         let continued = previous.filter(|alert| discriminant(&alert.cause) == discriminant(&cause));
+        let other_unit = match cause {
+            Cause::DroneConflict { other_unit, .. } => other_unit,
+            _ => unit,
+        };
+        let distrusts = [unit, other_unit].map(|unit| self.distrusts.get(&unit).copied());
+        let (occurrence_number, escalation_count, severity) = match continued {
+            Some(alert) => {
+                let mut severity = alert.severity;
+                let has_escalated =
+                    severity.update(&cause, &self.config) || distrusts != alert.distrusts;
+                (
+                    alert.occurrence_number,
+                    alert.escalation_count + u32::from(has_escalated),
+                    severity,
+                )
+            }
+            None => {
+                self.occurrence_count += 1;
+                (self.occurrence_count, 0, Severity::measure(&cause))
+            }
+        };
         let alert = Alert {
             unit,
             cause,
+            occurrence_number,
+            escalation_count,
             raised_ms: (continued.and_then(|alert| alert.raised_ms)).or(self.time.gnss_ms),
             is_clearing: false,
             unsigned_fix,
             confirmed_monotonic_ms: self.time.monotonic_ms,
+            severity,
+            distrusts,
         };
         self.alerts.insert(key, alert);
         if continued.is_none() {

@@ -1,17 +1,43 @@
 //! Serves the map over a made-up incident, for work on the map and for its browser tests.
 //!
 //! Usage: `synthetic_map UNIT_COUNT [API_TABLE]`, where `API_TABLE` is the TOML text of `[api]`.
-//! Prints the map's URL.
+//! Prints the map's URL. Each line of standard input is a [`Command`] in JSON, which is answered
+//! with `applied`.
 
 #[path = "../tests/api/incident.rs"]
 mod incident;
 
+use std::collections::BTreeMap;
+use std::sync::mpsc;
 use std::time::Duration;
-use std::{env, thread};
+use std::{env, io, thread};
 
 use anyhow::Context;
 use firemesh_node::api;
 use firemesh_node::clock::read_monotonic_clock;
+use firemesh_node::shared::NodeState;
+use firemesh_types::{FeedEvent, Fix, GnssFix, KeyId, PictureEntry, Report, Trust, UnitId, UnixMs};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Command {
+    /// The unit reports this from now on, as trusted.
+    Report(FixedReport),
+    /// The unit has published a notice that it runs without GNSS time.
+    NoTimeNotice(UnitId),
+}
+
+#[derive(Deserialize)]
+struct FixedReport {
+    unit: UnitId,
+    #[serde(default)]
+    key_epoch: u16,
+    /// Metres east of the fire's eastern edge.
+    east_m: f64,
+    #[serde(default)]
+    east_mps: f64,
+}
 
 fn main() -> anyhow::Result<()> {
     let unit_count = env::args()
@@ -21,12 +47,62 @@ fn main() -> anyhow::Result<()> {
     let config = toml::from_str(&env::args().nth(2).unwrap_or_default())?;
     let node = incident::create_node(unit_count);
     println!("http://{}/", api::start_server(&config, node.clone())?);
+    let (sender, lines) = mpsc::channel();
+    // `sender` keeps the channel open after the end of the input.
+    let input_sender = sender.clone();
+    thread::spawn(move || {
+        io::stdin()
+            .lines()
+            .try_for_each(|line| input_sender.send(line))
+    });
+    let mut reports = BTreeMap::new();
     loop {
+        let line = lines.recv_timeout(Duration::from_millis(incident::SLOT_MS.into()));
+        let command = line.ok().transpose()?;
+        let command = command.as_deref().map(serde_json::from_str).transpose()?;
+        let has_command = command.is_some();
         node.update_state(|state| {
+            match command {
+                Some(Command::Report(report)) => drop(reports.insert(report.unit, report)),
+                Some(Command::NoTimeNotice(unit)) => {
+                    state.status.no_time_ages_ms.insert(unit, 0);
+                }
+                None => {}
+            }
             if let Some(now_ms) = state.get_gnss_time_ms(read_monotonic_clock()) {
                 incident::move_units(state, now_ms);
+                (reports.values()).for_each(|report| show_report(state, report, now_ms));
             }
         });
-        thread::sleep(Duration::from_millis(incident::SLOT_MS.into()));
+        if has_command {
+            println!("applied");
+        }
     }
+}
+
+fn show_report(state: &mut NodeState, report: &FixedReport, now_ms: UnixMs) {
+    let [north_m, east_m] = incident::compute_edge_point_m(0.0, 0.0);
+    let [latitude_deg, longitude_deg] = incident::to_degrees([north_m, east_m + report.east_m]);
+    let fix = GnssFix {
+        latitude_deg,
+        longitude_deg,
+        altitude_hae_m: Some(500.0),
+        ground_velocity_mps: Some([0.0, report.east_mps]),
+        climb_mps: Some(0.0),
+    };
+    state.apply_event(&FeedEvent::Shown(PictureEntry {
+        key: KeyId {
+            unit: report.unit,
+            epoch: report.key_epoch,
+        },
+        sequence: now_ms as u64 / u64::from(incident::SLOT_MS),
+        hash: [0; 16],
+        report: Report {
+            fix: Fix::quantize(now_ms, &fix),
+            has_fix: true,
+        },
+        trust: Trust::Trusted,
+        suspicion: None,
+        is_from_before_restart: false,
+    }));
 }

@@ -117,6 +117,16 @@ impl NodeState {
         }
     }
 
+    /// Returns whether the unit is known to run, and has no update because its receiver has had no fix.
+    pub fn is_waiting_for_first_fix(&self, state: &UnitState) -> bool {
+        let unit = state.profile.unit;
+        let lacks_own_fix =
+            || (self.position_source.as_ref()).is_some_and(|source| source.newest_fix.is_none());
+        state.entry.is_none()
+            && (self.status.no_time_ages_ms.contains_key(&unit)
+                || unit == self.own_unit && lacks_own_fix())
+    }
+
     pub fn apply_event(&mut self, event: &FeedEvent) {
         match event {
             FeedEvent::TimeSet(time_base) => {

@@ -28,17 +28,23 @@ const INCOMPLETE_REASONS = {
  * Says what the list of alerts does not cover.
  * @type {(report: AlertReport, isConnected: boolean) => string}
  */
-export function describeCoverage({ alerts, has_perimeter, incomplete_reasons, never_heard_count }, isConnected) {
+export function describeCoverage(report, isConnected) {
+  const { alerts, has_perimeter, incomplete_reasons, never_heard_count, heard_without_position_count } = report;
   if (!isConnected) return "Alerts are not being updated.";
   const reasons = incomplete_reasons.map((reason) => INCOMPLETE_REASONS[reason]).join(" and ");
   const sentences = [
     reasons && `This node cannot judge, because ${reasons}. Alerts may be missing.`,
     alerts?.length === 0 && "No alerts.",
-    never_heard_count > 0 &&
-      `Never heard, so not checked: ${never_heard_count} unit${never_heard_count > 1 ? "s" : ""}.`,
+    describeUncheckedUnits("Never heard", never_heard_count - heard_without_position_count),
+    describeUncheckedUnits("Heard without a position", heard_without_position_count),
     !has_perimeter && "Without a perimeter, crews are not checked against burned ground.",
   ];
   return sentences.filter(Boolean).join(" ");
+}
+
+/** @type {(cause: string, count: number) => string} */
+function describeUncheckedUnits(cause, count) {
+  return count > 0 ? `${cause}, so not checked: ${count} unit${count > 1 ? "s" : ""}.` : "";
 }
 
 /** @param {Alert} alert */
@@ -49,6 +55,11 @@ export function getAlertTitle({ kind }) {
 /** @param {Alert} alert */
 export function getAlertTone({ kind }) {
   return kind === "overdue" || kind === "near_burned_ground" ? "caution" : "danger";
+}
+
+/** @param {Alert} alert */
+export function summarizeAlert(alert) {
+  return [alert.callsigns.join(" and "), describeAlert(alert)].filter(Boolean).join(": ");
 }
 
 /**
@@ -73,7 +84,7 @@ function listCaveats({ kind, trust, is_from_before_restart, position_age_ms }) {
  * Returns a conflict's least distance in three dimensions. An unknown height counts as the same level.
  * @param {Alert} alert
  */
-export function computeApproachDistanceM({ horizontal_m, vertical_m }) {
+function computeApproachDistanceM({ horizontal_m, vertical_m }) {
   return Math.floor(Math.hypot(horizontal_m ?? 0, vertical_m ?? 0));
 }
 

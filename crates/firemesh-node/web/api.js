@@ -15,6 +15,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number | null} key_epoch
  * @property {number | null} sequence
  * @property {number | null} last_heard_ms
+ * @property {boolean} [is_waiting_for_first_fix]
  */
 
 /**
@@ -50,10 +51,11 @@ import { loadValue, storeValue } from "./storage.js";
 /**
  * @typedef {object} Alert
  * @property {string} id
+ * @property {string} occurrence_id
+ * @property {number} escalation_count
  * @property {"inside_burned_ground" | "drone_conflict" | "untrusted" | "overdue" | "near_burned_ground"} kind
  * @property {number[]} unit_ids
  * @property {string[]} callsigns
- * @property {string | null} raised_time
  * @property {boolean} is_clearing
  * @property {"trusted" | "untrusted" | "revoked" | "replaced"} trust
  * @property {boolean} is_from_before_restart
@@ -70,6 +72,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @typedef {object} AlertReport
  * @property {boolean} has_perimeter
  * @property {number} never_heard_count
+ * @property {number} heard_without_position_count
  * @property {("no_time" | "no_contact" | "catching_up" | "unreadable_perimeter")[]} incomplete_reasons
  * @property {Alert[] | null} alerts
  */

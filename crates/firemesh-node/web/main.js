@@ -103,9 +103,10 @@ function updateDisplay() {
   scene.units = computeUnits(snapshot, scene.alerts, isConnected);
   scene.selection = unitCard.selection;
   showHealth(snapshot, scene.units, isConnected);
+  // The card comes first, because it can cover the alerts.
+  unitCard.update(scene.units, snapshot.status);
   alertList.update(report, isConnected);
   rollCall.update(scene.units, scene.selection?.id);
-  unitCard.update(scene.units, snapshot.status);
   moveViewport();
   requestDraw();
 }
@@ -114,12 +115,12 @@ function moveViewport() {
   const [card, map] = [getElement("unit-card"), canvas].map((element) => element.getBoundingClientRect());
   const coversMap = card.width > 0 && card.left < map.right && card.top < map.bottom;
   Object.assign(viewport, { width: map.width, height: map.height, coveredWidth: coversMap ? card.width : 0 });
-  scene.coveredAreas = [...document.querySelectorAll("#controls, #unit-card, #legend, .map-notes > *")].map(
-    (element) => {
-      const { x, y, width, height } = element.getBoundingClientRect();
-      return new DOMRect(x - map.x, y - map.y, width, height);
-    },
-  );
+  scene.coveredAreas = [
+    ...document.querySelectorAll("#controls, #alert-notice, #unit-card, #legend, .map-notes > *"),
+  ].map((element) => {
+    const { x, y, width, height } = element.getBoundingClientRect();
+    return new DOMRect(x - map.x, y - map.y, width, height);
+  });
   const selectedPoint = getSelectedPoint();
   if (viewTarget === "incident" && !isIncidentInView()) viewport.fitPoints(listIncidentPoints());
   if (viewTarget === "selection" && selectedPoint) viewport.keepInView(selectedPoint);

@@ -110,7 +110,8 @@ export function computeUnits({ picture, status, getElapsedMs }, alerts, isConnec
     const ageMs = addElapsed(fix ? fix.age_ms : null);
     const isFresh = isConnected && ageMs !== null && ageMs <= picture.stale_after_ms;
     const hasExpired = !isFresh && (data.condition === "live" || data.condition === "suspect");
-    const condition = hasExpired ? "stale" : data.condition;
+    const isHeardWithoutUpdate = data.condition === "not_heard" && data.is_waiting_for_first_fix;
+    const condition = hasExpired ? "stale" : isHeardWithoutUpdate ? "no_fix" : data.condition;
     const point = fix && toWorldPoint(fix);
     const shape = data.id === picture.own_id ? "own" : data.kind;
     const lastHeardMs = addElapsed(data.last_heard_ms);

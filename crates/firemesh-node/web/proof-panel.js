@@ -2,16 +2,20 @@
 
 import { fetchResponse } from "./api.js";
 import { createElement, getElement, setFields, setText } from "./dom.js";
-import { formatClockTime, formatDistance, formatPosition } from "./format.js";
+import { formatClockTime, formatDistance, formatName, formatPosition } from "./format.js";
 import { computeOffset } from "./geodesy.js";
 
 /** @import { ProofDescription } from "./api.js" */
 
-/** @param {ProofDescription | null} proof */
-export function showProof(proof) {
+/**
+ * @param {ProofDescription | null} proof
+ * @param {boolean} isShownKeyMarked Otherwise the unit's position is under another key than the proof.
+ */
+export function showProof(proof, isShownKeyMarked) {
   const updates = proof?.updates ?? [];
-  setText(getElement("proof-title"), proof ? `Verified proof against key epoch ${proof.key_epoch}` : "Proof");
-  setText(getElement("proof-reason"), proof ? explainConflict(proof) : "");
+  const title = isShownKeyMarked ? "Verified proof against key epoch" : "Old proof against replaced key epoch";
+  setText(getElement("proof-title"), proof ? `${title} ${proof.key_epoch}` : "Proof");
+  setText(getElement("proof-reason"), proof ? explainConflict(proof, isShownKeyMarked) : "");
   getElement("proof-show").hidden = !updates.some(({ position }) => position);
   getElement("proof-download").hidden = !proof;
   setFields(
@@ -31,18 +35,20 @@ export async function saveProof(id, keyEpoch) {
   URL.revokeObjectURL(url);
 }
 
-/** @param {ProofDescription} proof */
-function explainConflict({ updates: [first, second] }) {
+/** @type {(proof: ProofDescription, isShownKeyMarked: boolean) => string} */
+function explainConflict({ updates: [first, second] }, isShownKeyMarked) {
   const distanceM = first.position && second.position && computeOffset(first.position, second.position).distanceM;
   const separation = distanceM ? `${formatDistance(distanceM)} apart` : "";
-  const cause = "An honest unit never does that: the key is lying, stolen or copied.";
+  const [key, cause] = isShownKeyMarked
+    ? ["this key", "An honest unit never does that: the key is lying, stolen or copied."]
+    : ["the replaced key", "The unit now has another key, which is not marked."];
   if (first.sequence === second.sequence) {
     const claim = separation ? `to be in two places, ${separation}` : "two different things";
-    return `At ${formatClockTime(first.time)} this key claimed ${claim}. ${cause}`;
+    return `At ${formatClockTime(first.time)} ${key} claimed ${claim}. ${cause}`;
   }
   const [earlier, later] = first.sequence < second.sequence ? "AB" : "BA";
   return [
-    `This key signed two versions of its own past (a fork). Each update vouches for the ones before it,`,
+    `${formatName(key)} signed two versions of its own past (a fork). Each update vouches for the ones before it,`,
     `and ${later} vouches for another past than the one that includes ${earlier}. ${cause}`,
     separation && `A and B are ${separation}.`,
   ].join(" ");

@@ -4,6 +4,8 @@ import { getAlertTitle, getAlertTone } from "./alert-text.js";
 import { createElement, getElement, keepClicksOnPressedButtons, setChildren, setText, setTone } from "./dom.js";
 import { formatAge } from "./format.js";
 import { CONDITIONS, describeUnit } from "./model.js";
+import { RowHold } from "./row-hold.js";
+import { createMatcher, findBestMatchIndex } from "./search.js";
 import { showSymbol } from "./symbols.js";
 
 /** @import { Unit } from "./model.js" */
@@ -12,6 +14,8 @@ import { showSymbol } from "./symbols.js";
 const OVERSCAN_PX = 100;
 const CALLSIGN_COLLATOR = new Intl.Collator(undefined, { numeric: true });
 const NO_POSITION_TEXT = "no position";
+/** @type {Partial<Record<Unit["condition"], string[]>>} */
+const CONDITION_SYNONYMS = { not_heard: ["unheard"], no_fix: ["no GPS", "no GNSS"] };
 
 /** @type {Record<string, number | undefined>} */
 const KEY_STEPS = { ArrowDown: 1, ArrowUp: -1, PageDown: 10, PageUp: -10, End: Infinity, Home: -Infinity };
@@ -33,6 +37,7 @@ export class RollCall {
   #search = /** @type {HTMLInputElement} */ (getElement("search"));
   #scroller = getElement("roll-call-scroller");
   #container = getElement("roll-call-rows");
+  #hold = new RowHold(this.#scroller);
 
   /** @param {(id: number) => void} onSelect */
   constructor(onSelect) {
@@ -40,12 +45,13 @@ export class RollCall {
     this.#container.addEventListener("focusin", () => this.#showRows());
     this.#search.addEventListener("input", () => {
       this.#scroller.scrollTop = 0;
-      this.#applySearch();
+      this.#matches = this.#findMatches();
+      this.#layOutRows();
     });
     this.#search.addEventListener("keydown", (event) => {
-      const query = this.#getQuery();
-      const unit = this.#matches.find((match) => foldText(match.data.callsign) === query) ?? this.#matches[0];
-      if (event.key === "Enter" && unit) onSelect(unit.data.id);
+      const callsigns = this.#matches.map((match) => match.data.callsign);
+      const unit = event.key === "Enter" && this.#matches[findBestMatchIndex(this.#search.value, callsigns)];
+      if (unit) onSelect(unit.data.id);
       if (event.key === "ArrowDown") this.#moveFocus(event);
     });
     this.#container.addEventListener("keydown", (event) => this.#moveFocus(event));
@@ -63,11 +69,17 @@ export class RollCall {
   update(units, selectedId) {
     this.#units = [...units.values()].sort(compareUnits);
     this.#selectedId = selectedId;
-    this.#applySearch();
-  }
-
-  #getQuery() {
-    return foldText(this.#search.value.trim());
+    const [previous, matches] = [this.#matches, this.#findMatches()];
+    const hasMoved = (/** @type {Unit} */ unit, /** @type {number} */ index) =>
+      unit.data.id !== matches[index]?.data.id;
+    if (this.#hold.mayMoveRows(previous.length === 0 || hasMoved(previous[0], 0))) {
+      if (previous.some(hasMoved)) this.#hold.recordMove();
+      this.#matches = matches;
+    } else {
+      this.#matches = previous.map((unit) => units.get(unit.data.id) ?? unit);
+    }
+    if (this.#hold.isInUse() && this.#container.clientWidth === this.#measuredWidthPx) this.#showRows();
+    else this.#layOutRows();
   }
 
   #getFocusedIndex() {
@@ -84,11 +96,15 @@ export class RollCall {
     this.#rows.get(this.#matches[index].data.id)?.focus();
   }
 
-  #applySearch() {
-    const query = this.#getQuery();
-    this.#matches = this.#units.filter((unit) => matchesQuery(unit, query));
+  #findMatches() {
+    const query = this.#search.value.trim();
+    const isMatch = createMatcher(query);
+    return this.#units.filter((unit) => !query || isMatch(unit.data.callsign, listSearchTerms(unit)));
+  }
+
+  #layOutRows() {
     setText(getElement("unit-count"), String(this.#matches.length));
-    setText(getElement("roll-call-note"), query && this.#matches.length === 0 ? "No unit matches." : "");
+    setText(getElement("roll-call-note"), this.#search.value && this.#matches.length === 0 ? "No unit matches." : "");
     const isHidden = this.#container.clientWidth === 0;
     if (isHidden) return;
     let offsetPx = 0;
@@ -143,30 +159,30 @@ function listTerms(unit) {
 }
 
 /**
- * A query is a part of the callsign, or the beginnings of words that the row or the API uses for the unit.
- * @type {(unit: Unit, query: string) => boolean}
- */
-function matchesQuery(unit, query) {
-  if (foldText(unit.data.callsign).includes(query)) return true;
-  const terms = [...listTerms(unit), unit.condition, unit.fix ? "" : NO_POSITION_TEXT];
-  const words = terms
-    .join(" ")
-    .toLowerCase()
-    .split(/[\s_]+/);
-  return query.split(/[\s_]+/).every((prefix) => words.some((word) => word.startsWith(prefix)));
-}
-
-/**
- * Oldest first, with unknown ages before all others. Units with a fresh position follow by callsign, the
- * live ones last: their order by age changes twice a second, and no row could be read or tapped.
+ * Those inside burned ground come first. Then the oldest, with unknown ages before all others. Units with a fresh
+ * position follow by callsign, the healthy ones last: their order by age changes twice a second.
  * @type {(first: Unit, second: Unit) => number}
  */
 function compareUnits(first, second) {
-  const getSortAgeMs = (/** @type {Unit} */ unit) =>
-    unit.condition === "live" ? -1 : unit.isFresh ? 0 : (unit.ageMs ?? Number.MAX_VALUE);
+  const isInsideBurnedGround = (/** @type {Unit} */ unit) => Number(unit.alerts[0]?.kind === "inside_burned_ground");
+  const getSortAgeMs = (/** @type {Unit} */ unit) => {
+    if (unit.condition === "live") return unit.alerts.length > 0 ? -1 : -2;
+    return unit.isFresh ? 0 : (unit.ageMs ?? Number.MAX_VALUE);
+  };
   return (
-    getSortAgeMs(second) - getSortAgeMs(first) || CALLSIGN_COLLATOR.compare(first.data.callsign, second.data.callsign)
+    isInsideBurnedGround(second) - isInsideBurnedGround(first) ||
+    getSortAgeMs(second) - getSortAgeMs(first) ||
+    CALLSIGN_COLLATOR.compare(first.data.callsign, second.data.callsign)
   );
+}
+
+/**
+ * What a search matches beside the callsign.
+ * @param {Unit} unit
+ */
+function listSearchTerms(unit) {
+  const synonyms = CONDITION_SYNONYMS[unit.condition] ?? [];
+  return [...listTerms(unit), unit.condition, ...synonyms, unit.fix ? "" : NO_POSITION_TEXT];
 }
 
 function createRow() {
@@ -181,12 +197,4 @@ function setRowText(row, unit) {
   setText(text.children[1], listTerms(unit).join(" · "));
   setText(age, unit.fix ? formatAge(unit.ageMs) : NO_POSITION_TEXT);
   return row;
-}
-
-/**
- * Returns the form in which texts are compared: without letter case, and with accents composed.
- * @param {string} text
- */
-function foldText(text) {
-  return text.toLowerCase().normalize();
 }

@@ -2,6 +2,12 @@
 
 import { getElement } from "./dom.js";
 
+/** In the compact layout, replaces the card or another panel by the alerts. */
+export function openAlertPanel() {
+  const tab = getElement("alert-tab");
+  if (tab.clientWidth > 0) tab.click();
+}
+
 /** @param {() => void} onSelect */
 export function attachTabs(onSelect) {
   const tabs = [...document.querySelectorAll("[role=tab]")];

@@ -22,8 +22,9 @@ const REFRESH_INTERVAL_MS = 5000;
 const UNSIGNED_WARNING = "This position is from the receiver. The node has not signed it, so no other unit sees it.";
 
 export class UnitCard {
-  /** @type {UnitSelection & {proof: ProofDescription | null, requestedMs: number} | null} */
+  /** @type {UnitSelection & {proof: ProofDescription | null, isShownKeyMarked?: boolean, requestedMs: number} | null} */
   selection = null;
+  #proofElement = /** @type {HTMLDetailsElement} */ (getElement("proof"));
   #readout;
   #onChange;
   #onShowPoints;
@@ -38,6 +39,7 @@ export class UnitCard {
     this.#readout = new PositionReadout(onChange);
     getElement("unit-close").addEventListener("click", () => this.selectUnit(undefined));
     getElement("proof-show").addEventListener("click", () => this.#showProofPoints());
+    this.#proofElement.addEventListener("toggle", onChange);
     const button = getElement("proof-download");
     button.addEventListener("click", () =>
       saveProof(Number(this.selection?.id), Number(this.selection?.proof?.key_epoch)).then(
@@ -77,8 +79,14 @@ export class UnitCard {
     setFields(getElement("unit-directions"), listDirectionFields(unit, units.get(status.id)));
     this.#readout.update(unit);
     setFields(getElement("unit-fields"), listUnitFields(unit));
-    getElement("proof").hidden = markedEpochs.length === 0;
-    showProof(selection.proof);
+    this.#proofElement.hidden = markedEpochs.length === 0;
+    // The positions of an earlier key's proof say nothing about the unit, so they show only on request.
+    const isShownKeyMarked = unit.condition === "untrusted" || markedEpochs.includes(unit.data.key_epoch ?? -1);
+    if (selection.isShownKeyMarked !== isShownKeyMarked) this.#proofElement.open = isShownKeyMarked;
+    selection.isShownKeyMarked = isShownKeyMarked;
+    const proofUpdates = (this.#proofElement.open && selection.proof?.updates) || [];
+    selection.proofPoints = proofUpdates.map(({ position }) => position && toWorldPoint(position));
+    showProof(selection.proof, isShownKeyMarked);
   }
 
   /** @param {number[]} markedEpochs The card shows the proof against the newest. */
@@ -86,13 +94,8 @@ export class UnitCard {
     const selection = this.selection;
     if (!selection || performance.now() - selection.requestedMs < REFRESH_INTERVAL_MS) return;
     selection.requestedMs = performance.now();
-    if (markedEpochs.some((epoch) => epoch > (selection.proof?.key_epoch ?? -1))) {
-      /** @type {ProofDescription} */
-      const proof = await fetchJson(`units/${selection.id}/proof.json`);
-      const proofPoints = proof.updates.map(({ position }) => position && toWorldPoint(position));
-      Object.assign(selection, { proof, proofPoints });
-      if (selection === this.selection) this.#showProofPoints();
-    }
+    if (markedEpochs.some((epoch) => epoch > (selection.proof?.key_epoch ?? -1)))
+      selection.proof = await fetchJson(`units/${selection.id}/proof.json`);
     selection.track = (await fetchJson(`units/${selection.id}/track`)).points.map(toTrackPoint);
     this.#onChange();
   }

@@ -43,7 +43,11 @@ pub struct AlertEvaluator {
 
 struct EvaluatorState {
     monitor: AlertMonitor,
+    /// Prefixes the occurrence numbers. It is random, because an old or empty disk would repeat a
+    /// stored counter, and a wrong clock a time.
+    boot_id: u64,
     coverage: Coverage,
+    heard_without_position_count: usize,
     lost_positions: LostPositions,
     perimeter_cache: PerimeterCache,
     subscribers: Vec<Subscriber>,
@@ -58,7 +62,9 @@ impl AlertEvaluator {
         let (own_unit, slot_ms) = node.read_state(|state| (state.own_unit, state.slot_ms));
         let state = EvaluatorState {
             monitor: AlertMonitor::new(config, slot_ms),
+            boot_id: getrandom::u64()?,
             coverage: Coverage::new(own_unit, slot_ms),
+            heard_without_position_count: 0,
             lost_positions: LostPositions::default(),
             perimeter_cache: PerimeterCache::default(),
             subscribers: Vec::new(),
@@ -113,7 +119,9 @@ impl AlertEvaluator {
         let now_ms = evaluator.run_pass(&self.node);
         let mut alerts: Vec<_> = self.node.read_state(|state| {
             let alerts = evaluator.monitor.iter_alerts();
-            Vec::from_iter(alerts.map(|alert| Alert::build(alert, state, now_ms)))
+            Vec::from_iter(
+                alerts.map(|alert| Alert::build(alert, evaluator.boot_id, state, now_ms)),
+            )
         });
         alerts.sort_by_key(|alert| alert.kind);
         let perimeter = evaluator.perimeter_cache.get_perimeter();
@@ -125,6 +133,7 @@ impl AlertEvaluator {
             time: now_ms.and_then(try_format_time),
             has_perimeter: matches!(perimeter, Ok(Some(_))),
             never_heard_count: evaluator.coverage.never_heard_count,
+            heard_without_position_count: evaluator.heard_without_position_count,
             alerts: (!alerts.is_empty() || incomplete_reasons.is_empty()).then_some(alerts),
             incomplete_reasons,
         }
@@ -163,6 +172,12 @@ impl EvaluatorState {
                 entry: unit.entry,
             });
             self.units.extend(units);
+            self.heard_without_position_count = (state.units.iter().flatten())
+                .filter(|unit| {
+                    unit.entry.is_some_and(|entry| entry.report.fix.is_none())
+                        || state.is_waiting_for_first_fix(unit)
+                })
+                .count();
             let now = read_monotonic_clock();
             let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
             self.monitor.set_unsigned_fix(unsigned_fix);
@@ -193,7 +208,9 @@ impl EvaluatorState {
                 subscriber(&AlertTransition {
                     time_ms: time.gnss_ms,
                     change,
-                    alert: node.read_state(|state| Alert::build(&alert, state, time.gnss_ms)),
+                    alert: node.read_state(|state| {
+                        Alert::build(&alert, self.boot_id, state, time.gnss_ms)
+                    }),
                 });
             }
         }

@@ -13,8 +13,11 @@ pub struct AlertReport {
     pub time: Option<String>,
     /// Without a perimeter there are no burned ground alerts.
     pub has_perimeter: bool,
-    /// Enrolled units that the node has no update from.
+    /// Enrolled units that the node has no position of, and so does not check.
     pub never_heard_count: usize,
+    /// Those of `never_heard_count` that the node has heard, without a position.
+    #[serde(default)]
+    pub heard_without_position_count: usize,
     /// Why alerts may be missing.
     pub incomplete_reasons: Vec<IncompleteReason>,
     /// `None` instead of an empty list while there is an incomplete reason, so that nobody reads
@@ -39,6 +42,13 @@ pub enum IncompleteReason {
 pub struct Alert {
     /// The same for as long as the alert is listed.
     pub id: String,
+    /// Differs each time that an alert is raised, across restarts and nodes too. Empty in the alert
+    /// log of 0.3.0.
+    #[serde(default)]
+    pub occurrence_id: String,
+    /// How often this occurrence has escalated. An acknowledgement holds for one pair of both.
+    #[serde(default)]
+    pub escalation_count: u32,
     pub kind: AlertKind,
     pub unit_ids: Vec<UnitId>,
     pub callsigns: Vec<String>,
@@ -124,6 +134,7 @@ impl AlertKind {
 impl Alert {
     pub(super) fn build(
         alert: &firemesh_alerts::Alert,
+        boot_id: u64,
         state: &NodeState,
         now_ms: Option<UnixMs>,
     ) -> Self {
@@ -147,6 +158,8 @@ impl Alert {
         let position = position.map(|fix| fix.to_gnss_fix());
         Self {
             id,
+            occurrence_id: format!("{boot_id:016x}-{}", alert.occurrence_number),
+            escalation_count: alert.escalation_count,
             kind,
             unit_ids,
             callsigns: Vec::from_iter(units.iter().map(|unit| unit.profile.callsign.clone())),

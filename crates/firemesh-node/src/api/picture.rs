@@ -55,6 +55,9 @@ pub struct UnitWithoutPosition {
     pub key_epoch: Option<u16>,
     pub sequence: Option<Slot>,
     pub last_heard_ms: Option<u64>,
+    /// The unit's node has been heard, and can sign no update until its receiver has a fix.
+    #[serde(default)]
+    pub is_waiting_for_first_fix: bool,
 }
 
 /// The first of these that applies to a unit. Only `Live` is a position to rely on.
@@ -131,6 +134,7 @@ impl Picture {
                     key_epoch: entry.map(|entry| entry.key.epoch),
                     sequence,
                     last_heard_ms,
+                    is_waiting_for_first_fix: snapshot.waiting_units.contains(&profile.unit),
                 });
                 continue;
             };

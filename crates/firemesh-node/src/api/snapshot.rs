@@ -1,5 +1,7 @@
 //! A copy of the picture, so that no response is built under the node's lock.
 
+use std::collections::BTreeSet;
+
 use firemesh_types::{KeyId, Trust, UnitId, UnixMs};
 
 use crate::clock::read_monotonic_clock;
@@ -13,6 +15,8 @@ pub(super) struct Snapshot {
     /// Ordered by unit.
     pub units: Vec<UnitState>,
     pub marked_keys: Vec<KeyId>,
+    /// The units that run, and have had no fix.
+    pub waiting_units: BTreeSet<UnitId>,
     /// Indexed by unit.
     trusts: Vec<Trust>,
 }
@@ -26,6 +30,10 @@ impl Snapshot {
                 own_unit: state.own_unit,
                 slot_ms: state.slot_ms,
                 time_ms: state.get_gnss_time_ms(read_monotonic_clock()),
+                waiting_units: (units.iter())
+                    .filter(|unit| state.is_waiting_for_first_fix(unit))
+                    .map(|unit| unit.profile.unit)
+                    .collect(),
                 units,
                 marked_keys: state.marked_keys.clone(),
                 trusts: (state.units.iter())

@@ -171,7 +171,7 @@ fn make_perimeter() -> Perimeter {
 }
 
 /// Returns metres north and east of the origin, `offset_m` outside the fire's edge.
-fn compute_edge_point_m(angle: f64, offset_m: f64) -> [f64; 2] {
+pub fn compute_edge_point_m(angle: f64, offset_m: f64) -> [f64; 2] {
     let harmonics = [3.0, 5.0, 11.0, 23.0, 47.0];
     let scale = 1.0
         + harmonics
@@ -184,7 +184,7 @@ fn compute_edge_point_m(angle: f64, offset_m: f64) -> [f64; 2] {
     ]
 }
 
-fn to_degrees([north_m, east_m]: [f64; 2]) -> [f64; 2] {
+pub fn to_degrees([north_m, east_m]: [f64; 2]) -> [f64; 2] {
     let east_scale = ORIGIN_DEG[0].to_radians().cos();
     [
         ORIGIN_DEG[0] + north_m / METRES_PER_DEGREE,

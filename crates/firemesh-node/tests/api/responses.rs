@@ -172,6 +172,7 @@ fn alerts_name_their_units_and_come_most_urgent_first() {
     });
     assert!(indexes.is_sorted());
     assert_eq!(report["never_heard_count"], 2);
+    assert_eq!(report["heard_without_position_count"], 1);
 }
 
 #[test]

@@ -10,8 +10,10 @@ import {
   MARKUP_CALLSIGN,
   SELECTION_RADIUS_PX,
   closePages,
+  createCrewAlert,
   findOnMap,
   launchBrowser,
+  listAcknowledgedUnits,
   openMap,
   saveScreenshot,
   searchUnits,
@@ -54,12 +56,12 @@ async function getMetresPerPixel(page) {
   return (Number(length) * (unit === "km" ? 1000 : 1)) / Number(box?.width);
 }
 
-test("the roll call of 1,200 units puts the oldest first and scrolls to the last", async () => {
+test("the roll call of 1,200 units puts burned ground and then the oldest first and scrolls to the last", async () => {
   const { page } = await openIncident(1200);
   const callsigns = await page.locator(".unit-row b").allTextContents();
   assert.deepEqual(
-    callsigns.slice(0, 7),
-    [8, 9, 3, 6, 7, 4, 5].map((id) => `Crew ${id}`),
+    callsigns.slice(0, 8),
+    [14, 8, 9, 3, 6, 7, 4, 5].map((id) => `Crew ${id}`),
   );
   assert.ok(callsigns.length < 30);
   await page.locator("#roll-call-scroller").evaluate((element) => element.scrollTo(0, element.scrollHeight));
@@ -108,18 +110,12 @@ async function replaceAlerts(page, count) {
   const ids = Array.from({ length: count }, (_, index) => index + 20);
   await page.route("**/v1/alerts", async (route) => {
     const report = await (await route.fetch()).json();
-    const alerts = ids.map((id) => ({ ...report.alerts[0], id: `${id}`, unit_ids: [id], callsigns: [`Unit ${id}.`] }));
+    const alerts = ids.map((id) => createCrewAlert(id, "inside_burned_ground"));
     await route.fulfill({ json: { ...report, alerts } });
   });
-  await waitForText(page, "#alert-list li", `Unit ${ids.at(-1)}.`);
+  await waitForText(page, "#alert-list li:first-child", `Unit ${ids[0]}.`);
   await page.waitForTimeout(TAP_LOCK_MS);
   return ids;
-}
-
-/** @param {Page} page */
-async function listAcknowledgedUnits(page) {
-  const texts = await page.locator("#alert-list li:has([aria-pressed=true]) small").allTextContents();
-  return texts.map((text) => Number(text.match(/\d+/)));
 }
 
 /** @param {Page} page */
@@ -213,6 +209,13 @@ test("search finds the display's own words", async () => {
   for (const [query, expected] of Object.entries({
     "never heard": ["Crew 8"],
     not_heard: ["Crew 8"],
+    unheard: ["Crew 8"],
+    "no-fix": ["Crew 9", "Crew 4"],
+    nofix: ["Crew 9", "Crew 4"],
+    crew43: ["Crew 43"],
+    "CRÉW-43": ["Crew 43"],
+    "43 crew": ["Crew 43"],
+    "<": [MARKUP_CALLSIGN],
     "no position": ["Crew 8", "Crew 9"],
     "Inside burned": ["Crew 14"],
     "stale crew": ["Crew 3"],

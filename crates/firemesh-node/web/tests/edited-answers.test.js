@@ -5,12 +5,14 @@ import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 
 import {
+  acknowledgeAlert,
   closePages,
+  createAlert,
+  createCrewAlert,
   launchBrowser,
-  openMap,
+  openEditedIncident,
   searchUnits,
   selectUnit,
-  startSyntheticMap,
   stopServers,
   waitForText,
 } from "./support.js";
@@ -28,25 +30,11 @@ afterEach(async () => {
   assert.deepEqual(faults, []);
 });
 
-/**
- * Opens the map, and lets each of `editors` change the answers of its endpoint.
- * @param {Record<string, (answer: any) => unknown>} editors
- */
+/** @param {Parameters<typeof openEditedIncident>[1]} editors */
 async function openIncident(editors) {
-  const { child, url } = await startSyntheticMap(60);
-  const map = await openMap(browser, url);
+  const map = await openEditedIncident(browser, editors);
   faults = map.faults;
-  for (const [path, editAnswer] of Object.entries(editors)) {
-    const answer = await (await fetch(`${url}v1/${path}`)).json();
-    await map.page.route(`**/v1/${path}`, (route) => {
-      const json = structuredClone(answer);
-      editAnswer(json);
-      return route.fulfill({ json });
-    });
-  }
-  await map.page.reload();
-  await waitForText(map.page, "#summary", "of 60");
-  return { page: map.page, child };
+  return map;
 }
 
 /** @param {object[]} alerts The test may change them. */
@@ -54,43 +42,9 @@ function openAlerts(alerts) {
   return openIncident({ alerts: (report) => (report.alerts = alerts) });
 }
 
-/** @type {(id: number, fields: object) => any} */
-function createAlert(id, fields) {
-  return {
-    id: `alert-${id}`,
-    unit_ids: [id],
-    callsigns: [`Unit ${id}.`],
-    raised_time: "2027-08-11T15:00:00.000Z",
-    is_clearing: false,
-    trust: "trusted",
-    is_from_before_restart: false,
-    position_age_ms: 500,
-    ...fields,
-  };
-}
-
 /** @param {object} fields */
 function createConflict(fields) {
   return createAlert(1, { kind: "drone_conflict", time_to_closest_s: 0, horizontal_m: 55, vertical_m: 0, ...fields });
-}
-
-/** @type {(id: number, kind?: string) => any} */
-function createCrewAlert(id, kind = "near_burned_ground") {
-  return createAlert(id, { kind, distance_m: 60, bearing_deg: 90 });
-}
-
-/**
- * Repeats the click, because a row that has just appeared or moved ignores it.
- * @type {(page: Page, hasText: string) => Promise<void>}
- */
-async function acknowledgeAlert(page, hasText) {
-  const checkMark = page.locator("#alert-list li", { hasText }).getByLabel("Acknowledge");
-  for (let attempt = 0; attempt < 100; attempt++) {
-    await checkMark.click();
-    if ((await checkMark.getAttribute("aria-pressed")) === "true") return;
-    await page.waitForTimeout(200);
-  }
-  assert.fail(`the alert of ${hasText} cannot be acknowledged`);
 }
 
 /** @type {(page: Page, text: string) => Promise<unknown>} */
@@ -102,58 +56,17 @@ function waitForVisibleAlert(page, text) {
   }, text);
 }
 
-test("an acknowledged conflict returns each time that it escalates", async () => {
-  const conflict = createConflict({});
-  const { page } = await openAlerts([conflict]);
-  /** @type {(horizontal_m: number, time_to_closest_s: number) => Promise<boolean>} */
-  const isAcknowledgedAt = async (horizontal_m, time_to_closest_s) => {
-    Object.assign(conflict, { horizontal_m, time_to_closest_s });
-    await waitForText(page, "#alert-list li", new RegExp(`: ${horizontal_m}\\sm apart`));
-    return (await page.innerText("#alert-list li")).includes("acknowledged");
-  };
-  await acknowledgeAlert(page, "Unit 1.");
-  assert.equal(await isAcknowledgedAt(52, 0), true);
-  assert.equal(await isAcknowledgedAt(1, 18), false);
-  await acknowledgeAlert(page, "Unit 1.");
-  assert.equal(await isAcknowledgedAt(0, 3), false);
-  await acknowledgeAlert(page, "Unit 1.");
-  assert.equal(await isAcknowledgedAt(55, 0), true);
-  assert.equal(await isAcknowledgedAt(2, 3), false);
-  assert.equal(await isAcknowledgedAt(54, 0), false);
-
-  // Easing by one level is enough, but noise at a limit is not.
-  for (const [escalated, noisy, eased] of [
-    [
-      [0, 8],
-      [1, 11],
-      [2, 21],
-    ],
-    [
-      [35, 0],
-      [42, 0],
-      [59, 0],
-    ],
-  ]) {
-    assert.equal(await isAcknowledgedAt(escalated[0], escalated[1]), false);
-    await acknowledgeAlert(page, "Unit 1.");
-    for (const [horizontalM, timeS] of [noisy, escalated, eased])
-      assert.equal(await isAcknowledgedAt(horizontalM, timeS), true);
-    assert.equal(await isAcknowledgedAt(escalated[0], escalated[1]), false);
-  }
-});
-
-test("only an alert with a raised time stays acknowledged across a gap in polling", async () => {
-  const { page, child } = await openAlerts([createCrewAlert(20), { ...createCrewAlert(21), raised_time: null }]);
+test("an acknowledgement holds across a gap in polling, and ends with the node's next escalation", async () => {
+  const alerts = [createCrewAlert(20), { ...createCrewAlert(21), raised_time: null }];
+  const { page, child } = await openAlerts(alerts);
   for (const text of ["Unit 20.", "Unit 21."]) await acknowledgeAlert(page, text);
   child.kill("SIGSTOP");
   await waitForText(page, "#banner", "not answering");
+  alerts[0].escalation_count += 1;
   child.kill("SIGCONT");
   await page.locator("#banner").waitFor({ state: "hidden" });
-  const titles = await page.locator("#alert-list li").allTextContents();
-  assert.deepEqual(
-    titles.filter((title) => title.includes("acknowledged")).map((title) => title.match(/\d+/)?.[0]),
-    ["20"],
-  );
+  await page.locator("#alert-list li", { hasText: /acknowledged.*Unit 20/ }).waitFor({ state: "detached" });
+  assert.equal(await page.locator("#alert-list li", { hasText: /acknowledged.*Unit 21/ }).count(), 1);
 });
 
 test("an acknowledgement does not cover the next occurrence, although the tab never saw the alert end", async () => {
@@ -162,7 +75,7 @@ test("an acknowledgement does not cover the next occurrence, although the tab ne
   for (const text of ["Unit 1.", "Unit 20."]) await acknowledgeAlert(page, text);
   const acknowledged = page.locator("#alert-list li", { hasText: "acknowledged" });
   await acknowledged.nth(1).waitFor();
-  for (const alert of alerts) alert.raised_time = "2027-08-11T15:01:00.000Z";
+  for (const alert of alerts) alert.occurrence_id += "-next";
   await acknowledged.first().waitFor({ state: "detached" });
   assert.equal(await page.locator("#alert-list li").count(), 2);
 });

@@ -182,6 +182,7 @@ for (const [name, device] of Object.entries(DEVICES)) {
       "#proof-reason",
       /At \d\d:\d\d:\d\d UTC .* two places, 1\.9 km apart|A and B are 1\.9 km apart/,
     );
+    await page.tap("#proof-show");
     for (const label of "AB") assert.ok(await findOnMap(page, label), label);
     await saveScreenshot(page, `${name}-proof`);
     assert.deepEqual(faults, []);

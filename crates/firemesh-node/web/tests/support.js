@@ -1,12 +1,14 @@
 // Starts the servers and the browser that the tests and the benchmark share.
 
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { fileURLToPath } from "node:url";
 
 import { chromium } from "playwright-core";
 
 /** @import { ChildProcess } from "node:child_process" */
-/** @import { Browser, BrowserContextOptions, Page } from "playwright-core" */
+/** @import { Browser, BrowserContextOptions, Locator, Page } from "playwright-core" */
 
 export const TARGET_DIRECTORY = fileURLToPath(new URL("../../../../target/", import.meta.url));
 export const MARKUP_CALLSIGN = '<img src=x onerror=alert(1)>&"';
@@ -47,9 +49,19 @@ export function startServer(program, programArguments) {
   });
 }
 
-/** @type {(unitCount: number, apiTable?: string) => ReturnType<typeof startServer>} */
-export function startSyntheticMap(unitCount, apiTable = "") {
-  return startServer("debug/examples/synthetic_map", [String(unitCount), `listen = '127.0.0.1:0'\n${apiTable}`]);
+/** @type {(unitCount: number, apiTable?: string, address?: string) => ReturnType<typeof startServer>} */
+export function startSyntheticMap(unitCount, apiTable = "", address = "127.0.0.1:0") {
+  return startServer("debug/examples/synthetic_map", [String(unitCount), `listen = '${address}'\n${apiTable}`]);
+}
+
+/**
+ * Resolves once the made-up incident has applied one of the commands of examples/synthetic_map.rs.
+ * @type {(child: ChildProcess, command: object) => Promise<unknown>}
+ */
+export function sendCommand({ stdin, stdout }, command) {
+  assert.ok(stdin && stdout);
+  stdin.write(`${JSON.stringify(command)}\n`);
+  return once(stdout, "data");
 }
 
 export function launchBrowser() {
@@ -75,6 +87,50 @@ export async function openMap(browser, url, options = {}) {
 }
 
 /**
+ * Opens the map of 60 units, and lets each of `editors` change the answers of its endpoint.
+ * @param {Browser} browser
+ * @param {Record<string, (answer: any) => unknown>} editors
+ * @param {BrowserContextOptions} options
+ */
+export async function openEditedIncident(browser, editors, options = {}) {
+  const { child, url } = await startSyntheticMap(60);
+  const { page, faults } = await openMap(browser, url, options);
+  for (const [path, editAnswer] of Object.entries(editors)) {
+    const answer = await (await fetch(`${url}v1/${path}`)).json();
+    await page.route(`**/v1/${path}`, (route) => {
+      const json = structuredClone(answer);
+      editAnswer(json);
+      return route.fulfill({ json });
+    });
+  }
+  await page.reload();
+  await waitForText(page, "#summary", "of 60");
+  return { page, child, faults };
+}
+
+/** @type {(id: number, fields: object) => any} */
+export function createAlert(id, fields) {
+  return {
+    id: `alert-${id}`,
+    occurrence_id: `first-${id}`,
+    escalation_count: 0,
+    unit_ids: [id],
+    callsigns: [`Unit ${id}.`],
+    raised_time: "2027-08-11T15:00:00.000Z",
+    is_clearing: false,
+    trust: "trusted",
+    is_from_before_restart: false,
+    position_age_ms: 500,
+    ...fields,
+  };
+}
+
+/** @type {(id: number, kind?: string) => any} */
+export function createCrewAlert(id, kind = "near_burned_ground") {
+  return createAlert(id, { kind, distance_m: 60, bearing_deg: 90 });
+}
+
+/**
  * Ignores the route handlers that still run, whose errors would otherwise fail the test.
  * @param {Browser} browser
  */
@@ -88,6 +144,37 @@ export async function closePages(browser) {
 /** @type {(page: Page, selector: string, hasText: string | RegExp) => Promise<void>} */
 export function waitForText(page, selector, hasText) {
   return page.locator(selector, { hasText }).first().waitFor();
+}
+
+/**
+ * Returns whether the element's centre is on the screen and uncovered.
+ * @param {Locator} locator
+ */
+export function isInView(locator) {
+  return locator.evaluate((element) => {
+    const { x, y, width, height } = element.getBoundingClientRect();
+    return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+  });
+}
+
+/**
+ * Repeats the click, because a row that has just appeared or moved ignores it.
+ * @type {(page: Page, hasText: string) => Promise<void>}
+ */
+export async function acknowledgeAlert(page, hasText) {
+  const checkMark = page.locator("#alert-list li", { hasText }).getByLabel("Acknowledge");
+  for (let attempt = 0; attempt < 100; attempt++) {
+    await checkMark.click();
+    if ((await checkMark.getAttribute("aria-pressed")) === "true") return;
+    await page.waitForTimeout(200);
+  }
+  assert.fail(`the alert of ${hasText} cannot be acknowledged`);
+}
+
+/** @param {Page} page */
+export async function listAcknowledgedUnits(page) {
+  const texts = await page.locator("#alert-list li:has([aria-pressed=true]) small").allTextContents();
+  return texts.map((text) => Number(text.match(/\d+/)));
 }
 
 /** @type {(page: Page, query: string) => Promise<void>} */

@@ -35,11 +35,19 @@ pub fn list_limitations(report: &AlertReport) -> Vec<String> {
     let mut lines: Vec<_> = (report.incomplete_reasons.iter())
         .map(|reason| format!("Alerts may be missing: {}.", reason.get_description()))
         .collect();
-    if report.never_heard_count > 0 {
-        let count = report.never_heard_count;
-        lines.push(format!(
-            "Units that were never heard, and are not checked: {count}."
-        ));
+    let heard_count = report.heard_without_position_count;
+    for (count, description) in [
+        (
+            report.never_heard_count.saturating_sub(heard_count),
+            "never heard",
+        ),
+        (heard_count, "heard without a position"),
+    ] {
+        if count > 0 {
+            lines.push(format!(
+                "Units that were {description}, and are not checked: {count}."
+            ));
+        }
     }
     if !report.has_perimeter {
         lines.push("Without a perimeter, crews are not checked against burned ground.".to_owned());

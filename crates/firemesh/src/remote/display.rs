@@ -127,18 +127,23 @@ pub fn format_status(status: &Status) -> String {
 pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
     let mut rows = Vec::new();
     for unit in &picture.units_without_position {
-        let heard = unit
-            .key_epoch
-            .map_or("never".to_owned(), |_| format_age(unit.last_heard_ms));
+        let heard = match unit.key_epoch {
+            None if !unit.is_waiting_for_first_fix => "never".to_owned(),
+            _ => format_age(unit.last_heard_ms),
+        };
+        let condition = match unit.condition {
+            Condition::NotHeard if unit.is_waiting_for_first_fix => Condition::NoFix,
+            condition => condition,
+        };
         let cells = vec![
             unit.id.to_string(),
             escape_controls(&unit.callsign),
             to_variant_name(&unit.kind),
-            format_condition(unit.condition),
+            format_condition(condition),
             "-".to_owned(),
             heard,
         ];
-        rows.push((unit.id, (unit.condition, Reverse(u64::MAX)), cells));
+        rows.push((unit.id, (condition, Reverse(u64::MAX)), cells));
     }
     for unit in &picture.units {
         let speed_mps = (unit.velocity_north_mps.zip(unit.velocity_east_mps))

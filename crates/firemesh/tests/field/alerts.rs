@@ -122,6 +122,15 @@ fn running_unit_that_never_had_a_fix_becomes_overdue() {
         alerts.find(|alert| alert.callsigns == ["Bravo"])
     });
     assert!(alert.kind == AlertKind::Overdue && alert.latitude_deg.is_none());
+    for node in [&alpha, &bravo] {
+        let (_, text) = fleet.run_node_command("picture", node);
+        let row = text.lines().find(|line| line.contains("Bravo")).unwrap();
+        assert!(row.contains("NO_FIX") && !row.contains("never"), "{row}");
+        assert!(
+            text.contains("heard without a position, and are not checked: 1"),
+            "{text}"
+        );
+    }
 }
 
 #[test]
