@@ -54,7 +54,7 @@ macro_rules! define_group {
         $point:ident($raw_point:ty), $affine:ident($raw_affine:ty),
         $add:ident, $multiply:ident, $negate:ident, $from_affine:ident, $to_affine:ident,
         $is_identity:ident, $in_subgroup:ident, $decode:ident, $encode:ident, $encoded_bytes:literal,
-        $multiply_batch:ident, $scratch_bytes:ident
+        $multiply_batch:ident, $scratch_bytes:ident, $to_affine_batch:ident, $add_affine:ident
     ) => {
         /// A point in Jacobian coordinates. The default is the identity.
         #[derive(Clone, Copy, Default)]
@@ -72,6 +72,24 @@ macro_rules! define_group {
                 // SAFETY: both pointers refer to live points.
                 unsafe { $to_affine(&mut affine.0, &self.0) };
                 affine
+            }
+
+            /// Converts all points with one shared field inversion.
+            pub fn to_affine_batch(points: &[Self]) -> Vec<$affine> {
+                let mut output = vec![$affine::default(); points.len()];
+                let input = describe_array(points);
+                // SAFETY: both arrays hold `points.len()` transparent wrappers of blst points.
+                unsafe {
+                    $to_affine_batch(output.as_mut_ptr().cast(), input.as_ptr(), points.len());
+                }
+                output
+            }
+
+            pub fn add_affine(mut self, other: &$affine) -> Self {
+                let sum = &raw mut self.0;
+                // SAFETY: all pointers refer to live points.
+                unsafe { $add_affine(sum, sum, &other.0) };
+                self
             }
 
             /// Returns the sum of `scalars[i] * points[i]`, for little-endian scalars.
@@ -182,14 +200,16 @@ define_group! {
     G1(blst_p1), G1Affine(blst_p1_affine),
     blst_p1_add_or_double, blst_p1_mult, blst_p1_cneg, blst_p1_from_affine, blst_p1_to_affine,
     blst_p1_affine_is_inf, blst_p1_affine_in_g1, blst_p1_uncompress, blst_p1_affine_compress, 48,
-    blst_p1s_mult_pippenger, blst_p1s_mult_pippenger_scratch_sizeof
+    blst_p1s_mult_pippenger, blst_p1s_mult_pippenger_scratch_sizeof,
+    blst_p1s_to_affine, blst_p1_add_or_double_affine
 }
 
 define_group! {
     G2(blst_p2), G2Affine(blst_p2_affine),
     blst_p2_add_or_double, blst_p2_mult, blst_p2_cneg, blst_p2_from_affine, blst_p2_to_affine,
     blst_p2_affine_is_inf, blst_p2_affine_in_g2, blst_p2_deserialize, blst_p2_affine_serialize, 192,
-    blst_p2s_mult_pippenger, blst_p2s_mult_pippenger_scratch_sizeof
+    blst_p2s_mult_pippenger, blst_p2s_mult_pippenger_scratch_sizeof,
+    blst_p2s_to_affine, blst_p2_add_or_double_affine
 }
 
 impl G1 {
@@ -213,28 +233,10 @@ impl G1 {
 }
 
 impl G2 {
-    /// Converts all points with one shared field inversion.
-    pub fn to_affine_batch(points: &[Self]) -> Vec<G2Affine> {
-        let mut output = vec![G2Affine::default(); points.len()];
-        let input = describe_array(points);
-        // SAFETY: both arrays hold `points.len()` transparent wrappers of blst points.
-        unsafe {
-            blst_p2s_to_affine(output.as_mut_ptr().cast(), input.as_ptr(), points.len());
-        }
-        output
-    }
-
     pub fn double(mut self) -> Self {
         let point = &raw mut self.0;
         // SAFETY: the pointer refers to a live point.
         unsafe { blst_p2_double(point, point) };
-        self
-    }
-
-    pub fn add_affine(mut self, other: &G2Affine) -> Self {
-        let sum = &raw mut self.0;
-        // SAFETY: all pointers refer to live points.
-        unsafe { blst_p2_add_or_double_affine(sum, sum, &other.0) };
         self
     }
 

@@ -14,7 +14,10 @@ pub const PUBLIC_KEY_BYTES: usize = 2 * COMPONENT_BYTES;
 
 /// The scalars `[x, y]`, zeroized on drop.
 #[derive(Clone)]
-pub struct SecretKey(pub(crate) [Scalar; 2]);
+pub struct SecretKey {
+    pub(crate) scalars: [Scalar; 2],
+    public_digest: OnceLock<[u8; 32]>,
+}
 
 /// The points `[X, Y]`. The first verification builds a table for the key, which its clones share.
 #[derive(Clone)]
@@ -29,26 +32,43 @@ pub struct PublicKey {
 impl SecretKey {
     /// Derives the key from 32 uniformly random secret bytes.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self([0, 1].map(|component_index| {
+        Self::from_scalars([0, 1].map(|component_index| {
             let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(SECRET_KEY_DOMAIN));
             Scalar::from_hasher(hasher.update(seed).update(&[component_index]))
         }))
     }
 
+    pub(crate) fn from_scalars(scalars: [Scalar; 2]) -> Self {
+        Self {
+            scalars,
+            public_digest: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn get_public_digest(&self) -> [u8; 32] {
+        (self.public_digest.get().copied()).unwrap_or_else(|| self.derive_public_key().digest)
+    }
+
     pub fn derive_public_key(&self) -> PublicKey {
         let generator = G2Affine::get_generator().to_jacobian();
-        PublicKey::from_points(
-            self.0
-                .each_ref()
-                .map(|secret| (generator * secret).to_affine()),
-        )
+        let points = (self.scalars.each_ref()).map(|secret| (generator * secret).to_affine());
+        let key = PublicKey::from_points(points);
+        self.public_digest.get_or_init(|| key.digest);
+        key
     }
 
     /// Signs `message`. The caller must never sign two different messages in one `period`.
     pub fn sign(&self, period: &Period, message: &Message) -> Signature {
-        let [x, y] = &self.0;
-        let exponent = x.add_product(&Scalar::from_le_bytes(message), y);
-        Signature((period.0 * &exponent).to_affine().encode())
+        Signature(
+            (period.0 * &self.compute_exponent(message))
+                .to_affine()
+                .encode(),
+        )
+    }
+
+    pub(crate) fn compute_exponent(&self, message: &Message) -> Scalar {
+        let [x, y] = &self.scalars;
+        x.add_product(&Scalar::from_le_bytes(message), y)
     }
 }
 

@@ -16,6 +16,7 @@ mod curve;
 pub mod half_aggregate;
 mod keys;
 mod possession;
+mod shared_period;
 mod signature;
 #[cfg(target_arch = "x86_64")]
 mod simd;
@@ -24,7 +25,10 @@ mod verify;
 
 pub use keys::{PUBLIC_KEY_BYTES, PublicKey, SecretKey, compress_key, expand_key};
 pub use possession::POSSESSION_PROOF_BYTES;
-pub use signature::{Message, Period, SIGNATURE_BYTES, Signature, add_signatures};
+pub use shared_period::SharedPeriod;
+pub use signature::{
+    Message, Period, SIGNATURE_BYTES, Signature, add_signatures, add_verified_signatures,
+};
 pub use table::TableSize;
 pub use verify::{Claim, estimate_verify_micros, verify_claims};
 

@@ -11,7 +11,7 @@ pub const POSSESSION_PROOF_BYTES: usize = 3 * SCALAR_BYTES;
 impl SecretKey {
     /// Proves knowledge of x and y. `context` must identify the incident, the unit and the key epoch.
     pub fn prove_possession(&self, context: &[u8]) -> [u8; POSSESSION_PROOF_BYTES] {
-        let [x, y] = &self.0;
+        let [x, y] = &self.scalars;
         // The nonces depend on every input of the challenge, so none is used with two challenges.
         let nonces = [0, 1].map(|component_index| {
             let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(NONCE_DOMAIN));

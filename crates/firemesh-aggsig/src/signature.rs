@@ -18,12 +18,25 @@ pub struct Period(pub(crate) G1);
 
 /// Sums signatures of one slot. Refuses an empty list, an invalid point and an identity sum.
 pub fn add_signatures(signatures: &[Signature]) -> Result<Signature, Error> {
+    sum_points(signatures, Signature::decode)
+}
+
+/// As [`add_signatures`] for those that have passed verification, and so its subgroup check. That
+/// check takes three times as long as the rest.
+pub fn add_verified_signatures(signatures: &[Signature]) -> Result<Signature, Error> {
+    sum_points(signatures, |signature| G1Affine::decode(&signature.0))
+}
+
+fn sum_points(
+    signatures: &[Signature],
+    decode: fn(&Signature) -> Result<G1Affine, Error>,
+) -> Result<Signature, Error> {
     if signatures.is_empty() {
         return Err(Error::NoSignatures);
     }
     let mut sum = G1::default();
     for signature in signatures {
-        sum += signature.decode()?.to_jacobian();
+        sum = sum.add_affine(&decode(signature)?);
     }
     let sum = sum.to_affine();
     if sum.is_identity() {

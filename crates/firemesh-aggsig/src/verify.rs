@@ -97,7 +97,7 @@ fn build_equations(
 }
 
 /// Tests that the claim has members, and that no point occurs twice among their X and Y.
-fn has_distinct_members(claim: &Claim) -> bool {
+pub(crate) fn has_distinct_members(claim: &Claim) -> bool {
     let keys = claim.members.iter().map(|(key, _)| key);
     let mut components: Vec<_> = keys.flat_map(|key| key.get_components()).collect();
     components.sort_unstable();
@@ -257,7 +257,7 @@ mod tests {
         let u = BigUint::from(0xd201_0000_0001_0000_u64);
         let order = BigInt::from(u.pow(4) - u.pow(2) + 1u8);
         let to_scalar = |value: BigInt| Scalar::from_le_bytes(&(&order + value).to_bytes_le().1);
-        let secret = SecretKey([x.into(), y.into()].map(to_scalar));
+        let secret = SecretKey::from_scalars([x.into(), y.into()].map(to_scalar));
         (
             secret.clone(),
             secret.derive_public_key(),

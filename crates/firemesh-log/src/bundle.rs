@@ -223,7 +223,7 @@ fn sum_aggregates(bundles: &[VerifiedBundle]) -> Option<Seal> {
         Seal::Aggregate(signature) => Some(*signature),
         _ => None,
     });
-    let sum = aggsig::add_signatures(&signatures.collect::<Option<Vec<_>>>()?);
+    let sum = aggsig::add_verified_signatures(&signatures.collect::<Option<Vec<_>>>()?);
     sum.ok().map(Seal::Aggregate)
 }
 

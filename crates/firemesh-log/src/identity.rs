@@ -6,13 +6,14 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use firemesh_types::{HopKey, UnixMs};
 use serde::{Deserialize, Serialize};
-use x25519_dalek::StaticSecret;
+use x25519_dalek::{SharedSecret, StaticSecret};
 
 use crate::certificate::{CertificateData, PublicKeys};
 use crate::format::{Domain, FileFormat, truncate_hash};
 use crate::hop_key::SubtreeKey;
 use crate::incident::Signed;
 use crate::record::RecordData;
+use crate::simulation_cache::{SimulationCache, get_shared_period};
 use crate::{
     Certificate, DecodeError, HashedUpdate, HopKeyChunk, Incident, Record, ScheduledHopKey, Scheme,
     Seal, aggsig,
@@ -102,7 +103,7 @@ impl Identity {
 
     /// Costs one X25519 multiplication, so callers cache the result.
     pub fn derive_pair_keys(&self, peer: &Certificate) -> PairKeys {
-        let shared_secret = self.secrets.x25519.diffie_hellman(&peer.x25519_key.into());
+        let shared_secret = self.secrets.compute_shared_secret(peer.x25519_key);
         let derive_key = |sender: &Certificate, receiver: &Certificate| {
             let mut hasher = blake3::Hasher::new_derive_key("firemesh v1 pair key");
             hasher.update(shared_secret.as_bytes());
@@ -126,8 +127,11 @@ impl Identity {
         let (slot, hash) = (update.slot(), update.hash());
         match scheme {
             Scheme::Aggregate => {
-                let period = aggsig::Period::new(&self.incident.id, slot);
-                Seal::Aggregate(self.secrets.aggregate.sign(&period, hash))
+                let (incident_id, key) = (&self.incident.id, &self.secrets.aggregate);
+                Seal::Aggregate(match get_shared_period(incident_id, slot) {
+                    Some(period) => period.sign(key, hash),
+                    None => key.sign(&aggsig::Period::new(incident_id, slot), hash),
+                })
             }
             Scheme::Ed25519 | Scheme::HalfAggregate => {
                 Seal::Ed25519(Domain::Update.sign(&self.secrets.ed25519, &slot.to_le_bytes(), hash))
@@ -170,15 +174,18 @@ pub(crate) struct Secrets {
     seed: [u8; 32],
     ed25519: SigningKey,
     pub x25519: StaticSecret,
+    x25519_public_key: [u8; 32],
     pub aggregate: aggsig::SecretKey,
 }
 
 impl Secrets {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let x25519: StaticSecret = blake3::derive_key("firemesh v1 unit x25519 key", seed).into();
         Self {
             seed: *seed,
             ed25519: blake3::derive_key("firemesh v1 unit ed25519 key", seed).into(),
-            x25519: blake3::derive_key("firemesh v1 unit x25519 key", seed).into(),
+            x25519_public_key: x25519_dalek::PublicKey::from(&x25519).to_bytes(),
+            x25519,
             aggregate: aggsig::SecretKey::from_seed(&blake3::derive_key(
                 "firemesh v1 unit aggregate key",
                 seed,
@@ -186,10 +193,21 @@ impl Secrets {
         }
     }
 
+    /// In a simulation, the two sides of a pair share one multiplication.
+    fn compute_shared_secret(&self, peer_key: [u8; 32]) -> Arc<SharedSecret> {
+        static SECRETS: SimulationCache<[[u8; 32]; 2], Arc<SharedSecret>> =
+            SimulationCache::new(1 << 17);
+        let own_key = self.x25519_public_key;
+        SECRETS.get_or_compute(
+            || [own_key.min(peer_key), own_key.max(peer_key)],
+            || Arc::new(self.x25519.diffie_hellman(&peer_key.into())),
+        )
+    }
+
     pub fn derive_public_keys(&self) -> PublicKeys {
         PublicKeys {
             ed25519: self.ed25519.verifying_key().to_bytes(),
-            x25519: x25519_dalek::PublicKey::from(&self.x25519).to_bytes(),
+            x25519: self.x25519_public_key,
             aggregate: self.aggregate.derive_public_key().to_bytes(),
         }
     }

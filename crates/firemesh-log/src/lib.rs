@@ -42,6 +42,6 @@ pub use record::*;
 pub use roster::*;
 pub use seal::*;
 pub use signer::*;
-pub use simulation_cache::{enable_simulation_cache, take_modelled_time};
+pub use simulation_cache::{SimulationCache, enable_simulation_cache, take_modelled_time};
 pub use update::*;
 pub use verify::*;

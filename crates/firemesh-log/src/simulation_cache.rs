@@ -1,11 +1,18 @@
-//! Lets the simulated nodes of one thread share the results of Ed25519 checks and of decoding.
+//! Lets simulated nodes share the results of pure functions.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::hash::{BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-/// Makes this thread cache its recent Ed25519 checks and decoded bundles. Off by default, because
-/// a node handles each once. A simulator turns it on, so that one result serves every receiver
+use firemesh_types::Slot;
+
+use crate::aggsig::SharedPeriod;
+
+/// Makes this thread cache its recent Ed25519 checks and decoded bundles, and use every
+/// [`SimulationCache`]. Off by default, because a node needs each result once, and because signing
+/// is then not constant-time. A simulator turns it on, so that one result serves every node
 /// (journal/simulator-cpu.md).
 pub fn enable_simulation_cache() {
     CACHE.set(Some(Cache::default()));
@@ -23,6 +30,62 @@ pub(crate) fn add_modelled_time(duration: Duration) {
 
 pub(crate) fn is_enabled() -> bool {
     CACHE.with_borrow(Option::is_some)
+}
+
+/// Returns `None` outside a simulation.
+pub(crate) fn get_shared_period(incident_id: &[u8; 16], slot: Slot) -> Option<Arc<SharedPeriod>> {
+    static PERIODS: SimulationCache<([u8; 16], Slot), Arc<SharedPeriod>> =
+        SimulationCache::new(256);
+    let create_period = || Arc::new(SharedPeriod::new(incident_id, slot));
+    is_enabled().then(|| PERIODS.get_or_compute(|| (*incident_id, slot), create_period))
+}
+
+/// Recent results of one function, for all threads. A key must determine its value.
+#[derive(Debug)]
+pub struct SimulationCache<Key, Value> {
+    /// The current generation and the one before, which is dropped when the current one fills.
+    generations: Mutex<[HashMap<Key, Value, BuildHasherDefault<DefaultHasher>>; 2]>,
+    generation_capacity: usize,
+}
+
+impl<Key: Eq + Hash, Value: Clone> SimulationCache<Key, Value> {
+    pub const fn new(generation_capacity: usize) -> Self {
+        Self {
+            generations: Mutex::new([const { HashMap::with_hasher(BuildHasherDefault::new()) }; 2]),
+            generation_capacity,
+        }
+    }
+
+    /// Calls only `compute`, unless this thread has called [`enable_simulation_cache`].
+    pub fn get_or_compute(
+        &self,
+        build_key: impl FnOnce() -> Key,
+        compute: impl FnOnce() -> Value,
+    ) -> Value {
+        if !is_enabled() {
+            return compute();
+        }
+        let key = build_key();
+        self.get(&key)
+            .unwrap_or_else(|| self.get_or_insert(key, compute()))
+    }
+
+    pub(crate) fn get(&self, key: &Key) -> Option<Value> {
+        let generations = self.generations.lock();
+        let generations = generations.unwrap_or_else(PoisonError::into_inner);
+        (generations.iter()).find_map(|generation| generation.get(key).cloned())
+    }
+
+    /// Of two threads that have computed one value at once, both get the first one's.
+    pub(crate) fn get_or_insert(&self, key: Key, value: Value) -> Value {
+        let generations = self.generations.lock();
+        let mut generations = generations.unwrap_or_else(PoisonError::into_inner);
+        if generations[0].len() >= self.generation_capacity {
+            generations.swap(0, 1);
+            generations[0].clear();
+        }
+        generations[0].entry(key).or_insert(value).clone()
+    }
 }
 
 /// `inputs` is everything besides `signature` that the result depends on.
@@ -71,6 +134,16 @@ pub(crate) fn clear_if_full<Key, Value>(entries: &mut HashMap<Key, Value>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_value_is_shared_only_when_enabled_and_for_two_generations() {
+        let cache = SimulationCache::new(2);
+        let get_value = |key: u8, value: u8| cache.get_or_compute(|| key, || value);
+        assert_eq!([get_value(1, 10), get_value(1, 11)], [10, 11]);
+        enable_simulation_cache();
+        assert_eq!([1, 2, 3, 4].map(|key| get_value(key, key)), [1, 2, 3, 4]);
+        assert_eq!([1, 5, 1, 4].map(|key| get_value(key, 0)), [1, 0, 0, 4]);
+    }
 
     #[test]
     fn a_result_is_reused_only_when_enabled_and_only_for_equal_inputs() {

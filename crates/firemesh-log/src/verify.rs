@@ -1,8 +1,7 @@
 //! Signature checks, packaged so that another thread can run them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::{Mutex, PoisonError};
 
 use ed25519_zebra::batch;
 use firemesh_types::{Slot, UpdateHash};
@@ -10,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 
 use crate::seal::{build_update_message, verify_half_aggregate};
+use crate::simulation_cache::{SimulationCache, get_shared_period};
 use crate::{Bundle, Certificate, Seal, VerifiedBundle, aggsig};
 
 /// `Err` returns a bundle whose seal is invalid.
@@ -33,7 +33,11 @@ impl VerifyJob {
 
     /// Like `run`, but skips bundles that any user of `cache` has checked. For simulation only.
     pub fn run_cached(self, cache: &VerdictCache) -> Vec<Verdict> {
-        let cached: Vec<_> = self.bundles.iter().map(|item| cache.get(item)).collect();
+        let cached: Vec<_> = self
+            .bundles
+            .iter()
+            .map(|item| cache.0.get(item.digest()))
+            .collect();
         let claims: Vec<_> = (self.bundles.iter().zip(&cached))
             .filter(|(_, entry)| entry.is_none())
             .map(|(bundle, _)| SealClaim::from_bundle(bundle))
@@ -45,7 +49,9 @@ impl VerifyJob {
             None => {
                 let digest = *bundle.digest();
                 let verdict = make_verdict(bundle, validities.next() == Some(true));
-                cache.insert(digest, verdict.as_ref().ok().cloned());
+                cache
+                    .0
+                    .get_or_insert(digest, verdict.as_ref().ok().cloned());
                 verdict
             }
         };
@@ -95,38 +101,21 @@ impl fmt::Debug for VerifyJob {
 }
 
 /// Recently checked bundles. The nodes of one simulation share each verdict and its allocation.
-#[derive(Debug, Default)]
-pub struct VerdictCache {
-    /// The current generation and the one before, which is dropped when the current one fills.
-    generations: Mutex<[HashMap<blake3::Hash, CacheEntry>; 2]>,
-}
+#[derive(Debug)]
+pub struct VerdictCache(SimulationCache<blake3::Hash, CacheEntry>);
 
 /// `None` for an invalid seal.
 type CacheEntry = Option<VerifiedBundle>;
 
 impl VerdictCache {
-    const GENERATION_CAPACITY: usize = 1 << 13;
-
     pub fn new() -> Self {
-        Self::default()
+        Self(SimulationCache::new(1 << 13))
     }
+}
 
-    fn get(&self, bundle: &Bundle) -> Option<CacheEntry> {
-        let generations = self.generations.lock();
-        let generations = generations.unwrap_or_else(PoisonError::into_inner);
-        generations
-            .iter()
-            .find_map(|generation| generation.get(bundle.digest()).cloned())
-    }
-
-    fn insert(&self, digest: blake3::Hash, entry: CacheEntry) {
-        let generations = self.generations.lock();
-        let mut generations = generations.unwrap_or_else(PoisonError::into_inner);
-        if generations[0].len() >= Self::GENERATION_CAPACITY {
-            generations.swap(0, 1);
-            generations[0].clear();
-        }
-        generations[0].insert(digest, entry);
+impl Default for VerdictCache {
+    fn default() -> Self {
+        Self::new()
     }
 }
 
@@ -161,17 +150,21 @@ pub(crate) fn verify_seals(claims: &[SealClaim<'_>], weight_seed: &[u8; 32]) -> 
         let (certificate, hash) = claim.members[0];
         match claim.seal {
             Seal::Aggregate(signature) => {
-                let group = aggregates_by_incident.entry(certificate.incident_id);
-                let (indexes, aggregates) = group.or_default();
-                let members = claim.members.iter();
-                indexes.push(index);
-                aggregates.push(aggsig::Claim {
+                let aggregate = aggsig::Claim {
                     slot: claim.slot,
                     signature,
-                    members: members
+                    members: (claim.members.iter())
                         .map(|(certificate, hash)| (&certificate.aggregate_key, *hash))
                         .collect(),
-                });
+                };
+                validities[index] = get_shared_period(&certificate.incident_id, claim.slot)
+                    .is_some_and(|period| period.is_known_sum(&aggregate));
+                if !validities[index] {
+                    let group = aggregates_by_incident.entry(certificate.incident_id);
+                    let (indexes, aggregates) = group.or_default();
+                    indexes.push(index);
+                    aggregates.push(aggregate);
+                }
             }
             Seal::Ed25519(signature) => {
                 let message = build_update_message(claim.slot, hash);
