@@ -3,6 +3,9 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-.ci/install-packages "$@"
-python3 -m venv target/field-venv
+# Checks run concurrently, and share the environment.
+exec 9<tests/field/install.sh
+flock 9
+.ci/install-packages "$@" 9<&-
+[ -x target/field-venv/bin/pip ] || python3 -m venv target/field-venv
 target/field-venv/bin/pip install --quiet --disable-pip-version-check -r tests/field/requirements.txt
