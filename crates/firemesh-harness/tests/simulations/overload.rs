@@ -3,14 +3,13 @@
 //!
 //! The seeds are the first ones, and each bit rate follows from the fleet's size.
 
-mod support;
-
 use std::ops::RangeInclusive;
 
 use firemesh_check::Clause::{self, LateDuringFlood, LateUpdate, SilentUnitNotShown};
 use firemesh_check::{Promise, Report};
 use rayon::prelude::*;
-use support::{assert_only_known_violations, simulate_text};
+
+use crate::support::{assert_only_known_violations, simulate_text};
 
 const SEEDS: RangeInclusive<u64> = 1..=4;
 const RECOVERY_S: usize = 3;

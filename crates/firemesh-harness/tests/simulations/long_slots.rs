@@ -1,8 +1,6 @@
 //! Slots of 10 s, in which no later update replaces a lost one in time.
 
-mod support;
-
-use support::simulate_text;
+use crate::support::simulate_text;
 
 #[test]
 fn a_chain_keeps_the_deadline_from_its_second_signed_slot() {

@@ -1,8 +1,6 @@
 //! Near drones verify each other's uplinks, and so wait for no collector.
 
-mod support;
-
-use support::simulate_text;
+use crate::support::simulate_text;
 
 #[test]
 fn near_drones_show_each_other_before_their_bundle_exists() {

@@ -1,9 +1,8 @@
 //! A few running units of a large roster. The others start as the scenario ends.
 
-mod support;
-
 use firemesh_check::Report;
-use support::simulate_text;
+
+use crate::support::simulate_text;
 
 fn simulate_partial_roster(seed: u64, off_count: usize, groups: &str, events: &str) -> Report {
     simulate_text(&format!(

@@ -1,9 +1,8 @@
 //! A unit that transmits and receives nothing is still an origin.
 
-mod support;
-
 use firemesh_check::Clause;
-use support::{assert_only_known_violations, simulate_text};
+
+use crate::support::{assert_only_known_violations, simulate_text};
 
 #[test]
 #[should_panic(expected = "the deaf crew is late")]

@@ -1,9 +1,8 @@
 //! Key changes, restarts and forks against the real protocol, where several faults coincide.
 
-mod support;
-
 use firemesh_check::{Promise, Report};
-use support::simulate_text;
+
+use crate::support::simulate_text;
 
 const FLEET: &str = r#"
 name = "test"

@@ -2,10 +2,9 @@
 //!
 //! Each overloaded fleet is a generated one that broke monotonicity. See journal/silent-heads.md.
 
-mod support;
-
 use firemesh_check::{Clause, Promise, Report};
-use support::{assert_only_known_violations, simulate_text};
+
+use crate::support::{assert_only_known_violations, simulate_text};
 
 /// Asserts that no clause is violated but the two of the known issue "Small fleets on slow channels".
 #[track_caller]

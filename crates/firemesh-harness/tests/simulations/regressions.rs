@@ -1,15 +1,14 @@
 //! Scenarios in which a restarted or paused node once showed an older update or a wrong age.
 
-mod support;
-
 use firemesh_check::{Clause, Promise};
-use support::simulate_text;
+
+use crate::support::simulate_text;
 
 #[test]
 fn sequence_numbers_and_ages_stay_right_through_restarts_and_pauses() {
     for text in [
-        include_str!("../../../scenarios/regressions/sequence-decreases.toml"),
-        include_str!("../../../scenarios/regressions/age-understated.toml"),
+        include_str!("../../../../scenarios/regressions/sequence-decreases.toml"),
+        include_str!("../../../../scenarios/regressions/age-understated.toml"),
     ] {
         let report = simulate_text(text);
         let result = &report.promises[&Promise::Monotonicity];
@@ -26,7 +25,7 @@ fn sequence_numbers_and_ages_stay_right_through_restarts_and_pauses() {
 #[should_panic(expected = "updates are late")]
 fn nodes_that_boot_without_gnss_time_make_no_update_late() {
     let report = simulate_text(include_str!(
-        "../../../scenarios/regressions/no-gnss-at-boot.toml"
+        "../../../../scenarios/regressions/no-gnss-at-boot.toml"
     ));
     let count_violations = |promise| report.promises[&promise].violations;
     assert!(
