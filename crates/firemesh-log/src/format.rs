@@ -4,7 +4,7 @@ use ed25519_dalek::{Signer as _, SigningKey, Verifier as _, VerifyingKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::simulation_cache::verify_cached;
+use crate::simulation_cache::{SimulationCache, verify_cached};
 
 /// Why bytes were refused. Each variant names the format that was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -118,6 +118,12 @@ pub(crate) enum Domain {
     SubtreeChunk = 8,
 }
 
+/// A public key, a message and a signature.
+type SignedMessage = ([u8; 32], [u8; 33], [u8; 64]);
+
+/// A signer enters its own signatures, so that a simulation checks only forged and altered ones.
+static VERDICTS: SimulationCache<SignedMessage, bool> = SimulationCache::new(1 << 15);
+
 impl Domain {
     /// Hashes with BLAKE3 first, which is several times faster than Ed25519's SHA-512.
     pub fn build_message(self, context: &[u8], payload: &[u8]) -> [u8; 33] {
@@ -130,7 +136,13 @@ impl Domain {
     }
 
     pub fn sign(self, key: &SigningKey, context: &[u8], payload: &[u8]) -> [u8; 64] {
-        key.sign(&self.build_message(context, payload)).to_bytes()
+        let message = self.build_message(context, payload);
+        let signature = key.sign(&message).to_bytes();
+        VERDICTS.get_or_compute(
+            || (key.verifying_key().to_bytes(), message, signature),
+            || true,
+        );
+        signature
     }
 
     pub fn verify_strict(
@@ -140,16 +152,11 @@ impl Domain {
         payload: &[u8],
         signature: &[u8; 64],
     ) -> bool {
-        verify_cached(
-            signature,
-            [&[self as u8], public_key, context, payload],
-            || {
-                let message = self.build_message(context, payload);
-                VerifyingKey::from_bytes(public_key)
-                    .and_then(|key| key.verify_strict(&message, &signature.into()))
-                    .is_ok()
-            },
-        )
+        self.verify_shared(public_key, context, payload, signature, |message| {
+            VerifyingKey::from_bytes(public_key)
+                .and_then(|key| key.verify_strict(message, &signature.into()))
+                .is_ok()
+        })
     }
 
     /// Saves two point decompressions, a fifth of `verify_strict`. `key` must not be weak. Its owner
@@ -161,10 +168,54 @@ impl Domain {
         payload: &[u8],
         signature: &[u8; 64],
     ) -> bool {
-        verify_cached(
-            signature,
-            [&[self as u8], key.as_bytes(), context, payload],
-            || (key.verify(&self.build_message(context, payload), &signature.into())).is_ok(),
-        )
+        self.verify_shared(key.as_bytes(), context, payload, signature, |message| {
+            key.verify(message, &signature.into()).is_ok()
+        })
+    }
+
+    /// The thread's cache comes first, because it needs neither a hash nor a lock.
+    fn verify_shared(
+        self,
+        public_key: &[u8; 32],
+        context: &[u8],
+        payload: &[u8],
+        signature: &[u8; 64],
+        verify_message: impl FnOnce(&[u8]) -> bool,
+    ) -> bool {
+        let inputs = [&[self as u8], &public_key[..], context, payload];
+        verify_cached(signature, inputs, || {
+            let message = self.build_message(context, payload);
+            VERDICTS.get_or_compute(
+                || (*public_key, message, *signature),
+                || verify_message(&message),
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_simulation_refuses_a_known_signature_with_any_other_input() {
+        crate::enable_simulation_cache();
+        let [signer, other] = [1, 2].map(|seed| SigningKey::from([seed; 32]));
+        let signature = Domain::Roster.sign(&signer, b"a", b"b");
+        let verify = |domain: Domain, key: &SigningKey, context, payload, signature| {
+            domain.verify_strict(key.verifying_key().as_bytes(), context, payload, &signature)
+        };
+        assert!(verify(Domain::Roster, &signer, b"a", b"b", signature));
+        assert!(!verify(Domain::Perimeter, &signer, b"a", b"b", signature));
+        assert!(!verify(Domain::Roster, &other, b"a", b"b", signature));
+        assert!(!verify(Domain::Roster, &signer, b"c", b"b", signature));
+        assert!(!verify(Domain::Roster, &signer, b"a", b"c", signature));
+        assert!(!verify(
+            Domain::Roster,
+            &signer,
+            b"a",
+            b"b",
+            signature.map(|byte| byte ^ 1)
+        ));
     }
 }

@@ -15,7 +15,7 @@ use crate::aggsig::SharedPeriod;
 /// is then not constant-time. A simulator turns it on, so that one result serves every node
 /// (journal/simulator-cpu.md).
 pub fn enable_simulation_cache() {
-    CACHE.set(Some(Cache::default()));
+    IS_ENABLED.set(true);
 }
 
 /// Returns what this thread's Ed25519 checks and decoded bundles since the last call cost a real
@@ -29,7 +29,7 @@ pub(crate) fn add_modelled_time(duration: Duration) {
 }
 
 pub(crate) fn is_enabled() -> bool {
-    CACHE.with_borrow(Option::is_some)
+    IS_ENABLED.get()
 }
 
 /// Returns `None` outside a simulation.
@@ -94,19 +94,17 @@ pub(crate) fn verify_cached(
     inputs: [&[u8]; 4],
     verify: impl FnOnce() -> bool,
 ) -> bool {
-    CACHE.with_borrow_mut(|cache| {
-        let Some(Cache { checks }) = cache else {
-            return verify();
-        };
-        add_modelled_time(CHECK_DURATION);
-        match checks.get(signature) {
-            Some((held_inputs, is_valid)) if *held_inputs == inputs => *is_valid,
-            _ => {
-                let is_valid = verify();
-                clear_if_full(checks);
-                checks.insert(*signature, (inputs.map(<[u8]>::to_vec), is_valid));
-                is_valid
-            }
+    if !is_enabled() {
+        return verify();
+    }
+    add_modelled_time(CHECK_DURATION);
+    CHECKS.with_borrow_mut(|checks| match checks.get(signature) {
+        Some((held_inputs, is_valid)) if *held_inputs == inputs => *is_valid,
+        _ => {
+            let is_valid = verify();
+            clear_if_full(checks);
+            checks.insert(*signature, (inputs.map(<[u8]>::to_vec), is_valid));
+            is_valid
         }
     })
 }
@@ -115,13 +113,12 @@ const MAX_ENTRY_COUNT: usize = 1024;
 /// Measured on a busy machine (journal/node-cpu.md).
 const CHECK_DURATION: Duration = Duration::from_micros(50);
 
-#[derive(Default)]
-struct Cache {
-    checks: HashMap<[u8; 64], ([Vec<u8>; 4], bool)>,
-}
+/// By signature: the other inputs, and the verdict.
+type Checks = HashMap<[u8; 64], ([Vec<u8>; 4], bool)>;
 
 thread_local! {
-    static CACHE: RefCell<Option<Cache>> = const { RefCell::new(None) };
+    static IS_ENABLED: Cell<bool> = const { Cell::new(false) };
+    static CHECKS: RefCell<Checks> = RefCell::default();
     static MODELLED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
