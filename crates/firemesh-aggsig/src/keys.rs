@@ -7,6 +7,7 @@ use zeroize::Zeroizing;
 
 use crate::curve::{G2Affine, Scalar};
 use crate::table::{KeyTable, TableSize};
+use crate::table_cache::{CacheEntry, TABLE_CACHE};
 use crate::{Error, Message, Period, Signature};
 
 /// X followed by Y. Both are uncompressed, so loading a key needs no square root.
@@ -19,14 +20,14 @@ pub struct SecretKey {
     public_digest: OnceLock<[u8; 32]>,
 }
 
-/// The points `[X, Y]`. The first verification builds a table for the key, which its clones share.
+/// The points `[X, Y]`. Repeated verifications build a table for the key, which its clones share.
 #[derive(Clone)]
 pub struct PublicKey {
     bytes: [u8; PUBLIC_KEY_BYTES],
     /// Of `bytes`. It stands for the key in each batch's transcript.
     pub(crate) digest: [u8; 32],
     pub(crate) points: [G2Affine; 2],
-    table: Arc<OnceLock<KeyTable>>,
+    table: Arc<CacheEntry>,
 }
 
 impl SecretKey {
@@ -100,18 +101,17 @@ impl PublicKey {
         self.bytes.split_at(COMPONENT_BYTES).into()
     }
 
-    /// Builds the table for verification now, instead of a small one in the first check.
+    /// Builds the table for verification now, if the cache has room.
     pub fn prepare(&self, size: TableSize) {
-        self.table.get_or_init(|| KeyTable::new(&self.points, size));
+        TABLE_CACHE.insert_table(&self.table, &self.points, size);
     }
 
     pub fn is_prepared(&self) -> bool {
-        self.table.get().is_some()
+        self.table.get_table().is_some()
     }
 
-    pub(crate) fn get_table(&self) -> &KeyTable {
-        self.table
-            .get_or_init(|| KeyTable::new(&self.points, TableSize::Small))
+    pub(crate) fn use_table(&self) -> Option<Arc<KeyTable>> {
+        TABLE_CACHE.use_table(&self.table, &self.points)
     }
 
     fn from_points(points: [G2Affine; 2]) -> Self {

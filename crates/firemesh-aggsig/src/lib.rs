@@ -21,6 +21,7 @@ mod signature;
 #[cfg(target_arch = "x86_64")]
 mod simd;
 mod table;
+mod table_cache;
 mod verify;
 
 pub use keys::{PUBLIC_KEY_BYTES, PublicKey, SecretKey, compress_key, expand_key};

@@ -41,6 +41,10 @@ impl TableSize {
         }
     }
 
+    pub(crate) const fn count_bytes(self) -> usize {
+        ((1 << (self as usize - 1)) + 4) * size_of::<G2Affine>()
+    }
+
     const fn get_column_count(self) -> usize {
         126 / self as usize
     }

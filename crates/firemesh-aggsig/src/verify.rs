@@ -1,5 +1,7 @@
 //! Batch verification: one weighted pairing check, and bisection when it fails.
 
+use std::sync::Arc;
+
 use crate::curve::{G1, G1Affine, G2, G2Affine, Gt};
 use crate::table::{Columns, KeyTable};
 use crate::{Message, Period, PublicKey, Signature};
@@ -36,7 +38,7 @@ pub fn verify_claims(
 /// Estimates the CPU time of one [`verify_claims`] call in which all claims are valid.
 ///
 /// The model is fitted to node processes with AVX2 on a busy machine (journal/node-cpu.md). It
-/// excludes the table that a key's first use builds, which costs about 250 microseconds.
+/// excludes keys without a table, and building one, which costs about 250 microseconds.
 pub fn estimate_verify_micros(claim_count: usize, member_count: usize, slot_count: usize) -> u64 {
     (950 + 370 * slot_count + 250 * claim_count + 17 * member_count) as u64
 }
@@ -108,24 +110,50 @@ pub(crate) fn has_distinct_members(claim: &Claim) -> bool {
 fn sum_keys_in_batches<'a>(claims: impl Iterator<Item = &'a Claim<'a>>) -> Vec<G2> {
     let (mut key_sums, mut batch, mut member_count) = (Vec::new(), Vec::new(), 0);
     for claim in claims {
-        batch.push(fill_columns(claim));
+        batch.push(SplitClaim::new(claim));
         member_count += claim.members.len();
         if member_count >= BATCH_MEMBER_COUNT {
-            key_sums.extend(compute_key_sums(&std::mem::take(&mut batch)));
+            key_sums.extend(sum_batch(&std::mem::take(&mut batch)));
             member_count = 0;
         }
     }
-    key_sums.extend(compute_key_sums(&batch));
+    key_sums.extend(sum_batch(&batch));
     key_sums
 }
 
-fn fill_columns<'a>(claim: &Claim<'a>) -> Columns<'a> {
-    let members: Vec<_> = claim
-        .members
-        .iter()
-        .map(|&(key, message)| (key.get_table(), message))
-        .collect();
-    KeyTable::fill_columns(&members)
+/// A claim's members that have a table, and the key sum of the others.
+struct SplitClaim<'a> {
+    tables: Vec<(Arc<KeyTable>, &'a Message)>,
+    direct_sum: G2,
+}
+
+impl<'a> SplitClaim<'a> {
+    fn new(claim: &Claim<'a>) -> Self {
+        let mut tables = Vec::with_capacity(claim.members.len());
+        let (mut x_sum, mut y_points, mut messages) = (G2::default(), Vec::new(), Vec::new());
+        for &(key, message) in &claim.members {
+            if let Some(table) = key.use_table() {
+                tables.push((table, message));
+            } else {
+                x_sum = x_sum.add_affine(&key.points[0]);
+                y_points.push(key.points[1]);
+                messages.push(*message);
+            }
+        }
+        let direct_sum = x_sum + G2::sum_products(&y_points, &messages);
+        Self { tables, direct_sum }
+    }
+
+    fn fill_columns(&self) -> Columns<'_> {
+        let members = (self.tables.iter()).map(|(table, message)| (&**table, *message));
+        KeyTable::fill_columns(&Vec::from_iter(members))
+    }
+}
+
+fn sum_batch(claims: &[SplitClaim]) -> Vec<G2> {
+    let columns = Vec::from_iter(claims.iter().map(SplitClaim::fill_columns));
+    let table_sums = compute_key_sums(&columns).into_iter().zip(claims);
+    Vec::from_iter(table_sums.map(|(sum, claim)| sum + claim.direct_sum))
 }
 
 /// Returns the key sum of each claim. Vector lanes are shared between all claims' columns.
@@ -258,11 +286,9 @@ mod tests {
         let order = BigInt::from(u.pow(4) - u.pow(2) + 1u8);
         let to_scalar = |value: BigInt| Scalar::from_le_bytes(&(&order + value).to_bytes_le().1);
         let secret = SecretKey::from_scalars([x.into(), y.into()].map(to_scalar));
-        (
-            secret.clone(),
-            secret.derive_public_key(),
-            message.to_le_bytes(),
-        )
+        let key = secret.derive_public_key();
+        key.prepare(TableSize::Small);
+        (secret, key, message.to_le_bytes())
     }
 
     /// Returns claims with an addition outside the affine formula, and with a nonzero key sum.
@@ -280,16 +306,16 @@ mod tests {
         ]
     }
 
-    fn fill_member_columns(members: &[Member]) -> Columns<'_> {
-        let tables = (members.iter()).map(|(_, key, message)| (key.get_table(), message));
-        KeyTable::fill_columns(&tables.collect::<Vec<_>>())
+    fn split_members(members: &[Member]) -> SplitClaim<'_> {
+        SplitClaim::new(&Claim {
+            slot: SLOT,
+            signature: &Signature([0; crate::SIGNATURE_BYTES]),
+            members: Vec::from_iter(members.iter().map(|(_, key, message)| (key, message))),
+        })
     }
 
     fn check_key_sums(claims: &[&[Member]]) {
-        let columns: Vec<_> = claims
-            .iter()
-            .map(|claim| fill_member_columns(claim))
-            .collect();
+        let batch = Vec::from_iter(claims.iter().map(|claim| split_members(claim)));
         let expected = claims.iter().map(|claim| {
             let terms = claim.iter().map(|(_, key, message)| {
                 let [x, y] = key.points.map(G2Affine::to_jacobian);
@@ -300,7 +326,7 @@ mod tests {
                 .to_affine()
         });
         assert!(
-            compute_key_sums(&columns)
+            sum_batch(&batch)
                 .into_iter()
                 .map(G2::to_affine)
                 .eq(expected)
@@ -331,11 +357,29 @@ mod tests {
         for related in list_exceptional_claims() {
             #[cfg(target_arch = "x86_64")]
             {
-                let columns = fill_member_columns(&related);
+                let claim = split_members(&related);
+                let columns = claim.fill_columns();
                 let groups: Vec<_> = columns.0.iter().map(Vec::as_slice).collect();
                 assert!(crate::simd::sum_groups(&groups).is_none());
             }
             check_key_sums(&[&members[..1], &members[1..31], &related, &members[31..]]);
+        }
+    }
+
+    #[test]
+    fn keys_without_a_table_give_the_same_sums() {
+        for members in list_exceptional_claims()
+            .into_iter()
+            .chain([generate_members()])
+        {
+            for step in [1, 2] {
+                let mut members = members.clone();
+                for (secret, key, _) in members.iter_mut().step_by(step) {
+                    *key = secret.derive_public_key();
+                }
+                check_key_sums(&[&members]);
+                assert!(!members[0].1.is_prepared());
+            }
         }
     }
 

@@ -42,11 +42,13 @@ impl Roster {
             certificates,
             records,
         } = signed.body;
+        let mut certificates = (certificates.into_iter())
+            .map(|certificate| Certificate::from_authentic(certificate, &incident))
+            .collect::<Result<Vec<_>, _>>()?;
+        // `collect` reuses the allocation of the encoded certificates, which is 70 times as large.
+        certificates.shrink_to_fit();
         Ok(Self {
-            certificates: certificates
-                .into_iter()
-                .map(|certificate| Certificate::from_authentic(certificate, &incident))
-                .collect::<Result<_, _>>()?,
+            certificates,
             records: records
                 .into_iter()
                 .map(|record| Record::from_authentic(record, &incident))
@@ -57,7 +59,7 @@ impl Roster {
     }
 
     /// Does the one-time work of checking aggregate signatures, about 0.2 ms for each key.
-    /// Most units of a roster above `MAX_PREPARED_KEY_COUNT` cannot be running, so their first checks do it.
+    /// Most units of a roster above `MAX_PREPARED_KEY_COUNT` cannot be running, so repeated checks do it.
     pub fn prepare_verification(&self) {
         if self.certificates.len() > MAX_PREPARED_KEY_COUNT {
             return;

@@ -14,6 +14,9 @@ use crate::history::{HistoryPoint, HistoryReader, PositionQuery};
 pub const TRACK_INTERVAL_MS: UnixMs = 5000;
 /// Ten minutes, in 3 KiB for each unit.
 pub const MAX_TRACK_POINT_COUNT: usize = 120;
+/// Beyond this many units, the track of a silent one leaves memory, and a request reads it from disk.
+const MAX_RESIDENT_TRACK_COUNT: usize = 1024;
+const MAX_RESIDENT_SILENCE_MS: UnixMs = 60_000;
 /// One query reads back through at most an hour of history. The next continues from there.
 const MAX_QUERY_SEGMENT_COUNT: usize = 360;
 
@@ -29,6 +32,8 @@ pub struct TrackPoint {
 pub struct Tracks {
     /// Indexed by unit.
     tracks: Vec<Track>,
+    /// Each recorded entry checks one other track for silence, in turn.
+    sweep_index: usize,
     /// The state directory and the roster, from which earlier boots' points are read on demand.
     history: Option<Arc<(PathBuf, Arc<Roster>)>>,
 }
@@ -100,20 +105,27 @@ impl TrackQuery {
 impl Tracks {
     pub fn with_history(state_directory: PathBuf, roster: Arc<Roster>) -> Self {
         Self {
-            tracks: Vec::new(),
             history: Some(Arc::new((state_directory, roster))),
+            ..Self::default()
         }
     }
 
     pub fn record_entry(&mut self, entry: &PictureEntry) {
-        let Some(fix) = entry.report.fix else {
-            return;
-        };
-        let index = entry.key.unit.to_index();
+        if let Some(fix) = entry.report.fix {
+            self.record_point(entry.key.unit, TrackPoint::new(fix, entry.key.epoch));
+        }
+    }
+
+    fn record_point(&mut self, unit: UnitId, point: TrackPoint) {
+        let index = unit.to_index();
         if self.tracks.len() <= index {
             self.tracks.resize_with(index + 1, Track::default);
         }
-        self.tracks[index].add_point(TrackPoint::new(fix, entry.key.epoch));
+        self.tracks[index].add_point(point);
+        if self.tracks.len() > MAX_RESIDENT_TRACK_COUNT && self.history.is_some() {
+            self.sweep_index = (self.sweep_index + 1) % self.tracks.len();
+            self.tracks[self.sweep_index].release_if_silent(point.time_ms);
+        }
     }
 
     /// Removes the points that a time which was ahead has left after `time_ms`.
@@ -185,6 +197,14 @@ impl Track {
         self.points.push_back(point);
     }
 
+    /// Keeps the last point, from which a query reads back.
+    fn release_if_silent(&mut self, now_ms: UnixMs) {
+        if self.points.len() > 1 && now_ms - self.next_time_ms > MAX_RESIDENT_SILENCE_MS {
+            self.points = self.points.split_off(self.points.len() - 1);
+            self.history_read_from_ms = None;
+        }
+    }
+
     /// Returns the times before this boot's first point that the track has room for.
     fn get_missing_times(&self) -> Option<RangeInclusive<UnixMs>> {
         let room_ms = (MAX_TRACK_POINT_COUNT - self.points.len()) as UnixMs * TRACK_INTERVAL_MS;
@@ -204,6 +224,29 @@ mod tests {
 
     use super::*;
     use crate::storage::format_file_name;
+
+    #[test]
+    fn large_fleet_keeps_only_the_last_point_of_a_silent_unit_and_queries_the_rest() {
+        const UNIT_COUNT: u16 = 1100;
+        let roster = Authority::new(&[1; 32], 500).build_roster();
+        let mut tracks = Tracks::with_history(PathBuf::new(), Arc::new(roster));
+        // Unit 0 falls silent after 50 s.
+        for time_ms in (0..150_000).step_by(TRACK_INTERVAL_MS as usize) {
+            for unit in u16::from(time_ms > 50_000)..UNIT_COUNT {
+                let point = TrackPoint {
+                    time_ms,
+                    latitude: 0,
+                    longitude: 0,
+                    key_epoch: 0,
+                };
+                tracks.record_point(UnitId(unit), point);
+            }
+        }
+        let point_counts = [0, 1].map(|unit| tracks.get_points(UnitId(unit)).len());
+        assert_eq!(point_counts, [1, 30]);
+        let times_ms = tracks.build_query(UnitId(0)).unwrap().query.times_ms;
+        assert!(times_ms.contains(&0) && times_ms.contains(&45_000));
+    }
 
     #[test]
     fn each_query_of_a_short_track_reads_an_hour_and_the_next_continues() {
