@@ -12,5 +12,6 @@ pub mod nmea;
 pub mod perimeter;
 pub mod time;
 mod velocity;
+pub mod xml;
 
 pub use epoch::ReceiverEpoch;

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
-use std::{fs, iter, thread};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::{fs, iter, mem, thread};
 
 use serde::{Deserialize, Serialize};
 
 use crate::alerts::{Alert, AlertChange, AlertEvaluator, AlertTransition};
-use crate::storage::{Archive, ignore_not_found, list_archive_files};
+use crate::storage::{Archive, LostEntries, ignore_not_found, list_archive_files};
 use crate::warning::ThrottledWarning;
 
 #[derive(Serialize, Deserialize)]
@@ -28,8 +28,14 @@ pub(crate) fn start_alert_log(alerts: &AlertEvaluator, archive: Arc<Archive>) ->
     alerts.set_log_directory(archive.get_directory());
     let (sender, receiver) = mpsc::sync_channel::<Vec<u8>>(MAX_QUEUED_LINE_COUNT);
     let mut overflow_warning = ThrottledWarning::default();
+    let dropped_entries = Arc::new(Mutex::new(LostEntries::default()));
+    let unrecorded_entries = Arc::clone(&dropped_entries);
     alerts.subscribe(move |transition| {
         if sender.try_send(encode_alert_line(transition)).is_err() {
+            let mut entries = dropped_entries
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner);
+            entries.add_entries(LostEntries::from_time(transition.time_ms));
             overflow_warning.print("the alert log loses entries, because the disk is too slow");
         }
     });
@@ -37,7 +43,16 @@ pub(crate) fn start_alert_log(alerts: &AlertEvaluator, archive: Arc<Archive>) ->
         let mut warning = ThrottledWarning::default();
         while let Ok(line) = receiver.recv() {
             let lines = iter::once(line).chain(receiver.try_iter().take(MAX_QUEUED_LINE_COUNT));
-            if let Err(error) = archive.append_alerts(&Vec::from_iter(lines.flatten())) {
+            let mut result = archive.append_alerts(&Vec::from_iter(lines.flatten()));
+            let entries = mem::take(
+                &mut *unrecorded_entries
+                    .lock()
+                    .unwrap_or_else(PoisonError::into_inner),
+            );
+            if entries.count > 0 {
+                result = result.and(archive.add_unwritten_alerts(entries));
+            }
+            if let Err(error) = result {
                 warning.print(format_args!("cannot append to the alert log: {error}"));
             }
         }

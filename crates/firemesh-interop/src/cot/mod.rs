@@ -6,12 +6,12 @@ mod perimeter;
 use std::fmt::{Display, Write};
 
 use firemesh_types::{Fix, PictureEntry, Trust, UnitKind, UnitProfile, UnixMs};
-use quick_xml::escape::escape;
 use serde::Deserialize;
 
 pub use self::alert::CotAlert;
 use crate::time::format_time;
 use crate::velocity::to_course_and_speed;
+use crate::xml::escape_text;
 
 const XML_DECLARATION: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\" standalone=\"yes\"?>\n";
 /// CoT's value for an unknown height or error.
@@ -162,11 +162,4 @@ fn append_point(event: &mut String, latitude_deg: f64, longitude_deg: f64, altit
         "<point lat=\"{latitude_deg:.5}\" lon=\"{longitude_deg:.5}\" hae=\"{altitude_hae_m:.1}\" \
          ce=\"{UNKNOWN_M:.1}\" le=\"{UNKNOWN_M:.1}\"/>"
     );
-}
-
-/// Escapes markup, and replaces the characters that XML 1.0 cannot represent.
-fn escape_text(text: &str) -> String {
-    let is_forbidden =
-        |character: char| character.is_control() || matches!(character, '\u{FFFE}' | '\u{FFFF}');
-    escape(text.replace(is_forbidden, " ")).into_owned()
 }

@@ -13,7 +13,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 use firemesh_types::Slot;
 use serde::Deserialize;
 
+use super::alert_losses::{ALERT_LOSSES_FILE_NAME, AlertLosses, LostEntries};
 use super::disk::{Disk, ignore_not_found, list_files};
+use super::reserve::replace_with_reserve;
 use crate::warning::ThrottledWarning;
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -45,6 +47,8 @@ struct Index {
     next_number: u64,
     /// `None` after a boot or a failed write, because the last line may be torn.
     open_alert_file: Option<ArchiveFile>,
+    losses: AlertLosses,
+    stored_losses: AlertLosses,
     warning: ThrottledWarning,
 }
 
@@ -52,7 +56,10 @@ pub(super) const PREFIX: &str = "archive-";
 const ALERT_SUFFIX: &str = "alerts";
 const BLOCK_BYTES: u64 = 4096;
 /// With less free space the archive stops growing, so that keys and proofs can still be stored.
+/// A disk under four times this size keeps a quarter free.
 const MIN_FREE_BYTES: u64 = 256 << 20;
+/// A lack of free space removes no alert file while they take at most this: about 40,000 entries.
+const PROTECTED_ALERT_BYTES: u64 = 16 << 20;
 const MAX_ALERT_FILE_BYTES: u64 = 256 << 10;
 /// An alert file is closed after this many newer files, so that it expires with their time.
 const MAX_ALERT_FILE_LAG: usize = 60;
@@ -88,19 +95,32 @@ impl Archive {
 
     pub fn append_alerts(&self, lines: &[u8]) -> io::Result<()> {
         self.update_index(|index| {
-            let file_index = index.take_alert_file();
-            let (file, length) = index.files[file_index];
-            let new_length = length + lines.len() as u64;
-            index.files[file_index].1 = new_length;
-            index.used_bytes += round_to_blocks(new_length) - round_to_blocks(length);
-            self.disk.append_to_file(&file.to_string(), lines)?;
-            self.disk.sync_file(&file.to_string())?;
-            if length == 0 {
-                self.disk.sync_directory()?;
-            }
-            index.open_alert_file = Some(file);
+            (self.write_alerts(index, lines))
+                .inspect_err(|_| index.losses.unwritten.add_lines(lines))
+        })
+    }
+
+    /// Records entries that never reached [`Self::append_alerts`].
+    pub fn add_unwritten_alerts(&self, entries: LostEntries) -> io::Result<()> {
+        self.update_index(|index| {
+            index.losses.unwritten.add_entries(entries);
             Ok(())
         })
+    }
+
+    fn write_alerts(&self, index: &mut Index, lines: &[u8]) -> io::Result<()> {
+        let file_index = index.take_alert_file();
+        let (file, length) = index.files[file_index];
+        let new_length = length + lines.len() as u64;
+        index.files[file_index].1 = new_length;
+        index.used_bytes += round_to_blocks(new_length) - round_to_blocks(length);
+        self.disk.append_to_file(&file.to_string(), lines)?;
+        self.disk.sync_file(&file.to_string())?;
+        if length == 0 {
+            self.disk.sync_directory()?;
+        }
+        index.open_alert_file = Some(file);
+        Ok(())
     }
 
     /// Runs `add_bytes`, then removes the oldest files until the archive is within its limit.
@@ -111,30 +131,81 @@ impl Archive {
             None => guard.insert(Index::read(&self.disk.path)?),
         };
         let space = rustix::fs::fstatvfs(&self.disk.directory)?;
-        let spare_bytes = (space.f_bavail * space.f_frsize).saturating_sub(MIN_FREE_BYTES);
-        let max_bytes = self.max_bytes.min(index.used_bytes + spare_bytes);
-        let result = add_bytes(index);
-        if (max_bytes + 1..=self.max_bytes).contains(&index.used_bytes) {
-            (index.warning)
-                .print("the disk is nearly full, so the oldest history is removed early");
-        }
-        while index.used_bytes > max_bytes
-            && let Some((file, length)) = index.files.pop_front()
+        let min_free_bytes = MIN_FREE_BYTES.min(space.f_blocks * space.f_frsize / 4);
+        let spare_bytes = (space.f_bavail * space.f_frsize).saturating_sub(min_free_bytes);
+        let available_bytes = index.used_bytes + spare_bytes;
+        let mut result = add_bytes(index);
+        let removed_files = index.take_excess_files(self.max_bytes, available_bytes);
+        for file in removed_files
+            .iter()
+            .filter(|file| file.first_slot.is_none())
         {
-            index.used_bytes -= round_to_blocks(length);
-            ignore_not_found(fs::remove_file(self.disk.path.join(file.to_string())))?;
+            let lines = self.disk.read_file(&file.to_string()).unwrap_or(vec![0]);
+            index.losses.expired.add_lines(&lines);
+        }
+        // First, so that a crash hides no removal.
+        result = result.and(self.store_losses(index));
+        for file in removed_files {
+            let path = self.disk.path.join(file.to_string());
+            result = result.and(ignore_not_found(fs::remove_file(path)));
         }
         result
+    }
+
+    fn store_losses(&self, index: &mut Index) -> io::Result<()> {
+        if index.losses != index.stored_losses {
+            let bytes = serde_json::to_vec(&index.losses)?;
+            replace_with_reserve(&self.disk, ALERT_LOSSES_FILE_NAME, &bytes)?;
+            index.stored_losses = index.losses;
+        }
+        Ok(())
     }
 }
 
 impl Index {
     fn read(directory: &Path) -> io::Result<Self> {
-        let mut index = Self::default();
+        let losses = AlertLosses::read(directory)?;
+        let mut index = Self {
+            losses,
+            stored_losses: losses,
+            ..Self::default()
+        };
         for file in list_archive_files(directory)? {
             index.add_file(file, fs::metadata(directory.join(file.to_string()))?.len());
         }
         Ok(index)
+    }
+
+    /// Returns the oldest files past `max_bytes`, and then those that the disk has no room for.
+    fn take_excess_files(&mut self, max_bytes: u64, available_bytes: u64) -> Vec<ArchiveFile> {
+        let mut removed_files = Vec::new();
+        while self.used_bytes > max_bytes
+            && let Some((file, length)) = self.files.pop_front()
+        {
+            self.used_bytes -= round_to_blocks(length);
+            removed_files.push(file);
+        }
+        if self.used_bytes <= available_bytes {
+            return removed_files;
+        }
+        let alert_files = (self.files.iter()).filter(|(file, _)| file.first_slot.is_none());
+        let mut alert_bytes: u64 = alert_files
+            .map(|(_, length)| round_to_blocks(*length))
+            .sum();
+        self.files.retain(|&(file, length)| {
+            let is_alert_file = file.first_slot.is_none();
+            if self.used_bytes <= available_bytes
+                || is_alert_file && alert_bytes <= PROTECTED_ALERT_BYTES
+            {
+                return true;
+            }
+            (self.warning).print("the disk is nearly full, so the oldest history is removed early");
+            self.used_bytes -= round_to_blocks(length);
+            alert_bytes -= u64::from(is_alert_file) * round_to_blocks(length);
+            removed_files.push(file);
+            false
+        });
+        removed_files
     }
 
     fn number_file(&self, first_slot: Option<Slot>) -> ArchiveFile {
@@ -185,4 +256,27 @@ pub(crate) fn list_archive_files(directory: &Path) -> io::Result<Vec<ArchiveFile
 
 fn round_to_blocks(length: u64) -> u64 {
     length.next_multiple_of(BLOCK_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lack_of_free_space_removes_segments_and_spares_the_newest_alerts() {
+        let mut index = Index::default();
+        for (first_slot, length) in [
+            (None, 1),
+            (None, PROTECTED_ALERT_BYTES - BLOCK_BYTES),
+            (Some(20), 1),
+            (None, 1),
+        ] {
+            index.add_file(index.number_file(first_slot), length);
+        }
+        assert_eq!(index.take_excess_files(u64::MAX, index.used_bytes), []);
+        let removed_files = index.take_excess_files(u64::MAX, 0);
+        let names = Vec::from_iter(removed_files.iter().map(ArchiveFile::to_string));
+        assert_eq!(names, ["archive-0-alerts", "archive-2-20"]);
+        assert_eq!(index.used_bytes, PROTECTED_ALERT_BYTES);
+    }
 }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use firemesh_log::Roster;
 use firemesh_proto::StateFile;
 
+use super::alert_losses::ALERT_LOSSES_FILE_NAME;
 use super::archive::PREFIX as ARCHIVE_PREFIX;
 use super::directory::{HISTORY_PREFIX, format_file_name};
 use super::disk::{Disk, ignore_not_found, list_files};
@@ -101,7 +102,7 @@ fn is_incident_file(name: &str) -> bool {
         StateFile::Picture,
     ];
     files.into_iter().any(|file| format_file_name(file) == name)
-        || name == RETIRED_UNITS_FILE_NAME
+        || [RETIRED_UNITS_FILE_NAME, ALERT_LOSSES_FILE_NAME].contains(&name)
         || [HISTORY_PREFIX, ARCHIVE_PREFIX]
             .iter()
             .any(|prefix| name.starts_with(prefix))

@@ -1,5 +1,6 @@
 //! The state directory, and the threads that keep its I/O off the protocol thread.
 
+mod alert_losses;
 mod archive;
 mod counter;
 mod directory;
@@ -10,6 +11,7 @@ mod queue;
 mod reserve;
 mod retired_units;
 
+pub use alert_losses::{AlertLosses, LostEntries};
 pub(crate) use archive::list_archive_files;
 pub use archive::{Archive, HistoryConfig};
 pub use counter::CounterFile;

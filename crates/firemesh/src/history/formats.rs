@@ -6,6 +6,7 @@ use std::path::Path;
 use clap::ValueEnum;
 use firemesh_interop::geoid::Geoid;
 use firemesh_interop::time::try_format_time;
+use firemesh_interop::xml::escape_text;
 use firemesh_node::alerts::{AlertChange, AlertKind, AlertTransition};
 use firemesh_node::api::to_variant_name;
 use firemesh_node::history::{HistoryPoint, PointTrust};
@@ -14,6 +15,8 @@ use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesText, Event};
 use serde::Serialize;
 use serde_json::{Value, json};
+
+use super::gaps::MAX_POSITION_INTERVAL_MS;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Format {
@@ -58,8 +61,6 @@ const POSITION_COLUMNS: &str = "time,id,callsign,latitude_deg,longitude_deg,alti
     velocity_north_mps,velocity_east_mps,climb_mps,key_epoch,sequence,trust";
 const ALERT_COLUMNS: &str = "time,change,kind,alert_id,callsign,other_callsign,\
     latitude_deg,longitude_deg,position_age_ms,trust";
-/// A longer gap starts a GPX track segment, so that no line is drawn where the unit was not heard.
-const MAX_GAP_MS: UnixMs = 10_000;
 
 type XmlWriter<'a> = Writer<&'a mut dyn Write>;
 
@@ -189,6 +190,7 @@ fn write_gpx(
 }
 
 /// Writes a track for each key and trust, because GPX has no such field on a point.
+/// A gap starts a segment, so that no line is drawn where the unit was not heard.
 fn write_tracks(writer: &mut XmlWriter, rows: &[PositionRow]) -> io::Result<()> {
     let identify_track = |row: &PositionRow| (row.key_epoch, row.trust as u8);
     let mut rows = Vec::from_iter(rows);
@@ -203,9 +205,9 @@ fn write_tracks(writer: &mut XmlWriter, rows: &[PositionRow]) -> io::Result<()> 
                 "name",
                 Some(format!("{callsign} (key epoch {key_epoch}, {trust})")),
             )?;
-            for segment in track
-                .chunk_by(|left, right| right.time_ms.saturating_sub(left.time_ms) <= MAX_GAP_MS)
-            {
+            for segment in track.chunk_by(|left, right| {
+                right.time_ms.saturating_sub(left.time_ms) <= MAX_POSITION_INTERVAL_MS
+            }) {
                 writer
                     .create_element("trkseg")
                     .write_inner_content(|writer| {
@@ -277,7 +279,8 @@ fn write_point(
 
 fn write_field(writer: &mut XmlWriter, tag: &str, text: Option<String>) -> io::Result<()> {
     if let Some(text) = text {
-        (writer.create_element(tag)).write_text_content(BytesText::new(&text))?;
+        (writer.create_element(tag))
+            .write_text_content(BytesText::from_escaped(escape_text(&text)))?;
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! `firemesh history`: exports a unit's positions, or the alert log, from a state directory.
 
 mod formats;
+mod gaps;
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -15,10 +16,15 @@ use firemesh_node::alert_log::read_alert_log;
 use firemesh_node::alerts::AlertTransition;
 use firemesh_node::config::NodeConfig;
 use firemesh_node::history::{HistoryReader, PositionQuery};
+use firemesh_node::storage::AlertLosses;
 use firemesh_types::{UnitProfile, UnixMs};
 use jiff::SignedDuration;
 
 use self::formats::{AlertRow, Format, PositionRow};
+use self::gaps::{
+    MAX_POSITION_INTERVAL_MS, MAX_SEGMENT_INTERVAL_MS, find_gaps, overlaps, print_gaps,
+    print_lost_entries,
+};
 use crate::io::ignore_broken_pipe;
 use crate::unit_name::find_unit;
 
@@ -85,6 +91,8 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     let unit = arguments.unit.as_deref().map(find_profile).transpose()?;
 
     if let Some(unit) = unit.filter(|_| !arguments.alerts) {
+        let start_ms = arguments.from.map(|_| *times_ms.start());
+        let end_ms = (arguments.to.map(|_| *times_ms.end())).or(reader.get_end_time_ms());
         let query = PositionQuery {
             unit: unit.unit,
             times_ms,
@@ -111,6 +119,12 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
             ),
             None => eprintln!("this node holds no position of the unit in that time"),
         }
+        let point_times_ms = positions.points.iter().map(|point| point.fix.time_ms);
+        let covered_times_ms = start_ms.into_iter().chain(point_times_ms).chain(end_ms);
+        print_gaps(
+            find_gaps(covered_times_ms, MAX_POSITION_INTERVAL_MS),
+            "no position",
+        );
         print_omission(
             positions.abandoned_count,
             "without --include-abandoned, bundles of a time that was ahead",
@@ -127,7 +141,23 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
         formats::write_alerts(format, &rows, output)
     })?;
     print_omission(unreadable_count, "unreadable lines of the alert log");
-    Ok(ExitCode::SUCCESS)
+    let segment_times_ms =
+        (reader.list_segment_times_ms(UnixMs::MAX)).with_context(describe_state_error)?;
+    let mut idle_gaps = find_gaps(segment_times_ms, MAX_SEGMENT_INTERVAL_MS);
+    idle_gaps.retain(|gap| overlaps(*gap, &times_ms));
+    print_gaps(
+        idle_gaps,
+        "the node was off or stored no position for most of the time",
+    );
+    let losses = AlertLosses::read(&config.state_directory).with_context(describe_state_error)?;
+    let has_expired =
+        print_lost_entries(losses.expired, &times_ms, "the oldest files were removed");
+    let has_unwritten =
+        print_lost_entries(losses.unwritten, &times_ms, "the disk did not take them");
+    // Without --from, the range starts with the oldest held entry.
+    let is_incomplete =
+        has_unwritten || has_expired && (arguments.from.is_some() || rows.is_empty());
+    Ok(ExitCode::from(u8::from(is_incomplete)))
 }
 
 /// A transition from a time when the node had no clock may lie in any range.

@@ -1,5 +1,6 @@
 //! `firemesh history` on stored files.
 
+mod gaps;
 mod keys;
 mod synthetic;
 
