@@ -157,7 +157,7 @@ fn store_then_receive(observer: impl DiskObserver + 'static, input_count: usize)
         frame: vec![7],
         frame_type: FrameType::Uplink,
     };
-    assert_eq!(sender.send_request(transmit), "FramesSent(1)");
+    assert_eq!(sender.send_request(transmit), "FramesSent(LinkId(0), 1)");
     inputs.push(receiver.receive_input());
     inputs
 }
@@ -170,7 +170,10 @@ fn node_with_a_full_disk_reports_the_failed_store_and_keeps_receiving() {
             Err(io::ErrorKind::StorageFull.into())
         }
     }
-    let expected = ["Stored { file: Counter, is_durable: false }", "Frame([7])"];
+    let expected = [
+        "Stored { file: Counter, is_durable: false }",
+        "Frame(LinkId(0), [7])",
+    ];
     assert_eq!(store_then_receive(FullDisk, 3), expected);
 }
 
@@ -185,7 +188,7 @@ fn node_with_a_hung_disk_confirms_nothing_and_keeps_receiving() {
             Ok(())
         }
     }
-    assert_eq!(store_then_receive(HungDisk, 2), ["Frame([7])"]);
+    assert_eq!(store_then_receive(HungDisk, 2), ["Frame(LinkId(0), [7])"]);
 }
 
 #[test]
