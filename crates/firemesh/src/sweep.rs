@@ -30,6 +30,9 @@ pub struct SweepArguments {
     /// Draws fleets of 300 to 600 units, in place of 20 to 150.
     #[arg(long)]
     large: bool,
+    /// Puts each scenario on IP radios, with latency, batching, late sources, deaf nodes and more kinds.
+    #[arg(long)]
+    devices: bool,
     #[command(flatten)]
     batch: BatchArguments,
 }
@@ -62,15 +65,20 @@ fn run_seed(seed: u64, arguments: &SweepArguments) -> anyhow::Result<Outcome> {
     let path = directory.join("scenario.toml");
     fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
-    let generated = match arguments.large {
+    let mut generated = match arguments.large {
         true => Scenario::generate_large(seed),
         false => Scenario::generate(seed),
     };
+    if arguments.devices {
+        generated = generated.add_field_devices();
+    }
     fs::write(&path, generated.to_toml()?)?;
     // Read back from the file, so that `firemesh sim` replays exactly this run.
     let scenario = Scenario::load(&path, Overrides::default())?;
     let options = SimOptions::new(arguments.protocol, Some(1));
-    let report = simulate_and_check(scenario, options, &directory)
+    let report = arguments
+        .batch
+        .simulate_and_check(scenario, options, &directory)
         .with_context(|| path.display().to_string())?;
     let (outcome, summary) = report.map_or((Outcome::Failed, "panicked".into()), |report| {
         judge_report(&report)

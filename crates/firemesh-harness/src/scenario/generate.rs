@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use super::{
-    Action, BehaviorKind, DiskMode, Enrolment, Event, Group, Jammer, Junk, Layout, Pattern, Rogue,
-    Scenario, Selection,
+    Action, BehaviorKind, ChannelSection, DiskMode, Enrolment, Event, Group, Jammer, Junk, Layout,
+    Pattern, RadioKind, Rogue, Scenario, Selection,
 };
 use crate::seed::derive_rng;
 
@@ -53,6 +53,24 @@ impl Scenario {
     /// Returns 300 to 600 nodes at the default bit rate.
     pub fn generate_large(seed: u64) -> Self {
         Self::generate_with_size(seed, 300..=FULL_FLEET_NODE_COUNT - 10)
+    }
+
+    /// Puts a generated scenario on IP radios with ordinary delays. It may add deaf nodes and up to
+    /// three viewers, and turn drones into repeaters or aircraft.
+    pub fn add_field_devices(self) -> Self {
+        let mut generator = Generator {
+            rng: derive_rng(self.seed, "field devices", 0),
+            scenario: self,
+        };
+        generator.scenario.name += "-devices";
+        generator.add_delays();
+        for _ in 0..generator.rng.random_range(0..=2) {
+            generator.add_deafness();
+        }
+        generator.remove_impossible_events();
+        generator.add_kinds();
+        generator.add_far_deadline();
+        generator.scenario
     }
 
     /// Up to 10 more nodes than `node_counts` may join later.
@@ -283,6 +301,65 @@ impl Generator {
                 .fold(start_s, f64::min);
         }
         self.scenario.rogues.push(rogue);
+    }
+
+    /// The longest batch interval, with ten hops, leaves two thirds of the deadline.
+    fn add_delays(&mut self) {
+        self.scenario.channel = ChannelSection {
+            radio: RadioKind::Ip,
+            frame_overhead_bytes: self.choose(&[None, Some(135)]),
+            latency_ms: self.choose(&[[0.0, 0.0], [2.0, 10.0], [10.0, 42.0], [50.0, 50.0]]),
+            batch_interval_ms: self.choose(&[0.0, 0.0, 20.0, 102.4]),
+            ..self.scenario.channel
+        };
+        for index in 0..self.scenario.groups.len() {
+            self.scenario.groups[index].source_delay_ms =
+                self.choose(&[[0.0, 0.0], [20.0, 150.0], [50.0, 450.0]]);
+        }
+    }
+
+    fn add_deafness(&mut self) {
+        let group = self.draw_group();
+        let (at_s, duration_s) = match self.rng.random_bool(0.3) {
+            true => (0.0, DURATION_S),
+            false => (self.draw_start_s(), self.draw_duration_s()),
+        };
+        self.scenario.events.push(Event {
+            at_s,
+            action: Action::Deafen,
+            count: Some(self.rng.random_range(1..=(group.count / 10).max(1))),
+            group: Some(group.name),
+            duration_s: Some(duration_s),
+            ..Event::default()
+        });
+    }
+
+    fn add_kinds(&mut self) {
+        for index in 0..self.scenario.groups.len() {
+            let kind = self.choose(&[NodeKind::Drone, NodeKind::Repeater, NodeKind::Aircraft]);
+            let group = &mut self.scenario.groups[index];
+            if group.kind == NodeKind::Drone {
+                group.kind = kind;
+            }
+            if group.kind == NodeKind::Repeater {
+                group.speed_mps = 0.0;
+            }
+        }
+        if self.rng.random_bool(0.3) {
+            let (count, layout) = (self.rng.random_range(1..=3), self.scenario.groups[0].layout);
+            let group = self.create_group("viewers".into(), NodeKind::Viewer, count, layout);
+            self.scenario.groups.push(group);
+        }
+    }
+
+    /// Only the full fleet's load, carried by crews alone, cannot fit the channel.
+    fn add_far_deadline(&mut self) {
+        let scenario = &mut self.scenario;
+        if scenario.channel.bitrate_bps < ChannelSection::default().bitrate_bps
+            && !(scenario.groups.iter()).any(|group| group.kind.has_air_ranges())
+        {
+            (scenario.near_m, scenario.far_deadline_s) = (Some(1500.0), Some(15.0));
+        }
     }
 
     /// Removes each event whose whole group is revoked, killed or paused at its time.
