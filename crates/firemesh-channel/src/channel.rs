@@ -1,5 +1,6 @@
 //! The shared air: it takes frames from radios and decides who receives each, and when.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use firemesh_types::HopKey;
@@ -10,8 +11,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::access::Scheduler;
 use crate::hopping::Tuning;
 use crate::jammer::Jammer;
+use crate::medium::AttachedMedium;
 use crate::topology::Topology;
-use crate::{ChannelConfig, Elevation, JammerConfig, Position, RadioSet};
+use crate::{ChannelConfig, Collisions, Elevation, JammerConfig, Medium, Position, RadioSet};
 
 /// The channel. It never reads a frame's payload `P`.
 ///
@@ -35,6 +37,8 @@ pub struct Channel<P> {
     /// Under spatial reuse, the frame whose turn has come while its area is busy.
     next_frame: Option<(usize, Frame<P>)>,
     on_air: Vec<Transmission<P>>,
+    /// If set, it holds the frames in place of `scheduler`, `next_frame` and `on_air`.
+    attached: Option<AttachedMedium<P>>,
 }
 
 #[derive(Debug)]
@@ -52,6 +56,8 @@ pub struct Delivery<P> {
     pub start: Duration,
     pub end: Duration,
     pub receivers: RadioSet,
+    /// `None` without an attached medium.
+    pub collisions: Option<Collisions>,
     /// True if the transmitter was switched off meanwhile, which already emptied its queue.
     pub is_transmitter_reset: bool,
     pub payload: P,
@@ -99,12 +105,50 @@ impl<P> Channel<P> {
             scheduler: Scheduler::new(radio_count),
             next_frame: None,
             on_air: Vec::new(),
+            attached: None,
             config,
         }
     }
 
+    /// Hands channel access to `medium`. Call it after the last [`Channel::block_link`] and before
+    /// the first frame, then set the positions.
+    pub fn attach_medium(&mut self, mut medium: Box<dyn Medium>) {
+        for (first, second) in self.topology.list_blocked_links() {
+            medium.block_link(first, second);
+        }
+        self.attached = Some(AttachedMedium::new(medium));
+    }
+
+    /// Returns the first failure of the attached medium, after which no frame is delivered.
+    pub fn get_medium_error(&self) -> Option<&std::io::Error> {
+        self.attached.as_ref()?.error.as_ref()
+    }
+
+    pub fn get_elevations(&self) -> &[Elevation] {
+        self.topology.get_elevations()
+    }
+
     /// Moves time forward to `now`, and appends the frames whose airtime has ended, in order.
     pub fn advance(&mut self, now: Duration, deliveries: &mut Vec<Delivery<P>>) {
+        if now > self.now
+            && let Some(attached) = &mut self.attached
+        {
+            for (queued, completed) in attached.advance(now) {
+                let mut transmission = self.create_transmission(
+                    queued.radio,
+                    queued.frame,
+                    completed.start..completed.end,
+                );
+                transmission.delivery.is_transmitter_reset = queued.is_transmitter_reset;
+                let neighbours = self.find_neighbours(queued.radio);
+                transmission.delivery.collisions = Some(Collisions {
+                    offered_count: neighbours.count_ones(..) as u64,
+                    lost_count: neighbours.difference_count(&completed.receivers) as u64,
+                });
+                (transmission.delivery.receivers).intersect_with(&completed.receivers);
+                deliveries.push(self.finish_transmission(transmission));
+            }
+        }
         while let Some((index, end)) = self.find_next_end()
             && end <= now
         {
@@ -116,7 +160,8 @@ impl<P> Channel<P> {
         self.now = self.now.max(now);
     }
 
-    /// Returns when the next frame's airtime ends, if any frame is on air.
+    /// Returns when the next frame's airtime ends, if any frame is on air. An attached medium's
+    /// frames do not count.
     pub fn get_next_delivery_time(&self) -> Option<Duration> {
         self.find_next_end().map(|(_, end)| end)
     }
@@ -137,6 +182,10 @@ impl<P> Channel<P> {
             return Err(Refusal::QueueFull);
         }
         self.queue_depths[radio] += 1;
+        if let Some(attached) = &mut self.attached {
+            attached.enqueue_frame(self.now, radio, frame);
+            return Ok(());
+        }
         let cost_bytes = frame.length + usize::from(self.config.radio.frame_overhead_bytes);
         self.scheduler.push_frame(radio, cost_bytes, frame);
         self.start_transmissions();
@@ -160,6 +209,9 @@ impl<P> Channel<P> {
     /// `positions` has one element for each radio.
     pub fn set_positions(&mut self, positions: &[Position]) {
         self.topology.set_positions(&self.config, positions);
+        if let Some(attached) = &mut self.attached {
+            attached.medium.set_positions(positions);
+        }
         for jammer in &mut self.jammers {
             jammer.set_positions(positions);
         }
@@ -183,11 +235,15 @@ impl<P> Channel<P> {
         self.deaf.set(radio, is_deaf);
     }
 
-    /// The radio loses its key and its queue. A frame that is on air completes.
+    /// The radio loses its key and its queue. A frame that is on air completes, and on an attached
+    /// medium it only interferes.
     pub fn switch_off(&mut self, radio: usize) {
         self.powered.remove(radio);
         self.tuning.erase_key(radio);
         self.scheduler.clear_queue(radio);
+        if let Some(attached) = &mut self.attached {
+            attached.clear_queue(radio);
+        }
         self.next_frame
             .take_if(|(transmitter, _)| *transmitter == radio);
         self.queue_depths[radio] = 0;
@@ -263,12 +319,23 @@ impl<P> Channel<P> {
     }
 
     fn start_transmission(&mut self, radio: usize, frame: Frame<P>) {
-        let dwell_index = self.compute_dwell_index(self.now);
+        let end = self.now + self.config.radio.compute_airtime(frame.length);
+        let transmission = self.create_transmission(radio, frame, self.now..end);
+        self.on_air.push(transmission);
+    }
+
+    fn create_transmission(
+        &mut self,
+        radio: usize,
+        frame: Frame<P>,
+        airtime: Range<Duration>,
+    ) -> Transmission<P> {
+        let dwell_index = self.compute_dwell_index(airtime.start);
         let receivers = match self.tuning.get_frequency(radio, dwell_index) {
             Some(frequency) => {
                 let mut listeners = self.tuning.find_listeners(frequency, dwell_index);
                 for jammer in &mut self.jammers {
-                    jammer.remove_jammed(self.now, dwell_index, frequency, &mut listeners);
+                    jammer.remove_jammed(airtime.start, dwell_index, frequency, &mut listeners);
                 }
                 listeners
             }
@@ -276,16 +343,17 @@ impl<P> Channel<P> {
         };
         let delivery = Delivery {
             transmitter: radio,
-            start: self.now,
-            end: self.now + self.config.radio.compute_airtime(frame.length),
+            start: airtime.start,
+            end: airtime.end,
             receivers,
+            collisions: None,
             is_transmitter_reset: false,
             payload: frame.payload,
         };
-        self.on_air.push(Transmission {
+        Transmission {
             delivery,
             audience: frame.audience,
-        });
+        }
     }
 
     fn finish_transmission(&mut self, transmission: Transmission<P>) -> Delivery<P> {

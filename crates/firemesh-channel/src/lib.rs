@@ -7,12 +7,14 @@ mod channel;
 mod config;
 mod hopping;
 mod jammer;
+mod medium;
 mod reception;
 mod topology;
 
 pub use channel::{Channel, Delivery, Frame, Refusal};
 pub use config::{ChannelConfig, Elevation, Position};
 pub use jammer::{Area, JamPattern, JammerConfig};
+pub use medium::{Collisions, CompletedFrame, Medium};
 pub use reception::ReceiveQueue;
 
 /// A set of radio indexes.

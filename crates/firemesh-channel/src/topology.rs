@@ -50,6 +50,16 @@ impl Topology {
         self.blocked[second].insert(first);
     }
 
+    pub fn list_blocked_links(&self) -> impl Iterator<Item = (usize, usize)> {
+        (self.blocked.iter().enumerate())
+            .flat_map(|(first, others)| others.ones().map(move |second| (first, second)))
+            .filter(|(first, second)| first < second)
+    }
+
+    pub fn get_elevations(&self) -> &[Elevation] {
+        &self.elevations
+    }
+
     pub fn add_partition(&mut self, partition_id: usize, sides: Vec<RadioSet>) {
         self.partitions.insert(partition_id, sides);
     }

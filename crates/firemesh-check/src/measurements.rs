@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use firemesh_types::FrameType;
+
 use crate::findings::{Clause, Findings, Violation};
 use crate::interval::SECOND;
 use crate::promises::Evidence;
@@ -48,7 +50,27 @@ pub fn measure_airtime(world: &World) -> Airtime {
             .collect(),
         utilization_by_cause: measure_airtime_causes(world),
         radio_time_fraction: measure_radio_time(world),
+        collision_loss_by_frame_type: measure_collision_loss(world),
     }
+}
+
+fn measure_collision_loss(world: &World) -> Option<BTreeMap<FrameType, f64>> {
+    let mut totals = BTreeMap::new();
+    for (_, event) in &world.events {
+        if let TruthEvent::Collisions {
+            frame_type,
+            offered_count,
+            lost_count,
+        } = *event
+        {
+            let (offered, lost) = totals.entry(frame_type).or_insert((0.0, 0.0));
+            *offered += offered_count as f64;
+            *lost += lost_count as f64;
+        }
+    }
+    let shares = (totals.iter())
+        .map(|(&frame_type, (offered, lost))| (frame_type, lost / f64::max(*offered, 1.0)));
+    (!totals.is_empty()).then(|| shares.collect())
 }
 
 /// Measures the honest nodes, and checks their memory limit. Call it after the flooded pairs have

@@ -213,6 +213,8 @@ pub struct Airtime {
     pub utilization_by_cause: Option<BTreeMap<AirtimeCause, f64>>,
     /// `None` for a record without frames.
     pub radio_time_fraction: Option<RadioTime>,
+    /// The share of the receptions in range that an external medium lost. `None` without one.
+    pub collision_loss_by_frame_type: Option<BTreeMap<FrameType, f64>>,
 }
 
 /// The shares of the run in which a node's radio sends, and in which it only holds frames.

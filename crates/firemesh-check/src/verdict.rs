@@ -1,6 +1,8 @@
 //! The report as one screen of text.
 
-use std::fmt::Write;
+use std::collections::BTreeMap;
+
+use firemesh_types::FrameType;
 
 use crate::findings::format_name;
 use crate::report::{
@@ -94,15 +96,17 @@ impl Report {
             "{:.2}% of all pairs of running honest nodes, connected or not",
             (self.on_time_fraction * 1e4).floor() / 100.0
         );
-        let mut airtime = format!("{:.1}%", 100.0 * self.airtime.utilization);
-        for (frame_type, utilization) in &self.airtime.utilization_by_frame_type {
-            let _ = write!(
-                airtime,
-                ", {} {:.1}%",
-                format_name(frame_type),
-                100.0 * utilization
-            );
-        }
+        let format_shares = |total: String, shares: &BTreeMap<FrameType, f64>| {
+            (shares.iter()).fold(total, |text, (frame_type, share)| {
+                format!("{text}, {} {:.1}%", format_name(frame_type), 100.0 * share)
+            })
+        };
+        let airtime = format_shares(
+            format!("{:.1}%", 100.0 * self.airtime.utilization),
+            &self.airtime.utilization_by_frame_type,
+        );
+        let collisions = (self.airtime.collision_loss_by_frame_type.as_ref())
+            .map(|shares| format_shares("lost at receivers in range".into(), shares));
         let heal = self.heal.convergence_ms_max.map(|convergence_ms| {
             format!(
                 "converged in {}, {} stale updates sent",
@@ -175,6 +179,7 @@ impl Report {
             ("detection", self.detection_ms_max.map(format_ms)),
             ("heal", heal),
             ("airtime", Some(airtime)),
+            ("collisions", collisions),
             ("node", node),
             ("harness", harness),
         ];

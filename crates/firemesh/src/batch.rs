@@ -8,7 +8,9 @@ use std::thread;
 
 use firemesh_check::Report;
 use firemesh_harness::scenario::Scenario;
-use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_harness::sim::{SimOptions, simulate_on_medium};
+
+use crate::sim::MediumArguments;
 
 #[derive(clap::Args)]
 pub struct BatchArguments {
@@ -18,6 +20,8 @@ pub struct BatchArguments {
     /// Runs only share I of N, with I from 0. The N shares together are the whole.
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     pub shard: Shard,
+    #[command(flatten)]
+    medium: MediumArguments,
 }
 
 #[derive(Clone, Copy)]
@@ -74,19 +78,25 @@ impl BatchArguments {
             Ok(outputs)
         })
     }
-}
 
-/// Writes the record and the reports to `directory`. Returns `None` if the simulation panicked.
-pub fn simulate_and_check(
-    scenario: Scenario,
-    options: SimOptions,
-    directory: &Path,
-) -> anyhow::Result<Option<Report>> {
-    let run = || {
-        simulate(scenario, options, directory)?;
-        firemesh_check::check_and_write(directory)
-    };
-    catch_unwind(AssertUnwindSafe(run)).ok().transpose()
+    /// Writes the record and the reports to `directory`. Returns `None` if the simulation panicked.
+    pub fn simulate_and_check(
+        &self,
+        scenario: Scenario,
+        options: SimOptions,
+        directory: &Path,
+    ) -> anyhow::Result<Option<Report>> {
+        let run = || {
+            simulate_on_medium(
+                scenario,
+                options,
+                self.medium.to_options().as_ref(),
+                directory,
+            )?;
+            firemesh_check::check_and_write(directory)
+        };
+        catch_unwind(AssertUnwindSafe(run)).ok().transpose()
+    }
 }
 
 /// Lists each broken clause with its count, as in `delivery.late_update=12`.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use firemesh_harness::scenario::{Overrides, Scenario, ScenarioError};
-use firemesh_harness::sim::{SimOptions, simulate};
+use firemesh_harness::sim::{MediumOptions, SimOptions, simulate_on_medium};
 use firemesh_proto::ProtocolKind;
 use tracing_subscriber::EnvFilter;
 
@@ -33,6 +33,21 @@ pub struct SimArguments {
     /// Threads that run the nodes [default: one for each 75 nodes]. The record is the same for any count.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
+    #[command(flatten)]
+    medium: MediumArguments,
+}
+
+#[derive(clap::Args)]
+pub struct MediumArguments {
+    /// A program, with its arguments, that models channel access and collisions. See docs/collisions.md.
+    #[arg(long, value_name = "COMMAND")]
+    medium: Option<String>,
+}
+
+impl MediumArguments {
+    pub fn to_options(&self) -> Option<MediumOptions> {
+        self.medium.clone().map(MediumOptions::new)
+    }
 }
 
 impl ScenarioArguments {
@@ -54,7 +69,12 @@ pub fn run_sim(arguments: SimArguments) -> anyhow::Result<ExitCode> {
     let scenario = arguments.common.load_scenario()?;
     install_trace_subscriber()?;
     let options = SimOptions::new(*protocol, arguments.threads.map(usize::from));
-    simulate(scenario, options, output)?;
+    simulate_on_medium(
+        scenario,
+        options,
+        arguments.medium.to_options().as_ref(),
+        output,
+    )?;
     crate::check::check_directory(output)
 }
 

@@ -11,7 +11,7 @@ use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::SimOptions;
 use firemesh_proto::ProtocolKind;
 
-use crate::batch::{BatchArguments, format_violations, simulate_and_check};
+use crate::batch::{BatchArguments, format_violations};
 
 #[derive(clap::Args)]
 pub struct SweepArguments {

@@ -158,6 +158,13 @@ pub enum TruthEvent {
         unit: UnitId,
     },
     Frame(Box<AirFrame>),
+    /// Beside each [`TruthEvent::Airtime`] on an external medium: the receptions at the transmitters'
+    /// neighbours, and those that the medium lost before any jamming or fading.
+    Collisions {
+        frame_type: FrameType,
+        offered_count: u64,
+        lost_count: u64,
+    },
 }
 
 /// The state of a node's disk when its process starts.

@@ -113,6 +113,13 @@ impl Director {
                 bit_count: usage.bit_count,
                 busy_micros: usage.airtime.as_micros() as u64,
             });
+            if let Some(collisions) = usage.collisions {
+                self.record_truth(TruthEvent::Collisions {
+                    frame_type,
+                    offered_count: collisions.offered_count,
+                    lost_count: collisions.lost_count,
+                });
+            }
         }
     }
 
@@ -151,6 +158,11 @@ impl Director {
         usage.frame_count += 1;
         usage.bit_count += u64::from(byte_count) * 8;
         usage.airtime += airtime;
+        if let Some(collisions) = delivery.collisions {
+            let total = usage.collisions.get_or_insert_default();
+            total.offered_count += collisions.offered_count;
+            total.lost_count += collisions.lost_count;
+        }
         if delivery.payload.frame_type == FrameType::Relay {
             self.airtime.relaying_radios.insert(delivery.transmitter);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_channel::{Area, Channel, JamPattern, JammerConfig, ReceiveQueue};
+use firemesh_channel::{Area, Channel, Elevation, JamPattern, JammerConfig, Medium, ReceiveQueue};
 use firemesh_check::record::{self, Header, Mode, TruthEvent};
 use firemesh_types::HopKey;
 use rand::Rng;
@@ -81,6 +81,26 @@ impl Director {
             }
         }
         Ok(director)
+    }
+
+    /// Hands channel access to the medium that `create_medium` returns for the scenario and the
+    /// radios' elevations. Call this before any output is handled.
+    pub fn attach_medium<M: Medium + 'static>(
+        &mut self,
+        create_medium: impl FnOnce(&Scenario, &[Elevation]) -> anyhow::Result<M>,
+    ) -> anyhow::Result<()> {
+        let medium = create_medium(&self.scenario, self.channel.get_elevations())?;
+        self.channel.attach_medium(Box::new(medium));
+        self.update_positions();
+        Ok(())
+    }
+
+    /// Fails once the attached medium has failed.
+    pub fn check_medium(&self) -> anyhow::Result<()> {
+        match self.channel.get_medium_error() {
+            Some(error) => anyhow::bail!("the medium failed at {:?}: {error}", self.now),
+            None => Ok(()),
+        }
     }
 
     /// Call this only after [`Director::begin`].

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_channel::{Channel, ReceiveQueue};
+use firemesh_channel::{Channel, Collisions, ReceiveQueue};
 use firemesh_check::record::TruthEvent;
 use firemesh_types::{FrameType, GnssEpoch, UnitId, UnixMs, UpdateHash};
 use rand_chacha::ChaCha8Rng;
@@ -116,6 +116,7 @@ pub(super) struct Usage {
     pub frame_count: u64,
     pub bit_count: u64,
     pub airtime: Duration,
+    pub collisions: Option<Collisions>,
 }
 
 pub(super) struct Partition {

@@ -6,6 +6,7 @@
 
 mod disk;
 mod environment;
+mod medium;
 mod node;
 mod process;
 
@@ -25,6 +26,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::disk::SpillFile;
 use self::environment::Environment;
+use self::medium::MediumProcess;
+pub use self::medium::{MediumOptions, read_medium_response};
 use self::node::{Node, NodeInput};
 use crate::director::{Command, Director};
 use crate::rogue::ProtocolFactory;
@@ -79,11 +82,24 @@ pub fn simulate(
     options: SimOptions,
     output_directory: &Path,
 ) -> anyhow::Result<()> {
+    simulate_on_medium(scenario, options, None, output_directory)
+}
+
+/// As [`simulate`]. A `medium` replaces the built-in, collision-free channel access.
+pub fn simulate_on_medium(
+    scenario: Scenario,
+    options: SimOptions,
+    medium: Option<&MediumOptions>,
+    output_directory: &Path,
+) -> anyhow::Result<()> {
+    if medium.is_some() {
+        MediumOptions::validate_scenario(&scenario)?;
+    }
     create_record_directory(output_directory)
         .with_context(|| format!("cannot create the record in {}", output_directory.display()))?;
     let mut truth = TruthWriter::create(output_directory, "sim")?;
     let protocol_name = options.protocol_name.clone();
-    let mut simulation = Simulation::new(scenario, options, output_directory)?;
+    let mut simulation = Simulation::new(scenario, options, medium, output_directory)?;
     simulation
         .director
         .build_header(Mode::Sim, protocol_name)
@@ -114,6 +130,7 @@ impl Simulation {
     fn new(
         scenario: Scenario,
         options: SimOptions,
+        medium: Option<&MediumOptions>,
         output_directory: &Path,
     ) -> anyhow::Result<Self> {
         let (seed, node_count) = (scenario.seed, scenario.get_node_count());
@@ -121,6 +138,11 @@ impl Simulation {
         let start_unix_ms =
             EARLIEST_START_UNIX_MS + derive_rng(seed, "start time", 0).random_range(0..60_000);
         let mut director = Director::new(scenario)?;
+        if let Some(medium) = medium {
+            director.attach_medium(|scenario, elevations| {
+                MediumProcess::spawn(medium, scenario, elevations)
+            })?;
+        }
         director.begin(start_unix_ms);
         let roster = director.get_fleet().roster.clone();
         enable_simulation_cache();
@@ -190,7 +212,7 @@ impl Simulation {
             self.director.handle_output(time, radio, output);
         }
         self.director.advance(tick.end);
-        Ok(())
+        self.director.check_medium()
     }
 
     fn distribute_commands(&mut self) {

@@ -19,7 +19,7 @@ use firemesh_harness::sim::SimOptions;
 use firemesh_proto::ProtocolKind;
 
 use self::row::{Row, RowWriter, format_table, read_rows};
-use crate::batch::{BatchArguments, simulate_and_check};
+use crate::batch::BatchArguments;
 
 const MAX_SEED_COUNT: u64 = 10_000;
 
@@ -149,8 +149,10 @@ fn run_task(task: &Task, arguments: &MatrixArguments) -> anyhow::Result<Row> {
     };
     let start = Instant::now();
     let options = SimOptions::new(protocol, Some(arguments.threads.into()));
-    let report =
-        simulate_and_check(task.scenario.clone(), options, &directory).context(run_name)?;
+    let report = arguments
+        .batch
+        .simulate_and_check(task.scenario.clone(), options, &directory)
+        .context(run_name)?;
     if !arguments.keep_records {
         fs::remove_dir_all(get_record_directory(&directory))?;
     }
