@@ -7,7 +7,7 @@ from collections import deque
 from contextlib import suppress
 from typing import Protocol
 
-from .cipher import HEADER_BYTES, TAG_BYTES, append_tag, compute_tag_key, find_key
+from .cipher import DatagramKey, derive_candidate_keys
 from .client import LOOPBACK
 from .transit import MAX_DATAGRAM_BYTES
 
@@ -26,12 +26,12 @@ class JunkSource(Protocol):
 
 
 class OutsiderJunk:
-    """Random datagrams, most with a valid version byte, and as many copies of overheard ones."""
+    """Random datagrams, and as many copies of overheard ones."""
 
     def __init__(self) -> None:
         self.random = random.Random(0)
         self.junk = [b"", b"\2", self.random.randbytes(9000)]
-        self.junk += [b"\2" + self.random.randbytes(self.random.randrange(300)) for _ in range(997)]
+        self.junk += [self.random.randbytes(1 + self.random.randrange(300)) for _ in range(997)]
         self.overheard: deque[bytes] = deque(maxlen=OVERHEARD_COUNT)
 
     def observe_datagrams(self, datagrams: list[bytes]) -> None:
@@ -50,26 +50,26 @@ class InsiderJunk:
 
     def __init__(self, identity: bytes) -> None:
         self.random = random.Random(0)
-        self.identity = identity
-        self.key: bytes | None = None
-        # Each overheard datagram without its tag, and the key of that tag.
-        self.templates: deque[tuple[bytes, bytes]] = deque(maxlen=TEMPLATE_COUNT)
+        self.candidate_keys = derive_candidate_keys(identity)
+        self.key: DatagramKey | None = None
+        self.templates: deque[bytes] = deque(maxlen=TEMPLATE_COUNT)
 
     def observe_datagrams(self, datagrams: list[bytes]) -> None:
         for datagram in datagrams[-3:]:
-            self.key = self.key or find_key(self.identity, datagram)
-            if self.key:
-                self.templates.append((datagram[:-TAG_BYTES], compute_tag_key(self.key, datagram)))
+            for key in [self.key] if self.key else self.candidate_keys:
+                if frame := key.decrypt_datagram(datagram):
+                    self.key = key
+                    self.templates.append(frame)
 
     def create_datagram(self) -> bytes | None:
-        if not self.templates:
+        if self.key is None:
             return None
-        untagged, tag_key = self.random.choice(self.templates)
+        frame = self.random.choice(self.templates)
         if self.random.random() >= FULL_LENGTH_SHARE:
-            untagged = untagged[: HEADER_BYTES + UPDATE_BYTES]
-        offset = self.random.randrange(HEADER_BYTES, len(untagged))
-        altered = untagged[:offset] + self.random.randbytes(2) + untagged[offset + 2 :]
-        return append_tag(tag_key, altered)
+            frame = frame[:UPDATE_BYTES]
+        offset = self.random.randrange(len(frame))
+        altered = frame[:offset] + self.random.randbytes(2) + frame[offset + 2 :]
+        return self.key.encrypt_frame(self.random.getrandbits(8), altered)
 
 
 def send_junk(

@@ -15,11 +15,11 @@ from ..transit import MAX_DATAGRAM_BYTES, Address, Transit, bind_socket
 TICK_MS = 5
 # A UDP radio cannot see its queue, so it gets the default length of a Linux interface's.
 QUEUE_CAPACITY = 1000
-# What the UDP radio's cipher adds to a frame.
-CIPHER_OVERHEAD_BYTES = 29
-# The least that the UDP radio counts for each frame: that, and the IP and UDP headers.
-MIN_OVERHEAD_BYTES = CIPHER_OVERHEAD_BYTES + 28
-# The UDP radio's defaults.
+IP_AND_UDP_HEADER_BYTES = 28
+# As in a scenario, the frame overhead includes this much for IP, UDP and encryption. The rest is the
+# link's. The channel charges the link's part and each packet's real length.
+MIN_OVERHEAD_BYTES = 57
+# With these, the UDP radio keeps its defaults.
 DEFAULT_OVERHEAD_BYTES = 135
 DEFAULT_CAPACITY_BPS = 2_500_000
 REPORT_INTERVAL_MS = 1000
@@ -34,13 +34,17 @@ class Channel(NamedTuple):
     # The share that is lost at each receiver independently.
     fading_loss: float
 
+    @property
+    def link_overhead_bytes(self) -> int:
+        return self.frame_overhead_bytes - MIN_OVERHEAD_BYTES
+
     def format_radio_config(self) -> str:
         """Returns the `[radio.udp]` keys that differ from the radio's defaults."""
         config = ""
         if self.capacity_bps != DEFAULT_CAPACITY_BPS:
             config += f"bitrate_bps = {self.capacity_bps}\n"
         if self.frame_overhead_bytes != DEFAULT_OVERHEAD_BYTES:
-            config += f"link_overhead_bytes = {self.frame_overhead_bytes - MIN_OVERHEAD_BYTES}\n"
+            config += f"link_overhead_bytes = {self.link_overhead_bytes}\n"
         return config
 
 
@@ -96,7 +100,7 @@ class Air:
             self.refused_count += 1
             return
         self.queue_lengths[source_port] += 1
-        byte_count = len(datagram) - CIPHER_OVERHEAD_BYTES + self.channel.frame_overhead_bytes
+        byte_count = len(datagram) + IP_AND_UDP_HEADER_BYTES + self.channel.link_overhead_bytes
         airtime_ms = byte_count * 8000 / self.channel.capacity_bps
         start_ms = max(self.virtual_time_ms, self.virtual_ends_ms.get(source_port, 0))
         self.virtual_ends_ms[source_port] = start_ms + airtime_ms

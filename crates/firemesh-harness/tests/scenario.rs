@@ -317,3 +317,30 @@ fn nets_backhauls_and_messages_are_refused_as_unsupported() {
         );
     }
 }
+
+#[test]
+fn ip_channel_and_its_nodes_count_the_bytes_that_a_real_datagram_adds() {
+    use firemesh_node::radio::Radio;
+    use firemesh_node::radio::udp::{UdpConfig, UdpRadio};
+    use firemesh_types::{FrameType, HopKey, Monotonic};
+
+    let peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut radio = UdpRadio::open(&UdpConfig {
+        destinations: vec![peer.local_addr().unwrap().to_string().parse().unwrap()],
+        listen: "127.0.0.1:0".parse().ok(),
+        ..UdpConfig::default()
+    })
+    .unwrap();
+    radio.load_hop_key(HopKey([1; 32]));
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/ip-wifi-600.toml");
+    let channel = Scenario::load(&path, Overrides::default()).unwrap().channel;
+    assert_eq!(channel.to_node_profile(), radio.get_profile());
+    // The scenario's 135 bytes are the link's 78, and the nominal 57 for IP, UDP and encryption.
+    for frame_length in [2, 67, 1200] {
+        radio.transmit(vec![0; frame_length], FrameType::Uplink);
+        radio.flush(Monotonic::default()).unwrap();
+        let packet_length = 20 + 8 + peer.recv(&mut [0; 2048]).unwrap();
+        let overhead_bytes = usize::from(channel.to_config().radio.frame_overhead_bytes);
+        assert_eq!(frame_length + overhead_bytes, 78 + packet_length);
+    }
+}

@@ -204,9 +204,9 @@ fn frames_wait_for_as_long_as_the_protocol_allows() {
 
 #[test]
 fn only_a_hopping_radio_tells_its_node_when_a_frame_has_left() {
-    // Unit 1's frame follows unit 0's. Each takes 97 ms with 16 bytes of overhead, and 102 with 71.
+    // Unit 1's frame follows unit 0's. Each takes 97 ms with 16 bytes of overhead, and 100 with 51.
     for (radio, expected_delays_ms, expected_ages_ms) in
-        [("hopping", 194..198, 194..198), ("ip", 0..1, 203..207)]
+        [("hopping", 194..198, 194..198), ("ip", 0..1, 200..204)]
     {
         let channel = format!(r#"channel = {{ radio = "{radio}", bitrate_bps = 100_000 }}"#);
         let observations = run_probes(&format!("{FLEET}{channel}"), 1).observations;

@@ -2,11 +2,14 @@
 
 use firemesh_channel::{ChannelConfig, Elevation, Position};
 use firemesh_check::record::{FarPairs, NodeKind, Promise};
+use firemesh_node::radio::udp::PACKET_OVERHEAD_BYTES;
 use firemesh_types::RadioProfile;
 use serde::{Deserialize, Serialize};
 
-/// Ethernet, IP and UDP headers, and the datagram cipher.
-const IP_FRAME_OVERHEAD_BYTES: u16 = 71;
+/// What an IP radio's `frame_overhead_bytes` includes for IP, UDP and encryption.
+const NOMINAL_PACKET_OVERHEAD_BYTES: u16 = 57;
+/// That, and an Ethernet header.
+const IP_FRAME_OVERHEAD_BYTES: u16 = NOMINAL_PACKET_OVERHEAD_BYTES + 14;
 pub(super) const MAIN_NET_NAME: &str = "main";
 
 /// Coordinates are metres `[east, north]` from `origin_deg`. Times are seconds from the moment at
@@ -370,11 +373,16 @@ impl Default for Scenario {
 }
 
 impl ChannelSection {
+    /// Returns what the channel charges for each frame. An IP radio gets a credit for the bytes by
+    /// which the UDP radio's packets are shorter than nominal, up to the whole overhead.
     pub fn get_frame_overhead_bytes(&self) -> u16 {
-        self.frame_overhead_bytes.unwrap_or(match self.radio {
-            RadioKind::Hopping => RadioProfile::default().frame_overhead_bytes,
-            RadioKind::Ip => IP_FRAME_OVERHEAD_BYTES,
-        })
+        match self.radio {
+            RadioKind::Hopping => {
+                (self.frame_overhead_bytes).unwrap_or(RadioProfile::default().frame_overhead_bytes)
+            }
+            RadioKind::Ip => (self.frame_overhead_bytes.unwrap_or(IP_FRAME_OVERHEAD_BYTES))
+                .saturating_sub(NOMINAL_PACKET_OVERHEAD_BYTES - PACKET_OVERHEAD_BYTES),
+        }
     }
 
     /// Returns what a node knows of its radio. An IP radio hides its dwell, as the UDP radio does.

@@ -1,44 +1,39 @@
-//! The datagram format: version, 12-byte nonce, then the frame under ChaCha20-Poly1305.
-//!
-//! The nonce is 8 random bytes, drawn at each start, and a 31-bit counter. The random part also
-//! identifies the node's own echoes. Version 0.2 set the counter's top bit if a delay report
-//! followed the frame. Such a report is skipped.
+//! Which key protects a datagram, which keys are heard, and which datagrams are the node's own.
 
 use std::io;
 use std::time::Duration;
 
 use firemesh_proto::wire::record::requires_hop_key;
 use firemesh_types::{FrameType, HopKey, Monotonic};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
-pub(super) const CIPHER_OVERHEAD_BYTES: usize = 1 + NONCE_BYTES + TAG_BYTES;
-pub(super) const REPORT_BYTES: usize = 3;
+use super::envelope::{DatagramKey, Envelope, Tag};
 
-const FORMAT_VERSION: u8 = 2;
-const SENDER_ID_BYTES: usize = size_of::<SenderId>();
-const NONCE_BYTES: usize = SENDER_ID_BYTES + size_of::<u32>();
-const TAG_BYTES: usize = 16;
-const REPORT_FLAG: u32 = 1 << 31;
-const KEY_CONTEXT: &str = "firemesh 2027-01 UDP radio datagram key";
 /// Nodes change keys by their own clocks, so the replaced key is still heard for a moment.
 const REPLACED_KEY_LIFETIME: Duration = Duration::from_secs(10);
 
-type SenderId = u64;
-
 pub(super) struct DatagramCipher {
-    sender_id: SenderId,
-    next_counter: u32,
-    current_key: Option<HopKey>,
-    replaced_key: Option<(HopKey, Monotonic)>,
-    fallback_key: Option<HopKey>,
+    next_counter: u8,
+    /// By counter. An older echo reaches the protocol, which drops it like any replay.
+    sent_tags: [Option<Tag>; 1 << u8::BITS],
+    current_key: Option<DatagramKey>,
+    replaced_key: Option<(DatagramKey, Monotonic)>,
+    fallback_key: Option<DatagramKey>,
     plaintext: Vec<u8>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Rejection {
+    Echo,
+    /// No key in use verifies it.
+    Undecryptable,
 }
 
 impl DatagramCipher {
     pub fn new() -> io::Result<Self> {
         Ok(Self {
-            sender_id: getrandom::u64()?,
-            next_counter: 0,
+            // The first frames after each start may be equal.
+            next_counter: getrandom::u32()? as u8,
+            sent_tags: [None; _],
             current_key: None,
             replaced_key: None,
             fallback_key: None,
@@ -47,7 +42,7 @@ impl DatagramCipher {
     }
 
     pub fn load_current_key(&mut self, hop_key: HopKey, now: Monotonic) {
-        let key = derive_key(hop_key);
+        let key = DatagramKey::derive(hop_key);
         if let Some(previous) = self
             .current_key
             .replace(key)
@@ -58,13 +53,13 @@ impl DatagramCipher {
     }
 
     pub fn load_fallback_key(&mut self, hop_key: HopKey) {
-        self.fallback_key = Some(derive_key(hop_key));
+        self.fallback_key = Some(DatagramKey::derive(hop_key));
     }
 
     /// Returns `None` while there is no key. Revoked units hold the fallback key, so it protects
     /// only records, and everything with a position stays under the current key. Every node
     /// hears the fallback key at all times, so records reach it whatever its hop key and its clock.
-    pub fn select_key(&self, frame_type: FrameType) -> Option<HopKey> {
+    pub fn select_key(&self, frame_type: FrameType) -> Option<DatagramKey> {
         match frame_type {
             FrameType::Record => self.fallback_key.or(self.current_key),
             _ => self.current_key,
@@ -72,62 +67,29 @@ impl DatagramCipher {
     }
 
     /// `key` is from `select_key`.
-    pub fn encrypt(&mut self, key: HopKey, frame: &[u8]) -> Option<Vec<u8>> {
-        if self.next_counter == REPORT_FLAG {
-            (self.sender_id, self.next_counter) = (getrandom::u64().ok()?, 0);
-        }
-        let mut nonce = [0; NONCE_BYTES];
-        nonce[..SENDER_ID_BYTES].copy_from_slice(&self.sender_id.to_le_bytes());
-        nonce[SENDER_ID_BYTES..].copy_from_slice(&self.next_counter.to_le_bytes());
-        self.next_counter += 1;
-        let mut ciphertext = frame.to_vec();
-        let unique_nonce = Nonce::assume_unique_for_key(nonce);
-        load_key(key)
-            .seal_in_place_append_tag(unique_nonce, Aad::from([FORMAT_VERSION]), &mut ciphertext)
-            .ok()?;
-        Some([&[FORMAT_VERSION][..], &nonce, &ciphertext].concat())
+    pub fn encrypt(&mut self, key: DatagramKey, frame: &[u8]) -> Vec<u8> {
+        let (envelope, datagram) = key.encrypt(self.next_counter, frame);
+        self.sent_tags[usize::from(envelope.counter)] = Some(envelope.tag);
+        self.next_counter = self.next_counter.wrapping_add(1);
+        datagram
     }
 
-    pub fn is_echo(&self, datagram: &[u8]) -> bool {
-        datagram.get(1..=SENDER_ID_BYTES) == Some(&self.sender_id.to_le_bytes())
-    }
-
-    /// Returns `None` for an echo, another version, and a datagram that no key in use verifies.
-    /// The fallback key is in use only for records and key requests.
-    pub fn decrypt(&mut self, datagram: &[u8], now: Monotonic) -> Option<&[u8]> {
-        let body = datagram.strip_prefix(&[FORMAT_VERSION])?;
-        let (nonce, ciphertext) = body.split_first_chunk::<NONCE_BYTES>()?;
-        if self.is_echo(datagram) {
-            return None;
+    /// Returns the tag and the frame. The fallback key is in use only for records and key requests.
+    pub fn decrypt(&mut self, datagram: &[u8], now: Monotonic) -> Result<(Tag, &[u8]), Rejection> {
+        let (envelope, ciphertext) = Envelope::decode(datagram).ok_or(Rejection::Undecryptable)?;
+        if self.sent_tags[usize::from(envelope.counter)] == Some(envelope.tag) {
+            return Err(Rejection::Echo);
         }
         let replaced_key =
             (self.replaced_key).and_then(|(key, expiry)| (now < expiry).then_some(key));
-        let mut keys = [self.current_key, self.fallback_key, replaced_key]
-            .into_iter()
-            .flatten();
-        let length = keys.find_map(|key| {
-            // A failed attempt overwrites its buffer, so each key needs a copy.
-            ciphertext.clone_into(&mut self.plaintext);
-            let (nonce, aad) = (
-                Nonce::assume_unique_for_key(*nonce),
-                Aad::from([FORMAT_VERSION]),
-            );
-            let frame = load_key(key).open_in_place(nonce, aad, &mut self.plaintext);
-            let frame = frame.ok()?;
-            (Some(key) != self.fallback_key || !requires_hop_key(frame)).then_some(frame.len())
-        })?;
-        let has_report = u32::from_le_bytes(*nonce.last_chunk()?) & REPORT_FLAG != 0;
-        let report_length = if has_report { REPORT_BYTES } else { 0 };
-        Some(&self.plaintext[..length.checked_sub(report_length)?])
+        let keys = [self.current_key, self.fallback_key, replaced_key];
+        let is_authentic = keys.into_iter().flatten().any(|key| {
+            key.decrypt(envelope, ciphertext, &mut self.plaintext)
+                && (Some(key) != self.fallback_key || !requires_hop_key(&self.plaintext))
+        });
+        (is_authentic.then_some((envelope.tag, &self.plaintext[..])))
+            .ok_or(Rejection::Undecryptable)
     }
-}
-
-fn derive_key(hop_key: HopKey) -> HopKey {
-    HopKey(blake3::derive_key(KEY_CONTEXT, &hop_key.0))
-}
-
-fn load_key(key: HopKey) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key.0).expect("a hop key has 32 bytes"))
 }
 
 #[cfg(test)]
@@ -149,36 +111,27 @@ mod tests {
 
     fn encrypt_frame(sender: &mut DatagramCipher, frame_type: FrameType) -> Vec<u8> {
         let key = sender.select_key(frame_type).unwrap();
-        sender.encrypt(key, FRAME).unwrap()
+        sender.encrypt(key, FRAME)
     }
 
     #[test]
     fn only_an_intact_datagram_of_another_sender_decrypts() {
         let (mut sender, mut receiver) = (make_cipher(OLD_KEY), make_cipher(OLD_KEY));
         let datagram = encrypt_frame(&mut sender, FrameType::Uplink);
-        assert_eq!(datagram.len(), FRAME.len() + CIPHER_OVERHEAD_BYTES);
-        assert_eq!(receiver.decrypt(&datagram, START).unwrap(), FRAME);
-        assert_eq!(sender.decrypt(&datagram, START), None);
-        for index in 0..datagram.len() {
+        assert_eq!(receiver.decrypt(&datagram, START).unwrap().1, FRAME);
+        assert_eq!(sender.decrypt(&datagram, START), Err(Rejection::Echo));
+        let mut damaged_datagrams = vec![[&datagram[..], &[0]].concat()];
+        for bit_index in 0..8 * datagram.len() {
             let mut damaged = datagram.clone();
-            damaged[index] ^= 1;
-            assert_eq!(receiver.decrypt(&damaged, START), None);
-            assert_eq!(receiver.decrypt(&datagram[..index], START), None);
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            damaged_datagrams.extend([damaged, datagram[..bit_index / 8].to_vec()]);
         }
-    }
-
-    #[test]
-    fn second_implementation_decrypts_a_datagram() {
-        use chacha20poly1305::aead::{Aead, Payload};
-        use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
-        let datagram = encrypt_frame(&mut make_cipher(OLD_KEY), FrameType::Uplink);
-        let (aad, body) = datagram.split_at(1);
-        let (nonce, msg) = body.split_first_chunk::<NONCE_BYTES>().unwrap();
-        let cipher = ChaCha20Poly1305::new(&derive_key(OLD_KEY).0.into());
-        assert_eq!(
-            cipher.decrypt(nonce.into(), Payload { msg, aad }).unwrap(),
-            FRAME
-        );
+        for damaged in damaged_datagrams {
+            assert_eq!(
+                receiver.decrypt(&damaged, START),
+                Err(Rejection::Undecryptable)
+            );
+        }
     }
 
     #[test]
@@ -186,9 +139,9 @@ mod tests {
         let (mut sender, mut revoked) = (make_cipher(NEW_KEY), make_cipher(OLD_KEY));
         for frame_type in [FrameType::Uplink, FrameType::Relay, FrameType::Record] {
             let datagram = encrypt_frame(&mut sender, frame_type);
-            let is_readable = revoked.decrypt(&datagram, START).is_some();
+            let is_readable = revoked.decrypt(&datagram, START).is_ok();
             assert_eq!(is_readable, frame_type == FrameType::Record);
-            assert!(make_cipher(NEW_KEY).decrypt(&datagram, START).is_some());
+            assert!(make_cipher(NEW_KEY).decrypt(&datagram, START).is_ok());
         }
     }
 
@@ -199,8 +152,8 @@ mod tests {
         let kinds = (0..8).filter_map(FrameKind::from_repr).filter(|&kind| {
             let sender = firemesh_types::UnitId(1);
             let frame = Header { kind, sender }.encode();
-            let datagram = revoked.encrypt(derive_key(FALLBACK_KEY), &frame).unwrap();
-            receiver.decrypt(&datagram, START).is_some()
+            let datagram = revoked.encrypt(DatagramKey::derive(FALLBACK_KEY), &frame);
+            receiver.decrypt(&datagram, START).is_ok()
         });
         assert_eq!(
             Vec::from_iter(kinds),
@@ -217,36 +170,31 @@ mod tests {
         assert!(
             receiver
                 .decrypt(&datagram, START + Duration::from_secs(9))
-                .is_some()
+                .is_ok()
         );
         assert_eq!(
             receiver.decrypt(&datagram, START + REPLACED_KEY_LIFETIME),
-            None
+            Err(Rejection::Undecryptable)
         );
     }
 
     #[test]
-    fn delay_report_of_the_previous_release_is_skipped() {
-        let mut nonce = [7; NONCE_BYTES];
-        nonce[NONCE_BYTES - 1] |= 0x80;
-        let mut ciphertext = [FRAME, &[1; REPORT_BYTES]].concat();
-        let (unique_nonce, aad) = (Nonce::assume_unique_for_key(nonce), [FORMAT_VERSION]);
-        load_key(derive_key(OLD_KEY))
-            .seal_in_place_append_tag(unique_nonce, Aad::from(aad), &mut ciphertext)
-            .unwrap();
-        let datagram = [&aad[..], &nonce, &ciphertext].concat();
-        assert_eq!(make_cipher(OLD_KEY).decrypt(&datagram, START), Some(FRAME));
+    fn repeats_of_a_frame_differ_and_each_of_the_last_256_is_an_echo() {
+        let mut sender = make_cipher(OLD_KEY);
+        let datagrams = (0..256).map(|_| encrypt_frame(&mut sender, FrameType::Uplink));
+        let datagrams = std::collections::BTreeSet::from_iter(datagrams);
+        assert_eq!(datagrams.len(), 256);
+        for datagram in datagrams {
+            assert_eq!(sender.decrypt(&datagram, START), Err(Rejection::Echo));
+        }
     }
 
     #[test]
-    fn nonce_never_repeats_when_the_counter_ends() {
-        let mut sender = make_cipher(OLD_KEY);
-        let first = encrypt_frame(&mut sender, FrameType::Uplink);
-        sender.next_counter = REPORT_FLAG - 1;
-        for _ in 0..2 {
-            let datagram = encrypt_frame(&mut sender, FrameType::Uplink);
-            assert_ne!(datagram[..=NONCE_BYTES], first[..=NONCE_BYTES]);
-            assert_eq!(make_cipher(OLD_KEY).decrypt(&datagram, START), Some(FRAME));
-        }
+    fn clone_with_the_same_counter_is_no_echo() {
+        let (mut original, mut clone) = (make_cipher(OLD_KEY), make_cipher(OLD_KEY));
+        clone.next_counter = original.next_counter;
+        encrypt_frame(&mut original, FrameType::Uplink);
+        let datagram = clone.encrypt(DatagramKey::derive(OLD_KEY), b"another position");
+        assert!(original.decrypt(&datagram, START).is_ok());
     }
 }

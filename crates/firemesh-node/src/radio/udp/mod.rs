@@ -2,6 +2,7 @@
 
 mod cipher;
 mod duplicates;
+mod envelope;
 mod interface;
 
 use std::io;
@@ -22,8 +23,9 @@ use crate::clock::read_monotonic_clock;
 use crate::setting::{SettingError, ensure_setting};
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
 use crate::warning::ThrottledWarning;
-use cipher::{CIPHER_OVERHEAD_BYTES, DatagramCipher, REPORT_BYTES};
+use cipher::{DatagramCipher, Rejection};
 use duplicates::DuplicateDetector;
+use envelope::{DatagramKey, ENVELOPE_BYTES};
 use interface::{find_only_interface, find_repeater};
 
 const DEFAULT_DESTINATION: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(239, 255, 70, 77), 7601);
@@ -34,6 +36,8 @@ const MIN_BITRATE_BPS: u32 = 10_000;
 const DEFAULT_LINK_OVERHEAD_BYTES: u16 = 78;
 const MAX_LINK_OVERHEAD_BYTES: u16 = 10_000;
 const IP_AND_UDP_HEADER_BYTES: u16 = 28;
+/// What an IP packet of this radio adds to its frame.
+pub const PACKET_OVERHEAD_BYTES: u16 = IP_AND_UDP_HEADER_BYTES + ENVELOPE_BYTES as u16;
 /// Datagrams read in one turn of the event loop, so that a flood cannot delay its timers.
 const RECEIVE_BATCH_SIZE: usize = 256;
 /// The least time between wake-ups for datagrams. A wake-up costs ten times what a datagram does
@@ -97,7 +101,7 @@ pub struct UdpRadio {
     duplicate_detector: DuplicateDetector,
     cipher: DatagramCipher,
     /// Holds each frame with the key that was in use when it was queued.
-    pacer: Pacer<HopKey>,
+    pacer: Pacer<DatagramKey>,
     next_receive_time: Monotonic,
     has_backlog: bool,
     undecryptable_count: u64,
@@ -134,9 +138,7 @@ impl UdpRadio {
         config.validate()?;
         let profile = RadioProfile {
             bitrate_bps: config.bitrate_bps / destination_count as u32,
-            frame_overhead_bytes: CIPHER_OVERHEAD_BYTES as u16
-                + IP_AND_UDP_HEADER_BYTES
-                + config.link_overhead_bytes,
+            frame_overhead_bytes: PACKET_OVERHEAD_BYTES + config.link_overhead_bytes,
             has_send_reports: false,
             ..RadioProfile::default()
         };
@@ -238,11 +240,7 @@ impl Radio for UdpRadio {
     fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()> {
         let now = read_monotonic_clock();
         // A longer datagram is cut short, and then fails authentication.
-        let mut buffer =
-            vec![
-                0;
-                usize::from(self.profile.max_frame_bytes) + REPORT_BYTES + CIPHER_OVERHEAD_BYTES
-            ];
+        let mut buffer = vec![0; usize::from(self.profile.max_frame_bytes) + ENVELOPE_BYTES];
         for datagram_count in 0..RECEIVE_BATCH_SIZE {
             let Ok((length, _)) = recv(&self.socket, &mut buffer[..], RecvFlags::empty()) else {
                 self.has_backlog = false;
@@ -253,13 +251,13 @@ impl Radio for UdpRadio {
                 };
                 return Ok(());
             };
-            let datagram = &buffer[..length];
-            match self.cipher.decrypt(datagram, now) {
-                Some(frame) => {
-                    self.duplicate_detector.add_datagram(datagram);
+            match self.cipher.decrypt(&buffer[..length], now) {
+                Ok((tag, frame)) => {
+                    self.duplicate_detector.add_tag(tag);
                     deliver(RadioEvent::Frame(frame));
                 }
-                None => self.undecryptable_count += u64::from(!self.cipher.is_echo(datagram)),
+                Err(Rejection::Undecryptable) => self.undecryptable_count += 1,
+                Err(Rejection::Echo) => {}
             }
         }
         (self.next_receive_time, self.has_backlog) = (now, true);
@@ -300,7 +298,7 @@ impl Radio for UdpRadio {
         }
         let (mut datagrams, is_open) = (Vec::new(), self.is_open);
         let outcome = self.pacer.release_frames(now, |frame, key| {
-            datagrams.extend(self.cipher.encrypt(key, &frame))
+            datagrams.push(self.cipher.encrypt(key, &frame))
         });
         for datagram in datagrams.into_iter().filter(|_| is_open) {
             self.send_datagram(now, &datagram);
@@ -377,7 +375,7 @@ mod tests {
         .unwrap();
         radio.load_hop_key(HopKey([1; 32]));
         let key = radio.cipher.select_key(FrameType::Uplink).unwrap();
-        let echo = radio.cipher.encrypt(key, b"own").unwrap();
+        let echo = radio.cipher.encrypt(key, b"own");
         let (peer, address) = (
             UdpSocket::bind("127.0.0.1:0").unwrap(),
             radio.socket.local_addr().unwrap(),
@@ -429,7 +427,7 @@ mod tests {
             ..UdpConfig::default()
         })
         .unwrap();
-        assert_eq!(radio.get_profile().frame_overhead_bytes, 135);
+        assert_eq!(radio.get_profile().frame_overhead_bytes, 115);
         radio.load_hop_key(HopKey([1; 32]));
         let key = radio.cipher.select_key(FrameType::Relay).unwrap();
         let (peer, mut cipher) = (
@@ -439,7 +437,7 @@ mod tests {
         peer.connect(radio.socket.local_addr().unwrap()).unwrap();
         let repeaters = [1, 2, 1].map(|copy_count| {
             for _ in 0..150 {
-                let datagram = cipher.encrypt(key, b"frame").unwrap();
+                let datagram = cipher.encrypt(key, b"frame");
                 for _ in 0..copy_count {
                     peer.send(&datagram).unwrap();
                 }
@@ -491,7 +489,7 @@ mod tests {
         let mut received_count = 0;
         for _ in 0..4 {
             for device in &mut revoked_devices {
-                let datagram = device.encrypt(fallback_key, b"").unwrap();
+                let datagram = device.encrypt(fallback_key, b"");
                 peer.send(&datagram).unwrap();
             }
             radio.receive(&mut |_| received_count += 1).unwrap();
@@ -502,7 +500,7 @@ mod tests {
                 next_flush: None,
             };
             assert_eq!(radio.flush(read_monotonic_clock()).unwrap(), expected);
-            assert_eq!(peer.recv(&mut [0; 2048]).unwrap(), 100 + 29);
+            assert_eq!(peer.recv(&mut [0; 2048]).unwrap(), 100 + 9);
         }
         assert_eq!(received_count, 8);
     }
