@@ -7,6 +7,10 @@ These were recorded limits of [two](datum-lost-at-reconnection.md) [fixes](gpsd-
 - **Fix:** The empty file `state/other-datum` makes a start wait for the datum, as a reconnection does. Through gpsd, any device's other datum refuses
   the positions for 65 s, and any device's 2D GSA withdraws the heights for 5 s.
 - **Cost:** Such a unit has no fix for up to 30 s after a start. A second receiver on gpsd can cost a good one its fix or its height.
-- **Open:** Nothing announces a receiver's first declaration. Waiting for one would cost every receiver without DTM over 30 s at each first start.
-- **Tests:** `positions_await_the_datum_after_a_restart`, `datum_and_2d_fix_count_while_gpsd_serves_several_receivers`, and the expected failure
-  `positions_await_the_first_datum_of_a_receiver`.
+- **Tests:** `positions_await_the_datum_after_a_restart`. [A connection for each receiver](gpsd-second-receiver.md) has since replaced the rules for several.
+
+**The first declaration.** Until its first DTM, a NAD27 receiver sends the same bytes as one on WGS 84 that never sends a DTM, and most never do. No rule on those bytes can refuse the first and show
+the second. Waiting would cost every such unit over 30 s at its first start, against a promise of 3 s. So the expected failure `positions_await_the_first_datum_of_a_receiver` could not pass, and was removed.
+
+The node now changes the bytes: it sends NMEA's query sentence for DTM on connecting, after the first sentence, and every 5 s while another datum holds. A receiver that answers is right from that answer on, which
+also ends the wait after an outage (`receiver_is_asked_for_its_datum_before_its_first_position`, with a mock; no real receiver was asked). For one that does not answer, or is behind gpsd, it is a limit.

@@ -10,5 +10,5 @@ Found by a model tester, on unchanged nodes with a mock autopilot.
 - **Cost:** It caused [a false `no_fix`](false-no-fix-in-acceleration.md). A spike within the tolerances, 25 m sideways and 20 m in height, is still signed.
 - **Tests:** `spike_of_the_estimate_between_two_receiver_fixes_is_not_signed`, `fast_flight_between_two_receiver_fixes_is_no_spike`.
 
-**Open.** A model tester showed on real processes that a spike with a matching speed is still signed, since the tolerance follows the peak speed. A bound on acceleration was not tried.
-Test: `spike_with_a_speed_that_explains_it_is_not_signed`, an expected failure.
+A model tester showed on real processes that a spike with a matching speed was still signed, since the tolerance followed the peak speed. A speed now counts only as far as 2 g can have
+brought it from the previous estimate's, in both axes. Tests: `spike_with_a_speed_that_explains_it_is_not_signed`, `height_spike_with_a_climb_that_explains_it_is_not_signed`.

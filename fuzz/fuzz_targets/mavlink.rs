@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use firemesh_interop::mavlink::{MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError};
+use firemesh_interop::mavlink::{
+    AutopilotMonitor, MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError,
+};
 use firemesh_types::Monotonic;
 use mavlink::{MavHeader, MavlinkVersion, Message};
 
@@ -26,9 +28,11 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<TimedPayload>, &[u8])| {
         component_id: 1,
         sequence: 0,
     };
+    let mut monitor = AutopilotMonitor::new(1);
     for (delay_steps, message_id, payload) in messages {
         now = now + Duration::from_millis(20) * delay_steps.into();
         if let Ok(message) = MavMessage::parse(MavlinkVersion::V2, message_id.into(), payload) {
+            monitor.identify_source(now, header, &message);
             decoder.decode_message(now, header, &message);
         }
     }

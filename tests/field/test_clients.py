@@ -3,6 +3,7 @@
 import asyncio
 import configparser
 import datetime
+import itertools
 import json
 import math
 import socket
@@ -70,6 +71,49 @@ def test_one_of_two_gpsfake_receivers_is_read(fleet):
     assert latitudes_deg in ({44.05}, {44.0505})
 
 
+def rewrite_sentences(text, old, new):
+    return "".join(format_sentence(line[1:-3].replace(old, new)) for line in text.splitlines())
+
+
+def start_gpsfake(fleet, format_epochs):
+    """Starts Alpha on a gpsd with a receiver for each function of the time."""
+    start_s, port = int(time.time()), find_free_port()
+    log_files = [fleet.directory / f"receiver-{index}.log" for index in range(len(format_epochs))]
+    for log_file, format_log_epoch in zip(log_files, format_epochs, strict=True):
+        log_file.write_text("".join(format_log_epoch(start_s + second) for second in range(120)))
+    delay_s = 1 / sum(function(start_s).count("$") for function in format_epochs)
+    fleet.start_process(["gpsfake", "-1", "-q", "-c", str(delay_s), "-P", str(port), *log_files])
+    return fleet.start_node(0, f"position.gpsd.link = 'tcp:127.0.0.1:{port}'")
+
+
+def test_height_without_a_separation_does_not_come_from_gpsds_grid(fleet):
+    def format_own_epoch(time_s):
+        return rewrite_sentences(format_epoch(time_s, 4), "-19.6", "")
+
+    # EGM96 gives -19.8 m.
+    assert (
+        start_gpsfake(fleet, [format_own_epoch]).wait_until_live("Alpha")["altitude_hae_m"] == 1108
+    )
+
+
+@pytest.mark.parametrize(
+    "body", ["GPGSA,A,2,01,02,03,,,,,,,,,,5.0,1.0,1.7", "GPDTM,NAS,,0.0050,N,0.0600,E,0.0,W84"]
+)
+def test_second_gpsfake_receiver_costs_neither_height_nor_fix(fleet, body):
+    def format_other_epoch(time_s):
+        epoch = rewrite_sentences(format_epoch(time_s, 4.01), "1127.4", "")
+        return format_sentence(body) + epoch
+
+    def format_own_epoch(time_s):
+        return format_sentence("GPTXT,01,01,02,idle") + format_epoch(time_s, 4)
+
+    alpha = start_gpsfake(fleet, [format_other_epoch, format_own_epoch])
+    for _ in range(10):
+        unit = alpha.wait_until_live("Alpha")
+        assert (unit["latitude_deg"], unit["altitude_hae_m"]) == (44.06667, 1108)
+        time.sleep(0.2)
+
+
 class Autopilot:
     """Like ArduPilot, it stamps GPS_RAW_INT with its uptime, and streams only on request."""
 
@@ -131,14 +175,25 @@ def test_two_pymavlink_autopilots_see_each_other(fleet):
             assert 1 <= report.tslc <= 4
 
 
+def find_outline(events):
+    """Returns the points of the perimeter's shapes, if they join into a ring."""
+    points = []
+    for index in itertools.count():
+        if (event := events.get(f"firemesh-perimeter-{index}")) is None:
+            return points if points[:1] == points[-1:] else []
+        shape = [link.get("point") for link in ElementTree.fromstring(event).iter("link")]
+        assert points[-1:] in ([], shape[:1])
+        points += shape
+
+
 async def receive_events(url, expected_uids):
-    """Returns the newest event of each uid, once all of `expected_uids` have arrived."""
+    """Returns the newest event of each uid, once `expected_uids` and the outline have arrived."""
     parser = configparser.ConfigParser()
     parser["pytak"] = {"COT_URL": url}
     reader, _writer = await pytak.protocol_factory(parser["pytak"])
     worker = pytak.RXWorker(asyncio.Queue(), parser["pytak"], reader)
     events = {}
-    while not expected_uids <= events.keys():
+    while not (expected_uids <= events.keys() and find_outline(events)):
         event = await worker.readcot()
         events[ElementTree.fromstring(event).get("uid")] = event
     return events
@@ -200,11 +255,10 @@ def test_pytak_receives_valid_events(fleet, key, scheme):
     emergency = alert.find("detail/emergency")
     assert (emergency.get("type"), emergency.text) == ("Inside burned ground", MARKUP_CALLSIGN)
 
-    shapes = [roots[f"firemesh-perimeter-{index}"] for index in range(2)]
-    assert shapes[0].find("detail/contact").get("callsign") == "<Oak&Elm> perimeter v1"
-    first, second = ([link.get("point") for link in shape.iter("link")] for shape in shapes)
-    assert (first[-1], second[-1]) == (second[0], first[0])
-    for text in first + second:
+    shape = roots["firemesh-perimeter-0"]
+    assert shape.find("detail/contact").get("callsign") == "<Oak&Elm> perimeter v1"
+    assert max(map(len, events.values())) <= (65_536 if scheme == "tcp" else 1400)
+    for text in find_outline(events):
         latitude_deg, longitude_deg = map(float, text.split(","))
         radius_deg = math.hypot(latitude_deg - 44.07, longitude_deg + 121.3)
         assert radius_deg == pytest.approx(0.2, abs=1e-3)

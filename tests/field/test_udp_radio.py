@@ -149,7 +149,6 @@ def test_unicast_cot_reaches_an_address_of_its_own_host(namespaces, fleet):
     subprocess.run([*namespaces[1].split(), sys.executable, "-c", client], check=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README, known issues")
 @pytest.mark.parametrize(
     ("route", "output_config", "prefix"),
     [
@@ -166,8 +165,9 @@ def test_output_for_an_unplugged_device_stays_off_the_radio(
     config = fleet.start_serial_receiver(4) + output_config
     bravo = fleet.start_node(1, config, "interface = 'radio0'", namespaces[1].split())
     bravo.wait_until_live("Bravo")
-    if any(datagram.startswith(prefix) for datagram in capture_datagrams(8)):
-        pytest.fail("the output is on the radio in plain text")
+    assert not any(datagram.startswith(prefix) for datagram in capture_datagrams(8))
+    run_command("ip -netns host1 route add 198.51.100.2/32 via 192.0.2.10")
+    wait_until(lambda: any(datagram.startswith(prefix) for datagram in capture_datagrams(1)))
 
 
 def test_interface_may_be_omitted_only_on_a_host_with_one(namespaces, fleet):

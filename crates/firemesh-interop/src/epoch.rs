@@ -3,6 +3,8 @@
 //! The height and the velocity are parts that arrive at their own rates. An epoch waits only for a
 //! part that is due in it, and takes any other from the latest message, until that expires.
 
+use std::collections::VecDeque;
+
 use firemesh_types::{GnssEpoch, GnssFix, UnixMs};
 use geo::{Distance, Haversine, Point};
 
@@ -14,6 +16,10 @@ use crate::time::{DAY_MS, TimeFilter};
 const MAX_PART_AGE_MS: i64 = 2000;
 /// Two positions of one epoch that are further apart contradict each other.
 const MAX_POSITION_SPREAD_M: f64 = 50.0;
+/// Spans the delay between two receivers' messages of one epoch.
+const RECENT_POSITION_COUNT: usize = 32;
+/// So many epochs with a position and no date show that the receiver sends none.
+const MAX_UNDATED_EPOCH_COUNT: u32 = 10;
 /// Where the geoid is further from the ellipsoid, a reported separation of zero is a placeholder.
 const MAX_ZERO_SEPARATION_ERROR_M: f64 = 10.0;
 
@@ -65,14 +71,10 @@ impl Observation {
     }
 
     fn merge(&mut self, later: Self) {
-        let is_contradictory =
-            (self.position_deg.zip(later.position_deg)).is_some_and(|(first, second)| {
-                compute_distance_m(first, second) > MAX_POSITION_SPREAD_M
-            });
         *self = Self {
             time_of_day_ms: self.time_of_day_ms,
             midnight_ms: later.midnight_ms.or(self.midnight_ms),
-            is_invalid: self.is_invalid || later.is_invalid || is_contradictory,
+            is_invalid: self.is_invalid || later.is_invalid,
             is_2d: later.is_2d,
             position_deg: later.position_deg.or(self.position_deg),
             altitude_msl_m: later.altitude_msl_m.or(self.altitude_msl_m),
@@ -119,6 +121,11 @@ pub(crate) struct EpochAssembler {
     parts: [Part; 2],
     /// The latest velocity that came without a time, dated by the epoch before it.
     untimed_velocity: Option<Observation>,
+    /// Times of day and positions, the newest first.
+    recent_positions: VecDeque<(i64, [f64; 2])>,
+    /// The latest time of day with two positions. The next epochs' first may be the wrong one too.
+    contradicted_time_ms: Option<i64>,
+    undated_epoch_count: u32,
     time_filter: TimeFilter,
     geoid: Geoid,
     climb_estimator: ClimbEstimator,
@@ -127,6 +134,8 @@ pub(crate) struct EpochAssembler {
 impl EpochAssembler {
     /// Appends the previous epoch if it was still incomplete, and this one if it is now complete.
     pub fn push(&mut self, mut observation: Observation, epochs: &mut Vec<ReceiverEpoch>) {
+        self.detect_contradiction(&observation);
+        observation.is_invalid |= self.contradicted_time_ms.is_some();
         match &mut self.current {
             Some(current) if current.time_of_day_ms == observation.time_of_day_ms => {
                 if current.parts == observation.parts.map(|is_present| !is_present) {
@@ -161,6 +170,38 @@ impl EpochAssembler {
         }
     }
 
+    fn detect_contradiction(&mut self, observation: &Observation) {
+        let time_ms = observation.time_of_day_ms;
+        self.contradicted_time_ms.take_if(|&mut contradicted_ms| {
+            let age_ms = (time_ms - contradicted_ms).rem_euclid(DAY_MS);
+            age_ms.min(DAY_MS - age_ms) > MAX_PART_AGE_MS
+        });
+        let Some(position_deg) = observation.position_deg.filter(|_| !observation.is_invalid)
+        else {
+            return;
+        };
+        if self.recent_positions.iter().any(|&(other_ms, other_deg)| {
+            other_ms == time_ms
+                && compute_distance_m(position_deg, other_deg) > MAX_POSITION_SPREAD_M
+        }) {
+            self.contradicted_time_ms = Some(time_ms);
+        }
+        self.recent_positions.truncate(RECENT_POSITION_COUNT - 1);
+        self.recent_positions.push_front((time_ms, position_deg));
+    }
+
+    /// Returns why the source's positions make no fixes, if they lack a date or agreement.
+    pub fn describe_problem(&self) -> Option<&'static str> {
+        if self.contradicted_time_ms.is_some() {
+            Some(
+                "the link carries positions over 50 m apart for one time, so none is read; connect only this unit's receiver",
+            )
+        } else {
+            (self.undated_epoch_count >= MAX_UNDATED_EPOCH_COUNT)
+                .then_some("the receiver sends positions without a date; switch on its RMC or ZDA")
+        }
+    }
+
     /// Takes a velocity that serves while no message with a time carries one. It may belong to the
     /// epoch before or after it, so no epoch waits for it.
     pub fn push_untimed_velocity(&mut self, velocity_mps: [f64; 2]) {
@@ -184,7 +225,12 @@ impl EpochAssembler {
     pub fn finish(&mut self) -> Option<ReceiverEpoch> {
         let current = self.current.take()?;
         let epoch = self.emit(&current);
-        self.is_current_emitted = false;
+        self.undated_epoch_count = match std::mem::take(&mut self.is_current_emitted) {
+            false if !current.is_invalid && current.midnight_ms.is_none() => {
+                self.undated_epoch_count.saturating_add(1)
+            }
+            _ => 0,
+        };
         for (part, is_present) in self.parts.iter_mut().zip(current.parts) {
             // Without a fix, a receiver may omit a part that it otherwise sends.
             if is_present || !current.is_invalid {

@@ -3,15 +3,18 @@
 //! gpsd reports a 3D fix whenever GGA has an altitude, and drops some datums, so the receiver's
 //! own sentences are read too. They can withdraw a height or a fix, and add VTG's velocity,
 //! which gpsd reports only beside RMC.
+//!
+//! Sentences name no device. So once gpsd serves several receivers, each is read on a connection
+//! of its own, and the main connection only selects among them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 
 use firemesh_types::UnixMs;
 use serde::Deserialize;
 
 use crate::datum_confirmation::{REMEDY, describe_unknown_datum};
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_m};
-use crate::gpsd_selection::{DeviceFix, DeviceSelector};
+use crate::gpsd_selection::{DeviceFix, DeviceSelector, MAX_RECEIVER_COUNT};
 use crate::nmea::NmeaDecoder;
 use crate::time::{DAY_MS, parse_time};
 use crate::velocity::to_ground_velocity_mps;
@@ -20,8 +23,7 @@ use crate::velocity::to_ground_velocity_mps;
 /// other receiver's sentences, which could not be told from that one's.
 pub fn format_watch_request(device: Option<&str>) -> String {
     const OPTIONS: &str = r#""enable":true,"json":true,"nmea":true"#;
-    // A name with `#` is of a receiver behind another gpsd, and is not one that gpsd can watch.
-    match device.filter(|device| !device.contains('#')) {
+    match device.filter(|device| is_watchable(device)) {
         None => format!("?WATCH={{{OPTIONS}}};\n"),
         Some(device) => {
             let name = serde_json::Value::from(device);
@@ -31,16 +33,24 @@ pub fn format_watch_request(device: Option<&str>) -> String {
     }
 }
 
+/// A name with `#` is of a receiver behind another gpsd, and is not one that gpsd can watch.
+fn is_watchable(device: &str) -> bool {
+    !device.is_empty() && !device.contains('#')
+}
+
+/// gpsd also lists sources of time pulses and corrections, and other daemons, whose receivers
+/// have names of their own.
+fn may_be_receiver(device: &str) -> bool {
+    !device.contains("pps")
+        && !["ntrip://", "dgpsip://", "gpsd://"]
+            .iter()
+            .any(|scheme| device.starts_with(scheme))
+}
+
 /// gpsd's manual says that time may be wrong until this many consecutive 3D fixes.
 const SETTLING_FIX_COUNT: u8 = 3;
-/// Sentences name no device, so they count only this many reports after another device's last.
-const SHARED_STREAM_REPORT_COUNT: u8 = 30;
-/// Until then, any device's GSA of a 2D fix withdraws the heights for this long.
-const SHARED_2D_TIMEOUT_MS: u64 = 5000;
 /// A sentence of a report's time is that device's if their positions differ only by rounding.
 const MAX_ROUNDING_ERROR_M: f64 = 0.5;
-/// Spans two epochs of four receivers.
-const DEGRADED_OBSERVATION_COUNT: usize = 16;
 const MODE_UNKNOWN: u8 = 0;
 const MODE_2D: u8 = 2;
 const MODE_3D: u8 = 3;
@@ -57,34 +67,34 @@ const WGS84_DATUM_NAMES: [&str; 7] = ["WGS84", "WGS 84", "W84", "PE90", "P90", "
 #[derive(Debug, Default)]
 pub struct GpsdDecoder {
     selector: DeviceSelector,
-    receiver: Receiver,
-    /// From any declaration of another datum until the receiver is known to be on WGS 84.
+    /// By device. Sentences that precede any name are those of a receiver with the empty name.
+    receivers: BTreeMap<String, Receiver>,
+    /// Whether the main connection has carried several receivers.
+    is_shared: bool,
+    read_device: Option<String>,
+    /// Of the receiver that was read last. A new one inherits it, because it may be the same.
     expects_other_datum: bool,
+    /// The closed receivers that were last known to use another datum.
+    other_datum_devices: BTreeSet<String>,
     warning: Option<String>,
 }
 
-/// The state of the device that is read.
 #[derive(Debug, Default)]
 struct Receiver {
-    device: String,
+    /// From any declaration of another datum until the receiver is known to be on WGS 84.
+    expects_other_datum: bool,
+    /// Whether its reports arrive on a connection of its own.
+    has_own_connection: bool,
     assembler: EpochAssembler,
     consecutive_fix_count: u8,
     last_counted_ms: UnixMs,
     sentences: NmeaDecoder,
     /// The latest epoch whose sentences gave no fix.
     no_fix_time_ms: Option<UnixMs>,
-    /// Reports until `sentences` are this device's alone.
-    shared_report_count: u8,
-    /// Whether a GSA of a 2D fix has come since this device's last report.
-    has_new_2d_gsa: bool,
-    /// The time of the report that followed the latest such GSA.
-    last_2d_time_ms: Option<UnixMs>,
     /// From the latest sky view that has one.
     used_satellite_count: Option<u16>,
     /// Without GSA, gpsd always counts zero.
     has_counted_satellites: bool,
-    /// Any device's latest sentences without a fix, or with too few satellites for a height.
-    degraded_observations: VecDeque<Observation>,
     /// The time and the position of the latest report that has both.
     last_fix: Option<DeviceFix>,
     /// A sentence has withdrawn `last_fix` after its report. It counts for the next epoch instead.
@@ -100,9 +110,12 @@ impl GpsdDecoder {
         }
     }
 
-    /// Starts a new connection. What is known of gpsd's devices stays.
+    /// Starts a new main connection. What is known of gpsd's devices stays.
     pub fn reset_receiver(&mut self) {
-        self.receiver = Receiver::default();
+        for device in Vec::from_iter(self.receivers.keys().cloned()) {
+            self.remove_receiver(&device);
+        }
+        self.is_shared = false;
     }
 
     /// Refuses positions until a datum is declared, as after a reconnection that follows another.
@@ -115,58 +128,84 @@ impl GpsdDecoder {
         self.expects_other_datum
     }
 
-    /// Returns the epochs that `line` completes. Other classes and malformed lines are skipped.
+    /// Returns the devices that need a connection of their own, for [`Self::decode_device_line`].
+    pub fn list_separate_devices(&self) -> impl Iterator<Item = &str> {
+        (self.receivers.keys().map(String::as_str))
+            .filter(|device| self.is_shared && self.is_separable(device))
+    }
+
+    /// Returns the epochs that `line` of the main connection completes. Other classes and malformed
+    /// lines are skipped.
     pub fn decode_line(&mut self, line: &[u8]) -> Vec<ReceiverEpoch> {
         let mut epochs = Vec::new();
         if line.starts_with(b"$") {
-            for ReceiverEpoch { epoch, .. } in self.receiver.sentences.decode_line(line) {
-                self.receiver.no_fix_time_ms = epoch.fix.is_none().then_some(epoch.time_ms);
-            }
-            // Whichever device sent them, these may be about the one that is read.
-            self.expects_other_datum |= self.receiver.sentences.take_new_other_datum();
-            if let Some(observation) = self.receiver.sentences.take_degraded_observation() {
-                self.receiver.has_late_withdrawal |=
-                    observation.is_invalid && is_same_fix(self.receiver.last_fix, &observation);
-                let observations = &mut self.receiver.degraded_observations;
-                observations.truncate(DEGRADED_OBSERVATION_COUNT - 1);
-                observations.push_front(observation);
-            }
-            self.receiver.has_new_2d_gsa |= self.receiver.sentences.take_2d_gsa();
-            if let Some(velocity_mps) = self.receiver.sentences.take_vtg_velocity_mps()
-                && self.receiver.shared_report_count == 0
-            {
-                self.receiver.assembler.push_untimed_velocity(velocity_mps);
-            }
+            self.handle_sentence(line);
             return epochs;
         }
         match serde_json::from_slice(line) {
-            Ok(Message::Tpv(report)) => self.handle_report(&report, &mut epochs),
+            Ok(Message::Tpv(report)) => self.handle_main_report(&report, &mut epochs),
             Ok(Message::Devices { devices }) => {
                 if devices.is_empty() {
                     self.warning = Some("gpsd has no receiver; check its list of devices".into());
                 }
                 let paths = Vec::from_iter(devices.iter().map(|device| device.path.as_str()));
                 self.selector.set_listed_devices(&paths);
+                paths
+                    .into_iter()
+                    .for_each(|path| self.add_listed_device(path));
             }
-            Ok(Message::Device { path, activated: 0 }) => {
+            Ok(Message::Device { path, activated }) if activated == 0 => {
                 self.selector.deselect_device(&path);
-                if self.receiver.device == path {
-                    self.reset_receiver();
+                self.remove_receiver(&path);
+            }
+            Ok(Message::Device { path, .. }) => self.add_listed_device(&path),
+            Ok(Message::Sky { device, used_count }) => {
+                if let Some(receiver) = self.receivers.get_mut(&device)
+                    && !receiver.has_own_connection
+                {
+                    receiver.count_satellites(used_count);
                 }
             }
-            Ok(Message::Sky { device, used_count }) if device == self.receiver.device => {
-                self.receiver.used_satellite_count =
-                    used_count.or(self.receiver.used_satellite_count);
-                self.receiver.has_counted_satellites |= used_count > Some(0);
-            }
-            Ok(Message::Device { .. } | Message::Sky { .. }) | Err(_) => {}
+            Err(_) => {}
         }
         epochs
     }
 
+    /// As [`Self::decode_line`], for a connection that watches only `device`.
+    pub fn decode_device_line(&mut self, device: &str, line: &[u8]) -> Vec<ReceiverEpoch> {
+        let mut epochs = Vec::new();
+        let Some(receiver) = self.receivers.get_mut(device) else {
+            return epochs;
+        };
+        if line.starts_with(b"$") {
+            receiver.handle_sentence(line);
+            return epochs;
+        }
+        match serde_json::from_slice(line) {
+            Ok(Message::Tpv(report)) if report.device == device => {
+                receiver.has_own_connection = true;
+                self.handle_report(&report, &mut epochs);
+            }
+            Ok(Message::Sky {
+                device: source,
+                used_count,
+            }) if source == device => receiver.count_satellites(used_count),
+            _ => {}
+        }
+        epochs
+    }
+
+    /// Takes the end of the connection that watched only `device`.
+    pub fn close_device_connection(&mut self, device: &str) {
+        if let Some(receiver) = self.receivers.get_mut(device) {
+            (receiver.has_own_connection, receiver.sentences) = Default::default();
+        }
+    }
+
     /// Returns the current epoch without the report that it still waits for.
     pub fn flush_epoch(&mut self) -> Option<ReceiverEpoch> {
-        self.receiver.assembler.flush_epoch()
+        let receiver = self.receivers.get_mut(self.read_device.as_ref()?)?;
+        receiver.assembler.flush_epoch()
     }
 
     /// Returns what the last line showed to be wrong with the setup.
@@ -174,92 +213,102 @@ impl GpsdDecoder {
         self.warning.take().or(self.selector.warning.take())
     }
 
-    fn handle_report(&mut self, report: &TpvReport, epochs: &mut Vec<ReceiverEpoch>) {
-        let time_ms = parse_time(&report.time).ok();
-        let fix = time_ms.zip(report.get_position_deg());
-        if !(self.selector).accept_report(&report.device, fix.filter(|_| report.mode == MODE_3D)) {
-            if self.receiver.device != report.device {
-                self.receiver.sentences = NmeaDecoder::default();
-                self.receiver.shared_report_count = SHARED_STREAM_REPORT_COUNT;
+    /// The main connection already watches only a configured device, if gpsd can.
+    fn is_separable(&self, device: &str) -> bool {
+        is_watchable(device) && !self.selector.has_configured_device()
+    }
+
+    fn add_listed_device(&mut self, device: &str) {
+        if may_be_receiver(device) && !self.selector.has_configured_device() {
+            self.add_receiver(device);
+        }
+    }
+
+    fn add_receiver(&mut self, device: &str) {
+        if self.receivers.contains_key(device) || self.receivers.len() == MAX_RECEIVER_COUNT {
+            return;
+        }
+        let mut receiver = self.receivers.remove("").unwrap_or_default();
+        receiver.expects_other_datum |=
+            self.other_datum_devices.remove(device) || self.expects_other_datum;
+        self.receivers.insert(device.into(), receiver);
+        if !self.is_shared && self.receivers.len() > 1 {
+            self.is_shared = true;
+            // The newcomer's first sentences may have come before its name.
+            for receiver in self.receivers.values_mut() {
+                receiver.sentences = NmeaDecoder::default();
+            }
+        }
+    }
+
+    fn remove_receiver(&mut self, device: &str) {
+        if (self.receivers.remove(device)).is_some_and(|receiver| receiver.expects_other_datum)
+            && self.other_datum_devices.len() < MAX_RECEIVER_COUNT
+        {
+            self.other_datum_devices.insert(device.into());
+        }
+    }
+
+    fn handle_sentence(&mut self, line: &[u8]) {
+        if !self.is_shared {
+            if self.receivers.is_empty() {
+                self.add_receiver("");
+            }
+            for receiver in self.receivers.values_mut() {
+                receiver.handle_sentence(line);
+                self.expects_other_datum = receiver.expects_other_datum;
             }
             return;
         }
-        if self.receiver.device != report.device {
-            self.reset_receiver();
-            self.receiver.device.clone_from(&report.device);
-        }
-        let receiver = &mut self.receiver;
-        let has_own_sentences = receiver.shared_report_count == 0;
-        if let Some(datum) = report.datum.as_deref()
-            && !WGS84_DATUM_NAMES.contains(&datum)
-        {
-            self.expects_other_datum = true;
-            self.warning = Some(format!(
-                "the receiver's positions are refused: gpsd names their datum {datum:?}; {REMEDY}"
-            ));
-        } else if has_own_sentences && receiver.sentences.has_other_datum() {
-            self.expects_other_datum = true;
-            self.warning = Some(format!(
-                "the receiver's positions are refused: its sentences have named another datum, \
-                 which gpsd does not convert; {REMEDY}"
-            ));
-        } else if report.datum.is_some()
-            || has_own_sentences && receiver.sentences.has_declared_datum()
-        {
-            self.expects_other_datum = false;
-        } else if self.expects_other_datum {
-            let hint = match has_own_sentences {
-                true => "",
-                false => "; if another receiver named it, first set device in [position.gpsd]",
-            };
-            self.warning = Some(describe_unknown_datum() + hint);
-        }
-        // gpsd 3.22 reports a u-blox receiver's dead reckoning as a 2D fix.
-        let is_extrapolated = report.mode == MODE_2D
-            && receiver.has_counted_satellites
-            && receiver.used_satellite_count == Some(0);
-        let mut is_invalid = self.expects_other_datum || is_extrapolated;
-        if let Some((fix_ms, _)) = fix
-            && (std::mem::replace(&mut receiver.last_fix, fix))
-                .is_some_and(|(last_ms, _)| last_ms != fix_ms)
-        {
-            is_invalid |= std::mem::take(&mut receiver.has_late_withdrawal)
-                && report.status != Some(STATUS_SENSOR_FUSION);
-        }
-        if time_ms.is_some() && std::mem::take(&mut receiver.has_new_2d_gsa) {
-            receiver.last_2d_time_ms = time_ms;
-        }
-        let is_height_assumed = if !has_own_sentences {
-            receiver.shared_report_count -= 1;
-            // What the other device sent after its last report must not count as this one's.
-            if receiver.shared_report_count == 0 {
-                receiver.sentences = NmeaDecoder::default();
+        // Whichever device sent it, it may be about one whose sentences come no other way.
+        let mut sentences = NmeaDecoder::default();
+        sentences.decode_line(line);
+        if sentences.has_other_datum() {
+            let separate = BTreeSet::from_iter(self.list_separate_devices().map(str::to_owned));
+            for (device, receiver) in &mut self.receivers {
+                receiver.expects_other_datum |= !separate.contains(device);
             }
-            let mut own_observations = (receiver.degraded_observations.iter())
-                .filter(|observation| is_same_fix(fix, observation));
-            is_invalid |= report.status != Some(STATUS_SENSOR_FUSION)
-                && own_observations
-                    .clone()
-                    .any(|observation| observation.is_invalid);
-            own_observations.any(|observation| !observation.is_invalid)
-                || matches!(receiver.used_satellite_count, Some(1..=3))
-                || (receiver.last_2d_time_ms.zip(time_ms)).is_some_and(|(last_ms, now_ms)| {
-                    now_ms.abs_diff(last_ms) <= SHARED_2D_TIMEOUT_MS
-                })
-        } else {
-            let is_withdrawn = receiver.no_fix_time_ms == time_ms
-                || time_ms.is_some_and(|time_ms| receiver.sentences.has_invalid_sentence(time_ms));
-            is_invalid |= is_withdrawn && report.status != Some(STATUS_SENSOR_FUSION);
-            receiver.sentences.is_height_assumed()
+        }
+    }
+
+    fn handle_main_report(&mut self, report: &TpvReport, epochs: &mut Vec<ReceiverEpoch>) {
+        self.add_receiver(&report.device);
+        let Some(receiver) = self.receivers.get(&report.device) else {
+            return;
         };
+        // A refused receiver still gives the time, so it yields only to one that may give fixes.
+        let is_replaceable = receiver.expects_other_datum
+            && (self.receivers.values())
+                .any(|other| !other.expects_other_datum && other.last_fix.is_some());
+        let fix = report
+            .get_fix()
+            .filter(|_| report.mode == MODE_3D && !is_replaceable);
+        self.selector.observe_report(&report.device, fix);
+        if !receiver.has_own_connection {
+            self.handle_report(report, epochs);
+        }
+    }
+
+    fn handle_report(&mut self, report: &TpvReport, epochs: &mut Vec<ReceiverEpoch>) {
+        let Some(receiver) = self.receivers.get_mut(&report.device) else {
+            return;
+        };
+        let refusal = receiver.update_datum(report);
+        let observation = receiver.convert_report(report);
+        if !self.selector.is_read(&report.device) {
+            return;
+        }
+        if self.read_device.as_ref() != Some(&report.device) {
+            self.read_device = Some(report.device.clone());
+            (receiver.assembler, receiver.consecutive_fix_count) = Default::default();
+        }
+        self.expects_other_datum = receiver.expects_other_datum;
+        self.warning = refusal.or(self.warning.take());
         // gpsd may split an epoch into several reports, and the first may not know the mode yet.
-        if report.mode != MODE_UNKNOWN
-            && let Some(time_ms) = time_ms
+        if let Some((time_ms, observation)) = observation
+            && report.mode != MODE_UNKNOWN
             && receiver.update_settling(time_ms, report.mode)
         {
-            let mut observation = report.to_observation(time_ms);
-            observation.is_invalid |= is_invalid;
-            observation.is_2d |= is_height_assumed;
             receiver.assembler.push(observation, epochs);
         }
     }
@@ -273,6 +322,72 @@ fn is_same_fix(fix: Option<DeviceFix>, observation: &Observation) -> bool {
 }
 
 impl Receiver {
+    fn handle_sentence(&mut self, line: &[u8]) {
+        for ReceiverEpoch { epoch, .. } in self.sentences.decode_line(line) {
+            self.no_fix_time_ms = epoch.fix.is_none().then_some(epoch.time_ms);
+        }
+        self.expects_other_datum |= self.sentences.has_other_datum();
+        if let Some(observation) = self.sentences.take_invalid_observation() {
+            self.has_late_withdrawal |= is_same_fix(self.last_fix, &observation);
+        }
+        if let Some(velocity_mps) = self.sentences.take_vtg_velocity_mps() {
+            self.assembler.push_untimed_velocity(velocity_mps);
+        }
+    }
+
+    fn count_satellites(&mut self, used_count: Option<u16>) {
+        self.used_satellite_count = used_count.or(self.used_satellite_count);
+        self.has_counted_satellites |= used_count > Some(0);
+    }
+
+    /// Returns why the receiver's positions are refused, if they are.
+    fn update_datum(&mut self, report: &TpvReport) -> Option<String> {
+        if let Some(datum) = report.datum.as_deref()
+            && !WGS84_DATUM_NAMES.contains(&datum)
+        {
+            self.expects_other_datum = true;
+            Some(format!(
+                "the receiver's positions are refused: gpsd names their datum {datum:?}; {REMEDY}"
+            ))
+        } else if self.sentences.has_other_datum() {
+            Some(format!(
+                "the receiver's positions are refused: its sentences have named another datum, \
+                 which gpsd does not convert; {REMEDY}"
+            ))
+        } else {
+            self.expects_other_datum &=
+                report.datum.is_none() && !self.sentences.has_declared_datum();
+            self.expects_other_datum.then(describe_unknown_datum)
+        }
+    }
+
+    /// Returns the time of `report`, and what of it the receiver's sentences leave.
+    fn convert_report(&mut self, report: &TpvReport) -> Option<(UnixMs, Observation)> {
+        let time_ms = parse_time(&report.time).ok()?;
+        let mut is_withdrawn =
+            self.no_fix_time_ms == Some(time_ms) || self.sentences.has_invalid_sentence(time_ms);
+        if let Some(fix) = report.get_fix()
+            && (self.last_fix.replace(fix)).is_some_and(|(last_ms, _)| last_ms != time_ms)
+        {
+            is_withdrawn |= std::mem::take(&mut self.has_late_withdrawal);
+        }
+        // gpsd 3.22 reports a u-blox receiver's dead reckoning as a 2D fix.
+        let is_extrapolated = report.mode == MODE_2D
+            && self.has_counted_satellites
+            && self.used_satellite_count == Some(0);
+        let mut observation = report.to_observation(time_ms);
+        observation.is_invalid |= self.expects_other_datum
+            || is_extrapolated
+            || is_withdrawn && report.status != Some(STATUS_SENSOR_FUSION);
+        observation.is_2d |= (self.sentences.is_height_assumed())
+            .unwrap_or(matches!(self.used_satellite_count, Some(1..=3)));
+        // gpsd fills in a missing separation from a 5 degree grid, which is metres off.
+        if self.sentences.lacks_separation() && observation.altitude_msl_m.is_some() {
+            observation.altitude_hae_m = None;
+        }
+        Some((time_ms, observation))
+    }
+
     /// Returns whether the receiver's time has settled.
     fn update_settling(&mut self, time_ms: UnixMs, mode: u8) -> bool {
         if self.consecutive_fix_count < SETTLING_FIX_COUNT {
@@ -292,9 +407,12 @@ impl Receiver {
 enum Message {
     #[serde(rename = "TPV")]
     Tpv(TpvReport),
-    /// `activated` is 0 when gpsd closes the device. Otherwise it is a time, and does not parse.
+    /// `activated` is 0 when gpsd closes the device, and otherwise a time.
     #[serde(rename = "DEVICE")]
-    Device { path: String, activated: u8 },
+    Device {
+        path: String,
+        activated: serde_json::Value,
+    },
     #[serde(rename = "SKY")]
     Sky {
         #[serde(default)]
@@ -337,6 +455,10 @@ struct TpvReport {
 impl TpvReport {
     fn get_position_deg(&self) -> Option<[f64; 2]> {
         self.lat.zip(self.lon).map(Into::into)
+    }
+
+    fn get_fix(&self) -> Option<DeviceFix> {
+        parse_time(&self.time).ok().zip(self.get_position_deg())
     }
 
     fn to_observation(&self, time_ms: UnixMs) -> Observation {

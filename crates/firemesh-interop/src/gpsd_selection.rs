@@ -12,7 +12,7 @@ const FAILOVER_DELAY_MS: i64 = 3000;
 const MAX_RECEIVER_DISTANCE_M: f64 = 100.0;
 const MAX_SPEED_MPS: f64 = 50.0;
 /// Bounds the memory. gpsd serves fewer devices at once.
-const MAX_RECEIVER_COUNT: usize = 64;
+pub(crate) const MAX_RECEIVER_COUNT: usize = 64;
 
 /// The time, and the latitude and longitude, of a 3D fix.
 pub(crate) type DeviceFix = (UnixMs, [f64; 2]);
@@ -77,8 +77,17 @@ impl DeviceSelector {
         }
     }
 
-    /// Takes each report, and returns whether it is certain to be from the unit's own receiver.
-    pub fn accept_report(&mut self, device: &str, fix: Option<DeviceFix>) -> bool {
+    pub fn has_configured_device(&self) -> bool {
+        self.configured_device.is_some()
+    }
+
+    /// Returns whether `device` is certain to be the unit's own receiver.
+    pub fn is_read(&self, device: &str) -> bool {
+        self.selected_device.as_deref() == Some(device) && !self.is_contradicted
+    }
+
+    /// Takes each report.
+    pub fn observe_report(&mut self, device: &str, fix: Option<DeviceFix>) {
         if let Some(configured) = &self.configured_device {
             if device == configured {
                 self.selected_device = Some(device.into());
@@ -87,14 +96,14 @@ impl DeviceSelector {
                     "gpsd has a fix from {device:?}, and none from device = {configured:?}"
                 ));
             }
-            return device == configured;
+            return;
         }
         self.add_receiver(device, true);
         let has_several_devices = self.receivers.len() > 1;
         (self.selected_device).take_if(|selected| has_several_devices && is_remote(selected));
         if has_several_devices && is_remote(device) {
             self.warn_of_several_devices(&format!("{device:?} is on the network, and is ignored"));
-            return false;
+            return;
         }
         if let Some(fix) = fix {
             self.observe_fix(device, fix);
@@ -102,7 +111,6 @@ impl DeviceSelector {
         if self.is_contradicted {
             self.warn_of_several_devices("their positions disagree, so none is read");
         }
-        self.selected_device.as_deref() == Some(device) && !self.is_contradicted
     }
 
     fn observe_fix(&mut self, device: &str, fix @ (time_ms, position_deg): DeviceFix) {

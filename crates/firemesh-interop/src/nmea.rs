@@ -26,6 +26,15 @@ const MAX_3D_PDOP: f64 = 3.0;
 /// A receiver with a fix sends a position at least this often.
 const MAX_POSITION_INTERVAL_MS: i64 = 1000;
 
+/// Asks a receiver of either talker for its datum, which it otherwise declares rarely or never.
+pub const DATUM_QUERY: &[u8] = b"$EIGPQ,DTM*3B\r\n$EIGNQ,DTM*25\r\n";
+
+/// Returns whether `line` holds a sentence with a valid checksum.
+pub fn contains_sentence(line: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(line);
+    (text.split('$').skip(1)).any(|text| Sentence::parse(text).is_some())
+}
+
 #[derive(Debug, Default)]
 pub struct NmeaDecoder {
     assembler: EpochAssembler,
@@ -33,22 +42,20 @@ pub struct NmeaDecoder {
     is_fix_3d: Option<bool>,
     /// Whether one of the GSAs since the last other sentence lists the satellites of a 3D fix.
     has_3d_geometry: bool,
-    /// Whether a GSA has reported a 2D fix, until that is taken.
-    has_2d_gsa: bool,
     /// What the latest GGA or GNS said.
-    has_too_few_satellites: bool,
+    has_too_few_satellites: Option<bool>,
+    /// Whether the latest GGA, and GNS, with a height had a geoid separation.
+    has_separations: [Option<bool>; 2],
     /// The times of day at which a GGA, and a GNS, last counted any satellites.
     counted_times_ms: [Option<i64>; 2],
-    /// The latest sentence without a fix or with too few satellites for a height, until it is taken.
-    degraded_observation: Option<Observation>,
+    /// The latest sentence without a fix, until it is taken.
+    invalid_observation: Option<Observation>,
     /// The time of day of the latest sentence without a fix. No epoch shows one before the first fix.
     invalid_time_of_day_ms: Option<i64>,
     /// A DTM prevails over a PGRMM, because it describes the sentences and not the display.
     has_dtm: bool,
     has_pgrmm: bool,
     datum_confirmation: DatumConfirmation,
-    /// Whether another datum has been declared, until that is taken.
-    has_new_other_datum: bool,
     /// From the latest VTG, until it is taken.
     vtg_velocity_mps: Option<[f64; 2]>,
     /// In the order of [`Observation::parts`].
@@ -113,14 +120,13 @@ impl NmeaDecoder {
             match sentence_type {
                 Some("DTM") => {
                     self.has_dtm = true;
-                    self.set_datum(sentence.convert_dtm());
+                    self.datum_confirmation.set_datum(sentence.convert_dtm());
                 }
                 Some("RMM") if sentence.get_field(0) == "PGRMM" && !self.has_dtm => {
                     self.has_pgrmm = true;
-                    self.set_datum(sentence.convert_pgrmm());
+                    self.datum_confirmation.set_datum(sentence.convert_pgrmm());
                 }
                 Some("GSA") => {
-                    self.has_2d_gsa |= sentence.get_field(2) == "2" && !self.has_3d_geometry;
                     self.is_fix_3d = match sentence.get_field(2) {
                         "3" => Some(true),
                         // Quectel's and Telit's modems send this mode for 3D fixes too.
@@ -150,7 +156,7 @@ impl NmeaDecoder {
     /// Returns why the receiver's positions are refused, if they are.
     pub fn describe_refusal(&self) -> Option<String> {
         match self.datum_confirmation.get_datum() {
-            Datum::Wgs84 | Datum::Offset(_) => None,
+            Datum::Wgs84 | Datum::Offset(_) => self.assembler.describe_problem().map(Into::into),
             Datum::Reverting => Some(
                 "the receiver's positions have jumped by its datum's offsets, and are refused \
                  until it declares a datum, or for 65 s"
@@ -176,30 +182,22 @@ impl NmeaDecoder {
         self.invalid_time_of_day_ms == Some(time_ms.rem_euclid(DAY_MS))
     }
 
-    pub(crate) fn take_degraded_observation(&mut self) -> Option<Observation> {
-        self.degraded_observation.take()
+    pub(crate) fn take_invalid_observation(&mut self) -> Option<Observation> {
+        self.invalid_observation.take()
     }
 
-    pub(crate) fn take_2d_gsa(&mut self) -> bool {
-        std::mem::take(&mut self.has_2d_gsa)
-    }
-
-    pub(crate) fn take_new_other_datum(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_other_datum)
+    /// Returns whether the receiver gives its height without a geoid separation.
+    pub(crate) fn lacks_separation(&self) -> bool {
+        self.has_separations.iter().flatten().max() == Some(&false)
     }
 
     pub(crate) fn has_other_datum(&self) -> bool {
         *self.datum_confirmation.get_datum() != Datum::Wgs84
     }
 
-    /// Returns whether the latest sentences say that the height is held, and not measured.
-    pub(crate) fn is_height_assumed(&self) -> bool {
-        self.is_fix_3d == Some(false) || self.has_too_few_satellites
-    }
-
-    fn set_datum(&mut self, datum: Datum) {
-        self.datum_confirmation.set_datum(datum);
-        self.has_new_other_datum |= self.has_other_datum();
+    /// Returns whether the latest sentences say that the height is held, if any has been read.
+    pub(crate) fn is_height_assumed(&self) -> Option<bool> {
+        (self.is_fix_3d.map(|is_3d| !is_3d)).max(self.has_too_few_satellites)
     }
 
     /// Returns whether `sentence` has no satellites. Some receivers always count zero, and some
@@ -225,17 +223,19 @@ impl NmeaDecoder {
             return;
         }
         observation.is_invalid |= self.detect_extrapolation(sentence, observation.time_of_day_ms);
-        if observation.is_invalid || sentence.has_too_few_satellites() {
-            self.degraded_observation = Some(observation);
+        if observation.altitude_msl_m.is_some() {
+            self.has_separations[usize::from(sentence.get_field(0).ends_with("GNS"))] =
+                Some(observation.altitude_hae_m.is_some());
         }
         if observation.is_invalid {
+            self.invalid_observation = Some(observation);
             self.invalid_time_of_day_ms = Some(observation.time_of_day_ms);
             // The next fix may be 2D, and its GSA may follow it.
             self.is_fix_3d = self.is_fix_3d.and(Some(false));
         }
         observation.is_2d = self.is_fix_3d == Some(false);
         if observation.parts[0] {
-            self.has_too_few_satellites = sentence.has_too_few_satellites();
+            self.has_too_few_satellites = Some(sentence.has_too_few_satellites());
         }
         if sentence.has_too_few_satellites() {
             (observation.altitude_msl_m, observation.altitude_hae_m) = (None, None);

@@ -437,9 +437,7 @@ fn median_of_two_receivers_and_the_estimate_is_signed() {
     }
 }
 
-/// The known issue "A lasting height error of a drone's only receiver".
 #[test]
-#[should_panic(expected = "the receiver's error is signed")]
 fn lasting_height_error_of_the_receiver_is_not_signed() {
     let altitudes_m = decode_altitudes_m(90_000, |ms| vec![if ms < 30_000 { 0.0 } else { 40.0 }]);
     assert_eq!(altitudes_m[..150], [Some(967.0); 150]);
@@ -449,6 +447,55 @@ fn lasting_height_error_of_the_receiver_is_not_signed() {
         "the receiver's error is signed: {:?}",
         altitudes_m.last()
     );
+}
+
+#[test]
+fn lasting_step_of_the_receiver_is_adopted_only_with_more_evidence() {
+    // The stated error after the step, whether a second receiver steps too, and an outage before it.
+    for (error_mm, has_second_receiver, outage_ms, expected_is_adopted) in [
+        (30_000, false, 0, false),
+        (30_000, false, 30_000, false),
+        (3000, false, 0, true),
+        (30_000, true, 0, true),
+        (30_000, false, 600_000, true),
+    ] {
+        let mut decoder = MavlinkDecoder::new(1);
+        let mut altitude_m = None;
+        for elapsed_ms in (0..30_000)
+            .chain(30_000 + outage_ms..150_000 + outage_ms)
+            .step_by(200)
+        {
+            let mut raw = make_raw(elapsed_ms);
+            raw.v_acc = 30_000;
+            if elapsed_ms >= 30_000 {
+                (raw.alt, raw.alt_ellipsoid, raw.v_acc) = (1_040_000, 1_007_000, error_mm);
+            }
+            let second = has_second_receiver.then(|| {
+                MavMessage::GPS2_RAW(GPS2_RAW_DATA {
+                    fix_type: raw.fix_type,
+                    lat: raw.lat,
+                    lon: raw.lon,
+                    alt: raw.alt,
+                    ..GPS2_RAW_DATA::default()
+                })
+            });
+            let messages = [MavMessage::GPS_RAW_INT(raw), make_estimate(elapsed_ms)];
+            let messages = Vec::from_iter(second.into_iter().chain(messages));
+            let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+            altitude_m = epoch.fix.unwrap().altitude_hae_m;
+        }
+        let context = format!("{error_mm} mm, {has_second_receiver}, {outage_ms} ms");
+        assert_eq!(
+            altitude_m.map(f64::round),
+            expected_is_adopted.then_some(1007.0),
+            "{context}"
+        );
+        assert_eq!(
+            decoder.describe_problem().is_none(),
+            expected_is_adopted,
+            "{context}"
+        );
+    }
 }
 
 #[test]
@@ -683,9 +730,7 @@ fn fast_streams_are_not_slowed_on_connecting_or_after_an_outage() {
     }
 }
 
-/// The known issue "A spike with a matching speed".
 #[test]
-#[should_panic(expected = "the spike is signed")]
 fn spike_with_a_speed_that_explains_it_is_not_signed() {
     let mut decoder = MavlinkDecoder::new(1);
     for elapsed_ms in (0..27_000).step_by(100) {
@@ -706,4 +751,55 @@ fn spike_with_a_speed_that_explains_it_is_not_signed() {
             "the spike is signed at {elapsed_ms} ms"
         );
     }
+}
+
+#[test]
+fn height_spike_with_a_climb_that_explains_it_is_not_signed() {
+    let mut decoder = MavlinkDecoder::new(1);
+    for elapsed_ms in (0..27_000).step_by(100) {
+        let mut messages = [
+            MavMessage::GPS_RAW_INT(make_raw(elapsed_ms)),
+            make_estimate(elapsed_ms),
+        ];
+        if let MavMessage::GLOBAL_POSITION_INT(estimate) = &mut messages[1]
+            && elapsed_ms == 25_900
+        {
+            (estimate.alt, estimate.vz) = (estimate.alt + 60_000, -6000);
+        }
+        let messages = &messages[usize::from(elapsed_ms % 1000 != 0)..];
+        let fix = decode_messages(&mut decoder, elapsed_ms, messages)
+            .unwrap()
+            .fix;
+        let expected_m = (elapsed_ms != 25_900).then_some(967.0);
+        assert_eq!(
+            fix.unwrap().altitude_hae_m,
+            expected_m,
+            "at {elapsed_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn streams_that_do_not_come_on_request_are_named() {
+    let mut requester = StreamRequester::new(1);
+    collect_requests(&mut requester, 0..1001, [0, 0, 0], false);
+    assert_eq!(requester.describe_problem(), None);
+    for (range_ms, intervals_ms, expected) in [
+        (1001..4001, [200, 0, 0], "send GPS_RAW_INT on"),
+        (
+            4001..7001,
+            [0, 500, 0],
+            "send GLOBAL_POSITION_INT or SYSTEM_TIME on",
+        ),
+    ] {
+        collect_requests(&mut requester, range_ms, intervals_ms, false);
+        let problem = requester.describe_problem().unwrap();
+        assert!(problem.contains(expected), "{problem}");
+    }
+    // PX4 needs no SYSTEM_TIME.
+    collect_requests(&mut requester, 7001..10_001, [200, 500, 0], true);
+    assert_eq!(requester.describe_problem(), None);
+    // A silent autopilot is the link's problem.
+    requester.poll_requests(to_monotonic(13_000));
+    assert_eq!(requester.describe_problem(), None);
 }

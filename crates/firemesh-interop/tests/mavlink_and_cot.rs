@@ -3,8 +3,8 @@
 use firemesh_interop::cot::CotStyle;
 use firemesh_interop::mavlink::{MavMessage, MavlinkDecoder, make_adsb_vehicle};
 use firemesh_types::{
-    Fix, GnssEpoch, KeyId, Monotonic, PictureEntry, Report, Suspicion, Trust, UnitId, UnitKind,
-    UnitProfile, UnixMs,
+    Fix, GnssEpoch, KeyId, Monotonic, Perimeter, PerimeterVertex, PictureEntry, Report, Suspicion,
+    Trust, UnitId, UnitKind, UnitProfile, UnixMs,
 };
 use mavlink::MavHeader;
 use mavlink::dialects::common::{
@@ -179,7 +179,7 @@ fn adsb_vehicle_has_sea_level_altitude_and_its_age_rounded_up() {
         ..FIX
     });
     assert_eq!((unknown.altitude, unknown.hor_velocity), (1_127_600, 0));
-    assert_eq!(unknown.flags.bits(), 31);
+    assert_eq!(unknown.flags.bits(), 19);
 }
 
 #[test]
@@ -228,8 +228,11 @@ fn cot_event_looks_current_only_for_a_fresh_trusted_fix() {
         if expected_suffix.is_empty() {
             assert_eq!(get_attribute("stale"), Some("2027-01-15T08:00:10.000Z"));
             assert_eq!(get_attribute("course"), Some("270.00"));
+            assert_eq!(get_attribute("eSpeed"), None);
         } else {
             assert_eq!(get_attribute("stale"), get_attribute("start"));
+            let track = ["speed", "eSpeed"].map(get_attribute);
+            assert_eq!(track, [Some("0.00"), Some("9999999.0")]);
         }
     }
 }
@@ -264,4 +267,53 @@ fn cot_event_of_unknown_age_keeps_its_fix_time_and_any_untrusted_type_its_doubt(
         FIX.time_ms
     );
     assert_eq!(event_type, "a-u-A-C");
+}
+
+#[test]
+fn perimeter_shapes_fit_their_limit_and_join_into_the_outline() {
+    for (vertex_count, max_event_bytes, expected_is_filled) in [
+        (12, 1400, true),
+        (1400, 1400, false),
+        (1400, 61_440, true),
+        (5, 10, false),
+    ] {
+        let polygon = Vec::from_iter((0..vertex_count).map(|index| PerimeterVertex {
+            latitude: 3_420_000 + index,
+            longitude: -11_810_000 - index % 2,
+        }));
+        let perimeter = Perimeter {
+            name: "Oak & Elm".into(),
+            mapped_time_ms: Some(BOOT_TIME_MS),
+            signed_time_ms: BOOT_TIME_MS,
+            polygons: vec![polygon.clone()],
+        };
+        let events =
+            CotStyle::default().encode_perimeter(&perimeter, 7, max_event_bytes, BOOT_TIME_MS);
+        let mut edges = Vec::new();
+        for event in &events {
+            let document = roxmltree::Document::parse(event).unwrap();
+            let points = Vec::from_iter(
+                document
+                    .descendants()
+                    .filter_map(|node| node.attribute("point")),
+            );
+            assert!(
+                event.len() <= max_event_bytes || points.len() == 2,
+                "{event}"
+            );
+            assert_eq!(
+                !event.contains("<fillColor value=\"0\""),
+                expected_is_filled
+            );
+            edges.extend(points.windows(2).map(|edge| edge.join(" ")));
+        }
+        let points = Vec::from_iter(polygon.iter().chain(&polygon[..1]).map(|vertex| {
+            let [longitude_deg, latitude_deg] = vertex.to_degrees();
+            format!("{latitude_deg:.5},{longitude_deg:.5}")
+        }));
+        assert_eq!(
+            edges,
+            Vec::from_iter(points.windows(2).map(|edge| edge.join(" ")))
+        );
+    }
 }

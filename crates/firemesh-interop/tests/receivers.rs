@@ -625,34 +625,151 @@ fn gpsd_fix_counts_only_as_far_as_the_receivers_sentences_agree() {
     }
 }
 
+/// As `decode_gpsd_stream`, while gpsd serves two receivers, of which `sender` sends `sentence`.
+fn decode_two_gpsd_receivers(sender: &str, sentence: &str) -> Option<bool> {
+    let mut decoder = GpsdDecoder::default();
+    decoder.decode_line(br#"{"class":"DEVICES","devices":[{"path":"/dev/a"},{"path":"/dev/b"}]}"#);
+    assert_eq!(
+        Vec::from_iter(decoder.list_separate_devices()),
+        ["/dev/a", "/dev/b"]
+    );
+    let mut epochs = Vec::new();
+    for elapsed_ms in (0..14_000).step_by(1000) {
+        let mut send_line = |device, line: &[u8]| {
+            epochs.extend(decoder.decode_line(line));
+            epochs.extend(decoder.decode_device_line(device, line));
+        };
+        for device in ["/dev/b", "/dev/a"] {
+            let extra = (device == sender && elapsed_ms >= 4000).then_some(sentence);
+            for body in [GGA, RMC].into_iter().chain(extra) {
+                send_line(
+                    device,
+                    &append_checksum(retime_sentence(body, elapsed_ms).as_bytes()),
+                );
+            }
+            // The second receiver's fix is 3D unless its sentence says otherwise.
+            let mode = if device == "/dev/b" && !sentence.contains("NA") {
+                2
+            } else {
+                3
+            };
+            let report = format_tpv(elapsed_ms).replace('}', r#","speed":0}"#);
+            let report = report.replace(
+                r#"/dev/a","mode":3"#,
+                &format!(r#"{device}","mode":{mode}"#),
+            );
+            send_line(device, report.as_bytes());
+        }
+    }
+    let last_epoch = epochs.last().unwrap().epoch;
+    assert_eq!(last_epoch.time_ms, NOON_MS + 13_000);
+    last_epoch.fix.map(|fix| fix.altitude_hae_m.is_some())
+}
+
 #[test]
-fn datum_and_2d_fix_count_while_gpsd_serves_several_receivers() {
-    let other_device = r#"{"class":"TPV","device":"/dev/b","mode":1}"#;
+fn sentence_counts_only_for_its_own_receiver_while_gpsd_serves_several() {
     for (sentence, expected) in [
-        (NAD27_DTM, None),
-        ("PGRMM,NAD27 CONUS", None),
+        (GGA, Some(true)),
         ("GPDTM,W84,,0.0,N,0.0,E,0.0,W84", Some(true)),
         ("GPGSA,A,2,01,02,03,04,,,,,,,,,2.0,1.0,1.7", Some(false)),
-        ("GPGSA,A,1,,,,,,,,,,,,,,,", Some(true)),
+        (&GGA.replace(",11,", ",03,"), Some(false)),
+        (&GGA.replace(",W,1,", ",W,0,"), None),
+        (&RMC.replace(",A,", ",V,"), None),
     ] {
-        let lines = [sentence, other_device, GGA, RMC];
-        assert_eq!(decode_gpsd_stream(&lines), expected, "{sentence}");
+        assert_eq!(
+            decode_two_gpsd_receivers("/dev/a", sentence),
+            expected,
+            "{sentence}"
+        );
+        assert_eq!(
+            decode_two_gpsd_receivers("/dev/b", sentence),
+            Some(true),
+            "{sentence}"
+        );
     }
 }
 
 #[test]
-fn sentence_at_a_reports_position_counts_while_gpsd_serves_several_receivers() {
-    let other_device = r#"{"class":"TPV","device":"/dev/b","mode":1}"#;
-    for (sentence, expected) in [
-        (GGA.to_owned(), Some(true)),
-        (GGA.replace(",11,", ",03,"), Some(false)),
-        (GGA.replace(",W,1,", ",W,0,"), None),
-        (RMC.replace(",A,", ",V,"), None),
-    ] {
-        let sentence = sentence.replace("4404.1305,N,12118.8515", "4404.1280,N,12118.8520");
-        let lines = [&sentence, other_device];
-        assert_eq!(decode_gpsd_stream(&lines), expected, "{sentence}");
+fn gpsd_receiver_on_another_datum_yields_to_one_on_wgs84() {
+    for sentence in [NAD27_DTM, "PGRMM,NAD27 CONUS"] {
+        for sender in ["/dev/a", "/dev/b"] {
+            assert_eq!(
+                decode_two_gpsd_receivers(sender, sentence),
+                Some(true),
+                "{sender}"
+            );
+        }
+        let other_device = r#"{"class":"TPV","device":"/dev/b","mode":1}"#;
+        assert_eq!(
+            decode_gpsd_stream(&[sentence, other_device, GGA, RMC]),
+            None
+        );
     }
+}
+
+#[test]
+fn height_without_a_separation_is_the_same_through_gpsd() {
+    let (mut nmea, mut gpsd) = (NmeaDecoder::default(), GpsdDecoder::default());
+    let mut epochs = [Vec::new(), Vec::new()];
+    for elapsed_ms in (0..4000).step_by(1000) {
+        for body in [&GGA.replace("1127.4,M,-19.6", "1000.0,M,"), RMC] {
+            let line = append_checksum(retime_sentence(body, elapsed_ms).as_bytes());
+            epochs[0].extend(nmea.decode_line(&line));
+            gpsd.decode_line(&line);
+        }
+        // gpsd's own separation makes the ellipsoid height.
+        let report = format_tpv(elapsed_ms).replace("1107.8", r#"970.7,"altMSL":1000.0,"speed":0"#);
+        epochs[1].extend(gpsd.decode_line(report.as_bytes()));
+    }
+    let [direct_m, gpsd_m] =
+        epochs.map(|epochs| epochs.last().unwrap().epoch.fix.unwrap().altitude_hae_m);
+    assert_eq!(gpsd_m.unwrap(), direct_m.unwrap());
+}
+
+#[test]
+fn two_receivers_on_one_link_give_no_fix_until_one_is_gone() {
+    // The second is 185 m away, and sends from 5 to 10 s.
+    for lag_ms in [0, 1000] {
+        let mut decoder = NmeaDecoder::default();
+        for elapsed_ms in (0..15_000).step_by(1000) {
+            let mut bodies = Vec::from([GGA, RMC].map(|body| retime_sentence(body, elapsed_ms)));
+            if (5000..10_000).contains(&elapsed_ms) {
+                bodies.extend([GGA, RMC].map(|body| {
+                    retime_sentence(body, elapsed_ms - lag_ms).replace("4404.1", "4404.2")
+                }));
+                bodies.rotate_left(if elapsed_ms % 2000 == 0 { 2 } else { 0 });
+            }
+            let epochs = bodies
+                .iter()
+                .flat_map(|body| decode_sentence(&mut decoder, body));
+            let fixes = Vec::from_iter(epochs.filter_map(|epoch| epoch.epoch.fix));
+            let context = format!("at {elapsed_ms} ms, lag_ms={lag_ms}");
+            match elapsed_ms {
+                6000..10_000 => assert!(
+                    fixes.is_empty() && decoder.describe_refusal().is_some(),
+                    "{context}"
+                ),
+                10_000..13_000 => {}
+                _ => assert!(
+                    fixes.len() == 1 && fixes[0].latitude_deg < 44.07,
+                    "{context}"
+                ),
+            }
+        }
+    }
+}
+
+#[test]
+fn receiver_that_sends_no_date_is_named() {
+    let mut decoder = NmeaDecoder::default();
+    for second in 0..12 {
+        decode_sentence(&mut decoder, &retime_sentence(GGA, second * 1000));
+    }
+    assert!(decoder.describe_refusal().unwrap().contains("RMC or ZDA"));
+    for second in 12..14 {
+        decode_sentence(&mut decoder, &retime_sentence(RMC, second * 1000));
+    }
+    assert_eq!(decoder.describe_refusal(), None);
 }
 
 #[test]
@@ -1172,9 +1289,7 @@ fn gpsd_is_asked_only_for_the_configured_device() {
     assert!(decoder.take_warning().unwrap().contains(r#"["/dev/a"]"#));
 }
 
-/// Known issue: "A second receiver on gpsd".
 #[test]
-#[should_panic(expected = "another receiver's 2D fix cost the height")]
 fn second_receiver_costs_no_height_without_a_configured_device() {
     let lines = [
         "GPGSA,A,2,01,02,03,,,,,,,,,,5.0,1.0,1.7",
@@ -1226,31 +1341,6 @@ fn gpsd_forgets_the_sentences_of_an_unplugged_receiver() {
         }
     }
     assert!(last_fix.unwrap().altitude_hae_m.is_some());
-}
-
-/// Known issue: "A datum that is not yet declared".
-#[test]
-#[should_panic(expected = "a NAD27 position counted as WGS 84")]
-fn positions_await_the_first_datum_of_a_receiver() {
-    let mut decoder = NmeaDecoder::default();
-    let mut latitudes_deg = Vec::new();
-    for second in 0..30 {
-        for body in (second == 20)
-            .then_some(NAD27_DTM)
-            .into_iter()
-            .chain([GGA, RMC])
-        {
-            let line = append_checksum(retime_sentence(body, second * 1000).as_bytes());
-            let fixes =
-                (decoder.decode_line(&line).into_iter()).filter_map(|epoch| epoch.epoch.fix);
-            latitudes_deg.extend(fixes.map(|fix| fix.latitude_deg));
-        }
-    }
-    let expected_deg = latitudes_deg.pop().unwrap();
-    assert_eq!(
-        latitudes_deg[0], expected_deg,
-        "a NAD27 position counted as WGS 84"
-    );
 }
 
 #[test]

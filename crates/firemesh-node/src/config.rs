@@ -56,7 +56,7 @@ impl NodeConfig {
             cot.validate()?;
         }
         if let Some(traffic) = &self.output.mavlink {
-            traffic.validate()?;
+            traffic.validate(self.position.as_ref())?;
         }
         if let RadioConfig::Udp(radio) = &self.radio {
             radio.validate()?;

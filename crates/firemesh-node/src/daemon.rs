@@ -186,7 +186,12 @@ fn start_services(
     let alerts = AlertEvaluator::new(config.api.alerts, handle.clone())?;
     alerts.set_retired_units(retired_units);
     start_alert_log(&alerts, Arc::clone(&archive))?;
-    let source = position::start_source(config.position.as_ref(), handle, archive.get_directory())?;
+    let source = position::start_source(
+        config.position.as_ref(),
+        handle,
+        archive.get_directory(),
+        radio_interface,
+    )?;
     output::start_outputs(&config.output, handle, &alerts, source, radio_interface)?;
     let server = api::bind(&config.api, handle.clone(), alerts.clone())?;
     alerts.start_passes()?;

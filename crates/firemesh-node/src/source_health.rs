@@ -1,14 +1,11 @@
 //! What the position source has delivered lately, for the status.
 
-use std::time::Duration;
-
 use firemesh_alerts::AgedFix;
 use firemesh_interop::time::try_format_time;
 use firemesh_types::{Fix, Monotonic};
 use serde::{Deserialize, Serialize};
 
-/// It spans two missed epochs of a 1 Hz receiver.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+use crate::link::{LinkHealth, SILENCE_TIMEOUT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -61,6 +58,7 @@ impl From<AgedFix> for UnsignedPosition {
 #[derive(Clone, Debug, Default)]
 pub struct SourceHealth {
     pub name: String,
+    pub link: LinkHealth,
     pub last_data_at: Option<Monotonic>,
     /// `None` after an epoch without a fix.
     pub last_fix_at: Option<Monotonic>,

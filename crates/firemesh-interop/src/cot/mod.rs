@@ -144,16 +144,23 @@ fn append_position(event: &mut String, fix: &Fix, label: &str, is_current: bool)
         "<detail><contact callsign=\"{}\"/>",
         escape_text(label)
     );
-    if is_current && let Some(velocity_mps) = position.ground_velocity_mps {
-        let (course_centidegrees, speed_mps) = to_course_and_speed(velocity_mps);
-        let course_deg = f64::from(course_centidegrees) / 100.0;
+    // ATAK keeps a marker's course and speed until an event has others. The schema requires both,
+    // so unknown ones are zero with an unknown error.
+    let velocity_mps = position.ground_velocity_mps.filter(|_| is_current);
+    let (course_centidegrees, speed_mps) = to_course_and_speed(velocity_mps.unwrap_or_default());
+    let course_deg = f64::from(course_centidegrees) / 100.0;
+    let _ = write!(
+        event,
+        "<track course=\"{course_deg:.2}\" speed=\"{speed_mps:.2}\""
+    );
+    if velocity_mps.is_none() {
         let _ = write!(
             event,
-            "<track course=\"{course_deg:.2}\" speed=\"{speed_mps:.2}\"/>"
+            " eCourse=\"{UNKNOWN_M:.1}\" eSpeed=\"{UNKNOWN_M:.1}\""
         );
     }
     // Stream readers split on the closing tag, so nothing may follow it.
-    event.push_str("</detail></event>");
+    event.push_str("/></detail></event>");
 }
 
 fn append_point(event: &mut String, latitude_deg: f64, longitude_deg: f64, altitude_hae_m: f64) {

@@ -13,12 +13,18 @@ const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The estimate has been reset if, between two samples, the receiver's height moved less than this
 /// and the estimate moved this much further.
 const MIN_RESET_STEP_M: f64 = MAX_HEIGHT_ERROR_M / 2.0;
+/// After this long without a sample, the estimate may have drifted unseen.
+const MAX_ESTABLISHED_GAP: Duration = Duration::from_secs(60);
+/// A receiver has corrected itself if its stated error has shrunk to this share.
+const CORRECTED_ERROR_RATIO: f64 = 0.5;
 
 /// The sea-level heights of the two sources at one time.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct HeightPair {
     pub estimate_m: f64,
     pub receiver_m: f64,
+    /// As the receiver states it.
+    pub receiver_error_m: Option<f64>,
 }
 
 impl HeightPair {
@@ -33,8 +39,13 @@ pub(super) struct HeightDrift {
     sampled_at: Monotonic,
     latest_heights: HeightPair,
     drift_m: f64,
-    /// `drift_m` with the samples that were rejected since. It is adopted if they last.
+    /// `drift_m` with the samples that were rejected since. It is adopted if they last, unless
+    /// `drift_m` is established.
     candidate_m: f64,
+    /// How long samples have agreed with `drift_m`. `TIME_CONSTANT` establishes it.
+    agreed_duration: Duration,
+    /// The receiver's stated error in the latest sample that agreed.
+    agreed_error_m: Option<f64>,
     /// How much longer a first difference must last, because it may be the receiver's error.
     unconfirmed_duration: Duration,
     /// `drift_m` and `unconfirmed_duration` before the latest reset, which may have been a spike.
@@ -49,6 +60,8 @@ impl HeightDrift {
             latest_heights: heights,
             drift_m: sample_m,
             candidate_m: sample_m,
+            agreed_duration: Duration::ZERO,
+            agreed_error_m: heights.receiver_error_m,
             unconfirmed_duration: TIME_CONSTANT,
             previous_drift: None,
         }
@@ -59,8 +72,27 @@ impl HeightDrift {
         (heights.compute_difference_m() - self.drift_m).abs() <= MAX_HEIGHT_ERROR_M + margin_m
     }
 
+    /// Returns whether a lasting difference may replace the drift. Once that is established, a
+    /// receiver that leaves it is as likely wrong as right, so only more evidence decides.
+    fn may_adopt_candidate(&self, heights: HeightPair, other_receiver_m: Option<f64>) -> bool {
+        self.agreed_duration < TIME_CONSTANT
+            || (heights.receiver_error_m.zip(self.agreed_error_m))
+                .is_some_and(|(error_m, agreed_m)| error_m <= agreed_m * CORRECTED_ERROR_RATIO)
+            || other_receiver_m
+                .is_some_and(|other_m| (other_m - heights.receiver_m).abs() <= MAX_HEIGHT_ERROR_M)
+    }
+
     /// Adds `heights` to the filter, and returns whether they agree with a confirmed drift.
-    pub fn accept_sample(&mut self, now: Monotonic, heights: HeightPair, margin_m: f64) -> bool {
+    pub fn accept_sample(
+        &mut self,
+        now: Monotonic,
+        heights: HeightPair,
+        other_receiver_m: Option<f64>,
+        margin_m: f64,
+    ) -> bool {
+        if now - self.sampled_at > MAX_ESTABLISHED_GAP {
+            self.agreed_duration = Duration::ZERO;
+        }
         let sample_m = heights.compute_difference_m();
         let agrees_with =
             |drift_m: f64| (sample_m - drift_m).abs() <= MAX_HEIGHT_ERROR_M + margin_m;
@@ -85,10 +117,21 @@ impl HeightDrift {
         let decay = (-interval.div_duration_f64(TIME_CONSTANT)).exp();
         let filtered_m =
             [self.drift_m, self.candidate_m].map(|old_m| sample_m + (old_m - sample_m) * decay);
-        let accepted_m = filtered_m.into_iter().find(|&drift_m| agrees_with(drift_m));
+        let choice_count = 1 + usize::from(self.may_adopt_candidate(heights, other_receiver_m));
+        let accepted_m =
+            (filtered_m.into_iter().take(choice_count)).find(|&drift_m| agrees_with(drift_m));
+        let (agreed_duration, agreed_error_m) = match accepted_m {
+            Some(_) if agrees_with(filtered_m[0]) => {
+                (self.agreed_duration + interval, heights.receiver_error_m)
+            }
+            Some(_) => (Duration::ZERO, heights.receiver_error_m),
+            None => (self.agreed_duration, self.agreed_error_m),
+        };
         *self = Self {
             sampled_at: now,
             latest_heights: heights,
+            agreed_duration,
+            agreed_error_m,
             previous_drift: self.previous_drift,
             drift_m: accepted_m.unwrap_or(self.drift_m),
             candidate_m: accepted_m.unwrap_or(filtered_m[1]),

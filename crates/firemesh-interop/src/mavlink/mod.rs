@@ -2,9 +2,11 @@
 
 mod estimate;
 mod height_drift;
+mod monitor;
 mod position;
 mod streams;
 mod traffic;
+mod vehicles;
 
 use mavlink::dialects::common::{HEARTBEAT_DATA, MavAutopilot, MavState, MavType};
 use mavlink::{MAVLinkV2MessageRaw, MavHeader};
@@ -13,13 +15,16 @@ pub use estimate::{Estimate, decode_estimate};
 pub use mavlink::MavlinkReader;
 pub use mavlink::dialects::common::MavMessage;
 pub use mavlink::error::MessageReadError;
+pub use monitor::{AutopilotMonitor, MessageSource};
 pub use position::MavlinkDecoder;
 pub use streams::StreamRequester;
-pub use traffic::{make_adsb_vehicle, make_traffic_warning};
+pub use traffic::{make_adsb_vehicle, make_pilot_warning, make_traffic_warning};
 
 /// `MAV_COMP_ID_ADSB`: the node is a traffic receiver on board the vehicle.
 const OWN_COMPONENT_ID: u8 = 156;
 const AUTOPILOT_COMPONENT_ID: u8 = 1;
+/// 2 g. An estimate whose speed grows faster is wrong.
+const MAX_ACCELERATION_MPS2: f64 = 20.0;
 
 /// Numbers and serializes the MAVLink 2 frames of one link.
 #[derive(Debug)]
@@ -48,11 +53,14 @@ impl MavlinkEncoder {
 }
 
 /// Returns the message that announces the node to autopilots and routers.
-pub fn make_heartbeat() -> MavMessage {
+pub fn make_heartbeat(is_healthy: bool) -> MavMessage {
     MavMessage::HEARTBEAT(HEARTBEAT_DATA {
         mavtype: MavType::MAV_TYPE_ADSB,
         autopilot: MavAutopilot::MAV_AUTOPILOT_INVALID,
-        system_status: MavState::MAV_STATE_ACTIVE,
+        system_status: match is_healthy {
+            true => MavState::MAV_STATE_ACTIVE,
+            false => MavState::MAV_STATE_CRITICAL,
+        },
         mavlink_version: 3,
         ..HEARTBEAT_DATA::default()
     })

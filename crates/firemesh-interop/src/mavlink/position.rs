@@ -15,7 +15,7 @@ use mavlink::dialects::common::{
 };
 
 use super::height_drift::{HeightDrift, HeightPair};
-use super::is_from_autopilot;
+use super::{MAX_ACCELERATION_MPS2, is_from_autopilot};
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_m, is_plausible};
 
 /// GLOBAL_POSITION_INT has no validity flag, and the estimator keeps sending it without GNSS.
@@ -57,6 +57,33 @@ pub struct MavlinkDecoder {
     receiver_boot_times_ms: VecDeque<UnixMs>,
     /// When the latest uptime arrived, and its value in milliseconds.
     last_uptime: Option<(Monotonic, u32)>,
+    speeds: Option<CredibleSpeeds>,
+}
+
+/// An estimate's ground speed and vertical speed, as far as the vehicle can have reached them. A
+/// spike's own speed would otherwise excuse its distance.
+#[derive(Clone, Copy, Debug)]
+struct CredibleSpeeds {
+    uptime_ms: u32,
+    ground_mps: f64,
+    vertical_mps: f64,
+}
+
+impl CredibleSpeeds {
+    fn new(estimate: &GLOBAL_POSITION_INT_DATA, previous: Option<Self>) -> Self {
+        let mut speeds = Self {
+            uptime_ms: estimate.time_boot_ms,
+            ground_mps: to_mps(estimate.vx).hypot(to_mps(estimate.vy)),
+            vertical_mps: to_mps(estimate.vz).abs(),
+        };
+        if let Some(previous) = previous {
+            let interval_s = f64::from(speeds.uptime_ms.abs_diff(previous.uptime_ms)) / 1000.0;
+            let gain_mps = MAX_ACCELERATION_MPS2 * interval_s;
+            speeds.ground_mps = speeds.ground_mps.min(previous.ground_mps + gain_mps);
+            speeds.vertical_mps = speeds.vertical_mps.min(previous.vertical_mps + gain_mps);
+        }
+        speeds
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +92,8 @@ struct GnssStatus {
     /// The uptime at `received_at`, according to the message before.
     uptime_ms: Option<i64>,
     dimension_count: u8,
+    /// Whether the receiver has a 3D fix, whatever the estimate says.
+    is_measured_3d: bool,
     time_ms: Option<UnixMs>,
     is_time_sampled: bool,
     geoid_separation_m: Option<f64>,
@@ -76,12 +105,16 @@ struct GnssStatus {
     peak_climb_mps: f64,
     /// The estimate's height above this receiver's, if it makes the height unknown.
     disputed_difference_m: Option<f64>,
+    /// The estimate's distance from this receiver's fix, if it withdraws that fix.
+    disputed_distance_m: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Measurement {
     position_deg: [f64; 2],
     altitude_msl_m: f64,
+    /// As the receiver states it.
+    height_error_m: Option<f64>,
     speed_mps: Option<f64>,
 }
 
@@ -92,6 +125,8 @@ impl GnssStatus {
         &mut self,
         now: Monotonic,
         estimate: &GLOBAL_POSITION_INT_DATA,
+        speeds: CredibleSpeeds,
+        other_receiver_m: Option<f64>,
         height_drift: &mut Option<HeightDrift>,
     ) {
         let Some(measurement) = self.measurement else {
@@ -110,9 +145,8 @@ impl GnssStatus {
             measurement.position_deg,
             to_position_deg(estimate.lat, estimate.lon),
         );
-        self.peak_speed_mps =
-            (self.peak_speed_mps).max(to_mps(estimate.vx).hypot(to_mps(estimate.vy)));
-        self.peak_climb_mps = self.peak_climb_mps.max(to_mps(estimate.vz).abs());
+        self.peak_speed_mps = self.peak_speed_mps.max(speeds.ground_mps);
+        self.peak_climb_mps = self.peak_climb_mps.max(speeds.vertical_mps);
         // A diverged estimate has a wrong speed too, so the first must agree at the receiver's.
         let speed_mps = match measurement.speed_mps {
             Some(speed_mps) if is_first => speed_mps,
@@ -121,9 +155,12 @@ impl GnssStatus {
         let heights = HeightPair {
             estimate_m: to_metres(estimate.alt),
             receiver_m: measurement.altitude_msl_m,
+            receiver_error_m: measurement.height_error_m,
         };
         if !is_within_tolerance(distance_m, MAX_ESTIMATE_ERROR_M, speed_mps) {
-            self.dimension_count = 0;
+            if std::mem::take(&mut self.dimension_count) > 0 {
+                self.disputed_distance_m = Some(distance_m);
+            }
         } else if self.dimension_count == 3 {
             let climb_mps = self.peak_climb_mps;
             let margin_m = climb_mps * age_s;
@@ -134,7 +171,7 @@ impl GnssStatus {
             ) && {
                 let drift = height_drift.get_or_insert(HeightDrift::new(now, heights));
                 match is_first {
-                    true => drift.accept_sample(now, heights, margin_m),
+                    true => drift.accept_sample(now, heights, other_receiver_m, margin_m),
                     false => drift.agrees_with(heights, margin_m),
                 }
             };
@@ -160,6 +197,7 @@ impl MavlinkDecoder {
             boot_time_ms: None,
             receiver_boot_times_ms: VecDeque::new(),
             last_uptime: None,
+            speeds: None,
         }
     }
 
@@ -194,11 +232,7 @@ impl MavlinkDecoder {
             MavMessage::GLOBAL_POSITION_INT(position) => {
                 self.observe_uptime(now, position.time_boot_ms);
                 self.sample_receiver_time(now, position.time_boot_ms.into());
-                for (status, drift) in self.gnss_statuses.iter_mut().zip(&mut self.height_drifts) {
-                    if let Some(status) = status {
-                        status.compare_estimate(now, position, drift);
-                    }
-                }
+                self.compare_estimate(now, position);
                 if let Some(observation) = self.convert_position(position) {
                     self.assembler.push(observation, &mut epochs);
                 }
@@ -215,6 +249,40 @@ impl MavlinkDecoder {
             .filter(|_| self.get_dimension_count() < 3)
     }
 
+    /// Returns why a receiver's fix does not count, if the estimate is the cause.
+    pub fn describe_problem(&self) -> Option<String> {
+        let mut statuses = self.gnss_statuses.iter().flatten();
+        match self.get_disputed_difference_m() {
+            Some(difference_m) => Some(format!(
+                "the height is unknown: the autopilot's estimate is {difference_m:+.0} m from its receiver's"
+            )),
+            None => (statuses.find_map(|status| status.disputed_distance_m))
+                .filter(|_| self.get_dimension_count() == 0)
+                .map(|distance_m| {
+                    format!("the autopilot's estimate is {distance_m:.0} m from its receiver's fix")
+                }),
+        }
+    }
+
+    fn compare_estimate(&mut self, now: Monotonic, estimate: &GLOBAL_POSITION_INT_DATA) {
+        let speeds = *self
+            .speeds
+            .insert(CredibleSpeeds::new(estimate, self.speeds));
+        let heights_m = self.gnss_statuses.map(|status| {
+            Some(
+                status
+                    .filter(|status| status.is_measured_3d)?
+                    .measurement?
+                    .altitude_msl_m,
+            )
+        });
+        for (index, drift) in self.height_drifts.iter_mut().enumerate() {
+            if let Some(status) = &mut self.gnss_statuses[index] {
+                status.compare_estimate(now, estimate, speeds, heights_m[1 - index], drift);
+            }
+        }
+    }
+
     fn handle_gps_raw(&mut self, now: Monotonic, receiver_index: usize, raw: &GPS_RAW_INT_DATA) {
         // An autopilot repeats its receiver's last fix at the stream's rate, with that fix's time.
         let previous = self.last_raws[receiver_index].replace(raw.clone());
@@ -229,6 +297,7 @@ impl MavlinkDecoder {
             0 | UNKNOWN_SATELLITE_COUNT => {}
             _ => *has_counted_satellites = true,
         }
+        status.is_measured_3d = status.dimension_count == 3;
         self.gnss_statuses[receiver_index] = Some(status);
     }
 
@@ -343,6 +412,7 @@ fn to_gps_raw(raw: &GPS2_RAW_DATA) -> GPS_RAW_INT_DATA {
         lon: raw.lon,
         alt: raw.alt,
         alt_ellipsoid: raw.alt_ellipsoid,
+        v_acc: raw.v_acc,
         vel: raw.vel,
         satellites_visible: raw.satellites_visible,
         ..GPS_RAW_INT_DATA::default()
@@ -369,17 +439,21 @@ fn convert_gps_raw(
             _ => 3,
         },
         time_ms: to_unix_ms(raw.time_usec),
+        is_measured_3d: false,
         is_time_sampled: false,
         compared_uptime_ms: None,
         peak_speed_mps: 0.0,
         peak_climb_mps: 0.0,
         disputed_difference_m: None,
+        disputed_distance_m: None,
         // An absent extension field reads as zero, and some receivers' drivers copy `alt` into it.
         geoid_separation_m: (![0, raw.alt].contains(&raw.alt_ellipsoid))
             .then(|| to_metres(raw.alt_ellipsoid) - to_metres(raw.alt)),
         measurement: is_plausible(position_deg).then(|| Measurement {
             position_deg,
             altitude_msl_m: to_metres(raw.alt),
+            height_error_m: (![0, u32::MAX].contains(&raw.v_acc))
+                .then(|| f64::from(raw.v_acc) / 1000.0),
             speed_mps: (raw.vel != u16::MAX).then(|| to_mps(raw.vel)),
         }),
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use firemesh_types::Monotonic;
 use mavlink::dialects::common::{
-    COMMAND_LONG_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GPS2_RAW_DATA, MavCmd,
-    MavMessage, SYSTEM_TIME_DATA,
+    COMMAND_LONG_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GPS2_RAW_DATA, GpsFixType,
+    MavCmd, MavMessage, SYSTEM_TIME_DATA,
 };
 use mavlink::{MavHeader, Message, MessageData};
 
@@ -39,6 +39,10 @@ pub struct StreamRequester {
     /// In the order of `STREAMS`.
     message_counts: [u32; STREAMS.len()],
     has_fix: bool,
+    /// Until then an autopilot may have no estimate and no time to send.
+    has_receiver_fix: bool,
+    /// The streams that have been requested, and did not arrive in the window after that.
+    missing_names: Vec<&'static str>,
 }
 
 impl StreamRequester {
@@ -51,6 +55,8 @@ impl StreamRequester {
             last_message_at: None,
             message_counts: [0; STREAMS.len()],
             has_fix: false,
+            has_receiver_fix: false,
+            missing_names: Vec::new(),
         }
     }
 
@@ -66,6 +72,8 @@ impl StreamRequester {
         if !is_from_autopilot(header, self.system_id) {
             return;
         }
+        self.has_receiver_fix |= matches!(message, MavMessage::GPS_RAW_INT(raw)
+            if ![GpsFixType::GPS_FIX_TYPE_NO_GPS, GpsFixType::GPS_FIX_TYPE_NO_FIX].contains(&raw.fix_type));
         // A silent link says nothing about the rates, and a request would slow a faster stream.
         let previous_at = self.last_message_at.replace(now);
         if !self.is_window_restarted
@@ -82,6 +90,17 @@ impl StreamRequester {
         {
             self.message_counts[index] = self.message_counts[index].saturating_add(1);
         }
+    }
+
+    /// Names the streams whose absence leaves the unit without a fix.
+    pub fn describe_problem(&self) -> Option<String> {
+        (!self.has_fix && !self.missing_names.is_empty()).then(|| {
+            format!(
+                "the autopilot does not send {} on request; check the wire to it, and that its \
+                 port accepts unsigned MAVLink 2",
+                self.missing_names.join(" or ")
+            )
+        })
     }
 
     /// Returns the commands for missing and slow streams, at the end of each window.
@@ -116,7 +135,28 @@ impl StreamRequester {
                 })
             })
             .collect();
+        let [position_count, raw_count, time_count, second_raw_count] = self.message_counts;
+        let is_heard = (self.last_message_at).is_some_and(|time| now - time <= MAX_MESSAGE_GAP);
+        let is_judged = is_heard && !self.is_first_window && !self.has_fix;
+        let missing_names = [
+            (
+                GPS_RAW_INT_DATA::NAME,
+                raw_count == 0 && second_raw_count == 0,
+            ),
+            (
+                GLOBAL_POSITION_INT_DATA::NAME,
+                position_count == 0 && self.has_receiver_fix,
+            ),
+            (
+                SYSTEM_TIME_DATA::NAME,
+                time_count == 0 && self.has_receiver_fix,
+            ),
+        ]
+        .into_iter()
+        .filter_map(|(name, is_missing)| (is_judged && is_missing).then_some(name))
+        .collect();
         *self = Self {
+            missing_names,
             window_started_at: Some(now),
             is_first_window: false,
             last_message_at: self.last_message_at,

@@ -17,8 +17,8 @@ const COMPASS_POINTS: [&str; 8] = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 /// minus `geoid_separation_m`.
 ///
 /// ArduPilot takes the "unknown" values literally, and PX4 ignores a report unless its altitude,
-/// heading and velocity are all flagged valid. So an unknown velocity is sent as a valid zero, and
-/// an unknown altitude as that of `own_fix`, which the autopilot must avoid.
+/// heading and velocity are all flagged valid. So an unknown altitude is sent as that of `own_fix`,
+/// which the autopilot must avoid. An unknown velocity is zero and not flagged valid.
 pub fn make_adsb_vehicle(
     profile: &UnitProfile,
     fix: &Fix,
@@ -28,10 +28,11 @@ pub fn make_adsb_vehicle(
 ) -> MavMessage {
     let position = fix.to_gnss_fix();
     let altitude_hae_m = fix.altitude_hae_m.or(own_fix.altitude_hae_m);
-    let mut flags = AdsbFlags::ADSB_FLAGS_VALID_COORDS
-        | AdsbFlags::ADSB_FLAGS_VALID_CALLSIGN
-        | AdsbFlags::ADSB_FLAGS_VALID_HEADING
-        | AdsbFlags::ADSB_FLAGS_VALID_VELOCITY;
+    let mut flags = AdsbFlags::ADSB_FLAGS_VALID_COORDS | AdsbFlags::ADSB_FLAGS_VALID_CALLSIGN;
+    flags.set(
+        AdsbFlags::ADSB_FLAGS_VALID_HEADING | AdsbFlags::ADSB_FLAGS_VALID_VELOCITY,
+        fix.ground_velocity.is_some(),
+    );
     flags.set(
         AdsbFlags::ADSB_FLAGS_VALID_ALTITUDE,
         altitude_hae_m.is_some(),
@@ -72,10 +73,16 @@ pub fn make_traffic_warning(
     let (bearing_centidegrees, distance_m) = to_course_and_speed(own_fix.compute_offset_m(fix));
     let direction = COMPASS_POINTS[(usize::from(bearing_centidegrees) + 2250) / 4500 % 8];
     let callsign = shorten_callsign(&profile.callsign);
-    let text = format!("Drone {callsign} {cause}, {distance_m:.0}m {direction}");
+    make_pilot_warning(&format!(
+        "Drone {callsign} {cause}, {distance_m:.0}m {direction}"
+    ))
+}
+
+/// Returns a STATUSTEXT with the first 50 bytes of `text`.
+pub fn make_pilot_warning(text: &str) -> MavMessage {
     MavMessage::STATUSTEXT(STATUSTEXT_DATA {
         severity: MavSeverity::MAV_SEVERITY_WARNING,
-        text: text.as_str().into(),
+        text: text.into(),
         ..STATUSTEXT_DATA::default()
     })
 }

@@ -139,6 +139,11 @@ impl AlertEvaluator {
         }
     }
 
+    /// Returns why the picture was incomplete at the latest pass.
+    pub(crate) fn get_incomplete_reason(&self) -> Option<IncompleteReason> {
+        self.lock_state().coverage.incomplete_reason
+    }
+
     /// Returns whether, at the latest pass, a neighbour had held a newer perimeter for seconds.
     pub(crate) fn is_perimeter_overdue(&self) -> bool {
         self.lock_state().coverage.is_perimeter_overdue

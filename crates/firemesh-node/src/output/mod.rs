@@ -40,7 +40,7 @@ pub fn start_outputs(
         cot::start_output(config, handle, alerts, radio_interface).context("[output.cot]")?;
     }
     if let Some(config) = &config.mavlink {
-        traffic::start_output(config, handle, alerts.get_config().separation, source)
+        traffic::start_output(config, handle, alerts, source, radio_interface)
             .context("[output.mavlink]")?;
     }
     Ok(())

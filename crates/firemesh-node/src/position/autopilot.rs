@@ -2,19 +2,19 @@
 
 use std::io;
 use std::num::NonZeroU8;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
 use firemesh_interop::mavlink::{
-    MavMessage, MavlinkDecoder, MavlinkEncoder, MavlinkReader, MessageReadError, StreamRequester,
-    decode_estimate, make_heartbeat,
+    AutopilotMonitor, MavMessage, MavlinkDecoder, MavlinkEncoder, MavlinkReader, MessageReadError,
+    MessageSource, StreamRequester, decode_estimate, make_heartbeat,
 };
 
 use super::sink::EpochSink;
-use super::{OwnPosition, SOURCE_SILENCE_TIMEOUT};
+use super::{OwnPosition, SOURCE_SILENCE_TIMEOUT, lock_mutex};
 use crate::clock::read_monotonic_clock;
-use crate::link::{Link, LinkAddress, LinkReader};
+use crate::link::{Link, LinkAddress, LinkOptions, LinkReader};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -22,6 +22,15 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Autopilot {
     pub link: Link,
     encoder: Arc<Mutex<MavlinkEncoder>>,
+    state: Arc<Mutex<AutopilotState>>,
+}
+
+struct AutopilotState {
+    monitor: AutopilotMonitor,
+    /// It is `None` until a position source connects.
+    requester: Option<StreamRequester>,
+    /// What the node's heartbeat says.
+    is_node_healthy: bool,
 }
 
 impl Autopilot {
@@ -30,26 +39,32 @@ impl Autopilot {
     pub fn start(
         address: LinkAddress,
         system_id: NonZeroU8,
+        radio_interface: Option<&str>,
         own_position: OwnPosition,
-        mut sink: Option<EpochSink>,
+        sink: Option<EpochSink>,
     ) -> io::Result<Self> {
-        let silence_timeout = sink.as_ref().map(|_| SOURCE_SILENCE_TIMEOUT);
-        let requester = Arc::new(Mutex::new(None));
-        let reader_requester = Arc::clone(&requester);
-        let mut decoder = MavlinkDecoder::new(system_id.get());
-        let link = Link::start(address, silence_timeout, move |_, reader| {
-            read_positions(
-                reader,
-                system_id,
-                &mut decoder,
-                &own_position,
-                sink.as_mut(),
-                &reader_requester,
-            )
-        })?;
+        let options = LinkOptions {
+            silence_timeout: sink.as_ref().map(|_| SOURCE_SILENCE_TIMEOUT),
+            radio_interface: radio_interface.map(str::to_owned),
+        };
+        let state = Arc::new(Mutex::new(AutopilotState {
+            monitor: AutopilotMonitor::new(system_id.get()),
+            requester: None,
+            is_node_healthy: true,
+        }));
+        let mut reader = AutopilotReader {
+            system_id: system_id.get(),
+            decoder: MavlinkDecoder::new(system_id.get()),
+            own_position,
+            sink,
+            state: Arc::clone(&state),
+        };
         let autopilot = Self {
-            link,
+            link: Link::start(address, options, move |link, stream| {
+                reader.read_messages(link, stream)
+            })?,
             encoder: Arc::new(Mutex::new(MavlinkEncoder::new(system_id.get()))),
+            state,
         };
         let sender = autopilot.clone();
         thread::Builder::new()
@@ -57,12 +72,7 @@ impl Autopilot {
             .spawn(move || {
                 loop {
                     thread::sleep(HEARTBEAT_INTERVAL);
-                    sender.send_message(&make_heartbeat());
-                    let requests = (lock_requester(&requester).as_mut())
-                        .map(|requester| requester.poll_requests(read_monotonic_clock()));
-                    for request in requests.iter().flatten() {
-                        sender.send_message(request);
-                    }
+                    sender.send_heartbeat_and_requests();
                 }
             })?;
         Ok(autopilot)
@@ -70,52 +80,88 @@ impl Autopilot {
 
     pub fn send_message(&self, message: &MavMessage) {
         // The lock keeps frames in the order of their sequence numbers.
-        let mut encoder = self.encoder.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut encoder = lock_mutex(&self.encoder);
         self.link.send_bytes(&encoder.encode(message));
+    }
+
+    pub fn is_on_ground(&self) -> bool {
+        (lock_mutex(&self.state).monitor).is_on_ground(read_monotonic_clock())
+    }
+
+    pub fn is_system_id_shared(&self) -> bool {
+        (lock_mutex(&self.state).monitor).is_system_id_shared(read_monotonic_clock())
+    }
+
+    pub fn set_node_health(&self, is_healthy: bool) {
+        lock_mutex(&self.state).is_node_healthy = is_healthy;
+    }
+
+    fn send_heartbeat_and_requests(&self) {
+        let mut state = lock_mutex(&self.state);
+        let mut messages = vec![make_heartbeat(state.is_node_healthy)];
+        if let Some(requester) = &mut state.requester {
+            messages.extend(requester.poll_requests(read_monotonic_clock()));
+        }
+        drop(state);
+        messages
+            .iter()
+            .for_each(|message| self.send_message(message));
     }
 }
 
-/// It is `None` until a position source connects.
-fn lock_requester(
-    requester: &Mutex<Option<StreamRequester>>,
-) -> MutexGuard<'_, Option<StreamRequester>> {
-    requester.lock().unwrap_or_else(PoisonError::into_inner)
+struct AutopilotReader {
+    system_id: u8,
+    decoder: MavlinkDecoder,
+    own_position: OwnPosition,
+    sink: Option<EpochSink>,
+    state: Arc<Mutex<AutopilotState>>,
 }
 
-fn read_positions(
-    reader: LinkReader<'_>,
-    system_id: NonZeroU8,
-    decoder: &mut MavlinkDecoder,
-    own_position: &OwnPosition,
-    mut sink: Option<&mut EpochSink>,
-    requester: &Mutex<Option<StreamRequester>>,
-) -> io::Result<()> {
-    *lock_requester(requester) = sink
-        .is_some()
-        .then(|| StreamRequester::new(system_id.get()));
-    let mut reader = MavlinkReader::new(reader);
-    decoder.reset_receiver();
-    loop {
-        let (header, message) = match reader.read_any_message() {
-            Ok(frame) => frame,
-            Err(MessageReadError::Io(error)) => return Err(error),
-            // Another dialect's message or enumeration value.
-            Err(_) => continue,
-        };
-        if let Some(estimate) = decode_estimate(header, system_id.get(), &message) {
-            own_position.set_estimate(read_monotonic_clock(), estimate);
+impl AutopilotReader {
+    fn read_messages(&mut self, link: &Link, stream: LinkReader<'_>) -> io::Result<()> {
+        lock_mutex(&self.state).requester =
+            (self.sink.is_some()).then(|| StreamRequester::new(self.system_id));
+        let mut reader = MavlinkReader::new(stream);
+        self.decoder.reset_receiver();
+        loop {
+            let (header, message) = match reader.read_any_message() {
+                Ok(frame) => frame,
+                Err(MessageReadError::Io(error)) => return Err(error),
+                // Another dialect's message or enumeration value.
+                Err(_) => continue,
+            };
+            let (now, mut state) = (read_monotonic_clock(), lock_mutex(&self.state));
+            let source = state.monitor.identify_source(now, header, &message);
+            let mut epochs = Vec::new();
+            if source == MessageSource::OwnAutopilot {
+                if let Some(estimate) = decode_estimate(header, self.system_id, &message) {
+                    self.own_position.set_estimate(now, estimate);
+                }
+                if self.sink.is_some() {
+                    epochs = self.decoder.decode_message(now, header, &message);
+                }
+                if let Some(difference_m) = self.decoder.get_disputed_difference_m() {
+                    self.own_position.set_disputed_difference(difference_m);
+                }
+            }
+            if let Some(requester) = &mut state.requester {
+                let has_fix = epochs.iter().any(|epoch| epoch.epoch.fix.is_some());
+                requester.count_message(now, header, &message, has_fix);
+            }
+            let problem = (state.monitor.describe_problem(now))
+                .or_else(|| self.decoder.describe_problem())
+                .or_else(|| state.requester.as_ref()?.describe_problem());
+            drop(state);
+            if source != MessageSource::Other {
+                link.select_latest_sender();
+            }
+            link.health.record_message();
+            if let Some(problem) = problem {
+                link.health.record_problem(problem);
+            }
+            if let Some(sink) = &mut self.sink {
+                sink.send_epochs(epochs);
+            }
         }
-        let Some(sink) = &mut sink else {
-            continue;
-        };
-        let epochs = decoder.decode_message(read_monotonic_clock(), header, &message);
-        if let Some(difference_m) = decoder.get_disputed_difference_m() {
-            own_position.set_disputed_difference(difference_m);
-        }
-        if let Some(requester) = &mut *lock_requester(requester) {
-            let has_fix = epochs.iter().any(|epoch| epoch.epoch.fix.is_some());
-            requester.count_message(read_monotonic_clock(), header, &message, has_fix);
-        }
-        sink.send_epochs(epochs);
     }
 }

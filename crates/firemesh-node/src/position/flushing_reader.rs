@@ -1,17 +1,18 @@
 //! Hands on an epoch whose last message is lost, before the previous fix times out.
 
-use std::cell::RefCell;
 use std::io::{self, BufReader, Read};
+use std::sync::Mutex;
 use std::time::Instant;
 
 use firemesh_interop::ReceiverEpoch;
 
+use super::lock_mutex;
 use super::sink::EpochSink;
 use crate::link::{ConnectionReader, LinkReader};
 
 pub(super) struct FlushingReader<'a, F> {
     connection: ConnectionReader<'a>,
-    sink: &'a RefCell<EpochSink>,
+    sink: &'a Mutex<EpochSink>,
     /// Returns the decoder's incomplete epoch.
     flush_epoch: F,
 }
@@ -20,10 +21,10 @@ impl<'a, F: FnMut() -> Option<ReceiverEpoch>> FlushingReader<'a, F> {
     /// `reader` must be unread.
     pub fn wrap_reader(
         reader: LinkReader<'a>,
-        sink: &'a RefCell<EpochSink>,
+        sink: &'a Mutex<EpochSink>,
         flush_epoch: F,
     ) -> BufReader<Self> {
-        sink.borrow_mut().epoch_deadline = None;
+        lock_mutex(sink).epoch_deadline = None;
         let capacity = reader.capacity();
         let reader = Self {
             connection: reader.into_inner(),
@@ -36,14 +37,19 @@ impl<'a, F: FnMut() -> Option<ReceiverEpoch>> FlushingReader<'a, F> {
 
 impl<F: FnMut() -> Option<ReceiverEpoch>> Read for FlushingReader<'_, F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut sink = self.sink.borrow_mut();
-        if let Some(deadline) = sink.epoch_deadline {
+        let get_deadline = || lock_mutex(self.sink).epoch_deadline;
+        // Another connection's epoch may move the deadline during the wait.
+        while let Some(deadline) = get_deadline() {
             let timeout = deadline.saturating_duration_since(Instant::now());
-            if timeout.is_zero() || !self.connection.wait_for_data(timeout)? {
-                sink.epoch_deadline = None;
+            if timeout.is_zero() {
+                lock_mutex(self.sink).epoch_deadline = None;
                 if let Some(epoch) = (self.flush_epoch)() {
-                    sink.send_epochs([epoch]);
+                    lock_mutex(self.sink).send_epochs([epoch]);
                 }
+                break;
+            }
+            if self.connection.wait_for_data(timeout)? {
+                break;
             }
         }
         self.connection.read(buffer)

@@ -3,28 +3,26 @@
 mod autopilot;
 mod datum_flag;
 mod flushing_reader;
+mod gpsd;
+mod nmea;
 mod own_position;
 mod replay;
 mod sink;
 mod unsigned;
 
-use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use firemesh_interop::gpsd::{GpsdDecoder, format_watch_request};
-use firemesh_interop::nmea::NmeaDecoder;
 use serde::Deserialize;
 
 use crate::handle::NodeHandle;
-use crate::link::{Link, LinkAddress};
+use crate::link::{LinkAddress, LinkOptions};
 pub use crate::source_health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
-use crate::warning::ThrottledWarning;
 pub(crate) use autopilot::Autopilot;
 use datum_flag::DatumFlag;
-use flushing_reader::FlushingReader;
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
@@ -34,6 +32,11 @@ pub(crate) use unsigned::{find_unsigned_fix, is_newest_fix_misdated};
 const MAX_LINE_BYTES: u64 = 16_384;
 /// A source that sends nothing for this long is reconnected, which repeats the node's requests.
 const SOURCE_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A receiver is sent nothing about any unit, so any route serves.
+const SOURCE_LINK_OPTIONS: LinkOptions = LinkOptions {
+    silence_timeout: Some(SOURCE_SILENCE_TIMEOUT),
+    radio_interface: None,
+};
 
 /// The `[position.KIND]` table of the configuration.
 #[derive(Debug, Deserialize)]
@@ -72,6 +75,15 @@ impl PositionConfig {
         }
     }
 
+    pub(crate) fn get_link(&self) -> Option<&LinkAddress> {
+        match self {
+            Self::Nmea { link } | Self::Gpsd { link, .. } | Self::Mavlink { link, .. } => {
+                Some(link)
+            }
+            Self::NmeaFile { .. } => None,
+        }
+    }
+
     /// Makes a relative path relative to `base_directory`.
     pub fn resolve_paths(&mut self, base_directory: &Path) {
         if let Self::NmeaFile { path, .. } = self {
@@ -92,6 +104,7 @@ pub(crate) fn start_source(
     config: Option<&PositionConfig>,
     handle: &NodeHandle,
     state_directory: &Path,
+    radio_interface: Option<&str>,
 ) -> anyhow::Result<PositionSource> {
     let mut source = PositionSource::default();
     handle.update_state(|state| {
@@ -102,79 +115,41 @@ pub(crate) fn start_source(
     });
     let is_autopilot = matches!(config, Some(PositionConfig::Mavlink { .. }));
     let sink = EpochSink::new(handle.clone(), &source, is_autopilot);
-    match config {
-        None => {}
-        Some(PositionConfig::Nmea { link }) => {
-            let mut decoder = NmeaDecoder::default();
-            let mut datum_flag = DatumFlag::open(state_directory)?;
-            if datum_flag.is_set() {
-                decoder.await_datum();
-            }
-            let mut warning = ThrottledWarning::default();
-            let (decoder, sink) = (RefCell::new(decoder), RefCell::new(sink));
-            Link::start(
-                link.clone(),
-                Some(SOURCE_SILENCE_TIMEOUT),
-                move |link, reader| {
-                    // A UDP server learns the node's address from a datagram.
-                    if matches!(link.address, LinkAddress::UdpOut(_)) {
-                        link.send_bytes(b"\r\n");
-                    }
-                    decoder.borrow_mut().reset_receiver();
-                    let flush_epoch = || decoder.borrow_mut().flush_epoch();
-                    let reader = FlushingReader::wrap_reader(reader, &sink, flush_epoch);
-                    read_sentences(reader, |sentence| {
-                        let mut decoder = decoder.borrow_mut();
-                        sink.borrow_mut().send_epochs(decoder.decode_line(sentence));
-                        datum_flag.set_value(decoder.expects_other_datum());
-                        if let Some(message) = decoder.describe_refusal() {
-                            warning.print(message);
-                        }
-                    })
-                },
-            )?;
-        }
+    let link = match config {
+        None => return Ok(source),
         Some(PositionConfig::NmeaFile { path, shift_to_now }) => {
             replay::start_playback(path, *shift_to_now, sink)?;
+            return Ok(source);
+        }
+        Some(PositionConfig::Nmea { link }) => {
+            nmea::start_receiver(link.clone(), DatumFlag::open(state_directory)?, sink)?
         }
         Some(PositionConfig::Gpsd { link, device }) => {
-            let watch_request = format_watch_request(device.as_deref());
-            let mut decoder = GpsdDecoder::new(device.clone());
-            let mut datum_flag = DatumFlag::open(state_directory)?;
-            if datum_flag.is_set() {
-                decoder.await_datum();
-            }
-            let mut warning = ThrottledWarning::default();
-            let (decoder, sink) = (RefCell::new(decoder), RefCell::new(sink));
-            Link::start(
-                link.clone(),
-                Some(SOURCE_SILENCE_TIMEOUT),
-                move |link, reader| {
-                    link.send_bytes(watch_request.as_bytes());
-                    decoder.borrow_mut().reset_receiver();
-                    let flush_epoch = || decoder.borrow_mut().flush_epoch();
-                    let reader = FlushingReader::wrap_reader(reader, &sink, flush_epoch);
-                    read_lines(reader, |line| {
-                        let mut decoder = decoder.borrow_mut();
-                        sink.borrow_mut().send_epochs(decoder.decode_line(line));
-                        datum_flag.set_value(decoder.expects_other_datum());
-                        if let Some(message) = decoder.take_warning() {
-                            warning.print(message);
-                        }
-                    })
-                },
-            )?;
+            let datum_flag = DatumFlag::open(state_directory)?;
+            gpsd::start_client(link.clone(), device.clone(), datum_flag, sink)?
         }
         Some(PositionConfig::Mavlink { link, system_id }) => {
-            source.autopilot = Some(Autopilot::start(
+            let own_position = source.own_position.clone();
+            let autopilot = Autopilot::start(
                 link.clone(),
                 *system_id,
-                source.own_position.clone(),
+                radio_interface,
+                own_position,
                 Some(sink),
-            )?);
+            )?;
+            source.autopilot.insert(autopilot).link.clone()
         }
-    }
+    };
+    handle.update_state(|state| {
+        if let Some(health) = &mut state.position_source {
+            health.link = link.health;
+        }
+    });
     Ok(source)
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Calls `handle_line` with each line of `reader` until its end, in bounded memory.

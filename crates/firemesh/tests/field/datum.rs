@@ -1,9 +1,12 @@
 //! A receiver on another datum than WGS 84 may declare it only now and then.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::thread;
 use std::time::Duration;
 
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
-use crate::receiver::{Receiver, format_epoch, format_sentence};
+use crate::receiver::{Receiver, format_epoch, format_sentence, sleep_until_next_epoch};
 
 const NAD27_DTM: &str = "GPDTM,NAS,,0.0,N,0.0600,E,0.0,W84";
 
@@ -42,4 +45,25 @@ fn positions_await_the_datum_after_a_restart() {
     declare_datum(&receiver, "GPDTM,W84,,0.0,N,0.0,E,0.0,W84");
     wait_for_flag(false);
     alpha.wait_until_live("Alpha");
+}
+
+#[test]
+fn receiver_is_asked_for_its_datum_before_its_first_position() {
+    let (fleet, listener) = (Fleet::enroll(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let config = format!(
+        "position.nmea.link = 'tcp:{}'",
+        listener.local_addr().unwrap()
+    );
+    thread::spawn(move || {
+        let mut stream = listener.accept().unwrap().0;
+        stream.set_read_timeout(Some(STARTUP_TIMEOUT / 4)).unwrap();
+        let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
+        let is_asked = lines.any(|line| line == format_sentence("EIGNQ,DTM").trim_end());
+        let mut text = String::from_iter(is_asked.then(|| format_sentence(NAD27_DTM)));
+        while stream.write_all(text.as_bytes()).is_ok() {
+            text = format_epoch(sleep_until_next_epoch(1000), 4.0);
+        }
+    });
+    let alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    assert_eq!(alpha.wait_until_live("Alpha").longitude_deg, -121.301);
 }

@@ -6,6 +6,7 @@ mod clients;
 mod clock_faults;
 mod cot_restart;
 mod datum;
+mod device_faults;
 mod fleet;
 mod history;
 mod key_changes;

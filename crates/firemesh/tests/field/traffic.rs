@@ -76,7 +76,8 @@ fn warning_follows_the_estimate_of_a_drone_that_has_lost_its_fix() {
     let text = wait_until("the pilot is warned", 2 * STARTUP_TIMEOUT, || {
         send_estimate();
         messages.try_iter().find_map(|message| match message {
-            MavMessage::STATUSTEXT(status) => Some(status.text.to_str().unwrap().to_owned()),
+            MavMessage::STATUSTEXT(status) => Some(status.text.to_str().unwrap().to_owned())
+                .filter(|text| text.starts_with("Drone")),
             _ => None,
         })
     });

@@ -2,7 +2,6 @@
 
 mod alerts;
 mod perimeter;
-mod route;
 mod source;
 
 use std::collections::VecDeque;
@@ -21,12 +20,12 @@ use socket2::{SockRef, TcpKeepalive};
 
 use self::alerts::AlertStream;
 use self::perimeter::PerimeterStream;
-use self::route::uses_default_route;
 use self::source::EventSource;
 use super::copy_tracks;
 use crate::alerts::{AlertEvaluator, AlertKind};
 use crate::clock::read_wall_clock_ms;
 use crate::handle::NodeHandle;
+use crate::link::{LinkHealth, check_route_avoids_radio};
 use crate::setting::{SettingError, ensure_setting};
 use crate::tcp_listener::bind_tcp_listener;
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
@@ -209,25 +208,19 @@ fn send_datagrams(
     alert_stream: AlertStream,
     perimeter_stream: PerimeterStream,
 ) -> io::Result<()> {
-    let mut warning = ThrottledWarning::default();
+    let health = LinkHealth::default();
     events.send_batches(alert_stream, perimeter_stream, |batch| {
-        // The route to a tablet goes when it is unplugged.
-        if let Some(name) = avoided_interface
-            && !batch.is_empty()
-            && uses_default_route(*destination.ip(), name)
-        {
-            warning.print(format_args!(
-                "no CoT is sent to {destination}, because only the default route on the radio's \
-                 interface {name:?} leads there; udp_interface overrides this"
-            ));
+        if batch.is_empty() {
             return Ok(());
         }
         let send_event = |event: &String| {
             let socket = socket.as_ref().ok_or(Errno::NODEV)?;
             socket.send_to(event.as_bytes(), destination).map(drop)
         };
-        if let Err(error) = batch.iter().try_for_each(send_event) {
-            warning.print(format_args!("cannot send CoT to {destination}: {error}"));
+        // The route to a tablet goes when it is unplugged.
+        let route = check_route_avoids_radio((*destination.ip()).into(), avoided_interface);
+        if let Err(error) = route.and_then(|()| batch.iter().try_for_each(send_event)) {
+            health.record_problem(format!("cannot send CoT to {destination}: {error}"));
             // An interface that is plugged in again has a new index.
             if let Ok(reopened) = create_udp_socket(interface) {
                 socket = Some(reopened.into());
@@ -274,7 +267,7 @@ fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
     let (mut ping_counter, mut written_at) = (PingCounter::default(), Instant::now());
     events.send_batches(
         AlertStream::default(),
-        PerimeterStream::default(),
+        PerimeterStream::for_stream(),
         |mut batch| {
             let pong_count = match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
                 // A client may close its sending side and keep reading. One that has closed both

@@ -1,10 +1,14 @@
 //! A byte stream to a receiver or an autopilot, reopened whenever it fails or falls silent.
 
+mod health;
+mod route;
+
 use std::fmt;
 use std::io::{self, BufReader, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, ToSocketAddrs, UdpSocket};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,7 +18,9 @@ use serde::Deserialize;
 use serial2::SerialPort;
 use socket2::{SockRef, TcpKeepalive};
 
-use crate::warning::ThrottledWarning;
+pub use health::LinkHealth;
+pub(crate) use health::SILENCE_TIMEOUT;
+pub(crate) use route::check_route_avoids_radio;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -39,7 +45,7 @@ pub enum LinkAddress {
     },
     /// The node connects to `HOST:PORT`.
     Tcp(String),
-    /// The node listens, and answers the latest sender.
+    /// The node listens. It answers the device, or the latest sender until it knows which that is.
     UdpIn(SocketAddr),
     /// The node sends first.
     UdpOut(SocketAddr),
@@ -74,6 +80,26 @@ impl TryFrom<String> for LinkAddress {
     }
 }
 
+impl LinkAddress {
+    /// Returns whether both name one serial device or UDP port, of which each would get a part.
+    pub(crate) fn shares_port_with(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Serial { device, .. }, Self::Serial { device: other, .. }) => {
+                let [device, other] =
+                    [device, other].map(|path| path.canonicalize().unwrap_or(path.clone()));
+                device == other
+            }
+            (Self::UdpIn(address), Self::UdpIn(other)) => {
+                address.port() == other.port()
+                    && (address == other
+                        || address.ip().is_unspecified()
+                        || other.ip().is_unspecified())
+            }
+            _ => false,
+        }
+    }
+}
+
 impl fmt::Display for LinkAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -89,60 +115,109 @@ impl fmt::Display for LinkAddress {
 
 pub(crate) type LinkReader<'a> = BufReader<ConnectionReader<'a>>;
 
+pub(crate) struct LinkOptions {
+    /// A read fails after this long without data. Without it, the peer need not send.
+    pub silence_timeout: Option<Duration>,
+    /// The link does not fall back to a route on this interface.
+    pub radio_interface: Option<String>,
+}
+
 /// The sending side of a link, whose own thread connects and reads.
 #[derive(Clone)]
 pub(crate) struct Link {
     pub address: LinkAddress,
+    pub health: LinkHealth,
     connection: Arc<Mutex<Option<Arc<Connection>>>>,
+    radio_interface: Option<String>,
+    is_closed: Arc<AtomicBool>,
 }
 
 impl Link {
+    fn new(address: LinkAddress, radio_interface: Option<String>) -> Self {
+        Self {
+            address,
+            health: LinkHealth::default(),
+            connection: Arc::default(),
+            radio_interface,
+            is_closed: Arc::default(),
+        }
+    }
+
     /// Calls `read_connection` on a new thread for each connection. It returns when the stream ends.
-    ///
-    /// A read fails after `silence_timeout` without data. Without one, the peer need not send.
     pub fn start(
         address: LinkAddress,
-        silence_timeout: Option<Duration>,
+        options: LinkOptions,
         mut read_connection: impl FnMut(&Self, LinkReader<'_>) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
-        let link = Self {
-            address,
-            connection: Arc::default(),
-        };
+        let link = Self::new(address, options.radio_interface);
         let sender = link.clone();
+        // Nothing can be sent on `udpin` before something arrives.
+        let expects_data =
+            options.silence_timeout.is_some() || matches!(link.address, LinkAddress::UdpIn(_));
         thread::Builder::new().name("link".into()).spawn(move || {
-            let mut warning = ThrottledWarning::default();
             let mut source_port = None;
             loop {
                 let started_at = Instant::now();
-                let result =
-                    Connection::open(&link.address, &mut source_port).and_then(|connection| {
+                let radio_interface = link.radio_interface.as_deref();
+                let result = Connection::open(&link.address, radio_interface, &mut source_port)
+                    .and_then(|connection| {
                         let connection = Arc::new(connection);
                         link.set_connection(Some(Arc::clone(&connection)));
+                        link.health.record_opening(expects_data);
                         let reader = ConnectionReader {
+                            link: &link,
                             connection: &connection,
-                            silence_timeout,
+                            silence_timeout: options.silence_timeout,
                         };
                         read_connection(&link, BufReader::with_capacity(MAX_DATAGRAM_BYTES, reader))
                     });
                 link.set_connection(None);
+                if link.is_closed.load(Ordering::Relaxed) {
+                    break;
+                }
                 let error = result.err().unwrap_or(io::ErrorKind::UnexpectedEof.into());
-                warning.print(format_args!("{}: {error}; reconnecting", link.address));
+                link.health
+                    .record_failure(&link.address.to_string(), error.to_string());
                 thread::sleep(RECONNECT_DELAY.saturating_sub(started_at.elapsed()));
             }
         })?;
         Ok(sender)
     }
 
+    /// Ends the stream and the link's thread.
+    pub fn close_link(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
+    }
+
+    /// Makes a `udpin` link answer the sender of the datagram that was read last, and no other.
+    pub fn select_latest_sender(&self) {
+        if let Some(Connection::UdpIn(_, senders)) = self.get_connection().as_deref() {
+            let mut senders = senders.lock().unwrap_or_else(PoisonError::into_inner);
+            senders.selected = senders.latest;
+        }
+    }
+
     /// Sends `bytes`, or drops them if the link is down or full. The reading thread reports failures.
     pub fn send_bytes(&self, bytes: &[u8]) {
-        if let Some(connection) = &*self
+        let Some(connection) = self.get_connection() else {
+            return;
+        };
+        // The other sockets are connected, and fail once their source address is unplugged.
+        if let Connection::UdpIn(_, senders) = &*connection
+            && let Some(peer) = get_peer(senders)
+            && let Err(error) = check_route_avoids_radio(peer.ip(), self.radio_interface.as_deref())
+        {
+            return self.health.record_problem(error.to_string());
+        }
+        let _ = connection.send_bytes(bytes);
+    }
+
+    fn get_connection(&self) -> Option<Arc<Connection>> {
+        (self
             .connection
             .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-        {
-            let _ = connection.send_bytes(bytes);
-        }
+            .unwrap_or_else(PoisonError::into_inner))
+        .clone()
     }
 
     fn set_connection(&self, connection: Option<Arc<Connection>>) {
@@ -156,8 +231,19 @@ impl Link {
 enum Connection {
     Serial(SerialPort),
     Tcp(TcpStream),
-    UdpIn(UdpSocket, Mutex<Option<SocketAddr>>),
+    UdpIn(UdpSocket, Mutex<Senders>),
     UdpOut(SourceSockets),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Senders {
+    latest: Option<SocketAddr>,
+    selected: Option<SocketAddr>,
+}
+
+fn get_peer(senders: &Mutex<Senders>) -> Option<SocketAddr> {
+    let senders = senders.lock().unwrap_or_else(PoisonError::into_inner);
+    senders.selected.or(senders.latest)
 }
 
 /// A socket on each source port that a `udpout` link may have used before a restart, because PX4
@@ -223,7 +309,11 @@ fn derive_source_ports(address: SocketAddr) -> impl Iterator<Item = u16> {
 
 impl Connection {
     /// A `udpout` link keeps its `source_port` from one connection to the next.
-    fn open(address: &LinkAddress, source_port: &mut Option<u16>) -> io::Result<Self> {
+    fn open(
+        address: &LinkAddress,
+        radio_interface: Option<&str>,
+        source_port: &mut Option<u16>,
+    ) -> io::Result<Self> {
         match address {
             LinkAddress::Serial { device, baud_rate } => {
                 let mut port = SerialPort::open(device, *baud_rate)?;
@@ -233,9 +323,10 @@ impl Connection {
                 port.set_write_timeout(WRITE_TIMEOUT)?;
                 Ok(Self::Serial(port))
             }
-            LinkAddress::Tcp(address) => connect_tcp(address).map(Self::Tcp),
+            LinkAddress::Tcp(address) => connect_tcp(address, radio_interface).map(Self::Tcp),
             LinkAddress::UdpIn(address) => Ok(Self::UdpIn(bind_udp(*address)?, Mutex::default())),
             LinkAddress::UdpOut(address) => {
+                check_route_avoids_radio(address.ip(), radio_interface)?;
                 SourceSockets::open(*address, source_port).map(Self::UdpOut)
             }
         }
@@ -245,9 +336,8 @@ impl Connection {
         match self {
             Self::Serial(port) => port.write_all(bytes),
             Self::Tcp(stream) => (&*stream).write_all(bytes),
-            Self::UdpIn(socket, peer) => {
-                let peer = *peer.lock().unwrap_or_else(PoisonError::into_inner);
-                peer.map_or(Ok(()), |peer| socket.send_to(bytes, peer).map(drop))
+            Self::UdpIn(socket, senders) => {
+                get_peer(senders).map_or(Ok(()), |peer| socket.send_to(bytes, peer).map(drop))
             }
             Self::UdpOut(sockets) => sockets.get_socket().send(bytes).map(drop),
         }
@@ -257,9 +347,12 @@ impl Connection {
         let length = match self {
             Self::Serial(port) => return port.read(buffer),
             Self::Tcp(stream) => return (&*stream).read(buffer),
-            Self::UdpIn(socket, peer) => {
+            Self::UdpIn(socket, senders) => {
                 let (length, sender) = socket.recv_from(buffer)?;
-                *peer.lock().unwrap_or_else(PoisonError::into_inner) = Some(sender);
+                senders
+                    .lock()
+                    .unwrap_or_else(PoisonError::into_inner)
+                    .latest = Some(sender);
                 length
             }
             Self::UdpOut(sockets) => sockets.receive_bytes(buffer)?,
@@ -287,6 +380,7 @@ impl Connection {
 }
 
 pub(crate) struct ConnectionReader<'a> {
+    link: &'a Link,
     connection: &'a Connection,
     silence_timeout: Option<Duration>,
 }
@@ -311,9 +405,13 @@ impl ConnectionReader<'_> {
 impl Read for ConnectionReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let started_at = Instant::now();
-        loop {
+        while !self.link.is_closed.load(Ordering::Relaxed) {
             match self.connection.receive_bytes(buffer) {
                 Err(error) if is_transient(&error) => self.connection.check_route()?,
+                Ok(length @ 1..) => {
+                    self.link.health.record_data();
+                    return Ok(length);
+                }
                 result => return result,
             }
             if let Some(timeout) = self.silence_timeout
@@ -322,6 +420,7 @@ impl Read for ConnectionReader<'_> {
                 return Err(io::Error::other(format!("no data for {timeout:?}")));
             }
         }
+        Ok(0)
     }
 }
 
@@ -347,10 +446,13 @@ fn connect_udp(address: SocketAddr, source_port: u16) -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
-fn connect_tcp(address: &str) -> io::Result<TcpStream> {
+fn connect_tcp(address: &str, radio_interface: Option<&str>) -> io::Result<TcpStream> {
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
     for address in address.to_socket_addrs()? {
-        result = result.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+        result = result.or_else(|_| {
+            check_route_avoids_radio(address.ip(), radio_interface)?;
+            TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)
+        });
     }
     let stream = result?;
     stream.set_nodelay(true)?;
@@ -370,12 +472,17 @@ mod tests {
 
     use super::*;
 
+    const OPTIONS: LinkOptions = LinkOptions {
+        silence_timeout: Some(READ_TIMEOUT),
+        radio_interface: None,
+    };
+
     #[test]
     fn silent_connection_is_reopened() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = LinkAddress::Tcp(listener.local_addr().unwrap().to_string());
         let (sender, errors) = mpsc::channel();
-        Link::start(address, Some(READ_TIMEOUT), move |_, mut reader| {
+        Link::start(address, OPTIONS, move |_, mut reader| {
             let error = reader.read(&mut [0]).unwrap_err();
             let _ = sender.send(error.to_string());
             Err(error)
@@ -396,7 +503,7 @@ mod tests {
                 .unwrap();
             let address = LinkAddress::UdpOut(peer.local_addr().unwrap());
             [(); 2].map(|()| {
-                let connection = Connection::open(&address, &mut None).unwrap();
+                let connection = Connection::open(&address, None, &mut None).unwrap();
                 connection.send_bytes(b"request").unwrap();
                 peer.recv_from(&mut [0; 16]).unwrap().1
             })
@@ -416,7 +523,7 @@ mod tests {
                 .unwrap();
             let peer_address = peer.local_addr().unwrap();
             let open_connection =
-                || Connection::open(&LinkAddress::UdpOut(peer_address), &mut None).unwrap();
+                || Connection::open(&LinkAddress::UdpOut(peer_address), None, &mut None).unwrap();
             let first_port = derive_source_ports(peer_address).next().unwrap();
             let obstacle = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, first_port));
             open_connection().send_bytes(b"request").unwrap();
@@ -438,7 +545,7 @@ mod tests {
         peer.set_read_timeout(Some(Duration::from_secs(60)))
             .unwrap();
         let address = LinkAddress::UdpOut(peer.local_addr().unwrap());
-        Link::start(address, Some(READ_TIMEOUT), |link, mut reader| {
+        Link::start(address, OPTIONS, |link, mut reader| {
             link.send_bytes(b"request");
             reader.read(&mut [0]).map(drop)
         })
@@ -461,6 +568,7 @@ mod tests {
             let socket = bind_udp((source_ip, 0).into()).unwrap();
             socket.connect(peer.local_addr().unwrap()).unwrap();
             let mut reader = ConnectionReader {
+                link: &Link::new(LinkAddress::UdpOut(peer.local_addr().unwrap()), None),
                 connection: &Connection::UdpOut(SourceSockets {
                     sockets: vec![socket],
                     selected_index: OnceLock::new(),

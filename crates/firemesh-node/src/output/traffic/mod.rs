@@ -1,21 +1,27 @@
 //! The most threatening drones as MAVLink ADSB_VEHICLE reports, for the unit's own autopilot.
 
+mod outage;
+mod velocity;
+
 use std::num::NonZeroU8;
 use std::thread;
 use std::time::Duration;
 
 use firemesh_alerts::{AgedFix, Separation, compute_closest_approach};
 use firemesh_interop::geoid::Geoid;
-use firemesh_interop::mavlink::{make_adsb_vehicle, make_traffic_warning};
-use firemesh_types::{GnssFix, Trust, UnitKind};
+use firemesh_interop::mavlink::{make_adsb_vehicle, make_pilot_warning, make_traffic_warning};
+use firemesh_types::{Fix, GnssFix, Trust, UnitKind};
 use serde::Deserialize;
 
+use self::outage::{OutageAnnouncer, describe_outage};
+use self::velocity::VelocityEstimator;
 use super::{Track, copy_tracks};
+use crate::alerts::AlertEvaluator;
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
 use crate::link::LinkAddress;
 use crate::position::{
-    Autopilot, GeoidSeparation, OwnPosition, PositionSource, get_default_system_id,
+    Autopilot, GeoidSeparation, OwnPosition, PositionConfig, PositionSource, get_default_system_id,
 };
 use crate::setting::{SettingError, ensure_setting};
 
@@ -28,6 +34,13 @@ const WARNING_RADIUS_M: f64 = 1000.0;
 /// After this time a last position says nothing about where a drone is.
 const MAX_WARNING_AGE_MS: u64 = 60_000;
 const MAX_VEHICLE_COUNT: u8 = 50;
+/// ArduPlane refuses to arm with a reported vehicle within this distance, and ArduCopter within 100 m.
+const PARKING_RADIUS_M: f64 = 300.0;
+/// The error of a resting drone's speed.
+const MAX_PARKED_SPEED_MPS: f64 = 1.0;
+/// The error of two receivers' heights.
+const MAX_PARKED_HEIGHT_M: f64 = 15.0;
+const MAX_GROUND_SLOPE: f64 = 0.3;
 /// Two 50-byte reports a second, at 10 bits a byte, may fill half of a serial link. More would
 /// wait in the port's buffer, and arrive older than they say.
 const BAUD_PER_VEHICLE: u32 = 2000;
@@ -45,7 +58,18 @@ pub struct TrafficConfig {
 }
 
 impl TrafficConfig {
-    pub(crate) fn validate(&self) -> Result<(), SettingError> {
+    pub(crate) fn validate(&self, position: Option<&PositionConfig>) -> Result<(), SettingError> {
+        if let Some(position_link) = position.and_then(PositionConfig::get_link) {
+            let is_autopilot = matches!(position, Some(PositionConfig::Mavlink { .. }));
+            ensure_setting!(
+                "output.mavlink.link",
+                is_autopilot && *position_link == self.link
+                    || !position_link.shares_port_with(&self.link),
+                "link {} is the port of the position source, {position_link}; only \
+                 [position.mavlink] can share one, with the same link",
+                self.link
+            );
+        }
         let vehicle_count = self.vehicle_count;
         ensure_setting!(
             "output.mavlink.vehicle_count",
@@ -72,16 +96,19 @@ fn get_default_vehicle_count() -> u8 {
 pub(super) fn start_output(
     config: &TrafficConfig,
     handle: &NodeHandle,
-    separation: Separation,
+    alerts: &AlertEvaluator,
     source: PositionSource,
+    radio_interface: Option<&str>,
 ) -> anyhow::Result<()> {
-    config.validate()?;
+    config.validate(None)?;
+    let (alerts, separation) = (alerts.clone(), alerts.get_config().separation);
     let vehicle_count = config.vehicle_count;
     let autopilot = match source.autopilot {
         Some(autopilot) if autopilot.link.address == config.link => autopilot,
         _ => Autopilot::start(
             config.link.clone(),
             config.system_id,
+            radio_interface,
             source.own_position.clone(),
             None,
         )?,
@@ -92,22 +119,30 @@ pub(super) fn start_output(
         own_position: source.own_position,
         receiver_separation: source.geoid_separation,
         geoid: Geoid::default(),
+        velocities: VelocityEstimator::default(),
+        outages: OutageAnnouncer::default(),
     };
     thread::Builder::new()
         .name("traffic".into())
         .spawn(move || {
             for round in 0.. {
                 let own_fix = sender.get_own_fix();
-                if round % WARNING_PERIOD == 0 {
-                    sender.send_warning(own_fix);
+                let mut drones = copy_other_drones(&sender.handle);
+                drones
+                    .iter_mut()
+                    .for_each(|track| sender.fill_velocity(track));
+                if let Some(own) = own_fix.filter(|_| sender.autopilot.is_on_ground()) {
+                    drones.retain(|track| {
+                        !(track.entry.report.fix)
+                            .is_some_and(|fix| is_parked_beside(&fix, &own.fix))
+                    });
                 }
-                let threat_indexes = select_threats(
-                    &sender.handle,
-                    own_fix,
-                    &separation,
-                    vehicle_count.into(),
-                    round,
-                );
+                if round % WARNING_PERIOD == 0 {
+                    sender.send_warning(&drones, own_fix);
+                }
+                sender.announce_outage(&alerts);
+                let threat_indexes =
+                    select_threats(&drones, own_fix, &separation, vehicle_count.into(), round);
                 // Even pacing keeps a serial link's and the autopilot's queues short.
                 for rank in 0..usize::from(vehicle_count) {
                     if let Some(&unit_index) = threat_indexes.get(rank) {
@@ -126,9 +161,28 @@ struct TrafficSender {
     own_position: OwnPosition,
     receiver_separation: GeoidSeparation,
     geoid: Geoid,
+    velocities: VelocityEstimator,
+    outages: OutageAnnouncer,
 }
 
 impl TrafficSender {
+    fn announce_outage(&mut self, alerts: &AlertEvaluator) {
+        let outage = match self.autopilot.is_system_id_shared() {
+            true => Some("firemesh: two vehicles share this system id"),
+            false => alerts.get_incomplete_reason().and_then(describe_outage),
+        };
+        self.autopilot.set_node_health(outage.is_none());
+        if let Some(text) = self.outages.select_text(outage) {
+            self.autopilot.send_message(&make_pilot_warning(text));
+        }
+    }
+
+    fn fill_velocity(&mut self, track: &mut Track) {
+        if let Some(fix) = &mut track.entry.report.fix {
+            self.velocities.fill_velocity(track.profile.unit, fix);
+        }
+    }
+
     /// The signed position stops moving when the node loses its fix or cannot sign. It serves only
     /// a node that has read none since its start.
     fn get_own_fix(&mut self) -> Option<AgedFix> {
@@ -159,10 +213,11 @@ impl TrafficSender {
     }
 
     fn send_report(&mut self, unit_index: usize, own_fix: Option<AgedFix>) -> Option<()> {
-        let track = (self
+        let mut track = (self
             .handle
             .read_state(|state| copy_tracks(state, [unit_index])))
         .pop()?;
+        self.fill_velocity(&mut track);
         let AgedFix { fix, age_ms } = get_reportable_fix(&track)?;
         // The autopilot ignores a report without an altitude.
         let own_fix = own_fix.map_or(fix, |own| self.fill_own_altitude(own).fix);
@@ -181,12 +236,11 @@ impl TrafficSender {
     }
 
     /// ADSB_VEHICLE cannot express doubt, so the pilot is told of the nearest doubtful drone.
-    fn send_warning(&mut self, own_fix: Option<AgedFix>) -> Option<()> {
+    fn send_warning(&mut self, drones: &[Track], own_fix: Option<AgedFix>) -> Option<()> {
         let own = self.fill_own_altitude(own_fix?);
         let own_fix = own.fix;
         let has_own_altitude = own_fix.altitude_hae_m.is_some() && own.age_ms <= MAX_AGE_MS;
-        let tracks = copy_other_drones(&self.handle);
-        let warnings = tracks.iter().filter_map(|track| {
+        let warnings = drones.iter().filter_map(|track| {
             let fix = track.entry.report.fix?;
             let cause = match (track.age_ms, track.entry.trust) {
                 (None, _) => "age unknown".to_owned(),
@@ -198,6 +252,7 @@ impl TrafficSender {
                 (_, Trust::Revoked) => "revoked".to_owned(),
                 (_, Trust::Replaced) => "replaced".to_owned(),
                 _ if fix.altitude_hae_m.is_none() && !has_own_altitude => "no height".to_owned(),
+                _ if fix.ground_velocity.is_none() => "no speed".to_owned(),
                 (_, Trust::Trusted) => return None,
             };
             let warning = make_traffic_warning(&track.profile, &fix, &own_fix, &cause);
@@ -216,7 +271,7 @@ impl TrafficSender {
 /// A liar can claim any position, so it never displaces a trusted drone that is in conflict.
 /// Without a current `own_fix`, the drones that may be in conflict take turns from round to round.
 fn select_threats(
-    handle: &NodeHandle,
+    drones: &[Track],
     mut own_fix: Option<AgedFix>,
     separation: &Separation,
     vehicle_count: usize,
@@ -226,7 +281,7 @@ fn select_threats(
     if let Some(own) = own_fix.as_mut().filter(|_| !is_current) {
         (own.fix.ground_velocity, own.fix.climb) = (None, None);
     }
-    let mut threats: Vec<_> = (copy_other_drones(handle).iter())
+    let mut threats: Vec<_> = (drones.iter())
         .filter_map(|track| {
             let fix = get_reportable_fix(track)?;
             let min_ratio = f64::from(track.entry.trust != Trust::Trusted);
@@ -246,6 +301,23 @@ fn select_threats(
     }
     threats.truncate(vehicle_count);
     threats.into_iter().map(|(_, index)| index).collect()
+}
+
+/// Returns whether `fix` is at rest on about the ground at `own_fix`. A hover looks the same, so
+/// this counts only while the own drone is on the ground.
+fn is_parked_beside(fix: &Fix, own_fix: &Fix) -> bool {
+    let (position, distance_m) = (fix.to_gnss_fix(), own_fix.compute_distance_m(fix));
+    distance_m <= PARKING_RADIUS_M
+        && (position.ground_velocity_mps).is_some_and(|[north_mps, east_mps]| {
+            north_mps
+                .hypot(east_mps)
+                .hypot(position.climb_mps.unwrap_or(0.0))
+                <= MAX_PARKED_SPEED_MPS
+        })
+        && (fix.altitude_hae_m.zip(own_fix.altitude_hae_m)).is_some_and(|(other_m, own_m)| {
+            f64::from(other_m) - f64::from(own_m)
+                <= MAX_PARKED_HEIGHT_M + MAX_GROUND_SLOPE * distance_m
+        })
 }
 
 fn copy_other_drones(handle: &NodeHandle) -> Vec<Track> {
@@ -276,9 +348,7 @@ fn get_reportable_fix(track: &Track) -> Option<AgedFix> {
 
 #[cfg(test)]
 mod tests {
-    use firemesh_types::{
-        FeedEvent, Fix, KeyId, PictureEntry, Report, TimeBase, UnitId, UnitProfile,
-    };
+    use firemesh_types::{FeedEvent, KeyId, PictureEntry, Report, TimeBase, UnitId, UnitProfile};
 
     use super::*;
     use crate::shared::NodeState;
@@ -334,7 +404,13 @@ mod tests {
     #[test]
     fn trusted_conflicts_rank_ahead_of_untrusted_drones_and_old_positions_are_left_out() {
         let node = create_node();
-        let indexes = select_threats(&node, get_signed_fix(&node), &Separation::default(), 10, 1);
+        let indexes = select_threats(
+            &copy_other_drones(&node),
+            get_signed_fix(&node),
+            &Separation::default(),
+            10,
+            1,
+        );
         assert_eq!(indexes, [2, 6, 7, 1, 5, 3]);
     }
 
@@ -351,8 +427,39 @@ mod tests {
                 state.apply_event(&FeedEvent::Shown(entry));
             }
         });
-        let indexes = select_threats(&node, get_signed_fix(&node), &Separation::default(), 2, 0);
+        let indexes = select_threats(
+            &copy_other_drones(&node),
+            get_signed_fix(&node),
+            &Separation::default(),
+            2,
+            0,
+        );
         assert_eq!(indexes, [2, 1]);
+    }
+
+    #[test]
+    fn only_a_resting_drone_near_the_ground_is_parked() {
+        let own_fix = get_signed_fix(&create_node()).unwrap().fix;
+        // Steps north, height above the own drone, velocity steps north, and climb steps.
+        for (latitude, up_m, north_velocity, climb, expected) in [
+            (9, 0, Some(0), None, true),
+            (9, -40, Some(1), Some(1), true),
+            (90, 40, Some(0), Some(0), true),
+            (9, 40, Some(0), Some(0), false),
+            (9, 0, Some(6), Some(0), false),
+            (9, 0, Some(0), Some(4), false),
+            (9, 0, None, Some(0), false),
+            (900, 0, Some(0), Some(0), false),
+        ] {
+            let fix = Fix {
+                latitude,
+                altitude_hae_m: Some(100 + up_m),
+                ground_velocity: north_velocity.map(|north| [north, 0]),
+                climb,
+                ..own_fix
+            };
+            assert_eq!(is_parked_beside(&fix, &own_fix), expected, "{fix:?}");
+        }
     }
 
     #[test]
@@ -363,8 +470,15 @@ mod tests {
             ..own
         });
         for own_fix in [old_fix, None] {
-            let rounds = [0, 1, 2]
-                .map(|round| select_threats(&node, own_fix, &Separation::default(), 2, round));
+            let rounds = [0, 1, 2].map(|round| {
+                select_threats(
+                    &copy_other_drones(&node),
+                    own_fix,
+                    &Separation::default(),
+                    2,
+                    round,
+                )
+            });
             assert_eq!(rounds, [[1, 2], [3, 5], [6, 7]]);
         }
     }
