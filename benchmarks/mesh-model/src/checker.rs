@@ -7,6 +7,7 @@ const DEADLINE_MS: usize = 3000;
 const DEADLINE_SLOTS: usize = 6;
 const RING_LENGTH: usize = 8;
 const VERIFY_MS: i64 = 10;
+const NEAR_M: f64 = 1000.0;
 
 pub struct Checker {
     unit_count: usize,
@@ -20,6 +21,14 @@ pub struct Checker {
     pub late_seconds: Vec<usize>,
     pub verified_member_count: u64,
     pub verified_bundle_count: u64,
+    /// Pairs within `NEAR_M` of each other: all, and the late ones.
+    pub near_counts: (u64, u64),
+    /// The greatest age of an entry whose pair has been connected for at least that long.
+    pub max_age_ms: i64,
+    /// For each observer and origin, the last judged slot in which they were not connected.
+    disconnected_slots: Vec<i32>,
+    /// The number of late pairs that remain to be printed for each slot.
+    trace_count: usize,
 }
 
 impl Checker {
@@ -34,6 +43,10 @@ impl Checker {
             late_seconds: Vec::new(),
             verified_member_count: 0,
             verified_bundle_count: 0,
+            near_counts: (0, 0),
+            max_age_ms: 0,
+            disconnected_slots: vec![0; unit_count * unit_count],
+            trace_count: crate::node::get_parameter("TRACE_LATE", 0.0) as usize,
         }
     }
 
@@ -69,16 +82,58 @@ impl Checker {
             return;
         };
         let late_count = self.get_late_count();
-        if slot as i64 * SLOT_MS >= warmup_ms {
-            for component in self.find_components(slot) {
-                for observer in component.iter() {
-                    for origin in component.iter().filter(|&origin| origin != observer) {
-                        let latency_ms = self.latencies_ms[observer * self.unit_count + origin]
-                            [slot % RING_LENGTH];
-                        self.histogram[usize::from(latency_ms).min(DEADLINE_MS + 1)] += 1;
+        let is_judged = slot as i64 * SLOT_MS >= warmup_ms;
+        let (mut late_by_origin, mut late_by_observer) =
+            (vec![0; self.unit_count], vec![0; self.unit_count]);
+        for component in self.find_components(slot) {
+            for observer in component.iter() {
+                for origin in (0..self.unit_count).filter(|&origin| origin != observer) {
+                    let index = observer * self.unit_count + origin;
+                    if !is_judged || !component.contains(origin) {
+                        self.disconnected_slots[index] = slot as i32 + 1;
+                        continue;
                     }
+                    let latency_ms = usize::from(self.latencies_ms[index][slot % RING_LENGTH])
+                        .min(DEADLINE_MS + 1);
+                    let is_late = latency_ms > DEADLINE_MS;
+                    self.histogram[latency_ms] += 1;
+                    let (from, to) = (self.positions[slot][observer], self.positions[slot][origin]);
+                    if (from[0] - to[0]).powi(2) + (from[1] - to[1]).powi(2) <= NEAR_M * NEAR_M {
+                        self.near_counts = (
+                            self.near_counts.0 + 1,
+                            self.near_counts.1 + u64::from(is_late),
+                        );
+                    }
+                    let oldest_slot =
+                        self.heads[index].max(Slot::from(self.disconnected_slots[index]));
+                    self.max_age_ms = self
+                        .max_age_ms
+                        .max(((slot + DEADLINE_SLOTS) as Slot - oldest_slot) * SLOT_MS);
+                    late_by_origin[origin] += usize::from(is_late);
+                    late_by_observer[observer] += usize::from(is_late);
                 }
             }
+        }
+        if self.trace_count > 0 && self.get_late_count() > late_count {
+            let list_worst = |counts: &[usize]| {
+                let mut entries: Vec<_> = counts
+                    .iter()
+                    .copied()
+                    .enumerate()
+                    .filter(|entry| entry.1 > 0)
+                    .collect();
+                entries.sort_by_key(|entry| std::cmp::Reverse(entry.1));
+                format!(
+                    "{} {:?}",
+                    entries.len(),
+                    &entries[..entries.len().min(self.trace_count)]
+                )
+            };
+            eprintln!(
+                "LATE slot {slot}: origins {} observers {}",
+                list_worst(&late_by_origin),
+                list_worst(&late_by_observer)
+            );
         }
         self.latencies_ms
             .iter_mut()
@@ -109,6 +164,9 @@ impl Checker {
 
     pub fn get_late_count(&self) -> u64 {
         self.histogram[DEADLINE_MS + 1]
+    }
+    pub fn count_pairs_above(&self, latency_ms: usize) -> u64 {
+        self.histogram[latency_ms + 1..].iter().sum()
     }
     pub fn get_pair_count(&self) -> u64 {
         self.histogram.iter().sum()

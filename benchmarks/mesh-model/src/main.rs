@@ -1,6 +1,7 @@
 //! A frame-level model for comparing dissemination designs in seconds. See README.md.
 
 mod checker;
+mod collision;
 mod designs;
 mod node;
 mod scenario;
@@ -16,9 +17,11 @@ fn main() {
     let scenario = scenario::load_scenario(path.as_ref());
     let seed = seed.parse().expect("SEED must be an integer");
     let run = match design.as_str() {
+        "coded" => simulation::run_simulation::<designs::coded::Coded>,
         "lease" => simulation::run_simulation::<designs::lease::Node>,
         "one-hop" => simulation::run_simulation::<designs::one_hop::OneHop>,
         "rotating" => simulation::run_simulation::<designs::rotating::Rotating>,
+        "scheduled" => simulation::run_simulation::<designs::scheduled::Scheduled>,
         "standby" => simulation::run_simulation::<designs::standby::Standby>,
         _ => panic!("unknown design {design}"),
     };

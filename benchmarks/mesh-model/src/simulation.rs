@@ -1,6 +1,7 @@
 //! Drives one design over the shared channel, with deficit round robin and generic rogues.
 
 use crate::checker::Checker;
+use crate::collision::CollisionChannel;
 use crate::node::{
     Bundle, Context, Design, Frame, NodeConfig, SLOT_MS, TICK_MS, get_parameter, hash_pair,
 };
@@ -103,7 +104,7 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
     let duration_ms =
         (get_parameter("DURATION_S", scenario.get_number("duration_s", 60.0)) * 1000.0) as i64;
     let (warmup_ms, loss_limit) = (
-        scenario.get_ms("warmup_s", 10.0),
+        (get_parameter("WARMUP_S", scenario.get_number("warmup_s", 10.0)) * 1000.0) as i64,
         get_parameter("LOSS_LIMIT", 0.5001),
     );
     let stall_probability = get_parameter("STALLS_PER_S", 0.05) * TICK_MS as f64 / 1000.0;
@@ -122,13 +123,22 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
     let mut hosts: Vec<_> = (0..unit_count).map(create_host).collect();
     let mut checker = Checker::new(unit_count);
     let mut backlogged = VecDeque::new();
-    let mut on_air: VecDeque<(f64, f64, SharedFrame<D>)> = VecDeque::new();
+    let mut on_air: VecDeque<(f64, f64, SharedFrame<D>, UnitSet)> = VecDeque::new();
     let mut unreported: VecDeque<(i64, bool, SharedFrame<D>)> = VecDeque::new();
     let is_sensor_ideal = get_parameter("IDEAL_SENSOR", 0.0) > 0.0;
     let mut air_free_ms = 0.0_f64;
     let mut bytes_by_label = BTreeMap::new();
     let mut bytes_by_second = BTreeMap::new();
     let mut outbox = Vec::new();
+    // COLLISIONS=1 senses within range only. COLLISIONS=2 senses everywhere, so it has no hidden terminals.
+    let collision_mode = get_parameter("COLLISIONS", 0.0);
+    let mut collision_channel = (collision_mode > 0.0).then(|| {
+        CollisionChannel::new(
+            get_parameter("BACKOFF_SLOTS", 16.0) as usize,
+            collision_mode > 1.0,
+        )
+    });
+    let (mut collided_count, mut offered_count) = (0, 0);
 
     for now_ms in (0..duration_ms).step_by(TICK_MS as usize) {
         world.apply_events(now_ms);
@@ -140,10 +150,15 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
                 warmup_ms,
             );
         }
-        while let Some((start_ms, _, frame)) = on_air.pop_front_if(|entry| entry.1 <= now_ms as f64)
+        while let Some((start_ms, _, frame, collided)) =
+            on_air.pop_front_if(|entry| entry.1 <= now_ms as f64)
         {
             let (jammed, dwell) = (world.get_jammed_units(start_ms), start_ms as i64 / DWELL_MS);
-            for receiver in world.in_range[frame.sender].difference(&jammed).iter() {
+            for receiver in world.in_range[frame.sender]
+                .difference(&jammed)
+                .difference(&collided)
+                .iter()
+            {
                 if fading_loss == 0.0 || rng.f64() >= fading_loss {
                     hosts[receiver].heard_dwells[dwell as usize % 4] = dwell;
                     hosts[receiver].inbox.extend(
@@ -242,6 +257,48 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
                 backlogged.push_back(unit);
             }
         }
+        if let Some(channel) = &mut collision_channel {
+            backlogged
+                .drain(..)
+                .for_each(|unit| channel.add_contender(unit, &mut rng));
+            let access_ms = channel.get_mean_access_ms();
+            let take_frame = |unit: Unit| {
+                let (length, frame) = hosts[unit].radio.pop_front()?;
+                let cost_bytes = length + config.frame_overhead;
+                Some((
+                    (cost_bytes, frame),
+                    cost_bytes as f64 * 1000.0 / config.bytes_per_second - access_ms,
+                    !hosts[unit].radio.is_empty(),
+                ))
+            };
+            for transmission in channel.advance(
+                (now_ms + TICK_MS) as f64,
+                &world.in_range,
+                &mut rng,
+                take_frame,
+            ) {
+                let ((cost_bytes, frame), unit) = (transmission.payload, transmission.sender);
+                world.devices[unit].recent_bytes += cost_bytes as f64;
+                let label = frame
+                    .as_ref()
+                    .filter(|_| world.devices[unit].behavior.is_empty())
+                    .map_or("rogue", |frame| D::get_label(&frame.message));
+                *bytes_by_label.entry(label).or_insert(0) +=
+                    if now_ms >= warmup_ms { cost_bytes } else { 0 };
+                collided_count += world.in_range[unit]
+                    .intersection(&transmission.collided)
+                    .len();
+                offered_count += world.in_range[unit].len();
+                on_air.extend(frame.map(|frame| {
+                    (
+                        transmission.start_ms,
+                        transmission.end_ms,
+                        frame,
+                        transmission.collided,
+                    )
+                }));
+            }
+        }
         air_free_ms = air_free_ms.max(now_ms as f64);
         while air_free_ms < (now_ms + TICK_MS) as f64
             && let Some(unit) = backlogged.pop_front()
@@ -266,7 +323,8 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
                     .entry(label)
                     .or_insert_with(|| vec![0; duration_ms as usize / 1000])
                     [now_ms as usize / 1000] += cost_bytes;
-                on_air.extend(frame.map(|frame| (start_ms, air_free_ms, frame)));
+                on_air
+                    .extend(frame.map(|frame| (start_ms, air_free_ms, frame, UnitSet::default())));
             }
             if host.radio.is_empty() {
                 host.deficit_bytes = 0;
@@ -294,14 +352,25 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
         }
         eprintln!("late seconds: {:?}", checker.late_seconds);
     }
+    let collided = if offered_count > 0 {
+        format!(
+            " collided {:.0}%",
+            collided_count as f64 * 100.0 / offered_count as f64
+        )
+    } else {
+        String::new()
+    };
     format!(
-        "{:<22} seed {seed} late {:>8} ({:.3}%) p50/p99/p999/max {:?} airtime {:.0}% ({}) verified/s {} in {} late seconds {:?}",
+        "{:<22} seed {seed} late {:>8} ({:.3}%) p50/p99/p999/max {:?} near late {:.3}% max age {} airtime {:.0}% ({}) over 2700 ms {} verified/s {} in {} late seconds {:?}{collided}",
         scenario.get_text("name"),
         checker.get_late_count(),
         checker.get_late_count() as f64 * 100.0 / checker.get_pair_count() as f64,
         [0.5, 0.99, 0.999, 1.0].map(|fraction| checker.get_percentile_ms(fraction)),
+        checker.near_counts.1 as f64 * 100.0 / checker.near_counts.0 as f64,
+        checker.max_age_ms,
         to_percent(bytes_by_label.values().sum()),
         shares.join(", "),
+        checker.count_pairs_above(2700),
         checker.verified_member_count / node_seconds,
         checker.verified_bundle_count / node_seconds,
         &checker.late_seconds[..checker.late_seconds.len().min(8)],

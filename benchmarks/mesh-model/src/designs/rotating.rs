@@ -2,19 +2,14 @@
 //! The plan's members push that round's bundles. Those of the adjacent rounds send digests and answer requests.
 
 use crate::node::{
-    Bundle, Context, Design, Frame, NodeConfig, SIGNATURE_LENGTH, SLOT_MS, Slot, get_parameter,
-    hash_pair,
+    Bundle, Context, Design, Frame, NodeConfig, SIGNATURE_LENGTH, SLOT_MS, Slot, hash_pair,
 };
 use crate::units::{Unit, UnitSet, estimate_set_length};
 use std::cell::{OnceCell, RefCell};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::rc::Rc;
-use std::sync::LazyLock;
 
-macro_rules! define_parameters {
-    ($($name:ident = $default:expr;)*) => { $(static $name: LazyLock<i64> = LazyLock::new(|| get_parameter(stringify!($name), $default as f64) as i64);)* };
-}
 define_parameters! {
     ROUND_SLOTS = 2;
     CLASS_COUNT = 3;
