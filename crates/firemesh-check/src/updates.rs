@@ -21,6 +21,8 @@ const EARTH_RADIUS_M: f64 = 6_371_008.8;
 /// The updates under all keys of one unit, sorted by sequence number.
 pub struct UnitLog {
     pub updates: Vec<Update>,
+    /// Those of `updates`, packed so that a search stays in the cache.
+    sequences: Vec<Slot>,
 }
 
 pub struct Update {
@@ -67,24 +69,22 @@ impl UnitLog {
 
     /// Returns the indexes of the updates with `sequence`. It is fastest just after index `hint`.
     pub fn find_range(&self, sequence: Slot, hint: usize) -> Range<usize> {
+        let sequences = &self.sequences;
         let is_start = |index: usize| {
-            self.updates
-                .get(index)
-                .is_some_and(|update| update.signed.sequence == sequence)
-                && (index == 0 || self.updates[index - 1].signed.sequence < sequence)
+            sequences.get(index) == Some(&sequence)
+                && (index == 0 || sequences[index - 1] < sequence)
         };
-        let guess = self.updates.get(hint).map_or(0, |update| {
-            hint.wrapping_add(sequence.wrapping_sub(update.signed.sequence) as usize)
+        let guess = (sequences.get(hint)).map_or(0, |other| {
+            hint.wrapping_add(sequence.wrapping_sub(*other) as usize)
         });
         let start = if is_start(guess) {
             guess
         } else {
-            self.updates
-                .partition_point(|update| update.signed.sequence < sequence)
+            sequences.partition_point(|other| *other < sequence)
         };
-        let length = self.updates[start..]
+        let length = sequences[start..]
             .iter()
-            .take_while(|update| update.signed.sequence == sequence)
+            .take_while(|other| **other == sequence)
             .count();
         start..start + length
     }
@@ -187,7 +187,11 @@ impl UnitLog {
                 }
             }
         }
-        Self { updates }
+        let sequences = updates
+            .iter()
+            .map(|update| update.signed.sequence)
+            .collect();
+        Self { updates, sequences }
     }
 }
 

@@ -11,7 +11,7 @@ use firemesh_log::{Bundle, CodecError, VerifyJob, decode_received_bundle};
 use firemesh_replica::item::ItemId;
 use firemesh_replica::timing::Timing;
 use firemesh_replica::{Output, Replica, ReplicaBoot};
-use firemesh_types::{FrameType, RadioProfile, UnitId, UnitKind, find_percentile};
+use firemesh_types::{FrameType, RadioProfile, UnitId, UnitKind};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -255,10 +255,12 @@ impl Context {
         let max_age_ms = self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
         let ages_ms =
             (self.replica.ledger.iter_heads()).map(|head| self.get_slot_age_ms(head.slot));
-        let live_ages_ms = ages_ms.filter(|age_ms| *age_ms < SILENCE_MS).collect();
-        self.now_ms - self.joined_ms >= JOIN_MS
-            && find_percentile(live_ages_ms, FRESH_PERCENTILE)
-                .is_some_and(|age_ms| age_ms < max_age_ms)
+        let (mut live_count, mut fresh_count) = (0, 0);
+        for age_ms in ages_ms.filter(|age_ms| *age_ms < SILENCE_MS) {
+            live_count += 1;
+            fresh_count += usize::from(age_ms < max_age_ms);
+        }
+        self.now_ms - self.joined_ms >= JOIN_MS && fresh_count > live_count * FRESH_PERCENTILE / 100
     }
 
     pub fn has_reliable_peer(&self) -> bool {

@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use firemesh_log::SimulationCache;
 use firemesh_types::{UnitId, mix_pair};
 use fixedbitset::FixedBitSet;
 
@@ -84,6 +85,40 @@ impl Topology {
 
     /// Returns `members` with those that cover and connect the rest.
     pub fn complete_plan(&self, round: u64, members: &FixedBitSet) -> FixedBitSet {
+        static PLANS: SimulationCache<blake3::Hash, FixedBitSet> = SimulationCache::new(1 << 12);
+        PLANS.get_or_compute(
+            || self.hash_plan_inputs(round, members),
+            || self.search_plan(round, members),
+        )
+    }
+
+    fn hash_plan_inputs(&self, round: u64, members: &FixedBitSet) -> blake3::Hash {
+        let Self {
+            positions,
+            known,
+            candidates,
+            drones,
+            ranges_m,
+            blocked,
+        } = self;
+        let mut bytes = Vec::with_capacity(16 * positions.len());
+        bytes.extend(round.to_le_bytes());
+        for set in [known, candidates, drones, members] {
+            bytes.extend(set.len().to_le_bytes());
+            bytes.extend(set.as_slice().iter().flat_map(|block| block.to_le_bytes()));
+        }
+        for metres in [ranges_m, positions.as_flattened()] {
+            bytes.extend(metres.len().to_le_bytes());
+            bytes.extend(metres.iter().flat_map(|value| value.to_le_bytes()));
+        }
+        for units in blocked {
+            bytes.extend((units.len() as u32).to_le_bytes());
+            bytes.extend(units.iter().flat_map(|unit| unit.0.to_le_bytes()));
+        }
+        blake3::hash(&bytes)
+    }
+
+    fn search_plan(&self, round: u64, members: &FixedBitSet) -> FixedBitSet {
         let mut preferred = self.candidates.clone();
         for unit in self.candidates.ones() {
             preferred.set(unit, (unit as u64 + round).is_multiple_of(CLASS_COUNT));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use firemesh_types::{Slot, UnitId};
+use smallvec::SmallVec;
 
 use crate::coverage::Coverage;
 use crate::parameters::*;
@@ -16,8 +17,8 @@ pub struct CoverageIndex {
     /// The longest run, by which the ends of two connected nodes' intervals may differ.
     pub margin: Slot,
     timing: Timing,
-    /// By unit, in increasing order.
-    intervals: Vec<Vec<Interval>>,
+    /// By unit, in increasing order. Most units have one, which every run extends.
+    intervals: Vec<SmallVec<[Interval; 1]>>,
     has_new_interval: bool,
 }
 
@@ -71,7 +72,8 @@ impl CoverageIndex {
         is_new: bool,
     ) {
         if self.intervals.len() <= unit.to_index() {
-            self.intervals.resize_with(unit.to_index() + 1, Vec::new);
+            self.intervals
+                .resize_with(unit.to_index() + 1, SmallVec::new);
         }
         let intervals = &mut self.intervals[unit.to_index()];
         let first =
@@ -84,12 +86,17 @@ impl CoverageIndex {
                 .first()
                 .and_then(|held| held.answer_slot),
         };
-        for held in intervals.drain(first..end) {
+        for held in &intervals[first..end] {
             merged.slots = compute_hull(&merged.slots, &held.slots);
             merged.is_new &= held.is_new;
         }
         self.has_new_interval |= merged.is_new;
-        intervals.insert(first, merged);
+        if end == first + 1 {
+            intervals[first] = merged;
+        } else {
+            intervals.drain(first..end);
+            intervals.insert(first, merged);
+        }
         if intervals.len() > MAX_INTERVAL_COUNT {
             intervals[1].slots.start = intervals[0].slots.start;
             intervals.remove(0);

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use firemesh_log::archive::TimeMark;
-use firemesh_log::{Bundle, BundleHeader, archive, decode_bundle_header};
+use firemesh_log::{Bundle, BundleHeader, SimulationCache, archive, decode_bundle_header};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use crate::coverage_index::CoverageIndex;
@@ -34,6 +34,7 @@ pub struct History {
     /// The files of earlier boots that are still to be read, oldest first.
     unread: Vec<Slot>,
     is_reading: bool,
+    has_stored_bundles: bool,
     /// The last boot may have ended before it dealt with the gaps that closed from this slot on.
     unsearched_slot: Slot,
 }
@@ -56,11 +57,17 @@ impl History {
             segments,
             open_segment: None,
             is_reading: false,
+            has_stored_bundles: false,
         }
     }
 
     pub fn is_loaded(&self) -> bool {
         self.unread.is_empty() && !self.is_reading
+    }
+
+    /// Returns whether a bundle of an earlier boot has been read.
+    pub fn has_stored_bundles(&self) -> bool {
+        self.has_stored_bundles
     }
 
     /// Returns the encoded bundles of `slots`, oldest first. Those from disk are not verified.
@@ -160,6 +167,7 @@ impl History {
                     );
                 }
                 self.insert_item(slot, item);
+                self.has_stored_bundles = true;
             }
         }
     }
@@ -292,6 +300,9 @@ impl History {
     }
 
     fn insert_item(&mut self, slot: Slot, item: Arc<[u8]>) {
+        // Simulated nodes share one copy.
+        static ITEMS: SimulationCache<Arc<[u8]>, Arc<[u8]>> = SimulationCache::new(1 << 13);
+        let item = ITEMS.get_or_compute(|| item.clone(), || item.clone());
         self.byte_count += item.len();
         self.items.entry(slot).or_default().push(item);
         while self.byte_count > MAX_HISTORY_BYTES {

@@ -63,7 +63,7 @@ struct Site {
     slot: Slot,
     /// Longitude and latitude.
     position: Option<[i32; 2]>,
-    survey: Option<Box<Survey>>,
+    survey: Option<Survey>,
 }
 
 impl Planner {
@@ -94,8 +94,7 @@ impl Planner {
         let site = Site {
             slot: head.slot,
             position: head.report.fix.map(|fix| [fix.longitude, fix.latitude]),
-            survey: (run.preamble.as_ref())
-                .and_then(|preamble| preamble.survey.clone().map(Box::new)),
+            survey: (run.preamble.as_ref()).and_then(|preamble| preamble.survey.clone()),
         };
         self.recent.push((run.certificate.key.unit, site));
     }
@@ -115,7 +114,10 @@ impl Planner {
 
     /// Returns whether `unit` is a member of `round` or of an adjacent one.
     pub fn is_planned(&self, unit: UnitId, round: u64) -> bool {
-        (round.saturating_sub(1)..=round + 1).any(|round| self.is_member(unit, round))
+        let mut plans = self.plans.iter();
+        plans.any(|(other, plan)| other.abs_diff(round) <= 1 && plan.contains(unit.to_index()))
+            || unit == self.own_unit
+                && round <= self.forced_round.max(self.spare_round).saturating_add(1)
     }
 
     /// Returns whether the plans of `slot` use a recent position of `unit`.

@@ -399,8 +399,10 @@ impl Surveyor {
     fn estimate_range_m(&self, context: &Context, kind: usize) -> Option<f32> {
         let mut samples = Vec::from_iter((0..).map(UnitId).zip(&self.links).filter_map(
             |(unit, link)| {
-                let (_, distance_m) = locate_unit(context, unit)
-                    .filter(|(other, _)| *other == kind && unit != context.get_own_unit())?;
+                if get_kind_index(context, unit) != kind || unit == context.get_own_unit() {
+                    return None;
+                }
+                let (_, distance_m) = locate_unit(context, unit)?;
                 let heard_ms = if link.run_count == 0 {
                     link.current_frame_ms
                 } else {

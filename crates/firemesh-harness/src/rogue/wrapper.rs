@@ -39,6 +39,16 @@ struct Wrapper {
 impl Protocol for Wrapper {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
         self.context.now = now;
+        if self.is_transparent()
+            && !matches!(
+                input,
+                Input::Harness(_) | Input::FramesSent(..) | Input::Identity(_)
+            )
+        {
+            return self.call_directly(outputs, |inner, outputs| {
+                inner.handle_input(now, input, outputs)
+            });
+        }
         match input {
             Input::Harness(message) => self.handle_message(message),
             Input::FramesSent(_, count) => {
@@ -70,6 +80,9 @@ impl Protocol for Wrapper {
 
     fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
         self.context.now = now;
+        if self.is_transparent() {
+            return self.call_directly(outputs, |inner, outputs| inner.poll(now, outputs));
+        }
         let withheld_count = std::mem::take(&mut self.withheld_frame_count);
         self.report_frames_sent(withheld_count);
         let mut next_poll = self.poll_protocol();
@@ -101,6 +114,32 @@ impl Protocol for Wrapper {
 }
 
 impl Wrapper {
+    fn is_transparent(&self) -> bool {
+        self.behavior.is_none()
+            && self.withheld_frame_count == 0
+            && self.context.messages.is_empty()
+    }
+
+    /// Spares an honest node one copy of each output.
+    fn call_directly<T>(
+        &mut self,
+        outputs: &mut Vec<Output>,
+        call: impl FnOnce(&mut dyn Protocol, &mut Vec<Output>) -> T,
+    ) -> T {
+        let first_index = outputs.len();
+        let result = call(&mut *self.inner, outputs);
+        for output in &outputs[first_index..] {
+            match output {
+                Output::Feed(FeedEvent::TimeSet(time_base)) => self.context.time_base = *time_base,
+                Output::Transmit { .. } => {
+                    self.context.queued_frames.push_back(FrameOwner::Protocol)
+                }
+                _ => {}
+            }
+        }
+        result
+    }
+
     fn handle_message(&mut self, message: &[u8]) {
         match ToRogue::decode(message) {
             Ok(ToRogue::Start(role)) => {

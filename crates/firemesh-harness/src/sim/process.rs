@@ -1,5 +1,6 @@
 //! One simulated process: a protocol, its clock, its verifier thread and its feed.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -19,6 +20,11 @@ const STORE_DELAY: std::ops::Range<Duration> = Duration::from_millis(1)..Duratio
 const LOAD_DELAY: Duration = Duration::from_millis(1);
 /// The least time between two polls without input, so that time advances whatever a poll returns.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(100);
+
+thread_local! {
+    /// The processes of a thread take turns with one buffer, which therefore stays in the cache.
+    static SPARE_OUTPUTS: Cell<Vec<Output>> = const { Cell::new(Vec::new()) };
+}
 
 pub struct Process {
     protocol: Box<dyn Protocol>,
@@ -156,7 +162,7 @@ impl Process {
         for output in outputs.drain(..) {
             self.apply_output(now, output, host)?;
         }
-        self.outputs = outputs;
+        SPARE_OUTPUTS.set(outputs);
         self.release_frames(now, host);
         self.receive_time = match self.queued_frame_count {
             0 => now + self.protocol.get_receive_delay(),
@@ -172,6 +178,9 @@ impl Process {
         now: Duration,
         call: impl FnOnce(&mut dyn Protocol, &mut Vec<Output>) -> T,
     ) -> T {
+        if self.outputs.capacity() == 0 {
+            self.outputs = SPARE_OUTPUTS.take();
+        }
         take_modelled_time();
         let result = call(&mut *self.protocol, &mut self.outputs);
         self.busy_until = self.busy_until.max(now) + take_modelled_time();

@@ -25,12 +25,11 @@ impl StoredSpans {
         let uptime_slot_count = context.timing.count_slots(context.get_uptime_ms());
         let boot_slot = context.time.slot.saturating_sub(uptime_slot_count);
         let mut forks = Vec::new();
-        if !self.has_read_history && context.replica.history.is_loaded() {
+        let history = &context.replica.history;
+        // Without stored bundles, the node's own ledger has the same runs.
+        if !self.has_read_history && history.is_loaded() && history.has_stored_bundles() {
             let slots = boot_slot.saturating_sub(MAX_SPAN_SLOT_COUNT)..=context.time.slot + 1;
-            let (mut ledger, bundles) = (
-                Ledger::default(),
-                context.replica.history.iter_bundles(slots),
-            );
+            let (mut ledger, bundles) = (Ledger::default(), history.iter_bundles(slots));
             for stored in bundles.filter_map(|bytes| context.decode_bundle(bytes).ok()) {
                 insert_bundle(&mut ledger, &stored, &mut forks);
             }
