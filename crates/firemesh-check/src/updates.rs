@@ -22,11 +22,14 @@ const EARTH_RADIUS_M: f64 = 6_371_008.8;
 pub struct UnitLog {
     pub updates: Vec<Update>,
     /// Those of `updates`, packed so that a search stays in the cache.
-    sequences: Vec<Slot>,
+    pub sequences: Vec<Slot>,
 }
 
+/// Every observer's replay reads each one, so what it rarely needs is boxed.
 pub struct Update {
-    pub signed: SignedUpdate,
+    pub signed: Box<SignedUpdate>,
+    key: KeyId,
+    hash_prefix: u8,
     fingerprint: u32,
     /// The unit's own node made it. A thief's update was not.
     pub is_made: bool,
@@ -93,7 +96,7 @@ impl UnitLog {
     pub fn find_shown(&self, entry: &ShownEntry, hint: usize) -> Option<usize> {
         self.find_range(entry.sequence, hint).find(|&index| {
             let update = &self.updates[index];
-            update.signed.key == entry.key
+            update.key == entry.key
                 && match &entry.content {
                     ShownContent::Fingerprint(fingerprint) => *fingerprint == update.fingerprint,
                     ShownContent::Explicit(content) => {
@@ -124,8 +127,8 @@ impl UnitLog {
         hint: usize,
     ) -> Option<usize> {
         let mut candidates = self.find_range(sequence, hint).filter(|&index| {
-            let signed = &self.updates[index].signed;
-            signed.key == key && signed.hash[0] == hash_prefix
+            let update = &self.updates[index];
+            update.key == key && update.hash_prefix == hash_prefix
         });
         candidates.next().filter(|_| candidates.next().is_none())
     }
@@ -151,7 +154,9 @@ impl UnitLog {
             .chain(labelled.into_iter().map(|signed| (signed, false)));
         let mut updates: Vec<Update> = sources
             .map(|(signed, is_made)| Update {
-                signed,
+                signed: Box::new(signed),
+                key: signed.key,
+                hash_prefix: signed.hash[0],
                 fingerprint: compute_fingerprint(&signed.hash, &signed.report),
                 is_made,
                 fix_error: signed
@@ -175,7 +180,7 @@ impl UnitLog {
         updates.dedup_by_key(|update| get_identity(update));
         if node.is_rogue {
             for index in 0..updates.len() {
-                let signed = updates[index].signed;
+                let signed = *updates[index].signed;
                 let first_sequence = signed.get_first_covered_sequence();
                 let start =
                     updates.partition_point(|update| update.signed.sequence < first_sequence);

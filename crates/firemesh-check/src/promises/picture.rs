@@ -377,10 +377,14 @@ impl<'a> Observer<'a> {
     }
 
     fn note_received(&mut self, time: HarnessMicros, origin: usize, update_index: usize) {
-        let update = &self.evidence.logs[origin].updates[update_index];
+        let log = &self.evidence.logs[origin];
+        let update = &log.updates[update_index];
         if update.is_made {
-            self.tracker
-                .note_received(origin, update.signed.sequence, &mut self.replay.latencies);
+            self.tracker.note_received(
+                origin,
+                log.sequences[update_index],
+                &mut self.replay.latencies,
+            );
         }
         if update.is_contested {
             self.replay.receipts.push(Receipt {

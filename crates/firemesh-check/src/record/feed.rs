@@ -17,6 +17,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use firemesh_types::{FeedEvent, KeyId, Monotonic, Report, Slot, Trust, UnitId, UpdateHash};
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 use super::chunk::ChunkWriter;
@@ -171,10 +172,12 @@ impl FeedWriter {
 
 /// An altered entry has the fingerprint of the signed update with probability 2^-32.
 pub(crate) fn compute_fingerprint(hash: &UpdateHash, report: &Report) -> u32 {
-    let mut buffer = [0; 80];
-    let bytes =
-        postcard::to_slice(&(hash, report), &mut buffer).expect("a report is under 64 bytes");
-    xxhash_rust::xxh3::xxh3_64(bytes) as u32
+    let (mut buffer, mut length) = ([0; 80], 0);
+    serialize_bytes(&(hash, report), |byte| {
+        buffer[length] = byte;
+        length += 1;
+    });
+    xxhash_rust::xxh3::xxh3_64(&buffer[..length]) as u32
 }
 
 pub(super) fn get_feed_path(output_directory: &Path, unit: UnitId, boot_index: u32) -> PathBuf {
@@ -182,5 +185,25 @@ pub(super) fn get_feed_path(output_directory: &Path, unit: UnitId, boot_index: u
 }
 
 fn append_value(value: &impl Serialize, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("writing to a Vec cannot fail");
+    serialize_bytes(value, |byte| buffer.push(byte));
+}
+
+/// Encodes with postcard. Its own outputs call `memcpy` for each integer, which takes twice as long.
+fn serialize_bytes(value: &impl Serialize, push_byte: impl FnMut(u8)) {
+    struct ByteSink<Function>(Function);
+
+    impl<Function: FnMut(u8)> Flavor for ByteSink<Function> {
+        type Output = ();
+
+        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+            self.0(byte);
+            Ok(())
+        }
+
+        fn finalize(self) -> postcard::Result<()> {
+            Ok(())
+        }
+    }
+
+    postcard::serialize_with_flavor(value, ByteSink(push_byte)).expect("the sink cannot fail");
 }

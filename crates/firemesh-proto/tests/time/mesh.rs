@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_link::frame::{FrameKind, Header};
-use firemesh_log::{Authority, Identity, Roster};
+use firemesh_log::{Authority, Identity, Roster, enable_simulation_cache};
 use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
     FeedEvent, GnssEpoch, GnssFix, LinkId, Monotonic, PictureEntry, ProtocolStatus, RadioProfile,
@@ -61,6 +61,7 @@ pub struct Node {
 impl Mesh {
     /// Returns stopped nodes.
     pub fn new(kinds: &[UnitKind], slot_ms: u32) -> Self {
+        enable_simulation_cache();
         let mut authority = Authority::new(&[1; 32], slot_ms);
         let nodes = kinds.iter().zip(0..).map(|(&kind, index)| Node {
             has_gnss: true,
