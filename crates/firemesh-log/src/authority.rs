@@ -1,5 +1,7 @@
 //! The offline issuer of an incident's certificates, revocations, hop keys and perimeters.
 
+mod merge;
+
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -8,9 +10,12 @@ use firemesh_types::{HopKey, KeyId, MAX_UNIT_COUNT, Slot, UnitId, UnitKind, Unix
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::certificate::{CertificateData, PublicKeys, encode_replacement_slot};
+pub use self::merge::MergeReport;
+use crate::certificate::{CertificateData, PublicKeys, encode_validity};
 use crate::format::{Domain, FileFormat, serialize, truncate_hash};
-use crate::hop_key::{HopKeySeed, Recipient, Subtree, SubtreeChunkData, compute_cover};
+use crate::hop_key::{
+    HopKeySeed, Recipient, Subtree, SubtreeChunkData, compute_cover, list_entry_kinds,
+};
 use crate::identity::Secrets;
 use crate::incident::Signed;
 use crate::record::RecordData;
@@ -42,6 +47,11 @@ pub enum AuthorityError {
     TooManyRotations(UnitId),
     #[error("unit {0} is not enrolled")]
     UnknownUnit(UnitId),
+    #[error(
+        "the node has later units but no certificate of unit {0}; wait until it has caught up, or \
+         use another node"
+    )]
+    MissingCertificate(UnitId),
     #[error("the perimeter has {0} bytes; the limit is {MAX_PERIMETER_BYTES}")]
     PerimeterTooLarge(usize),
 }
@@ -74,11 +84,7 @@ impl Authority {
             signing_key,
             certificates: Vec::new(),
             records: Vec::new(),
-            hop_key: ScheduledHopKey {
-                epoch: 0,
-                key: HopKey(blake3::derive_key("firemesh v1 first hop key", seed)),
-                activation_ms: 0,
-            },
+            hop_key: derive_first_hop_key(seed),
             previous_hop_keys: Vec::new(),
             first_tree_index: 0,
             units_by_callsign: HashMap::new(),
@@ -138,18 +144,15 @@ impl Authority {
             .collect()
     }
 
-    /// Issues new keys to a unit, which may have been wiped or revoked.
+    /// Issues new keys to a unit, which may have been wiped or revoked. The hop key stays, and the
+    /// certificate states no epoch of it.
     pub fn rotate(
         &mut self,
         unit: UnitId,
         first_slot: Slot,
         seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
-        let current = self.get_certificate(unit)?.clone();
-        let epoch = current.key.epoch.checked_add(1);
-        let epoch = epoch.ok_or(AuthorityError::TooManyRotations(unit))?;
-        let keys = ProvenKeys::generate(&self.incident, KeyId { unit, epoch }, seed)?;
-        self.issue_identity(keys, first_slot, &current.callsign, current.kind)
+        self.issue_next_identity(unit, encode_validity(first_slot, 0), seed)
     }
 
     /// As `rotate` for each unit and seed. Unless all of them were revoked, it also returns a new hop
@@ -162,14 +165,15 @@ impl Authority {
         seed: &[u8; 32],
     ) -> Result<(Vec<Identity>, Vec<Record>), AuthorityError> {
         let (mut identities, mut needs_hop_key) = (Vec::new(), false);
+        let validity = encode_validity(first_slot, self.hop_key.epoch);
         for (unit, unit_seed) in units {
             needs_hop_key |= !self.is_revoked(self.get_certificate(*unit)?.key);
-            identities.push(self.rotate(*unit, first_slot, unit_seed)?);
+            identities.push(self.issue_next_identity(*unit, validity, unit_seed)?);
         }
         if !needs_hop_key {
             return Ok((identities, Vec::new()));
         }
-        let chunks = self.replace_hop_key(activation_ms, seed);
+        let chunks = self.replace_hop_key(self.hop_key.epoch + 1, activation_ms, seed);
         let identities = (identities.into_iter())
             .map(|identity| self.build_identity(identity.certificate, identity.secrets))
             .collect();
@@ -195,7 +199,7 @@ impl Authority {
             }
             issued.push(record);
         }
-        issued.extend(self.replace_hop_key(activation_ms, seed));
+        issued.extend(self.replace_hop_key(self.hop_key.epoch + 1, activation_ms, seed));
         Ok(issued)
     }
 
@@ -234,16 +238,37 @@ impl Authority {
             .collect()
     }
 
+    /// Adds the earlier records that explain whom the hop key in `file` reaches, so that a node
+    /// which has missed a file can tell it from [an outdated one](crate::OutdatedHopKey): each
+    /// revocation, and the certificate that has readmitted its unit.
+    pub fn complete_record_file(&self, file: Vec<Record>) -> Vec<Record> {
+        let chunks = file.iter().filter_map(Record::as_hop_key_chunk);
+        let Some(last_chunk) = chunks.clone().max_by_key(|chunk| chunk.epoch) else {
+            return file;
+        };
+        let entry_kinds = list_entry_kinds(chunks);
+        let earlier_records = (self.records.iter())
+            .take_while(|record| record.as_hop_key_chunk() != Some(last_chunk));
+        let mut added = Vec::new();
+        for revocation in earlier_records.filter_map(Record::as_revocation) {
+            let index = revocation.key.unit.to_index();
+            let certificates = self.certificates.get(index).into_iter().flatten();
+            let mut later = certificates.filter(|certificate| certificate.key > revocation.key);
+            let readmission = later.next().filter(|_| entry_kinds[index].is_some());
+            added.push(Record::Revocation(revocation.clone()));
+            added.extend(readmission.cloned().map(Record::Certificate));
+        }
+        added.retain(|record| !file.contains(record));
+        [added, file].concat()
+    }
+
     /// Returns the epoch of the hop key that was issued with the revocation of `key`. Only the order
     /// of the records shows it, so it is unknown once the preceding hop key has been removed.
     fn find_revocation_epoch(&self, key: KeyId) -> Option<u32> {
         let index = self.records.iter().position(
             |record| matches!(record, Record::Revocation(revocation) if revocation.key == key),
         )?;
-        let get_epoch = |record: &Record| match record {
-            Record::HopKey(chunk) => Some(chunk.epoch),
-            _ => None,
-        };
+        let get_epoch = |record: &Record| Some(record.as_hop_key_chunk()?.epoch);
         let (earlier, later) = self.records.split_at(index);
         let epoch = earlier.iter().rev().find_map(get_epoch).unwrap_or(0) + 1;
         (later.iter().find_map(get_epoch) == Some(epoch)).then_some(epoch)
@@ -349,13 +374,26 @@ impl Authority {
                 existing_unit,
             });
         }
-        self.issue_identity(keys, 0, callsign, kind)
+        self.issue_identity(keys, encode_validity(0, self.hop_key.epoch), callsign, kind)
+    }
+
+    fn issue_next_identity(
+        &mut self,
+        unit: UnitId,
+        validity: Slot,
+        seed: &[u8; 32],
+    ) -> Result<Identity, AuthorityError> {
+        let current = self.get_certificate(unit)?.clone();
+        let epoch = current.key.epoch.checked_add(1);
+        let epoch = epoch.ok_or(AuthorityError::TooManyRotations(unit))?;
+        let keys = ProvenKeys::generate(&self.incident, KeyId { unit, epoch }, seed)?;
+        self.issue_identity(keys, validity, &current.callsign, current.kind)
     }
 
     fn issue_identity(
         &mut self,
         keys: ProvenKeys,
-        first_slot: Slot,
+        validity: Slot,
         callsign: &str,
         kind: UnitKind,
     ) -> Result<Identity, AuthorityError> {
@@ -369,7 +407,7 @@ impl Authority {
         }
         let data = CertificateData {
             key: keys.key,
-            first_slot: encode_replacement_slot(first_slot),
+            first_slot: validity,
             kind,
             callsign: callsign.to_owned(),
             public_keys: keys.public_keys,
@@ -408,7 +446,7 @@ impl Authority {
     fn insert_certificate(&mut self, certificate: Arc<Certificate>) {
         let unit = certificate.key.unit;
         let callsign = fold_callsign(&certificate.callsign);
-        self.units_by_callsign.insert(callsign, unit);
+        self.units_by_callsign.entry(callsign).or_insert(unit);
         for component in certificate.aggregate_key.get_components() {
             self.units_by_key_component.insert(component.to_vec(), unit);
         }
@@ -418,8 +456,12 @@ impl Authority {
         }
     }
 
-    fn replace_hop_key(&mut self, activation_ms: UnixMs, seed: &[u8; 32]) -> Vec<Record> {
-        let epoch = self.hop_key.epoch + 1;
+    fn replace_hop_key(
+        &mut self,
+        epoch: u32,
+        activation_ms: UnixMs,
+        seed: &[u8; 32],
+    ) -> Vec<Record> {
         let material = serialize(&(self.seed, seed, epoch));
         let hop_key_seed = HopKeySeed(truncate_hash(
             blake3::derive_key("firemesh v2 hop key seed", &material).into(),
@@ -472,6 +514,17 @@ impl Authority {
 
     fn to_record(&self, data: RecordData) -> Record {
         Record::from_authentic(data, &self.incident).expect("only a certificate can be malformed")
+    }
+}
+
+fn derive_first_hop_key(authority_seed: &[u8; 32]) -> ScheduledHopKey {
+    ScheduledHopKey {
+        epoch: 0,
+        key: HopKey(blake3::derive_key(
+            "firemesh v1 first hop key",
+            authority_seed,
+        )),
+        activation_ms: 0,
     }
 }
 

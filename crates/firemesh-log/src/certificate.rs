@@ -17,6 +17,11 @@ pub const MAX_CALLSIGN_BYTES: usize = 64;
 /// In the signed `first_slot`: the unit's earlier keys are valid until then. Without it, as in every
 /// certificate of the first release, they are replaced at once.
 const SCHEDULED_BIT: Slot = 1 << 62;
+/// The bits of the signed `first_slot` from here to `SCHEDULED_BIT` hold the `hop_key_epoch`. The
+/// slots before the year 10000 fit below.
+const HOP_KEY_EPOCH_SHIFT: u32 = 44;
+const MAX_HOP_KEY_EPOCH: Slot = (SCHEDULED_BIT >> HOP_KEY_EPOCH_SHIFT) - 1;
+const SLOT_MASK: Slot = (1 << HOP_KEY_EPOCH_SHIFT) - 1;
 
 /// Only the authority and verification construct one.
 pub struct Certificate {
@@ -27,6 +32,9 @@ pub struct Certificate {
     pub first_slot: Slot,
     /// When it replaces the unit's earlier keys: `first_slot`, or 0 for at once.
     pub replacement_slot: Slot,
+    /// The identity was issued with the hop keys up to this epoch, so they need no entry for it.
+    /// It is 0 in the certificates of 0.3.0 and before.
+    pub hop_key_epoch: u32,
     pub kind: UnitKind,
     pub callsign: String,
     pub(crate) ed25519_key: [u8; 32],
@@ -86,7 +94,7 @@ impl Certificate {
         }
         let aggregate_key = aggsig::PublicKey::from_certified_bytes(&data.public_keys.aggregate)
             .map_err(|_| DecodeError::Corrupt(FORMAT_NAME))?;
-        let first_slot = data.first_slot & !SCHEDULED_BIT;
+        let first_slot = data.first_slot & SLOT_MASK;
         let is_scheduled = data.first_slot & SCHEDULED_BIT != 0;
         Ok(Arc::new(Self {
             incident_id: incident.id,
@@ -94,6 +102,7 @@ impl Certificate {
             key: data.key,
             first_slot,
             replacement_slot: if is_scheduled { first_slot } else { 0 },
+            hop_key_epoch: (data.first_slot >> HOP_KEY_EPOCH_SHIFT & MAX_HOP_KEY_EPOCH) as u32,
             kind: data.kind,
             callsign: data.callsign,
             ed25519_key: data.public_keys.ed25519,
@@ -109,7 +118,8 @@ impl Certificate {
         Signed {
             body: CertificateData {
                 key: self.key,
-                first_slot: self.first_slot | encode_replacement_slot(self.replacement_slot),
+                first_slot: self.first_slot
+                    | encode_validity(self.replacement_slot, self.hop_key_epoch),
                 kind: self.kind,
                 callsign: self.callsign.clone(),
                 public_keys: PublicKeys {
@@ -170,8 +180,10 @@ impl PublicKeys {
 }
 
 /// Returns the signed `first_slot` of a key that replaces the earlier ones in `slot`.
-pub(crate) fn encode_replacement_slot(slot: Slot) -> Slot {
-    if slot > 0 { slot | SCHEDULED_BIT } else { 0 }
+pub(crate) fn encode_validity(slot: Slot, hop_key_epoch: u32) -> Slot {
+    let scheduled_bit = if slot > 0 { SCHEDULED_BIT } else { 0 };
+    let epoch_bits = Slot::from(hop_key_epoch).min(MAX_HOP_KEY_EPOCH) << HOP_KEY_EPOCH_SHIFT;
+    slot.min(SLOT_MASK) | epoch_bits | scheduled_bit
 }
 
 /// Returns the form in which callsigns are compared: without letter case, and with accents composed.

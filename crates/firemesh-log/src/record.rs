@@ -1,5 +1,7 @@
 //! The authority's signed statements, which any node may pass on.
 
+mod snapshot;
+
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use firemesh_types::KeyId;
 pub use firemesh_types::MAX_PERIMETER_BYTES;
 use serde::{Deserialize, Serialize};
 
+pub use self::snapshot::{OutdatedHopKey, RecordSnapshot};
 use crate::certificate::CertificateData;
 use crate::format::{Domain, FileFormat, deserialize, serialize, strip_version};
 use crate::hop_key::{SignedChunk, SubtreeChunkData, UnitChunkData};
@@ -52,6 +55,20 @@ impl Record {
         }
         let body = strip_version(RECORD_NAME, RECORD_VERSION, bytes)?;
         Self::verify(deserialize(RECORD_NAME, body)?, incident)
+    }
+
+    pub(crate) fn as_hop_key_chunk(&self) -> Option<&HopKeyChunk> {
+        match self {
+            Self::HopKey(chunk) => Some(chunk),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn as_revocation(&self) -> Option<&Revocation> {
+        match self {
+            Self::Revocation(revocation) => Some(revocation),
+            _ => None,
+        }
     }
 
     /// The caller has authenticated `data`, or the file that contains it.

@@ -20,7 +20,7 @@ use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
     MISSED_HOP_KEY_ERROR, STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key,
-    check_own_time, describe_conflict, describe_key_refusal, describe_store_error,
+    check_own_time, describe_conflict, describe_key_refusal, describe_store_error, select_records,
 };
 use crate::verifier::Verifier;
 use crate::warning::print_warning;
@@ -220,6 +220,7 @@ impl EventLoop {
             Command::SubmitRecords { file, reply } => {
                 _ = self.submitted_files.try_send((file, reply))
             }
+            Command::ExportRecords { reply } => _ = reply.try_send(self.protocol.export_records()),
             Command::ExportProof { key, reply } => {
                 let _ = reply.try_send(self.protocol.export_proof(key));
             }
@@ -255,7 +256,7 @@ impl EventLoop {
             assess_records(records, state)
         })?;
         let output_count = self.outputs.len();
-        for record in records {
+        for record in select_records(records, &self.protocol.export_records())? {
             self.handle_input(Input::VerifiedRecord(record));
         }
         // The status keeps the last refusal, so only the one in the reply stays.

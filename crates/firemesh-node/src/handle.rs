@@ -3,6 +3,7 @@
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, PoisonError, RwLock};
 
+use firemesh_log::RecordSnapshot;
 use firemesh_types::{GnssEpoch, KeyId, Monotonic};
 
 use crate::shared::NodeState;
@@ -20,6 +21,9 @@ pub enum Command {
     SubmitRecords {
         file: Vec<u8>,
         reply: SyncSender<Result<SubmitReceipt, String>>,
+    },
+    ExportRecords {
+        reply: SyncSender<RecordSnapshot>,
     },
     ExportProof {
         key: KeyId,

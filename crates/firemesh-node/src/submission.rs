@@ -4,7 +4,7 @@ use std::io;
 use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
-use firemesh_log::{Certificate, Incident, Record, decode_record_file};
+use firemesh_log::{Certificate, Incident, Record, RecordSnapshot, decode_record_file};
 use firemesh_types::{ProtocolStatus, SigningState};
 use serde::{Deserialize, Serialize};
 
@@ -60,8 +60,30 @@ pub(crate) fn describe_store_error(error: io::Error) -> String {
 pub(crate) fn describe_conflict(record: &str) -> String {
     format!(
         "the authority has issued {record} twice, so an old or second copy of authority.key was \
-         used; the node keeps the first and refuses the second"
+         used, which `firemesh authority sync` repairs; the node keeps the first and refuses the \
+         second"
     )
+}
+
+/// Returns the records to spread, or refuses the whole `file` for an outdated hop key.
+///
+/// Only the first node can refuse one. Once a node has taken a hop key, every other must follow it,
+/// or the mesh would split.
+pub(crate) fn select_records<'a>(
+    file: &'a [Record],
+    held: &RecordSnapshot,
+) -> Result<Vec<&'a Record>, String> {
+    held.check_hop_keys(file).map_err(|error| {
+        format!(
+            "{error}, so an old copy of authority.key was used; the node has taken no record; run \
+             `firemesh authority sync` against it, and submit the file that results"
+        )
+    })?;
+    // A node that is locked out offers a submission only a few times, so repeats must not dilute it.
+    let has_new_hop_key = (file.iter())
+        .any(|record| matches!(record, Record::HopKey(chunk) if chunk.epoch > held.hop_key_epoch));
+    let is_repeated = |record: &&Record| has_new_hop_key && held.has_retirement(record);
+    Ok(file.iter().filter(|record| !is_repeated(record)).collect())
 }
 
 /// Refuses a node whose broadcasts its neighbours drop. `certificate` is its newest.

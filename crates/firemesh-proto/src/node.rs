@@ -23,7 +23,7 @@ use firemesh_link::contact::Contact;
 use firemesh_link::drops::DropReason;
 use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, Stamp, expand_time};
 use firemesh_link::radio::Ticket;
-use firemesh_log::{Survey, Verdict};
+use firemesh_log::{RecordSnapshot, Survey, Verdict};
 use firemesh_replica::StateFile;
 use firemesh_types::{KeyId, Monotonic, ProtocolStatus, Slot, UnitId};
 
@@ -867,6 +867,10 @@ impl Protocol for RotatingNode {
             has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),
             ..get_replica_status(context, now)
         }
+    }
+
+    fn export_records(&self) -> RecordSnapshot {
+        self.context.replica.export_records()
     }
 
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {

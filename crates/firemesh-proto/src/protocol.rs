@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Identity, Record, Roster, Scheme, Survey, Verdict, VerifyJob};
+use firemesh_log::{Identity, Record, RecordSnapshot, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
     FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, LinkId, Monotonic, ProtocolStatus,
     RadioProfile, UnixMs,
@@ -28,6 +28,11 @@ pub trait Protocol: Send {
 
     /// Returns the portable proof against `key`, if this node holds one.
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>>;
+
+    /// Returns the authority's records that this node holds. A stub holds none.
+    fn export_records(&self) -> RecordSnapshot {
+        RecordSnapshot::default()
+    }
 
     /// Makes the node a relay until calls stop, whatever the election says. For test harnesses.
     fn hold_relay_role(&mut self) {}

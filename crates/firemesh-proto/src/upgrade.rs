@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_log::archive::version_1::{FILE_VERSION, decode_segment};
-use firemesh_log::{Roster, Survey, archive, encode_bundle};
+use firemesh_log::{RecordSnapshot, Roster, Survey, archive, encode_bundle};
 use firemesh_replica::directory::Directory;
 use firemesh_replica::record_file::load_directory;
 use firemesh_types::{KeyId, Monotonic, ProtocolStatus};
@@ -66,6 +66,10 @@ impl Protocol for UpgradingNode {
 
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {
         self.node.export_proof(key)
+    }
+
+    fn export_records(&self) -> RecordSnapshot {
+        self.node.export_records()
     }
 
     fn hold_relay_role(&mut self) {

@@ -47,6 +47,15 @@ impl Directory {
         (self.certificates.iter().flatten()).filter(|certificate| certificate.key.epoch == 0)
     }
 
+    /// By increasing key.
+    pub fn iter_certificates(&self) -> impl Iterator<Item = &Arc<Certificate>> {
+        self.certificates.iter().flatten()
+    }
+
+    pub fn get_revoked_epochs(&self) -> &BTreeMap<UnitId, u16> {
+        &self.revoked_epochs
+    }
+
     pub fn get_first_certificate_checksum(&self) -> u64 {
         self.first_certificate_checksum
     }

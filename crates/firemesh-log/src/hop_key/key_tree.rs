@@ -35,6 +35,10 @@ impl Subtree {
         self == Self::from_unit(unit) || Self::iter_above(unit).any(|above| above == self)
     }
 
+    pub fn is_valid(self) -> bool {
+        (1..2 << LEAF_DEPTH).contains(&self.0)
+    }
+
     pub fn get_depth(self) -> usize {
         self.0.ilog2() as usize
     }
@@ -44,7 +48,7 @@ impl Subtree {
         blake3::derive_key("firemesh v2 subtree key", &material)
     }
 
-    fn get_unit_indexes(self) -> Range<usize> {
+    pub fn get_unit_indexes(self) -> Range<usize> {
         let height = LEAF_DEPTH - self.0.ilog2();
         let first_index = (usize::from(self.0) << height) - (1 << LEAF_DEPTH);
         first_index..first_index + (1 << height)

@@ -3,7 +3,7 @@
 mod key_tree;
 mod version_1;
 
-use firemesh_types::{HopKey, UnitId, UnixMs};
+use firemesh_types::{HopKey, MAX_UNIT_COUNT, UnitId, UnixMs};
 use serde::{Deserialize, Serialize};
 use x25519_dalek::{PublicKey, StaticSecret};
 
@@ -48,6 +48,30 @@ impl HopKeyChunk {
             if signed.body.find_entry(unit).is_some_and(|(subtree, _)| subtree.to_unit().is_none()))
     }
 
+    pub(crate) fn has_key(&self, hop_key: &HopKey) -> bool {
+        let header = match &self.signed {
+            SignedChunk::Units(signed) => &signed.body.header,
+            SignedChunk::Subtrees(signed) => &signed.body.header,
+        };
+        compute_commitment(hop_key) == header.commitment
+    }
+
+    /// Needs an entry for a subtree, because the authority keeps no unit's secret key.
+    pub(crate) fn unwrap_as_authority(&self, authority_seed: &[u8; 32]) -> Option<ScheduledHopKey> {
+        let SignedChunk::Subtrees(signed) = &self.signed else {
+            return None;
+        };
+        let mut entries = signed.body.entries.iter();
+        let (subtree, wrapped_seed) = entries.find(|(subtree, _)| subtree.to_unit().is_none())?;
+        let pad = (signed.body.header).derive_subtree_pad(&subtree.derive_key(authority_seed));
+        let key = HopKeySeed(apply_pad(*wrapped_seed, pad)).derive_hop_key();
+        self.has_key(&key).then_some(ScheduledHopKey {
+            epoch: self.epoch,
+            key,
+            activation_ms: self.activation_ms,
+        })
+    }
+
     pub(crate) fn from_authentic(signed: SignedChunk) -> Self {
         let ((epoch, chunk_index, activation_ms), chunk_count) = match &signed {
             SignedChunk::Units(signed) => (signed.body.header.to_tuple(), None),
@@ -71,19 +95,48 @@ impl HopKeyChunk {
         secret: &StaticSecret,
         subtree_keys: &[SubtreeKey],
     ) -> Option<HopKey> {
-        let (header, hop_key) = match &self.signed {
-            SignedChunk::Units(signed) => {
-                let data = &signed.body;
-                (&data.header, data.unwrap_key(recipient, secret)?)
-            }
+        let hop_key = match &self.signed {
+            SignedChunk::Units(signed) => signed.body.unwrap_key(recipient, secret),
             SignedChunk::Subtrees(signed) => {
-                let data = &signed.body;
-                let hop_key = data.unwrap_key(recipient, secret, subtree_keys)?;
-                (&data.header, hop_key)
+                signed.body.unwrap_key(recipient, secret, subtree_keys)
             }
         };
-        (compute_commitment(&hop_key) == header.commitment).then_some(hop_key)
+        hop_key.filter(|hop_key| self.has_key(hop_key))
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum EntryKind {
+    /// For one identity of the unit.
+    Own,
+    /// For every identity of the unit.
+    Shared,
+}
+
+/// Returns each unit's entry in `chunks`, by unit index.
+pub(crate) fn list_entry_kinds<'a>(
+    chunks: impl Iterator<Item = &'a HopKeyChunk>,
+) -> Vec<Option<EntryKind>> {
+    let mut kinds = vec![None; MAX_UNIT_COUNT];
+    for chunk in chunks {
+        match &chunk.signed {
+            SignedChunk::Units(_) => {
+                let indexes =
+                    (0..MAX_UNIT_COUNT).filter(|index| chunk.has_entry(UnitId(*index as u16)));
+                indexes.for_each(|index| kinds[index] = Some(EntryKind::Own));
+            }
+            SignedChunk::Subtrees(signed) => {
+                let subtrees = signed.body.entries.iter().map(|(subtree, _)| subtree);
+                for subtree in subtrees.filter(|subtree| subtree.is_valid()) {
+                    let kind = subtree
+                        .to_unit()
+                        .map_or(EntryKind::Shared, |_| EntryKind::Own);
+                    kinds[subtree.get_unit_indexes()].fill(Some(kind));
+                }
+            }
+        }
+    }
+    kinds
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,4 +7,5 @@ mod codec;
 mod fleet;
 mod half_aggregate;
 mod proofs;
+mod restored_authority;
 mod signer;

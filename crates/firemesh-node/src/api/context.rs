@@ -1,5 +1,6 @@
 //! What the request handlers share.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender, TryRecvError};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub(super) struct Context {
     pub tile_reader: DiskReader,
     /// Has one permit, so that the node holds one uploaded file at a time.
     pub upload_limit: Semaphore,
+    /// Likewise for the exported record file.
+    pub export_limit: Arc<Semaphore>,
     stale_after_ms: u32,
 }
 
@@ -48,6 +51,7 @@ impl Context {
             basemap: config.basemap.as_ref().map(BasemapSource::new),
             tile_reader: DiskReader::default(),
             upload_limit: Semaphore::new(1),
+            export_limit: Arc::new(Semaphore::new(1)),
             stale_after_ms: config.stale_after_ms,
         })
     }

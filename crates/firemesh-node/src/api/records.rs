@@ -1,12 +1,13 @@
-//! `POST /v1/records`.
+//! `/v1/records`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::context::Context;
@@ -20,6 +21,25 @@ pub const MAX_RECORD_FILE_BYTES: usize = 6 * 1024 * 1024;
 pub const RECORD_FILE_CONTENT_TYPE: &str = "application/octet-stream";
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Holds its permit until the client has read the last byte or is disconnected.
+struct ExportedFile {
+    bytes: Vec<u8>,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for ExportedFile {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+pub(super) async fn export_records(State(context): State<Arc<Context>>) -> Result<Bytes, ApiError> {
+    let _permit = context.export_limit.clone().acquire_owned().await.ok();
+    let snapshot = (context.request_reply(|reply| Command::ExportRecords { reply })).await?;
+    let bytes = snapshot.encode_file();
+    Ok(Bytes::from_owner(ExportedFile { bytes, _permit }))
+}
 
 pub(super) async fn submit_records(
     State(context): State<Arc<Context>>,

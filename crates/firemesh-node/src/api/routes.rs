@@ -6,7 +6,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::get;
 use axum::{Json, Router, middleware};
 
 use super::context::Context;
@@ -31,7 +31,10 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/units/{id}/proof", get(proof::get_proof))
         .route("/v1/units/{id}/proof.json", get(proof::describe_proof))
         .route("/v1/usng", get(usng::convert_position))
-        .route("/v1/records", post(records::submit_records))
+        .route(
+            "/v1/records",
+            get(records::export_records).post(records::submit_records),
+        )
         .route("/v1/basemap", get(get_basemap))
         .route("/v1/basemap/{zoom}/{x}/{y}", get(get_tile))
         .route("/metrics", get(get_metrics))

@@ -73,6 +73,7 @@ pub fn create_node(unit_count: u16) -> NodeHandle {
     state.apply_event(&FeedEvent::TimeSet(TimeBase { offset_micros }));
     NodeHandle::new(state, |command| match command {
         Command::ExportProof { reply, .. } => reply.send(Some(PROOF_FILE.to_vec())).unwrap(),
+        Command::ExportRecords { reply } => reply.send(Default::default()).unwrap(),
         Command::SubmitRecords { file, reply } => {
             let result = (file == RECORD_FILE)
                 .then_some(SubmitReceipt {

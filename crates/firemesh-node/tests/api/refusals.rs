@@ -11,7 +11,7 @@ use crate::incident::{NOT_HEARD_UNIT, UNTRUSTED_UNIT};
 #[test]
 fn wrong_method_gets_a_json_error() {
     let server = Server::start(20, "").unwrap();
-    for (path, body) in [("/v1/records", ""), ("/v1/alerts", "x"), ("/", "x")] {
+    for (path, body) in [("/v1/status", "x"), ("/v1/alerts", "x"), ("/", "x")] {
         let mut response = server.send_request(path, &[], body.as_bytes());
         assert_eq!(response.status(), 405, "{path}");
         assert!(response.headers().contains_key("allow"), "{path}");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use firemesh_log::{Proof, ProofError, Record, Roster, Scheme};
+use firemesh_log::{Proof, ProofError, Record, RecordSnapshot, Roster, Scheme};
 use firemesh_sync::records::{
     HeldRecord, RecordKind, Version, compute_proof_id, compute_record_id,
 };
@@ -272,6 +272,23 @@ impl Replica {
                 }));
             }
             Record::HopKey(_) => self.unwrap_hop_keys(),
+        }
+    }
+
+    /// Copies no record's bytes, so that it does not hold up the protocol.
+    pub fn export_records(&self) -> RecordSnapshot {
+        let is_listed = |record: &&HeldRecord| {
+            matches!(
+                record.kind,
+                RecordKind::Revocation | RecordKind::HopKey | RecordKind::Perimeter
+            )
+        };
+        let records = self.records.iter().filter(is_listed);
+        RecordSnapshot {
+            certificates: self.directory.iter_certificates().cloned().collect(),
+            revoked_epochs: self.directory.get_revoked_epochs().clone(),
+            hop_key_epoch: self.records.get_digest().hop_key_epoch,
+            encoded_records: records.map(|record| record.bytes.clone()).collect(),
         }
     }
 

@@ -39,8 +39,7 @@ impl AuthorityDirectory {
             _lock: directory,
         };
         remove_unsaved_copy(&created.key_file)?;
-        created.replace_file(&created.authority.encode())?;
-        sync_parent(&created.key_file)?;
+        created.save_authority()?;
         File::open(path.join(".."))?.sync_all()?;
         Ok(created)
     }
@@ -91,6 +90,12 @@ impl AuthorityDirectory {
             .max()
             .unwrap_or(0_u32);
         Ok(parent.join((u64::from(last_number) + 1).to_string()))
+    }
+
+    /// For a change that issues no file.
+    pub(super) fn save_authority(&self) -> anyhow::Result<()> {
+        self.replace_file(&self.authority.encode())?;
+        Ok(sync_parent(&self.key_file)?)
     }
 
     /// Replaces the file atomically. The change is durable once its directory is synced.

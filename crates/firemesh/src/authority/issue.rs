@@ -46,6 +46,10 @@ impl Issue {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
     pub fn with_records(mut self, records: Vec<Record>) -> Self {
         self.records.extend(records);
         self
@@ -77,10 +81,11 @@ impl Issue {
         );
         create_private_directory(parent).with_context(describe_error)?;
 
+        let records = (directory.authority).complete_record_file(self.records.clone());
         let roster = directory.authority.build_roster().encode();
         let result = (pending.write_intent())
             .and_then(|()| DirBuilder::new().mode(0o700).create(&staging_directory))
-            .and_then(|()| self.write_files(&staging_directory, &roster))
+            .and_then(|()| self.write_files(&staging_directory, &roster, &records))
             .and_then(|()| sync_directory(parent))
             .with_context(describe_error)
             .and_then(|()| directory.replace_file(&authority_bytes));
@@ -94,15 +99,11 @@ impl Issue {
         })
     }
 
-    fn write_files(&self, directory: &Path, roster: &[u8]) -> io::Result<()> {
+    fn write_files(&self, directory: &Path, roster: &[u8], records: &[Record]) -> io::Result<()> {
         let roster_file = directory.join(ROSTER_FILE_NAME);
         let record_file = directory.join(RECORD_FILE_NAME);
         write_file(&roster_file, roster, PUBLIC_MODE)?;
-        write_file(
-            &record_file,
-            &encode_record_file(&self.records),
-            PUBLIC_MODE,
-        )?;
+        write_file(&record_file, &encode_record_file(records), PUBLIC_MODE)?;
         for identity in &self.identities {
             let unit_directory = directory.join(format_directory_name(&identity.certificate));
             let identity_file = unit_directory.join("identity.key");

@@ -6,6 +6,7 @@ mod issue;
 mod node_configs;
 mod pending_output;
 mod perimeter;
+mod sync;
 mod unit_kind;
 mod unit_list;
 
@@ -21,6 +22,7 @@ use firemesh_types::{UnitId, UnitKind};
 use jiff::{SignedDuration, Timestamp};
 
 use crate::perimeter_input::PerimeterInput;
+use crate::remote::NodeClient;
 pub use directory::AuthorityDirectory;
 pub use issue::Issue;
 use node_configs::ConfigArguments;
@@ -77,6 +79,21 @@ pub enum AuthorityCommand {
         #[arg(long)]
         force: bool,
     },
+    /// Bring a restored or second copy of the authority up to date from a node.
+    ///
+    /// If the mesh needs a new hop key, it issues a record file to submit.
+    Sync {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        client: NodeClient,
+        /// A file saved from a node's /v1/records, for a computer without a network.
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["api", "token_file"])]
+        records: Option<PathBuf>,
+        /// When radios change to a new hop key, in RFC 3339 [default: in 15 seconds].
+        #[arg(long)]
+        at: Option<Timestamp>,
+    },
     /// Print every enrolled unit.
     List { directory: PathBuf },
     /// Print the public key that verifies this incident's proofs.
@@ -104,6 +121,9 @@ impl Target {
         let mut directory = AuthorityDirectory::open(&self.directory)?;
         (directory.authority).remove_expired_hop_keys(Timestamp::now().as_millisecond());
         let issue = change(&mut directory.authority)?;
+        if issue.is_empty() {
+            return directory.save_authority();
+        }
         let has_secrets = !issue.identities.is_empty();
         let output_directory = match &self.output {
             Some(path) => path.clone(),
@@ -182,6 +202,12 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             input,
             force,
         } => perimeter::sign_perimeter(&target, &input, force)?,
+        AuthorityCommand::Sync {
+            target,
+            client,
+            records,
+            at,
+        } => sync::sync_authority(&target, records.as_deref(), &client, at)?,
         AuthorityCommand::List { directory } => {
             print_units(&AuthorityDirectory::open(&directory)?.authority)?;
         }
@@ -260,7 +286,9 @@ fn find_units(authority: &Authority, callsigns: &[String]) -> anyhow::Result<Vec
             .find_map(|certificate| {
                 (certificate.callsign == callsign.trim()).then_some(certificate.key.unit)
             })
-            .or_else(|| authority.find_unit(callsign.trim()));
+            .or_else(|| authority.find_unit(callsign.trim()))
+            // Two copies of the authority can enrol one callsign under two ids.
+            .or_else(|| Some(UnitId(callsign.strip_prefix('#')?.parse().ok()?)));
         units.push(unit.with_context(|| format!("no unit has callsign {callsign:?}"))?);
     }
     units.sort();

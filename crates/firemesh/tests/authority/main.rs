@@ -439,7 +439,13 @@ fn version_2_identity_and_authority_still_open() {
     let lost = Identity::decode(&workspace.read_file("lost/0004-lost/identity.key")).unwrap();
     let records = workspace.read_file("revocation/records.bin");
     let records = decode_record_file(&records, &identity.incident).unwrap();
-    let [Record::Revocation(_), Record::HopKey(chunk)] = &records[..] else {
+    // The file repeats the revocation that the fixture has.
+    let [
+        Record::Revocation(_),
+        Record::Revocation(_),
+        Record::HopKey(chunk),
+    ] = &records[..]
+    else {
         panic!("unexpected records {records:?}");
     };
     let hop_key = identity.unwrap_hop_key(chunk).unwrap();

@@ -1,5 +1,7 @@
 //! What the exit status of `submit` promises.
 
+mod restored_authority;
+
 use std::fs;
 
 use firemesh_log::{Authority, Record, encode_record_file};

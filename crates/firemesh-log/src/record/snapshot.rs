@@ -1,0 +1,137 @@
+//! What a node knows of the authority's records, and whether a new hop key agrees with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use firemesh_types::{KeyId, UnitId};
+
+use super::{FILE_FORMAT, RECORD_NAME, RECORD_VERSION, RecordData};
+use crate::format::{deserialize, strip_version};
+use crate::hop_key::{EntryKind, list_entry_kinds};
+use crate::{Certificate, HopKeyChunk, Record};
+
+const MAX_LISTED_CALLSIGN_COUNT: usize = 10;
+
+#[derive(Debug, Default)]
+pub struct RecordSnapshot {
+    /// Sorted by key.
+    pub certificates: Vec<Arc<Certificate>>,
+    /// The newest revoked epoch of each unit that has one.
+    pub revoked_epochs: BTreeMap<UnitId, u16>,
+    /// Of the newest hop key of which every chunk is held.
+    pub hop_key_epoch: u32,
+    /// The revocations, the hop key chunks and the perimeter, as [`Record::encode`] gives them.
+    pub encoded_records: Vec<Arc<[u8]>>,
+}
+
+/// A hop key whose authority did not know of earlier changes.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OutdatedHopKey {
+    #[error("hop key epoch {epoch} would cut off active units ({callsigns})")]
+    OmitsUnits { epoch: u32, callsigns: String },
+    #[error("hop key epoch {epoch} would reach revoked or replaced devices ({callsigns})")]
+    ReachesRetiredKeys { epoch: u32, callsigns: String },
+}
+
+impl RecordSnapshot {
+    /// Returns a record file of everything in the snapshot.
+    pub fn encode_file(&self) -> Vec<u8> {
+        let certificates = (self.certificates.iter())
+            .map(|certificate| RecordData::Certificate(Box::new(certificate.to_signed())));
+        let others = self.encoded_records.iter().filter_map(|bytes| {
+            let body = strip_version(RECORD_NAME, RECORD_VERSION, bytes).ok()?;
+            deserialize(RECORD_NAME, body).ok()
+        });
+        FILE_FORMAT.encode(&Vec::from_iter(certificates.chain(others)))
+    }
+
+    /// Checks each hop key of a record file that is newer than the held ones.
+    ///
+    /// Only a whole file can be judged. On the radio a hop key precedes the revocations that explain it.
+    pub fn check_hop_keys(&self, file: &[Record]) -> Result<(), OutdatedHopKey> {
+        let chunks = Vec::from_iter(file.iter().filter_map(Record::as_hop_key_chunk));
+        let epochs = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.epoch));
+        (epochs
+            .into_iter()
+            .filter(|epoch| *epoch > self.hop_key_epoch))
+        .try_for_each(|epoch| {
+            let chunks = chunks.iter().copied().filter(|chunk| chunk.epoch == epoch);
+            self.check_recipients(epoch, chunks, file)
+        })
+    }
+
+    /// Returns whether `record` is a held revocation or rotation, which every later hop key's file repeats.
+    pub fn has_retirement(&self, record: &Record) -> bool {
+        match record {
+            Record::Revocation(revocation) => self.is_revoked(revocation.key),
+            Record::Certificate(certificate) if certificate.key.epoch > 0 => (self.certificates)
+                .binary_search_by_key(&certificate.key, |held| held.key)
+                .is_ok_and(|index| self.certificates[index] == *certificate),
+            _ => false,
+        }
+    }
+
+    fn is_revoked(&self, key: KeyId) -> bool {
+        self.revoked_epochs.get(&key.unit) >= Some(&key.epoch)
+    }
+
+    fn check_recipients<'a>(
+        &self,
+        epoch: u32,
+        chunks: impl Iterator<Item = &'a HopKeyChunk>,
+        file: &[Record],
+    ) -> Result<(), OutdatedHopKey> {
+        let (mut certified_keys, mut revoked_keys) = (BTreeSet::new(), BTreeSet::new());
+        for record in file {
+            match record {
+                Record::Certificate(certificate) => _ = certified_keys.insert(certificate.key),
+                Record::Revocation(revocation) => _ = revoked_keys.insert(revocation.key),
+                _ => {}
+            }
+        }
+        let entry_kinds = list_entry_kinds(chunks);
+        let (mut omitted, mut retired) = (Vec::new(), Vec::new());
+        for certificates in (self.certificates).chunk_by(|a, b| a.key.unit == b.key.unit) {
+            let newest = &certificates[certificates.len() - 1];
+            let key = newest.key;
+            let last_key = KeyId {
+                epoch: u16::MAX,
+                ..key
+            };
+            let find_newest_key =
+                |keys: &BTreeSet<KeyId>| keys.range(key..=last_key).last().copied();
+            // An identity holds the hop keys that precede it.
+            let holds_hop_key = certificates.iter().any(|held| held.hop_key_epoch >= epoch);
+            let file_key = find_newest_key(&certified_keys);
+            if holds_hop_key || file_key > Some(key) {
+                continue;
+            }
+            match (entry_kinds[key.unit.to_index()], self.is_revoked(key)) {
+                (None, false) if file_key.or(find_newest_key(&revoked_keys)).is_none() => {
+                    omitted.push(newest);
+                }
+                (Some(_), true) => retired.push(newest),
+                (Some(EntryKind::Shared), false) if key.epoch > 0 => retired.push(newest),
+                _ => {}
+            }
+        }
+        if !omitted.is_empty() {
+            let callsigns = list_callsigns(&omitted);
+            Err(OutdatedHopKey::OmitsUnits { epoch, callsigns })
+        } else if !retired.is_empty() {
+            let callsigns = list_callsigns(&retired);
+            Err(OutdatedHopKey::ReachesRetiredKeys { epoch, callsigns })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn list_callsigns(certificates: &[&Arc<Certificate>]) -> String {
+    let listed = certificates.iter().take(MAX_LISTED_CALLSIGN_COUNT);
+    let list = Vec::from_iter(listed.map(|certificate| format!("{:?}", certificate.callsign)));
+    match certificates.len() - list.len() {
+        0 => list.join(", "),
+        count => format!("{} and {count} more", list.join(", ")),
+    }
+}
