@@ -10,5 +10,6 @@
   A run that joined one of 10 s or more stays unread when that one falls silent. Answers go to the address of the oldest run, or of the autopilot's latest frame.
 - **Cost:** A second vehicle on the link takes the drone's fix until 3 s after it leaves. If both are there at the node's start, the first one's estimates are read until the second has sent one.
   If they booted within 1 s of each other, only a distance of over 25 m tells them apart.
-- **Twin:** Of two NMEA receivers on one port, whichever completed an epoch first was signed. Two positions for one time now withdraw the next 2 s too. Receivers whose epochs have different times are not detected.
+- **Twin:** Of two NMEA receivers on one port, whichever completed an epoch first was signed. Two positions for one time now withdraw the next 2 s too, as do three impossible jumps in 2.5 s, which receivers with different epoch times make.
+  Up to two of the second receiver's epochs pass before that, because one jump is a correction and two are an outlier.
 - **Tests:** `autopilot_link.rs`, `second_vehicle_with_the_system_id_is_named_and_never_shown`, `traffic_goes_to_the_autopilot_and_not_to_a_gimbal_on_its_port`, `two_receivers_on_one_link_give_no_fix_until_one_is_gone`.

@@ -3,7 +3,7 @@
 //! A receiver may declare its datum once, or every 30 s, and may stop when it is set to WGS 84 or
 //! replaced. So without a recent declaration neither that datum nor WGS 84 can be assumed.
 
-use crate::epoch::compute_distance_m;
+use crate::distance::compute_distance_m;
 use crate::time::DAY_MS;
 
 /// Spans two declarations at an interval of 30 s.

@@ -3,21 +3,15 @@
 //! The height and the velocity are parts that arrive at their own rates. An epoch waits only for a
 //! part that is due in it, and takes any other from the latest message, until that expires.
 
-use std::collections::VecDeque;
-
 use firemesh_types::{GnssEpoch, GnssFix, UnixMs};
-use geo::{Distance, Haversine, Point};
 
 use crate::climb::ClimbEstimator;
+use crate::contradiction::ContradictionDetector;
 use crate::geoid::Geoid;
 use crate::time::{DAY_MS, TimeFilter};
 
 /// An older height or velocity is unknown.
 const MAX_PART_AGE_MS: i64 = 2000;
-/// Two positions of one epoch that are further apart contradict each other.
-const MAX_POSITION_SPREAD_M: f64 = 50.0;
-/// Spans the delay between two receivers' messages of one epoch.
-const RECENT_POSITION_COUNT: usize = 32;
 /// So many epochs with a position and no date show that the receiver sends none.
 const MAX_UNDATED_EPOCH_COUNT: u32 = 10;
 /// Where the geoid is further from the ellipsoid, a reported separation of zero is a placeholder.
@@ -121,10 +115,7 @@ pub(crate) struct EpochAssembler {
     parts: [Part; 2],
     /// The latest velocity that came without a time, dated by the epoch before it.
     untimed_velocity: Option<Observation>,
-    /// Times of day and positions, the newest first.
-    recent_positions: VecDeque<(i64, [f64; 2])>,
-    /// The latest time of day with two positions. The next epochs' first may be the wrong one too.
-    contradicted_time_ms: Option<i64>,
+    contradictions: ContradictionDetector,
     undated_epoch_count: u32,
     time_filter: TimeFilter,
     geoid: Geoid,
@@ -134,8 +125,14 @@ pub(crate) struct EpochAssembler {
 impl EpochAssembler {
     /// Appends the previous epoch if it was still incomplete, and this one if it is now complete.
     pub fn push(&mut self, mut observation: Observation, epochs: &mut Vec<ReceiverEpoch>) {
-        self.detect_contradiction(&observation);
-        observation.is_invalid |= self.contradicted_time_ms.is_some();
+        let velocity_mps = (observation.ground_velocity_mps)
+            .or_else(|| (self.parts[1].latest.or(self.untimed_velocity))?.ground_velocity_mps);
+        self.contradictions.observe_position(
+            observation.time_of_day_ms,
+            observation.position_deg.filter(|_| !observation.is_invalid),
+            velocity_mps.map(|[north_mps, east_mps]| north_mps.hypot(east_mps)),
+        );
+        observation.is_invalid |= self.contradictions.is_contradicted();
         match &mut self.current {
             Some(current) if current.time_of_day_ms == observation.time_of_day_ms => {
                 if current.parts == observation.parts.map(|is_present| !is_present) {
@@ -170,31 +167,11 @@ impl EpochAssembler {
         }
     }
 
-    fn detect_contradiction(&mut self, observation: &Observation) {
-        let time_ms = observation.time_of_day_ms;
-        self.contradicted_time_ms.take_if(|&mut contradicted_ms| {
-            let age_ms = (time_ms - contradicted_ms).rem_euclid(DAY_MS);
-            age_ms.min(DAY_MS - age_ms) > MAX_PART_AGE_MS
-        });
-        let Some(position_deg) = observation.position_deg.filter(|_| !observation.is_invalid)
-        else {
-            return;
-        };
-        if self.recent_positions.iter().any(|&(other_ms, other_deg)| {
-            other_ms == time_ms
-                && compute_distance_m(position_deg, other_deg) > MAX_POSITION_SPREAD_M
-        }) {
-            self.contradicted_time_ms = Some(time_ms);
-        }
-        self.recent_positions.truncate(RECENT_POSITION_COUNT - 1);
-        self.recent_positions.push_front((time_ms, position_deg));
-    }
-
     /// Returns why the source's positions make no fixes, if they lack a date or agreement.
     pub fn describe_problem(&self) -> Option<&'static str> {
-        if self.contradicted_time_ms.is_some() {
+        if self.contradictions.is_contradicted() {
             Some(
-                "the link carries positions over 50 m apart for one time, so none is read; connect only this unit's receiver",
+                "the link's positions are too far apart for one receiver, so none is read; connect only this unit's receiver",
             )
         } else {
             (self.undated_epoch_count >= MAX_UNDATED_EPOCH_COUNT)
@@ -333,13 +310,6 @@ impl EpochAssembler {
             (hae_m, _) => hae_m,
         }
     }
-}
-
-/// Takes two pairs of latitude and longitude.
-pub(crate) fn compute_distance_m(first_deg: [f64; 2], second_deg: [f64; 2]) -> f64 {
-    let to_point =
-        |[latitude_deg, longitude_deg]: [f64; 2]| Point::new(longitude_deg, latitude_deg);
-    Haversine.distance(to_point(first_deg), to_point(second_deg))
 }
 
 /// Exact zeros are what receivers and autopilots send before they have a position.

@@ -13,7 +13,8 @@ use firemesh_types::UnixMs;
 use serde::Deserialize;
 
 use crate::datum_confirmation::{REMEDY, describe_unknown_datum};
-use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_m};
+use crate::distance::compute_distance_m;
+use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
 use crate::gpsd_selection::{DeviceFix, DeviceSelector, MAX_RECEIVER_COUNT};
 use crate::nmea::NmeaDecoder;
 use crate::time::{DAY_MS, parse_time};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use firemesh_types::UnixMs;
 
-use crate::epoch::compute_distance_m;
+use crate::distance::compute_distance_m;
 
 /// Another receiver takes over after this long with 3D fixes while the selected one has none.
 const FAILOVER_DELAY_MS: i64 = 3000;

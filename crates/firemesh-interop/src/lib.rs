@@ -1,8 +1,10 @@
 //! NMEA, gpsd, MAVLink, Cursor-on-Target and perimeter formats, without I/O.
 
 mod climb;
+mod contradiction;
 pub mod cot;
 mod datum_confirmation;
+mod distance;
 mod epoch;
 pub mod geoid;
 pub mod gpsd;

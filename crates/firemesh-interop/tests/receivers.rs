@@ -1420,3 +1420,33 @@ fn climb_that_gpsd_derives_from_a_held_height_is_not_signed() {
     ];
     assert_eq!(fixes.last_chunk(), Some(&expected));
 }
+
+#[test]
+fn receivers_whose_epochs_alternate_give_no_fix_and_a_fast_or_stray_one_keeps_it() {
+    // Each gives the metres north of the epoch with an index. Epochs are 500 ms apart.
+    type Track = (fn(i64) -> i64, &'static str, bool);
+    let tracks: [Track; 4] = [
+        (|index| index % 2 * 90, "0.0", false),
+        (|index| index * 75, "290.0", true),
+        (|index| index * 75, "", true),
+        (|index| i64::from(index == 10) * 900, "0.0", true),
+    ];
+    for (get_north_m, knots, expected_has_fix) in tracks {
+        let mut decoder = NmeaDecoder::default();
+        for index in 0..20 {
+            let latitude = format!("{:.4}", 4404.0 + get_north_m(index) as f64 / 1852.0);
+            let epochs = [GGA, &RMC.replace("10.0", knots)].map(|body| {
+                let body = retime_sentence(body, index * 500).replace("4404.1305", &latitude);
+                decode_sentence(&mut decoder, &body)
+            });
+            let has_fix = epochs
+                .concat()
+                .iter()
+                .any(|epoch| epoch.epoch.fix.is_some());
+            assert!(
+                index < 3 || has_fix == expected_has_fix,
+                "epoch {index} at {knots:?} knots"
+            );
+        }
+    }
+}

@@ -16,7 +16,8 @@ use mavlink::dialects::common::{
 
 use super::height_drift::{HeightDrift, HeightPair};
 use super::{MAX_ACCELERATION_MPS2, is_from_autopilot};
-use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, compute_distance_m, is_plausible};
+use crate::distance::compute_distance_m;
+use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, is_plausible};
 
 /// GLOBAL_POSITION_INT has no validity flag, and the estimator keeps sending it without GNSS.
 const GNSS_STATUS_TIMEOUT: Duration = Duration::from_millis(2500);

@@ -9,7 +9,7 @@ use firemesh_types::Monotonic;
 
 use super::MAX_ACCELERATION_MPS2;
 use super::estimate::Estimate;
-use crate::epoch::compute_distance_m;
+use crate::distance::compute_distance_m;
 
 /// A vehicle that was silent for this long has left the link.
 const PRESENCE_TIMEOUT: Duration = Duration::from_secs(3);
