@@ -125,13 +125,33 @@ fn superseded_file_is_no_conflict_at_a_node_that_started_later() {
 /// The known issue "A false report of a second authority".
 #[test]
 #[should_panic(expected = "the only authority is reported")]
+fn late_file_of_a_scheduled_rotation_is_no_conflict() {
+    let mut mesh = Mesh::start(4);
+    let (activation_ms, seed) = (mesh.get_unix_ms() + 600_000, mesh.make_seed());
+    let first_slot = mesh.authority.incident().to_slot(activation_ms);
+    let units = [(UnitId(2), mesh.make_seed())];
+    let rotation = (mesh.authority).rotate_with_hop_key(&units, first_slot, activation_ms, &seed);
+    let (identities, mut carried) = rotation.unwrap();
+    carried.insert(0, Record::Certificate(identities[0].certificate.clone()));
+    let revocation = mesh.revoke_unit(3);
+    mesh.submit_records(0, &mesh.authority.complete_record_file(revocation));
+    mesh.run_for(20);
+    mesh.submit_records(0, &carried);
+    mesh.run_for(1);
+    assert!(
+        !has_refused(&mesh.nodes[0]),
+        "the only authority is reported"
+    );
+}
+
+#[test]
 fn late_revocation_of_a_unit_with_an_unknown_replacement_is_no_conflict() {
     let mut mesh = Mesh::start(4);
     let (activation_ms, seed) = (mesh.get_unix_ms() + 600_000, mesh.make_seed());
     let carried = mesh.authority.revoke(&[UnitId(2)], activation_ms, &seed);
     mesh.rotate_key(2);
     let revocation = mesh.revoke_unit(3);
-    mesh.submit_records(0, &revocation);
+    mesh.submit_records(0, &mesh.authority.complete_record_file(revocation));
     mesh.run_for(20);
     mesh.submit_records(0, &carried.unwrap());
     mesh.run_for(1);
