@@ -47,6 +47,11 @@ pub trait Radio {
         None
     }
 
+    /// Returns why the host's network cannot carry the radio's frames, if the radio knows a cause.
+    fn get_problem(&self) -> Option<&str> {
+        None
+    }
+
     /// Hands a bounded number of waiting events to `deliver`.
     fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()>;
 

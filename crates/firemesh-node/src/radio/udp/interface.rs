@@ -1,6 +1,6 @@
-//! The host's network interfaces: which one is the radio, and whether it repeats broadcasts.
+//! The host's network interfaces: their state, and whether one repeats broadcasts.
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use neli::consts::nl::NlmF;
 use neli::consts::rtnl::{Iff, Ifla, IflaInfo, RtAddrFamily, Rtm};
 use neli::consts::socket::NlFamily;
@@ -18,29 +18,23 @@ const NL80211_ATTR_IFINDEX: u16 = 3;
 const NL80211_ATTR_MESH_CONFIG: u16 = 35;
 const NL80211_MESHCONF_FORWARDING: u16 = 19;
 
-struct Interface {
-    name: String,
-    index: u32,
-    /// The bridge that it is a port of.
-    master_index: Option<u32>,
-    /// The driver of a virtual interface.
-    kind: Option<String>,
-    can_broadcast: bool,
+/// What identifies an interface. A radio that is plugged in again gets a new index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Interface {
+    pub name: String,
+    pub index: u32,
 }
 
-/// Returns the only interface that can be the radio, if there is one.
-///
-/// One that is down or has no address counts too, because a radio may come up after the node.
-pub(super) fn find_only_interface() -> anyhow::Result<Option<String>> {
-    let interfaces = list_interfaces().context("cannot list the interfaces; set interface")?;
-    let mut names: Vec<String> = (interfaces.into_iter())
-        .filter(|interface| interface.can_broadcast && interface.master_index.is_none())
-        .map(|interface| interface.name)
-        .collect();
-    if names.len() > 1 {
-        bail!("interface is not set, and this host has {names:?}; set it to the radio's");
-    }
-    Ok(names.pop())
+pub(super) struct InterfaceState {
+    pub name: String,
+    pub index: u32,
+    /// The bridge that it is a port of.
+    pub master_index: Option<u32>,
+    /// The driver of a virtual interface.
+    pub kind: Option<String>,
+    pub can_broadcast: bool,
+    pub is_up: bool,
+    pub has_carrier: bool,
 }
 
 /// Returns `None` too if the kernel does not answer, as without a wireless driver.
@@ -52,7 +46,7 @@ pub(super) fn find_repeater(name: &str) -> Option<BroadcastRepeater> {
 
 /// Looks at the interface itself, and at its ports if it is a bridge.
 fn classify_interface(
-    interfaces: &[Interface],
+    interfaces: &[InterfaceState],
     name: &str,
     is_mesh_forwarding: impl Fn(u32) -> bool,
 ) -> Option<BroadcastRepeater> {
@@ -67,7 +61,7 @@ fn classify_interface(
     })
 }
 
-fn list_interfaces() -> anyhow::Result<Vec<Interface>> {
+pub(super) fn list_interfaces() -> anyhow::Result<Vec<InterfaceState>> {
     let (router, _) = NlRouter::connect(NlFamily::Route, None, Groups::empty())?;
     let request = IfinfomsgBuilder::default()
         .ifi_family(RtAddrFamily::Unspecified)
@@ -82,7 +76,7 @@ fn list_interfaces() -> anyhow::Result<Vec<Interface>> {
         if let Some(link) = response?.get_payload() {
             let attributes = link.rtattrs().get_attr_handle();
             let link_info = attributes.get_nested_attributes::<IflaInfo>(Ifla::Linkinfo);
-            interfaces.push(Interface {
+            interfaces.push(InterfaceState {
                 name: attributes.get_attr_payload_as_with_len(Ifla::Ifname)?,
                 index: *link.ifi_index() as u32,
                 master_index: attributes.get_attr_payload_as(Ifla::Master).ok(),
@@ -91,6 +85,8 @@ fn list_interfaces() -> anyhow::Result<Vec<Interface>> {
                 .ok(),
                 can_broadcast: link.ifi_flags().intersects(Iff::BROADCAST | Iff::MULTICAST)
                     && !link.ifi_flags().contains(Iff::LOOPBACK),
+                is_up: link.ifi_flags().contains(Iff::UP),
+                has_carrier: link.ifi_flags().contains(Iff::RUNNING),
             });
         }
     }
@@ -149,12 +145,14 @@ mod tests {
             ("mesh0", 3, None, None),
             ("eth0", 4, None, None),
         ]
-        .map(|(name, index, master_index, kind)| Interface {
+        .map(|(name, index, master_index, kind)| InterfaceState {
             name: name.into(),
             index,
             master_index,
             kind: kind.map(Into::into),
             can_broadcast: true,
+            is_up: true,
+            has_carrier: true,
         });
         let repeaters = ["br0", "bat0", "mesh0", "eth0"]
             .map(|name| classify_interface(&interfaces, name, |index| index == 3));

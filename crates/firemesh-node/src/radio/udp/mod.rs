@@ -1,40 +1,36 @@
 //! An IP radio, reached by UDP multicast, broadcast or unicast.
 
 mod cipher;
+mod config;
 mod duplicates;
 mod envelope;
 mod interface;
+mod network;
+mod sockets;
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
-use std::num::{NonZeroU8, NonZeroU32};
+use std::net::UdpSocket;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::Context;
 use firemesh_types::{FrameType, HopKey, Monotonic, RadioProfile};
 use rustix::net::{RecvFlags, recv};
-use serde::Deserialize;
-use socket2::{InterfaceIndexOrAddress, Socket};
 
 use super::pacer::Pacer;
 use super::{BroadcastRepeater, FlushOutcome, Radio, RadioEvent};
 use crate::clock::read_monotonic_clock;
-use crate::setting::{SettingError, ensure_setting};
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
-use crate::warning::ThrottledWarning;
+use crate::warning::{print_message, print_warning};
 use cipher::{DatagramCipher, Rejection};
+pub use config::UdpConfig;
 use duplicates::DuplicateDetector;
 use envelope::{DatagramKey, ENVELOPE_BYTES};
-use interface::{find_only_interface, find_repeater};
+use interface::{Interface, find_repeater};
+use network::{NetworkMonitor, NetworkState};
+use sockets::open_sockets;
 
-const DEFAULT_DESTINATION: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(239, 255, 70, 77), 7601);
-const MAX_DESTINATION_COUNT: usize = 64;
-const MIN_BITRATE_BPS: u32 = 10_000;
-/// An 802.11 broadcast at 20 MHz: 40 bytes of framing, and 122 µs of interframe space, backoff and
-/// preamble, which are 38 bytes at the default bit rate.
-const DEFAULT_LINK_OVERHEAD_BYTES: u16 = 78;
-const MAX_LINK_OVERHEAD_BYTES: u16 = 10_000;
 const IP_AND_UDP_HEADER_BYTES: u16 = 28;
 /// What an IP packet of this radio adds to its frame.
 pub const PACKET_OVERHEAD_BYTES: u16 = IP_AND_UDP_HEADER_BYTES + ENVELOPE_BYTES as u16;
@@ -45,59 +41,26 @@ const RECEIVE_BATCH_SIZE: usize = 256;
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(4);
 /// This many datagrams in one read triple the interval. A 2.5 Mbit/s channel carries about 10.
 const FLOOD_DATAGRAM_COUNT: usize = 32;
-const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
-const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The `[radio.udp]` table.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct UdpConfig {
-    /// Multicast groups, broadcast addresses or unicast peers. Each gets every frame.
-    pub destinations: Vec<SocketAddrV4>,
-    /// Defaults to every address, with the port of the first destination.
-    pub listen: Option<SocketAddrV4>,
-    /// Multicast and 255.255.255.255 need it unless the host has only one. Other destinations
-    /// default to the routing table's choice.
-    pub interface: Option<String>,
-    pub multicast_ttl: NonZeroU8,
-    /// Counts every copy of a frame, with all its headers.
-    pub bitrate_bps: u32,
-    /// What the radio adds to each IP packet: its headers, and its idle time at `bitrate_bps`.
-    pub link_overhead_bytes: u16,
-    /// False for radios that flood datagrams through the whole mesh by themselves.
-    pub may_relay: bool,
-    /// Has no effect. Configuration files of version 0.2 may hold it.
-    pub congestion_control: Option<bool>,
-}
-
-impl Default for UdpConfig {
-    fn default() -> Self {
-        Self {
-            destinations: vec![DEFAULT_DESTINATION],
-            listen: None,
-            interface: None,
-            multicast_ttl: NonZeroU8::MIN,
-            bitrate_bps: RadioProfile::default().bitrate_bps,
-            link_overhead_bytes: DEFAULT_LINK_OVERHEAD_BYTES,
-            may_relay: true,
-            congestion_control: None,
-        }
-    }
-}
+/// The host loops each multicast or broadcast datagram back at once, unless something blocks reception.
+const ECHO_TIMEOUT: Duration = Duration::from_secs(3);
+/// A failed send is reported for this long. A node sends at least every 2 s.
+const SEND_ERROR_LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct UdpRadio {
-    /// It receives, and sends to the first destination.
-    socket: UdpSocket,
-    /// One for each further destination. Datagrams for a host that is off wait for its link address
-    /// in their socket's send buffer, which must not be that of a running host.
-    send_sockets: Vec<UdpSocket>,
-    /// Set from a failed send until the socket is known to match the interface.
-    reopen_at: Option<Monotonic>,
-    /// False until the interface and its address have existed. `socket` is unbound until then.
-    is_open: bool,
+    /// One for each destination, or none while they cannot be opened.
+    sockets: Vec<UdpSocket>,
+    /// It is never readable. The event loop waits on it while there is no other.
+    idle_socket: UdpSocket,
     config: UdpConfig,
     profile: RadioProfile,
+    network_states: Receiver<NetworkState>,
+    /// The one that the sockets were opened on.
+    interface: Option<Interface>,
     interface_repeater: Option<BroadcastRepeater>,
+    problem: Option<String>,
+    send_error: Option<(String, Monotonic)>,
+    /// The time of the first datagram that was sent since any was received.
+    unanswered_since: Option<Monotonic>,
     duplicate_detector: DuplicateDetector,
     cipher: DatagramCipher,
     /// Holds each frame with the key that was in use when it was queued.
@@ -105,109 +68,102 @@ pub struct UdpRadio {
     next_receive_time: Monotonic,
     has_backlog: bool,
     undecryptable_count: u64,
-    warning: ThrottledWarning,
-}
-
-impl UdpConfig {
-    pub(crate) fn validate(&self) -> Result<(), SettingError> {
-        let destination_count = self.destinations.len();
-        ensure_setting!(
-            "radio.udp.destinations",
-            (1..=MAX_DESTINATION_COUNT).contains(&destination_count),
-            "[radio.udp] has {destination_count} destinations; expected 1 to {MAX_DESTINATION_COUNT}"
-        );
-        ensure_setting!(
-            "radio.udp.bitrate_bps",
-            self.bitrate_bps >= MIN_BITRATE_BPS,
-            "[radio.udp] bitrate_bps is {}; expected at least {MIN_BITRATE_BPS}",
-            self.bitrate_bps
-        );
-        ensure_setting!(
-            "radio.udp.link_overhead_bytes",
-            self.link_overhead_bytes <= MAX_LINK_OVERHEAD_BYTES,
-            "[radio.udp] link_overhead_bytes is {}; expected at most {MAX_LINK_OVERHEAD_BYTES}",
-            self.link_overhead_bytes
-        );
-        Ok(())
-    }
 }
 
 impl UdpRadio {
     pub fn open(config: &UdpConfig) -> anyhow::Result<Self> {
-        let destination_count = config.destinations.len();
         config.validate()?;
         let profile = RadioProfile {
-            bitrate_bps: config.bitrate_bps / destination_count as u32,
+            bitrate_bps: config.bitrate_bps / config.destinations.len() as u32,
             frame_overhead_bytes: PACKET_OVERHEAD_BYTES + config.link_overhead_bytes,
             has_send_reports: false,
             ..RadioProfile::default()
         };
-        let mut config = config.clone();
-        let mut warning = ThrottledWarning::default();
-        let sockets = match open_sockets(&mut config) {
-            // A radio can be plugged in, or get its address, after the node has started.
-            Err(error) if is_interface_missing(&error) => {
-                warning.print(format_args!(
-                    "[radio.udp]: {error:#}; the node waits for the radio"
-                ));
-                None
-            }
-            result => Some(result.context("[radio.udp]")?),
-        };
-        let is_open = sockets.is_some();
-        let (socket, send_sockets) = match sockets {
-            Some(sockets) => sockets,
-            None => (create_socket(&UdpConfig::default())?.into(), Vec::new()),
-        };
-        Ok(Self {
-            socket,
-            send_sockets,
-            reopen_at: (!is_open).then(Monotonic::default),
-            is_open,
-            interface_repeater: config.interface.as_deref().and_then(find_repeater),
-            duplicate_detector: DuplicateDetector::default(),
-            config,
+        let mut monitor = NetworkMonitor::new(config.clone());
+        let state = monitor.inspect_network().context("[radio.udp]")?;
+        let mut radio = Self {
+            sockets: Vec::new(),
+            idle_socket: create_udp_socket(None)?.into(),
+            config: config.clone(),
             profile,
+            network_states: monitor.start_inspections()?,
+            interface: None,
+            interface_repeater: None,
+            problem: None,
+            send_error: None,
+            unanswered_since: None,
+            duplicate_detector: DuplicateDetector::default(),
             cipher: DatagramCipher::new()?,
             pacer: Pacer::new(profile),
             next_receive_time: Monotonic::default(),
             has_backlog: false,
             undecryptable_count: 0,
-            warning,
-        })
-    }
-
-    /// A radio that is plugged in again gets a new interface index, and a socket's binding and
-    /// multicast memberships name the old one.
-    fn reopen_socket(&mut self, now: Monotonic) {
-        self.reopen_at = None;
-        match open_sockets(&mut self.config) {
-            Ok(sockets) => {
-                (self.socket, self.send_sockets) = sockets;
-                self.is_open = true;
-                self.interface_repeater = self.config.interface.as_deref().and_then(find_repeater);
-            }
-            Err(error) if !self.is_open => {
-                (self.warning).print(format_args!(
-                    "[radio.udp]: {error:#}; the node waits for the radio"
-                ));
-                self.reopen_at = Some(now + REOPEN_INTERVAL);
-            }
-            // The current socket holds the address, so it is still bound to the right interface.
-            Err(error)
-                if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::AddrInUse) => {}
-            Err(_) => self.reopen_at = Some(now + REOPEN_INTERVAL),
+        };
+        radio.idle_socket.set_nonblocking(true)?;
+        match radio.apply_network_state(state, read_monotonic_clock()) {
+            // A radio can be plugged in, or get its address, after the node has started.
+            Err(error) if !is_interface_missing(&error) => Err(error.context("[radio.udp]")),
+            _ => Ok(radio),
         }
     }
 
+    /// Opens the sockets again if they may be useless, and updates `problem`. Fails if they cannot be opened.
+    fn apply_network_state(&mut self, state: NetworkState, now: Monotonic) -> anyhow::Result<()> {
+        self.unanswered_since.take_if(|_| !state.expects_echo);
+        let lacks_echo = (self.unanswered_since).is_some_and(|time| now >= time + ECHO_TIMEOUT);
+        // A socket's binding and memberships end with its interface, even if one with the same index returns.
+        let result =
+            match self.sockets.is_empty() || state.interface != self.interface || lacks_echo {
+                true => self.reopen_sockets(state.interface),
+                false => Ok(()),
+            };
+        self.send_error.take_if(|(_, expiry)| now >= *expiry);
+        let problem = (state.problem)
+            .or_else(|| result.as_ref().err().map(|error| format!("{error:#}")))
+            .or_else(|| self.send_error.clone().map(|(text, _)| text))
+            .or_else(|| {
+                lacks_echo.then(|| {
+                    format!(
+                        "nothing arrives at {}, not even the node's own datagrams; check listen and the firewall",
+                        self.config.get_listen_address()
+                    )
+                })
+            });
+        if problem != self.problem {
+            match &problem {
+                Some(problem) => print_warning(format_args!("[radio.udp]: {problem}")),
+                None => print_message("[radio.udp]: the problem has ended"),
+            }
+            self.problem = problem;
+        }
+        result
+    }
+
+    fn reopen_sockets(&mut self, interface: Option<Interface>) -> anyhow::Result<()> {
+        // They hold the port.
+        self.sockets.clear();
+        let has_changed = std::mem::replace(&mut self.interface, interface) != self.interface;
+        if has_changed {
+            self.unanswered_since = None;
+            self.interface_repeater = self.get_interface().and_then(find_repeater);
+        }
+        self.sockets = open_sockets(&self.config, self.get_interface())?;
+        Ok(())
+    }
+
+    fn get_receive_socket(&self) -> &UdpSocket {
+        self.sockets.first().unwrap_or(&self.idle_socket)
+    }
+
     fn send_datagram(&mut self, now: Monotonic, datagram: &[u8]) {
-        let sockets = std::iter::once(&self.socket).chain(&self.send_sockets);
-        for (socket, destination) in sockets.zip(&self.config.destinations) {
-            // A frame that the interface refuses is lost like a jammed one.
-            if let Err(error) = socket.send_to(datagram, destination) {
-                (self.warning).print(format_args!("cannot send to {destination}: {error}"));
-                if error.kind() != io::ErrorKind::WouldBlock {
-                    self.reopen_at.get_or_insert(now + REOPEN_INTERVAL);
+        for (socket, destination) in self.sockets.iter().zip(&self.config.destinations) {
+            match socket.send_to(datagram, destination) {
+                Ok(_) => _ = self.unanswered_since.get_or_insert(now),
+                // A frame that the interface refuses is lost like a jammed one.
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => {
+                    let text = format!("cannot send to {destination}: {error}");
+                    self.send_error = Some((text, now + SEND_ERROR_LIFETIME));
                 }
             }
         }
@@ -220,7 +176,12 @@ impl Radio for UdpRadio {
     }
 
     fn get_interface(&self) -> Option<&str> {
-        self.config.interface.as_deref()
+        (self.interface.as_ref().map(|interface| &interface.name[..]))
+            .or(self.config.interface.as_deref())
+    }
+
+    fn get_problem(&self) -> Option<&str> {
+        self.problem.as_deref()
     }
 
     fn may_relay(&self) -> bool {
@@ -234,7 +195,7 @@ impl Radio for UdpRadio {
     }
 
     fn get_socket(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.get_receive_socket().as_fd()
     }
 
     fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()> {
@@ -242,7 +203,11 @@ impl Radio for UdpRadio {
         // A longer datagram is cut short, and then fails authentication.
         let mut buffer = vec![0; usize::from(self.profile.max_frame_bytes) + ENVELOPE_BYTES];
         for datagram_count in 0..RECEIVE_BATCH_SIZE {
-            let Ok((length, _)) = recv(&self.socket, &mut buffer[..], RecvFlags::empty()) else {
+            let Ok((length, _)) = recv(
+                self.get_receive_socket(),
+                &mut buffer[..],
+                RecvFlags::empty(),
+            ) else {
                 self.has_backlog = false;
                 self.next_receive_time = match datagram_count {
                     0 => now,
@@ -251,6 +216,7 @@ impl Radio for UdpRadio {
                 };
                 return Ok(());
             };
+            self.unanswered_since = None;
             match self.cipher.decrypt(&buffer[..length], now) {
                 Ok((tag, frame)) => {
                     self.duplicate_detector.add_tag(tag);
@@ -293,76 +259,25 @@ impl Radio for UdpRadio {
     }
 
     fn flush(&mut self, now: Monotonic) -> io::Result<FlushOutcome> {
-        if self.reopen_at.is_some_and(|time| time <= now) {
-            self.reopen_socket(now);
+        if let Ok(state) = self.network_states.try_recv() {
+            // `problem` has the error, and the next state brings another attempt.
+            let _ = self.apply_network_state(state, now);
         }
-        let (mut datagrams, is_open) = (Vec::new(), self.is_open);
+        let mut datagrams = Vec::new();
         let outcome = self.pacer.release_frames(now, |frame, key| {
             datagrams.push(self.cipher.encrypt(key, &frame))
         });
-        for datagram in datagrams.into_iter().filter(|_| is_open) {
+        for datagram in datagrams {
             self.send_datagram(now, &datagram);
         }
         Ok(outcome)
     }
 }
 
-/// Sets `config.interface` if it is needed and the host has only one.
-fn open_sockets(config: &mut UdpConfig) -> anyhow::Result<(UdpSocket, Vec<UdpSocket>)> {
-    // These name no network, so the kernel would send them by the default route.
-    let needs_interface = (config.destinations.iter().map(SocketAddrV4::ip))
-        .any(|address| address.is_multicast() || address.is_broadcast());
-    if needs_interface && config.interface.is_none() {
-        config.interface = find_only_interface()?;
-    }
-    Ok((open_socket(config)?, open_send_sockets(config)?))
-}
-
-fn create_socket(config: &UdpConfig) -> anyhow::Result<Socket> {
-    let socket = create_udp_socket(config.interface.as_deref())?;
-    socket.set_nonblocking(true)?;
-    socket.set_multicast_ttl_v4(config.multicast_ttl.get().into())?;
-    Ok(socket)
-}
-
-/// They send from the address of `listen`, and from any free port.
-fn open_send_sockets(config: &UdpConfig) -> anyhow::Result<Vec<UdpSocket>> {
-    let address = (config.listen).map_or(Ipv4Addr::UNSPECIFIED, |listen| *listen.ip());
-    let open_send_socket = |_| {
-        let socket = create_socket(config)?;
-        // Nothing reads it.
-        socket.set_recv_buffer_size(0)?;
-        socket.bind(&SocketAddrV4::new(address, 0).into())?;
-        Ok(socket.into())
-    };
-    config.destinations[1..]
-        .iter()
-        .map(open_send_socket)
-        .collect()
-}
-
-fn open_socket(config: &UdpConfig) -> anyhow::Result<UdpSocket> {
-    let socket = create_socket(config)?;
-    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-    let interface_index = socket.device_index_v4()?.map_or(0, NonZeroU32::get);
-    let addresses = config.destinations.iter().map(SocketAddrV4::ip);
-    for group in addresses.filter(|address| address.is_multicast()) {
-        // Several nodes of one machine may then share the group's port.
-        socket.set_reuse_address(true)?;
-        socket
-            .join_multicast_v4_n(group, &InterfaceIndexOrAddress::Index(interface_index))
-            .with_context(|| format!("cannot join {group}; set interface to the radio's"))?;
-    }
-    let default_address = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, config.destinations[0].port());
-    let address = config.listen.unwrap_or(default_address);
-    socket
-        .bind(&address.into())
-        .with_context(|| format!("cannot listen on {address}"))?;
-    Ok(socket.into())
-}
-
 #[cfg(test)]
 mod tests {
+    use std::net::{Ipv4Addr, SocketAddrV4};
+
     use super::*;
 
     #[test]
@@ -378,7 +293,7 @@ mod tests {
         let echo = radio.cipher.encrypt(key, b"own");
         let (peer, address) = (
             UdpSocket::bind("127.0.0.1:0").unwrap(),
-            radio.socket.local_addr().unwrap(),
+            radio.sockets[0].local_addr().unwrap(),
         );
         for datagram in [&echo[..], b"junk", b""] {
             peer.send_to(datagram, address).unwrap();
@@ -396,26 +311,31 @@ mod tests {
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
         peer.set_read_timeout(Some(Duration::from_secs(20)))
             .unwrap();
-        let mut radio = UdpRadio::open(&UdpConfig {
-            interface: Some("missing0".to_owned()),
-            destinations: vec![SocketAddrV4::new(
-                Ipv4Addr::LOCALHOST,
-                peer.local_addr().unwrap().port(),
-            )],
+        let config = UdpConfig {
+            destinations: vec![peer.local_addr().unwrap().to_string().parse().unwrap()],
             listen: Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)),
             ..UdpConfig::default()
-        })
-        .unwrap();
+        };
+        let name_interface = |name: &str| UdpConfig {
+            interface: Some(name.to_owned()),
+            ..config.clone()
+        };
+        let mut radio = UdpRadio::open(&name_interface("missing0")).unwrap();
+        assert!(radio.get_problem().unwrap().contains("missing0"));
         radio.load_hop_key(HopKey([1; 32]));
         let start = read_monotonic_clock();
         radio.transmit(vec![1], FrameType::Uplink);
         radio.flush(start).unwrap();
         radio.receive(&mut |event| panic!("{event:?}")).unwrap();
 
-        radio.config.interface = None;
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let state = NetworkMonitor::new(name_interface("lo")).inspect_network();
+        sender.send(state.unwrap()).unwrap();
+        radio.network_states = receiver;
         radio.transmit(vec![2; 100], FrameType::Uplink);
-        radio.flush(start + REOPEN_INTERVAL).unwrap();
+        radio.flush(start).unwrap();
         assert!(peer.recv(&mut [0; 200]).unwrap() > 100);
+        assert_eq!(radio.get_problem(), None);
     }
 
     #[test]
@@ -434,7 +354,8 @@ mod tests {
             UdpSocket::bind(address).unwrap(),
             DatagramCipher::new().unwrap(),
         );
-        peer.connect(radio.socket.local_addr().unwrap()).unwrap();
+        peer.connect(radio.sockets[0].local_addr().unwrap())
+            .unwrap();
         let repeaters = [1, 2, 1].map(|copy_count| {
             for _ in 0..150 {
                 let datagram = cipher.encrypt(key, b"frame");
@@ -467,7 +388,7 @@ mod tests {
         radio.transmit(vec![0; 100], FrameType::Relay);
         radio.flush(read_monotonic_clock()).unwrap();
         let sources = peers.map(|peer| peer.recv_from(&mut [0; 2048]).unwrap().1);
-        assert_eq!(sources[0], radio.socket.local_addr().unwrap());
+        assert_eq!(sources[0], radio.sockets[0].local_addr().unwrap());
         assert_eq!(std::collections::BTreeSet::from(sources).len(), 3);
     }
 
@@ -484,7 +405,8 @@ mod tests {
         radio.load_fallback_hop_key(HopKey([2; 32]));
         let fallback_key = radio.cipher.select_key(FrameType::Record).unwrap();
         radio.load_hop_key(HopKey([1; 32]));
-        peer.connect(radio.socket.local_addr().unwrap()).unwrap();
+        peer.connect(radio.sockets[0].local_addr().unwrap())
+            .unwrap();
         let mut revoked_devices = [(); 2].map(|()| DatagramCipher::new().unwrap());
         let mut received_count = 0;
         for _ in 0..4 {
