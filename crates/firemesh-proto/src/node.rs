@@ -40,6 +40,7 @@ use crate::tasks::introduction::Introduction;
 use crate::tasks::key_requester::KeyRequester;
 use crate::tasks::key_spread::KeySpread;
 use crate::tasks::near_units::NearUnits;
+use crate::tasks::reachability::Reachability;
 use crate::tasks::record_push::RecordPush;
 use crate::tasks::records::Assembler;
 use crate::tasks::synchronizer::Synchronizer;
@@ -65,6 +66,7 @@ pub struct RotatingNode {
     synchronizer: Synchronizer,
     surveyor: Surveyor,
     contact: Contact,
+    reachability: Reachability,
     key_requester: KeyRequester,
     key_spread: KeySpread,
     time_challenger: TimeChallenger,
@@ -97,6 +99,7 @@ impl RotatingNode {
             synchronizer: Synchronizer::default(),
             surveyor: Surveyor::default(),
             contact: Contact::new((boot.now.micros / 1000) as Ms),
+            reachability: Reachability::default(),
             key_requester: KeyRequester::default(),
             key_spread: KeySpread::new(boot.identity.clone()),
             time_challenger: TimeChallenger::default(),
@@ -142,6 +145,9 @@ impl RotatingNode {
             // A marked unit's position is still shown, as untrusted.
             FrameKind::Uplink => {
                 let result = self.collector.handle_uplink(context, sender, frame);
+                if result == Ok(true) {
+                    self.reachability.observe_uplink(context, sender, frame);
+                }
                 if let Some(due_ms) = self.near_units.observe_uplink(context, sender, frame) {
                     self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
                 }
@@ -368,6 +374,7 @@ impl RotatingNode {
             if is_reliable || !is_liar && (!context.is_member() || !context.has_reliable_peer()) {
                 self.introduction.observe_digest(context, &digest);
             }
+            (self.reachability).observe_listing(context, digest.items.iter().map(|(id, _)| *id));
             (self.fork_search).observe_listing(sender, digest.items.iter().map(|(id, _)| *id));
             let ordering = self
                 .synchronizer
@@ -393,6 +400,7 @@ impl RotatingNode {
         {
             return;
         }
+        self.reachability.observe_listing(context, [id]);
         self.fork_search.observe_listing(sender, [id]);
         let is_new = !context.store.contains(id);
         let is_requested = is_new && self.puller.observe_item(context, sender, id);
@@ -619,6 +627,7 @@ impl RotatingNode {
             .look_for_unconnected(context, &self.surveyor);
         self.acceptance.catch_up.poll(context, &self.surveyor);
         self.fork_search.publish_no_time_notice(context);
+        self.reachability.start_slot(context);
     }
 
     fn poll_tasks(&mut self) {
@@ -673,6 +682,7 @@ impl RotatingNode {
             self.transmitter.poll(context, &self.surveyor);
         }
         self.time_challenger.poll(context);
+        self.reachability.poll(context);
         self.tasks_due_ms = context.wake_ms;
     }
 }
@@ -863,6 +873,7 @@ impl Protocol for RotatingNode {
             is_congested: context.load.is_past_capacity,
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
+            is_unheard: self.reachability.is_unheard(context),
             no_time_ages_ms: self.fork_search.no_time_notices.list_ages_ms(context),
             has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),
             ..get_replica_status(context, now)

@@ -50,6 +50,9 @@ pub struct ProtocolStatus {
     /// True while the node hears traffic, and can read none: it lacks the hop key or the certificates.
     #[serde(default)]
     pub has_unreadable_traffic: bool,
+    /// True while the node makes updates, and no other node has shown for 6 s that it holds one.
+    #[serde(skip)]
+    pub is_unheard: bool,
     /// True while records or silent units' positions cannot be saved. The driver sets it.
     #[serde(default)]
     pub has_unsaved_state: bool,

@@ -7,6 +7,7 @@ mod long_slots;
 mod near_units;
 mod overload;
 mod partial_roster;
+mod reachability;
 mod regressions;
 mod rogues;
 #[path = "../support/mod.rs"]

@@ -12,6 +12,7 @@ pub mod key_requester;
 pub mod key_spread;
 pub mod near_units;
 pub mod no_time_notices;
+pub mod reachability;
 pub mod record_push;
 pub mod records;
 pub mod stored_spans;
