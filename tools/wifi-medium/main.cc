@@ -1,9 +1,10 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0-only
 // Serves the requests of `firemesh sim --medium`, which docs/collisions.md specifies.
 
-#include <mimalloc.h>
 #include <ns3/command-line.h>
+#include <unistd.h>
 
+#include <cstdlib>
 #include <iostream>
 #include <memory>
 #include <sstream>
@@ -114,11 +115,19 @@ Options parse_options(int argument_count, char** arguments) {
     return options;
 }
 
+// Each frame visits the scattered state of hundreds of radios, which misses the TLB with small
+// pages. mimalloc maps its heap before main, so only the environment can select the page size.
+void restart_with_huge_pages(char** arguments) {
+    constexpr const char* VARIABLE = "MIMALLOC_LARGE_OS_PAGES";
+    if (std::getenv(VARIABLE) == nullptr && setenv(VARIABLE, "1", 0) == 0) {
+        execv("/proc/self/exe", arguments);
+    }
+}
+
 } // namespace
 
 int main(int argument_count, char** arguments) {
-    // Each frame visits the scattered state of hundreds of radios, so TLB misses dominate.
-    mi_option_enable(mi_option_large_os_pages);
+    restart_with_huge_pages(arguments);
     const Options options = parse_options(argument_count, arguments);
     // ns-3 3.37 can abort if a frame arrives in the very time step in which the PHY header of
     // the current frame ends. A finer step makes that 1,000 times less likely.
