@@ -1,6 +1,6 @@
 //! Compares the streaming checker with the definitions, evaluated directly on random records.
 
-use firemesh_check::record::{DiskMode, JammerArea, JammerPattern, NodeKind, TruthEvent};
+use firemesh_check::record::{DiskMode, FarPairs, JammerArea, JammerPattern, NodeKind, TruthEvent};
 use firemesh_check::report::INFINITE_MS;
 use firemesh_check::{Clause, Promise};
 use firemesh_types::{FeedEvent, Slot};
@@ -14,7 +14,15 @@ const DURATION_S: f64 = 40.0;
 /// Every event of a generated run is on this grid, which floating point holds exactly.
 const STEP_S: f64 = 0.25;
 
+/// Indexed by transmitter and receiver.
 type Links = [[bool; NODE_COUNT]; NODE_COUNT];
+
+struct Pair {
+    latency_ms: u64,
+    is_late: bool,
+    /// The very update arrived.
+    is_exact: bool,
+}
 
 /// A run, with its links and pictures at every step.
 struct Oracle {
@@ -27,17 +35,39 @@ struct Oracle {
 
 #[test]
 fn the_checker_agrees_with_a_direct_evaluation() {
+    compare_with_oracle(generate_run);
+}
+
+#[test]
+fn the_checker_agrees_on_deaf_nodes_and_far_pairs() {
+    compare_with_oracle(|rng| {
+        let mut run = generate_run(rng);
+        for index in 0..NODE_COUNT {
+            if rng.random_bool(0.3) {
+                let start_s = f64::from(rng.random_range(0..120)) * STEP_S;
+                run.deafen(
+                    index,
+                    start_s..start_s + f64::from(rng.random_range(1..80)) * STEP_S,
+                );
+            }
+        }
+        run.header.far_pairs = rng.random::<bool>().then_some(FarPairs {
+            near_m: 1000.0,
+            deadline_s: 3.5,
+        });
+        run
+    });
+}
+
+fn compare_with_oracle(create_run: impl Fn(&mut ChaCha8Rng) -> Run) {
     let (mut late_total, mut silent_total, mut pair_total) = (0, 0, 0);
     for seed in 0..60 {
-        let oracle = Oracle::new(generate_run(&mut ChaCha8Rng::seed_from_u64(seed)));
+        let oracle = Oracle::new(create_run(&mut ChaCha8Rng::seed_from_u64(seed)));
         let report = oracle.run.check();
         let delivery = &report.promises[&Promise::Delivery];
         let pairs = oracle.list_pairs(false);
-        let late_count = pairs
-            .iter()
-            .filter(|&&(latency_ms, _)| latency_ms > 3000)
-            .count() as u64;
-        let exact_count = pairs.iter().filter(|&&(_, is_exact)| is_exact).count();
+        let late_count = pairs.iter().filter(|pair| pair.is_late).count() as u64;
+        let exact_count = pairs.iter().filter(|pair| pair.is_exact).count();
         assert_eq!(
             (delivery.checked, report.late_pairs.count),
             (pairs.len() as u64, late_count),
@@ -52,9 +82,12 @@ fn the_checker_agrees_with_a_direct_evaluation() {
             (report.latency_ms, &pairs),
             (report.latency_all_pairs_ms, &oracle.list_pairs(true)),
         ] {
-            let expected = pairs
-                .last()
-                .map(|&(max, _)| (pairs[pairs.len().div_ceil(2) - 1].0.min(8000), max));
+            let expected = pairs.last().map(|max| {
+                (
+                    pairs[pairs.len().div_ceil(2) - 1].latency_ms.min(8000),
+                    max.latency_ms,
+                )
+            });
             assert_eq!(
                 actual.map(|actual| (actual.p50.min(8000), actual.max)),
                 expected,
@@ -176,18 +209,26 @@ impl Oracle {
         paths
     }
 
-    /// Returns each connected pair's latency and whether the very update arrived, by latency.
-    fn list_pairs(&self, ignores_loss: bool) -> Vec<(u64, bool)> {
+    /// Returns the connected pairs, by latency.
+    fn list_pairs(&self, ignores_loss: bool) -> Vec<Pair> {
         let mut pairs = Vec::new();
         for time_s in self
             .run
             .list_slot_times()
             .filter(|time_s| (10.0..=DURATION_S - 3.0).contains(time_s))
         {
-            let paths = self.compute_paths(time_s, 3.0, ignores_loss);
-            for (origin, observer) in list_index_pairs()
-                .filter(|&(origin, observer)| origin != observer && paths[origin][observer])
-            {
+            let positions = find_positions(&self.run, time_s);
+            for (origin, observer) in list_index_pairs() {
+                let distance_m = f64::from((positions[origin][0] - positions[observer][0]).abs());
+                let deadline_s = (self.run.header.far_pairs)
+                    .filter(|far| distance_m > far.near_m)
+                    .map_or(3.0, |far| far.deadline_s);
+                if origin == observer
+                    || time_s + deadline_s > DURATION_S
+                    || !self.compute_paths(time_s, deadline_s, ignores_loss)[origin][observer]
+                {
+                    continue;
+                }
                 let update = create_update(create_key(origin, 0), time_s);
                 let step_count = self.pictures[to_step(time_s)..]
                     .iter()
@@ -199,13 +240,16 @@ impl Oracle {
                         FeedEvent::Received { hash, .. } => *hash == update.hash,
                         _ => false,
                     });
-                pairs.push((
-                    step_count.map_or(INFINITE_MS, |count| count as u64 * 250),
+                let latency_ms = step_count.map_or(INFINITE_MS, |count| count as u64 * 250);
+                let is_late = latency_ms as f64 > deadline_s * 1000.0;
+                pairs.push(Pair {
+                    latency_ms,
+                    is_late,
                     is_exact,
-                ));
+                });
             }
         }
-        pairs.sort_unstable();
+        pairs.sort_unstable_by_key(|pair| pair.latency_ms);
         pairs
     }
 
@@ -219,7 +263,7 @@ impl Oracle {
             {
                 let find_newest = |pictures: &[[Option<Slot>; NODE_COUNT]; NODE_COUNT]| {
                     (0..NODE_COUNT)
-                        .filter(|&node| paths[observer][node])
+                        .filter(|&node| paths[observer][node] && paths[node][observer])
                         .filter_map(|node| pictures[node][origin])
                         .max()
                 };
@@ -237,11 +281,13 @@ impl Oracle {
 }
 
 fn list_links(run: &Run, time_s: f64, ignores_loss: bool) -> Links {
-    let mut positions = &Vec::new();
+    let positions = find_positions(run, time_s);
+    let mut deaf_units = std::collections::BTreeSet::new();
     let mut partitions = std::collections::BTreeMap::new();
     for (_, event) in run.truth.iter().filter(|(event_s, _)| *event_s <= time_s) {
         match event {
-            TruthEvent::Positions(sample) => positions = sample,
+            TruthEvent::ReceptionLost { unit } => drop(deaf_units.insert(unit)),
+            TruthEvent::ReceptionRestored { unit } => drop(deaf_units.remove(unit)),
             TruthEvent::PartitionStarted {
                 partition_id,
                 sides,
@@ -278,12 +324,25 @@ fn list_links(run: &Run, time_s: f64, ignores_loss: bool) -> Links {
             };
             is_usable[first]
                 && is_usable[second]
+                && !deaf_units.contains(&to_unit(second))
                 && (positions[first][0] - positions[second][0]).abs() <= range_m
                 && partitions
                     .values()
                     .all(|sides| sides[first] == sides[second])
         })
     })
+}
+
+fn find_positions(run: &Run, time_s: f64) -> &[[f32; 2]] {
+    let sample = run
+        .truth
+        .iter()
+        .rev()
+        .find_map(|(event_s, event)| match event {
+            TruthEvent::Positions(positions) if *event_s <= time_s => Some(positions),
+            _ => None,
+        });
+    sample.unwrap()
 }
 
 fn compute_picture(run: &Run, observer: usize, time_s: f64) -> [Option<Slot>; NODE_COUNT] {
