@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use firemesh_channel::{CompletedFrame, Elevation, Medium, Position, RadioSet};
+use firemesh_node::radio::udp::PACKET_OVERHEAD_BYTES;
 
 use crate::scenario::{RadioKind, Scenario};
 
-/// IP, UDP and encryption. The medium adds its own link layer.
-const PACKET_OVERHEAD_BYTES: usize = 57;
 /// The coordinate of a radio that has no position, which is out of every range.
 const UNUSED_COORDINATE_M: f64 = 1e9;
 /// Enough for a frame that 100,000 radios decode.
@@ -111,7 +110,8 @@ impl Medium for MediumProcess {
     }
 
     fn enqueue_frame(&mut self, now: Duration, radio: usize, frame_id: u64, length: usize) {
-        let (time, length) = (now.as_nanos(), length + PACKET_OVERHEAD_BYTES);
+        // The medium adds its own link layer.
+        let (time, length) = (now.as_nanos(), length + usize::from(PACKET_OVERHEAD_BYTES));
         self.pending_requests += &format!("send {time} {radio} {frame_id} {length}\n");
     }
 
