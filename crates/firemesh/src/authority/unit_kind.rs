@@ -6,38 +6,44 @@ use std::sync::LazyLock;
 
 use firemesh_types::UnitKind;
 
-/// These never fly, so any other word but an aircraft's may qualify them.
-const GROUND_WORDS: &str = "ambulance apparatus atv backhoe buggy bulldozer buncher chipper dozer \
-    engine excavator faller feller forwarder grader handcrew harvester hotshot ihc loader lowboy \
-    masticator pickup plow pumper sawyer skidder skidgine snowcat suv tender tractor truck utv van";
+/// Ground vehicles and job titles. No aircraft has such a name, so an unknown word may qualify them.
+const GROUND_WORDS: &str = "advisor ambulance analyst apparatus archaeologist archeologist atv \
+    backhoe biologist boss buggy bulldozer buncher bus captain chief chipper \
+    coordinator director dispatcher dozer driver emt engine excavator faller feller firefighter \
+    forwarder grader handcrew harvester hotshot ihc investigator ladder leader loader lowboy \
+    manager masticator mechanic medic meteorologist officer paramedic pickup plow pumper quint \
+    representative rig sawyer skidder skidgine snowcat specialist superintendent supervisor suv \
+    swamper technician tender tractor truck utv van";
 /// People and ground resources, unless an unknown word is an aircraft, as in "Skycrane crew".
-const CREW_WORDS: &str = "advisor analyst boss captain chief commander coordinator crew crewmember \
-    director emt equipment firefighter force ground helitack investigator \
-    leader liaison lookout manager mechanic medic meteorologist module monitor observer officer \
-    overhead paramedic patrol personnel rappeller representative safety shot smokejumper \
-    specialist squad superintendent supervisor supt team technician vehicle";
+const CREW_WORDS: &str = "crew crewmember enforcement equipment force ground helitack liaison \
+    lookout module monitor observer operator overhead patrol person personnel rappeller safety \
+    sheriff shot smokejumper squad sup supt taskforce team vehicle";
 /// Without their type numbers, as in ENG6, HC2I and FFT1.
 const CREW_CODES: &str = "aemf aemt arep bc crep crwb divs doz dozb dzr empf emtb emtf emtp eng engb \
     exca fal fban felb femo fft firb fobs hc hcia hci heqb hsc ic icc ict imet invf ltan medl opbd ops osc \
     oscc pio piof read reaf rems rxb sitl smkj sof sofc sofr stam stcr stdz sten steq stps tfld wfm wt wts \
     wtt";
-const DRONE_WORDS: &str = "drone hexacopter multicopter multirotor octocopter quadcopter rpa rpas \
-    suas uas uav uncrewed unmanned";
+const DRONE_WORDS: &str = "anafi autel dji drone freefly hexacopter matrice mavic multicopter \
+    multirotor octocopter quadcopter rpa rpas skydio suas uas uav uncrewed unmanned";
 /// These may have people aboard, unless a drone word says otherwise.
 const AIRCRAFT_WORDS: &str = "aerial aero air airbus aircraft airplane airtanker asm astar atgs aviation \
     beechcraft bell blackhawk cessna chinook copter firehawk fixed flight hel heli helicopter \
     helitanker helo hlco huey jet lat leadplane multi multiengine otter piston plane rotary rotor \
     rotorcraft rotorwing scooper seat sikorsky skycrane tanker turbine turboprop twin vlat vtol wing";
 /// These fit either kind, or only qualify another word.
-const QUALIFIER_WORDS: &str = "a advanced agency als and assistant attack b basic battalion behavior bia \
-    blm bls branch brush burn c cal camp cdcr ccc command complex conservation contract contractor \
-    county deputy district division dnr effects emergency extraction federal felling field fire fireline \
-    firing fs fuel fws g group guard hand heavy i ia ignition ii iii incident infrared initial inmate \
-    interagency intermediate ir iv l large light line local mapping medical medium military mitigation \
-    mod national nps nwcg of off oes operation prescribed prevention private protection public \
-    quick rapid recon regular rescue resource response road rx saw section single small st staging state \
-    strike structural structure support suppression system t tactical task thermal trainee tribal type \
-    unit urban use usfs utility v veteran vi vii volunteer water wd wildfire wildland wui x";
+const QUALIFIER_WORDS: &str = "a advanced agency als alta americorps and assistant attack b \
+    basic battalion behavior bia blm bls branch brush burn c cal camp carrier ccc cdcr chipping \
+    command communication complex conservation contract contractor corps county deputy district \
+    div division dnr effects emergency extraction falling federal felling field fire fireline \
+    firing forest forestry fs fuel fws g grass group guard hand hazard heavy i ia ignition ii \
+    iii incident information infrared initial inmate interagency intermediate ir iv juvenile l \
+    large law light line local logistics m man mapping medical medium military mitigation mod \
+    mop mopup national nps nwcg oes of off operation park planning plans prescribed prevention \
+    private protection public quick radio rapid recon regular rehab relay repair rescue resource \
+    response road rx saw scout section single situation small st staging state strike structural \
+    structure support suppression survey system t tactical task thermal thinning trainee \
+    transport tree tribal type unit up urban use usfs utility v veteran vi vii volunteer water \
+    wd wildfire wildland wui x youth";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WordClass {
@@ -92,6 +98,7 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
     for word in words.filter(|word| !word.is_empty()) {
         let class = match (previous_word, word) {
             ("single", "engine") | ("bird", "dog") => Some(WordClass::Aircraft),
+            ("line", "scout") | ("incident" | "division", "commander") => Some(WordClass::Crew),
             _ => (CLASSES
                 .get(word)
                 .or_else(|| CLASSES.get(word.strip_suffix('s')?)))
@@ -128,15 +135,16 @@ mod tests {
             Engine Boss, Single Resource;Heavy Equipment Boss;Wildland Fire Module;Feller Buncher;\
             Tractor Plow;Rapid Extraction Module Support;Fireline EMT;Resource Advisor;\
             Incident Commander Type 3;Structure Protection Specialist;Interagency Hotshot Crew;\
-            Plumas NF Engine;Caterpillar D6 Dozer;T2IA crew;HC2I;ENG6;ENG3X;DOZ2;WTT1;DIVS;TFLD(T);FFT1";
+            Plumas NF Engine;Caterpillar D6 Dozer;T2IA crew;HC2I;ENG6;ENG3X;DOZ2;WTT1;DIVS;TFLD(T);FFT1;\
+            Falling Module;Brush Rig;20-person crew;Situation Unit Leader;Line Scout;Crew Carrier";
         let drones = "Drone;sUAS;UAS Type 3;UAV;UAS, Type 1 Fixed Wing;Rotor-wing UAS;\
-            Unmanned Aircraft System;Unmanned Aerial Vehicle;Aerial Ignition UAS;Thermal drone";
+            Unmanned Aircraft System;Unmanned Aerial Vehicle;Aerial Ignition UAS;Thermal drone;\
+            DJI M300;Relay Drone";
         let aircraft = "Helicopter;Helicopter crew;Type 1 Helitanker;Single Engine Air Tanker;\
             Single Engine;Twin Engine;Multi-engine;Air Attack;Lead Plane;Air Tactical Group Supervisor;\
             Aerial Supervision Module;Tanker;SEAT;Skycrane crew;Smokejumper Aircraft;HEL2";
-        let unknown =
-            ";3;Type 1;Fuels;Kestrel crew;UH-60 crew;S-2T;Matrice team;Lead 5;Jumper 42;Ranger 206";
-        let operators = "UAS Module;Drone pilot;UAS Manager;Drone truck;Unmanned ground vehicle";
+        let unknown = ";3;Type 1;Fuels;Kestrel crew;UH-60 crew;S-2T;Lead 5;Jumper 42;Ranger 206;Turbo Commander";
+        let operators = "UAS Module;Drone pilot;UAS Manager;Matrice team;UAS operator;Drone truck;Unmanned ground vehicle";
         for (names, expected) in [
             (crews, Ok(UnitKind::Crew)),
             (drones, Ok(UnitKind::Drone)),
