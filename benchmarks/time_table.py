@@ -2,7 +2,9 @@
 """Runs a scenario as real processes, and prints in Markdown where the time goes.
 
 The tables are the floors of tools/airtime_floor.py (which needs numpy and scipy), the phases of
-delivery, the airtime by cause, and what the nodes' threads and radios do after the warm-up.
+delivery, the airtime by cause, and what the nodes' threads and radios do.
+The threads are measured after the warm-up. Build the binary with the workspace's release profile:
+without link-time optimization, 600 nodes saturate 32 cores.
 """
 
 import argparse
@@ -22,6 +24,9 @@ from typing import Any
 from thread_usage import Sample, compute_busy_fraction, subtract_lists, take_sample
 
 FLOOR_TOOL = Path(__file__).parent.parent / "tools" / "airtime_floor.py"
+HEADER_PATH = "record/header.json"
+# In the clock ticks of /proc/stat.
+STEAL_INDEX = 7
 STATE_SAMPLE_INTERVAL_S = 0.001
 # The last sample must precede the end, at which the nodes are killed.
 END_MARGIN_S = 2
@@ -59,7 +64,8 @@ def main() -> None:
     directory = arguments.output_directory
     if directory.exists():
         parser.error(f"output_directory {directory} exists already")
-    subprocess.run([sys.executable, FLOOR_TOOL, arguments.scenario], check=True)
+    # A missing package must show before the run.
+    subprocess.run([sys.executable, FLOOR_TOOL, "--help"], check=True, stdout=subprocess.DEVNULL)
     command = [arguments.binary, "run", arguments.scenario, "--output", directory]
     with subprocess.Popen([*command, *arguments.run_options], stdout=sys.stderr) as run:
         usage = measure_usage(run, directory)
@@ -67,6 +73,10 @@ def main() -> None:
     if usage is None or run.returncode not in (0, 1):
         sys.exit(f"firemesh run ended with status {run.returncode}")
     report = json.loads((directory / "report.json").read_text())
+    if report["traced_pairs"] is None:
+        sys.exit("no pair was shown after the warm-up")
+    overhead = f"--overhead={read_header(directory)['channel']['frame_overhead_bytes']}"
+    subprocess.run([sys.executable, FLOOR_TOOL, arguments.scenario, overhead], check=True)
     print_summary(report, usage)
     print_phases(report)
     print_airtime(report)
@@ -76,14 +86,14 @@ def main() -> None:
 
 def measure_usage(run: subprocess.Popen[bytes], directory: Path) -> Usage | None:
     """Returns `None` if the run ends before it starts its scenario."""
-    header_path, nodes_path = directory / "record" / "header.json", directory / "nodes.json"
-    while not header_path.exists():
+    nodes_path = directory / "nodes.json"
+    while not (directory / HEADER_PATH).exists():
         if run.poll() is not None:
             return None
         time.sleep(0.1)
     # The header may be incomplete at the instant of its creation.
     time.sleep(0.1)
-    header = json.loads(header_path.read_text())["header"]
+    header = read_header(directory)
     start_s = header["start_unix_ms"] / 1000
     time.sleep(max(0, start_s + header["warmup_s"] - time.time()))
     first = take_sample(nodes_path)
@@ -96,6 +106,10 @@ def measure_usage(run: subprocess.Popen[bytes], directory: Path) -> Usage | None
             states[name][read_state(Path(f"/proc/{process_id}/task/{thread_id}"))] += 1
         time.sleep(STATE_SAMPLE_INTERVAL_S)
     return Usage(first, take_sample(nodes_path), states)
+
+
+def read_header(directory: Path) -> Any:
+    return json.loads((directory / HEADER_PATH).read_text())["header"]
 
 
 def read_state(task: Path) -> str:
@@ -120,11 +134,13 @@ def list_increments(usage: Usage) -> list[tuple[int, str, float, float]]:
 
 def print_summary(report: Report, usage: Usage) -> None:
     latency, late = report["latency_ms"], report["late_pairs"]
+    ticks = subtract_lists(usage.last.ticks, usage.first.ticks)
     print(
         f"{report['scenario']}, seed {report['seed']}, {report['duration_s']:.0f} s: "
         f"p50 {latency['p50']} ms, p99 {latency['p99']} ms, last {latency['max']} ms, "
         f"{late['count']} late pairs ({late['fraction']:.4%}). The machine was "
-        f"{compute_busy_fraction(usage.first, usage.last):.0%} busy, and the harness lagged by "
+        f"{compute_busy_fraction(usage.first, usage.last):.0%} busy, which includes "
+        f"{ticks[STEAL_INDEX] / sum(ticks):.0%} that its host took. The harness lagged by "
         f"{report['harness']['lag_ms_max']} ms at most.\n"
     )
 
