@@ -11,14 +11,14 @@ use crate::record::Promise;
 use crate::report::{Example, Heal, LateNode, LatePairs, PromiseReport, Report, TimelineSecond};
 use crate::summary::NodeSummary;
 use crate::topology::measure_topology;
-use crate::trace::trace_pairs;
+use crate::trace::{TraceSelection, trace_pairs};
 use crate::updates::UnitLog;
 use crate::world::World;
 
 const TOP_NODE_COUNT: usize = 10;
 
-/// Also returns the frames of `traced_count` slow pairs as text.
-pub fn check_world(world: &World, traced_count: usize) -> anyhow::Result<(Report, String)> {
+/// Also returns the frames of the pairs of `selection` as text.
+pub fn check_world(world: &World, selection: &TraceSelection) -> anyhow::Result<(Report, String)> {
     let mut summaries = NodeSummary::read_all(world)?;
     let logs = UnitLog::build_all(world, &mut summaries);
     let mut evidence = Evidence {
@@ -44,7 +44,7 @@ pub fn check_world(world: &World, traced_count: usize) -> anyhow::Result<(Report
         .merge(silence::check_silent_units(&evidence, replay.stale_spans));
 
     let mut latencies = replay.latencies;
-    let traces = trace_pairs(world, std::mem::take(&mut latencies.sample), traced_count)?;
+    let traces = trace_pairs(world, std::mem::take(&mut latencies.sample), selection)?;
     let pair_count = latencies.connected.count_samples();
     findings.add_checked(Promise::Delivery, pair_count);
     findings.add_checked(Promise::Overload, latencies.flooded_count);

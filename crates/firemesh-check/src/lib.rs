@@ -47,27 +47,27 @@ use anyhow::Context;
 pub use findings::Clause;
 pub use record::Promise;
 pub use report::Report;
+pub use trace::TraceSelection;
 use world::World;
 
 /// Judges the record in `output_directory`, and writes nothing.
 pub fn check_record(output_directory: &Path) -> anyhow::Result<Report> {
-    Ok(checker::check_world(&World::read(output_directory)?, 0)?.0)
+    Ok(checker::check_world(&World::read(output_directory)?, &TraceSelection::default())?.0)
 }
 
 /// Judges the record in `output_directory`, and writes `report.json` and `report.html` there.
 pub fn check_and_write(output_directory: &Path) -> anyhow::Result<Report> {
-    Ok(check_and_trace(output_directory, 0)?.0)
+    Ok(check_and_trace(output_directory, &TraceSelection::default())?.0)
 }
 
-/// As [`check_and_write`], and also returns the frames of `traced_count` pairs as text: the slowest
-/// pair, then a uniform sample of the late ones, then the slowest of a uniform sample of all.
+/// As [`check_and_write`], and also returns the frames of the pairs of `selection` as text.
 pub fn check_and_trace(
     output_directory: &Path,
-    traced_count: usize,
+    selection: &TraceSelection,
 ) -> anyhow::Result<(Report, String)> {
     let world = World::read(output_directory)?;
     record::list_reports(output_directory)?;
-    let (report, traces) = checker::check_world(&world, traced_count)?;
+    let (report, traces) = checker::check_world(&world, selection)?;
     let json = serde_json::to_string_pretty(&report)? + "\n";
     for (name, content) in [
         (record::JSON_REPORT_NAME, json),

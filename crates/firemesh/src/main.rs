@@ -87,9 +87,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Sweep(arguments) => sweep::run_sweep(arguments),
         Command::Matrix(arguments) => matrix::run_matrix(arguments),
         Command::Sim(arguments) => sim::run_sim(arguments),
-        Command::Check(arguments) => {
-            check::check_and_trace(&arguments.output_directory, arguments.trace_late)
-        }
+        Command::Check(arguments) => check::run_check(arguments),
         Command::Authority(command) => authority::run_authority_command(command),
         Command::Inspect(command) => inspect::run_inspect_command(command),
         Command::Status(arguments) => remote::show_status(&arguments),

@@ -12,6 +12,7 @@ mod sample;
 mod text;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rayon::prelude::*;
 use strum::IntoEnumIterator;
@@ -35,30 +36,47 @@ pub struct Traces {
     pub text: String,
 }
 
+/// The pairs whose frames are printed: the slowest, then a uniform sample of the late ones, then the
+/// slowest of a uniform sample of all.
+#[derive(Default)]
+pub struct TraceSelection {
+    pub count: usize,
+    /// The scenario seconds in which the fix was made.
+    pub fix_times_s: Range<f64>,
+}
+
 struct Tracer<'a> {
     world: &'a World<'a>,
     index: &'a FrameIndex<'a>,
     acceptance_times: AcceptanceTimes,
 }
 
-/// The text has `printed_count` pairs: the slowest, then late ones, then the slowest of the sample.
 pub fn trace_pairs(
     world: &World,
     mut sample: PairSample,
-    printed_count: usize,
+    selection: &TraceSelection,
 ) -> anyhow::Result<Traces> {
     if world.frames.is_empty() {
-        anyhow::ensure!(printed_count == 0, "the record has no frames to trace");
+        anyhow::ensure!(selection.count == 0, "the record has no frames to trace");
         return Ok(Traces::default());
     }
     sample.uniform.sort_unstable();
     let late_pairs = sample.list_late_pairs();
     let mut printed_pairs = Vec::new();
     for pair in (sample.slowest.iter().chain(&late_pairs)).chain(sample.uniform.iter().rev()) {
-        if printed_pairs.len() < printed_count && !printed_pairs.contains(pair) {
+        let fix_time_s = world.to_seconds(world.get_slot_time(pair.sequence));
+        if printed_pairs.len() < selection.count
+            && selection.fix_times_s.contains(&fix_time_s)
+            && !printed_pairs.contains(pair)
+        {
             printed_pairs.push(*pair);
         }
     }
+    anyhow::ensure!(
+        selection.count == 0 || !printed_pairs.is_empty(),
+        "no sampled pair has its fix in {:?} s",
+        selection.fix_times_s
+    );
     let index = FrameIndex::build(world);
     let paths = [sample.uniform, late_pairs, printed_pairs].map(|pairs| {
         let find_path =

@@ -1,11 +1,14 @@
 //! The phases of delivery and the causes of airtime, in records whose answers are known.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use firemesh_check::record::{AirFrame, Content, FramePart, TruthEvent};
 use firemesh_check::report::{AirtimeCause, Phase};
-use firemesh_check::{Report, check_and_trace};
+use firemesh_check::{Report, TraceSelection, check_and_trace};
 use firemesh_types::FrameType;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::*;
 
@@ -32,6 +35,13 @@ fn create_run(run_ms: u32, verified_ms: u32, shown_ms: u32) -> Run {
         (ORIGIN, FORWARDER) if time_s == run_s => Some(to_seconds(verified_ms) - run_s),
         _ => Some(LATENCY_S),
     })
+}
+
+fn select_pair(fix_times_s: Range<f64>) -> TraceSelection {
+    TraceSelection {
+        count: 1,
+        fix_times_s,
+    }
 }
 
 fn to_seconds(offset_ms: u32) -> f64 {
@@ -165,7 +175,7 @@ fn a_pair_is_traced_through_repeats_and_parity() {
 
     let directory = tempfile::tempdir().unwrap();
     run.write(directory.path());
-    let (_, text) = check_and_trace(directory.path(), 1).unwrap();
+    let (_, text) = check_and_trace(directory.path(), &select_pair(0.0..20.0)).unwrap();
     for expected in [
         "fix of 0 at 12.000 s, shown by 3 after 3100 ms, largest phase repeats",
         "path: 0 CREW-0 > 1 CREW-1 > 2 CREW-2 > 3 CREW-3",
@@ -174,6 +184,16 @@ fn a_pair_is_traced_through_repeats_and_parity() {
     ] {
         assert!(text.contains(expected), "no {expected:?} in {text}");
     }
+    let (_, text) = check_and_trace(directory.path(), &select_pair(12.1..20.0)).unwrap();
+    assert!(
+        text.contains("fix of 0 at 12.500 s, shown by 3 after 2600 ms"),
+        "{text}"
+    );
+    let error = check_and_trace(directory.path(), &select_pair(0.0..5.0)).unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "no sampled pair has its fix in 0.0..5.0 s"
+    );
     let page = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
     assert!(page.contains("<td>uplink_repeats</td>") && page.contains("<td>lost</td>"));
 }
@@ -326,9 +346,63 @@ fn each_byte_on_air_has_one_cause() {
 fn a_record_without_frames_has_no_phases() {
     let directory = tempfile::tempdir().unwrap();
     Run::new(2, 20.0).play().write(directory.path());
-    let (report, _) = check_and_trace(directory.path(), 0).unwrap();
+    let (report, _) = check_and_trace(directory.path(), &TraceSelection::default()).unwrap();
     assert!(report.passed && report.latency_phases_ms.is_none());
     assert!(report.airtime.utilization_by_cause.is_none());
-    let error = check_and_trace(directory.path(), 1).unwrap_err();
+    let error = check_and_trace(directory.path(), &select_pair(0.0..20.0)).unwrap_err();
     assert_eq!(error.to_string(), "the record has no frames to trace");
+}
+
+/// The frames contradict each other: they take no time, form cycles and name nodes that do not exist.
+#[test]
+fn phases_sum_to_the_latency_whatever_the_frames() {
+    for seed in 0..20 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut run = create_run(1500, 2225, 3100);
+        for _ in 0..300 {
+            let run_ms = 500 * rng.random_range(0..5);
+            let ids = vec![500 * rng.random_range(0..5)];
+            let target = to_unit(rng.random_range(0..6));
+            let contents = [
+                create_uplink(run_ms),
+                create_bundle(run_ms),
+                Content::Parity { ids: ids.clone() },
+                Content::Request { target, ids },
+                Content::Uplink {
+                    unit: target,
+                    slot: u64::MAX,
+                },
+                Content::Bundle {
+                    id: run_ms,
+                    slot: u64::MAX,
+                    units: vec![target],
+                },
+            ];
+            let contents = Vec::from_iter(contents.into_iter().filter(|_| rng.random_bool(0.3)));
+            let receivers = Vec::from_iter((0..6).filter(|_| rng.random()));
+            let queued_ms = 100 * rng.random_range(0..35);
+            let times_ms = [queued_ms, queued_ms + 100 * rng.random_range(0..3)];
+            send_frame(
+                &mut run,
+                times_ms,
+                rng.random_range(0..6),
+                &receivers,
+                &contents,
+            );
+        }
+        let directory = tempfile::tempdir().unwrap();
+        run.write(directory.path());
+        let (report, _) = check_and_trace(directory.path(), &select_pair(0.0..20.0)).unwrap();
+        let traced = report.traced_pairs.unwrap();
+        assert_eq!(
+            Some(traced.latency_ms.percentiles),
+            report.latency_ms,
+            "seed {seed}"
+        );
+        let busy_share: f64 = report.airtime.utilization_by_cause.unwrap().values().sum();
+        assert!(
+            (busy_share - 300.0 * 0.002 / 20.0).abs() < 1e-9,
+            "seed {seed}"
+        );
+    }
 }
