@@ -14,6 +14,7 @@ use crate::certificate::CertificateData;
 use crate::format::{Domain, FileFormat, deserialize, serialize, strip_version};
 use crate::hop_key::{SignedChunk, SubtreeChunkData, UnitChunkData};
 use crate::incident::Signed;
+use crate::simulation_cache::SimulationCache;
 use crate::{Certificate, DecodeError, HopKeyChunk, Incident, aggsig};
 
 /// Upper bound of [`Record::encode`]'s length.
@@ -154,6 +155,7 @@ pub fn compress_record(bytes: &[u8]) -> Cow<'_, [u8]> {
 
 /// Undoes [`compress_record`]. Any other bytes are returned as they are, and verify as no record.
 pub fn expand_record(bytes: &[u8]) -> Cow<'_, [u8]> {
+    static KEYS: SimulationCache<Vec<u8>, Option<Vec<u8>>> = SimulationCache::new(1 << 12);
     let expand = || {
         let (head, signature) = (bytes.strip_prefix(&[COMPRESSED_CERTIFICATE])?)
             .split_last_chunk::<SIGNATURE_FIELD_BYTES>()?;
@@ -162,7 +164,7 @@ pub fn expand_record(bytes: &[u8]) -> Cow<'_, [u8]> {
             [
                 &CERTIFICATE_PREFIX[..],
                 head,
-                &aggsig::expand_key(key).ok()?,
+                &KEYS.get_or_compute(|| Vec::from(*key), || aggsig::expand_key(key).ok())?,
                 signature,
             ]
             .concat(),

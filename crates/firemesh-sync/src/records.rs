@@ -7,7 +7,7 @@ use std::sync::Arc;
 use firemesh_log::HopKeyChunk;
 use firemesh_types::{KeyId, MAX_UNIT_COUNT, UnitId, UnixMs};
 use fixedbitset::FixedBitSet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 pub const BUCKET_COUNT: usize = 64;
 /// A hop key in more chunks than this would delay the bundles that share the live lane.
@@ -36,11 +36,17 @@ impl RecordKind {
     }
 }
 
+/// In postcard this equals the default, which encodes one byte at a time.
+fn serialize_bytes<Sink: Serializer>(bytes: &[u8], sink: Sink) -> Result<Sink::Ok, Sink::Error> {
+    sink.serialize_bytes(bytes)
+}
+
 /// A verified record in its encoded form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldRecord {
     pub kind: RecordKind,
     pub id: u64,
+    #[serde(serialize_with = "serialize_bytes")]
     pub bytes: Arc<[u8]>,
     /// True for a certificate that retires an earlier key.
     #[serde(skip)]
