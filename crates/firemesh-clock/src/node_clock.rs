@@ -299,6 +299,10 @@ impl NodeClock {
         }
     }
 
+    pub fn prefetch_unit(&self, unit: UnitId) {
+        self.votes.prefetch_unit(unit);
+    }
+
     /// `neighbours_base` spares the wait for a second epoch.
     pub fn observe_epoch(
         &mut self,

@@ -167,6 +167,10 @@ impl Clock {
         }
     }
 
+    pub fn prefetch_unit(&self, unit: UnitId) {
+        self.node_clock.prefetch_unit(unit);
+    }
+
     /// Takes the receiver's epoch of `epoch_ms`, which the driver read at `read_at`.
     pub fn observe_epoch(
         &mut self,

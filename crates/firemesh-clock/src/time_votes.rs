@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, UnitId};
+use firemesh_types::{Monotonic, UnitId, prefetch};
 
 use crate::TimeSource;
 use crate::gnss_clock::{JITTER_MICROS, JUMP_LIMIT_MICROS, PRECISION_MICROS};
@@ -73,6 +73,12 @@ impl TimeVotes {
         }
         replace_vote(&mut voter.frame, now, offset_micros);
         true
+    }
+
+    pub fn prefetch_unit(&self, unit: UnitId) {
+        self.voters
+            .get(unit.to_index())
+            .inspect(|voter| prefetch(*voter));
     }
 
     /// Takes the time of a current fix in a verified run, which is near the node's.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use firemesh_types::{Slot, UnitId};
+use firemesh_types::{Slot, UnitId, prefetch};
 use smallvec::SmallVec;
 
 use crate::coverage::Coverage;
@@ -101,6 +101,12 @@ impl CoverageIndex {
             intervals[1].slots.start = intervals[0].slots.start;
             intervals.remove(0);
         }
+    }
+
+    pub fn prefetch_unit(&self, unit: UnitId) {
+        self.intervals
+            .get(unit.to_index())
+            .inspect(|intervals| prefetch(*intervals));
     }
 
     pub fn remove_before(&mut self, slot: Slot) {

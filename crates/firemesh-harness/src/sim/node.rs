@@ -7,7 +7,7 @@ use std::time::Duration;
 use firemesh_check::record::FeedWriter;
 use firemesh_log::Identity;
 use firemesh_proto::{Boot, Input};
-use firemesh_types::{LinkId, Monotonic, UnitId};
+use firemesh_types::{LinkId, Monotonic, UnitId, prefetch};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -68,6 +68,7 @@ impl Node {
         inputs: impl Iterator<Item = NodeInput>,
         environment: &Environment,
     ) -> anyhow::Result<()> {
+        prefetch(self);
         let _span = tracing::error_span!(
             "node",
             unit = self.radio,
