@@ -97,6 +97,6 @@ in its place for two rounds. On a slow channel its first new run now skips the s
 - Without drones, units within 1 km of each other are up to 12 s late. A node does not verify the uplinks that it
   overhears. Doing so needs acknowledged uplinks, and a way to publish what only neighbours have seen.
 - After 88% loss, the fork search sends about three notices a second for 9 s, which puts the load at 1.38 times the calm
-  one where `tests/invariants.rs` allows 1.25. Publishing such gaps once (1.85), or dropping the short gaps that began
+  one where `tests/simulations/invariants.rs` allows 1.25. Publishing such gaps once (1.85), or dropping the short gaps that began
   under loss (1.49), was worse.
 - Two signing phases for 60 units: no clear difference in four scenarios.

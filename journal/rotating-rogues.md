@@ -69,7 +69,7 @@ members that liars recruit, which is weaker, and the threat model lists the infl
 
 ## The invariants
 
-`firemesh-harness/tests/invariants.rs` measures what each node transmits. Invariant 2 is tested more weakly than it is worded: requests do rise
+`firemesh-harness/tests/simulations/invariants.rs` measures what each node transmits. Invariant 2 is tested more weakly than it is worded: requests do rise
 with loss, from 0 to 130 a second at 88%, so the test bounds them by their shares, and counts forwarders only up to 64% loss.
 With rotation, retries and pulls removed, the test of invariant 3 fails. Removing the budgets alone failed no further test.
 Three tests later caught the fork search reacting to plain loss: 156 notices, and 36 nodes that sent data. At 7f72f58 two still fail,

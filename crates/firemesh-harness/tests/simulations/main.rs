@@ -2,6 +2,9 @@
 
 mod catch_up;
 mod deaf_units;
+mod frame_trace;
+mod invariants;
+mod key_change_loss;
 mod keys_and_restarts;
 mod long_slots;
 mod near_units;
@@ -9,6 +12,6 @@ mod overload;
 mod partial_roster;
 mod reachability;
 mod regressions;
+mod replays;
 mod rogues;
-#[path = "../support/mod.rs"]
 mod support;

@@ -1,7 +1,5 @@
 //! A unit changes its key, and the first frames with its new certificate are lost.
 
-mod support;
-
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -9,7 +7,8 @@ use firemesh_harness::sim::SimOptions;
 use firemesh_proto::parameters::MIN_RECORD_BYTES;
 use firemesh_proto::{Input, Output, Protocol, ProtocolKind};
 use firemesh_types::{FrameType, KeyId, Monotonic, ProtocolStatus};
-use support::simulate_with_options;
+
+use crate::support::simulate_with_options;
 
 const LOST_FRAME_COUNT: usize = 9;
 

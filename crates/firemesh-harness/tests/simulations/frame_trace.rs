@@ -1,7 +1,5 @@
 //! The frame inspector must explain what the protocol really sends.
 
-mod support;
-
 use firemesh_check::report::{AirtimeCause, Phase};
 use firemesh_types::FrameType;
 
@@ -26,7 +24,7 @@ loss = 0.4
 #[test]
 fn every_display_and_every_frame_of_a_jammed_mesh_is_explained() {
     for radio in ["hopping", "ip"] {
-        let report = support::simulate_text(&format!("{SCENARIO}radio = \"{radio}\""));
+        let report = crate::support::simulate_text(&format!("{SCENARIO}radio = \"{radio}\""));
         let (phases, traced) = (
             report.latency_phases_ms.unwrap(),
             report.traced_pairs.unwrap(),

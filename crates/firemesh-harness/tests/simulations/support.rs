@@ -7,7 +7,6 @@ use firemesh_harness::scenario::{Overrides, Scenario};
 use firemesh_harness::sim::{SimOptions, simulate};
 use firemesh_proto::ProtocolKind;
 
-#[allow(dead_code, reason = "each test file compiles this module")]
 pub fn simulate_text(text: &str) -> Report {
     simulate_with_options(text, SimOptions::new(ProtocolKind::default(), Some(1)))
 }
@@ -27,7 +26,6 @@ pub fn simulate_with_options(text: &str, options: SimOptions) -> Report {
 }
 
 /// Asserts that `delivery` was checked, and that no clause outside `known_clauses` is violated.
-#[allow(dead_code, reason = "each test file compiles this module")]
 #[track_caller]
 pub fn assert_only_known_violations(report: &Report, known_clauses: &[Clause]) {
     let mut clauses =

@@ -1,7 +1,5 @@
 //! An outsider repeats a small fleet's frames to any node, in range of their sender or not.
 
-mod support;
-
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -10,7 +8,8 @@ use firemesh_proto::{Input, Output, Protocol, ProtocolKind};
 use firemesh_types::{KeyId, LinkId, Monotonic, ProtocolStatus, UnitId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use support::simulate_with_options;
+
+use crate::support::simulate_with_options;
 
 const UNIT_COUNT: usize = 15;
 
