@@ -25,7 +25,7 @@ pub struct Status {
     pub mesh: MeshHealth,
     /// Has every condition as a key.
     pub unit_counts: BTreeMap<Condition, usize>,
-    /// Over the units with a position of known age, stale ones included.
+    /// Over the units with a position of known age, stale ones included and revoked ones not.
     pub age_ms: Option<AgeSummary>,
     /// The keys that this node holds a proof against.
     pub marked_keys: Vec<KeyId>,
@@ -116,6 +116,7 @@ fn summarize_ages(picture: &Picture) -> Option<AgeSummary> {
     let mut ages_ms: Vec<_> = picture
         .units
         .iter()
+        .filter(|unit| unit.condition != Condition::Revoked)
         .filter_map(|unit| unit.age_ms)
         .collect();
     ages_ms.sort_unstable();
