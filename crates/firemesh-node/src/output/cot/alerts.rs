@@ -1,17 +1,16 @@
 //! Which alert events and cancellations one CoT destination is due.
 
-use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::collections::VecDeque;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, iter, thread};
 
-use firemesh_interop::cot::CotAlert;
-use firemesh_types::{Fix, GnssFix, UnitId};
+use firemesh_types::{Fix, UnitId};
 
+use super::alert_list::{AlertList, SharedAlert, convert_alert, convert_gap, locate_alert};
 use super::source::EventSource;
 use crate::alert_log::read_uncleared_alerts;
-use crate::alerts::{Alert, AlertKind, AlertReport, IncompleteReason};
-use crate::api::to_variant_name;
+use crate::alerts::{Alert, IncompleteReason};
 use crate::output::read_output_time_ms;
 use crate::warning::ThrottledWarning;
 
@@ -23,24 +22,18 @@ const CANCELLATION_DURATION_MS: u64 = (CANCELLATION_COUNT as u64 + 2) * 1000;
 
 #[derive(Default)]
 pub(super) struct AlertStream {
-    /// By [`CotAlert::id`].
-    sent_alerts: BTreeMap<String, SentAlert>,
+    /// Ordered by id.
+    sent_alerts: Vec<SentAlert>,
+    /// The indices in `sent_alerts` that the last lookup found due, and that are yet to be encoded.
+    due_indices: VecDeque<u32>,
+    lookup_time: Option<Instant>,
     /// Delivers the alerts that an earlier boot may have left in the clients' lists.
     earlier_alert_receiver: Option<mpsc::Receiver<Vec<Alert>>>,
     earlier_alerts: Vec<Alert>,
 }
 
-/// Where an alert is shown.
-#[derive(Clone, Copy)]
-struct Location {
-    unit: UnitId,
-    /// Without a height. `None` stands for the unit's last position.
-    fix: Option<Fix>,
-}
-
 struct SentAlert {
-    location: Location,
-    alert: CotAlert,
+    alert: Arc<SharedAlert>,
     next_send_time: Instant,
     /// Zero while the alert is active.
     cancellation_count: u8,
@@ -71,7 +64,7 @@ impl AlertStream {
 
     /// Counts earlier alerts as sent, so that those which are not active get cancelled. Only a
     /// node that can judge may call it.
-    fn adopt_earlier_alerts(&mut self, source: &EventSource, report: &AlertReport, now: Instant) {
+    fn adopt_earlier_alerts(&mut self, source: &EventSource, list: &AlertList, now: Instant) {
         let mut adopted = Vec::new();
         source.handle.read_state(|state| {
             let receiver = self.earlier_alert_receiver.as_ref();
@@ -89,37 +82,43 @@ impl AlertStream {
             // The earlier boot may have sent a kind that this one leaves out. Such an alert is
             // cancelled only once it has ended, because another node may be sending it.
             let is_active_and_filtered = |alert: &Alert| {
-                !source.alert_kinds.contains(&alert.kind)
-                    && (report.alerts.iter().flatten()).any(|active| {
-                        (active.kind, &active.unit_ids) == (alert.kind, &alert.unit_ids)
-                    })
+                (list.filtered_alerts).contains(&(alert.kind, alert.unit_ids.clone()))
             };
             let alerts = self.earlier_alerts.extract_if(.., |alert| {
                 alert.unit_ids.iter().all(is_heard) && !is_active_and_filtered(alert)
             });
             adopted.extend(alerts.map(|alert| (locate_alert(&alert), convert_alert(&alert))));
         });
-        for (location, alert) in adopted {
-            (self.sent_alerts.entry(alert.id.clone()))
-                .or_insert_with(|| SentAlert::new(location, alert, now));
-        }
+        self.add_new_alerts(adopted.into_iter().map(SharedAlert::new), now);
     }
 
-    /// Call it about once a second.
-    pub fn encode_due_events(&mut self, source: &EventSource) -> Vec<String> {
-        let (now, report) = (Instant::now(), source.alerts.build_report());
-        if report.incomplete_reasons.is_empty() {
-            self.adopt_earlier_alerts(source, &report, now);
+    fn add_new_alerts(&mut self, alerts: impl Iterator<Item = Arc<SharedAlert>>, now: Instant) {
+        let sent_alerts = &mut self.sent_alerts;
+        let new_alerts = Vec::from_iter(alerts.filter(|alert| {
+            (sent_alerts.binary_search_by(|sent| sent.alert.id.cmp(&alert.id))).is_err()
+        }));
+        sent_alerts.reserve_exact(new_alerts.len());
+        sent_alerts.extend(
+            new_alerts
+                .into_iter()
+                .map(|alert| SentAlert::new(alert, now)),
+        );
+        sent_alerts.sort_unstable_by(|left, right| left.alert.id.cmp(&right.alert.id));
+    }
+
+    /// Call it about once a second. It waits for a later call while events are still due.
+    pub fn look_up_alerts(&mut self, source: &EventSource) -> io::Result<()> {
+        if !self.due_indices.is_empty() {
+            return Ok(());
         }
-        let mut active_alerts: BTreeMap<_, _> = (list_alerts(source, &report).into_iter())
-            .map(|(location, alert)| (alert.id.clone(), (location, alert)))
-            .collect();
-        self.sent_alerts.retain(|id, sent| {
-            match active_alerts.remove(id) {
-                Some(active) if sent.cancellation_count == 0 => {
-                    (sent.location, sent.alert) = active
-                }
-                Some((location, alert)) => *sent = SentAlert::new(location, alert, now),
+        let (list, now) = (source.alert_list.fetch_list()?, Instant::now());
+        if list.is_complete {
+            self.adopt_earlier_alerts(source, &list, now);
+        }
+        self.sent_alerts.retain_mut(|sent| {
+            match list.find_alert(&sent.alert.id).cloned() {
+                Some(active) if sent.cancellation_count == 0 => sent.alert = active,
+                Some(active) => *sent = SentAlert::new(active, now),
                 None => {
                     (sent.cancellation_count, sent.next_send_time) =
                         (sent.cancellation_count + 1, now)
@@ -127,21 +126,25 @@ impl AlertStream {
             }
             sent.cancellation_count <= CANCELLATION_COUNT
         });
-        let new_alerts = active_alerts.into_iter();
-        (self.sent_alerts).extend(
-            new_alerts.map(|(id, (location, alert))| (id, SentAlert::new(location, alert, now))),
-        );
-        (self.sent_alerts.values_mut())
-            .filter(|sent| sent.next_send_time <= now)
-            .filter_map(|sent| sent.encode_event(source, now))
-            .collect()
+        self.add_new_alerts(list.alerts.iter().cloned(), now);
+        let due_alerts = (0..)
+            .zip(&self.sent_alerts)
+            .filter(|(_, sent)| sent.next_send_time <= now);
+        self.due_indices.extend(due_alerts.map(|(index, _)| index));
+        self.lookup_time = Some(now);
+        Ok(())
+    }
+
+    pub fn encode_next_event(&mut self, source: &EventSource) -> Option<String> {
+        let now = self.lookup_time?;
+        iter::from_fn(|| self.due_indices.pop_front())
+            .find_map(|index| self.sent_alerts[index as usize].encode_event(source, now))
     }
 }
 
 impl SentAlert {
-    fn new(location: Location, alert: CotAlert, now: Instant) -> Self {
+    fn new(alert: Arc<SharedAlert>, now: Instant) -> Self {
         Self {
-            location,
             alert,
             next_send_time: now,
             cancellation_count: 0,
@@ -149,8 +152,9 @@ impl SentAlert {
     }
 
     fn encode_event(&mut self, source: &EventSource, now: Instant) -> Option<String> {
+        let (location, alert) = &*self.alert.lock_content();
         let (unit, trust, now_ms) = source.handle.read_state(|state| {
-            let unit = state.units.get(self.location.unit.to_index())?.as_ref()?;
+            let unit = state.units.get(location.unit.to_index())?.as_ref()?;
             Some((
                 unit.clone(),
                 state.get_trust(unit),
@@ -160,7 +164,7 @@ impl SentAlert {
         let fix = unit.entry.and_then(|entry| entry.report.fix);
         // The own unit's alert may be at an unsigned position.
         let is_elsewhere = |at: &Fix| fix.is_none_or(|fix| fix.compute_distance_m(at) > 0.0);
-        let fix = self.location.fix.filter(is_elsewhere).or(fix);
+        let fix = location.fix.filter(is_elsewhere).or(fix);
         self.next_send_time = now + REPEAT_INTERVAL;
         let style = &source.style;
         // The next repeat precedes this.
@@ -168,109 +172,8 @@ impl SentAlert {
             REPEAT_INTERVAL.as_millis() as i64 + i64::from(style.stale_after_s) * 1000;
         let times_ms = [now_ms, now_ms + validity_ms];
         Some(match self.cancellation_count {
-            0 => style.encode_alert(&self.alert, &unit.profile, trust, fix, times_ms),
-            _ => style.encode_cancellation(&self.alert, fix, times_ms),
+            0 => style.encode_alert(alert, &unit.profile, trust, fix, times_ms),
+            _ => style.encode_cancellation(alert, fix, times_ms),
         })
-    }
-}
-
-/// Returns each alert with its location.
-fn list_alerts(source: &EventSource, report: &AlertReport) -> Vec<(Location, CotAlert)> {
-    if source.alert_kinds.is_empty() {
-        return Vec::new();
-    }
-    let own_unit = source.handle.read_state(|state| state.own_unit);
-    // A client that lists no alert reads as "all clear", so a lasting gap is an alert too.
-    let gaps = (report.incomplete_reasons.iter())
-        .filter(|&&reason| {
-            reason != IncompleteReason::CatchingUp || source.alerts.is_perimeter_overdue()
-        })
-        .map(|&reason| convert_gap(reason, own_unit));
-    (report.alerts.iter().flatten())
-        .filter(|alert| source.alert_kinds.contains(&alert.kind))
-        .map(|alert| (locate_alert(alert), convert_alert(alert)))
-        .chain(gaps)
-        .collect()
-}
-
-fn convert_gap(reason: IncompleteReason, unit: UnitId) -> (Location, CotAlert) {
-    let alert = CotAlert {
-        id: format!("{}-{unit}", to_variant_name(&reason)),
-        title: "Alerts may be missing",
-        subject: reason.get_description().to_owned(),
-        details: String::new(),
-        is_geofence_breach: false,
-    };
-    (Location { unit, fix: None }, alert)
-}
-
-fn locate_alert(alert: &Alert) -> Location {
-    let fix =
-        (alert.latitude_deg.zip(alert.longitude_deg)).and_then(|(latitude_deg, longitude_deg)| {
-            let position = GnssFix {
-                latitude_deg,
-                longitude_deg,
-                altitude_hae_m: None,
-                ground_velocity_mps: None,
-                climb_mps: None,
-            };
-            Fix::quantize(0, &position)
-        });
-    Location {
-        unit: alert.unit_ids[0],
-        fix,
-    }
-}
-
-fn convert_alert(alert: &Alert) -> CotAlert {
-    let unit_ids = Vec::from_iter(alert.unit_ids.iter().map(ToString::to_string));
-    let age = match (alert.kind, alert.position_age_ms) {
-        (AlertKind::Overdue, _) => String::new(),
-        (_, Some(age_ms)) => format!(", position {} s old", age_ms.div_ceil(1000)),
-        (_, None) => ", position of unknown age".to_owned(),
-    };
-    CotAlert {
-        id: format!("{}-{}", to_variant_name(&alert.kind), unit_ids.join("-")),
-        title: alert.kind.get_title(),
-        subject: alert.callsigns.join(" and "),
-        details: alert.describe_details() + &age,
-        is_geofence_breach: alert.kind == AlertKind::InsideBurnedGround,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use firemesh_types::{FeedEvent, TimeBase};
-
-    use super::*;
-    use crate::alerts::AlertEvaluator;
-    use crate::handle::NodeHandle;
-    use crate::shared::NodeState;
-
-    #[test]
-    fn superseded_perimeter_is_a_gap_and_other_catching_up_is_none() {
-        let mut state = NodeState::new(UnitId(0), 500);
-        state.apply_event(&FeedEvent::TimeSet(TimeBase {
-            offset_micros: 1_800_000_000_000_000,
-        }));
-        let handle = NodeHandle::new(state, drop);
-        let source = EventSource {
-            alerts: AlertEvaluator::new(Default::default(), handle.clone()).unwrap(),
-            handle,
-            alert_kinds: vec![AlertKind::InsideBurnedGround],
-            send_perimeter: false,
-            style: Default::default(),
-            batch_count: 1,
-            batch_interval: REPEAT_INTERVAL,
-        };
-        let list_alerts = |source| list_alerts(source, &source.alerts.build_report());
-        assert!(list_alerts(&source).is_empty());
-        (source.handle).update_state(|state| state.status.announced_perimeter_version = Some(1));
-        let deadline = Instant::now() + Duration::from_secs(30);
-        while list_alerts(&source).is_empty() {
-            assert!(Instant::now() < deadline, "no alert names the gap");
-            std::thread::sleep(Duration::from_millis(100));
-        }
-        assert_eq!(list_alerts(&source)[0].1.id, "catching_up-0");
     }
 }

@@ -1,5 +1,6 @@
 //! Cursor-on-Target over TCP and UDP.
 
+mod alert_list;
 mod alerts;
 mod perimeter;
 mod source;
@@ -18,6 +19,7 @@ use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
 use socket2::{SockRef, TcpKeepalive};
 
+use self::alert_list::AlertListBuilder;
 use self::alerts::AlertStream;
 use self::perimeter::PerimeterStream;
 use self::source::EventSource;
@@ -108,7 +110,13 @@ pub(super) fn start_output(
 ) -> anyhow::Result<()> {
     config.validate()?;
     let batch_count = MIN_BATCH_COUNT.max(config.interval_ms.div_ceil(MAX_BATCH_INTERVAL_MS));
+    let builder = AlertListBuilder {
+        handle: handle.clone(),
+        alerts: alerts.clone(),
+        alert_kinds: config.alert_kinds.clone(),
+    };
     let events = EventSource {
+        alert_list: builder.start()?,
         handle: handle.clone(),
         alerts: alerts.clone(),
         alert_kinds: config.alert_kinds.clone(),
@@ -162,11 +170,11 @@ impl EventSource {
         mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut deadline = Instant::now();
-        let [mut alert_events, mut shape_events] = [VecDeque::new(), VecDeque::new()];
+        let mut shape_events = VecDeque::new();
         for batch_index in (0..self.batch_count).cycle() {
             let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
-            if is_lookup_due && alert_events.is_empty() {
-                alert_events = alert_stream.encode_due_events(self).into();
+            if is_lookup_due {
+                alert_stream.look_up_alerts(self)?;
             }
             if is_lookup_due && shape_events.is_empty() && self.send_perimeter {
                 shape_events = perimeter_stream.encode_due_events(self).into();
@@ -180,8 +188,16 @@ impl EventSource {
             let events = tracks.iter().filter_map(|track| {
                 (self.style).encode_event(&track.profile, &track.entry, track.age_ms, track.now_ms)
             });
-            let extra_events = [&mut alert_events, &mut shape_events].map(take_batch_share);
-            send_batch(events.chain(extra_events.into_iter().flatten()).collect())?;
+            let extra_events = [
+                take_batch_share(|| alert_stream.encode_next_event(self)),
+                take_batch_share(|| shape_events.pop_front()),
+            ];
+            let mut events = events.chain(extra_events.into_iter().flatten()).peekable();
+            // In parts, so that a slow client does not hold a large fleet's batch in memory.
+            send_batch(take_batch_share(|| events.next()))?;
+            while events.peek().is_some() {
+                send_batch(take_batch_share(|| events.next()))?;
+            }
             deadline = (deadline + self.batch_interval).max(Instant::now());
             thread::sleep(deadline - Instant::now());
         }
@@ -189,10 +205,10 @@ impl EventSource {
     }
 }
 
-fn take_batch_share(events: &mut VecDeque<String>) -> Vec<String> {
+fn take_batch_share(mut take_next: impl FnMut() -> Option<String>) -> Vec<String> {
     let mut byte_count = 0;
     let take_event = || {
-        let event = events.pop_front_if(|_| byte_count < BATCH_EXTRA_BYTES)?;
+        let event = (byte_count < BATCH_EXTRA_BYTES).then(&mut take_next)??;
         byte_count += event.len();
         Some(event)
     };

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use firemesh_interop::cot::CotStyle;
 
+use super::alert_list::AlertListClient;
 use crate::alerts::{AlertEvaluator, AlertKind};
 use crate::handle::NodeHandle;
 
@@ -11,6 +12,7 @@ use crate::handle::NodeHandle;
 pub(super) struct EventSource {
     pub handle: NodeHandle,
     pub alerts: AlertEvaluator,
+    pub alert_list: AlertListClient,
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
     pub style: CotStyle,
