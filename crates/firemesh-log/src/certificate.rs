@@ -38,8 +38,8 @@ pub struct Certificate {
     pub kind: UnitKind,
     pub callsign: String,
     pub(crate) ed25519_key: [u8; 32],
-    /// `ed25519_key` as a point, or `None` if it is invalid or weak.
-    frame_key: OnceLock<Option<VerifyingKey>>,
+    /// `ed25519_key` as a point, or `None` if it is invalid or weak. Few keys sign frames, hence the box.
+    frame_key: OnceLock<Option<Box<VerifyingKey>>>,
     pub(crate) x25519_key: [u8; 32],
     pub(crate) aggregate_key: aggsig::PublicKey,
     /// A hash of the incident, `key` and the public keys. It keys the hash of every update.
@@ -54,6 +54,7 @@ impl Certificate {
             VerifyingKey::from_bytes(&self.ed25519_key)
                 .ok()
                 .filter(|key| !key.is_weak())
+                .map(Box::new)
         };
         (self.frame_key.get_or_init(decompress_key).as_ref()).is_some_and(|key| {
             Domain::Frame.verify_decompressed(key, &self.digest, message, signature)

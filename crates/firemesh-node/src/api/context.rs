@@ -1,19 +1,22 @@
 //! What the request handlers share.
 
+use std::mem;
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender, TryRecvError};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use firemesh_types::MAX_UNIT_COUNT;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::basemap::BasemapSource;
 use super::disk_reader::DiskReader;
+use super::document::{Document, DocumentCache, DocumentReader};
 use super::error::ApiError;
 use super::snapshot::Snapshot;
-use super::{ApiConfig, Picture, Status, read_token_file};
-use crate::alerts::AlertEvaluator;
+use super::{ApiConfig, Picture, Status, geojson, read_token_file};
+use crate::alerts::{Alert, AlertEvaluator};
 use crate::handle::{Command, NodeHandle};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -30,6 +33,9 @@ pub(super) struct Context {
     /// Likewise for the exported record file.
     pub export_limit: Arc<Semaphore>,
     stale_after_ms: u32,
+    pictures: DocumentCache,
+    geojson_pictures: DocumentCache,
+    alert_reports: DocumentCache,
 }
 
 impl Context {
@@ -53,10 +59,43 @@ impl Context {
             upload_limit: Semaphore::new(1),
             export_limit: Arc::new(Semaphore::new(1)),
             stale_after_ms: config.stale_after_ms,
+            pictures: DocumentCache::default(),
+            geojson_pictures: DocumentCache::default(),
+            alert_reports: DocumentCache::default(),
         })
     }
 
-    pub fn build_picture(&self) -> Picture {
+    pub fn open_picture(&self) -> DocumentReader {
+        self.pictures.open_reader(|| {
+            let mut picture = self.build_picture();
+            let units_without_position = mem::take(&mut picture.units_without_position);
+            let units = mem::take(&mut picture.units);
+            // In this order, because a unit may gain a position during the response.
+            Document::new(&picture, &["units_without_position", "units"])
+                .with_list("units_without_position", units_without_position, |unit| {
+                    unit.id.0.into()
+                })
+                .with_list("units", units, |unit| unit.id.0.into())
+        })
+    }
+
+    pub fn open_geojson_picture(&self) -> DocumentReader {
+        (self.geojson_pictures).open_reader(|| geojson::convert_picture(self.build_picture()))
+    }
+
+    pub fn open_alerts(&self) -> DocumentReader {
+        self.alert_reports.open_reader(|| {
+            let mut report = self.alerts.build_report();
+            match report.alerts.take() {
+                Some(alerts) => {
+                    Document::new(&report, &["alerts"]).with_list("alerts", alerts, get_alert_key)
+                }
+                None => Document::new(&report, &[]),
+            }
+        })
+    }
+
+    fn build_picture(&self) -> Picture {
         Picture::build(&Snapshot::capture(&self.node), self.stale_after_ms)
     }
 
@@ -89,4 +128,12 @@ impl Context {
             )
         })
     }
+}
+
+/// Packs the kind and the one or two units.
+fn get_alert_key(alert: &Alert) -> u32 {
+    let ends = [alert.unit_ids.first(), alert.unit_ids.last()];
+    (ends.into_iter().flatten()).fold(alert.kind as u32, |key, unit| {
+        key * MAX_UNIT_COUNT as u32 + u32::from(unit.0)
+    })
 }

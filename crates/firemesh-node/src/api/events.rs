@@ -1,16 +1,18 @@
 //! `GET /v1/events`: the picture, the alerts and the status as server-sent events.
 
+use std::io;
+use std::iter::once;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
+use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
-use axum::response::sse::Event;
-use axum::response::{IntoResponse, Sse};
-use futures_util::stream;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::MissedTickBehavior;
 
@@ -21,6 +23,8 @@ use super::send_queue::SendQueue;
 
 const DEFAULT_INTERVAL_MS: u64 = 1000;
 const INTERVAL_RANGE_MS: RangeInclusive<u64> = 250..=60_000;
+
+type Chunks = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,25 +51,29 @@ pub(super) async fn stream_events(
     let events = stream::unfold(
         (context, send_queue, interval, 0),
         async |(context, send_queue, mut interval, index)| {
-            let event = match index {
+            let (name, data): (_, Chunks) = match index {
                 0 => {
                     interval.tick().await;
                     if send_queue.wait_until_drained().await {
                         interval.reset();
                     }
-                    Event::default()
-                        .event("picture")
-                        .json_data(context.build_picture())
+                    ("picture", Box::new(context.open_picture()))
                 }
-                1 => Event::default()
-                    .event("alerts")
-                    .json_data(context.alerts.build_report()),
-                _ => Event::default()
-                    .event("status")
-                    .json_data(context.build_status()),
+                1 => ("alerts", Box::new(context.open_alerts())),
+                _ => {
+                    let status = serde_json::to_vec(&context.build_status());
+                    (
+                        "status",
+                        Box::new(once(status.map(Bytes::from).map_err(Into::into))),
+                    )
+                }
             };
+            // Compact JSON has no line break, so it is one `data` line.
+            let prefix = once(Ok(format!("event: {name}\ndata: ").into()));
+            let event = stream::iter(prefix.chain(data).chain([Ok("\n\n".into())]));
             Some((event, (context, send_queue, interval, (index + 1) % 3)))
         },
     );
-    Ok(Sse::new(events))
+    let body = Body::from_stream(events.flatten());
+    Ok(([(header::CONTENT_TYPE, "text/event-stream")], body))
 }

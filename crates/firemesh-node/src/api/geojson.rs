@@ -6,8 +6,11 @@ use axum::response::{IntoResponse, Response};
 use firemesh_types::{PerimeterVertex, UnixMs};
 use serde::Serialize;
 
-use super::{Picture, Unit};
+use super::Picture;
+use super::document::Document;
 use crate::alerts::{LoadedPerimeter, PerimeterSummary};
+
+pub(super) const CONTENT_TYPE: &str = "application/geo+json";
 
 #[derive(Serialize)]
 #[serde(tag = "type")]
@@ -31,15 +34,17 @@ enum Geometry {
 }
 
 /// Points have two coordinates, because a layer that mixes two and three gets heights of zero.
-pub(super) fn convert_picture(picture: Picture) -> FeatureCollection<Unit> {
+pub(super) fn convert_picture(picture: Picture) -> Document {
     let features = picture.units.into_iter().map(|unit| Feature {
         id: unit.id.to_index(),
         geometry: Geometry::Point([unit.longitude_deg, unit.latitude_deg]),
         properties: unit,
     });
-    FeatureCollection {
-        features: features.collect(),
-    }
+    let head = FeatureCollection::<()> {
+        features: Vec::new(),
+    };
+    Document::new(&head, &["features"])
+        .with_list("features", features.collect(), |feature| feature.id as u32)
 }
 
 /// Each polygon is a feature, because the parts of a valid MultiPolygon may not overlap.
@@ -65,7 +70,7 @@ pub(super) fn convert_perimeter(
 
 impl<P: Serialize> IntoResponse for FeatureCollection<P> {
     fn into_response(self) -> Response {
-        ([(header::CONTENT_TYPE, "application/geo+json")], Json(self)).into_response()
+        ([(header::CONTENT_TYPE, CONTENT_TYPE)], Json(self)).into_response()
     }
 }
 

@@ -7,6 +7,7 @@ mod config;
 mod connections;
 mod context;
 mod disk_reader;
+mod document;
 mod error;
 mod events;
 mod geojson;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, Bytes, to_bytes};
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
+use futures_util::TryStreamExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
@@ -54,7 +55,7 @@ pub(super) async fn submit_records(
         return Err(ApiError(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
     }
     let _permit = context.upload_limit.acquire().await;
-    let file = timeout(UPLOAD_TIMEOUT, to_bytes(body, MAX_RECORD_FILE_BYTES))
+    let file = timeout(UPLOAD_TIMEOUT, read_file(body))
         .await
         .map_err(|_| {
             ApiError(
@@ -68,12 +69,22 @@ pub(super) async fn submit_records(
             );
             ApiError(StatusCode::PAYLOAD_TOO_LARGE, message)
         })?;
-    let file = file.into();
     let receipt = context
         .request_reply(|reply| Command::SubmitRecords { file, reply })
         .await?
         .map_err(|reason| ApiError(StatusCode::UNPROCESSABLE_ENTITY, reason))?;
     Ok(Json(receipt))
+}
+
+/// Copies each chunk at once, because a chunk of any size keeps a whole receive buffer alive.
+async fn read_file(body: Body) -> anyhow::Result<Vec<u8>> {
+    let (mut chunks, mut file) = (body.into_data_stream(), Vec::new());
+    while let Some(chunk) = chunks.try_next().await? {
+        let length = file.len() + chunk.len();
+        anyhow::ensure!(length <= MAX_RECORD_FILE_BYTES, "length limit exceeded");
+        file.extend_from_slice(&chunk);
+    }
+    Ok(file)
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ use crate::clock::read_monotonic_clock;
 
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const JSON_CONTENT_TYPE: &str = "application/json";
 
 type SharedContext = State<Arc<Context>>;
 
@@ -54,11 +55,13 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
 }
 
 async fn get_picture(State(context): SharedContext) -> impl IntoResponse {
-    Json(context.build_picture())
+    context.open_picture().into_response(JSON_CONTENT_TYPE)
 }
 
 async fn get_picture_geojson(State(context): SharedContext) -> impl IntoResponse {
-    geojson::convert_picture(context.build_picture())
+    context
+        .open_geojson_picture()
+        .into_response(geojson::CONTENT_TYPE)
 }
 
 async fn get_status(State(context): SharedContext) -> impl IntoResponse {
@@ -66,7 +69,7 @@ async fn get_status(State(context): SharedContext) -> impl IntoResponse {
 }
 
 async fn get_alerts(State(context): SharedContext) -> impl IntoResponse {
-    Json(context.alerts.build_report())
+    context.open_alerts().into_response(JSON_CONTENT_TYPE)
 }
 
 async fn get_perimeter(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {

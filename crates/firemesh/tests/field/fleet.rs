@@ -20,8 +20,8 @@ use crate::receiver::Receiver;
 pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
 pub const COT_PORT: u16 = 18087;
 pub const MAVLINK_PORT: u16 = 14540;
+pub const API_PORT: u16 = 17600;
 
-const API_PORT: u16 = 17600;
 const RADIO_PORT: u16 = 17601;
 const UNIT_LIST: &str = "callsign,kind\nAlpha,drone\nBravo,drone\nCharlie,crew\n";
 
@@ -193,6 +193,10 @@ impl Node {
     pub fn install_identity(&self, identity_file: &Path) {
         fs::copy(identity_file, self.log_file.with_file_name("identity.key")).unwrap();
         self.send_signal("HUP");
+    }
+
+    pub fn get_process_id(&self) -> u32 {
+        self.process.id()
     }
 
     pub fn send_signal(&self, name: &str) {

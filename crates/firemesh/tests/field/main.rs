@@ -11,6 +11,7 @@ mod fleet;
 mod history;
 mod key_changes;
 mod keys;
+mod memory;
 mod outputs;
 mod perimeters;
 mod positions;

@@ -1,0 +1,142 @@
+//! The promised 64 MiB, with a very large fleet and clients that are slow or wasteful.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use firemesh_log::*;
+use firemesh_types::{Fix, Report, Slot, UnitKind};
+use rayon::prelude::*;
+use rustix::net::sockopt::set_socket_recv_buffer_size;
+
+use crate::fleet::{API_PORT, COT_PORT, Fleet, Node, STARTUP_TIMEOUT, wait_until};
+use crate::receiver::Receiver;
+
+const MAX_MEMORY_MIB: u64 = 64;
+const UNIT_COUNT: usize = 5000;
+const SLOT_MS: u32 = 500;
+
+/// Ends `node` first, whose drop would otherwise print its whole picture.
+fn assert_within_memory_limit(node: Node) {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.get_process_id())).unwrap();
+    let mut words = status
+        .split_whitespace()
+        .skip_while(|word| *word != "VmHWM:");
+    let peak_mib = words.nth(1).unwrap().parse::<u64>().unwrap().div_ceil(1024);
+    drop(node);
+    println!("the peak is {peak_mib} MiB");
+    assert!(peak_mib <= MAX_MEMORY_MIB, "the peak is {peak_mib} MiB");
+}
+
+fn sign_bundle(members: &[Identity], slot: Slot) -> Vec<u8> {
+    let create_run = |identity: &Identity| {
+        let index = i32::from(identity.certificate.key.unit.0);
+        let fix = Some(Fix {
+            time_ms: slot as i64 * i64::from(SLOT_MS),
+            latitude: 3_990_000 + index * 7919 % 15_000,
+            longitude: -12_120_000 + index * 6007 % 30_000,
+            altitude_hae_m: Some(900),
+            ground_velocity: Some([2, 1]),
+            climb: Some(0),
+        });
+        let report = Report { fix, has_fix: true };
+        let update = HashedUpdate::open_run(&identity.certificate, slot, report, None);
+        let seal = identity.sign_update(Scheme::Aggregate, &update);
+        let run = Run {
+            certificate: identity.certificate.clone(),
+            updates: [update].into_iter().collect(),
+            preamble: None,
+        };
+        (run, aggsig::Signature(seal.as_bytes().try_into().unwrap()))
+    };
+    let (runs, signatures): (_, Vec<_>) = members.iter().map(create_run).unzip();
+    let seal = Seal::Aggregate(aggsig::add_signatures(&signatures).unwrap());
+    encode_bundle(&Bundle::new(slot, runs, seal).unwrap())
+}
+
+/// Writes the files of a unit that heard every other one 200 s ago, so that all are overdue.
+fn write_unit_directory(directory: &Path) {
+    let mut authority = Authority::new(&[7; 32], SLOT_MS);
+    let requests = Vec::from_iter((0..UNIT_COUNT).map(|index| {
+        let mut seed = [0; 32];
+        seed[..8].copy_from_slice(&index.to_le_bytes());
+        (format!("Crew {index}"), UnitKind::Crew, seed)
+    }));
+    let identities = authority.enroll_all(&requests).unwrap();
+    let time_ms = jiff::Timestamp::now().as_millisecond() - 200_000;
+    let slot = identities[0].incident.to_slot(time_ms);
+    let bundles = (identities[1..].par_chunks(75)).map(|members| sign_bundle(members, slot));
+    let mut history = archive::FILE_HEADER.to_vec();
+    for bundle in bundles.collect::<Vec<_>>() {
+        archive::append_entry(&mut history, &bundle);
+    }
+    fs::create_dir_all(directory.join("state")).unwrap();
+    fs::write(directory.join(format!("state/history-{slot}")), history).unwrap();
+    fs::write(
+        directory.join("roster.bin"),
+        authority.build_roster().encode(),
+    )
+    .unwrap();
+    let mut options = File::options();
+    let file = (options.write(true).create(true).mode(0o600)).open(directory.join("identity.key"));
+    file.unwrap().write_all(&identities[0].encode()).unwrap();
+}
+
+/// Reads about 160 kbit/s, as at the edge of a wireless network, until the node ends.
+fn start_slow_client(node: &Node, port: u16, request: &str) {
+    let mut stream = TcpStream::connect((node.host, port)).unwrap();
+    set_socket_recv_buffer_size(&stream, 4096).unwrap();
+    stream.write_all(request.as_bytes()).unwrap();
+    stream.read_exact(&mut [0; 1000]).unwrap();
+    thread::spawn(move || {
+        while stream.read_exact(&mut [0; 2048]).is_ok() {
+            thread::sleep(Duration::from_millis(100));
+        }
+    });
+}
+
+/// Each interface has a boot of its own, because the test build's code alone is 6 MiB larger.
+#[test]
+fn node_with_5000_heard_units_and_the_most_slow_clients_stays_within_the_limit() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
+    write_unit_directory(&fleet.get_path("large"));
+    let http_requests = ["events", "picture", "alerts", "picture.geojson"]
+        .map(|path| format!("GET /v1/{path} HTTP/1.1\r\nHost: localhost\r\n\r\n"));
+    for (port, client_count, requests) in [
+        (API_PORT, 64, &http_requests[..]),
+        (COT_PORT, 16, &[String::new()]),
+    ] {
+        let node = fleet.start_node("large", &receiver);
+        wait_until("every other unit is overdue", 3 * STARTUP_TIMEOUT, || {
+            thread::sleep(Duration::from_secs(1));
+            let report = node.get_json("/v1/alerts");
+            (report["alerts"].as_array()?.len() == UNIT_COUNT - 1).then_some(())
+        });
+        for request in requests.iter().cycle().take(client_count) {
+            start_slow_client(&node, port, request);
+        }
+        assert_eq!(node.get_picture().units.len(), UNIT_COUNT);
+        assert_within_memory_limit(node);
+    }
+}
+
+#[test]
+fn upload_in_chunks_of_one_byte_stays_within_the_limit() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
+    let node = fleet.start_node("units/0000-alpha", &receiver);
+    let request = format!(
+        "POST /v1/records HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/octet-stream\r\n\
+         Transfer-Encoding: chunked\r\n\r\n{}0\r\n\r\n",
+        "1\r\na\r\n".repeat(3_000_000)
+    );
+    let mut stream = TcpStream::connect((node.host, API_PORT)).unwrap();
+    // On a busy machine the upload's timeout may close the connection first.
+    if stream.write_all(request.as_bytes()).is_ok() {
+        BufReader::new(stream).lines().next();
+    }
+    assert_within_memory_limit(node);
+}
