@@ -151,6 +151,10 @@ pub(crate) const CONGESTED_BACKLOG_BYTES: f64 = 3000.0;
 /// The pressure is 0 up to this congestion, and rises to 1 over this span.
 pub(crate) const CALM_CONGESTION: f64 = 0.7;
 pub(crate) const PRESSURE_SPAN: f64 = 1.0;
+/// A shorter silence may be a jammer's burst, through which the deadline holds.
+pub(crate) const MIN_BLACKOUT_MS: Ms = 550;
+/// What the congestion counts as during a blackout, and until it can be measured again.
+pub(crate) const UNKNOWN_CONGESTION: f64 = 8.0;
 /// Above this congestion a cadence of one round rises by one.
 pub const CADENCE_CONGESTION: f64 = 2.0;
 pub(crate) const ON_TIME_AGE_MS: Ms = 500;

@@ -56,6 +56,8 @@ pub struct Radio {
     departed: Vec<Departure>,
     /// When the last frame left, on a radio that reports it.
     pub departed_ms: Ms,
+    /// When any frame last arrived.
+    arrived_ms: Option<Ms>,
     /// How long the last uplink was first in the queue, and since when the present frame is.
     pub uplink_wait_ms: Ms,
     queued_ms: Ms,
@@ -87,6 +89,7 @@ impl Radio {
             queue: VecDeque::new(),
             departed: Vec::new(),
             departed_ms: NEVER,
+            arrived_ms: None,
             uplink_wait_ms: 0,
             queued_ms: NEVER,
             receipts: VecDeque::new(),
@@ -258,6 +261,7 @@ impl Radio {
     }
 
     pub fn count_arrival(&mut self, now_ms: Ms, length: usize, is_witness: bool) {
+        self.arrived_ms = Some(now_ms);
         if now_ms - self.window_started_ms >= RATE_WINDOW_MS {
             (self.window_started_ms, self.window_byte_count) = (now_ms, 0);
         }
@@ -272,6 +276,16 @@ impl Radio {
         {
             self.clear_dwells[dwell as usize % DWELL_RING_LENGTH] = dwell;
         }
+    }
+
+    /// Takes frames that arrive, but cannot be read.
+    pub fn observe_unreadable_arrival(&mut self, now_ms: Ms) {
+        self.arrived_ms = Some(now_ms);
+    }
+
+    /// Returns for how long no frame has arrived, or 0 before the first.
+    pub fn get_silence_ms(&self, now_ms: Ms) -> Ms {
+        (self.arrived_ms).map_or(0, |arrived_ms| now_ms - arrived_ms)
     }
 
     /// Returns a frame whose outcome is known, and whether it was clear.

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod announcement_tests;
 #[cfg(test)]
+mod blackout_tests;
+#[cfg(test)]
 mod blame_tests;
 mod composition;
 mod kind;

@@ -606,6 +606,11 @@ impl RotatingNode {
         let own_wait_ms = std::mem::take(&mut context.link.radio.uplink_wait_ms).min(ROUND_MS / 4)
             - context.load.get_frame_ms();
         let latency_ms = context.get_latency_ms() as f64;
+        // A fleet that starts together is silent until it may sign.
+        if context.get_uptime_ms() >= JOIN_MS {
+            let silence_ms = context.link.radio.get_silence_ms(context.now_ms);
+            context.load.observe_silence(context.now_ms, silence_ms);
+        }
         (context.load).update_cadence(
             self.slot,
             context.now_ms,
@@ -789,6 +794,10 @@ impl Protocol for RotatingNode {
             Input::UndecryptableFrames(_) => {
                 self.contact.observe_undecryptable_frame(context.now_ms);
                 context.link.hop_schedule.observe_other_key();
+                context
+                    .link
+                    .radio
+                    .observe_unreadable_arrival(context.now_ms);
             }
             Input::FramesSent(_, count) => {
                 context.link.radio.count_departures(

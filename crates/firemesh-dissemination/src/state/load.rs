@@ -65,6 +65,8 @@ pub struct Load {
     pub congestion: f64,
     /// Its last values, by slot. A fleet that signs in one slot is congested once in each period.
     recent_congestion: [f64; 4],
+    /// Until then the congestion is unknown, because of a blackout.
+    unknown_until_ms: Ms,
     /// When congestion or loss last disturbed the channel.
     pub disturbed_ms: Ms,
     /// True if even the highest cadence does not fit, so that far units age.
@@ -102,6 +104,7 @@ impl Load {
             lateness_ms: 0,
             congestion: 0.0,
             recent_congestion: [0.0; 4],
+            unknown_until_ms: NEVER,
             disturbed_ms: NEVER,
         }
     }
@@ -233,6 +236,9 @@ impl Load {
         self.congestion = congestion
             .min(2.0 * self.congestion + 1.0)
             .midpoint(self.congestion.min(congestion + 1.0));
+        if self.is_congestion_unknown(now_ms) {
+            self.congestion = self.congestion.max(UNKNOWN_CONGESTION);
+        }
         self.recent_congestion[slot as usize % 4] = self.congestion;
 
         // Each further fix takes half a second from the deadline, and saves less airtime.
@@ -268,6 +274,23 @@ impl Load {
         } else {
             aligned.unwrap_or(self.cadence)
         };
+    }
+
+    /// Call it in each slot, before `update_cadence`, with the time since any frame arrived.
+    ///
+    /// In a blackout every origin loses its run, and an IP radio queues all their repeats. The first
+    /// delays afterwards are short, because no bundle is on its way yet. So the congestion stays unknown
+    /// until every unit has signed again, and those runs have spread. See `journal/blackouts.md`.
+    pub fn observe_silence(&mut self, now_ms: Ms, silence_ms: Ms) {
+        // A radio with send reports holds one frame, and an idle channel has room for every repeat.
+        if silence_ms > MIN_BLACKOUT_MS && !self.radio.has_send_reports && self.idle_share == 0.0 {
+            self.unknown_until_ms =
+                now_ms + self.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
+        }
+    }
+
+    pub fn is_congestion_unknown(&self, now_ms: Ms) -> bool {
+        now_ms <= self.unknown_until_ms
     }
 
     /// Takes the age at which `run_count` new runs have arrived.

@@ -307,7 +307,8 @@ impl Origin {
                     && context.load.congestion < MAX_RETRY_CONGESTION
                     || context.is_picture_fresh()
                     || context.draw_slack())
-        }) && try_pay_blind(context, &mut self.blind_budget);
+        }) && !context.load.is_congestion_unknown(context.now_ms)
+            && try_pay_blind(context, &mut self.blind_budget);
         if !is_due && !is_retry {
             self.decided_slot = slot;
             return;

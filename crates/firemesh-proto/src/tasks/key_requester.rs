@@ -83,7 +83,11 @@ impl KeyRequester {
         let is_useful = schedule.is_searching()
             || contact.may_lack_hop_key(context.now_ms)
             || (self.later_key_ms).is_some_and(|heard_ms| context.now_ms - heard_ms < ISOLATION_MS);
-        if !is_open || !is_required && !is_useful {
+        // A node on another key still gets its neighbours' frames in each fallback window, or unreadable
+        // ones. In a blackout no request suppresses another, and all together fill half of the channel.
+        let is_jammed = context.link.radio.get_silence_ms(context.now_ms) > 2 * ROUND_MS
+            && context.load.is_congestion_unknown(context.now_ms);
+        if !is_open || !is_required && (!is_useful || is_jammed) {
             return;
         }
         let period_index = schedule.get_period_index();
