@@ -31,6 +31,7 @@ pub use signature::{
     Message, Period, SIGNATURE_BYTES, Signature, add_signatures, add_verified_signatures,
 };
 pub use table::TableSize;
+pub use table_cache::limit_table_count;
 pub use verify::{Claim, estimate_verify_micros, verify_claims};
 
 /// The reason why a key, a signature or a proof was refused.

@@ -4,7 +4,7 @@
 //! set of tables, where least-recently-used eviction would rebuild one for each signature.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::curve::G2Affine;
@@ -19,7 +19,7 @@ const MIN_USE_COUNT: u64 = 4;
 const IDLE_USES_PER_TABLE: u64 = 8;
 
 pub struct TableCache {
-    capacity_bytes: usize,
+    capacity_bytes: AtomicUsize,
     idle_use_count: u64,
     /// Of all keys. It is the cache's clock.
     use_count: AtomicU64,
@@ -41,6 +41,11 @@ struct Residents {
     used_bytes: usize,
 }
 
+/// Lowers the process's budget for tables to that of `small_table_count` keys.
+pub fn limit_table_count(small_table_count: usize) {
+    TABLE_CACHE.limit_capacity(small_table_count);
+}
+
 impl CacheEntry {
     pub fn get_table(&self) -> Option<Arc<KeyTable>> {
         lock(&self.table).clone()
@@ -50,7 +55,7 @@ impl CacheEntry {
 impl TableCache {
     const fn new(small_table_count: usize) -> Self {
         Self {
-            capacity_bytes: small_table_count * TableSize::Small.count_bytes(),
+            capacity_bytes: AtomicUsize::new(small_table_count * TableSize::Small.count_bytes()),
             idle_use_count: small_table_count as u64 * IDLE_USES_PER_TABLE,
             use_count: AtomicU64::new(0),
             residents: Mutex::new(Residents {
@@ -58,6 +63,11 @@ impl TableCache {
                 used_bytes: 0,
             }),
         }
+    }
+
+    fn limit_capacity(&self, small_table_count: usize) {
+        let capacity_bytes = small_table_count * TableSize::Small.count_bytes();
+        self.capacity_bytes.fetch_min(capacity_bytes, Relaxed);
     }
 
     /// Counts one use of the key of `points`, and returns its table if it has or earns one.
@@ -85,7 +95,7 @@ impl TableCache {
             return Some(table);
         }
         let now = self.use_count.load(Relaxed);
-        while residents.used_bytes + size.count_bytes() > self.capacity_bytes {
+        while residents.used_bytes + size.count_bytes() > self.capacity_bytes.load(Relaxed) {
             let (candidate, candidate_size) = residents.queue.pop_front()?;
             if let Some(held) = candidate.upgrade() {
                 if now < held.last_use.load(Relaxed) + self.idle_use_count {
@@ -136,10 +146,11 @@ mod tests {
     }
 
     #[test]
-    fn dropped_keys_free_their_room_at_once() {
-        let cache = TableCache::new(2);
+    fn dropped_keys_free_their_room_at_once_within_a_lowered_capacity() {
+        let cache = TableCache::new(5);
+        cache.limit_capacity(2);
         for _ in 0..3 {
-            let keys = [Arc::default(), Arc::default()];
+            let keys = [(); 3].map(|()| Arc::default());
             assert_eq!(use_keys(&cache, &keys, MIN_USE_COUNT), [0, 1]);
         }
     }

@@ -61,6 +61,9 @@ impl Roster {
     /// Does the one-time work of checking aggregate signatures, about 0.2 ms for each key.
     /// Most units of a roster above `MAX_PREPARED_KEY_COUNT` cannot be running, so repeated checks do it.
     pub fn prepare_verification(&self) {
+        if self.certificates.len() > LARGE_ROSTER_KEY_COUNT {
+            aggsig::limit_table_count(LARGE_ROSTER_TABLE_COUNT);
+        }
         if self.certificates.len() > MAX_PREPARED_KEY_COUNT {
             return;
         }
@@ -88,6 +91,9 @@ impl Roster {
 
 /// Their tables take 14 MiB.
 const MAX_PREPARED_KEY_COUNT: usize = 2048;
+/// The units of a larger roster need the memory of half of those tables.
+const LARGE_ROSTER_KEY_COUNT: usize = 2500;
+const LARGE_ROSTER_TABLE_COUNT: usize = 1024;
 
 const FORMAT: FileFormat = FileFormat {
     name: "roster",
