@@ -99,7 +99,7 @@ fn start_slow_client(node: &Node, port: u16, request: &str) {
     });
 }
 
-/// Each interface has a boot of its own, because the test build's code alone is 6 MiB larger.
+/// Each interface has a boot of its own. Both at once leave under 2 MiB (journal/memory-with-5000-units.md).
 #[test]
 fn node_with_5000_heard_units_and_the_most_slow_clients_stays_within_the_limit() {
     let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));

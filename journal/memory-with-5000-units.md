@@ -1,0 +1,50 @@
+# 64 MiB with 5,000 heard units and slow clients
+
+## Problem
+
+A long incident accumulates silent units, and each keeps its last position and an overdue alert. At 95abf6d a node with 5,000 of
+them peaked at 83 MiB with no client. heaptrack showed what grew with the fleet, and what grew with the fleet times the clients:
+
+| Cause | Size | Now |
+| --- | --- | --- |
+| A 6.9 kB table for every key that was verified once | 34 MB | A table after four uses, within a budget |
+| `collect` kept the allocation of the encoded certificates | 4 MB | Shrunk |
+| Ten minutes of track for each unit, by arithmetic | 15 MB | Among over 1,024 units, a silent one's is read from disk |
+| A serialized picture for each slow HTTP client | 2 MB each | Shared documents |
+| A report and encoded alerts for each CoT client | 7 MB each, 159 MiB with 16 | One shared list, encoded as it is sent |
+| Each chunk of an upload kept its receive buffer | Over 64 MiB for 3 MB | Copied at once, 16 MiB |
+
+## Key tables
+
+A key without a table goes through a multi-scalar multiplication, with the same result. Least-recently-used eviction was rejected
+without a trial: a fleet that exceeds the capacity uses its keys in a cycle, so every signature would rebuild a table. A table is
+evicted only after eight capacities of other uses. A roster of over 2,500 keys halves the budget, because its units need the memory
+and one channel carries about 1,200.
+
+## Slow HTTP clients
+
+Only the last option was built. The others' figures are estimates.
+
+| Option | Verdict |
+| --- | --- |
+| Share one serialized body for each tick | Slow clients hold different ticks, so nothing is shared |
+| A byte budget that closes the slowest client | Four tablets on ordinary Wi-Fi would close each other |
+| Hold each body compressed | About 14 MB for 64 clients, and CPU for every fast one |
+| Read the live state in pages | No picture is one snapshot, and alerts have no stable order |
+| Weak references to shared documents | Chosen. A client whose document is evicted continues with the unsent items of the newest |
+
+Holding the documents as structures, and not as JSON, gained only 1 MiB of the expected 5.
+
+## Results
+
+Peak resident memory, with 5,000 units that are all overdue, and clients that read 160 kbit/s.
+
+| Clients | Build | MiB |
+| --- | --- | --- |
+| None | Release | 42 to 44 |
+| 64 HTTP, on four paths | Test | 54 |
+| 16 CoT | Test | 54 |
+| Both | Release | 62 to 63 |
+
+These units are silent. Running ones add up to 7 MB of tables, their tracks and the protocol's state, which was not measured, so
+both kinds of client beside a large running fleet can still pass 64 MiB.
