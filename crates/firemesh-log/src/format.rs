@@ -36,6 +36,24 @@ impl FileFormat {
         bytes
     }
 
+    /// Returns, in parts, what `encode` does for a sequence of `item_count` serialized `items`.
+    pub fn encode_sequence<Items: Iterator<Item = Vec<u8>>>(
+        &self,
+        item_count: usize,
+        items: Items,
+    ) -> impl Iterator<Item = Vec<u8>> + use<Items> {
+        let header = [&self.magic[..], &[self.version], &serialize(&item_count)].concat();
+        let mut hasher = blake3::Hasher::new();
+        let parts = std::iter::once(header).chain(items).map(Some).chain([None]);
+        parts.map(move |part| match part {
+            Some(bytes) => {
+                hasher.update(&bytes);
+                bytes
+            }
+            None => truncate_hash::<CHECKSUM_BYTES>(hasher.finalize()).into(),
+        })
+    }
+
     pub fn decode<Body: DeserializeOwned>(&self, bytes: &[u8]) -> Result<Body, DecodeError> {
         let versioned = bytes
             .strip_prefix(&self.magic)

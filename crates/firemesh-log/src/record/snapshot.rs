@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use firemesh_types::{KeyId, UnitId};
 
-use super::{FILE_FORMAT, RECORD_NAME, RECORD_VERSION, RecordData};
-use crate::format::{deserialize, strip_version};
+use super::FILE_FORMAT;
 use crate::hop_key::{EntryKind, list_entry_kinds};
 use crate::{Certificate, HopKeyChunk, Record};
 
@@ -34,15 +33,15 @@ pub enum OutdatedHopKey {
 }
 
 impl RecordSnapshot {
-    /// Returns a record file of everything in the snapshot.
-    pub fn encode_file(&self) -> Vec<u8> {
-        let certificates = (self.certificates.iter())
-            .map(|certificate| RecordData::Certificate(Box::new(certificate.to_signed())));
-        let others = self.encoded_records.iter().filter_map(|bytes| {
-            let body = strip_version(RECORD_NAME, RECORD_VERSION, bytes).ok()?;
-            deserialize(RECORD_NAME, body).ok()
-        });
-        FILE_FORMAT.encode(&Vec::from_iter(certificates.chain(others)))
+    /// Returns a record file of everything in the snapshot, one record at a time.
+    pub fn into_file_parts(self) -> impl Iterator<Item = Vec<u8>> {
+        let record_count = self.certificates.len() + self.encoded_records.len();
+        let certificates = self.certificates.into_iter().map(Record::Certificate);
+        let records =
+            (certificates.map(|record| record.encode().into())).chain(self.encoded_records);
+        // In a file, a record has no version byte.
+        let items = records.map(|bytes: Arc<[u8]>| bytes[1..].to_vec());
+        FILE_FORMAT.encode_sequence(record_count, items)
     }
 
     /// Checks each hop key of a record file that is newer than the held ones.

@@ -128,7 +128,7 @@ impl Operator {
     }
 
     fn merge_from(&mut self, node: &Node) -> Result<MergeReport, AuthorityError> {
-        let file = node.build_snapshot().encode_file();
+        let file = Vec::from_iter(node.build_snapshot().into_file_parts().flatten());
         let records = decode_record_file(&file, self.authority.incident()).unwrap();
         let mut report = self
             .authority

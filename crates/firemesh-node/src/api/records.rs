@@ -1,14 +1,15 @@
 //! `/v1/records`.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
-use futures_util::TryStreamExt;
-use tokio::sync::OwnedSemaphorePermit;
+use axum::response::IntoResponse;
+use futures_util::{TryStreamExt, stream};
 use tokio::time::timeout;
 
 use super::context::Context;
@@ -23,23 +24,19 @@ pub const RECORD_FILE_CONTENT_TYPE: &str = "application/octet-stream";
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Holds its permit until the client has read the last byte or is disconnected.
-struct ExportedFile {
-    bytes: Vec<u8>,
-    _permit: Option<OwnedSemaphorePermit>,
-}
-
-impl AsRef<[u8]> for ExportedFile {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-pub(super) async fn export_records(State(context): State<Arc<Context>>) -> Result<Bytes, ApiError> {
-    let _permit = context.export_limit.clone().acquire_owned().await.ok();
+/// The file of the largest incident has 5 MB, so it is encoded as the client reads it.
+pub(super) async fn export_records(
+    State(context): State<Arc<Context>>,
+) -> Result<impl IntoResponse, ApiError> {
+    let permit = context.export_limit.clone().acquire_owned().await;
     let snapshot = (context.request_reply(|reply| Command::ExportRecords { reply })).await?;
-    let bytes = snapshot.encode_file();
-    Ok(Bytes::from_owner(ExportedFile { bytes, _permit }))
+    let parts = snapshot.into_file_parts().map(move |part| {
+        // The permit lasts as long as the body.
+        let _permit = &permit;
+        Ok::<_, Infallible>(part)
+    });
+    let headers = [(header::CONTENT_TYPE, RECORD_FILE_CONTENT_TYPE)];
+    Ok((headers, Body::from_stream(stream::iter(parts))))
 }
 
 pub(super) async fn submit_records(
