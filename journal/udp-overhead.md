@@ -16,7 +16,7 @@ capacity, late pairs fall far faster than airtime does.
 
 All nodes share the key, and a clone or a lost disk repeats any counter. So a short nonce needs a construction that survives a repeat.
 
-The times are nanoseconds to reject one junk datagram under one key, the least of 15 batches of [one program](../archive/envelopes/src/main.rs) on a busy EPYC.
+The times are nanoseconds to reject one junk datagram under one key, the least of 15 batches of the program in `archive/envelopes` on a busy EPYC.
 A node tries two keys, and three for 10 s after a change.
 
 | Option | Bytes | 64 B | 120 B | 1,200 B | |

@@ -6,6 +6,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use chitchat::{ChitchatEnvelope, ChitchatMessage};
 use firemesh_proto::{Boot, Input, Output, Protocol};
+use firemesh_types::LinkId;
 use firemesh_types::*;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -162,7 +163,10 @@ impl Node {
     }
 
     fn publish_roster(&self, outputs: &mut Vec<Output>) {
-        outputs.push(Output::LoadHopKey(self.boot.identity.hop_key));
+        outputs.push(Output::LoadHopKey(
+            LinkId::PRIMARY,
+            self.boot.identity.hop_key,
+        ));
         outputs.extend(self.boot.roster.certificates.iter().map(|certificate| {
             Output::Feed(FeedEvent::Enrolled(UnitProfile {
                 unit: certificate.key.unit,
@@ -176,10 +180,10 @@ impl Node {
 impl Protocol for Node {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
         match input {
-            Input::Frame(frame) => self
+            Input::Frame(_, frame) => self
                 .receive_frame(now, frame)
                 .expect("every node is honest"),
-            Input::FramesSent(frame_count) => self.link.note_frames_sent(frame_count),
+            Input::FramesSent(_, frame_count) => self.link.note_frames_sent(frame_count),
             Input::Gnss { epoch, .. } => {
                 if let Some(fix) = epoch.fix.and_then(|fix| Fix::quantize(epoch.time_ms, &fix)) {
                     self.make_update(fix, outputs)
@@ -206,7 +210,11 @@ impl Protocol for Node {
                 .expect("a message fits a UDP datagram");
         }
         while let Some((frame, frame_type)) = self.link.pop_frame(now) {
-            outputs.push(Output::Transmit { frame, frame_type });
+            outputs.push(Output::Transmit {
+                link: LinkId::PRIMARY,
+                frame,
+                frame_type,
+            });
         }
         now + POLL_INTERVAL
     }
