@@ -1,4 +1,4 @@
-# A node that was away keeps a retired unit's earlier position (open)
+# A node that was away keeps a retired unit's earlier position
 
 - **Found by:** a model that tested the operator's tools.
 - **Symptom:** A crew walked into burned ground while a node was out of range or off, fell silent, and was revoked or rotated. That node kept the earlier position for good, and raised no alert.
@@ -9,4 +9,24 @@
   - A node took [a position signed 44 s after the revocation](position-signed-after-a-revocation-in-the-roster.md).
   - An insider with the key could feign the return, and choose the position at any node for 30 s.
 - **Rejected:** A limit by the record's signed time of issue. It needs a new record format, and a thief can sign any earlier slot, for good.
-- **Tests:** `node_that_was_away_gets_the_last_position_of_a_revoked_unit` and five like it in `retired_keys.rs`, which are expected failures.
+- **Rejected:** Withholding a revocation until the heads are equal. It delays the revocation, and does nothing for a node that got it from a `submit` or its roster.
+
+## A report beside the entry
+
+No rule tells the true last position from a thief's, so the node keeps both. The entry stays, which keeps the promise. The latest run under the key is a report: digests and requests compare it
+in place of the head, and it can only add to the alerts. The alert keeps the report that raised it, or a thief could end it with a later one.
+
+| Part | Without it |
+| --- | --- |
+| A marker on a report's item | A new node that overhears an honest answer takes a thief's run as its entry, anywhere in the mesh. This was found by reasoning, before any run. |
+| No reports for a retired head that is not yet silent | After each rotation the nodes are a slot apart, and exchange bundles at the rank of the certificate that they need |
+| A later run is verified although its key is marked and it overlaps a held one | Nodes on two branches of a revoked fork would disagree for good |
+
+The first version lacked the second part. At seed 1 it gave `crash-600` 6 late pairs just after its rotations, and `hard-heal-600` one certificate that missed its 10 s. With it both have neither, but that run was
+on a later commit, and one seed cannot separate the cause from chance. The 15 small scenarios without a retired key had byte-identical records before and after the first version.
+
+**Cost.** An insider with a stolen, retired key can invent a labelled alert for that one crew, or outdate the true report before a returning node has it. Each report that it signs crosses the mesh once, charged to each sender
+like a shifted head. That load was not measured. A request names each silent revoked unit, in up to 7 bytes. A checker that derives alerts from the entries alone takes such an alert for one without a cause.
+
+**Tests.** `retired_key_reports.rs`, of which six were expected failures that asked for the entry to move; `retired_keys.rs` in `firemesh-alerts`; and
+`node_that_was_away_raises_the_alert_of_a_crew_that_was_revoked_meanwhile`, on processes.

@@ -11,8 +11,8 @@
 - **Tests:** `last_position_under_a_replaced_key_reaches_a_node_that_never_held_it`, `last_position_of_a_revoked_unit_reaches_a_node_that_was_out_of_range`,
   `last_position_stays_until_the_new_key_has_a_fix`, and `nodes_agree_and_lost_devices_read_nothing_after_random_operations`.
 
-## Open
+## A node that was away
 
 A model that tested the operator's tools found that a node which was away keeps an earlier position of such a unit, with its true age, although its neighbours have a later one.
 Fetching it means that a retired key moves an entry, and a thief can sign any slot before the retirement. A time window after the record's arrival was considered,
-but an insider can make any node appear to have been away, so the key would work everywhere past its 10 s. Test: `node_that_was_away_gets_the_last_position_of_a_revoked_unit`, an expected failure.
+but an insider can make any node appear to have been away, so the key would work everywhere past its 10 s. That position is now [a report beside the entry](last-position-missed-while-away.md#a-report-beside-the-entry).

@@ -51,10 +51,20 @@ pub struct Alert {
     pub is_clearing: bool,
     /// The unit whose position in `cause` is unsigned, and that position.
     pub unsigned_fix: Option<(UnitId, AgedFix)>,
+    /// The source of the position in `cause`, if it is a report under a retired key.
+    pub retired_key_report: Option<PictureEntry>,
     confirmed_monotonic_ms: u64,
     severity: Severity,
     /// Of `unit`, and of the other unit of a conflict.
     distrusts: [Option<Distrust>; 2],
+}
+
+/// Where the position in a cause comes from.
+#[derive(Clone, Copy)]
+enum PositionSource {
+    Entry,
+    Unsigned(UnitId, AgedFix),
+    RetiredKeyReport(PictureEntry),
 }
 
 /// The trust in a unit that is not trusted, and the epoch of the key that its entry shows.
@@ -76,6 +86,7 @@ pub struct AlertMonitor {
     unknown_age_start_ms: BTreeMap<UnitId, i64>,
     unsigned_fix: Option<(UnitId, UnsignedFix)>,
     no_time_ages_ms: BTreeMap<UnitId, u64>,
+    retired_key_reports: BTreeMap<UnitId, PictureEntry>,
     /// The units of the latest pass that are not trusted.
     distrusts: BTreeMap<UnitId, Distrust>,
     occurrence_count: u64,
@@ -101,6 +112,7 @@ impl AlertMonitor {
             unknown_age_start_ms: BTreeMap::new(),
             unsigned_fix: None,
             no_time_ages_ms: BTreeMap::new(),
+            retired_key_reports: BTreeMap::new(),
             distrusts: BTreeMap::new(),
             occurrence_count: 0,
             time: PassTime::default(),
@@ -120,6 +132,12 @@ impl AlertMonitor {
     /// Gives the following passes the units that run and can sign no update, and for how long.
     pub fn set_no_time_ages(&mut self, ages_ms: BTreeMap<UnitId, u64>) {
         self.no_time_ages_ms = ages_ms;
+    }
+
+    /// Gives the following passes each unit's update under a retired key that is later than its entry.
+    /// A thief may have signed it, so it can raise a crew's alert, and can neither end nor lower one.
+    pub fn set_retired_key_reports(&mut self, reports: BTreeMap<UnitId, PictureEntry>) {
+        self.retired_key_reports = reports;
     }
 
     /// Returns the alerts of the latest pass, ordered by kind and unit.
@@ -152,7 +170,7 @@ impl AlertMonitor {
         for monitored in units {
             let unit = monitored.unit;
             if monitored.is_marked {
-                self.confirm_alert(unit, Cause::Untrusted, None);
+                self.confirm_alert(unit, Cause::Untrusted, PositionSource::Entry);
             }
             if monitored.entry.is_none()
                 && let Some(&age_ms) = self.no_time_ages_ms.get(&unit)
@@ -161,14 +179,14 @@ impl AlertMonitor {
                 let start_ms = (time.monotonic_ms as i64).saturating_sub_unsigned(age_ms);
                 self.unknown_age_start_ms.insert(unit, start_ms);
                 if let Some(cause) = self.find_overdue_cause(monitored.kind, age_ms) {
-                    self.confirm_alert(unit, cause, None);
+                    self.confirm_alert(unit, cause, PositionSource::Entry);
                 }
             }
             let signed = monitored.entry.as_ref().and_then(|entry| {
                 let age_ms =
                     (time.gnss_ms).and_then(|now| compute_fix_age_ms(entry, self.slot_ms, now));
                 if let Some(cause) = self.assess_age(monitored.kind, entry, age_ms) {
-                    self.confirm_alert(unit, cause, None);
+                    self.confirm_alert(unit, cause, PositionSource::Entry);
                 }
                 // A position of unknown age still alerts, with the widest margins.
                 let age_ms = age_ms.unwrap_or(match monitored.kind {
@@ -202,8 +220,11 @@ impl AlertMonitor {
                 other_unit,
                 approach,
             };
-            let unsigned_fix = unsigned_drone.filter(|(own, _)| [unit, other_unit].contains(own));
-            self.confirm_alert(unit, cause, unsigned_fix);
+            let source = (unsigned_drone.filter(|(own, _)| [unit, other_unit].contains(own)))
+                .map_or(PositionSource::Entry, |(own, fix)| {
+                    PositionSource::Unsigned(own, fix)
+                });
+            self.confirm_alert(unit, cause, source);
         }
 
         let clear_delay_ms = (self.config.clear_delay_s * 1000.0) as u64;
@@ -214,35 +235,56 @@ impl AlertMonitor {
         std::mem::take(&mut self.transitions)
     }
 
-    /// The more urgent cause counts, and of two equal ones that of the unsigned fix.
+    /// The more urgent cause counts. Of equal ones, that of the unsigned fix does, then the entry's,
+    /// then the latest report's.
     fn confirm_crew_alert(
         &mut self,
         unit: UnitId,
         signed: Option<AgedFix>,
         unsigned: Option<AgedFix>,
     ) {
-        let signed_cause = (signed.is_some() || unsigned.is_none())
-            .then(|| Some((self.assess_crew(unit, signed)?, None)));
-        let unsigned_cause =
-            unsigned.map(|own| Some((self.assess_crew(unit, Some(own))?, Some((unit, own)))));
-        let causes = [signed_cause, unsigned_cause]
+        let raised_alert = self.alerts.get(&AlertKey::BurnedGround(unit)).copied();
+        let raising_report = raised_alert.and_then(|alert| alert.retired_key_report);
+        // A later report does not displace the one that has raised the alert.
+        let reports = (self.retired_key_reports.get(&unit).copied())
+            .map(|latest| [raising_report, Some(latest)]);
+        let reported = reports
             .into_iter()
             .flatten()
-            .flatten();
-        if let Some((cause, unsigned_fix)) =
+            .flatten()
+            .filter_map(|report| {
+                let age_ms = (self.time.gnss_ms)
+                    .and_then(|now| compute_fix_age_ms(&report, self.slot_ms, now));
+                let crew = AgedFix {
+                    fix: report.report.fix?,
+                    age_ms: age_ms.unwrap_or(u64::MAX),
+                };
+                Some((crew, PositionSource::RetiredKeyReport(report)))
+            });
+        let positions = reported
+            .chain(signed.map(|crew| (crew, PositionSource::Entry)))
+            .chain(unsigned.map(|crew| (crew, PositionSource::Unsigned(unit, crew))));
+        let raised_cause = raised_alert.map(|alert| alert.cause);
+        // Only a position outside the perimeter ends an alert, never the loss of either.
+        let held =
+            raised_alert.filter(|_| self.crew_monitor.is_none() || signed.or(unsigned).is_none());
+        let held = held.map(|alert| {
+            let source = match (alert.retired_key_report, unsigned) {
+                (Some(report), _) => PositionSource::RetiredKeyReport(report),
+                (None, Some(crew)) => PositionSource::Unsigned(unit, crew),
+                (None, None) => PositionSource::Entry,
+            };
+            (alert.cause, source)
+        });
+        let assessed = positions.filter_map(|(crew, source)| {
+            let cause = (self.crew_monitor.as_mut()?).assess_crew(unit, &crew, raised_cause)?;
+            Some((cause, source))
+        });
+        let causes = held.into_iter().chain(assessed);
+        if let Some((cause, source)) =
             causes.max_by_key(|(cause, _)| matches!(cause, Cause::InsideBurnedGround(_)))
         {
-            self.confirm_alert(unit, cause, unsigned_fix);
-        }
-    }
-
-    /// Only a position outside the perimeter ends an alert, never the loss of either.
-    fn assess_crew(&mut self, unit: UnitId, crew: Option<AgedFix>) -> Option<Cause> {
-        let raised_alert = self.alerts.get(&AlertKey::BurnedGround(unit));
-        let raised_cause = raised_alert.map(|alert| alert.cause);
-        match (&mut self.crew_monitor, crew) {
-            (Some(crew_monitor), Some(crew)) => crew_monitor.assess_crew(unit, &crew, raised_cause),
-            _ => raised_cause,
+            self.confirm_alert(unit, cause, source);
         }
     }
 
@@ -276,12 +318,7 @@ impl AlertMonitor {
         (age_ms as f64 > overdue_s * 1000.0).then_some(Cause::Overdue { age_ms })
     }
 
-    fn confirm_alert(
-        &mut self,
-        unit: UnitId,
-        cause: Cause,
-        unsigned_fix: Option<(UnitId, AgedFix)>,
-    ) {
+    fn confirm_alert(&mut self, unit: UnitId, cause: Cause, source: PositionSource) {
         let key = match cause {
             Cause::DroneConflict { other_unit, .. } => AlertKey::Conflict([unit, other_unit]),
             Cause::InsideBurnedGround(_) | Cause::NearBurnedGround(_) => {
@@ -320,7 +357,14 @@ impl AlertMonitor {
             escalation_count,
             raised_ms: (continued.and_then(|alert| alert.raised_ms)).or(self.time.gnss_ms),
             is_clearing: false,
-            unsigned_fix,
+            unsigned_fix: match source {
+                PositionSource::Unsigned(unit, fix) => Some((unit, fix)),
+                _ => None,
+            },
+            retired_key_report: match source {
+                PositionSource::RetiredKeyReport(report) => Some(report),
+                _ => None,
+            },
             confirmed_monotonic_ms: self.time.monotonic_ms,
             severity,
             distrusts,

@@ -9,6 +9,7 @@ use firemesh_dissemination::wire::request::Envelope;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
 use firemesh_log::decode_bundle_header;
+use firemesh_replica::item::decode_report_item;
 use firemesh_types::{Slot, UnixMs};
 
 /// Returns the parts of `frame`, which is on air at `now_ms`, in `current_slot`. A frame that has
@@ -89,7 +90,7 @@ fn decode_broadcast(
 fn describe_item(bytes: &[u8]) -> Option<Content> {
     Some(match Item::decode(bytes)? {
         Item::Bundle(bundle) => {
-            let header = decode_bundle_header(bundle)?;
+            let header = decode_bundle_header(decode_report_item(bytes).unwrap_or(bundle))?;
             Content::Bundle {
                 id: compute_item_id(bytes),
                 slot: header.slot,

@@ -15,7 +15,6 @@ use std::{env, io, thread};
 use anyhow::Context;
 use firemesh_node::api;
 use firemesh_node::clock::read_monotonic_clock;
-use firemesh_node::shared::NodeState;
 use firemesh_types::{FeedEvent, Fix, GnssFix, KeyId, PictureEntry, Report, Trust, UnitId, UnixMs};
 use serde::Deserialize;
 
@@ -24,6 +23,8 @@ use serde::Deserialize;
 enum Command {
     /// The unit reports this from now on, as trusted.
     Report(FixedReport),
+    /// The node verifies this one update, under a key that it knows to be retired.
+    RetiredKeyReport(FixedReport),
     /// The unit has published a notice that it runs without GNSS time.
     NoTimeNotice(UnitId),
 }
@@ -62,16 +63,21 @@ fn main() -> anyhow::Result<()> {
         let command = command.as_deref().map(serde_json::from_str).transpose()?;
         let has_command = command.is_some();
         node.update_state(|state| {
+            let now_ms = (state.get_gnss_time_ms(read_monotonic_clock()))
+                .expect("the incident sets the time");
             match command {
                 Some(Command::Report(report)) => drop(reports.insert(report.unit, report)),
                 Some(Command::NoTimeNotice(unit)) => {
                     state.status.no_time_ages_ms.insert(unit, 0);
                 }
+                Some(Command::RetiredKeyReport(report)) => {
+                    state.apply_event(&FeedEvent::RetiredKeyReport(build_entry(&report, now_ms)));
+                }
                 None => {}
             }
-            if let Some(now_ms) = state.get_gnss_time_ms(read_monotonic_clock()) {
-                incident::move_units(state, now_ms);
-                (reports.values()).for_each(|report| show_report(state, report, now_ms));
+            incident::move_units(state, now_ms);
+            for report in reports.values() {
+                state.apply_event(&FeedEvent::Shown(build_entry(report, now_ms)));
             }
         });
         if has_command {
@@ -80,7 +86,7 @@ fn main() -> anyhow::Result<()> {
     }
 }
 
-fn show_report(state: &mut NodeState, report: &FixedReport, now_ms: UnixMs) {
+fn build_entry(report: &FixedReport, now_ms: UnixMs) -> PictureEntry {
     let [north_m, east_m] = incident::compute_edge_point_m(0.0, 0.0);
     let [latitude_deg, longitude_deg] = incident::to_degrees([north_m, east_m + report.east_m]);
     let fix = GnssFix {
@@ -90,7 +96,7 @@ fn show_report(state: &mut NodeState, report: &FixedReport, now_ms: UnixMs) {
         ground_velocity_mps: Some([0.0, report.east_mps]),
         climb_mps: Some(0.0),
     };
-    state.apply_event(&FeedEvent::Shown(PictureEntry {
+    PictureEntry {
         key: KeyId {
             unit: report.unit,
             epoch: report.key_epoch,
@@ -104,5 +110,5 @@ fn show_report(state: &mut NodeState, report: &FixedReport, now_ms: UnixMs) {
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
-    }));
+    }
 }

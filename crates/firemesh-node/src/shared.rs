@@ -49,6 +49,8 @@ pub struct NodeState {
     pub time_base: Option<TimeBase>,
     /// Indexed by unit.
     pub units: Vec<Option<UnitState>>,
+    /// Each unit's latest position under a retired key, while it is later than the unit's entry.
+    pub retired_key_reports: BTreeMap<UnitId, PictureEntry>,
     pub tracks: Tracks,
     pub marked_keys: Vec<KeyId>,
     /// The epoch of the newest key of each unit whose first key was replaced.
@@ -80,6 +82,7 @@ impl NodeState {
             authority_public_key: None,
             time_base: None,
             units: Vec::new(),
+            retired_key_reports: BTreeMap::new(),
             tracks: Tracks::default(),
             marked_keys: Vec::new(),
             newest_epochs: BTreeMap::new(),
@@ -143,6 +146,11 @@ impl NodeState {
                 {
                     let now_ms = time_base.to_unix_ms(read_monotonic_clock());
                     self.tracks.remove_points_after(now_ms + TRACK_INTERVAL_MS);
+                    // Such a report would read too young once its time comes.
+                    self.retired_key_reports.retain(|_, report| {
+                        (report.report.fix)
+                            .is_some_and(|fix| fix.time_ms <= now_ms + TRACK_INTERVAL_MS)
+                    });
                 }
                 for unit in Vec::from_iter(self.stored_entries.keys().copied()) {
                     self.check_stored_slot(unit);
@@ -171,6 +179,11 @@ impl NodeState {
                         unit.max_sequence = unit.max_sequence.max(entry.sequence);
                     }
                     self.tracks.record_entry(entry);
+                    if (self.retired_key_reports.get(&entry.key.unit))
+                        .is_some_and(|report| !is_later(report, entry))
+                    {
+                        self.retired_key_reports.remove(&entry.key.unit);
+                    }
                     let stored = self.stored_entries.remove(&entry.key.unit);
                     if matches!(event, FeedEvent::Restored(_))
                         && (is_first && self.time_base.is_none()
@@ -181,6 +194,7 @@ impl NodeState {
                     }
                 }
             }
+            FeedEvent::RetiredKeyReport(report) => self.add_retired_key_report(report),
             FeedEvent::KeyReplaced(key) => raise_epoch(&mut self.newest_epochs, key),
             FeedEvent::KeyRevoked(key) => raise_epoch(&mut self.revoked_epochs, key),
             FeedEvent::KeyMarked(key) => self.marked_keys.push(*key),
@@ -189,6 +203,16 @@ impl NodeState {
                 self.perimeter = Some((*version, payload.as_slice().into()));
             }
             _ => {}
+        }
+    }
+
+    fn add_retired_key_report(&mut self, report: &PictureEntry) {
+        let unit = report.key.unit;
+        let entry =
+            (self.units.get(unit.to_index())).and_then(|state| state.as_ref()?.entry.as_ref());
+        let held = self.retired_key_reports.get(&unit).or(entry);
+        if report.report.fix.is_some() && held.is_none_or(|held| is_later(report, held)) {
+            self.retired_key_reports.insert(unit, *report);
         }
     }
 
@@ -210,6 +234,10 @@ impl NodeState {
             };
         }
     }
+}
+
+fn is_later(first: &PictureEntry, second: &PictureEntry) -> bool {
+    (first.key.epoch, first.sequence) > (second.key.epoch, second.sequence)
 }
 
 fn raise_epoch(epochs: &mut BTreeMap<UnitId, u16>, key: &KeyId) {

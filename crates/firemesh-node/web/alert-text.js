@@ -71,9 +71,10 @@ export function describeAlert(alert) {
 }
 
 /** @param {Alert} alert */
-function listCaveats({ kind, trust, is_from_before_restart, position_age_ms }) {
+function listCaveats({ kind, trust, is_from_before_restart, is_from_retired_key_report, position_age_ms }) {
   if (kind === "untrusted") return [];
   const caveats = trust === "trusted" ? [] : [`${trust} unit`];
+  if (is_from_retired_key_report) caveats.push("unconfirmed report");
   if (is_from_before_restart) caveats.push("from before the restart");
   if (kind === "overdue") return caveats;
   if (position_age_ms === null) return [...caveats, "position of unknown age"];

@@ -46,6 +46,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number} stale_after_ms
  * @property {PositionedUnit[]} units
  * @property {UnitBase[]} units_without_position
+ * @property {(Position & {id: number, age_ms: number | null})[]} retired_key_reports
  */
 
 /**
@@ -59,7 +60,10 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {boolean} is_clearing
  * @property {"trusted" | "untrusted" | "revoked" | "replaced"} trust
  * @property {boolean} is_from_before_restart
+ * @property {boolean} is_from_retired_key_report
  * @property {number | null} position_age_ms
+ * @property {number | null} latitude_deg
+ * @property {number | null} longitude_deg
  * @property {number} [time_to_closest_s]
  * @property {number} [horizontal_m]
  * @property {number | null} [vertical_m]

@@ -115,6 +115,9 @@ function moveViewport() {
   const [card, map] = [getElement("unit-card"), canvas].map((element) => element.getBoundingClientRect());
   const coversMap = card.width > 0 && card.left < map.right && card.top < map.bottom;
   Object.assign(viewport, { width: map.width, height: map.height, coveredWidth: coversMap ? card.width : 0 });
+  // The view of the whole incident would otherwise zoom with each notice.
+  const notice = getElement("alert-notice").getBoundingClientRect();
+  viewport.coveredHeight = viewTarget !== "incident" && notice.height > 0 ? notice.bottom - map.top : 0;
   scene.coveredAreas = [
     ...document.querySelectorAll("#controls, #alert-notice, #unit-card, #legend, .map-notes > *"),
   ].map((element) => {
@@ -174,7 +177,9 @@ function isIncidentInView() {
 function focusUnits(ids) {
   viewTarget = "selection";
   unitCard.selectUnit(ids[0]);
-  viewport.fitPoints(ids.flatMap((id) => scene.units.get(id)?.point ?? []));
+  viewport.fitPoints(
+    ids.map((id) => scene.units.get(id)).flatMap((unit) => [unit?.point ?? [], unit?.report?.point ?? []].flat()),
+  );
 }
 
 /** @param {Point[]} points */

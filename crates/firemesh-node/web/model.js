@@ -4,7 +4,7 @@ import { fetchJson } from "./api.js";
 import { formatName } from "./format.js";
 import { toWorldPoint } from "./viewport.js";
 
-/** @import { Alert, AlertReport, Condition, Picture, PositionedUnit, Status, UnitBase } from "./api.js" */
+/** @import { Alert, AlertReport, Condition, Picture, Position, PositionedUnit, Status, UnitBase } from "./api.js" */
 /** @import { Shape } from "./symbols.js" */
 /** @import { Point } from "./viewport.js" */
 
@@ -25,11 +25,13 @@ import { toWorldPoint } from "./viewport.js";
  * @property {Condition} condition
  * @property {boolean} isFresh Its position is too young to be stale, whatever its condition.
  * @property {boolean} [isUnsigned] Its position is from the node's own receiver, and no other unit has it.
+ * @property {RetiredKeyReport} [report]
  * @property {Alert[]} alerts The most urgent first.
  * @property {number | null} ageMs
  * @property {number | null} lastHeardMs
  */
 
+/** @typedef {{position: Position, point: Point, ageMs: number | null}} RetiredKeyReport It is later than `fix`. */
 /** @typedef {"danger" | "caution" | "suspect"} Tone */
 
 /** @type {Record<Condition, {label: string, tone?: Tone, warning: string}>} */
@@ -126,7 +128,16 @@ export function computeUnits({ picture, status, getElapsedMs }, alerts, isConnec
     const [id, unit] = toEntry(own.data, { ...own.data, ...unsigned, suspicion: null, is_from_before_restart: false });
     units.set(id, { ...unit, isUnsigned: true });
   }
-  for (const alert of alerts) for (const id of alert.unit_ids) units.get(id)?.alerts.push(alert);
+  /** @type {(id: number, position: Position, ageMs: number | null) => void} */
+  const setReport = (id, position, ageMs) =>
+    Object.assign(units.get(id) ?? {}, { report: { position, point: toWorldPoint(position), ageMs } });
+  for (const report of picture.retired_key_reports) setReport(report.id, report, addElapsed(report.age_ms));
+  for (const alert of alerts) {
+    for (const id of alert.unit_ids) units.get(id)?.alerts.push(alert);
+    // The report that has raised an alert outranks a later one, which may be a thief's.
+    if (alert.is_from_retired_key_report)
+      setReport(alert.unit_ids[0], /** @type {Position} */ (alert), alert.position_age_ms);
+  }
   return units;
 }
 
@@ -134,10 +145,11 @@ export function computeUnits({ picture, status, getElapsedMs }, alerts, isConnec
  * Returns the words for a unit's kind and condition.
  * @param {Unit} unit
  */
-export function describeUnit({ data, fix, shape, condition, isUnsigned }) {
+export function describeUnit({ data, fix, shape, condition, isUnsigned, report }) {
   const terms = [formatName(data.kind), CONDITIONS[condition].label];
   if (shape === "own") terms.unshift("This unit");
   if (fix?.is_from_before_restart) terms.push("From before the restart");
+  if (report) terms.push("Later report");
   if (isUnsigned) terms.push("Unsigned position");
   return terms;
 }

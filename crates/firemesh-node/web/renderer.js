@@ -78,6 +78,7 @@ export function drawScene(canvas, viewport, scene) {
   const markers = createMarkers(viewport, scene);
   drawVelocityVectors(context, viewport, markers);
   drawAlerts(context, viewport, scene);
+  drawRetiredKeyReports(context, viewport, scene);
   drawSelection(context, viewport, scene);
   drawLabels(context, viewport, [...markers].reverse(), scene.coveredAreas);
   drawSymbols(context, markers);
@@ -186,7 +187,8 @@ function drawVelocityVectors(context, viewport, markers) {
 function drawAlerts(context, viewport, scene) {
   for (const alert of scene.alerts) {
     const pixels = alert.unit_ids
-      .flatMap((id) => scene.units.get(id)?.point ?? [])
+      .map((id) => scene.units.get(id))
+      .flatMap((unit) => (alert.is_from_retired_key_report ? unit?.report : unit)?.point ?? [])
       .map((point) => viewport.toScreen(point));
     const tone = getAlertTone(alert);
     context.beginPath();
@@ -197,6 +199,26 @@ function drawAlerts(context, viewport, scene) {
     context.beginPath();
     for (const { x, y } of pixels) context.lineTo(x, y);
     strokeCurrentPath(context, tone, 2, [5, 4]);
+  }
+}
+
+/**
+ * A dotted line leads from a unit's entry to a question mark at its later report.
+ * @type {(context: CanvasRenderingContext2D, viewport: Viewport, scene: Scene) => void}
+ */
+function drawRetiredKeyReports(context, viewport, { units }) {
+  context.font = `700 ${LABEL_FONT}`;
+  for (const { point, report } of units.values()) {
+    if (!report) continue;
+    const [from, to] = [point ?? report.point, report.point].map((end) => viewport.toScreen(end));
+    context.beginPath();
+    for (const { x, y } of [from, to]) context.lineTo(x, y);
+    strokeCurrentPath(context, "danger", 1.5, [2, 4]);
+    context.beginPath();
+    addCircle(context, to, 9);
+    Object.assign(context, { fillStyle: getColor("map") }).fill();
+    strokeCurrentPath(context, "danger", 1.5);
+    Object.assign(context, { fillStyle: getColor("danger") }).fillText("?", to.x - 3.5, to.y + 0.5);
   }
 }
 

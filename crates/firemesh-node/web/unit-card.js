@@ -3,7 +3,7 @@
 import { describeAlert, getAlertTitle, getAlertTone } from "./alert-text.js";
 import { fetchJson } from "./api.js";
 import { getElement, setFields, setText, setTone } from "./dom.js";
-import { NO_VALUE, formatAge, formatBearing, formatDistance, formatName } from "./format.js";
+import { NO_VALUE, formatAge, formatBearing, formatDistance, formatName, formatPosition } from "./format.js";
 import { computeOffset } from "./geodesy.js";
 import { CONDITIONS, computeVelocity, describeUnit } from "./model.js";
 import { PositionReadout } from "./position-readout.js";
@@ -20,6 +20,7 @@ import { toWorldPoint } from "./viewport.js";
 /** The node adds a track point this often. */
 const REFRESH_INTERVAL_MS = 5000;
 const UNSIGNED_WARNING = "This position is from the receiver. The node has not signed it, so no other unit sees it.";
+const REPORT_WARNING = "A later report (?) is under a retired key, which a thief may hold. Check both positions.";
 
 export class UnitCard {
   /** @type {UnitSelection & {proof: ProofDescription | null, isShownKeyMarked?: boolean, requestedMs: number} | null} */
@@ -74,7 +75,7 @@ export class UnitCard {
     showSymbol(/** @type {HTMLCanvasElement} */ (getElement("unit-symbol")), unit.shape, unit.condition);
     setText(getElement("unit-callsign"), unit.data.callsign);
     setText(getElement("unit-subtitle"), [...describeUnit(unit), `id ${selection.id}`].join(" · "));
-    setText(getElement("unit-warning"), unit.isUnsigned ? UNSIGNED_WARNING : warning);
+    setText(getElement("unit-warning"), unit.isUnsigned ? UNSIGNED_WARNING : unit.report ? REPORT_WARNING : warning);
     setTone(getElement("unit-warning"), tone);
     setFields(getElement("unit-directions"), listDirectionFields(unit, units.get(status.id)));
     this.#readout.update(unit);
@@ -122,6 +123,10 @@ function listDirectionFields(unit, ownUnit) {
       const otherCallsigns = alert.callsigns.filter((_, index) => alert.unit_ids[index] !== unit.data.id);
       return [getAlertTitle(alert), [...otherCallsigns, describeAlert(alert)].join(": "), getAlertTone(alert)];
     });
+  if (unit.report) {
+    const { position, ageMs } = unit.report;
+    fields.unshift(["Later report", `${formatPosition(position)}\nAge: ${formatAge(ageMs)}`, "danger"]);
+  }
   if (!unit.fix || unit === ownUnit) return fields;
   if (!ownUnit?.fix) return [["From this unit", "This unit has no position", "caution"], ...fields];
   const { distanceM, bearingDeg } = computeOffset(ownUnit.fix, unit.fix);

@@ -46,6 +46,8 @@ export class Viewport {
   height = 0;
   /** The width at the left edge that a panel covers, which `fitPoints` avoids. */
   coveredWidth = 0;
+  /** The same at the top edge. */
+  coveredHeight = 0;
 
   /** @param {Point} point */
   toScreen({ x, y }) {
@@ -86,8 +88,8 @@ export class Viewport {
    */
   keepInView(point) {
     const { x, y } = this.toScreen(point);
-    const center = { x: (this.coveredWidth + this.width) / 2, y: this.height / 2 };
-    const marginPx = Math.min(x - this.coveredWidth, y, this.width - x, this.height - y);
+    const center = { x: (this.coveredWidth + this.width) / 2, y: (this.coveredHeight + this.height) / 2 };
+    const marginPx = Math.min(x - this.coveredWidth, y - this.coveredHeight, this.width - x, this.height - y);
     if (marginPx < FIT_MARGIN_PX - 1) this.transform({ x, y }, center, 1);
   }
 
@@ -100,7 +102,7 @@ export class Viewport {
       [west, east] = [Math.min(west, x), Math.max(east, x)];
       [north, south] = [Math.min(north, point.y), Math.max(south, point.y)];
     }
-    const [width, height] = [this.width - this.coveredWidth, this.height].map((size) =>
+    const [width, height] = [this.width - this.coveredWidth, this.height - this.coveredHeight].map((size) =>
       Math.max(size - 2 * FIT_MARGIN_PX, 1),
     );
     this.worldSizePx = clamp(
@@ -108,7 +110,10 @@ export class Viewport {
       MIN_WORLD_SIZE_PX,
       MAX_FITTED_WORLD_SIZE_PX,
     );
-    this.center = { x: points[0].x + (west + east - this.coveredWidth / this.worldSizePx) / 2, y: (north + south) / 2 };
+    this.center = {
+      x: points[0].x + (west + east - this.coveredWidth / this.worldSizePx) / 2,
+      y: (north + south - this.coveredHeight / this.worldSizePx) / 2,
+    };
   }
 }
 

@@ -13,7 +13,7 @@ use crate::item::ItemId;
 /// A whole span, its checkpoint, and the runs that can overtake a late one.
 const DEPTH: usize = MAX_SPAN_RUN_COUNT + 4;
 /// The greatest lag that counts, in slots.
-const MAX_LAG: u64 = 1 << 24;
+pub(crate) const MAX_LAG: u64 = 1 << 24;
 
 /// A unit's newest run under its current key.
 #[derive(Clone)]
@@ -28,6 +28,21 @@ pub struct Head {
     pub hash: UpdateHash,
     /// The largest bundle that holds the run.
     pub item: Arc<HeadItem>,
+}
+
+impl Head {
+    /// Any run of a later key is later.
+    pub(crate) fn get_order(&self) -> (u16, Slot) {
+        (self.key.epoch, self.slot)
+    }
+
+    /// Returns the weighted number of slots by which the head precedes `cutoff`.
+    pub(crate) fn compute_lag(&self, cutoff: Slot) -> u64 {
+        match cutoff.saturating_sub(self.slot) {
+            0 => 0,
+            lag => lag.min(MAX_LAG) * (1 + mix_pair(cutoff, self.key.unit.0.into()) % 32),
+        }
+    }
 }
 
 pub struct HeadItem {
@@ -47,6 +62,8 @@ pub enum Comparison {
 #[derive(Default)]
 pub struct Ledger {
     heads: Vec<Option<Head>>,
+    /// Each unit's latest run under a retired key, while it is later than the head.
+    reports: BTreeMap<UnitId, Head>,
     /// By unit, then by increasing slot.
     runs: Vec<VecDeque<RunSummary>>,
     /// For each head of a time that was behind: the higher slots that its key signed before it.
@@ -73,6 +90,20 @@ impl Ledger {
         self.heads.get(unit.to_index())?.as_ref()
     }
 
+    /// Returns the unit's report under a retired key, or else its head.
+    pub fn get_latest_head(&self, unit: UnitId) -> Option<&Head> {
+        self.reports.get(&unit).or_else(|| self.get_head(unit))
+    }
+
+    /// Returns the reports, and the heads before `cutoff`.
+    pub fn iter_silent_heads(&self, cutoff: Slot) -> impl Iterator<Item = &Head> {
+        (self.iter_heads().filter(move |head| head.slot < cutoff)).chain(self.reports.values())
+    }
+
+    pub(crate) fn set_report(&mut self, report: Head) {
+        self.reports.insert(report.key.unit, report);
+    }
+
     /// Returns 0 if the unit has no head under its current key.
     pub fn get_head_slot(&self, unit: UnitId, directory: &Directory) -> Slot {
         let head = self
@@ -90,18 +121,25 @@ impl Ledger {
         if self.heads.len() <= index {
             self.heads.resize(index + 1, None);
         }
+        if (self.reports.get(&head.key.unit))
+            .is_some_and(|report| report.get_order() <= head.get_order())
+        {
+            self.reports.remove(&head.key.unit);
+        }
         self.heads[index] = Some(head);
     }
 
     /// Forgets the unit's head and runs.
     pub fn remove_unit(&mut self, unit: UnitId) {
         self.heads.get_mut(unit.to_index()).map(Option::take);
+        self.reports.remove(&unit);
         self.runs.get_mut(unit.to_index()).map(std::mem::take);
     }
 
     /// Forgets the heads above `slot`, which were accepted under a time that was ahead.
     pub fn remove_heads_after(&mut self, slot: Slot) {
         self.superseded_slots.clear();
+        self.reports.retain(|_, report| report.slot <= slot);
         for head in &mut self.heads {
             head.take_if(|head| head.slot > slot);
         }
@@ -138,15 +176,11 @@ impl Ledger {
     /// weights change with `cutoff`, so that of two nodes that are each ahead in one unit, either
     /// sum is the lower at times. A unit without a head adds to neither, so rosters do not matter.
     pub fn summarize_heads(&self, cutoff: Slot, directory: &Directory) -> (u16, u64) {
-        let get_lag = |head: &Head| match cutoff.saturating_sub(head.slot) {
-            0 => 0,
-            lag => lag.min(MAX_LAG) * (1 + mix_pair(cutoff, head.key.unit.0.into()) % 32),
-        };
         (self
             .iter_heads()
             .filter(|head| directory.is_current(head.key)))
         .fold((0, 0), |(count, sum), head| {
-            (count + 1, sum + get_lag(head))
+            (count + 1, sum + head.compute_lag(cutoff))
         })
     }
 

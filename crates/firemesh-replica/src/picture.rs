@@ -466,7 +466,7 @@ impl Picture {
 }
 
 /// An update without a fix keeps the fix of `before`, if that has the same key.
-fn build_entry(
+pub(super) fn build_entry(
     key: KeyId,
     update: &HashedUpdate,
     trust: Trust,

@@ -45,4 +45,7 @@ pub enum FeedEvent {
     /// The node refused the described record, because it holds another that the authority issued
     /// under the same number.
     RecordRefused(String),
+    /// The node verified an update under a key that it knows to be retired, later than the unit's
+    /// entry. A thief may have signed it, so it is not shown as the entry.
+    RetiredKeyReport(PictureEntry),
 }

@@ -183,6 +183,7 @@ impl EvaluatorState {
                         || state.is_waiting_for_first_fix(unit)
                 })
                 .count();
+            (self.monitor).set_retired_key_reports(state.retired_key_reports.clone());
             let now = read_monotonic_clock();
             let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
             self.monitor.set_unsigned_fix(unsigned_fix);

@@ -58,6 +58,9 @@ pub struct Alert {
     pub trust: Trust,
     /// One of its positions comes from the node's disk.
     pub is_from_before_restart: bool,
+    /// Its position is not the unit's entry, but a later one under a retired key, which a thief may hold.
+    #[serde(default)]
+    pub is_from_retired_key_report: bool,
     /// The age of its units' oldest position. `None` if one is unknown.
     pub position_age_ms: Option<u64>,
     /// The first unit's last position.
@@ -151,9 +154,10 @@ impl Alert {
         let get_unsigned_fix = |unit: &UnitState| {
             (alert.unsigned_fix).and_then(|(own, fix)| (own == unit.profile.unit).then_some(fix))
         };
+        let get_entry = |unit: &UnitState| alert.retired_key_report.or(unit.entry);
         let position = units.first().and_then(|unit| match get_unsigned_fix(unit) {
             Some(unsigned) => Some(unsigned.fix),
-            None => unit.entry?.report.fix,
+            None => get_entry(unit)?.report.fix,
         });
         let position = position.map(|fix| fix.to_gnss_fix());
         Self {
@@ -169,12 +173,13 @@ impl Alert {
                 .find(|&trust| trust != Trust::Trusted)
                 .unwrap_or(Trust::Trusted),
             is_from_before_restart: (units.iter())
-                .filter_map(|unit| unit.entry.filter(|_| get_unsigned_fix(unit).is_none()))
+                .filter_map(|unit| get_entry(unit).filter(|_| get_unsigned_fix(unit).is_none()))
                 .any(|entry| entry.is_from_before_restart),
+            is_from_retired_key_report: alert.retired_key_report.is_some(),
             position_age_ms: units.iter().try_fold(0, |max_age_ms, unit| {
                 let age_ms = match get_unsigned_fix(unit) {
                     Some(unsigned) => unsigned.age_ms,
-                    None => compute_fix_age_ms(unit.entry.as_ref()?, state.slot_ms, now_ms?)?,
+                    None => compute_fix_age_ms(&get_entry(unit)?, state.slot_ms, now_ms?)?,
                 };
                 Some(age_ms.max(max_age_ms))
             }),

@@ -53,6 +53,10 @@ impl Alert {
             (is_untrusted, ", untrusted"),
             (self.trust == Trust::Revoked, ", revoked"),
             (self.trust == Trust::Replaced, ", key replaced"),
+            (
+                self.is_from_retired_key_report,
+                ", unconfirmed report under the retired key",
+            ),
             (self.is_from_before_restart, ", from before the restart"),
             (self.is_clearing, ", clearing"),
         ];

@@ -17,6 +17,36 @@ pub struct Picture {
     pub units: Vec<Unit>,
     /// Enrolled units that were never heard, or were heard only without a position.
     pub units_without_position: Vec<UnitWithoutPosition>,
+    #[serde(default)]
+    pub retired_key_reports: Vec<RetiredKeyReport>,
+}
+
+/// A position under a revoked or replaced key that is later than the unit's entry. It is the true
+/// last one if the node was away, and may also be a thief's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetiredKeyReport {
+    pub id: UnitId,
+    pub key_epoch: u16,
+    pub fix_time: Option<String>,
+    pub age_ms: Option<u64>,
+    pub latitude_deg: f64,
+    pub longitude_deg: f64,
+}
+
+impl RetiredKeyReport {
+    fn build(report: &PictureEntry, snapshot: &Snapshot) -> Option<Self> {
+        let fix = report.report.fix?;
+        let position = fix.to_gnss_fix();
+        Some(Self {
+            id: report.key.unit,
+            key_epoch: report.key.epoch,
+            fix_time: try_format_time(fix.time_ms),
+            age_ms: (snapshot.time_ms)
+                .and_then(|now_ms| compute_fix_age_ms(report, snapshot.slot_ms, now_ms)),
+            latitude_deg: position.latitude_deg,
+            longitude_deg: position.longitude_deg,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +120,12 @@ impl Condition {
 }
 
 impl Picture {
+    pub fn find_callsign(&self, id: UnitId) -> Option<&str> {
+        let others = (self.units_without_position.iter()).map(|unit| (unit.id, &unit.callsign));
+        let mut callsigns = (self.units.iter().map(|unit| (unit.id, &unit.callsign))).chain(others);
+        callsigns.find_map(|(unit, callsign)| (unit == id).then_some(callsign.as_str()))
+    }
+
     pub(super) fn build(snapshot: &Snapshot, stale_after_ms: u32) -> Self {
         let mut picture = Self {
             time: snapshot.time_ms.and_then(try_format_time),
@@ -97,6 +133,9 @@ impl Picture {
             stale_after_ms,
             units: Vec::with_capacity(snapshot.units.len()),
             units_without_position: Vec::new(),
+            retired_key_reports: (snapshot.retired_key_reports.iter())
+                .filter_map(|report| RetiredKeyReport::build(report, snapshot))
+                .collect(),
         };
         for unit in &snapshot.units {
             let profile = &unit.profile;

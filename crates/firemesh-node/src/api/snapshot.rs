@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use firemesh_types::{KeyId, Trust, UnitId, UnixMs};
+use firemesh_types::{KeyId, PictureEntry, Trust, UnitId, UnixMs};
 
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
@@ -15,6 +15,7 @@ pub(super) struct Snapshot {
     /// Ordered by unit.
     pub units: Vec<UnitState>,
     pub marked_keys: Vec<KeyId>,
+    pub retired_key_reports: Vec<PictureEntry>,
     /// The units that run, and have had no fix.
     pub waiting_units: BTreeSet<UnitId>,
     /// Indexed by unit.
@@ -35,6 +36,7 @@ impl Snapshot {
                     .map(|unit| unit.profile.unit)
                     .collect(),
                 units,
+                retired_key_reports: state.retired_key_reports.values().copied().collect(),
                 marked_keys: state.marked_keys.clone(),
                 trusts: (state.units.iter())
                     .map(|unit| {

@@ -121,20 +121,28 @@ test("an acknowledgement does not cover an alert of the node's next boot", async
 
 test("on a phone, a new danger is named over an open card, and a tap leads to it", async () => {
   const { page, moveUnit } = await openIncident(DEVICES.phone);
+  const notice = page.locator("#alert-notice", { hasText: "Crew 15" });
   await selectUnit(page, "Crew 0");
+  // The followed unit is at the top of the map, where the notice will be.
+  await page.mouse.move(100, 300);
+  await page.mouse.down();
+  await page.mouse.move(100, 175);
+  await page.mouse.up();
+  await page.tap("#unit-follow");
   await moveUnit(15, -300);
   await waitForText(page, "#alert-notice", /Inside burned ground.*Crew 15: nearest edge/);
   assert.ok(await isInView(page.locator("#alert-notice-open")));
   assert.equal(await page.isVisible("#unit-card"), true);
+  assert.ok(await findOnMap(page, SELECTION_RADIUS_PX), "the notice covers the selected unit");
   await saveScreenshot(page, "phone-notice");
 
   // A dismissal keeps the card, and does not cover an escalation.
   await page.tap("#alert-notice-dismiss");
-  assert.deepEqual([await page.isVisible("#alert-notice"), await page.isVisible("#unit-card")], [false, true]);
+  assert.deepEqual([await notice.isVisible(), await page.isVisible("#unit-card")], [false, true]);
   await moveUnit(15, -2000);
   await page.locator("#alert-notice-open", { hasText: "Crew 15" }).tap();
   assert.ok(await isInView(page.locator("#alert-list li", { hasText: "Crew 15" })));
-  assert.equal(await page.isVisible("#alert-notice"), false);
+  assert.equal(await notice.isVisible(), false);
 });
 
 /** Serves a proof whose positions lie kilometres from every unit. */
@@ -179,6 +187,20 @@ test("after a rotation, a card leads to the unit and does not accuse its new key
   assert.doesNotMatch(await page.innerText("#proof"), /lying/);
   await page.locator("#proof-download").scrollIntoViewIfNeeded();
   await saveScreenshot(page, "phone-old-proof");
+});
+
+test("a revoked crew's later report raises an alert at its own position, beside the entry", async () => {
+  const { page, child } = await openIncident(DEVICES.phone);
+  for (const east_m of [-300, 3000]) {
+    await sendCommand(child, { retired_key_report: { unit: 7, east_m } });
+    await page.locator("#alert-list .row-text", { hasText: /Inside burned.*Crew 7.*unconfirmed report/ }).waitFor();
+  }
+  await page.locator("#alert-list .row-text", { hasText: /Inside burned.*Crew 7/ }).tap();
+  await waitForText(page, "#unit-warning", "retired key");
+  await waitForText(page, "#unit-directions", /Later report39°\s54\.000′\sN\s121°\s05\.2\d\d′\sW/);
+  assert.ok(await findOnMap(page, "?"), "the report is not on the map");
+  assert.ok(await findOnMap(page, SELECTION_RADIUS_PX), "the entry is not on the map");
+  await saveScreenshot(page, "phone-report");
 });
 
 test("a live crew in burned ground heads the roll call, and one near it precedes the healthy", async () => {

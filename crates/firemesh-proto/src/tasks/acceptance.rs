@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use firemesh_dissemination::context::{Context, Received};
 use firemesh_dissemination::state::store::LiveItem;
+use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Bundle, Run, VerifiedBundle};
+use firemesh_replica::item::encode_report_item;
 use firemesh_replica::ledger::{Comparison, Head, HeadItem};
 use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 
@@ -94,6 +96,7 @@ impl Acceptance {
                 self.catch_up.observe_head(context, bundle, run_index);
             }
         }
+        let report_unit = add_reports(context, bundle, &item.bytes[1..]);
         if needs_history {
             compare_with_history(context, bundle, &item.bytes[1..]);
         }
@@ -111,7 +114,8 @@ impl Acceptance {
             prove_fork(context, key, &runs);
         }
         if age_ms >= SILENCE_MS {
-            (self.new_silent_heads).extend(item.sender.zip(head_units.first().copied()));
+            (self.new_silent_heads)
+                .extend(item.sender.zip(head_units.first().copied().or(report_unit)));
         }
         if !head_units.is_empty() && age_ms < LIVE_MS {
             context.load.count_arrivals(age_ms, head_units.len());
@@ -162,6 +166,36 @@ impl Acceptance {
         });
         true
     }
+}
+
+/// Holds the runs under retired keys that are later than their units' heads. Returns one of those units.
+pub fn add_reports(
+    context: &mut Context,
+    bundle: &VerifiedBundle,
+    encoded: &[u8],
+) -> Option<UnitId> {
+    let (mut item, mut report_unit) = (None, None);
+    for run in bundle.runs() {
+        if is_useful_report(context, run) {
+            let item = item.get_or_insert_with(|| {
+                let bytes = encode_report_item(encoded);
+                Arc::new(HeadItem {
+                    id: compute_item_id(&bytes),
+                    member_count: bundle.runs().len(),
+                    bytes: bytes.into(),
+                })
+            });
+            (context.replica).add_report(run, item.clone(), &mut context.outputs);
+            report_unit = Some(run.certificate.key.unit);
+        }
+    }
+    report_unit
+}
+
+pub fn is_useful_report(context: &Context, run: &Run) -> bool {
+    context.replica.is_later_report(run)
+        && run.head().slot() <= context.time.slot + 1
+        && !is_before_shifted_head(context, run)
 }
 
 /// The ledger reaches back neither far nor past the boot. The history does, but a search of it decodes

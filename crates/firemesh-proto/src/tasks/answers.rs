@@ -20,7 +20,7 @@ use crate::parameters::*;
 use crate::tasks::admission::check_time;
 use crate::tasks::record_push::RecordPush;
 use crate::tasks::records::{
-    URGENT_RANK, compute_last_item_id, count_sync_bytes, get_rank, push_record, queue_head,
+    URGENT_RANK, compute_last_item_id, count_sync_bytes, get_rank, push_record, queue_head_item,
     queue_perimeter, queue_record,
 };
 use crate::tasks::synchronizer::Synchronizer;
@@ -553,22 +553,15 @@ fn answer_records(
     missing.iter().map(send_record).sum()
 }
 
-/// Live units need no answer, because their next run is on its way.
 fn answer_heads(context: &mut Context, request: &Request, ranking: &Ranking) -> usize {
     if (context.convergence).has_outdated_heads(context.now_ms, ranking.requester) {
         return 0;
     }
     let cutoff = context.timing.get_silence_cutoff(context.time.slot);
     let queue_newer = |&(unit, slot): &(UnitId, u64)| {
-        let head_slot = context.replica.get_compared_slot(unit);
-        if (slot.saturating_add(1)..cutoff).contains(&head_slot)
-            && !(context.replica.ledger.get_head(unit))
-                .is_some_and(|head| ranking.is_redundant(context, head.item.id, false))
-        {
-            queue_head(context, unit)
-        } else {
-            0
-        }
+        let head = (context.replica.find_later_head(unit, slot, cutoff))
+            .filter(|head| !ranking.is_redundant(context, head.item.id, false));
+        (head.map(|head| head.item.clone())).map_or(0, |item| queue_head_item(context, &item))
     };
     request
         .heads

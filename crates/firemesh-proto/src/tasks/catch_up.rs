@@ -449,11 +449,7 @@ impl CatchUp {
         let has_new_record = self.update_time_record(context);
         let has_store_failed = context.replica.take_heads_store_failure();
         let cutoff = context.timing.get_silence_cutoff(context.time.slot);
-        let silent = context
-            .replica
-            .ledger
-            .iter_heads()
-            .filter(|head| head.slot < cutoff);
+        let silent = context.replica.ledger.iter_silent_heads(cutoff);
         let mut items = BTreeMap::from_iter(silent.map(|head| (head.item.id, &head.item.bytes)));
         items.extend((self.suspended_heads.iter()).map(|(id, (bytes, ..))| (*id, bytes)));
         items.extend(self.shifted_heads.iter().map(|(id, bytes)| (*id, bytes)));

@@ -5,11 +5,12 @@ use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::state::verification_pacer::VerificationPacer;
 use firemesh_dissemination::wire::item::NOTICE_OVERHEAD_BYTES;
 use firemesh_log::{Bundle, CodecError, Run, Verdict};
+use firemesh_replica::item::decode_report_item;
 use firemesh_replica::ledger::Comparison;
 use firemesh_types::UnitId;
 
 use crate::parameters::*;
-use crate::tasks::acceptance::{Acceptance, Source};
+use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report};
 use crate::tasks::catch_up::shifted_bundle::split_bundle_item;
 use crate::tasks::catch_up::shifted_heads::{
     accept_shifted_bundle, has_newer_shifted_run, is_before_shifted_head,
@@ -82,7 +83,14 @@ impl Intake {
                 .for_each(|unit| context.reject_data(unit, item.is_signed));
         }
         if shift > 0 {
-            return self.add_shifted_bundle(context, item, bundle);
+            let is_useful = has_newer_shifted_run(context, &bundle, &item);
+            return self.add_wrapped_bundle(context, item, bundle, is_useful);
+        }
+        if decode_report_item(&item.bytes).is_some() {
+            // The heads that a stored report follows are not verified yet.
+            let is_useful = item.sender.is_none()
+                || (bundle.runs().iter()).any(|run| is_useful_report(context, run));
+            return self.add_wrapped_bundle(context, item, bundle, is_useful);
         }
         answer_abandoned_runs(context, &item, &bundle);
         // A forwarder could cut the runs' checkpoints and surveys, or make a bundle that fits no notice
@@ -147,10 +155,17 @@ impl Intake {
         }
     }
 
-    /// A rogue can give one bundle ever smaller shifts, so each is charged to its sender.
-    fn add_shifted_bundle(&mut self, context: &mut Context, item: Received, bundle: Bundle) {
+    /// A rogue can give one bundle ever smaller shifts, and a thief sign ever later reports, so each is
+    /// charged to its sender.
+    fn add_wrapped_bundle(
+        &mut self,
+        context: &mut Context,
+        item: Received,
+        bundle: Bundle,
+        is_useful: bool,
+    ) {
         if item.is_signed
-            && has_newer_shifted_run(context, &bundle, &item)
+            && is_useful
             && item.sender.is_none_or(|sender| {
                 self.pending.len() < MAX_WAITING_COUNT && pay_sender(context, sender, 1.0)
             })
@@ -227,6 +242,10 @@ impl Intake {
                         && self.try_queue_with_refused_certificates(context, &item) => {}
                 (Ok(bundle), sender) if split_bundle_item(&item.bytes).0 > 0 => {
                     let unit = accept_shifted_bundle(context, &bundle, &item);
+                    acceptance.new_silent_heads.extend(sender.zip(unit));
+                }
+                (Ok(bundle), sender) if let Some(encoded) = decode_report_item(&item.bytes) => {
+                    let unit = add_reports(context, &bundle, encoded);
                     acceptance.new_silent_heads.extend(sender.zip(unit));
                 }
                 (Ok(bundle), Some(_)) => {
@@ -325,6 +344,7 @@ fn has_useful_run(context: &Context, bundle: &Bundle) -> bool {
         .runs()
         .iter()
         .any(|run| match context.replica.ledger.compare_run(run) {
+            _ if is_useful_report(context, run) => true,
             Comparison::Known => false,
             Comparison::New => true,
             Comparison::Rival => context

@@ -12,6 +12,7 @@ use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::{compress_record, decode_bundle_slot, expand_record};
 use firemesh_replica::item::ItemId;
+use firemesh_replica::ledger::HeadItem;
 use firemesh_replica::{RecordError, Replica};
 use firemesh_sync::records::{HeldRecord, RecordKind, compute_record_id};
 use firemesh_types::{FrameType, UnitId};
@@ -341,14 +342,18 @@ fn send_random_record(
     true
 }
 
-/// Returns the bytes that it queued.
+/// Queues the unit's report under a retired key, or else its head. Returns the bytes that it queued.
 pub fn queue_head(context: &mut Context, unit: UnitId) -> usize {
-    let head = context.replica.ledger.get_head(unit);
-    let head = head.filter(|_| !context.convergence.is_active(context.now_ms));
-    let Some(head) = head.filter(|_| has_room(context, CERTIFICATE_RANK)) else {
+    let item = (context.replica.ledger.get_latest_head(unit)).map(|head| head.item.clone());
+    item.map_or(0, |item| queue_head_item(context, &item))
+}
+
+/// Returns the bytes that it queued.
+pub fn queue_head_item(context: &mut Context, item: &HeadItem) -> usize {
+    if context.convergence.is_active(context.now_ms) || !has_room(context, CERTIFICATE_RANK) {
         return 0;
-    };
-    let bytes = head.item.bytes.clone();
+    }
+    let bytes = item.bytes.clone();
     // A head from a file of version 1 can exceed a frame.
     match bytes.len() <= context.load.get_max_payload() {
         true => queue_item(context, bytes, CERTIFICATE_RANK),
@@ -369,11 +374,7 @@ pub fn compute_last_item_id(context: &Context, record: &HeldRecord) -> ItemId {
 /// Returns the size of all records and silent heads, with a lower limit.
 pub fn count_sync_bytes(context: &Context) -> usize {
     let cutoff = context.timing.get_silence_cutoff(context.time.slot);
-    let silent = context
-        .replica
-        .ledger
-        .iter_heads()
-        .filter(|head| head.slot < cutoff);
+    let silent = context.replica.ledger.iter_silent_heads(cutoff);
     let lengths = BTreeMap::from_iter(silent.map(|head| (head.item.id, head.item.bytes.len())));
     let record_lengths = context
         .replica

@@ -517,10 +517,14 @@ fn list_certificate_bounds(context: &mut Context, holder: UnitId) -> Vec<UnitId>
 fn list_silent_heads(context: &Context, cutoff: Slot) -> Vec<(UnitId, Slot)> {
     let directory = &context.replica.directory;
     let units = (0..directory.get_unit_count() as u16).map(UnitId);
-    let heads = units.map(|unit| (unit, context.replica.get_compared_slot(unit)));
+    let heads = units.map(|unit| (unit, context.replica.get_requested_slot(unit, cutoff)));
     let is_requested = |&(unit, slot): &(UnitId, Slot)| match directory.has_current(unit) {
         true => slot < cutoff,
-        false => slot == 0 && !directory.get_certificates(unit).is_empty(),
+        false => {
+            let head = context.replica.ledger.get_latest_head(unit);
+            head.is_none_or(|head| head.slot < cutoff)
+                && !directory.get_certificates(unit).is_empty()
+        }
     };
     heads.filter(is_requested).collect()
 }

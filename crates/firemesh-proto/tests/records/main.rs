@@ -11,5 +11,6 @@ mod radio;
 mod random_operations;
 mod rejoin;
 mod repeated_ids;
+mod retired_key_reports;
 mod retired_keys;
 mod submission_backlog;

@@ -3,6 +3,7 @@
 mod key_changes;
 mod record_handling;
 mod record_store;
+mod retired_key_reports;
 mod runs;
 mod summaries;
 mod time_events;

@@ -78,6 +78,9 @@ impl Replica {
         if is_last_position || self.get_showable_run(time, bundle, run_index).is_some() {
             let trust = self.get_shown_trust(key);
             (self.picture).restore_update(key, run.head(), trust, outputs);
+        } else if self.is_retired(key) && self.picture.is_ahead_of_entry(key.unit, run.head()) {
+            // The head is the first of this boot, or was held back when its key was retired.
+            self.publish_report(run, outputs);
         }
     }
 
@@ -110,9 +113,7 @@ impl Replica {
     /// Returns whether `update` may replace the head that the node passes on. A thief can sign any slot
     /// under a retired key, so that head does not advance past the entry, which such a key never moves.
     pub fn may_replace_head(&self, key: KeyId, update: &HashedUpdate) -> bool {
-        self.directory.is_current(key)
-            || self.directory.get_known_trust(key) == Trust::Trusted
-            || !self.picture.is_ahead_of_entry(key.unit, update)
+        !self.is_retired(key) || !self.picture.is_ahead_of_entry(key.unit, update)
     }
 
     /// One update from the far future would freeze its unit's entry.

@@ -187,7 +187,17 @@ pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
         cells.push(Vec::from_iter(names).join(", "));
         cells
     });
-    format_table(&PICTURE_HEADER, rows, NUMERIC_COLUMNS)
+    let table = format_table(&PICTURE_HEADER, rows, NUMERIC_COLUMNS);
+    let reports = (picture.retired_key_reports.iter()).map(|report| {
+        format!(
+            "\n{} has an unconfirmed later report under its retired key: {:.5}, {:.5}, age {}.",
+            escape_controls(picture.find_callsign(report.id).unwrap_or_default()),
+            report.latitude_deg,
+            report.longitude_deg,
+            format_age(report.age_ms)
+        )
+    });
+    table + &String::from_iter(reports)
 }
 
 pub fn format_table(

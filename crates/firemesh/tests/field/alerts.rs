@@ -11,7 +11,7 @@ use firemesh_types::Trust;
 use crate::clients::{CotClient, TrafficListener};
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
 use crate::perimeters::{INSIDE_MINUTES, OUTSIDE_MINUTES, submit_fire};
-use crate::receiver::{Receiver, format_epoch_at_altitude};
+use crate::receiver::{Receiver, format_epoch, format_epoch_at_altitude};
 
 const INSIDE: AlertKind = AlertKind::InsideBurnedGround;
 
@@ -173,6 +173,50 @@ fn alert_is_raised_unwatched_and_outlasts_the_revocation_of_its_crew() {
     let first_row = text.lines().nth(1).unwrap();
     assert!(
         first_row.contains("Charlie") && first_row.contains("INSIDE_BURNED_GROUND"),
+        "{text}"
+    );
+}
+
+#[test]
+fn node_that_was_away_raises_the_alert_of_a_crew_that_was_revoked_meanwhile() {
+    let fleet = Fleet::enroll();
+    let receivers = [OUTSIDE_MINUTES; 3].map(Receiver::start_stationary);
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
+    let charlie = fleet.start_node("units/0002-charlie", &receivers[2]);
+    let earlier = alpha.wait_until_live("Charlie");
+    submit_fire(&fleet, &bravo);
+    wait_until("Alpha has the perimeter", STARTUP_TIMEOUT, || {
+        get_report(&alpha).has_perimeter.then_some(())
+    });
+
+    fleet.set_connected(&alpha, false);
+    receivers[2].set_script(|time_ms| format_epoch(time_ms, INSIDE_MINUTES));
+    let expected = wait_for_alert(&bravo, INSIDE);
+    drop(charlie);
+    fleet.run_command("authority revoke authority Charlie --output revocation");
+    for node in [&alpha, &bravo] {
+        node.submit_records(&fleet.get_path("revocation/records.bin"));
+    }
+    fleet.set_connected(&alpha, true);
+
+    let alert = wait_until("the alert", 2 * STARTUP_TIMEOUT, || {
+        find_alert(&alpha, INSIDE)
+    });
+    assert!(
+        alert.is_from_retired_key_report && alert.latitude_deg == expected.latitude_deg,
+        "{alert:?}"
+    );
+    assert_eq!(
+        alpha.find_unit("Charlie").unwrap().latitude_deg,
+        earlier.latitude_deg
+    );
+    let (_, text) = fleet.run_node_command("picture", &alpha);
+    let latitude = format!("{:.5}", expected.latitude_deg.unwrap());
+    assert!(
+        text.contains(&format!(
+            "Charlie has an unconfirmed later report under its retired key: {latitude}"
+        )),
         "{text}"
     );
 }

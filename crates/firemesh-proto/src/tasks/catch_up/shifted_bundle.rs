@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use firemesh_log::decode_bundle_slot;
-use firemesh_replica::item::encode_bundle_item;
+use firemesh_replica::item::{decode_report_item, encode_bundle_item};
 use firemesh_types::Slot;
 
 /// No slot number is encoded so.
@@ -23,9 +23,12 @@ fn decode_shifted_item(item: &[u8]) -> Option<(Slot, Slot, &[u8])> {
     (shift > 0).then_some((shift, first_slot, encoded))
 }
 
-/// Returns the shift of a bundle item, which is 0 for a plain one, and its encoded bundle.
+/// Returns the shift of a bundle item, which is 0 for a plain one and a report, and its encoded bundle.
 pub fn split_bundle_item(item: &[u8]) -> (Slot, &[u8]) {
-    decode_shifted_item(item).map_or((0, &item[1..]), |(shift, _, encoded)| (shift, encoded))
+    match decode_shifted_item(item) {
+        Some((shift, _, encoded)) => (shift, encoded),
+        None => (0, decode_report_item(item).unwrap_or(&item[1..])),
+    }
 }
 
 /// Returns the slots before the bundle's that its units signed under the same time. A run in them is
