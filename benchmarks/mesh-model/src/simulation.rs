@@ -26,7 +26,8 @@ enum Input<M> {
 
 struct Host<D: Design> {
     node: Option<D>,
-    inbox: Vec<Input<D::Message>>,
+    /// With the time at which the radio hands each over.
+    inbox: VecDeque<(i64, Input<D::Message>)>,
     /// Frames on their way to the radio, with their arrival times. The delay stands for verification and scheduling.
     pipeline: VecDeque<(i64, Frame<D::Message>)>,
     radio: VecDeque<Queued<D::Message>>,
@@ -113,7 +114,7 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
         .collect();
     let create_host = |_| Host::<D> {
         node: None,
-        inbox: Vec::new(),
+        inbox: VecDeque::new(),
         pipeline: VecDeque::new(),
         radio: VecDeque::new(),
         deficit_bytes: 0,
@@ -139,6 +140,16 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
         )
     });
     let (mut collided_count, mut offered_count) = (0, 0);
+    let [min_latency_ms, max_latency_ms, batch_interval_ms] =
+        ["MIN_LATENCY_MS", "MAX_LATENCY_MS", "BATCH_INTERVAL_MS"]
+            .map(|name| get_parameter(name, 0.0) as i64);
+    let draw_handover_ms = |now_ms: i64, rng: &mut fastrand::Rng| {
+        let due_ms = match max_latency_ms {
+            0 => now_ms,
+            _ => now_ms + rng.i64(min_latency_ms..=max_latency_ms),
+        };
+        due_ms + (-due_ms).rem_euclid(batch_interval_ms.max(1))
+    };
 
     for now_ms in (0..duration_ms).step_by(TICK_MS as usize) {
         world.apply_events(now_ms);
@@ -161,9 +172,10 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
             {
                 if fading_loss == 0.0 || rng.f64() >= fading_loss {
                     hosts[receiver].heard_dwells[dwell as usize % 4] = dwell;
-                    hosts[receiver].inbox.extend(
-                        filter_frame(&world, &frame, receiver, &victims).map(Input::Received),
-                    );
+                    let due_ms = draw_handover_ms(now_ms, &mut rng);
+                    let received = filter_frame(&world, &frame, receiver, &victims);
+                    (hosts[receiver].inbox)
+                        .extend(received.map(|frame| (due_ms, Input::Received(frame))));
                 }
             }
             if !is_ip_radio {
@@ -179,7 +191,8 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
             } else {
                 host.heard_dwells[dwell as usize % 4] != dwell
             };
-            host.inbox.push(Input::Sent(frame, is_suspect));
+            host.inbox
+                .push_back((now_ms, Input::Sent(frame, is_suspect)));
         }
         for (unit, host) in hosts.iter_mut().enumerate() {
             let device = &world.devices[unit];
@@ -221,7 +234,7 @@ pub fn run_simulation<D: Design>(scenario: &toml::Value, seed: u64) -> String {
                     outbox: &mut outbox,
                     checker: &mut checker,
                 };
-                for input in host.inbox.drain(..) {
+                while let Some((_, input)) = host.inbox.pop_front_if(|entry| entry.0 <= now_ms) {
                     match input {
                         Input::Received(frame) => node.handle_frame(&mut context, &frame),
                         Input::Sent(frame, is_suspect) => {

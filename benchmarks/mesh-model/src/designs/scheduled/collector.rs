@@ -14,7 +14,7 @@ impl Scheduled {
         let tick_ms = self.get_tick_ms();
         let collect_ms = self.get_window_ms()
             + if self.config.is_ip_radio {
-                *COLLECT_TICKS * tick_ms
+                *COLLECT_TICKS * tick_ms + self.transit.get_round_trip_ms() / 2
             } else {
                 *HOP_COLLECT_MS
             };
@@ -45,6 +45,7 @@ impl Scheduled {
         } else {
             first_due_ms.max(*STRAGGLER_TICKS * tick_ms)
                 + (*BACKUP_MS - 250).max(6 * tick_ms)
+                + self.transit.get_round_trip_ms()
                 + 150 * (tag_index as i64 - 1)
         };
         if is_primary {

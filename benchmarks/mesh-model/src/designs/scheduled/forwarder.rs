@@ -58,7 +58,7 @@ impl Scheduled {
     /// Queues each bundle that the member behind which this node stands has not been heard to send in time.
     pub(super) fn replace_members(&mut self, context: &mut Context<Message>) {
         let (hold_ms, is_fading) = (
-            *STANDBY_MS * self.get_tick_ms().max(40) / 40,
+            *STANDBY_MS * self.get_tick_ms().max(40) / 40 + self.transit.get_round_trip_ms(),
             self.get_fading_loss() > 0.05,
         );
         for (round, standby, is_replacing) in &mut self.standby_duties {
@@ -185,6 +185,7 @@ impl Scheduled {
                 || repair_ms
                     < frame.repair_ms
                         + *RECEIPT_TIMEOUT_MS
+                        + self.transit.get_round_trip_ms()
                         + (self.fading_counts.0 / self.fading_counts.1 * 300.0) as i64
             {
                 continue;
@@ -506,7 +507,8 @@ impl Scheduled {
         broadcast: &Broadcast,
     ) {
         let (queueing_ms, overhead) = (
-            self.get_queueing_ms(now_ms, broadcast),
+            self.get_queueing_ms(now_ms, broadcast)
+                .max(self.transit.get_round_trip_ms() / 2),
             self.config.frame_overhead,
         );
         let miss_limit = 1 + (self.get_fading_loss() * 6.0) as i64;

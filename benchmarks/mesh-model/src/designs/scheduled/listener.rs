@@ -289,7 +289,12 @@ impl Scheduled {
         let (now_ms, sender) = (context.now_ms, frame.sender);
         self.heard_ms = now_ms;
         let queueing_ms = self.get_queueing_ms(now_ms, broadcast);
-        if queueing_ms >= self.worst_queueing.1 || now_ms >= self.worst_queueing.0 + *LATE_HOLD_MS {
+        if *MIN_TRANSIT_PERCENT > 0 {
+            let queue_ms = self.transit.observe_frame(now_ms, queueing_ms);
+            self.worst_queueing = (now_ms, queue_ms * *MIN_TRANSIT_PERCENT / 100);
+        } else if queueing_ms >= self.worst_queueing.1
+            || now_ms >= self.worst_queueing.0 + *LATE_HOLD_MS
+        {
             self.worst_queueing = (now_ms, queueing_ms);
         }
         if self.config.drones.contains(sender) {

@@ -8,6 +8,7 @@ mod origin;
 mod parameters;
 mod plan;
 mod schedule;
+mod transit;
 
 use crate::designs::topology::{Entry, LinkReport, RANGES_M, Snapshot};
 use crate::node::{
@@ -217,6 +218,7 @@ pub struct Scheduled {
     heard_ms: i64,
     /// The time and the queueing time of the slowest recent broadcast.
     worst_queueing: (i64, i64),
+    transit: transit::Transit,
     exact_repair_ms: f64,
     planned_peer_heard_ms: i64,
     slot: Slot,
@@ -328,6 +330,7 @@ impl Design for Scheduled {
             repair_ms: 0,
             heard_ms: now_ms,
             worst_queueing: (0, 0),
+            transit: Default::default(),
             exact_repair_ms: 0.0,
             planned_peer_heard_ms: -1,
             slot,
@@ -457,7 +460,7 @@ impl Design for Scheduled {
         if context.now_ms >= self.heard_ms + *BLACKOUT_MS {
             self.worst_queueing.1 = *TIMELY_MS * 3 / 2;
         }
-        if context.now_ms < self.heard_ms + *HEARD_MS
+        if context.now_ms < self.heard_ms + *HEARD_MS + self.transit.get_round_trip_ms()
             || context.now_ms >= self.heard_ms + *BLACKOUT_MS
         {
             self.exact_repair_ms += crate::node::TICK_MS as f64

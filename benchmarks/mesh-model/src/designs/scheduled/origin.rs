@@ -117,7 +117,8 @@ impl Scheduled {
 
     pub(super) fn send_uplink(&mut self, context: &mut Context<Message>) {
         let (now_ms, repair_ms, unit) = (context.now_ms, self.repair_ms, self.config.unit);
-        let silence_ms = *SILENCE_MS * self.get_tick_ms().max(40) / 40;
+        let silence_ms =
+            *SILENCE_MS * self.get_tick_ms().max(40) / 40 + self.transit.get_round_trip_ms();
         let is_air_timely = now_ms < self.heard_ms + 200 && self.worst_queueing.1 <= *TIMELY_MS;
         let Some(own) = &mut self.own else { return };
         let slot = own.bundle.slot;
@@ -209,7 +210,8 @@ impl Scheduled {
     ) {
         let (now_ms, queueing_ms) = (
             context.now_ms,
-            self.get_queueing_ms(context.now_ms, broadcast),
+            self.get_queueing_ms(context.now_ms, broadcast)
+                .max(self.transit.get_round_trip_ms() / 2),
         );
         let Some(own) = self.own.as_mut().filter(|own| {
             own.tags

@@ -42,6 +42,11 @@ define_parameters! {
     MIN_RATE_PERCENT = 0;
     HEARD_MS = 130;
     BLACKOUT_MS = 480;
+    // 200 halves the late pairs behind batching radios. It is off because the published results lack it.
+    // See journal/radio-latency-in-the-model.md.
+    MIN_TRANSIT_PERCENT = 0;
+    MIN_TRANSIT_WINDOW_MS = 150;
+    ROUND_TRIP_PERCENT = 200;
 }
 
 // Uplinks.
