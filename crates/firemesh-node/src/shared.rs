@@ -9,6 +9,7 @@ use firemesh_types::{
 };
 
 use crate::clock::read_monotonic_clock;
+use crate::link::LinkHealth;
 use crate::position::SourceHealth;
 use crate::radio::BroadcastRepeater;
 use crate::tracks::{TRACK_INTERVAL_MS, Tracks};
@@ -64,6 +65,8 @@ pub struct NodeState {
     pub status: ProtocolStatus,
     /// `None` if the configuration has no `[position]` table.
     pub position_source: Option<SourceHealth>,
+    /// The name and health of each output that leads to one device.
+    pub outputs: Vec<(String, LinkHealth)>,
     pub sent_airtime_fraction: f64,
     pub heard_airtime_fraction: f64,
     pub broadcast_repeater: Option<BroadcastRepeater>,
@@ -91,6 +94,7 @@ impl NodeState {
             refused_record: None,
             status: ProtocolStatus::default(),
             position_source: None,
+            outputs: Vec::new(),
             sent_airtime_fraction: 0.0,
             heard_airtime_fraction: 0.0,
             broadcast_repeater: None,

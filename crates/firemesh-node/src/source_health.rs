@@ -22,6 +22,9 @@ pub struct SourceStatus {
     /// The kind and the link or file, such as `gpsd tcp:127.0.0.1:2947`.
     pub name: String,
     pub state: SourceState,
+    /// What is wrong with the source or its settings, if the node can tell.
+    #[serde(default)]
+    pub problem: Option<String>,
     /// The source's newest fix, while the unit's entry in the picture does not show it.
     #[serde(default)]
     pub unsigned_position: Option<UnsignedPosition>,
@@ -72,6 +75,7 @@ impl SourceHealth {
             |time: Option<Monotonic>| time.is_some_and(|time| now - time < SILENCE_TIMEOUT);
         SourceStatus {
             name: self.name.clone(),
+            problem: self.link.describe_problem(now),
             unsigned_position: unsigned_fix.map(Into::into),
             state: match (is_recent(self.last_data_at), is_recent(self.last_fix_at)) {
                 (_, true) => SourceState::Fix,

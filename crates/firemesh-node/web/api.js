@@ -36,6 +36,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @typedef {object} PositionSource
  * @property {string} name
  * @property {"no_data" | "no_fix" | "fix"} state
+ * @property {string | null} problem
  * @property {Position & Omit<FixFields, "suspicion" | "is_from_before_restart"> | null} unsigned_position
  */
 
@@ -107,6 +108,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {string | null} time
  * @property {string | null} callsign
  * @property {PositionSource | null} position_source
+ * @property {{name: string, problem: string | null}[]} outputs
  * @property {MeshHealth} mesh
  * @property {{p50: number, p99: number, max: number} | null} age_ms
  * @property {{unit: number, epoch: number}[]} marked_keys

@@ -59,6 +59,9 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
       source ? `${source.name}: ${formatName(source.state).toLowerCase()}` : "None",
       source?.state !== "fix" && "caution",
     ],
+    ...[...(source ? [source] : []), ...status.outputs]
+      .filter((device) => device.problem)
+      .map((device) => /** @type {Field} */ (["Device problem", `${device.name}: ${device.problem}`, "danger"])),
     ["Relay", relay],
     ["Relays heard", String(mesh.heard_relay_count)],
     frameLoss,

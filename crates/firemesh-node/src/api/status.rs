@@ -22,6 +22,8 @@ pub struct Status {
     pub callsign: Option<String>,
     /// `None` if none is configured.
     pub position_source: Option<SourceStatus>,
+    #[serde(default)]
+    pub outputs: Vec<OutputStatus>,
     pub mesh: MeshHealth,
     /// Has every condition as a key.
     pub unit_counts: BTreeMap<Condition, usize>,
@@ -35,6 +37,13 @@ pub struct Status {
     /// Set once the node has refused a record that contradicts one that it holds.
     #[serde(default)]
     pub record_conflict: Option<String>,
+}
+
+/// The MAVLink output, or CoT on UDP.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutputStatus {
+    pub name: String,
+    pub problem: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +107,12 @@ impl Status {
                         .as_ref()?
                         .get_status(now, unsigned_fix),
                 )
+            }),
+            outputs: node.read_state(|state| {
+                Vec::from_iter(state.outputs.iter().map(|(name, health)| OutputStatus {
+                    name: name.clone(),
+                    problem: health.describe_problem(read_monotonic_clock()),
+                }))
             }),
             mesh,
             unit_counts,

@@ -287,6 +287,16 @@ test("the map starts and keeps an acknowledgement in a browser that blocks stora
   await acknowledgeAlert(page, "Unit 3.");
 });
 
+test("the health panel names the problems of the source and of an output", async () => {
+  const source = { name: "nmea", state: "no_data", problem: "<b>no data</b>", unsigned_position: null };
+  const outputs = [{ name: "mavlink", problem: "no such file" }];
+  const { page } = await openIncident({
+    status: (status) => Object.assign(status, { position_source: source, outputs }),
+  });
+  await page.click("[aria-controls=health]");
+  await waitForText(page, "#health-fields", /nmea: <b>no data<\/b>.*mavlink: no such file/s);
+});
+
 test("the own unit is at its receiver's position while the node cannot sign", async () => {
   const nulls = { altitude_hae_m: null, velocity_north_mps: null, velocity_east_mps: null, climb_mps: null };
   const position = { fix_time: "2027-01-01T00:00:00.000Z", age_ms: 0, latitude_deg: 12.34567, longitude_deg: 7.5 };

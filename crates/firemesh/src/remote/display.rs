@@ -118,8 +118,19 @@ pub fn format_status(status: &Status) -> String {
         .has_unsaved_state
         .then(|| ("State", unsaved.to_owned()));
     let conflict = (status.record_conflict.clone()).map(|text| ("Records", text));
-    let lines = (rows.into_iter().chain(faults).chain(conflict))
-        .map(|(name, value)| format!("{name:<16}{value}"));
+    let source_problem = (status.position_source.as_ref())
+        .and_then(|source| Some(("Source problem", escape_controls(source.problem.as_ref()?))));
+    let output_problems = status.outputs.iter().filter_map(|output| {
+        let text = format!("{}: {}", output.name, output.problem.as_ref()?);
+        Some(("Output problem", escape_controls(&text)))
+    });
+    let problems = source_problem.into_iter().chain(output_problems);
+    let lines = (rows
+        .into_iter()
+        .chain(problems)
+        .chain(faults)
+        .chain(conflict))
+    .map(|(name, value)| format!("{name:<16}{value}"));
     Vec::from_iter(lines).join("\n")
 }
 

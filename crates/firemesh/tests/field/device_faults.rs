@@ -118,6 +118,23 @@ fn start_alpha(fleet: &Fleet) -> (Node, Vehicle) {
     (alpha, vehicle)
 }
 
+/// `pointer` leads to the source or output in the status.
+fn wait_for_problem(node: &Node, pointer: &str, expected: &str, mut drive_devices: impl FnMut()) {
+    wait_until(
+        &format!("{pointer} has the problem {expected:?}"),
+        STARTUP_TIMEOUT,
+        || {
+            drive_devices();
+            let status = node.get_json("/v1/status");
+            let problem = status.pointer(pointer)?["problem"].as_str();
+            (problem.map_or(expected.is_empty(), |text| {
+                !expected.is_empty() && text.contains(expected)
+            }))
+            .then_some(())
+        },
+    );
+}
+
 #[test]
 fn second_vehicle_with_the_system_id_is_named_and_never_shown() {
     let fleet = Fleet::enroll();
@@ -139,8 +156,11 @@ fn second_vehicle_with_the_system_id_is_named_and_never_shown() {
     };
     wait_for_condition(Condition::Live, &[&vehicle]);
     wait_for_condition(Condition::NoFix, &[&other, &vehicle]);
-    assert!(alpha.read_log().contains("two vehicles"));
+    wait_for_problem(&alpha, "/position_source", "two vehicles", || {});
     wait_for_condition(Condition::Live, &[&vehicle]);
+    wait_for_problem(&alpha, "/position_source", "", || {
+        drop(vehicle.exchange_messages())
+    });
 }
 
 #[test]
@@ -228,6 +248,37 @@ fn drone_without_a_velocity_is_reported_with_that_of_its_positions() {
     assert!(
         report.heading == 0 && report.hor_velocity.abs_diff(1500) <= 150,
         "{report:?}"
+    );
+}
+
+#[test]
+fn status_names_a_wrong_system_id_and_an_output_that_cannot_be_opened() {
+    let fleet = Fleet::enroll();
+    let config = format!(
+        "position.mavlink.link = 'udpin:HOST:{MAVLINK_PORT}'\n\
+         output.mavlink.link = 'serial:{}:57600'",
+        fleet.get_path("absent-port").display()
+    );
+    let alpha = fleet.start_configured_node("units/0000-alpha", &config);
+    wait_for_problem(&alpha, "/outputs/0", "No such file", || {});
+    wait_for_problem(&alpha, "/position_source", "no data arrives", || {});
+    let mut vehicle = Vehicle::new(&alpha);
+    wait_for_problem(&alpha, "/position_source", "baud rate", || {
+        vehicle
+            .socket
+            .send(b"$GPTXT,01,01,02,not MAVLink*00\r\n")
+            .unwrap();
+    });
+    for (system_id, expected) in [(7, "is system 7, component 1, not system_id = 1"), (1, "")] {
+        vehicle.header.system_id = system_id;
+        wait_for_problem(&alpha, "/position_source", expected, || {
+            drop(vehicle.exchange_messages())
+        });
+    }
+    let status = fleet.run_node_command("status", &alpha).1;
+    assert!(
+        status.contains("absent-port:57600: No such file"),
+        "{status}"
     );
 }
 

@@ -225,6 +225,10 @@ fn send_datagrams(
     perimeter_stream: PerimeterStream,
 ) -> io::Result<()> {
     let health = LinkHealth::default();
+    let output = (format!("cot udp:{destination}"), health.clone());
+    events
+        .handle
+        .update_state(|state| state.outputs.push(output));
     events.send_batches(alert_stream, perimeter_stream, |batch| {
         if batch.is_empty() {
             return Ok(());

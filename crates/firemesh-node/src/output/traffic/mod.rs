@@ -113,6 +113,11 @@ pub(super) fn start_output(
             None,
         )?,
     };
+    let output = (
+        format!("mavlink {}", config.link),
+        autopilot.link.health.clone(),
+    );
+    handle.update_state(|state| state.outputs.push(output));
     let mut sender = TrafficSender {
         handle: handle.clone(),
         autopilot,
