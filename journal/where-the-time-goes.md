@@ -100,6 +100,44 @@ uninterruptible sleep. The radio's shares are from the record, over the whole ru
 
 So the nodes need to coordinate differently: the hold and the time to learn of a loss come first. Processor time matters only where 600 nodes share one machine, and there it has a cliff.
 
+## The table again, at 2e0435b
+
+The question: does the rule for blackouts change the steady state or the start, and what are the figures on a host that takes less? The command, the kind of machine, the seeds, their order and the limits are the same.
+The second half stays open, because this host took 12 to 22%. No safety promise failed, and every pair was shown.
+
+| | IP, seed 11 | IP, seed 12 | IP, seed 13 | `incident-600`, seed 11 |
+| --- | --- | --- | --- | --- |
+| Taken by the host | 12% | 15% | 16% | 22% |
+| Latency: p50 / p90 / p99 / last | 1603 / 2394 / 2856 / 5227 | 1641 / 2448 / 2993 / 6007 | 1660 / 2477 / 3346 / 7241 | 854 / 1270 / 2090 / 5115 |
+| p99 ÷ limit | 3.1 (1.7) | 3.2 (1.7) | 3.6 (1.9) | 4.4 (2.8) |
+| Late, and from 25 s on | 0.46%, 0.53% | 0.96%, 0.77% | 2.1%, 2.1% | 0.09%, 0.10% |
+| Airtime | 72% | 77% | 78% | 68% |
+| `signature` | 500 / 1500 / 1500 / 1500 | 500 / 1500 / 1500 / 2000 | 500 / 1500 / 1500 / 1500 | 0 / 500 / 500 / 1000 |
+| `lost_uplink` | 0 / 0 / 0 / 2000 | 0 / 0 / 0 / 2500 | 0 / 0 / 500 / 3500 | 0 / 0 / 0 / 500 |
+| `lost_bundle` | 0 / 0 / 0 / 2000 | 0 / 0 / 0 / 2500 | 0 / 0 / 0 / 4000 | 0 / 0 / 0 / 1000 |
+| `uplink_turn` | 102 / 179 / 204 / 291 | 104 / 181 / 213 / 432 | 104 / 182 / 214 / 500 | 63 / 101 / 134 / 359 |
+| `uplink_air` | 7 / 22 / 41 / 188 | 7 / 24 / 45 / 200 | 8 / 24 / 52 / 377 | 12 / 32 / 48 / 144 |
+| `uplink_repeats` | 0 / 152 / 305 / 497 | 0 / 161 / 324 / 589 | 0 / 173 / 331 / 645 | 0 / 80 / 178 / 436 |
+| `collector_hold` | 396 / 516 / 641 / 1093 | 413 / 540 / 664 / 1263 | 412 / 545 / 687 / 2192 | 172 / 270 / 412 / 849 |
+| `node_queue` | 1 / 26 / 96 / 303 | 1 / 31 / 108 / 364 | 1 / 29 / 154 / 700 | 1 / 22 / 94 / 472 |
+| `radio_queue` | 20 / 110 / 200 / 302 | 34 / 144 / 259 / 503 | 32 / 141 / 337 / 739 | 4 / 19 / 106 / 231 |
+| `air` | 6 / 11 / 16 / 20 | 6 / 12 / 16 / 20 | 6 / 11 / 16 / 21 | 5 / 9 / 13 / 17 |
+| `repeats` | 77 / 320 / 602 / 1126 | 63 / 327 / 675 / 1274 | 72 / 322 / 757 / 1486 | 17 / 75 / 185 / 516 |
+| `pull` | 0 / 0 / 358 / 1671 | 0 / 0 / 456 / 1908 | 0 / 0 / 420 / 1938 | 0 / 0 / 65 / 864 |
+| `verification` | 77 / 274 / 490 / 1283 | 85 / 315 / 596 / 1698 | 96 / 349 / 701 / 1931 | 193 / 474 / 1258 / 3505 |
+| Late pairs by largest phase: repeats or a pull | 41% | 44% | 42% | |
+| the hold | 25% | 23% | 13% | |
+| a lost run | 13% | 10% | 22% | |
+| `verification` | 21% | 23% | 22% | 100% |
+| The median node: computing, waiting for a processor | 2.6, 18% | 2.8, 23% | 2.8, 25% | 2.8, 36% |
+| sending, waiting for the air | 0.06, 2.8% | 0.07, 6.1% | 0.07, 5.1% | 0.05, 3.4% |
+| Slot counter on disk; protocol's thread waiting for a frame or a timer | 2.8, 93% | 1.5, 91% | 1.6, 90% | 4.9, 89% |
+| Computing at the observers that were late most often | 2.6% | 2.7% | 2.7% | 3.0% |
+
+**These runs show no gain and no loss that the host does not explain as well.** The hold and the repeats are as before. Seed 12 ran under the same 15% both times, and went from 1.2 to 0.96% late.
+The start's share of the late pairs fell from 55–81% to 1–30%, and the time from 25 s on was worse on two seeds of three. `incident-600` had late pairs for the first time, all waiting for a processor, while the host took 22%.
+To compare two commits as real processes needs a machine whose host takes nothing, or alternating runs.
+
 ## What failed
 
 The first three runs used a binary that was built without link-time optimization, by a local setting. The verifier's vector loops were not inlined, and the machine saturated.
