@@ -10,8 +10,8 @@ use firemesh_types::{
 
 use crate::clock::read_monotonic_clock;
 use crate::link::LinkHealth;
-use crate::position::SourceHealth;
 use crate::radio::BroadcastRepeater;
+use crate::source_health::SourceHealth;
 use crate::tracks::{TRACK_INTERVAL_MS, Tracks};
 
 /// How far the times of two boots may differ, through the delay of the position source.
