@@ -103,7 +103,7 @@ impl CoverageIndex {
         }
     }
 
-    pub fn prefetch_unit(&self, unit: UnitId) {
+    pub(crate) fn prefetch_unit(&self, unit: UnitId) {
         self.intervals
             .get(unit.to_index())
             .inspect(|intervals| prefetch(*intervals));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use firemesh_log::{Checkpoint, MAX_SPAN_RUN_COUNT, Run};
-use firemesh_types::{KeyId, Slot, UnitId, UpdateHash, mix_pair};
+use firemesh_types::{KeyId, Slot, UnitId, UpdateHash, mix_pair, prefetch};
 
 use crate::directory::Directory;
 use crate::item::ItemId;
@@ -194,6 +194,21 @@ impl Ledger {
         })
     }
 
+    pub(crate) fn prefetch_unit(&self, unit: UnitId) {
+        (self.heads.get(unit.to_index())).inspect(|head| prefetch(*head));
+        (self.runs.get(unit.to_index())).inspect(|runs| prefetch(*runs));
+    }
+
+    /// It reads what `prefetch_unit` loads. A full list reuses the memory of its oldest run.
+    pub(crate) fn prefetch_runs(&self, unit: UnitId) {
+        if let Some(runs) = self.runs.get(unit.to_index()) {
+            runs.front()
+                .into_iter()
+                .chain(runs.back())
+                .for_each(prefetch);
+        }
+    }
+
     pub fn compare_run(&self, run: &Run) -> Comparison {
         let (key, head, first) = (run.certificate.key, run.head(), run.updates[0].update());
         let claimed_from = get_claimed_slot(run);
@@ -229,6 +244,10 @@ impl Ledger {
         let runs = &mut self.runs[key.unit.to_index()];
         if runs.len() == DEPTH {
             runs.pop_front_if(|oldest| oldest.slot < slot)?;
+        }
+        // Doubling would end at 32. A unit that has only a last run stays small.
+        if runs.len() == runs.capacity() && !runs.is_empty() {
+            runs.reserve_exact(DEPTH - runs.len());
         }
         let index = runs
             .iter()

@@ -8,12 +8,12 @@
 //! time is confirmed, or a spoofed receiver would let replays move them backwards.
 
 use std::collections::BTreeSet;
-use std::hint::black_box;
 use std::ops::Range;
 
 use firemesh_log::HashedUpdate;
 use firemesh_types::{
     FeedEvent, KeyId, PictureEntry, Report, Slot, Suspicion, Trust, UnitId, UnixMs, UpdateHash,
+    prefetch,
 };
 
 use crate::Output;
@@ -285,9 +285,8 @@ impl Picture {
         self.held_back.remove(&unit);
     }
 
-    /// Loads the unit's entry into the cache.
-    pub fn prefetch_unit(&self, unit: UnitId) {
-        black_box(self.units.get(unit.to_index()).copied());
+    pub(super) fn prefetch_unit(&self, unit: UnitId) {
+        (self.units.get(unit.to_index())).inspect(|shown| prefetch(*shown));
     }
 
     /// As `set_entry`, unless the update must be held back.

@@ -53,6 +53,7 @@ impl Acceptance {
         if slot > context.time.slot + 1 {
             return;
         }
+        context.replica.prefetch_members(bundle);
         let head_item = Arc::new(HeadItem {
             id: item.id,
             member_count: bundle.runs().len(),

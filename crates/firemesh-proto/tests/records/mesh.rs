@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Authority, Identity, Record, Roster, VerdictCache};
+use firemesh_log::{Authority, Identity, Record, Roster, VerdictCache, enable_simulation_cache};
 use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
     FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, LinkId, Monotonic, PictureEntry,
@@ -88,6 +88,7 @@ impl Mesh {
 
     /// `seed` selects the frames that are lost.
     pub fn start_units(kinds: &[UnitKind], radio_kind: RadioKind, seed: u8) -> Self {
+        enable_simulation_cache();
         let unit_count = kinds.len();
         let mut mesh = Self {
             authority: Authority::new(&[1; 32], 500),

@@ -9,6 +9,18 @@ use firemesh_types::{FeedEvent, KeyId, Slot, Trust};
 use crate::{Output, Replica};
 
 impl Replica {
+    /// Starts to load what the acceptance of `bundle` reads. Run by run, each cache miss would wait for the last.
+    pub fn prefetch_members(&self, bundle: &VerifiedBundle) {
+        let units = bundle.runs().iter().map(|run| run.head().key().unit);
+        for unit in units.clone() {
+            self.ledger.prefetch_unit(unit);
+            self.picture.prefetch_unit(unit);
+            self.clock.prefetch_unit(unit);
+            self.history.coverage.prefetch_unit(unit);
+        }
+        units.for_each(|unit| self.ledger.prefetch_runs(unit));
+    }
+
     /// Shows each update of the run that is its unit's newest, unless it is from before the boot.
     pub fn show_run(
         &mut self,
