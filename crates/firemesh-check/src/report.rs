@@ -182,6 +182,8 @@ pub enum AirtimeCause {
     OldBundle,
     Notice,
     Record,
+    /// Requests for hop keys and certificates, and time challenges.
+    KeyRequest,
     /// Polls, receipts and acknowledgements.
     Poll,
     Digest,

@@ -40,6 +40,7 @@ fn decode_parts(frame: &[u8], now_ms: UnixMs, current_slot: Slot) -> Option<Vec<
             }
         }
         FrameKind::Broadcast => return decode_broadcast(frame, body, now_ms, current_slot),
+        FrameKind::KeyRequest => Content::KeyRequest,
         _ => return None,
     };
     Some(vec![create_part(frame.len(), content)])

@@ -72,6 +72,8 @@ pub enum Content {
     /// A part of an authority's record or of a proof.
     Record,
     Rogue,
+    /// A request for a hop key or a certificate, or a time challenge.
+    KeyRequest,
 }
 
 /// `FixedBitSet`'s own encoding states a length, which a damaged record could make huge.

@@ -106,6 +106,7 @@ fn classify_part(
         Content::Digest => return Some(AirtimeCause::Digest),
         Content::Notice => return Some(AirtimeCause::Notice),
         Content::Record => return Some(AirtimeCause::Record),
+        Content::KeyRequest => return Some(AirtimeCause::KeyRequest),
         Content::Rogue => return Some(AirtimeCause::Rogue),
         Content::Signature => return None,
     };

@@ -65,6 +65,8 @@ fn every_display_and_every_frame_of_a_jammed_mesh_is_explained() {
         for (cause, frame_type) in [
             (AirtimeCause::Poll, FrameType::Poll),
             (AirtimeCause::Pull, FrameType::Pull),
+            // Every node has the whole roster, so no record is sent.
+            (AirtimeCause::KeyRequest, FrameType::Record),
         ] {
             assert!(
                 (shares[&cause] - types[&frame_type]).abs() < 1e-5,
