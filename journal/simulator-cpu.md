@@ -81,3 +81,50 @@ threads went from 88.1 to 65.5 CPU seconds in one pair of runs, with an identica
 `CARGO_PROFILE_RELEASE_LTO=off` also turns off inlining between a crate's own codegen units, and took 120.1 s. After the start, a simulated second
 takes about 2 CPU seconds with the checker. The largest parts are cache misses in each node's ledger and picture (19%), the checker (about
 12%) and the plan (7%).
+
+## Toward a third of the cost
+
+Judging on ten seeds needed a third of 95abf6d's cost. **That was missed: 600 units take about 60% of the CPU time**, and fleets of
+20 to 60 units 25 to 50%. Every feed file stayed byte-identical, in nine small scenarios with forgers, polluters, forks, thieves and restarts
+and in six of 600 or 1,200 units.
+
+On an idle 32-core machine, with the four scenarios at the same time and three alternating runs of each commit. The last row of the next
+table came later.
+
+| User + system seconds | 95abf6d | 2e0435b | Median wall seconds |
+| --- | --- | --- | --- |
+| `incident-600`, 120 s, 6 threads | 322, 327, 317 | 208, 208, 217 | 87 to 47 |
+| `crash-600`, 70 s, 4 threads | 193, 193, 184 | 127, 126, 128 | 66 to 38 |
+| `rogues-600`, 70 s, 4 threads | 210, 212, 203 | 138, 140, 142 | 71 to 42 |
+| `demo-60` | 8.4, 8.1, 7.9 | 3.3, 3.3, 3.1 | 7.9 to 3.0 |
+
+Twelve seconds of `incident-1200` went from 103 to 79 s and from 5.3 to 3.9 GB, and 45 s of `mutual-aid-600` from 147 to 87 s. Those are
+single pairs on a loaded machine, without the last row below. No larger fleet was run.
+
+A build takes minutes, so changes were timed in groups, on a loaded machine and once, unless the row says otherwise. A percentage is
+the share of the profile before the change, and so a bound on its own gain.
+
+| Group | Its changes | Before | After |
+| --- | --- | --- | --- |
+| Cryptography | An aggregate that equals the sum of the signatures made in the process needs no pairing, and signers share each period and a table of its multiples (together most of blst's 52% in a small fleet). Signers enter their Ed25519 signatures as valid (13% in a chain). A pair shares one X25519 multiplication (half of 7% in the first 30 s). | `defences/fork` 3.7 s; 20 s of `ip-wifi-600` 44.6 s | 1.3 s; 37.8 s |
+| Shared and repeated work | Nodes with equal topologies share the plan (9%). No second ledger without stored bundles (3.7%). Shared history items. Inline coverage intervals and surveys (4%). Honest nodes' outputs are copied once less, into one buffer for each thread (3%). | 37.8 s, 1.7 GB | 27.7 s, 1.2 GB |
+| Record and checker | Postcard without a `memcpy` for each integer (4%). The replay reads a compact table (4%). | Not timed alone | |
+| Mass enrolment | Stored records are serialized as byte strings (11%), and expanded keys are shared (9%). | Not timed alone | |
+| Prefetching the node | Its state is requested when it wakes. One binary with a switch, four simultaneous runs of 30 s. | 50.1, 53.0 s | 45.4, 45.8 s |
+| Prefetching members | Each member's ledger, picture, vote and coverage, before a bundle is accepted. A ledger's list holds 20 runs, not 32. Idle machine, 45 s of `ip-wifi-600`, three pairs. | 79.6, 76.2, 75.5 s; 1,826 MiB | 74.3, 71.8, 68.1 s; 1,508 MiB |
+
+Real nodes get the changes that share nothing. A collector also no longer repeats the subgroup check of signatures that it has verified.
+Their gain on real processes was not measured.
+
+**The known sums can only accept what the pairing accepts.** A signature is a function of the key, the slot and the message, so the sum is
+exactly the valid aggregate. The table is keyed by the public key that the secret implies, and not by the certificate that a forger claims.
+Anything else gets the full check, so each refusal is still the real code's, and each node is charged the same time. The cost is coverage:
+a simulation no longer runs the pairing on honest bundles. The tests of `firemesh-aggsig` and of real processes do.
+
+**Wrong guesses.** Prefetching the members was expected to gain 18%, and gained 5%. The simulator's scheduling and the channel had under 3%.
+Three threads cost no more CPU time than one, in one pair of runs.
+
+**What stands in the way.** At 600 units, each simulated second has 360,000 accepted runs, and each run writes to about eight tables of its
+node, all out of the cache. After the first two groups, no function but the ledger's comparison had 4%. A third needs fewer tables for
+each unit, or nodes that share them. A longer tick would change the record. In small fleets the largest single part is a forwarder's token
+chain, at 10%, and a shorter chain would change the record too.

@@ -132,8 +132,15 @@ pub(crate) fn clear_if_full<Key, Value>(entries: &mut HashMap<Key, Value>) {
 mod tests {
     use super::*;
 
+    /// With `--test-threads 1`, an earlier test may have used this thread.
+    fn reset_thread() {
+        IS_ENABLED.set(false);
+        take_modelled_time();
+    }
+
     #[test]
     fn a_value_is_shared_only_when_enabled_and_for_two_generations() {
+        reset_thread();
         let cache = SimulationCache::new(2);
         let get_value = |key: u8, value: u8| cache.get_or_compute(|| key, || value);
         assert_eq!([get_value(1, 10), get_value(1, 11)], [10, 11]);
@@ -144,6 +151,7 @@ mod tests {
 
     #[test]
     fn a_result_is_reused_only_when_enabled_and_only_for_equal_inputs() {
+        reset_thread();
         let (signature, inputs) = ([3; 64], [&[1][..], &[2], &[3], &[4]]);
         assert!(verify_cached(&signature, inputs, || true));
         assert!(!verify_cached(&signature, inputs, || false));
