@@ -30,6 +30,12 @@ A node tries two keys, and three for 10 s after a change.
 | SIV of ChaCha20 and keyed BLAKE3 | 9 | 184 | 376 | 2,063 | Slower, for the same tag length. |
 | **SIV of ChaCha20 and SipHash-2-4** | **9** | 144 | 274 | 1,209 | Chosen. SipHash is designed as a 64-bit pseudorandom function, and frames' tags already use it. |
 
+Two or three blocks cost more one by one than four at once, so the keystream is computed in multiples of 256 bytes: 189, 214 and 1,181 ns, against
+154, 280 and 1,329 in the same run.
+
+`cargo bench --bench junk`, alternating with 95abf6d's on a busy machine, gave the extra share of a core for 20,000 datagrams a second. Without the hop key it was 3.9 to 4.4% before, and is
+4.2 to 4.7%. For an insider's mixed junk it was 4.6 to 4.9%, and is **6.3 to 7.0%**, over the benchmark's 5%. That build has other changes too. In its profile the cipher takes about 0.3% of a core, and the rest of the rise was not traced.
+
 The primitives are libraries', and their composition, about 20 lines, is written here. No cryptographer has reviewed it. `ring` is no longer a dependency.
 
 **The ninth byte** is a counter. With 8 bytes, the protocol's deliberate repeats of a frame would be equal datagrams. The detector of radios that repeat

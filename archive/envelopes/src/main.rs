@@ -42,6 +42,15 @@ fn main() {
         hasher.write(junk);
         hasher.finish() == 0
     });
+    let mut buffer = Vec::new();
+    measure_rejection("The same, in batches of 4 blocks", |junk| {
+        junk.as_ref().clone_into(&mut buffer);
+        buffer.resize(junk.len().next_multiple_of(256), 0);
+        apply_keystream(&mut buffer);
+        let mut hasher = siphasher::sip::SipHasher24::new_with_key(black_box(&[1; 16]));
+        hasher.write(&buffer[..junk.len()]);
+        hasher.finish() == 0
+    });
 }
 
 fn apply_keystream(bytes: &mut [u8]) {

@@ -17,6 +17,9 @@ pub(super) const ENVELOPE_BYTES: usize = 1 + size_of::<Tag>();
 /// The format's version is part of the key, and takes no byte of a datagram.
 const KEY_CONTEXT: &str = "firemesh 2027-01 UDP radio datagram keys, version 3";
 
+/// The library computes four blocks at once in less time than two one by one.
+const KEYSTREAM_BATCH_BYTES: usize = 256;
+
 pub(super) type Tag = u64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,9 +67,9 @@ impl DatagramKey {
     pub fn encrypt(&self, counter: u8, frame: &[u8]) -> (Envelope, Vec<u8>) {
         let tag = self.compute_tag(counter, frame);
         let envelope = Envelope { counter, tag };
-        let mut datagram = [&envelope.encode(), frame].concat();
-        self.apply_keystream(envelope, &mut datagram[ENVELOPE_BYTES..]);
-        (envelope, datagram)
+        let mut ciphertext = frame.to_vec();
+        self.apply_keystream(envelope, &mut ciphertext);
+        (envelope, [&envelope.encode()[..], &ciphertext].concat())
     }
 
     /// Returns whether the datagram is authentic. Only then may the caller read `frame`.
@@ -86,11 +89,13 @@ impl DatagramKey {
     }
 
     /// The length is part of the nonce, so only frames of one length can ever share a keystream.
-    fn apply_keystream(&self, envelope: Envelope, bytes: &mut [u8]) {
-        let mut nonce = [0; 12];
+    fn apply_keystream(&self, envelope: Envelope, bytes: &mut Vec<u8>) {
+        let (mut nonce, length) = ([0; 12], bytes.len());
         nonce[..ENVELOPE_BYTES].copy_from_slice(&envelope.encode());
-        nonce[ENVELOPE_BYTES..].copy_from_slice(&(bytes.len() as u32).to_le_bytes()[..3]);
+        nonce[ENVELOPE_BYTES..].copy_from_slice(&(length as u32).to_le_bytes()[..3]);
+        bytes.resize(length.next_multiple_of(KEYSTREAM_BATCH_BYTES), 0);
         ChaCha20::new(&self.cipher_key.into(), &nonce.into()).apply_keystream(bytes);
+        bytes.truncate(length);
     }
 }
 
