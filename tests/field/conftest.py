@@ -47,11 +47,14 @@ class Node:
         self.host = host
         self.command_prefix = command_prefix
 
-    def find_live_unit(self, callsign):
-        url = f"http://{self.host}:{API_PORT}/v1/picture"
+    def fetch_json(self, path):
+        """Returns an empty object until the node answers."""
+        url = f"http://{self.host}:{API_PORT}/v1/{path}"
         command = [*self.command_prefix, "curl", "--silent", "--noproxy", "*", url]
-        body = subprocess.run(command, capture_output=True, check=False).stdout
-        units = json.loads(body)["units"] if body else []
+        return json.loads(subprocess.run(command, capture_output=True, check=False).stdout or "{}")
+
+    def find_live_unit(self, callsign):
+        units = self.fetch_json("picture").get("units", [])
         live_units = {unit["callsign"]: unit for unit in units if unit["condition"] == "live"}
         return live_units.get(callsign)
 

@@ -23,10 +23,10 @@ def run_command(command):
     return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def add_radio_interface(index):
-    run_command(f"ip link add port{index} up master air type veth peer radio0 netns host{index}")
-    run_command(f"ip -netns host{index} address add 192.0.2.1{index}/24 dev radio0")
-    run_command(f"ip -netns host{index} link set radio0 up")
+def add_radio_interface(index, name="radio0"):
+    run_command(f"ip link add port{index} up master air type veth peer {name} netns host{index}")
+    run_command(f"ip -netns host{index} address add 192.0.2.1{index}/24 dev {name}")
+    run_command(f"ip -netns host{index} link set {name} up")
 
 
 @pytest.fixture
@@ -123,6 +123,105 @@ def test_radio_that_is_plugged_in_after_the_start_is_used(namespaces, fleet, rad
     add_radio_interface(0)
     alpha.wait_until_live("Bravo")
     bravo.wait_until_live("Alpha")
+
+
+def wait_for_problem(node, text):
+    """With `text` None, it waits until the status names no problem."""
+
+    def has_problem():
+        problem = node.fetch_json("status").get("mesh", {}).get("radio_problem", "no answer")
+        return problem is None if text is None else text in (problem or "")
+
+    wait_until(has_problem, timeout_s=10)
+
+
+def wait_for_new_updates(first, second):
+    for observer, origin, callsign in [(first, second, "Bravo"), (second, first, "Alpha")]:
+        sequence = origin.wait_until_live(callsign)["sequence"]
+        wait_until(
+            lambda node=observer, name=callsign, least=sequence: (
+                node.wait_until_live(name)["sequence"] > least
+            )
+        )
+
+
+def test_each_network_fault_is_named_and_the_radio_works_after_it(namespaces, fleet):
+    alpha, bravo, _ = start_nodes(fleet, namespaces, "")
+    wait_for_new_updates(alpha, bravo)
+    ip, nft = "ip -netns host0", f"{namespaces[0]} nft"
+    run_command(f"{ip} link add br0 up type bridge")
+    run_command(f"{nft} add table ip firewall")
+    for hook in ["input", "output"]:
+        run_command(f"{nft} add chain ip firewall {hook} {{ type filter hook {hook} priority 1; }}")
+    block, unblock = f"{nft} add rule ip firewall {{}} udp dport 7601 drop", f"{nft} flush ruleset"
+    for fault, text, repair in [
+        (
+            f"{ip} address flush dev radio0",
+            "has no IPv4 address",
+            f"{ip} address add 192.0.2.10/24 dev radio0",
+        ),
+        (f"{ip} link set radio0 down", "is down", f"{ip} link set radio0 up"),
+        ("ip link set port0 down", "has no carrier", "ip link set port0 up"),
+        (f"{ip} link set radio0 master br0", 'interface = "br0"', f"{ip} link delete br0"),
+        (block.format("output"), "cannot send to", f"{nft} flush chain ip firewall output"),
+        (block.format("input"), "the firewall", unblock),
+    ]:
+        run_command(fault)
+        wait_for_problem(alpha, text)
+        run_command(repair)
+        wait_for_new_updates(alpha, bravo)
+    wait_for_problem(alpha, None)
+
+
+def test_settings_that_cannot_work_are_named(namespaces, fleet):
+    cases = [
+        ("listen = '192.0.2.10:7601'", "check listen"),
+        ("destinations = ['192.168.1.255:7601']", "not the broadcast address"),
+        ("destinations = ['192.0.2.12:7601']", "only this node's own address"),
+    ]
+    nodes = [
+        fleet.start_node(
+            index,
+            fleet.start_serial_receiver(4),
+            f"interface = 'radio0'\n{config}",
+            namespaces[index].split(),
+        )
+        for index, (config, _) in enumerate(cases)
+    ]
+    nodes[0].wait_until_live("Alpha")
+    for node, (_, text) in zip(nodes, cases, strict=True):
+        wait_for_problem(node, text)
+
+
+def test_only_interface_is_used_again_under_another_name(namespaces, fleet):
+    alpha, bravo = (
+        fleet.start_node(index, fleet.start_serial_receiver(4), "", namespaces[index].split())
+        for index in range(2)
+    )
+    wait_for_new_updates(alpha, bravo)
+    run_command("ip link delete port0")
+    wait_for_problem(alpha, "no network interface")
+    add_radio_interface(0, "radio1")
+    wait_for_new_updates(alpha, bravo)
+    wait_for_problem(alpha, None)
+
+
+def test_group_that_another_program_has_joined_is_not_received(namespaces, fleet):
+    alpha, _ = (
+        fleet.start_node(index, fleet.start_serial_receiver(4), config, namespaces[index].split())
+        for index, config in enumerate(["", "destinations = ['239.255.70.78:7601']"])
+    )
+    alpha.wait_until_live("Alpha")
+    client = (
+        "from socket import *; client = socket(type=SOCK_DGRAM); client.settimeout(25);"
+        "client.setsockopt(SOL_SOCKET, SO_REUSEADDR, 1); client.bind(('239.255.70.78', 7601));"
+        "membership = inet_aton('239.255.70.78') + inet_aton('192.0.2.10');"
+        "client.setsockopt(IPPROTO_IP, IP_ADD_MEMBERSHIP, membership);"
+        "[client.recv(2048) for _ in range(8)]"
+    )
+    subprocess.run([*namespaces[0].split(), sys.executable, "-c", client], check=True)
+    assert alpha.fetch_json("status")["mesh"]["heard_airtime_fraction"] == 0
+    assert not alpha.find_live_unit("Bravo")
 
 
 def test_unicast_cot_does_not_follow_the_default_route_to_the_radio(namespaces, fleet):

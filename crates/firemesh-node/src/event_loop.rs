@@ -361,6 +361,7 @@ impl EventLoop {
     fn publish_status(&mut self, now: Monotonic) {
         let mut status = self.protocol.get_status(now);
         status.has_unsaved_state = self.disk_queue.has_unsaved_state();
+        status.radio_problem = self.radio.get_problem().map(str::to_owned);
         (status.dropped_frames)
             .insert("undecryptable".into(), self.radio.get_undecryptable_count());
         self.handle.update_state(|state| {

@@ -20,6 +20,7 @@ const TITLES = {
 const INCOMPLETE_REASONS = {
   no_time: "it has no GNSS time",
   no_contact: "it hears no other unit",
+  unheard: "other units do not receive its position",
   catching_up: "it is still catching up",
   unreadable_perimeter: "it cannot read the perimeter",
 };

@@ -78,7 +78,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {boolean} has_perimeter
  * @property {number} never_heard_count
  * @property {number} heard_without_position_count
- * @property {("no_time" | "no_contact" | "catching_up" | "unreadable_perimeter")[]} incomplete_reasons
+ * @property {("no_time" | "no_contact" | "unheard" | "catching_up" | "unreadable_perimeter")[]} incomplete_reasons
  * @property {Alert[] | null} alerts
  */
 
@@ -93,6 +93,8 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {boolean} is_congested
  * @property {boolean} has_time_conflict
  * @property {boolean} has_unreadable_traffic
+ * @property {boolean} is_unheard
+ * @property {string | null} radio_problem
  * @property {boolean} has_unsaved_state
  * @property {number} hop_key_epoch
  * @property {{epoch: number} | null} pending_hop_key

@@ -116,6 +116,10 @@ function findFault({ time, mesh, perimeter_error, position_source }) {
     return ["Cut off from the mesh", "The node hears radio traffic, and lacks the keys to read it.", "danger"];
   if (!time) return ["No GNSS time", "Every age is unknown, so there are no conflict or overdue alerts.", "danger"];
   if (signingFault) return ["This unit is not reporting", signingFault, "danger"];
+  const radioCause = mesh.radio_problem && `The radio's network: ${mesh.radio_problem}.`;
+  if (mesh.is_unheard)
+    return ["Not seen by other units", radioCause ?? "No other unit confirms this unit's position.", "danger"];
+  if (radioCause) return ["Radio problem", radioCause, "danger"];
   if (perimeter_error) return ["No perimeter", `The node ${perimeter_error}.`, "danger"];
   // A node without a position source only listens.
   if (mesh.signing !== "signing" && position_source) {

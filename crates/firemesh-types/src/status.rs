@@ -51,8 +51,10 @@ pub struct ProtocolStatus {
     #[serde(default)]
     pub has_unreadable_traffic: bool,
     /// True while the node makes updates, and no other node has shown for 6 s that it holds one.
-    #[serde(skip)]
+    #[serde(default)]
     pub is_unheard: bool,
+    /// Why the host's network cannot carry the radio's frames. The driver sets it.
+    pub radio_problem: Option<String>,
     /// True while records or silent units' positions cannot be saved. The driver sets it.
     #[serde(default)]
     pub has_unsaved_state: bool,

@@ -9,6 +9,8 @@ use super::IncompleteReason;
 const CONTACT_TIMEOUT_MS: u64 = 5000;
 /// The mesh spreads a silent unit's last update within this time.
 pub(super) const CATCH_UP_MS: u64 = 10_000;
+/// After contact is gained, an own update is confirmed within the deadline, and the status shows it 1 s later.
+const CONFIRMATION_MS: u64 = 4000;
 /// A new perimeter usually follows its announcement within this time.
 const PERIMETER_TRANSFER_MS: u64 = 3000;
 
@@ -29,6 +31,8 @@ pub(super) struct Coverage {
     pub is_perimeter_overdue: bool,
     /// The protocol has a last position that is not yet among the units. Set it before `update`.
     pub has_withheld_position: bool,
+    /// No other node confirms the own updates. Set it before `update`.
+    pub is_unheard: bool,
     pub never_heard_count: usize,
     pub incomplete_reason: Option<IncompleteReason>,
 }
@@ -42,6 +46,7 @@ impl Coverage {
             superseded_start_ms: None,
             is_perimeter_overdue: false,
             has_withheld_position: false,
+            is_unheard: false,
             never_heard_count: 0,
             incomplete_reason: None,
         }
@@ -78,7 +83,14 @@ impl Coverage {
         self.incomplete_reason = match self.contact_start_ms {
             _ if time.gnss_ms.is_none() => Some(IncompleteReason::NoTime),
             None => Some(IncompleteReason::NoContact),
-            _ if is_superseded || self.has_withheld_position => Some(IncompleteReason::CatchingUp),
+            Some(start_ms)
+                if self.is_unheard && time.monotonic_ms >= start_ms + CONFIRMATION_MS =>
+            {
+                Some(IncompleteReason::Unheard)
+            }
+            _ if is_superseded || self.is_unheard || self.has_withheld_position => {
+                Some(IncompleteReason::CatchingUp)
+            }
             // A stored perimeter may be superseded, until a neighbour announces its own.
             Some(start_ms) => (time.monotonic_ms < start_ms + CATCH_UP_MS
                 && !(perimeter.held > 0

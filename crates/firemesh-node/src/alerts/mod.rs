@@ -167,6 +167,7 @@ impl EvaluatorState {
         self.refresh_perimeter(node);
         self.units.clear();
         let time = node.read_state(|state| {
+            self.coverage.is_unheard = state.status.is_unheard;
             self.coverage.has_withheld_position = state.status.has_withheld_position;
             let units = state.units.iter().flatten().map(|unit| MonitoredUnit {
                 unit: unit.profile.unit,

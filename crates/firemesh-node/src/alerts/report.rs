@@ -32,6 +32,8 @@ pub enum IncompleteReason {
     NoTime,
     /// The node hears no other unit.
     NoContact,
+    /// The node hears others, and none confirms its updates. So they cannot avoid it or raise its alerts.
+    Unheard,
     /// The node has just gained contact, and lacks the perimeter or a unit's update. Or a
     /// neighbour holds a newer perimeter.
     CatchingUp,
@@ -116,9 +118,10 @@ pub enum AlertChange {
 }
 
 impl IncompleteReason {
-    pub const ALL: [Self; 4] = [
+    pub const ALL: [Self; 5] = [
         Self::NoTime,
         Self::NoContact,
+        Self::Unheard,
         Self::CatchingUp,
         Self::UnreadablePerimeter,
     ];

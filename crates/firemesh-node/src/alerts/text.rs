@@ -21,6 +21,7 @@ impl IncompleteReason {
         match self {
             Self::NoTime => "the node has no GNSS time",
             Self::NoContact => "the node hears no other unit",
+            Self::Unheard => "other units do not receive this unit's position",
             Self::CatchingUp => "the node is catching up",
             Self::UnreadablePerimeter => "the node cannot read its perimeter",
         }

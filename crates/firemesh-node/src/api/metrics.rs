@@ -24,6 +24,8 @@ pub(super) fn encode_metrics(status: &Status, report: &AlertReport) -> prometheu
     let gauges = [
         ("time_known", "1 if the node knows GNSS time.", from_flag(status.time.is_some())),
         ("unreadable_traffic", "1 while the node hears traffic and can read none.", from_flag(protocol.has_unreadable_traffic)),
+        ("unheard", "1 while no other node confirms this unit's updates.", from_flag(protocol.is_unheard)),
+        ("radio_problem", "1 while the status names a problem of the radio's network.", from_flag(protocol.radio_problem.is_some())),
         ("time_conflict", "1 while the receiver's time contradicts the node's.", from_flag(protocol.has_time_conflict)),
         ("alerts_complete", "1 while the node can evaluate every kind of alert.", from_flag(AlertKind::ALL.into_iter().all(is_evaluated))),
         ("signing", "1 while the node signs its own updates.", from_flag(protocol.signing == SigningState::Signing)),

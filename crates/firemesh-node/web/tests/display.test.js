@@ -273,14 +273,21 @@ test("the northern position of a proof has the upper label, however close the tw
   assert.ok(south && north && north.y < south.y, JSON.stringify({ south, north }));
 });
 
-test("a node that cannot read its neighbours says so", async () => {
+test("a node that is cut off says so, with the cause", async () => {
   const { page } = await openIncident(60);
-  await page.route("**/v1/status", async (route) => {
-    const status = await (await route.fetch()).json();
-    await route.fulfill({ json: { ...status, mesh: { ...status.mesh, has_unreadable_traffic: true } } });
-  });
-  await waitForText(page, "#banner", "lacks the keys to read it");
-  await page.unrouteAll({ behavior: "wait" });
+  for (const [change, text] of /** @type {const} */ ([
+    [{ has_unreadable_traffic: true }, "lacks the keys to read it"],
+    [{ is_unheard: true }, "No other unit confirms"],
+    [{ is_unheard: true, radio_problem: "<b>radio0</b> is down" }, "<b>radio0</b> is down"],
+    [{ radio_problem: "no carrier" }, "Radio problem"],
+  ])) {
+    await page.route("**/v1/status", async (route) => {
+      const status = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...status, mesh: { ...status.mesh, ...change } } });
+    });
+    await waitForText(page, "#banner", text);
+    await page.unrouteAll({ behavior: "wait" });
+  }
 });
 
 test("a hung or ended node leaves nothing looking live, until it answers again", async () => {

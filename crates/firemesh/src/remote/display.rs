@@ -85,6 +85,13 @@ pub fn format_status(status: &Status) -> String {
     if protocol.has_unreadable_traffic {
         hop_key += "; the node hears traffic, and lacks the keys to read it";
     }
+    let mut own_updates = to_variant_name(&protocol.signing);
+    if protocol.is_unheard {
+        own_updates += "; no other unit confirms them";
+    }
+    if let Some(problem) = &protocol.radio_problem {
+        airtime += &format!("; {}", escape_controls(problem));
+    }
     let rows = [
         (
             "Node",
@@ -92,7 +99,7 @@ pub fn format_status(status: &Status) -> String {
         ),
         ("GNSS time", time),
         ("Position source", source),
-        ("Own updates", to_variant_name(&protocol.signing)),
+        ("Own updates", own_updates),
         (
             "Relay",
             format!("{role}; {} heard", protocol.heard_relay_count),

@@ -13,7 +13,7 @@ use mavlink::dialects::common::{
     MavModeFlag, MavState,
 };
 
-use crate::clients::{CotEvent, TrafficListener};
+use crate::clients::{CotClient, CotEvent, TrafficListener};
 use crate::fleet::{Fleet, MAVLINK_PORT, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
 use crate::perimeters::submit_fire;
 use crate::receiver::{Receiver, format_epoch, format_sentence};
@@ -223,6 +223,34 @@ fn pilot_is_told_when_the_radio_is_cut_off_and_when_it_is_back() {
             matches!(message, MavMessage::HEARTBEAT(heartbeat) if heartbeat.system_status == state)
         });
     }
+}
+
+#[test]
+fn drone_that_nobody_hears_says_so_in_every_output_and_gives_no_all_clear() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(5.7));
+    let _others =
+        ["units/0001-bravo", "units/0002-charlie"].map(|unit| fleet.start_node(unit, &receiver));
+    let (alpha, vehicle) = start_alpha(&fleet);
+    vehicle.wait_for_message("Bravo is reported", is_traffic_report);
+    let wait_for_text = |text| {
+        vehicle.wait_for_message(text, |message| {
+            matches!(message, MavMessage::STATUSTEXT(status) if status.text.to_str() == Ok(text))
+        })
+    };
+    *fleet.mute_host.lock().unwrap() = Some(alpha.host);
+    wait_for_text("firemesh: other units do not see this drone");
+    let report = alpha.get_json("/v1/alerts");
+    assert_eq!(report["incomplete_reasons"][0], "unheard");
+    assert!(report["alerts"].is_null(), "{report}");
+    assert_eq!(alpha.get_mesh_status("is_unheard"), true);
+    let (_, text) = fleet.run_node_command("status", &alpha);
+    assert!(text.contains("no other unit confirms them"), "{text}");
+    let event = CotClient::connect(&alpha).read_event_of("firemesh-unheard-0");
+    assert!(event.0.contains("Not seen by other units"), "{}", event.0);
+
+    *fleet.mute_host.lock().unwrap() = None;
+    wait_for_text("firemesh: working again");
+    assert_eq!(alpha.get_mesh_status("is_unheard"), false);
 }
 
 #[test]

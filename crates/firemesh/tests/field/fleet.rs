@@ -29,6 +29,8 @@ pub struct Fleet {
     directory: TempDir,
     hub_address: SocketAddr,
     connected_hosts: Arc<Mutex<BTreeSet<IpAddr>>>,
+    /// It receives, and the hub drops what it sends.
+    pub mute_host: Arc<Mutex<Option<IpAddr>>>,
 }
 
 pub struct Node {
@@ -45,11 +47,16 @@ impl Fleet {
             directory: TempDir::new().unwrap(),
             hub_address: hub.local_addr().unwrap(),
             connected_hosts: Arc::default(),
+            mute_host: Arc::default(),
         };
         let connected_hosts = Arc::clone(&fleet.connected_hosts);
+        let mute_host = Arc::clone(&fleet.mute_host);
         thread::spawn(move || {
             let mut datagram = [0; 2048];
             while let Ok((length, sender)) = hub.recv_from(&mut datagram) {
+                if *mute_host.lock().unwrap() == Some(sender.ip()) {
+                    continue;
+                }
                 let hosts = connected_hosts.lock().unwrap().clone();
                 for &host in hosts.iter().filter(|_| hosts.contains(&sender.ip())) {
                     hub.send_to(&datagram[..length], (host, RADIO_PORT))

@@ -144,7 +144,10 @@ impl AlertListBuilder {
 pub(super) fn convert_gap(reason: IncompleteReason, unit: UnitId) -> (Location, CotAlert) {
     let alert = CotAlert {
         id: format!("{}-{unit}", to_variant_name(&reason)),
-        title: "Alerts may be missing",
+        title: match reason {
+            IncompleteReason::Unheard => "Not seen by other units",
+            _ => "Alerts may be missing",
+        },
         subject: reason.get_description().to_owned(),
         details: String::new(),
         is_geofence_breach: false,

@@ -6,11 +6,13 @@ use crate::alerts::IncompleteReason;
 const FIRST_TEXT_ROUND: usize = 4;
 const RECOVERY_TEXT: &str = "firemesh: working again";
 
-/// Returns the text for a `reason` that leaves drones unreported. It fits a STATUSTEXT's 50 bytes.
+/// Returns the text for a `reason` that leaves drones unreported, here or to others.
+/// It fits a STATUSTEXT's 50 bytes.
 pub(super) fn describe_outage(reason: IncompleteReason) -> Option<&'static str> {
     match reason {
         IncompleteReason::NoTime => Some("firemesh: no GNSS time, traffic unknown"),
         IncompleteReason::NoContact => Some("firemesh: no radio contact, traffic unknown"),
+        IncompleteReason::Unheard => Some("firemesh: other units do not see this drone"),
         IncompleteReason::CatchingUp | IncompleteReason::UnreadablePerimeter => None,
     }
 }
