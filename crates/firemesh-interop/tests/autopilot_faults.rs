@@ -450,6 +450,28 @@ fn lasting_height_error_of_the_receiver_is_not_signed() {
 }
 
 #[test]
+fn estimate_that_moves_within_seconds_is_not_blamed_on_a_steady_receiver() {
+    for (first_error_mm, last_error_mm) in [(30_000, 0), (0, 30_000)] {
+        let mut decoder = MavlinkDecoder::new(1);
+        let altitudes_m = (0..110_000).step_by(200).map(|elapsed_ms: u32| {
+            let ramp_ms = elapsed_ms.clamp(60_000, 64_000) as i32 - 60_000;
+            let mut estimate = make_estimate(elapsed_ms);
+            if let MavMessage::GLOBAL_POSITION_INT(position) = &mut estimate {
+                position.alt += first_error_mm + (last_error_mm - first_error_mm) * ramp_ms / 4000;
+            }
+            let messages = [MavMessage::GPS_RAW_INT(make_raw(elapsed_ms)), estimate];
+            let epoch = decode_messages(&mut decoder, elapsed_ms, &messages).unwrap();
+            epoch.fix.unwrap().altitude_hae_m
+        });
+        let last_altitude_m = Vec::from_iter(altitudes_m).pop().flatten();
+        assert!(
+            last_altitude_m.is_some_and(|altitude_m| (altitude_m - 967.0).abs() < 3.0),
+            "{last_altitude_m:?} after {first_error_mm} mm"
+        );
+    }
+}
+
+#[test]
 fn lasting_step_of_the_receiver_is_adopted_only_with_more_evidence() {
     // The stated error after the step, whether a second receiver steps too, and an outage before it.
     for (error_mm, has_second_receiver, outage_ms, expected_is_adopted) in [

@@ -95,6 +95,35 @@ fn one_autopilot_is_read_over_two_paths_after_a_reboot_and_around_a_spike() {
 }
 
 #[test]
+fn backlog_of_a_second_path_makes_no_second_vehicle() {
+    // The first path loses the estimates of `lost_ms`, so their copies look new.
+    for (stall_ms, lost_ms) in [(2000, 0..0), (5000, 0..0), (3500, 20_000..23_000)] {
+        let mut monitor = AutopilotMonitor::new(1);
+        let mut copied_ms = 0;
+        for time_ms in (0..60_000).step_by(INTERVAL_MS) {
+            let mut identify_source = |sent_ms| {
+                monitor.identify_source(to_monotonic(time_ms), HEADER, &make_estimate(sent_ms, 0))
+            };
+            if !lost_ms.contains(&time_ms) {
+                let is_read = identify_source(time_ms) == MessageSource::OwnAutopilot;
+                let may_be_ambiguous = !lost_ms.is_empty() && (23_000..32_000).contains(&time_ms);
+                assert!(
+                    is_read || may_be_ambiguous,
+                    "{stall_ms} ms, at {time_ms} ms"
+                );
+            }
+            // The backlog drains at twice the rate.
+            for _ in 0..2 {
+                if copied_ms <= time_ms && !(20_000..20_000 + stall_ms).contains(&time_ms) {
+                    identify_source(copied_ms);
+                    copied_ms += INTERVAL_MS as i64;
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn stalled_link_and_drifting_clock_make_no_second_vehicle() {
     for (stall_ms, drift_ppm) in [(2500, 0), (8000, 0), (0, -500), (0, 500)] {
         let mut monitor = AutopilotMonitor::new(1);

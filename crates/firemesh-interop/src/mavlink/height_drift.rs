@@ -31,6 +31,12 @@ impl HeightPair {
     pub fn compute_difference_m(self) -> f64 {
         self.estimate_m - self.receiver_m
     }
+
+    fn is_reset_since(self, earlier: Self) -> bool {
+        let receiver_step_m = (self.receiver_m - earlier.receiver_m).abs();
+        receiver_step_m < MIN_RESET_STEP_M
+            && (self.estimate_m - earlier.estimate_m).abs() > receiver_step_m + MIN_RESET_STEP_M
+    }
 }
 
 /// Each value is a height of the estimate above one receiver's.
@@ -38,6 +44,8 @@ impl HeightPair {
 pub(super) struct HeightDrift {
     sampled_at: Monotonic,
     latest_heights: HeightPair,
+    /// The latest sample near the drift. An estimate can take seconds to move from it.
+    settled_heights: Option<HeightPair>,
     drift_m: f64,
     /// `drift_m` with the samples that were rejected since. It is adopted if they last, unless
     /// `drift_m` is established.
@@ -58,6 +66,7 @@ impl HeightDrift {
         Self {
             sampled_at: now,
             latest_heights: heights,
+            settled_heights: Some(heights),
             drift_m: sample_m,
             candidate_m: sample_m,
             agreed_duration: Duration::ZERO,
@@ -96,11 +105,16 @@ impl HeightDrift {
         let sample_m = heights.compute_difference_m();
         let agrees_with =
             |drift_m: f64| (sample_m - drift_m).abs() <= MAX_HEIGHT_ERROR_M + margin_m;
+        // After a step of the receiver, a real climb or descent could bring its height back.
+        if (heights.receiver_m - self.latest_heights.receiver_m).abs() >= MIN_RESET_STEP_M {
+            self.settled_heights = None;
+        }
         // A difference near zero shows no reset, because a receiver's error may equal the drift.
-        let receiver_step_m = (heights.receiver_m - self.latest_heights.receiver_m).abs();
-        let is_reset = receiver_step_m < MIN_RESET_STEP_M
-            && (heights.estimate_m - self.latest_heights.estimate_m).abs()
-                > receiver_step_m + MIN_RESET_STEP_M;
+        let is_reset = (self
+            .settled_heights
+            .into_iter()
+            .chain([self.latest_heights]))
+        .any(|earlier| heights.is_reset_since(earlier));
         let is_first_difference_gone = !self.unconfirmed_duration.is_zero() && agrees_with(0.0);
         if !self.agrees_with(heights, margin_m) && (is_reset || is_first_difference_gone) {
             let (drift_m, unconfirmed_duration) = (self.previous_drift)
@@ -130,6 +144,9 @@ impl HeightDrift {
         *self = Self {
             sampled_at: now,
             latest_heights: heights,
+            settled_heights: ((sample_m - self.drift_m).abs() < MIN_RESET_STEP_M / 2.0)
+                .then_some(heights)
+                .or(self.settled_heights),
             agreed_duration,
             agreed_error_m,
             previous_drift: self.previous_drift,

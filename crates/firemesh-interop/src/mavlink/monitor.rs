@@ -79,6 +79,9 @@ impl AutopilotMonitor {
         };
         if let Some(uptime_ms) = uptime_ms {
             let estimate = decode_estimate(header, self.system_id, message);
+            if self.vehicles.is_late_copy(now, uptime_ms, estimate) {
+                return MessageSource::Other;
+            }
             self.vehicles.observe_uptime(now, uptime_ms, estimate);
         }
         if !self.vehicles.is_readable(now) {

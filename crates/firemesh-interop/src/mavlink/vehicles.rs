@@ -3,6 +3,7 @@
 //! Addresses cannot, because a router or a telemetry radio merges all senders, and one autopilot
 //! may arrive by two paths. A vehicle is the run of estimates whose uptime and position continue.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_types::Monotonic;
@@ -25,6 +26,11 @@ const MAX_DELAY_MS: i64 = 10_000;
 const CLOCK_DRIFT_DIVISOR: i64 = 1000;
 const MAX_POSITION_STEP_M: f64 = 25.0;
 const MAX_VEHICLE_COUNT: usize = 16;
+/// `MAX_DELAY_MS` of messages at 100 Hz.
+const MAX_RECENT_MESSAGE_COUNT: usize = 1000;
+
+/// A message's uptime, and its position if it has one.
+type MessageKey = (u32, Option<[f64; 2]>);
 
 #[derive(Clone, Copy, Debug)]
 struct Vehicle {
@@ -66,17 +72,46 @@ pub(super) struct VehicleTracker {
     /// The most recently heard is last.
     vehicles: Vec<Vehicle>,
     last_conflict_at: Option<Monotonic>,
+    /// With their first arrivals, oldest first.
+    recent_messages: VecDeque<(Monotonic, MessageKey)>,
 }
 
 impl VehicleTracker {
-    /// Takes each message that has an uptime.
+    /// Takes each message that has an uptime. Returns whether it has arrived before, too long ago to
+    /// continue its vehicle, as the backlog of a second path does.
+    pub fn is_late_copy(
+        &mut self,
+        now: Monotonic,
+        uptime_ms: u32,
+        estimate: Option<Estimate>,
+    ) -> bool {
+        let position = estimate.map(|estimate| estimate.position);
+        let key = (
+            uptime_ms,
+            position.map(|fix| [fix.latitude_deg, fix.longitude_deg]),
+        );
+        let get_age_ms = |arrived_at: Monotonic| (now - arrived_at).as_millis() as i64;
+        let recent = &mut self.recent_messages;
+        recent.retain(|(arrived_at, _)| get_age_ms(*arrived_at) <= MAX_DELAY_MS);
+        if let Some((arrived_at, _)) = recent.iter().find(|(_, other)| *other == key) {
+            return get_age_ms(*arrived_at) > MAX_REORDERING_MS;
+        }
+        if recent.len() == MAX_RECENT_MESSAGE_COUNT {
+            recent.pop_front();
+        }
+        recent.push_back((now, key));
+        false
+    }
+
+    /// Takes each message that has an uptime, and is no late copy.
     pub fn observe_uptime(&mut self, now: Monotonic, uptime_ms: u32, estimate: Option<Estimate>) {
         let uptime_ms = i64::from(uptime_ms);
         let boot_time_ms = (now.micros / 1000) as i64 - uptime_ms;
-        let index = self.vehicles.iter().rposition(|vehicle| {
+        // A backlog that drains looks like a vehicle whose clock approaches the incumbent's.
+        let matches = (self.vehicles.iter().enumerate()).filter(|(_, vehicle)| {
             vehicle.has_same_clock(boot_time_ms, uptime_ms) && vehicle.can_reach(estimate)
         });
-        let Some(index) = index else {
+        let Some((index, _)) = matches.max_by_key(|(_, vehicle)| !vehicle.is_foreign) else {
             if self.vehicles.len() == MAX_VEHICLE_COUNT {
                 self.vehicles.remove(0);
             }

@@ -43,6 +43,8 @@ const CATEGORY_KEYS: [&str; 5] = [
 const DELETION_KEYS: [&str; 2] = ["poly_DeleteThis", "DeleteThis"];
 /// `poly_DateCurrent` is not listed: it is the time of the last edit, which can be months later.
 const MAPPED_TIME_KEYS: [&str; 2] = ["poly_PolygonDateTime", "PolygonDateTime"];
+/// A key with one of these names who manages or has mapped the ground, and not what a shape is.
+const PROVENANCE_KEY_PARTS: [&str; 5] = ["agency", "jurisdiction", "owner", "source", "unit"];
 /// Longer values are cut, because a folder's name is copied to each of its features.
 const MAX_VALUE_BYTES: usize = 256;
 /// A longer value is prose, which may mention other areas.
@@ -134,7 +136,11 @@ impl<'a> Attributes<'a> {
             let is_named_as_fire =
                 title.is_some_and(has_fire_word) || self.find_value(&FIRE_NAME_KEYS).is_some();
             let is_label = |key: &str, value: &str| {
-                value.len() <= MAX_LABEL_BYTES && key != CONTAINER_KEY || !is_named_as_fire
+                let key = key.to_lowercase();
+                !is_named_as_fire
+                    || value.len() <= MAX_LABEL_BYTES
+                        && key != CONTAINER_KEY
+                        && !PROVENANCE_KEY_PARTS.iter().any(|part| key.contains(part))
             };
             (title.or(folder).filter(|label| may_be_other_area(label))).or_else(|| {
                 let mut pairs = self.0.iter();

@@ -160,7 +160,10 @@ impl Candidate {
     fn matches(&self, selector: &str) -> bool {
         let selector = normalize_selector(selector);
         let mut labels = self.features.iter().flat_map(|feature| {
-            (feature.name.iter().chain(&feature.layer_name)).chain(&feature.identifiers)
+            [&feature.name, &feature.title, &feature.layer_name]
+                .into_iter()
+                .flatten()
+                .chain(&feature.identifiers)
         });
         labels.any(|label| normalize_selector(label) == selector)
     }

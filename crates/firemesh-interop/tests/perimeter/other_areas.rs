@@ -128,3 +128,25 @@ fn kml_text_is_read_with_its_references_and_a_truncated_file_is_refused() {
     let error = count_squares(truncated.as_bytes(), &[]).unwrap_err();
     assert!(error.contains("truncated"), "{error}");
 }
+
+#[test]
+fn an_agency_or_a_source_makes_no_fire_doubtful() {
+    for properties in [
+        json!({"IncidentName": "Oak", "agency": "Sisters Fire District"}),
+        json!({"FIRE_NAME": "SWAN LAKE", "UNIT": "Kenai National Wildlife Refuge"}),
+        json!({"name": "Oak Fire", "source": "ICP GIS"}),
+    ] {
+        assert_eq!(count_squares(&encode_features(&[properties]), &[]), Ok(1.0));
+    }
+}
+
+#[test]
+fn a_title_selects_its_shapes_beside_a_fire_name() {
+    let file = encode_features(&[json!({"name": "Oak", "INCIDENT": "CA-MMU-016149"})]);
+    assert_eq!(count_squares(&file, &["Oak"]), Ok(1.0));
+    let file =
+        encode_features(&["Oak", "Oak Fire"].map(|name| json!({"name": "Oak", "FIRE_NAME": name})));
+    let error = count_squares(&file, &["Oak"]).unwrap_err();
+    assert!(error.contains("#1") && error.contains("#2"), "{error}");
+    assert_eq!(count_squares(&file, &["#1", "#2"]), Ok(2.0));
+}

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use firemesh_types::UnitKind;
 
-/// Ground vehicles and job titles. No aircraft has such a name, so an unknown word may qualify them.
+/// Ground vehicles and job titles. An unknown word may qualify them. `parse_kind` knows the aircraft with such a word.
 const GROUND_WORDS: &str = "advisor ambulance analyst apparatus archaeologist archeologist atv \
     backhoe biologist boss buggy bulldozer buncher bus captain chief chipper \
     coordinator director dispatcher dozer driver emt engine excavator faller feller firefighter \
@@ -26,24 +26,27 @@ const CREW_CODES: &str = "aemf aemt arep bc crep crwb divs doz dozb dzr empf emt
 const DRONE_WORDS: &str = "anafi autel dji drone freefly hexacopter matrice mavic multicopter \
     multirotor octocopter quadcopter rpa rpas skydio suas uas uav uncrewed unmanned";
 /// These may have people aboard, unless a drone word says otherwise.
-const AIRCRAFT_WORDS: &str = "aerial aero air airbus aircraft airplane airtanker asm astar atgs aviation \
-    beechcraft bell blackhawk cessna chinook copter firehawk fixed flight hel heli helicopter \
-    helitanker helo hlco huey jet lat leadplane multi multiengine otter piston plane rotary rotor \
-    rotorcraft rotorwing scooper seat sikorsky skycrane tanker turbine turboprop twin vlat vtol wing";
+const AIRCRAFT_WORDS: &str = "aerial aero air airbus aircraft airplane airtanker amphibian asm \
+    astar atgs aviation beechcraft bell blackhawk careflight cessna chinook copter fireboss \
+    firehawk fixed flight hel heli helicopter helitanker helo hlco huey jet lat leadplane \
+    lifeflight multi multiengine otter piston plane rotary rotor rotorcraft rotorwing \
+    scooper seat ship sikorsky skycrane tanker turbine turboprop twin vlat vtol wing";
 /// These fit either kind, or only qualify another word.
-const QUALIFIER_WORDS: &str = "a advanced agency als alta americorps and assistant attack b \
-    basic battalion behavior bia blm bls branch brush burn c cal camp carrier ccc cdcr chipping \
-    command communication complex conservation contract contractor corps county deputy district \
-    div division dnr effects emergency extraction falling federal felling field fire fireline \
-    firing forest forestry fs fuel fws g grass group guard hand hazard heavy i ia ignition ii \
-    iii incident information infrared initial inmate interagency intermediate ir iv juvenile l \
-    large law light line local logistics m man mapping medical medium military mitigation mod \
-    mop mopup national nps nwcg oes of off operation park planning plans prescribed prevention \
-    private protection public quick radio rapid recon regular rehab relay repair rescue resource \
-    response road rx saw scout section single situation small st staging state strike structural \
-    structure support suppression survey system t tactical task thermal thinning trainee \
-    transport tree tribal type unit up urban use usfs utility v veteran vi vii volunteer water \
-    wd wildfire wildland wui x youth";
+const QUALIFIER_WORDS: &str = "a advanced agency als alta americorps and attack b basic \
+    battalion behavior bia blm bls brush burn c cal camp carrier ccc cdcr chipping command \
+    communication complex conservation contract corps county district div division dnr \
+    effects emergency extraction falling federal felling field fire fireline firing forest \
+    forestry fs fuel fws g grass guard hand hazard heavy i ia ignition ii iii incident \
+    information infrared initial interagency intermediate ir iv juvenile l large law light \
+    line local logistics m mapping medical medium military mitigation mod mop mopup national \
+    nps nwcg oes of off park planning plans prescribed prevention private protection public \
+    quick radio rapid recon regular rehab relay repair rescue resource response road rx saw \
+    scout single situation small st staging state strike structural structure suppression \
+    survey system t tactical task thermal thinning transport tree tribal type up urban use \
+    usfs utility v vi vii water wd wildfire wildland wui x";
+/// These qualify a crew word, but beside a drone word they may name its operators.
+const PEOPLE_WORDS: &str = "assistant branch contractor deputy group inmate man operation \
+    section support trainee unit veteran volunteer youth";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WordClass {
@@ -51,6 +54,7 @@ enum WordClass {
     Crew,
     Drone,
     Aircraft,
+    People,
     Qualifier,
 }
 
@@ -82,6 +86,7 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
     static CLASSES: LazyLock<HashMap<&str, WordClass>> = LazyLock::new(|| {
         let lists = [
             (QUALIFIER_WORDS, WordClass::Qualifier),
+            (PEOPLE_WORDS, WordClass::People),
             (AIRCRAFT_WORDS, WordClass::Aircraft),
             (DRONE_WORDS, WordClass::Drone),
             (CREW_CODES, WordClass::Crew),
@@ -97,7 +102,10 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
     let words = text.split(|character: char| !character.is_alphabetic());
     for word in words.filter(|word| !word.is_empty()) {
         let class = match (previous_word, word) {
-            ("single", "engine") | ("bird", "dog") => Some(WordClass::Aircraft),
+            ("single" | "two" | "four", "engine")
+            | ("bird", "dog")
+            | ("fire", "boss")
+            | ("aerial", "vehicle") => Some(WordClass::Aircraft),
             ("line", "scout") | ("incident" | "division", "commander") => Some(WordClass::Crew),
             _ => (CLASSES
                 .get(word)
@@ -113,11 +121,16 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
     let (is_ground, has_unknown_word) = (has_class(WordClass::Ground), classes.contains(&None));
     let is_crew = is_ground || has_class(WordClass::Crew);
     match has_class(WordClass::Drone) {
-        // "Unmanned Aerial Vehicle" is the one name of a drone that has a crew word.
-        true if is_crew && !text.ends_with("aerial vehicle") => Err(KindError::DroneOrOperator),
-        true if has_unknown_word => Err(KindError::DroneOrOperator),
+        true if is_crew || has_unknown_word || has_class(WordClass::People) => {
+            Err(KindError::DroneOrOperator)
+        }
         true => Ok(UnitKind::Drone),
-        false if has_class(WordClass::Aircraft) => Err(KindError::Aircraft),
+        // Without its number, the HC-130 air tanker is the code of a hand crew.
+        false
+            if has_class(WordClass::Aircraft) || text.replace(['-', ' '], "").contains("c130") =>
+        {
+            Err(KindError::Aircraft)
+        }
         false if is_ground || is_crew && !has_unknown_word => Ok(UnitKind::Crew),
         false => Err(KindError::Unknown),
     }
@@ -139,12 +152,14 @@ mod tests {
             Falling Module;Brush Rig;20-person crew;Situation Unit Leader;Line Scout;Crew Carrier";
         let drones = "Drone;sUAS;UAS Type 3;UAV;UAS, Type 1 Fixed Wing;Rotor-wing UAS;\
             Unmanned Aircraft System;Unmanned Aerial Vehicle;Aerial Ignition UAS;Thermal drone;\
-            DJI M300;Relay Drone";
+            DJI M300;Relay Drone;Unmanned Aerial Vehicle (UAV)";
         let aircraft = "Helicopter;Helicopter crew;Type 1 Helitanker;Single Engine Air Tanker;\
             Single Engine;Twin Engine;Multi-engine;Air Attack;Lead Plane;Air Tactical Group Supervisor;\
-            Aerial Supervision Module;Tanker;SEAT;Skycrane crew;Smokejumper Aircraft;HEL2";
+            Aerial Supervision Module;Tanker;SEAT;Skycrane crew;Smokejumper Aircraft;HEL2;\
+            Fire Boss;AT-802F Fire Boss;HC-130;Two Engine Amphibian;CareFlight Ambulance;Guard Medic Ship";
         let unknown = ";3;Type 1;Fuels;Kestrel crew;UH-60 crew;S-2T;Lead 5;Jumper 42;Ranger 206;Turbo Commander";
-        let operators = "UAS Module;Drone pilot;UAS Manager;Matrice team;UAS operator;Drone truck;Unmanned ground vehicle";
+        let operators = "UAS Module;Drone pilot;UAS Manager;Matrice team;UAS operator;Drone truck;Unmanned ground vehicle;\
+            UAS Trainee;UAS Operations;UAS Support;UAS Unit;Drone Assistant";
         for (names, expected) in [
             (crews, Ok(UnitKind::Crew)),
             (drones, Ok(UnitKind::Drone)),

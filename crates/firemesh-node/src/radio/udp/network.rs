@@ -158,6 +158,9 @@ fn check_interface(radio: &InterfaceState, interfaces: &[InterfaceState]) -> any
 fn check_destinations(config: &UdpConfig, interface: Option<&str>) -> anyhow::Result<bool> {
     let listen = config.get_listen_address();
     let (mut expects_echo, mut has_peer) = (true, false);
+    // In a list of hosts of a large network, one in 256 ends in 255.
+    let may_mean_broadcast =
+        (config.destinations.iter()).all(|destination| resembles_broadcast(*destination.ip()));
     for &destination in &config.destinations {
         let probe = create_udp_socket(interface)?;
         if !listen.ip().is_multicast() {
@@ -170,19 +173,20 @@ fn check_destinations(config: &UdpConfig, interface: Option<&str>) -> anyhow::Re
         // Receivers drop a packet from 0.0.0.0, unless it is for the local link only.
         let is_link_local = address.is_broadcast() || matches!(address.octets(), [224, 0, 0, _]);
         ensure!(
-            !source.is_unspecified() || is_link_local,
+            !source.is_unspecified() || is_link_local || interface == Some("lo"),
             "interface {:?} has no IPv4 address",
             interface.unwrap_or_default()
         );
         probe.set_broadcast(false)?;
         let is_broadcast = probe.connect(destination).is_err();
         ensure!(
-            is_broadcast || address.is_multicast() || !resembles_broadcast(address),
+            is_broadcast || address.is_multicast() || !may_mean_broadcast,
             "destination {address} is not the broadcast address of the network of {source}"
         );
         expects_echo &= is_broadcast || address.is_multicast();
         let is_listening = listen.ip().is_unspecified() || *listen.ip() == address;
-        has_peer |= !(source == address && is_listening && destination.port() == listen.port());
+        has_peer |= is_broadcast
+            || !(source == address && is_listening && destination.port() == listen.port());
     }
     ensure!(has_peer, "destinations has only this node's own address");
     Ok(expects_echo)
