@@ -310,6 +310,7 @@ impl RotatingNode {
                 (context.link.radio).find_departure_ms(own_unit, &broadcast.receipts)
         {
             (context.peers).observe_round_trip(now_ms, sender, departed_ms);
+            self.reachability.observe_receipt(context);
         }
         audit_pushes(context, sender, &broadcast);
         for bytes in broadcast.items {

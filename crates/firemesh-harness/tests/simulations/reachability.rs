@@ -67,11 +67,20 @@ impl Protocol for Probe {
 }
 
 fn list_alarms(text: &str, mute_unit: Option<UnitId>) -> Alarms {
+    list_alarms_with_relays(text, mute_unit, |_| true)
+}
+
+fn list_alarms_with_relays(
+    text: &str,
+    mute_unit: Option<UnitId>,
+    may_relay: fn(UnitId) -> bool,
+) -> Alarms {
     let alarms = Arc::<Mutex<Alarms>>::default();
     let shared_alarms = alarms.clone();
     let options = SimOptions {
-        factory: Arc::new(move |boot| {
+        factory: Arc::new(move |mut boot| {
             let unit = boot.identity.certificate.key.unit;
+            boot.may_relay = may_relay(unit);
             Box::new(Probe {
                 unit,
                 boot_time: boot.now,
@@ -159,4 +168,23 @@ fn unit_that_is_alone_is_unheard_unless_its_roster_has_no_other() {
     let mut text = format_scenario("ip", [1, 1], 20);
     text += r#"event = [{ at_s = 0, action = "kill", group = "crew" }]"#;
     assert_eq!(list_alarms(&text, None)[0].0, UnitId(0));
+}
+
+#[test]
+fn a_pair_that_collects_its_own_runs_raises_no_alarm() {
+    for counts in [[0, 2], [1, 1], [2, 0]] {
+        let text = format_scenario("ip", counts, 60).replace("loss = 0.4", "loss = 0.02");
+        for may_relay in [|_| false, |unit| unit != UnitId(0)] {
+            assert_eq!(
+                list_alarms_with_relays(&text, None, may_relay),
+                [],
+                "{counts:?}"
+            );
+        }
+        let text = text.replace(
+            r#"radio = "ip""#,
+            r#"radio = "ip", latency_ms = [400, 400]"#,
+        );
+        assert_eq!(list_alarms(&text, None), [], "{counts:?} with latency");
+    }
 }

@@ -1,19 +1,22 @@
 //! Whether other nodes hold this node's updates. It only observes, and changes nothing that is sent.
 //!
 //! An own run counts once it comes back in another node's bundle. A collector bundles its own runs,
-//! so for those it takes a neighbour's copy or listing of that bundle, or an uplink for itself.
+//! so for those it takes a neighbour's copy or listing of that bundle, a receipt for its data, or an uplink for itself.
+
+use std::collections::VecDeque;
 
 use firemesh_dissemination::context::Context;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_replica::item::ItemId;
 use firemesh_replica::ledger::Head;
-use firemesh_types::{SigningState, UnitId};
+use firemesh_types::{SigningState, Slot, UnitId};
 
 use crate::parameters::Ms;
 
 /// Twice the deadline. The status, the alerts and the autopilot's text follow within 4 s more.
 const TIMEOUT_MS: Ms = 6000;
 const TIMEOUT_SLOT_COUNT: Ms = 3;
+const MAX_OWN_ITEM_COUNT: usize = 8;
 /// An origin may choose a collector that it last heard this long ago.
 const COLLECTOR_CHOICE_MS: Ms = 3000;
 
@@ -22,6 +25,8 @@ pub struct Reachability {
     /// The time of the newest update that another node holds, or of the last moment at which none
     /// was expected to.
     confirmed_ms: Option<Ms>,
+    /// The bundles of the last own heads, oldest first. A round trip can outlast a head.
+    own_items: VecDeque<(ItemId, Slot)>,
 }
 
 impl Reachability {
@@ -31,8 +36,17 @@ impl Reachability {
     }
 
     pub fn poll(&mut self, context: &Context) {
-        if let Some(head) = get_own_head(context).filter(|head| head.received_slot != 0) {
-            self.confirm_head(context, head, 0);
+        let Some(head) = get_own_head(context) else {
+            return;
+        };
+        if head.received_slot != 0 {
+            self.confirm_slot(context, head.slot, 0);
+        }
+        if self.own_items.back() != Some(&(head.item.id, head.slot)) {
+            if self.own_items.len() == MAX_OWN_ITEM_COUNT {
+                self.own_items.pop_front();
+            }
+            self.own_items.push_back((head.item.id, head.slot));
         }
     }
 
@@ -50,10 +64,17 @@ impl Reachability {
 
     /// A neighbour has sent or listed `ids`.
     pub fn observe_listing(&mut self, context: &Context, ids: impl IntoIterator<Item = ItemId>) {
-        if let Some(head) = get_own_head(context)
-            && ids.into_iter().any(|id| id == head.item.id)
-        {
-            self.confirm_head(context, head, 0);
+        let find_slot = |id| Some(self.own_items.iter().find(|(own_id, _)| *own_id == id)?.1);
+        if let Some(slot) = ids.into_iter().filter_map(find_slot).max() {
+            self.confirm_slot(context, slot, 0);
+        }
+    }
+
+    /// A neighbour has signed a receipt for a data frame of this node. One that may not relay lists
+    /// no bundle but its own, so this is the only sign that it has the node's.
+    pub fn observe_receipt(&mut self, context: &Context) {
+        if let Some(head) = get_own_head(context).filter(|head| head.received_slot == 0) {
+            self.confirm_slot(context, head.slot, 0);
         }
     }
 
@@ -63,12 +84,12 @@ impl Reachability {
             && (context.get_receive_key(origin)).is_some_and(|key| uplink.find_tag(&key) == Some(0))
             && let Some(head) = get_own_head(context)
         {
-            self.confirm_head(context, head, COLLECTOR_CHOICE_MS);
+            self.confirm_slot(context, head.slot, COLLECTOR_CHOICE_MS);
         }
     }
 
-    fn confirm_head(&mut self, context: &Context, head: &Head, min_age_ms: Ms) {
-        let time_ms = context.now_ms - context.get_slot_age_ms(head.slot).max(min_age_ms);
+    fn confirm_slot(&mut self, context: &Context, slot: Slot, min_age_ms: Ms) {
+        let time_ms = context.now_ms - context.get_slot_age_ms(slot).max(min_age_ms);
         self.confirmed_ms = (self.confirmed_ms).map(|confirmed_ms| confirmed_ms.max(time_ms));
     }
 }
