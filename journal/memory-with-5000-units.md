@@ -33,6 +33,8 @@ Only the last option was built. The others' figures are estimates.
 | Read the live state in pages | No picture is one snapshot, and alerts have no stable order |
 | Weak references to shared documents | Chosen. A client whose document is evicted continues with the unsent items of the newest |
 
+Chunking every response broke a client that reads `Content-Length`. So one of up to 2,400 items is still a copy, while all such copies take under 4 MB.
+
 Holding the documents as structures, and not as JSON, gained only 1 MiB of the expected 5.
 
 ## Results

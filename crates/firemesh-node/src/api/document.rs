@@ -3,6 +3,7 @@
 //! The cache owns the documents, within a fixed budget. A response holds a weak reference
 //! and the keys of the items that it has sent. If its document is evicted, it continues with the
 //! unsent items of the newest one, so each item appears once and none is older than the request.
+//! A response of ordinary size is a copy instead, within a budget, so that it has a `Content-Length`.
 
 use std::collections::VecDeque;
 use std::io;
@@ -13,11 +14,28 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use serde::Serialize;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// For the documents other than the newest. It is four pictures of a fleet of 600, in under 1 MB.
 const MAX_SUPERSEDED_ITEM_COUNT: usize = 2400;
 /// The HTTP library queues up to 16 chunks for each connection.
 const CHUNK_BYTES: usize = 1536;
+/// An item takes about 400 bytes.
+const MAX_COPY_ITEM_COUNT: usize = 2400;
+
+/// One permit for each item of the copies that are on their way to clients.
+static COPY_BUDGET: Semaphore = Semaphore::const_new(4 * MAX_COPY_ITEM_COUNT);
+
+struct BodyCopy {
+    bytes: Vec<u8>,
+    _permit: SemaphorePermit<'static>,
+}
+
+impl AsRef<[u8]> for BodyCopy {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
 
 /// A JSON object whose last fields are lists.
 pub(super) struct Document {
@@ -129,8 +147,26 @@ impl DocumentCache {
 
 impl DocumentReader {
     pub fn into_response(self, content_type: &'static str) -> Response {
-        let body = Body::from_stream(stream::iter(self));
-        ([(header::CONTENT_TYPE, content_type)], body).into_response()
+        (
+            [(header::CONTENT_TYPE, content_type)],
+            self.into_body(&COPY_BUDGET),
+        )
+            .into_response()
+    }
+
+    fn into_body(self, copy_budget: &'static Semaphore) -> Body {
+        if let Some(document) = self.document.upgrade()
+            && let item_count @ ..=MAX_COPY_ITEM_COUNT = document.count_items()
+            && let Ok(permit) = copy_budget.try_acquire_many(item_count as u32)
+        {
+            // `document` stays alive, so the reader never switches to another.
+            let chunks = Vec::from_iter(self.map(|chunk| chunk.expect("an item serializes")));
+            return Body::from(Bytes::from_owner(BodyCopy {
+                bytes: chunks.concat(),
+                _permit: permit,
+            }));
+        }
+        Body::from_stream(stream::iter(self))
     }
 
     fn begin_list(&mut self, document: &Document) {
@@ -240,6 +276,21 @@ mod tests {
         let mut fields = Vec::from_iter(fields);
         fields.sort_unstable();
         fields
+    }
+
+    #[test]
+    fn body_has_a_length_unless_it_is_large_or_slow_clients_hold_the_budget() {
+        static BUDGET: Semaphore = Semaphore::const_new(4000);
+        let cache = DocumentCache::default();
+        let open_body =
+            |item_count| open_version(&cache, 0, &[0..1, 1..item_count]).into_body(&BUDGET);
+        let has_length = |body: &Body| axum::body::HttpBody::size_hint(body).exact().is_some();
+        assert!(!has_length(&open_body(3000)));
+        let slow_bodies = [open_body(2000), open_body(2000)];
+        assert!(slow_bodies.iter().all(has_length));
+        assert!(!has_length(&open_body(600)));
+        drop(slow_bodies);
+        assert!(has_length(&open_body(600)));
     }
 
     #[test]
