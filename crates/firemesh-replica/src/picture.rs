@@ -211,6 +211,7 @@ impl Picture {
     /// `trust` is the directory's, which may have lost a mark.
     fn restore_entry(&mut self, mut entry: PictureEntry, trust: Trust, outputs: &mut Vec<Output>) {
         entry.is_from_before_restart = true;
+        let trust = self.keep_mark(entry.key, trust);
         if trust != Trust::Trusted {
             entry.trust = trust;
         }
@@ -321,7 +322,7 @@ impl Picture {
         if before.is_some_and(|shown| shown.supersedes(update) || shown.loses_fix(key, update)) {
             return false;
         }
-        let report = update.update().report;
+        let (report, trust) = (update.update().report, self.keep_mark(key, trust));
         let mut shown = ShownUnit::new(build_entry(
             key,
             update,
@@ -437,6 +438,7 @@ impl Picture {
     ) {
         if let Some(Some(ShownUnit { entry, .. })) = self.units.get_mut(unit.to_index())
             && entry.trust != get_trust(entry.key)
+            && (entry.trust, get_trust(entry.key)) != (Trust::Untrusted, Trust::Trusted)
         {
             entry.trust = get_trust(entry.key);
             outputs.push(Output::Feed(match entry.is_from_before_restart {
@@ -453,6 +455,18 @@ impl Picture {
                 || shown.shift.is_some() && shown.boot_shift.is_none()
                 || shown.entry.sequence <= self.max_stored_slot
         })
+    }
+
+    /// A key never loses its mark. A damaged disk can keep a marked entry and lose its proof.
+    fn keep_mark(&self, key: KeyId, trust: Trust) -> Trust {
+        let entry =
+            (self.units.get(key.unit.to_index())).and_then(|unit| Some(&unit.as_ref()?.entry));
+        let is_marked =
+            entry.is_some_and(|entry| (entry.key, entry.trust) == (key, Trust::Untrusted));
+        match trust {
+            Trust::Trusted if is_marked => Trust::Untrusted,
+            _ => trust,
+        }
     }
 
     fn get_unit_mut(&mut self, unit: UnitId) -> &mut Option<ShownUnit> {
@@ -501,4 +515,34 @@ fn is_impossible_jump(before: &Report, after: &Report) -> bool {
     }
     let elapsed_s = after.time_ms.abs_diff(before.time_ms) as f64 / 1000.0;
     before.compute_distance_m(&after) > JUMP_TOLERANCE_M + MAX_SPEED_MPS * elapsed_s
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::Authority;
+    use firemesh_types::{Report, UnitKind};
+
+    use super::*;
+
+    #[test]
+    fn stored_mark_outlasts_its_proof_but_not_its_key() {
+        let mut authority = Authority::new(&[1; 32], 500);
+        let certificate = (authority.enroll("Crew", UnitKind::Crew, &[2; 32]))
+            .unwrap()
+            .certificate;
+        let make_update =
+            |slot| HashedUpdate::open_run(&certificate, slot, Report::default(), None);
+        let (key, mut picture, outputs) = (certificate.key, Picture::default(), &mut Vec::new());
+        let stored = build_entry(key, &make_update(10), Trust::Untrusted, None);
+        // The file of records was damaged, so the directory trusts the key.
+        picture.restore_stored_entry(stored, Trust::Trusted, 0, 500, outputs);
+        let get_trust = |picture: &Picture| picture.get_entry(key.unit).unwrap().trust;
+        assert!(picture.set_entry(key, &make_update(20), Trust::Trusted, 0, outputs));
+        assert_eq!(get_trust(&picture), Trust::Untrusted);
+        picture.refresh_trust(key.unit, |_| Trust::Trusted, outputs);
+        assert_eq!(get_trust(&picture), Trust::Untrusted);
+        let successor = KeyId { epoch: 1, ..key };
+        assert!(picture.set_entry(successor, &make_update(30), Trust::Trusted, 0, outputs));
+        assert_eq!(get_trust(&picture), Trust::Trusted);
+    }
 }

@@ -11,7 +11,7 @@ pub type UpdateHash = [u8; 16];
 #[serde(rename_all = "snake_case")]
 pub enum Trust {
     Trusted,
-    /// The node holds a proof that the key signed conflicting updates.
+    /// The node has verified a proof that the key signed conflicting updates.
     Untrusted,
     Revoked,
     /// The unit has a newer key, and the node has no update under it.
