@@ -43,6 +43,7 @@ with another. `ip-power-on-600` had 125,140 and 157,374, and 104,170 and 42,092.
 - **Channels whose predicted load is under half.** Repeats fit there, and a small fleet is often silent for 0.55 s.
 - **A node's first 4.8 s.** A fleet that starts together is silent until it may sign. I found this because the rule changed `ip-radio-600`
   with CI's seed from 0 to 154 late pairs. That is within its spread over seeds, so this exception is tuned to one seed and has no measured gain.
+- **Nodes with under 16 neighbours**, which are often all silent for that long. This changed none of the counts here.
 - **Unreadable frames** are arrivals, so a node that has missed a hop key still asks for it.
 
 ## Result

@@ -153,6 +153,7 @@ pub(crate) const CALM_CONGESTION: f64 = 0.7;
 pub(crate) const PRESSURE_SPAN: f64 = 1.0;
 /// A shorter silence may be a jammer's burst, through which the deadline holds.
 pub(crate) const MIN_BLACKOUT_MS: Ms = 550;
+pub(crate) const MIN_BLACKOUT_NEIGHBOUR_COUNT: usize = 16;
 /// What the congestion counts as during a blackout, and until it can be measured again.
 pub(crate) const UNKNOWN_CONGESTION: f64 = 8.0;
 /// Above this congestion a cadence of one round rises by one.

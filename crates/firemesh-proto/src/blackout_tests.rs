@@ -22,12 +22,21 @@ fn create_radio(has_send_reports: bool) -> RadioProfile {
 }
 
 /// Returns whether the channel counts as congested in each slot, if no frame arrives in the first four.
-fn list_congested_slots(unit_count: usize, has_send_reports: bool, silence_ms: Ms) -> Vec<bool> {
+fn list_congested_slots(
+    unit_count: usize,
+    has_send_reports: bool,
+    silence_ms: Ms,
+    neighbour_count: usize,
+) -> Vec<bool> {
     let mut load = Load::new(create_radio(has_send_reports), Timing { slot_ms: SLOT_MS });
     load.update(unit_count, unit_count, 7.0, [1.0, 0.1], 0.4, false);
     let is_congested = |slot: u64| {
         let now_ms = slot as Ms * SLOT_MS;
-        load.observe_silence(now_ms, if slot < 4 { silence_ms } else { 0 });
+        load.observe_silence(
+            now_ms,
+            if slot < 4 { silence_ms } else { 0 },
+            neighbour_count,
+        );
         load.update_cadence(slot, now_ms, 0.0, Vec::new(), false);
         load.congestion > 1.0
     };
@@ -37,7 +46,7 @@ fn list_congested_slots(unit_count: usize, has_send_reports: bool, silence_ms: M
 #[test]
 fn a_blackout_counts_as_congestion_until_every_unit_has_signed_again() {
     assert_eq!(
-        list_congested_slots(600, false, 1000),
+        list_congested_slots(600, false, 1000, 50),
         [[true; 10].as_slice(), &[false; 2]].concat()
     );
 }
@@ -48,10 +57,15 @@ fn silence_is_no_congestion_in_a_burst_on_an_idle_channel_or_with_send_reports()
         [(600, false, 500), (20, false, 1000), (600, true, 1000)]
     {
         assert_eq!(
-            list_congested_slots(unit_count, has_send_reports, silence_ms),
+            list_congested_slots(unit_count, has_send_reports, silence_ms, 50),
             [false; 12]
         );
     }
+}
+
+#[test]
+fn silence_of_a_single_neighbour_is_no_blackout() {
+    assert_eq!(list_congested_slots(600, false, 1000, 1), [false; 12]);
 }
 
 /// Returns the key requests in seconds 20 to 30 of a node of 600 whose last readable frame came at 10 s.
@@ -101,6 +115,7 @@ fn count_key_requests(has_unreadable_frames: bool) -> usize {
                 node.handle_input(now, Input::UndecryptableFrames(LinkId::PRIMARY), outputs);
             }
         }
+        node.context.planner.neighbour_count = 50;
         node.poll(now, outputs);
         let is_request = |output: &&Output| {
             matches!(

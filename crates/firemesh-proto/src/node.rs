@@ -49,7 +49,7 @@ use crate::wire::key_request::KeyRequest;
 use crate::{Boot, Input, Output, Protocol, WireFormat};
 
 pub struct RotatingNode {
-    context: Context,
+    pub(crate) context: Context,
     admission: Admission,
     acknowledger: Acknowledger,
     origin: Origin,
@@ -610,7 +610,11 @@ impl RotatingNode {
         // A fleet that starts together is silent until it may sign.
         if context.get_uptime_ms() >= JOIN_MS {
             let silence_ms = context.link.radio.get_silence_ms(context.now_ms);
-            context.load.observe_silence(context.now_ms, silence_ms);
+            context.load.observe_silence(
+                context.now_ms,
+                silence_ms,
+                context.planner.neighbour_count,
+            );
         }
         (context.load).update_cadence(
             self.slot,

@@ -281,9 +281,16 @@ impl Load {
     /// In a blackout every origin loses its run, and an IP radio queues all their repeats. The first
     /// delays afterwards are short, because no bundle is on its way yet. So the congestion stays unknown
     /// until every unit has signed again, and those runs have spread. See `journal/blackouts.md`.
-    pub fn observe_silence(&mut self, now_ms: Ms, silence_ms: Ms) {
+    pub fn observe_silence(&mut self, now_ms: Ms, silence_ms: Ms, neighbour_count: usize) {
+        // Few neighbours are often silent together. A long blackout leaves none in the picture.
+        let expects_frames =
+            neighbour_count >= MIN_BLACKOUT_NEIGHBOUR_COUNT || self.is_congestion_unknown(now_ms);
         // A radio with send reports holds one frame, and an idle channel has room for every repeat.
-        if silence_ms > MIN_BLACKOUT_MS && !self.radio.has_send_reports && self.idle_share == 0.0 {
+        if silence_ms > MIN_BLACKOUT_MS
+            && expects_frames
+            && !self.radio.has_send_reports
+            && self.idle_share == 0.0
+        {
             self.unknown_until_ms =
                 now_ms + self.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
         }
