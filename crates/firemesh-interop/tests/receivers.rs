@@ -1450,3 +1450,28 @@ fn receivers_whose_epochs_alternate_give_no_fix_and_a_fast_or_stray_one_keeps_it
         }
     }
 }
+
+/// Known issue: "A datum that is not yet declared".
+#[test]
+#[should_panic(expected = "a NAD27 position counted as WGS 84")]
+fn positions_await_the_first_datum_of_a_receiver() {
+    let mut decoder = NmeaDecoder::default();
+    let mut latitudes_deg = Vec::new();
+    for second in 0..30 {
+        for body in (second == 20)
+            .then_some(NAD27_DTM)
+            .into_iter()
+            .chain([GGA, RMC])
+        {
+            let line = append_checksum(retime_sentence(body, second * 1000).as_bytes());
+            let fixes =
+                (decoder.decode_line(&line).into_iter()).filter_map(|epoch| epoch.epoch.fix);
+            latitudes_deg.extend(fixes.map(|fix| fix.latitude_deg));
+        }
+    }
+    let expected_deg = latitudes_deg.pop().unwrap();
+    assert_eq!(
+        latitudes_deg[0], expected_deg,
+        "a NAD27 position counted as WGS 84"
+    );
+}
