@@ -658,10 +658,17 @@ fn decode_two_gpsd_receivers(sender: &str, sentence: &str) -> Option<bool> {
                 r#"/dev/a","mode":3"#,
                 &format!(r#"{device}","mode":{mode}"#),
             );
+            let is_on_nad27 =
+                device == sender && [NAD27_DTM, "PGRMM,NAD27 CONUS"].contains(&sentence);
+            let report = report.replace("44.0688", if is_on_nad27 { "44.0695" } else { "44.0688" });
             send_line(device, report.as_bytes());
         }
     }
     let last_epoch = epochs.last().unwrap().epoch;
+    assert!(
+        last_epoch.fix.is_none_or(|fix| fix.latitude_deg == 44.0688),
+        "{last_epoch:?}"
+    );
     assert_eq!(last_epoch.time_ms, NOON_MS + 13_000);
     last_epoch.fix.map(|fix| fix.altitude_hae_m.is_some())
 }
