@@ -124,6 +124,15 @@ fn backlog_of_a_second_path_makes_no_second_vehicle() {
 }
 
 #[test]
+fn estimate_of_an_autopilot_without_an_uptime_is_no_late_copy() {
+    let mut monitor = AutopilotMonitor::new(1);
+    for time_ms in (0..9000).step_by(INTERVAL_MS) {
+        let source = monitor.identify_source(to_monotonic(time_ms), HEADER, &make_estimate(0, 0));
+        assert_eq!(source, MessageSource::OwnAutopilot, "at {time_ms} ms");
+    }
+}
+
+#[test]
 fn stalled_link_and_drifting_clock_make_no_second_vehicle() {
     for (stall_ms, drift_ppm) in [(2500, 0), (8000, 0), (0, -500), (0, 500)] {
         let mut monitor = AutopilotMonitor::new(1);

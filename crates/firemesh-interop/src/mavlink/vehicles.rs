@@ -94,7 +94,11 @@ impl VehicleTracker {
         let recent = &mut self.recent_messages;
         recent.retain(|(arrived_at, _)| get_age_ms(*arrived_at) <= MAX_DELAY_MS);
         if let Some((arrived_at, _)) = recent.iter().find(|(_, other)| *other == key) {
-            return get_age_ms(*arrived_at) > MAX_REORDERING_MS;
+            // An autopilot that states no uptime repeats its message while it rests.
+            let is_overtaken = recent
+                .iter()
+                .any(|(_, (other_ms, _))| *other_ms > uptime_ms);
+            return is_overtaken && get_age_ms(*arrived_at) > MAX_REORDERING_MS;
         }
         if recent.len() == MAX_RECENT_MESSAGE_COUNT {
             recent.pop_front();
