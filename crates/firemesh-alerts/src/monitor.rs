@@ -190,8 +190,8 @@ impl AlertMonitor {
                 }
                 // A position of unknown age still alerts, with the widest margins.
                 let age_ms = age_ms.unwrap_or(match monitored.kind {
-                    UnitKind::Drone => max_drone_age_ms,
-                    UnitKind::Crew => u64::MAX,
+                    UnitKind::Drone | UnitKind::Aircraft => max_drone_age_ms,
+                    _ => u64::MAX,
                 });
                 entry.report.fix.map(|fix| AgedFix { fix, age_ms })
             });
@@ -199,7 +199,7 @@ impl AlertMonitor {
             let signed = signed.filter(|_| !unsigned.is_some_and(|fix| fix.supersedes_entry));
             let unsigned = unsigned.map(|unsigned| unsigned.aged_fix);
             match monitored.kind {
-                UnitKind::Drone => {
+                UnitKind::Drone | UnitKind::Aircraft => {
                     let is_current =
                         |fix: &AgedFix| time.gnss_ms.is_some() && fix.age_ms <= max_drone_age_ms;
                     let unsigned = unsigned.filter(is_current);
@@ -210,7 +210,7 @@ impl AlertMonitor {
                 UnitKind::Crew if monitored.entry.is_some() || unsigned.is_some() => {
                     self.confirm_crew_alert(unit, signed, unsigned);
                 }
-                UnitKind::Crew => {}
+                UnitKind::Crew | UnitKind::Repeater | UnitKind::Viewer => {}
             }
         }
 
@@ -312,8 +312,9 @@ impl AlertMonitor {
 
     fn find_overdue_cause(&self, kind: UnitKind, age_ms: u64) -> Option<Cause> {
         let overdue_s = match kind {
-            UnitKind::Crew => self.config.crew_overdue_s,
-            UnitKind::Drone => self.config.drone_overdue_s,
+            UnitKind::Viewer => return None,
+            UnitKind::Crew | UnitKind::Repeater => self.config.crew_overdue_s,
+            UnitKind::Drone | UnitKind::Aircraft => self.config.drone_overdue_s,
         };
         (age_ms as f64 > overdue_s * 1000.0).then_some(Cause::Overdue { age_ms })
     }

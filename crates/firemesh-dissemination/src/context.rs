@@ -11,7 +11,7 @@ use firemesh_log::{Bundle, CodecError, VerifyJob, decode_received_bundle};
 use firemesh_replica::item::ItemId;
 use firemesh_replica::timing::Timing;
 use firemesh_replica::{Output, Replica, ReplicaBoot};
-use firemesh_types::{FrameType, RadioProfile, UnitId, UnitKind};
+use firemesh_types::{FrameType, RadioProfile, UnitId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -103,7 +103,7 @@ impl Context {
             convergence: Convergence::default(),
             outbox: Outbox::default(),
             may_relay,
-            has_drones: (boot.roster.certificates.iter()).any(|unit| unit.kind == UnitKind::Drone),
+            has_drones: (boot.roster.certificates.iter()).any(|unit| unit.kind.is_long_range()),
             joined_ms: 0,
             push_fill_fraction: 1.0,
             advertise_until_ms: NEVER,
@@ -126,7 +126,7 @@ impl Context {
     }
 
     pub fn is_drone(&self) -> bool {
-        self.replica.identity.certificate.kind == UnitKind::Drone
+        self.replica.identity.certificate.kind.is_long_range()
     }
 
     /// Returns for how long units have been returning to this node, which has not just started itself.

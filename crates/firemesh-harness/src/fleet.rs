@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use firemesh_check::record::NodeKind;
-use firemesh_log::{Authority, AuthorityError, MAX_CALLSIGN_BYTES, Record, Roster};
+use firemesh_log::{
+    Authority, AuthorityError, MAX_CALLSIGN_BYTES, Record, Roster, UnitDescription,
+};
 use firemesh_types::{HopKey, KeyId, Slot, UnitId, UnitKind, UnixMs};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -54,13 +56,15 @@ impl Fleet {
             .enumerate())
         .map(|(unit_index, group)| {
             (
-                format_callsign(&group.name, unit_index),
-                to_certified_kind(group.kind),
+                UnitDescription::new(
+                    &format_callsign(&group.name, unit_index),
+                    to_certified_kind(group.kind),
+                ),
                 rng.random(),
             )
         })
         .collect();
-        let identities = authority.enroll_all(&units)?;
+        let identities = authority.enroll_units(units)?;
         let members: Vec<Member> = (identities.iter().zip(group_indexes))
             .map(|(identity, group_index)| Member {
                 callsign: identity.certificate.callsign.clone(),
@@ -120,11 +124,13 @@ impl Fleet {
     }
 }
 
-/// Certificates have two kinds, so each other kind is enrolled as the one whose ranges it has.
 fn to_certified_kind(kind: NodeKind) -> UnitKind {
     match kind {
-        NodeKind::Crew | NodeKind::Viewer => UnitKind::Crew,
-        NodeKind::Drone | NodeKind::Repeater | NodeKind::Aircraft => UnitKind::Drone,
+        NodeKind::Crew => UnitKind::Crew,
+        NodeKind::Drone => UnitKind::Drone,
+        NodeKind::Repeater => UnitKind::Repeater,
+        NodeKind::Aircraft => UnitKind::Aircraft,
+        NodeKind::Viewer => UnitKind::Viewer,
     }
 }
 

@@ -21,7 +21,7 @@ use crate::incident::Signed;
 use crate::record::RecordData;
 use crate::{
     Certificate, DecodeError, HopKeyChunk, Identity, Incident, MAX_CALLSIGN_BYTES,
-    MAX_PERIMETER_BYTES, Record, Roster, ScheduledHopKey, aggsig, fold_callsign,
+    MAX_PERIMETER_BYTES, Record, Roster, ScheduledHopKey, UnitDescription, aggsig, fold_callsign,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,6 +31,11 @@ pub enum AuthorityError {
          surrounding space"
     )]
     InvalidCallsign(String),
+    #[error(
+        "division {0:?} must have 1 to {MAX_CALLSIGN_BYTES} bytes, no control character and no \
+         surrounding space"
+    )]
+    InvalidDivision(String),
     #[error("callsign {callsign:?} for unit {unit} is already used by unit {existing_unit}")]
     RepeatedCallsign {
         callsign: String,
@@ -123,24 +128,34 @@ impl Authority {
         seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
         let keys = ProvenKeys::generate(&self.incident, self.compute_new_key(0)?, seed)?;
-        self.enroll_with_keys(callsign, kind, keys)
+        self.enroll_with_keys(UnitDescription::new(callsign, kind), keys)
     }
 
-    /// Like `enroll` for each callsign, kind and seed, with the keys generated on every core.
-    /// After an error, the units that precede the refused one remain enrolled.
+    /// As `enroll_units`, for units without a role or a division.
     pub fn enroll_all(
         &mut self,
         units: &[(String, UnitKind, [u8; 32])],
     ) -> Result<Vec<Identity>, AuthorityError> {
+        let units = (units.iter())
+            .map(|(callsign, kind, seed)| (UnitDescription::new(callsign, *kind), *seed));
+        self.enroll_units(units.collect())
+    }
+
+    /// Like `enroll` for each description and seed, with the keys generated on every core.
+    /// After an error, the units that precede the refused one remain enrolled.
+    pub fn enroll_units(
+        &mut self,
+        units: Vec<(UnitDescription, [u8; 32])>,
+    ) -> Result<Vec<Identity>, AuthorityError> {
         let all_keys: Vec<_> = units
             .par_iter()
             .enumerate()
-            .map(|(index, (_, _, seed))| {
+            .map(|(index, (_, seed))| {
                 ProvenKeys::generate(&self.incident, self.compute_new_key(index)?, seed)
             })
             .collect();
         std::iter::zip(units, all_keys)
-            .map(|((callsign, kind, _), keys)| self.enroll_with_keys(callsign, *kind, keys?))
+            .map(|((description, _), keys)| self.enroll_with_keys(description, keys?))
             .collect()
     }
 
@@ -152,7 +167,7 @@ impl Authority {
         first_slot: Slot,
         seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
-        self.issue_next_identity(unit, encode_validity(first_slot, 0), seed)
+        self.issue_next_identity(unit, encode_validity(first_slot, 0), |_| {}, seed)
     }
 
     /// As `rotate` for each unit and seed. Unless all of them were revoked, it also returns a new hop
@@ -164,11 +179,23 @@ impl Authority {
         activation_ms: UnixMs,
         seed: &[u8; 32],
     ) -> Result<(Vec<Identity>, Vec<Record>), AuthorityError> {
+        self.rotate_with_change(units, |_| {}, first_slot, activation_ms, seed)
+    }
+
+    /// As `rotate_with_hop_key`, and `change` sets each unit's new kind, role and division.
+    pub fn rotate_with_change(
+        &mut self,
+        units: &[(UnitId, [u8; 32])],
+        change: impl Fn(&mut UnitDescription),
+        first_slot: Slot,
+        activation_ms: UnixMs,
+        seed: &[u8; 32],
+    ) -> Result<(Vec<Identity>, Vec<Record>), AuthorityError> {
         let (mut identities, mut needs_hop_key) = (Vec::new(), false);
         let validity = encode_validity(first_slot, self.hop_key.epoch);
         for (unit, unit_seed) in units {
             needs_hop_key |= !self.is_revoked(self.get_certificate(*unit)?.key);
-            identities.push(self.issue_next_identity(*unit, validity, unit_seed)?);
+            identities.push(self.issue_next_identity(*unit, validity, &change, unit_seed)?);
         }
         if !needs_hop_key {
             return Ok((identities, Vec::new()));
@@ -362,10 +389,10 @@ impl Authority {
 
     fn enroll_with_keys(
         &mut self,
-        callsign: &str,
-        kind: UnitKind,
+        description: UnitDescription,
         keys: ProvenKeys,
     ) -> Result<Identity, AuthorityError> {
+        let callsign = &description.callsign;
         check_callsign(callsign)?;
         if let Some(existing_unit) = self.find_unit(callsign) {
             return Err(AuthorityError::RepeatedCallsign {
@@ -374,29 +401,37 @@ impl Authority {
                 existing_unit,
             });
         }
-        self.issue_identity(keys, encode_validity(0, self.hop_key.epoch), callsign, kind)
+        self.issue_identity(keys, encode_validity(0, self.hop_key.epoch), description)
     }
 
     fn issue_next_identity(
         &mut self,
         unit: UnitId,
         validity: Slot,
+        change: impl Fn(&mut UnitDescription),
         seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
         let current = self.get_certificate(unit)?.clone();
         let epoch = current.key.epoch.checked_add(1);
         let epoch = epoch.ok_or(AuthorityError::TooManyRotations(unit))?;
         let keys = ProvenKeys::generate(&self.incident, KeyId { unit, epoch }, seed)?;
-        self.issue_identity(keys, validity, &current.callsign, current.kind)
+        let mut description = current.get_description();
+        change(&mut description);
+        description.callsign = current.callsign.clone();
+        self.issue_identity(keys, validity, description)
     }
 
     fn issue_identity(
         &mut self,
         keys: ProvenKeys,
         validity: Slot,
-        callsign: &str,
-        kind: UnitKind,
+        description: UnitDescription,
     ) -> Result<Identity, AuthorityError> {
+        description
+            .division
+            .as_deref()
+            .map(check_division)
+            .transpose()?;
         for component in keys.aggregate_key.get_components() {
             if let Some(&existing_unit) = self.units_by_key_component.get(component) {
                 return Err(AuthorityError::RepeatedKey {
@@ -408,8 +443,7 @@ impl Authority {
         let data = CertificateData {
             key: keys.key,
             first_slot: validity,
-            kind,
-            callsign: callsign.to_owned(),
+            description,
             public_keys: keys.public_keys,
         };
         let signed = self.sign(Domain::Certificate, data);
@@ -529,13 +563,19 @@ fn derive_first_hop_key(authority_seed: &[u8; 32]) -> ScheduledHopKey {
 }
 
 pub fn check_callsign(callsign: &str) -> Result<(), AuthorityError> {
-    if !(1..=MAX_CALLSIGN_BYTES).contains(&callsign.len())
-        || callsign.trim() != callsign
-        || callsign.contains(char::is_control)
-    {
-        return Err(AuthorityError::InvalidCallsign(callsign.to_owned()));
-    }
-    Ok(())
+    (is_valid_name(callsign).then_some(()))
+        .ok_or_else(|| AuthorityError::InvalidCallsign(callsign.to_owned()))
+}
+
+pub fn check_division(division: &str) -> Result<(), AuthorityError> {
+    (is_valid_name(division).then_some(()))
+        .ok_or_else(|| AuthorityError::InvalidDivision(division.to_owned()))
+}
+
+fn is_valid_name(name: &str) -> bool {
+    (1..=MAX_CALLSIGN_BYTES).contains(&name.len())
+        && name.trim() == name
+        && !name.contains(char::is_control)
 }
 
 /// New keys whose proof of possession is valid. A key without one could forge for any other.

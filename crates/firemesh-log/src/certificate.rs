@@ -4,15 +4,15 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use ed25519_dalek::VerifyingKey;
-use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitKind, UnitProfile};
+use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitKind, UnitProfile, UnitRole};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::format::{Domain, serialize};
 use crate::incident::Signed;
-use crate::{DecodeError, Incident, aggsig};
+use crate::{DecodeError, Incident, UnitDescription, aggsig};
 
-/// Keeps an encoded certificate under 700 bytes.
+/// Also the limit of a division. It keeps an encoded certificate under 700 bytes.
 pub const MAX_CALLSIGN_BYTES: usize = 64;
 /// In the signed `first_slot`: the unit's earlier keys are valid until then. Without it, as in every
 /// certificate of the first release, they are replaced at once.
@@ -37,6 +37,9 @@ pub struct Certificate {
     pub hop_key_epoch: u32,
     pub kind: UnitKind,
     pub callsign: String,
+    pub role: Option<UnitRole>,
+    /// The division at the time of issue.
+    pub division: Option<String>,
     pub(crate) ed25519_key: [u8; 32],
     /// `ed25519_key` as a point, or `None` if it is invalid or weak. Few keys sign frames, hence the box.
     frame_key: OnceLock<Option<Box<VerifyingKey>>>,
@@ -74,6 +77,19 @@ impl Certificate {
         }
     }
 
+    pub fn has_command_role(&self) -> bool {
+        self.role == Some(UnitRole::Command)
+    }
+
+    pub fn get_description(&self) -> UnitDescription {
+        UnitDescription {
+            callsign: self.callsign.clone(),
+            kind: self.kind,
+            role: self.role,
+            division: self.division.clone(),
+        }
+    }
+
     pub(crate) fn verify(
         signed: Signed<CertificateData>,
         incident: &Incident,
@@ -104,8 +120,10 @@ impl Certificate {
             first_slot,
             replacement_slot: if is_scheduled { first_slot } else { 0 },
             hop_key_epoch: (data.first_slot >> HOP_KEY_EPOCH_SHIFT & MAX_HOP_KEY_EPOCH) as u32,
-            kind: data.kind,
-            callsign: data.callsign,
+            kind: data.description.kind,
+            callsign: data.description.callsign,
+            role: data.description.role,
+            division: data.description.division,
             ed25519_key: data.public_keys.ed25519,
             frame_key: OnceLock::new(),
             x25519_key: data.public_keys.x25519,
@@ -121,8 +139,7 @@ impl Certificate {
                 key: self.key,
                 first_slot: self.first_slot
                     | encode_validity(self.replacement_slot, self.hop_key_epoch),
-                kind: self.kind,
-                callsign: self.callsign.clone(),
+                description: self.get_description(),
                 public_keys: PublicKeys {
                     ed25519: self.ed25519_key,
                     x25519: self.x25519_key,
@@ -158,8 +175,7 @@ const FORMAT_NAME: &str = "certificate";
 pub(crate) struct CertificateData {
     pub key: KeyId,
     pub first_slot: Slot,
-    pub kind: UnitKind,
-    pub callsign: String,
+    pub description: UnitDescription,
     pub public_keys: PublicKeys,
 }
 

@@ -80,6 +80,11 @@ impl Directory {
         *self.trusted_kinds.get(unit.to_index())?
     }
 
+    /// Returns false unless the unit's current certificate is trusted.
+    pub fn is_long_range(&self, unit: UnitId) -> bool {
+        (self.get_trusted_kind(unit)).is_some_and(UnitKind::is_long_range)
+    }
+
     pub fn is_current(&self, key: KeyId) -> bool {
         self.get_current_epoch(key.unit) == Some(key.epoch)
     }

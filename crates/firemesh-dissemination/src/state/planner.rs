@@ -278,7 +278,7 @@ impl Planner {
             site.slot <= last_slot
                 || self.is_channel_slow
                     && self.sites[unit.to_index()].slot < stale_slot
-                    && directory.get_trusted_kind(*unit) == Some(UnitKind::Drone)
+                    && directory.is_long_range(*unit)
         };
         for (unit, new) in Vec::from_iter(self.recent.extract_if(.., is_due)) {
             let site = &mut self.sites[unit.to_index()];
@@ -301,7 +301,7 @@ impl Planner {
                 index,
                 kind.is_some() && site.position.is_some() && site.slot >= oldest_slot,
             );
-            drones.set(index, kind == Some(UnitKind::Drone));
+            drones.set(index, kind.is_some_and(UnitKind::is_long_range));
         }
         let mut candidates = FixedBitSet::with_capacity(unit_count);
         let frozen_slot = self.disturbance.map_or(Slot::MAX, |[start_slot, _]| {

@@ -7,7 +7,7 @@ use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::{VerifiedBundle, encode_bundle};
 use firemesh_replica::item::encode_bundle_item;
-use firemesh_types::{FrameType, Slot, UnitId, UnitKind};
+use firemesh_types::{FrameType, Slot, UnitId};
 use rand::Rng;
 
 use crate::context::{Context, Received, to_own_item};
@@ -121,7 +121,8 @@ impl Origin {
         // A crew collects for few origins, so it may not poll until this uplink arrives.
         let is_sparse = context.link.radio.profile.has_send_reports
             && run.collector.is_some_and(|unit| {
-                context.replica.directory.get_trusted_kind(unit) == Some(UnitKind::Crew)
+                (context.replica.directory.get_trusted_kind(unit))
+                    .is_some_and(|kind| !kind.is_long_range())
             });
         run.is_sparse = is_sparse;
         let extension_ms = match (is_sparse, run.was_polled) {
@@ -483,7 +484,7 @@ fn choose_collector(
         context.get_own_unit(),
         &context.planner,
     );
-    let is_crew = |unit| context.replica.directory.get_trusted_kind(unit) != Some(UnitKind::Drone);
+    let is_crew = |unit| !context.replica.directory.is_long_range(unit);
     let is_heard = |peer: &&Peer| context.now_ms - peer.heard_ms < COLLECTOR_TIMEOUT_MS;
     // A claim that the node's own plan does not share ranks below one that it does.
     let claimed = context.peers.iter().filter(is_heard).filter_map(|peer| {

@@ -1,7 +1,7 @@
 //! Measures the node's own links, and puts the result in its signed log for every node's plan.
 
 use firemesh_log::{MAX_UNHEARD_COUNT, Survey};
-use firemesh_types::{Slot, UnitId, UnitKind};
+use firemesh_types::{Slot, UnitId};
 use rand::Rng;
 
 use crate::context::Context;
@@ -558,7 +558,7 @@ fn is_channel_prompt(context: &Context) -> bool {
 }
 
 fn get_kind_index(context: &Context, unit: UnitId) -> usize {
-    usize::from(context.replica.directory.get_trusted_kind(unit) == Some(UnitKind::Drone))
+    usize::from(context.replica.directory.is_long_range(unit))
 }
 
 /// Returns the kind and the distance of a trusted unit with a live fix.
@@ -575,5 +575,5 @@ fn locate_unit(context: &Context, unit: UnitId) -> Option<(usize, f32)> {
         .own_log
         .get_fix()?
         .compute_distance_m(&entry.report.fix?);
-    Some((usize::from(kind == UnitKind::Drone), distance_m as f32))
+    Some((usize::from(kind.is_long_range()), distance_m as f32))
 }

@@ -85,8 +85,8 @@ impl CotStyle {
 
     fn format_unit_type(&self, kind: UnitKind, trust: Trust) -> String {
         let event_type = match kind {
-            UnitKind::Crew => &self.crew_type,
-            UnitKind::Drone => &self.drone_type,
+            UnitKind::Crew | UnitKind::Repeater | UnitKind::Viewer => &self.crew_type,
+            UnitKind::Drone | UnitKind::Aircraft => &self.drone_type,
         };
         match Vec::from_iter(event_type.splitn(3, '-'))[..] {
             // The affiliation "unknown" changes the symbol's shape as well as its colour.

@@ -1,5 +1,6 @@
 //! `firemesh authority`: the offline commands that issue and withdraw keys.
 
+mod description_change;
 mod directory;
 mod enroll;
 mod issue;
@@ -23,6 +24,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use crate::perimeter_input::PerimeterInput;
 use crate::remote::NodeClient;
+use description_change::DescriptionChange;
 pub use directory::AuthorityDirectory;
 pub use issue::Issue;
 use node_configs::ConfigArguments;
@@ -40,7 +42,8 @@ pub enum AuthorityCommand {
     Enroll {
         #[command(flatten)]
         target: Target,
-        /// A CSV file with a callsign column and a kind column (crew, engine, drone, UAS and so on).
+        /// A CSV file with a callsign column and a kind column (crew, drone, aircraft, repeater,
+        /// viewer, engine, UAS and so on), and optionally role and division columns.
         unit_list: PathBuf,
         #[command(flatten)]
         configs: ConfigArguments,
@@ -55,6 +58,8 @@ pub enum AuthorityCommand {
         callsigns: Vec<String>,
         #[command(flatten)]
         configs: ConfigArguments,
+        #[command(flatten)]
+        change: DescriptionChange,
         /// When the new keys replace the old ones, in RFC 3339 [default: at once].
         #[arg(long)]
         at: Option<Timestamp>,
@@ -161,6 +166,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             target,
             callsigns,
             configs,
+            change,
             at,
         } => {
             let configs = configs.read_configs()?;
@@ -168,7 +174,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             target.apply_change(|authority| {
                 let activation_time = choose_hop_key_time(at);
                 let (identities, chunks) =
-                    rotate_units(authority, &callsigns, at, activation_time)?;
+                    rotate_units(authority, &callsigns, &change, at, activation_time)?;
                 hop_key_time = (!chunks.is_empty()).then_some(activation_time);
                 // The units were revoked, but that file and its hop key may not have been submitted.
                 let chunks = match chunks.is_empty() {
@@ -244,6 +250,7 @@ fn report_change(line: &str) {
 fn rotate_units(
     authority: &mut Authority,
     callsigns: &[String],
+    change: &DescriptionChange,
     first_time: Option<Timestamp>,
     activation_time: Timestamp,
 ) -> anyhow::Result<(Vec<Identity>, Vec<Record>)> {
@@ -266,7 +273,13 @@ fn rotate_units(
         .map(|unit| Ok((unit, generate_seed()?)))
         .collect::<anyhow::Result<Vec<_>>>()?;
     let activation_ms = activation_time.as_millisecond();
-    Ok(authority.rotate_with_hop_key(&units, first_slot, activation_ms, &generate_seed()?)?)
+    Ok(authority.rotate_with_change(
+        &units,
+        |description| change.apply_to(description),
+        first_slot,
+        activation_ms,
+        &generate_seed()?,
+    )?)
 }
 
 fn revoke_units(
@@ -300,12 +313,22 @@ fn get_kind_name(kind: UnitKind) -> &'static str {
     match kind {
         UnitKind::Crew => "crew",
         UnitKind::Drone => "drone",
+        UnitKind::Repeater => "repeater",
+        UnitKind::Viewer => "viewer",
+        UnitKind::Aircraft => "aircraft",
     }
 }
 
 fn print_units(authority: &Authority) -> io::Result<()> {
     let mut stdout = io::stdout().lock();
-    writeln!(stdout, "  id  kind   epoch  status   callsign")?;
+    let kind_width = (authority.iter_certificates())
+        .map(|certificate| get_kind_name(certificate.kind).len())
+        .fold(5, usize::max);
+    writeln!(
+        stdout,
+        "  id  {:kind_width$}  epoch  status   callsign",
+        "kind"
+    )?;
     for certificate in authority.iter_certificates() {
         let kind = get_kind_name(certificate.kind);
         let status = match authority.is_revoked(certificate.key) {
@@ -314,10 +337,17 @@ fn print_units(authority: &Authority) -> io::Result<()> {
         };
         let (unit, epoch) = (certificate.key.unit, certificate.key.epoch);
         let callsign = &certificate.callsign;
-        writeln!(
+        write!(
             stdout,
-            "{unit:4}  {kind:5}  {epoch:5}  {status:7}  {callsign}"
+            "{unit:4}  {kind:kind_width$}  {epoch:5}  {status:7}  {callsign}"
         )?;
+        if let Some(division) = &certificate.division {
+            write!(stdout, "  (division {division})")?;
+        }
+        if certificate.has_command_role() {
+            write!(stdout, "  (command role)")?;
+        }
+        writeln!(stdout)?;
     }
     Ok(())
 }

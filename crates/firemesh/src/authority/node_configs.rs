@@ -59,8 +59,8 @@ impl NodeConfigs {
 
     pub fn get_text(&self, kind: UnitKind) -> Option<&str> {
         match kind {
-            UnitKind::Crew => self.crew.as_deref(),
             UnitKind::Drone => self.drone.as_deref(),
+            _ => self.crew.as_deref(),
         }
     }
 

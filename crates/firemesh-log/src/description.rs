@@ -1,0 +1,64 @@
+//! What a certificate states about its unit.
+
+use firemesh_types::{UnitKind, UnitRole};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "DescriptionData", into = "DescriptionData")]
+pub struct UnitDescription {
+    pub callsign: String,
+    pub kind: UnitKind,
+    pub role: Option<UnitRole>,
+    /// The division at the time of issue.
+    pub division: Option<String>,
+}
+
+impl UnitDescription {
+    /// Returns a description without a role or a division.
+    pub fn new(callsign: &str, kind: UnitKind) -> Self {
+        Self {
+            callsign: callsign.to_owned(),
+            kind,
+            role: None,
+            division: None,
+        }
+    }
+}
+
+/// The first two variants have the bytes of the kind and callsign that the first release signed.
+/// Each description has one encoding, because signatures are checked against a new serialization.
+#[derive(Serialize, Deserialize)]
+enum DescriptionData {
+    Crew(String),
+    Drone(String),
+    Extended(String, UnitKind, Option<UnitRole>, Option<String>),
+}
+
+impl From<UnitDescription> for DescriptionData {
+    fn from(description: UnitDescription) -> Self {
+        let callsign = description.callsign;
+        match (description.kind, description.role, description.division) {
+            (UnitKind::Crew, None, None) => Self::Crew(callsign),
+            (UnitKind::Drone, None, None) => Self::Drone(callsign),
+            (kind, role, division) => Self::Extended(callsign, kind, role, division),
+        }
+    }
+}
+
+impl From<DescriptionData> for UnitDescription {
+    fn from(data: DescriptionData) -> Self {
+        let (callsign, kind, role, division) = match data {
+            DescriptionData::Crew(callsign) => (callsign, UnitKind::Crew, None, None),
+            DescriptionData::Drone(callsign) => (callsign, UnitKind::Drone, None, None),
+            DescriptionData::Extended(callsign, kind, role, division) => {
+                (callsign, kind, role, division)
+            }
+        };
+        Self {
+            callsign,
+            kind,
+            role,
+            division,
+        }
+    }
+}
