@@ -2,13 +2,16 @@
 
 import asyncio
 import configparser
+import contextlib
 import datetime
 import itertools
 import json
 import math
+import os
 import socket
 import subprocess
 import time
+import tty
 from xml.etree import ElementTree
 
 import pytak
@@ -112,6 +115,27 @@ def test_second_gpsfake_receiver_costs_neither_height_nor_fix(fleet, body):
         unit = alpha.wait_until_live("Alpha")
         assert (unit["latitude_deg"], unit["altitude_hae_m"]) == (44.06667, 1108)
         time.sleep(0.2)
+
+
+def test_receiver_behind_gpsd_is_asked_for_its_datum(fleet):
+    """The receiver is on NAD27, and says so only when asked."""
+    controller, device = os.openpty()
+    tty.setraw(device)
+    os.set_blocking(controller, False)
+    os.chmod(os.ttyname(device), 0o666)
+    port = find_free_port()
+    fleet.start_process(["gpsd", "-N", "-n", "-S", str(port), os.ttyname(device)])
+    alpha = fleet.start_node(0, f"position.gpsd.link = 'tcp:127.0.0.1:{port}'")
+    deadline = time.monotonic() + 40
+    while "datum" not in str(alpha.fetch_json("status").get("position_source")):
+        assert time.monotonic() < deadline
+        assert not alpha.find_live_unit("Alpha"), "a NAD27 position counted as WGS 84"
+        time.sleep(1 - time.time() % 1)
+        text = format_epoch(round(time.time()), 4)
+        with contextlib.suppress(BlockingIOError):
+            if b"GPQ,DTM" in os.read(controller, 4096):
+                text = format_sentence("GPDTM,NAS,,0.0050,N,0.0600,E,0.0,W84") + text
+        os.write(controller, text.encode())
 
 
 class Autopilot:

@@ -9,6 +9,7 @@ mod epoch;
 pub mod geoid;
 pub mod gpsd;
 mod gpsd_selection;
+mod gpsd_shared_sentences;
 pub mod mavlink;
 pub mod nmea;
 pub mod perimeter;

@@ -48,6 +48,10 @@ pub(super) fn start_client(
                     link.health.record_message();
                 }
                 source.handle_line(&link.health, |decoder| decoder.decode_line(line));
+                let requests = lock_mutex(&source.decoder).take_requests();
+                if !requests.is_empty() {
+                    link.send_bytes(requests.as_bytes());
+                }
                 source.update_device_links(link, &mut device_links);
             },
         );
