@@ -134,6 +134,7 @@ pub(crate) enum Domain {
     Perimeter = 6,
     Roster = 7,
     SubtreeChunk = 8,
+    Message = 9,
 }
 
 /// A public key, a message and a signature.

@@ -172,7 +172,7 @@ impl fmt::Debug for PairKeys {
 /// Three independent secret keys, derived from one stored seed.
 pub(crate) struct Secrets {
     seed: [u8; 32],
-    ed25519: SigningKey,
+    pub ed25519: SigningKey,
     pub x25519: StaticSecret,
     x25519_public_key: [u8; 32],
     pub aggregate: aggsig::SecretKey,

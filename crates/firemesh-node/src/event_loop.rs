@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use firemesh_log::Record;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::{FeedEvent, LinkId, Monotonic};
+use firemesh_types::{FeedEvent, LinkId, MessageBody, MessageId, MessageRefusal, Monotonic};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
@@ -220,10 +220,32 @@ impl EventLoop {
             Command::SubmitRecords { file, reply } => {
                 _ = self.submitted_files.try_send((file, reply))
             }
+            Command::SendMessages { bodies, reply } => self.send_messages(&bodies, reply),
             Command::ExportRecords { reply } => _ = reply.try_send(self.protocol.export_records()),
             Command::ExportProof { key, reply } => {
                 let _ = reply.try_send(self.protocol.export_proof(key));
             }
+        }
+    }
+
+    fn send_messages(
+        &mut self,
+        bodies: &[MessageBody],
+        reply: SyncSender<Result<Vec<MessageId>, MessageRefusal>>,
+    ) {
+        self.handle_input(Input::Messages(bodies));
+        let is_reply = |output: &mut Output| matches!(output, Output::MessageReply(_));
+        match self.outputs.extract_if(.., is_reply).last() {
+            Some(Output::MessageReply(Ok(ids))) => {
+                let deadline = read_monotonic_clock() + STORE_TIMEOUT;
+                (self.disk_queue).await_next_store(StateFile::Messages, deadline, move |result| {
+                    let result =
+                        result.map_err(|error| MessageRefusal::NotSaved(error.to_string()));
+                    let _ = reply.try_send(result.map(|()| ids));
+                });
+            }
+            Some(Output::MessageReply(refusal)) => _ = reply.try_send(refusal),
+            _ => _ = reply.try_send(Err(MessageRefusal::Unavailable)),
         }
     }
 
@@ -323,6 +345,8 @@ impl EventLoop {
                     is_urgent,
                 } => self.verifier.submit_job(job_id, job, is_urgent),
                 Output::Harness(message) => self.radio.send_harness_message(&message),
+                // Only a wrapper in the harness leaves a reply here.
+                Output::MessageReply(_) => {}
                 Output::Feed(_) => unreachable!("feed events were extracted above"),
             }
         }

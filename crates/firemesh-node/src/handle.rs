@@ -1,11 +1,12 @@
 //! How the API, the position inputs and the outputs reach the protocol thread.
 
-use std::sync::mpsc::SyncSender;
+use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use firemesh_log::RecordSnapshot;
-use firemesh_types::{GnssEpoch, KeyId, Monotonic};
+use firemesh_types::{GnssEpoch, KeyId, MessageBody, MessageId, MessageRefusal, Monotonic};
 
+use crate::messages::MessageBoard;
 use crate::shared::NodeState;
 use crate::submission::SubmitReceipt;
 
@@ -21,6 +22,11 @@ pub enum Command {
     SubmitRecords {
         file: Vec<u8>,
         reply: SyncSender<Result<SubmitReceipt, String>>,
+    },
+    /// Signs and spreads all of `bodies`, or none. The reply comes once they are on disk.
+    SendMessages {
+        bodies: Vec<MessageBody>,
+        reply: SyncSender<Result<Vec<MessageId>, MessageRefusal>>,
     },
     ExportRecords {
         reply: SyncSender<RecordSnapshot>,
@@ -53,6 +59,20 @@ impl NodeHandle {
 
     pub fn update_state(&self, update: impl FnOnce(&mut NodeState)) {
         update(&mut self.state.write().unwrap_or_else(PoisonError::into_inner));
+    }
+
+    pub fn get_message_board(&self) -> MessageBoard {
+        self.read_state(|state| state.messages.clone())
+    }
+
+    /// Blocks until the protocol thread has answered [`Command::SendMessages`].
+    pub fn send_messages(
+        &self,
+        bodies: Vec<MessageBody>,
+    ) -> Result<Vec<MessageId>, MessageRefusal> {
+        let (reply, receiver) = mpsc::sync_channel(1);
+        self.send_command(Command::SendMessages { bodies, reply });
+        (receiver.recv()).unwrap_or(Err(MessageRefusal::Unavailable))
     }
 
     pub fn send_command(&self, command: Command) {

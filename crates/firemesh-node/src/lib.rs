@@ -15,6 +15,7 @@ pub mod history;
 mod identity_copy;
 mod inbox;
 pub mod link;
+pub mod messages;
 pub mod output;
 pub mod position;
 pub mod radio;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use firemesh_types::{
     FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase, Trust, UnitId,
-    UnitProfile, UnixMs,
+    UnitProfile, UnitRole, UnixMs,
 };
 
 use crate::clock::read_monotonic_clock;
 use crate::link::LinkHealth;
+use crate::messages::MessageBoard;
 use crate::radio::BroadcastRepeater;
 use crate::source_health::SourceHealth;
 use crate::tracks::{TRACK_INTERVAL_MS, Tracks};
@@ -25,11 +26,20 @@ pub struct UnitState {
     pub profile: Arc<UnitProfile>,
     /// `None` until the unit is first heard.
     pub entry: Option<PictureEntry>,
+    pub role: Option<UnitRole>,
+    certified_division: Option<Arc<str>>,
     /// The highest sequence number that this boot or an earlier one has shown.
     max_sequence: Slot,
 }
 
 impl UnitState {
+    /// Returns the division that command has assigned, or else the certified one.
+    pub fn get_division<'a>(&'a self, messages: &'a MessageBoard) -> Option<&'a str> {
+        (messages.get_assigned_division(self.profile.unit))
+            .or(self.certified_division.as_deref())
+            .filter(|division| !division.is_empty())
+    }
+
     /// Returns the number to show, which never decreases. After the correction of a time that was
     /// ahead, updates have none until they pass those of that time.
     pub fn get_shown_sequence(&self) -> Option<Slot> {
@@ -53,6 +63,7 @@ pub struct NodeState {
     /// Each unit's latest position under a retired key, while it is later than the unit's entry.
     pub retired_key_reports: BTreeMap<UnitId, PictureEntry>,
     pub tracks: Tracks,
+    pub messages: MessageBoard,
     pub marked_keys: Vec<KeyId>,
     /// The epoch of the newest key of each unit whose first key was replaced.
     pub newest_epochs: BTreeMap<UnitId, u16>,
@@ -87,6 +98,7 @@ impl NodeState {
             units: Vec::new(),
             retired_key_reports: BTreeMap::new(),
             tracks: Tracks::default(),
+            messages: MessageBoard::default(),
             marked_keys: Vec::new(),
             newest_epochs: BTreeMap::new(),
             revoked_epochs: BTreeMap::new(),
@@ -106,6 +118,14 @@ impl NodeState {
 
     pub fn get_gnss_time_ms(&self, now: Monotonic) -> Option<UnixMs> {
         self.time_base.map(|time_base| time_base.to_unix_ms(now))
+    }
+
+    pub fn get_division(&self, unit: UnitId) -> Option<&str> {
+        (self.units.get(unit.to_index())?.as_ref()?).get_division(&self.messages)
+    }
+
+    pub fn has_command_role(&self, unit: UnitId) -> bool {
+        matches!(self.units.get(unit.to_index()), Some(Some(state)) if state.role == Some(UnitRole::Command))
     }
 
     /// Returns the trust in the shown update's key, or in the newest key if no update is shown.
@@ -173,6 +193,8 @@ impl NodeState {
                 self.units[index] = Some(UnitState {
                     profile: Arc::new(profile.clone()),
                     entry,
+                    role: None,
+                    certified_division: None,
                     max_sequence,
                 });
             }
@@ -198,6 +220,18 @@ impl NodeState {
                     }
                 }
             }
+            FeedEvent::Certified {
+                unit,
+                role,
+                division,
+            } => {
+                if let Some(Some(state)) = self.units.get_mut(unit.to_index()) {
+                    state.role = *role;
+                    state.certified_division = division.as_deref().map(Arc::from);
+                }
+            }
+            FeedEvent::MessageShown(shown) => self.messages.insert_message(shown),
+            FeedEvent::MessageRemoved(id) => self.messages.remove_message(*id),
             FeedEvent::RetiredKeyReport(report) => self.add_retired_key_report(report),
             FeedEvent::KeyReplaced(key) => raise_epoch(&mut self.newest_epochs, key),
             FeedEvent::KeyRevoked(key) => raise_epoch(&mut self.revoked_epochs, key),

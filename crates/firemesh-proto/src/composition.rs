@@ -49,6 +49,7 @@ pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input
             }
         }
         Input::VerifiedRecord(record) => replica.add_submitted_record(now, record, outputs),
+        Input::Messages(bodies) => replica.send_messages(now, bodies, outputs),
         Input::Identity(ref identity) => replica.add_identity(now, identity, outputs),
         _ => {}
     }
@@ -85,6 +86,7 @@ pub fn drain_outputs(context: &mut Context, outputs: &mut Vec<Output>) {
         ReplicaOutput::Load(file) => Output::Load(file),
         ReplicaOutput::Remove(file) => Output::Remove(file),
         ReplicaOutput::Feed(event) => Output::Feed(event),
+        ReplicaOutput::MessageReply(reply) => Output::MessageReply(reply),
     }));
     outputs.extend(context.link.drain_outputs().map(|output| match output {
         LinkOutput::Transmit { frame, frame_type } => Output::Transmit {

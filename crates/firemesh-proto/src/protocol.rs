@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use firemesh_log::{Identity, Record, RecordSnapshot, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, LinkId, Monotonic, ProtocolStatus,
-    RadioProfile, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, LinkId, MessageBody, MessageId, MessageRefusal,
+    Monotonic, ProtocolStatus, RadioProfile, UnixMs,
 };
 
 pub use firemesh_replica::{StateFile, StoredState};
@@ -117,6 +117,9 @@ pub enum Input<'a> {
     Record(&'a [u8]),
     /// As `Record`, for one that the driver has verified under this incident's authority.
     VerifiedRecord(&'a Record),
+    /// What the node's user wants signed and spread: all or none. [`Output::MessageReply`] follows at
+    /// once. The next poll stores [`StateFile::Messages`], which the driver awaits before it confirms.
+    Messages(&'a [MessageBody]),
     /// The unit's new keys after a rotation. The driver has already saved them.
     Identity(Arc<Identity>),
     /// A stand-in message for the harness's wrapper. It never reaches a protocol.
@@ -156,6 +159,8 @@ pub enum Output {
         is_urgent: bool,
     },
     Feed(FeedEvent),
+    /// The answer to [`Input::Messages`], with one id for each body.
+    MessageReply(Result<Vec<MessageId>, MessageRefusal>),
     /// A stand-in message from the harness's wrapper. No protocol emits it.
     Harness(Vec<u8>),
 }

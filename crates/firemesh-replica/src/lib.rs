@@ -8,6 +8,7 @@ pub mod history;
 mod hop_keyring;
 pub mod item;
 pub mod ledger;
+pub mod messages;
 pub mod own_log;
 pub mod parameters;
 pub mod picture;

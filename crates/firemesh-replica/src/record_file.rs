@@ -8,8 +8,9 @@ use crate::directory::Directory;
 const VERSION: u8 = 1;
 
 pub(super) fn encode_records(records: &RecordSet) -> Vec<u8> {
-    postcard::to_stdvec(&(VERSION, Vec::from_iter(records.iter())))
-        .expect("records serialize to a Vec")
+    // Messages have a file of their own.
+    let records = records.iter().filter(|record| !record.kind.is_message());
+    postcard::to_stdvec(&(VERSION, Vec::from_iter(records))).expect("records serialize to a Vec")
 }
 
 /// Returns certificates before the proofs that need them. A damaged file is ignored: every record

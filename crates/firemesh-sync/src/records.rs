@@ -25,9 +25,17 @@ pub enum RecordKind {
     Perimeter,
     /// A certificate that is not news to this node.
     RosterCertificate,
+    /// A unit's emergency, cancellation or order. The message store decides which messages are held.
+    UrgentMessage,
+    /// Any other message of a unit.
+    Message,
 }
 
 impl RecordKind {
+    pub fn is_message(self) -> bool {
+        matches!(self, Self::UrgentMessage | Self::Message)
+    }
+
     pub fn from_chunk(chunk: &HopKeyChunk) -> Self {
         match chunk.chunk_count {
             Some(..=MAX_URGENT_CHUNK_COUNT) => Self::Revocation,
@@ -146,7 +154,7 @@ impl RecordSet {
         self.summary.get_or_init(|| self.compute_summary()).0
     }
 
-    /// Returns the number of proofs, and of records that retire a key or bring a short hop key.
+    /// Returns the number of proofs and urgent messages, and of records that retire a key or bring a short hop key.
     pub fn get_urgent_counts(&self) -> [u16; 2] {
         self.summary.get_or_init(|| self.compute_summary()).1
     }
@@ -292,6 +300,11 @@ impl RecordSet {
         true
     }
 
+    pub fn remove_message(&mut self, id: u64) {
+        self.records.remove(&id);
+        self.summary.take();
+    }
+
     fn iter_epoch(&self, epoch: u32) -> impl Iterator<Item = &(HopKeyChunk, u64)> {
         (self.hop_chunks.range((epoch, 0)..=(epoch, u16::MAX))).map(|(_, entry)| entry)
     }
@@ -309,7 +322,7 @@ impl RecordSet {
                 .count() as u16
         };
         let urgent_counts = [
-            count(|record| record.kind == RecordKind::Proof),
+            count(|record| matches!(record.kind, RecordKind::Proof | RecordKind::UrgentMessage)),
             count(|record| record.kind == RecordKind::Revocation || record.replaces_key),
         ];
         // The count implies the units before the first unknown one, so they need no checksum.

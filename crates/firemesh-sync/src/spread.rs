@@ -14,6 +14,8 @@ pub struct RecordSpread {
     pub unshared_proof_ids: BTreeSet<u64>,
     /// The records that an operator has submitted since a neighbour last had the same set.
     pub submitted_ids: BTreeSet<u64>,
+    /// The messages in `new_records` that this node has signed, and so no other holds.
+    pub own_message_ids: BTreeSet<u64>,
     /// How often the node has offered its records without a digest, since the last submission.
     pub blind_offer_count: u32,
     /// How many records of a large submission it has offered in turn since then.

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyId, PictureEntry, Report, Slot, TimeBase, UnitId, UnitProfile, UpdateHash};
+use crate::{
+    KeyId, Message, MessageId, PictureEntry, Report, ShownMessage, Slot, TimeBase, UnitId,
+    UnitProfile, UnitRole, UpdateHash,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedEvent {
@@ -48,4 +51,16 @@ pub enum FeedEvent {
     /// The node verified an update under a key that it knows to be retired, later than the unit's
     /// entry. A thief may have signed it, so it is not shown as the entry.
     RetiredKeyReport(PictureEntry),
+    /// What else the unit's certificate states. It follows `Enrolled`, unless a first one has neither.
+    Certified {
+        unit: UnitId,
+        role: Option<UnitRole>,
+        division: Option<String>,
+    },
+    /// The node signed this message. Its `MessageShown` follows.
+    MessageSigned(Box<Message>),
+    /// The message is new, or replaces the one with its id.
+    MessageShown(Box<ShownMessage>),
+    /// The message has expired, or a later one has made it redundant.
+    MessageRemoved(MessageId),
 }

@@ -3,6 +3,7 @@
 mod feed;
 mod fix;
 mod math;
+mod message;
 mod perimeter;
 mod picture;
 mod prefetch;
@@ -10,10 +11,12 @@ mod radio;
 mod status;
 mod time;
 mod unit;
+mod unit_set;
 
 pub use feed::*;
 pub use fix::*;
 pub use math::*;
+pub use message::*;
 pub use perimeter::*;
 pub use picture::*;
 pub use prefetch::*;
@@ -21,3 +24,4 @@ pub use radio::*;
 pub use status::*;
 pub use time::*;
 pub use unit::*;
+pub use unit_set::*;

@@ -231,6 +231,7 @@ impl Process {
             }
             // A simulated node polls on time, and so loads each key itself.
             Output::ScheduleHopKeys(..) => {}
+            Output::MessageReply(_) => {}
             Output::Harness(message) => host.outbox.push((now, NodeOutput::Harness(message))),
             Output::Store { file, bytes } => {
                 host.disk.begin_store(file, bytes);

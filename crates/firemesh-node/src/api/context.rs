@@ -14,6 +14,7 @@ use super::basemap::BasemapSource;
 use super::disk_reader::DiskReader;
 use super::document::{Document, DocumentCache, DocumentReader};
 use super::error::ApiError;
+use super::messages::Messages;
 use super::snapshot::Snapshot;
 use super::{ApiConfig, Picture, Status, geojson, read_token_file};
 use crate::alerts::{Alert, AlertEvaluator};
@@ -36,6 +37,7 @@ pub(super) struct Context {
     pictures: DocumentCache,
     geojson_pictures: DocumentCache,
     alert_reports: DocumentCache,
+    message_lists: DocumentCache,
 }
 
 impl Context {
@@ -62,6 +64,7 @@ impl Context {
             pictures: DocumentCache::default(),
             geojson_pictures: DocumentCache::default(),
             alert_reports: DocumentCache::default(),
+            message_lists: DocumentCache::default(),
         })
     }
 
@@ -93,6 +96,11 @@ impl Context {
                 None => Document::new(&report, &[]),
             }
         })
+    }
+
+    pub fn open_messages(&self) -> DocumentReader {
+        (self.message_lists)
+            .open_reader(|| Messages::build(&Snapshot::capture(&self.node)).into_document())
     }
 
     fn build_picture(&self) -> Picture {

@@ -1,4 +1,4 @@
-//! `GET /v1/events`: the picture, the alerts and the status as server-sent events.
+//! `GET /v1/events`: the picture, the alerts, the status and the messages as server-sent events.
 
 use std::io;
 use std::iter::once;
@@ -60,18 +60,19 @@ pub(super) async fn stream_events(
                     ("picture", Box::new(context.open_picture()))
                 }
                 1 => ("alerts", Box::new(context.open_alerts())),
-                _ => {
+                2 => {
                     let status = serde_json::to_vec(&context.build_status());
                     (
                         "status",
                         Box::new(once(status.map(Bytes::from).map_err(Into::into))),
                     )
                 }
+                _ => ("messages", Box::new(context.open_messages())),
             };
             // Compact JSON has no line break, so it is one `data` line.
             let prefix = once(Ok(format!("event: {name}\ndata: ").into()));
             let event = stream::iter(prefix.chain(data).chain([Ok("\n\n".into())]));
-            Some((event, (context, send_queue, interval, (index + 1) % 3)))
+            Some((event, (context, send_queue, interval, (index + 1) % 4)))
         },
     );
     let body = Body::from_stream(events.flatten());

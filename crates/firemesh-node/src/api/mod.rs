@@ -11,6 +11,8 @@ mod document;
 mod error;
 mod events;
 mod geojson;
+mod message_requests;
+pub mod messages;
 mod metrics;
 mod picture;
 mod proof;
@@ -29,6 +31,7 @@ use std::sync::Arc;
 
 pub use self::config::*;
 pub use self::error::ErrorBody;
+pub use self::message_requests::*;
 pub use self::picture::*;
 pub use self::records::{MAX_RECORD_FILE_BYTES, RECORD_FILE_CONTENT_TYPE};
 pub(crate) use self::server::Server;

@@ -5,6 +5,7 @@ use firemesh_interop::time::try_format_time;
 use firemesh_types::{PictureEntry, Slot, Suspicion, Trust, UnitId, UnitKind, UnixMs};
 use serde::{Deserialize, Serialize};
 
+use super::messages::Assignment;
 use super::snapshot::Snapshot;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +74,8 @@ pub struct Unit {
     pub velocity_north_mps: Option<f64>,
     pub velocity_east_mps: Option<f64>,
     pub climb_mps: Option<f64>,
+    #[serde(flatten)]
+    pub assignment: Assignment,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +91,8 @@ pub struct UnitWithoutPosition {
     /// The unit's node has been heard, and can sign no update until its receiver has a fix.
     #[serde(default)]
     pub is_waiting_for_first_fix: bool,
+    #[serde(flatten)]
+    pub assignment: Assignment,
 }
 
 /// The first of these that applies to a unit. Only `Live` is a position to rely on.
@@ -174,6 +179,7 @@ impl Picture {
                     sequence,
                     last_heard_ms,
                     is_waiting_for_first_fix: snapshot.waiting_units.contains(&profile.unit),
+                    assignment: Assignment::build(snapshot, unit),
                 });
                 continue;
             };
@@ -198,6 +204,7 @@ impl Picture {
                 velocity_north_mps: position.ground_velocity_mps.map(|[north, _]| north),
                 velocity_east_mps: position.ground_velocity_mps.map(|[_, east]| east),
                 climb_mps: position.climb_mps,
+                assignment: Assignment::build(snapshot, unit),
             });
         }
         picture

@@ -11,7 +11,9 @@ use axum::{Json, Router, middleware};
 
 use super::context::Context;
 use super::error::ApiError;
-use super::{access, assets, events, geojson, metrics, proof, records, track, usng};
+use super::{
+    access, assets, events, geojson, message_requests, metrics, proof, records, track, usng,
+};
 use crate::clock::read_monotonic_clock;
 
 const CONTENT_SECURITY_POLICY: &str =
@@ -26,6 +28,8 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/picture.geojson", get(get_picture_geojson))
         .route("/v1/status", get(get_status))
         .route("/v1/alerts", get(get_alerts))
+        .route("/v1/messages", get(get_messages))
+        .merge(message_requests::build_router())
         .route("/v1/perimeter", get(get_perimeter))
         .route("/v1/events", get(events::stream_events))
         .route("/v1/units/{id}/track", get(track::get_track))
@@ -70,6 +74,10 @@ async fn get_status(State(context): SharedContext) -> impl IntoResponse {
 
 async fn get_alerts(State(context): SharedContext) -> impl IntoResponse {
     context.open_alerts().into_response(JSON_CONTENT_TYPE)
+}
+
+async fn get_messages(State(context): SharedContext) -> impl IntoResponse {
+    context.open_messages().into_response(JSON_CONTENT_TYPE)
 }
 
 async fn get_perimeter(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {

@@ -6,6 +6,7 @@ use firemesh_types::{KeyId, PictureEntry, Trust, UnitId, UnixMs};
 
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
+use crate::messages::MessageBoard;
 use crate::shared::UnitState;
 
 pub(super) struct Snapshot {
@@ -14,6 +15,7 @@ pub(super) struct Snapshot {
     pub time_ms: Option<UnixMs>,
     /// Ordered by unit.
     pub units: Vec<UnitState>,
+    pub messages: MessageBoard,
     pub marked_keys: Vec<KeyId>,
     pub retired_key_reports: Vec<PictureEntry>,
     /// The units that run, and have had no fix.
@@ -37,6 +39,7 @@ impl Snapshot {
                     .collect(),
                 units,
                 retired_key_reports: state.retired_key_reports.values().copied().collect(),
+                messages: state.messages.clone(),
                 marked_keys: state.marked_keys.clone(),
                 trusts: (state.units.iter())
                     .map(|unit| {

@@ -158,6 +158,7 @@ impl StateDirectory {
             counter: counter_bytes,
             records: load_file(StateFile::Records),
             heads: load_file(StateFile::Heads),
+            messages: load_file(StateFile::Messages),
             history_segments: list_history_segments(path)?,
             picture: Vec::new(),
         };
@@ -219,6 +220,7 @@ pub(crate) fn format_file_name(file: StateFile) -> String {
     match file {
         StateFile::Counter => COUNTER_FILE_NAME.to_owned(),
         StateFile::Records => "records".to_owned(),
+        StateFile::Messages => "messages".to_owned(),
         StateFile::Heads => "heads".to_owned(),
         StateFile::Identity => "identity".to_owned(),
         StateFile::Picture => PICTURE_FILE_NAME.to_owned(),

@@ -288,22 +288,25 @@ fn metrics_count_dropped_frames_by_reason_and_units_by_condition() {
 }
 
 #[test]
-fn event_stream_repeats_picture_alerts_and_status() {
+fn event_stream_repeats_picture_alerts_status_and_messages() {
     let server = Server::start(20, API_TABLE).unwrap();
     let body = server
         .send_request("/v1/events?interval_ms=250", &[], &[])
         .into_body();
     let lines: Vec<_> = BufReader::new(body.into_reader())
         .lines()
-        .take(11)
+        .take(14)
         .map(Result::unwrap)
         .collect();
     let names: Vec<_> = lines
         .iter()
         .filter_map(|line| line.strip_prefix("event: "))
         .collect();
-    assert_eq!(names, ["picture", "alerts", "status", "picture"]);
-    let [first, second] = [1, 10]
+    assert_eq!(
+        names,
+        ["picture", "alerts", "status", "messages", "picture"]
+    );
+    let [first, second] = [1, 13]
         .map(|index| serde_json::from_str::<Picture>(&lines[index]["data: ".len()..]).unwrap());
     assert!(second.time > first.time);
 }

@@ -67,7 +67,9 @@ impl RecordPush {
                     .spread
                     .unshared_proof_ids
                     .contains(&record.id);
-            if context.replica.is_record_withheld(record.id) {
+            if context.replica.spread.own_message_ids.remove(&record.id) {
+                push_record(context, record);
+            } else if context.replica.is_record_withheld(record.id) {
                 self.withheld_ids.insert(record.id);
                 (self.unconfirmed_push_count, self.unconfirmed_push_ms) =
                     (0, context.now_ms + ROUND_MS);

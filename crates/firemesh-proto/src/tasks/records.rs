@@ -108,9 +108,9 @@ impl Assembler {
 /// The lowest is sent first, so that many certificates delay no proof, revocation, key change or perimeter.
 pub fn get_rank(record: &HeldRecord) -> u32 {
     match record.kind {
-        RecordKind::Revocation | RecordKind::Proof => URGENT_RANK,
+        RecordKind::Revocation | RecordKind::Proof | RecordKind::UrgentMessage => URGENT_RANK,
         RecordKind::Certificate if record.replaces_key => URGENT_RANK,
-        RecordKind::Certificate => CERTIFICATE_RANK,
+        RecordKind::Certificate | RecordKind::Message => CERTIFICATE_RANK,
         RecordKind::Perimeter => PERIMETER_RANK,
         RecordKind::HopKey | RecordKind::RosterCertificate => BULK_RANK,
     }
@@ -239,6 +239,7 @@ pub fn offer_records_blindly(context: &mut Context) {
         && (context.replica.directory).is_current(context.replica.get_own_key());
     let is_offered = |replica: &Replica, record: &HeldRecord| {
         record.kind != RecordKind::Perimeter
+            && !record.kind.is_message()
             && (replica.spread.submitted_ids.contains(&record.id)
                 || offers_all_retirements
                     && (record.kind == RecordKind::Revocation || record.replaces_key)
@@ -335,7 +336,7 @@ fn send_random_record(
     let frame = encode_record_frame(context.get_own_unit(), &record.bytes, 0);
     // Revoked devices can read frames of the type `Record`.
     let frame_type = match record.kind {
-        RecordKind::Perimeter => FrameType::Relay,
+        RecordKind::Perimeter | RecordKind::UrgentMessage | RecordKind::Message => FrameType::Relay,
         _ => FrameType::Record,
     };
     context.transmit(frame, frame_type, Ticket::None);

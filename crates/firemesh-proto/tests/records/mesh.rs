@@ -4,17 +4,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Authority, Identity, Record, Roster, VerdictCache, enable_simulation_cache};
+use firemesh_log::{
+    Authority, Identity, Record, Roster, UnitDescription, VerdictCache, enable_simulation_cache,
+};
 use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, LinkId, Monotonic, PictureEntry,
-    ProtocolStatus, RadioProfile, UnitId, UnitKind, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, LinkId, MessageBody, MessageId,
+    MessageRefusal, Monotonic, PictureEntry, ProtocolStatus, RadioProfile, UnitId, UnitKind,
+    UnitRole, UnixMs,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use crate::radio::{Radio, RadioKind};
 
+/// The unit that is certified with the command role.
+pub const COMMAND_INDEX: usize = 0;
 const START_MS: UnixMs = 1_800_000_000_000;
 const STEP_MS: u64 = 5;
 
@@ -123,11 +128,15 @@ impl Mesh {
     }
 
     fn enroll_kinds(&mut self, kinds: &[UnitKind]) -> Vec<Record> {
-        let units = Vec::from_iter(
-            ((self.nodes.len()..).zip(kinds))
-                .map(|(index, kind)| (format!("Crew {index}"), *kind, self.make_seed())),
-        );
-        let identities = self.authority.enroll_all(&units).unwrap();
+        let units = ((self.nodes.len()..).zip(kinds)).map(|(index, kind)| {
+            let description = UnitDescription {
+                role: (index == COMMAND_INDEX).then_some(UnitRole::Command),
+                ..UnitDescription::new(&format!("Crew {index}"), *kind)
+            };
+            (description, self.make_seed())
+        });
+        let units = Vec::from_iter(units);
+        let identities = self.authority.enroll_units(units).unwrap();
         let roster = Arc::new(self.authority.build_roster());
         let records = (identities.iter())
             .map(|identity| Record::Certificate(identity.certificate.clone()))
@@ -192,6 +201,7 @@ impl Mesh {
                 counter: read_file(StateFile::Counter),
                 records: read_file(StateFile::Records),
                 heads: read_file(StateFile::Heads),
+                messages: read_file(StateFile::Messages),
                 picture: node.stored_picture.clone(),
                 history_segments: Vec::from_iter(node.files.keys().filter_map(|file| match file {
                     StateFile::History(segment) if self.is_history_restored => Some(*segment),
@@ -222,6 +232,20 @@ impl Mesh {
         for record in records {
             self.nodes[index].handle_input(now, Input::Record(&record.encode()));
         }
+    }
+
+    pub fn send_message(
+        &mut self,
+        index: usize,
+        body: MessageBody,
+    ) -> Result<MessageId, MessageRefusal> {
+        let (now, node) = (self.get_now(), &mut self.nodes[index]);
+        node.handle_input(now, Input::Messages(&[body]));
+        let reply = node.outputs.iter().rev().find_map(|output| match output {
+            Output::MessageReply(reply) => Some(reply.clone()),
+            _ => None,
+        });
+        reply.unwrap().map(|ids| ids[0])
     }
 
     /// Hands a running node its new keys.

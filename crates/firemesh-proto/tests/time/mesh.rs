@@ -146,6 +146,7 @@ impl Mesh {
             stored: StoredState {
                 counter: read_file(StateFile::Counter),
                 heads: read_file(StateFile::Heads),
+                messages: read_file(StateFile::Messages),
                 history_segments: history_segments.collect(),
                 picture: (node.picture_file.iter().flatten())
                     .map(|(_, entry)| *entry)

@@ -1,6 +1,7 @@
 //! A protocol moves bundles and records. The replica judges, stores and shows them.
 
 mod key_changes;
+mod message_handling;
 mod record_handling;
 mod record_store;
 mod retired_key_reports;
@@ -19,6 +20,7 @@ use firemesh_sync::records::{RecordKind, RecordSet};
 use firemesh_types::{KeyId, Monotonic, SigningState, UnixMs};
 use rand::Rng;
 
+use self::message_handling::Messages;
 pub use self::record_handling::RecordError;
 use self::record_store::RecordStore;
 use crate::directory::Directory;
@@ -63,13 +65,14 @@ pub struct Replica {
     /// The id of each revocation and rotation, by the newest key that it retires.
     retiring_ids: BTreeMap<KeyId, u64>,
     record_store: RecordStore,
+    messages: Messages,
     /// What happened in calls that have no output list.
     deferred_outputs: Vec<Output>,
 }
 
 impl Replica {
     /// `rng` must be secret. It weights the checks of the stored proofs.
-    pub fn new(boot: &ReplicaBoot, rng: &mut impl Rng) -> Self {
+    pub fn new(boot: &ReplicaBoot, rng: &mut (impl Rng + Clone)) -> Self {
         let (incident, stored) = (&boot.identity.incident, boot.stored);
         let history_ms = (stored.history_segments.iter().max())
             .map_or(0, |slot| incident.to_start_ms(*slot))
@@ -102,6 +105,7 @@ impl Replica {
             standby_identity: None,
             retiring_ids: BTreeMap::new(),
             record_store: RecordStore::default(),
+            messages: Messages::new(rng.clone().random()),
             deferred_outputs: Vec::new(),
         };
         let mut outputs = Vec::new();
@@ -123,6 +127,7 @@ impl Replica {
         }
         replica.insert_identity_records(boot.now, &mut outputs);
         replica.show_boot_flags(&mut outputs);
+        replica.load_messages(boot.now, &stored.messages, &mut outputs);
         for entry in &stored.picture {
             let trust = replica.directory.get_known_trust(entry.key);
             let slot = moved_slots.get(&(entry.key.unit, entry.hash));
@@ -163,6 +168,7 @@ impl Replica {
         match file {
             StateFile::Counter => self.own_log.confirm_reservation(is_durable),
             StateFile::Records => self.record_store.handle_reply(now, is_durable),
+            StateFile::Messages => self.messages.handle_store_result(now, is_durable),
             StateFile::Heads => self.has_heads_store_failed = !is_durable,
             _ => {}
         }
@@ -177,6 +183,7 @@ impl Replica {
     pub fn poll_records(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
         self.apply_key_changes(now, outputs);
         self.store_records(now, outputs);
+        self.poll_messages(now, outputs);
         if self.clock.get_time_source() != TimeSource::WallClock
             && let Some(time) = self.clock.get_time(now)
         {
@@ -186,7 +193,7 @@ impl Replica {
 
     /// Returns `deadline`, or when `poll_records` is due if that is earlier.
     pub fn limit_deadline(&self, deadline: Monotonic) -> Monotonic {
-        self.record_store.limit_deadline(deadline)
+        (self.messages).limit_deadline(self.record_store.limit_deadline(deadline))
     }
 
     /// Makes the node's own update. Without `may_send_positions` it is not signed. Returns when to call it again.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use firemesh_log::{Proof, ProofError, Record, RecordSnapshot, Roster, Scheme};
+use firemesh_log::{Proof, ProofError, Record, RecordSnapshot, Roster, Scheme, is_message};
 use firemesh_sync::records::{
     HeldRecord, RecordKind, Version, compute_proof_id, compute_record_id,
 };
@@ -25,7 +25,7 @@ pub enum RecordError {
 }
 
 impl Replica {
-    /// Verifies and adds an encoded proof or authority record. A known one costs only a hash.
+    /// Verifies and adds an encoded proof, message or authority record. A known one costs only a hash.
     pub fn add_held_record(
         &mut self,
         now: Monotonic,
@@ -50,6 +50,9 @@ impl Replica {
                 self.insert_proof(now, proof);
             }
         } else if self.records.get(compute_record_id(bytes)).is_none() {
+            if is_message(bytes) {
+                return self.add_received_message(now, bytes, outputs);
+            }
             let record =
                 Record::decode(bytes, self.get_incident()).map_err(|_| RecordError::Invalid)?;
             // Anyone can replay the roster, and spreading it again would only cost airtime.
@@ -257,6 +260,14 @@ impl Replica {
             Record::Certificate(certificate) => {
                 if self.directory.add_certificate(certificate.clone()) {
                     outputs.push(Output::Feed(FeedEvent::Enrolled(certificate.get_profile())));
+                    let (key, role) = (certificate.key, certificate.role);
+                    if key.epoch > 0 || role.is_some() || certificate.division.is_some() {
+                        outputs.push(Output::Feed(FeedEvent::Certified {
+                            unit: key.unit,
+                            role,
+                            division: certificate.division.clone(),
+                        }));
+                    }
                     self.replace_key(now, certificate.key, outputs);
                 }
             }

@@ -1,0 +1,287 @@
+//! Emergencies, duty states and orders on a lossy mesh, through restarts, lost disks and key changes.
+
+use std::collections::BTreeMap;
+
+use firemesh_log::Record;
+use firemesh_types::{
+    DutyState, FeedEvent, MessageBody, MessageId, MessageRefusal, ReceiptState, ShownMessage,
+    Trust, UnitId,
+};
+
+use crate::mesh::{COMMAND_INDEX, Mesh, Node};
+
+const CREW_INDEX: usize = 2;
+
+fn start_mesh() -> Mesh {
+    let mut mesh = Mesh::start(5);
+    mesh.frame_loss = 0.3;
+    mesh
+}
+
+fn list_messages(node: &Node) -> BTreeMap<MessageId, &ShownMessage> {
+    let mut messages = BTreeMap::new();
+    for event in &node.feed {
+        match event {
+            FeedEvent::MessageShown(shown) => _ = messages.insert(shown.message.id, &**shown),
+            FeedEvent::MessageRemoved(id) => _ = messages.remove(id),
+            _ => {}
+        }
+    }
+    messages
+}
+
+fn is_shown(node: &Node, id: MessageId) -> bool {
+    list_messages(node).contains_key(&id)
+}
+
+fn is_cancelled(node: &Node, id: MessageId) -> bool {
+    (list_messages(node).values()).any(|shown| {
+        matches!(shown.message.body, MessageBody::Cancellation { emergency, .. } if emergency == id)
+    })
+}
+
+fn is_open(node: &Node, id: MessageId) -> bool {
+    is_shown(node, id) && !is_cancelled(node, id)
+}
+
+fn get_receipt_state(node: &Node, order: MessageId, index: usize) -> Option<ReceiptState> {
+    let unit = UnitId(index as u16);
+    let answers = (list_messages(node)
+        .into_values()
+        .map(|shown| &shown.message))
+    .filter(|message| message.body.get_target() == Some(order));
+    (answers.filter_map(|message| match message.body {
+        MessageBody::Receipt { state, .. } => (message.key.unit == unit).then_some(state),
+        _ => message.body.get_tallied_state(unit),
+    }))
+    .max()
+}
+
+fn raise_emergency(mesh: &mut Mesh, index: usize) -> MessageId {
+    let text = "Overrun".to_owned();
+    (mesh.send_message(index, MessageBody::Emergency { text })).unwrap()
+}
+
+fn cancel(
+    mesh: &mut Mesh,
+    index: usize,
+    emergency: MessageId,
+) -> Result<MessageId, MessageRefusal> {
+    let on_behalf_of = None;
+    mesh.send_message(
+        index,
+        MessageBody::Cancellation {
+            emergency,
+            on_behalf_of,
+        },
+    )
+}
+
+fn send_order(mesh: &mut Mesh) -> MessageId {
+    let body = MessageBody::Order {
+        text: "Withdraw".to_owned(),
+        addressees: (1..5).map(UnitId).collect(),
+        supersedes: None,
+    };
+    mesh.send_message(COMMAND_INDEX, body).unwrap()
+}
+
+fn restart_with_empty_disk(mesh: &mut Mesh, index: usize) {
+    mesh.kill_node(index);
+    mesh.nodes[index].files.clear();
+    mesh.start_node(index);
+}
+
+fn rotate_key(mesh: &mut Mesh, index: usize) {
+    let seed = mesh.make_seed();
+    let identity = (mesh.authority.rotate(UnitId(index as u16), 0, &seed)).unwrap();
+    mesh.submit_records(4, &[Record::Certificate(identity.certificate.clone())]);
+    mesh.reload_identity(index, identity);
+}
+
+#[track_caller]
+fn wait_for_all(mesh: &mut Mesh, timeout_s: u64, is_expected: impl Fn(&Node) -> bool) {
+    mesh.run_until(timeout_s, |nodes| nodes.iter().all(&is_expected));
+    let results = Vec::from_iter(mesh.nodes.iter().map(is_expected));
+    assert!(results.iter().all(|result| *result), "by node: {results:?}");
+}
+
+#[test]
+fn emergency_outlasts_its_unit_and_returns_to_an_empty_disk() {
+    let mut mesh = start_mesh();
+    let id = raise_emergency(&mut mesh, CREW_INDEX);
+    wait_for_all(&mut mesh, 3, |node| is_open(node, id));
+    for index in [CREW_INDEX, COMMAND_INDEX] {
+        restart_with_empty_disk(&mut mesh, index);
+        wait_for_all(&mut mesh, 10, |node| is_open(node, id));
+    }
+}
+
+#[test]
+fn emergency_of_a_lone_node_survives_a_kill_and_spreads_at_the_heal() {
+    let mut mesh = start_mesh();
+    mesh.nodes[CREW_INDEX].partition = 1;
+    let id = raise_emergency(&mut mesh, CREW_INDEX);
+    mesh.run_step();
+    mesh.kill_node(CREW_INDEX);
+    mesh.start_node(CREW_INDEX);
+    mesh.run_for(20);
+    assert!(!is_shown(&mesh.nodes[COMMAND_INDEX], id));
+    mesh.nodes[CREW_INDEX].partition = 0;
+    wait_for_all(&mut mesh, 10, |node| is_open(node, id));
+}
+
+#[test]
+fn emergency_needs_no_fix_no_time_and_no_disk() {
+    let mut mesh = start_mesh();
+    let node = &mut mesh.nodes[CREW_INDEX];
+    (node.has_gnss, node.is_disk_full) = (false, true);
+    node.wall_clock_error_ms = -1_700_000_000_000;
+    restart_with_empty_disk(&mut mesh, CREW_INDEX);
+    let id = raise_emergency(&mut mesh, CREW_INDEX);
+    wait_for_all(&mut mesh, 10, |node| is_open(node, id));
+    assert_eq!(list_messages(&mesh.nodes[0])[&id].message.time_ms, None);
+}
+
+#[test]
+fn only_its_unit_or_command_cancels_an_emergency() {
+    let mut mesh = start_mesh();
+    for canceller_index in [CREW_INDEX, COMMAND_INDEX] {
+        let id = raise_emergency(&mut mesh, CREW_INDEX);
+        wait_for_all(&mut mesh, 3, |node| is_open(node, id));
+        let refusal = cancel(&mut mesh, 3, id);
+        assert!(matches!(refusal, Err(MessageRefusal::NoCommandRole(_))));
+        cancel(&mut mesh, canceller_index, id).unwrap();
+        wait_for_all(&mut mesh, 3, |node| is_cancelled(node, id));
+    }
+}
+
+#[test]
+fn node_that_missed_a_cancellation_does_not_bring_the_emergency_back() {
+    let mut mesh = start_mesh();
+    let id = raise_emergency(&mut mesh, CREW_INDEX);
+    wait_for_all(&mut mesh, 3, |node| is_open(node, id));
+    mesh.nodes[3].partition = 1;
+    cancel(&mut mesh, COMMAND_INDEX, id).unwrap();
+    mesh.run_for(10);
+    mesh.nodes[3].partition = 0;
+    wait_for_all(&mut mesh, 10, |node| is_cancelled(node, id));
+    restart_with_empty_disk(&mut mesh, 3);
+    assert!(!mesh.run_until(10, |nodes| nodes.iter().any(|node| is_open(node, id))));
+    assert!(is_cancelled(&mesh.nodes[3], id));
+}
+
+#[test]
+fn emergency_stays_through_a_rotation_and_the_new_key_cancels_it() {
+    let mut mesh = start_mesh();
+    let id = raise_emergency(&mut mesh, CREW_INDEX);
+    mesh.run_for(3);
+    rotate_key(&mut mesh, CREW_INDEX);
+    mesh.run_for(10);
+    restart_with_empty_disk(&mut mesh, 3);
+    wait_for_all(&mut mesh, 10, |node| {
+        is_open(node, id) && list_messages(node)[&id].trust == Trust::Replaced
+    });
+    cancel(&mut mesh, CREW_INDEX, id).unwrap();
+    wait_for_all(&mut mesh, 3, |node| is_cancelled(node, id));
+}
+
+#[test]
+fn successor_key_repeats_its_order_duty_state_and_cancellation() {
+    let mut mesh = start_mesh();
+    let emergency = raise_emergency(&mut mesh, CREW_INDEX);
+    mesh.run_for(3);
+    let (unit, state) = (UnitId(1), DutyState::Released);
+    let ids = [
+        send_order(&mut mesh),
+        cancel(&mut mesh, COMMAND_INDEX, emergency).unwrap(),
+        (mesh.send_message(COMMAND_INDEX, MessageBody::Duty { unit, state })).unwrap(),
+    ];
+    mesh.run_for(5);
+    rotate_key(&mut mesh, COMMAND_INDEX);
+    mesh.run_for(10);
+    restart_with_empty_disk(&mut mesh, 3);
+    wait_for_all(&mut mesh, 10, |node| {
+        let messages = list_messages(node);
+        (ids.iter()).all(|id| {
+            messages
+                .get(id)
+                .is_some_and(|shown| shown.message.key.epoch == 1)
+        })
+    });
+}
+
+#[test]
+fn cancellation_outlasts_the_revocation_of_its_signer() {
+    let mut mesh = start_mesh();
+    let id = raise_emergency(&mut mesh, CREW_INDEX);
+    mesh.run_for(3);
+    cancel(&mut mesh, COMMAND_INDEX, id).unwrap();
+    wait_for_all(&mut mesh, 3, |node| is_cancelled(node, id));
+    mesh.kill_node(COMMAND_INDEX);
+    let revocation = mesh.revoke_unit(COMMAND_INDEX);
+    mesh.submit_records(1, &revocation);
+    mesh.run_for(20);
+    mesh.nodes[3].roster = mesh.authority.build_roster().into();
+    restart_with_empty_disk(&mut mesh, 3);
+    assert!(!mesh.run_until(15, |nodes| nodes.iter().any(|node| is_open(node, id))));
+    assert!(is_cancelled(&mesh.nodes[3], id));
+}
+
+#[test]
+fn duty_state_set_on_an_empty_disk_without_time_beats_the_earlier_one() {
+    let mut mesh = start_mesh();
+    let unit = UnitId(CREW_INDEX as u16);
+    let set_duty = |mesh: &mut Mesh, state| {
+        (mesh.send_message(CREW_INDEX, MessageBody::Duty { unit, state })).unwrap()
+    };
+    let earlier_id = set_duty(&mut mesh, DutyState::OffShift);
+    wait_for_all(&mut mesh, 10, |node| is_shown(node, earlier_id));
+    mesh.nodes[CREW_INDEX].wall_clock_error_ms = -1_700_000_000_000;
+    restart_with_empty_disk(&mut mesh, CREW_INDEX);
+    set_duty(&mut mesh, DutyState::OnDuty);
+    mesh.run_for(15);
+    let state = DutyState::OnDuty;
+    for node in &mesh.nodes {
+        let bodies = (list_messages(node).into_values()).map(|shown| shown.message.body.clone());
+        assert_eq!(Vec::from_iter(bodies), [MessageBody::Duty { unit, state }]);
+    }
+}
+
+#[test]
+fn order_is_received_only_where_it_is_on_disk_and_a_tally_replaces_the_receipts() {
+    let mut mesh = start_mesh();
+    mesh.nodes[3].is_disk_full = true;
+    let order = send_order(&mut mesh);
+    wait_for_all(&mut mesh, 3, |node| is_shown(node, order));
+    let state = ReceiptState::Acknowledged;
+    (mesh.send_message(
+        1,
+        MessageBody::Receipt {
+            message: order,
+            state,
+        },
+    ))
+    .unwrap();
+    mesh.run_for(10);
+    let list_states = |node| [1, 2, 3, 4].map(|index| get_receipt_state(node, order, index));
+    let received = Some(ReceiptState::Received);
+    assert_eq!(
+        list_states(&mesh.nodes[COMMAND_INDEX]),
+        [Some(state), received, None, received]
+    );
+
+    mesh.nodes[3].is_disk_full = false;
+    mesh.run_for(10);
+    restart_with_empty_disk(&mut mesh, COMMAND_INDEX);
+    mesh.run_for(10);
+    for node in &mesh.nodes {
+        let states = [1, 2, 3, 4].map(|index| get_receipt_state(node, order, index));
+        assert_eq!(states, [Some(state), received, received, received]);
+        assert_eq!(
+            list_messages(node).len(),
+            2,
+            "expected the order and one tally"
+        );
+    }
+}

@@ -1,0 +1,358 @@
+//! Signs the node's messages: those that its user asks for, and the receipts, tallies and repeats
+//! that need no person.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firemesh_log::{Identity, MessageStamp, SignedMessage};
+use firemesh_types::{
+    KeyId, Message, MessageBody, MessageId, MessageRefusal, Monotonic, ReceiptState, Trust, UnitId,
+    UnixMs,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::quota::Class;
+use super::store::{Entry, MessageContext, MessageStore, Origin};
+
+/// The addressees of one order spread their receipts over this time for each of them, up to a limit.
+/// An acknowledgement in the meantime saves the receipt.
+const RECEIPT_SPACING: Duration = Duration::from_millis(8);
+const MAX_RECEIPT_DELAY: Duration = Duration::from_secs(5);
+/// The issuer collects receipts for this long before it signs a tally.
+const TALLY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub struct Signatory<'a> {
+    pub context: MessageContext<'a>,
+    pub identity: &'a Identity,
+    /// Orders the messages of a node that has no other time.
+    pub wall_clock_ms: UnixMs,
+}
+
+struct PendingReceipt {
+    /// The first store of the file that holds the message.
+    store_number: u64,
+    due: Monotonic,
+}
+
+pub struct MessageAuthor {
+    rng: ChaCha8Rng,
+    /// By the id of the order or text.
+    pending_receipts: BTreeMap<MessageId, PendingReceipt>,
+    pending_tallies: BTreeMap<MessageId, Monotonic>,
+    /// What the user has said since the boot, and what no message from a lost disk may displace.
+    fresh_bodies: BTreeMap<MessageId, MessageBody>,
+    signed_messages: Vec<Message>,
+}
+
+impl Signatory<'_> {
+    fn get_key(&self) -> KeyId {
+        self.identity.certificate.key
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.context.directory.get_known_trust(self.get_key()) == Trust::Trusted
+    }
+
+    fn has_command_role(&self) -> bool {
+        self.identity.certificate.has_command_role()
+    }
+}
+
+impl MessageAuthor {
+    /// `seed` must be fresh for each boot.
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self {
+            rng: ChaCha8Rng::from_seed(seed),
+            pending_receipts: BTreeMap::new(),
+            pending_tallies: BTreeMap::new(),
+            fresh_bodies: BTreeMap::new(),
+            signed_messages: Vec::new(),
+        }
+    }
+
+    /// Signs all of `bodies`, or none if it refuses one.
+    pub fn sign_bodies(
+        &mut self,
+        store: &mut MessageStore,
+        signatory: Signatory,
+        bodies: &[MessageBody],
+    ) -> Result<Vec<MessageId>, MessageRefusal> {
+        let ids = self.sign_and_add(store, signatory, bodies)?;
+        for (id, body) in ids.iter().zip(bodies) {
+            if matches!(body, MessageBody::Emergency { .. }) || body.get_subject().is_some() {
+                self.fresh_bodies.insert(*id, body.clone());
+            }
+        }
+        (self.fresh_bodies).retain(|id, _| store.get_entry(*id).is_some());
+        Ok(ids)
+    }
+
+    /// Takes each message that the store has shown. `store_number` is that of the file's next store.
+    pub fn observe_message(
+        &mut self,
+        store: &MessageStore,
+        signatory: Signatory,
+        message: &Message,
+        store_number: u64,
+    ) {
+        let (own_unit, now) = (signatory.get_key().unit, signatory.context.now);
+        let receipt_window = match &message.body {
+            MessageBody::Order { addressees, .. } if addressees.contains(own_unit) => {
+                Some(MAX_RECEIPT_DELAY.min(RECEIPT_SPACING * addressees.len() as u32))
+            }
+            MessageBody::Text { .. } if signatory.has_command_role() => Some(Duration::ZERO),
+            MessageBody::Cancellation { emergency, .. } => {
+                self.fresh_bodies.remove(emergency);
+                None
+            }
+            _ => None,
+        };
+        if let Some(window) = receipt_window {
+            let due = now + window.mul_f64(self.rng.random());
+            (self.pending_receipts).insert(message.id, PendingReceipt { store_number, due });
+        }
+        // Receipts can arrive before their order, at an issuer that has lost its disk.
+        let order_id = message.body.get_target().unwrap_or(message.id);
+        if store.get_issuer(order_id) == Some(own_unit) {
+            (self.pending_tallies.entry(order_id)).or_insert(now + TALLY_DELAY);
+        }
+    }
+
+    /// Signs again, once, what a message of the node's own key has displaced. That one is from a
+    /// disk that was lost, and has the higher serial because a clock was wrong.
+    pub fn repeat_displaced(&mut self, store: &mut MessageStore, signatory: Signatory) {
+        let displaced = (self.fresh_bodies).extract_if(.., |id, _| store.get_entry(*id).is_none());
+        for (_, body) in Vec::from_iter(displaced) {
+            let _ = self.sign_and_add(store, signatory, &[body]);
+        }
+    }
+
+    /// Signs the receipts and tallies that are due. Stores up to `durable_number` have succeeded.
+    pub fn poll(&mut self, store: &mut MessageStore, signatory: Signatory, durable_number: u64) {
+        let (own_unit, now) = (signatory.get_key().unit, signatory.context.now);
+        let receipts = (self.pending_receipts).extract_if(.., |id, receipt| {
+            receipt.due <= now && receipt.store_number <= durable_number
+                || store.get_entry(*id).is_none()
+        });
+        let mut bodies = Vec::from_iter(receipts.filter_map(|(message, _)| {
+            let state = ReceiptState::Received;
+            (store.get_entry(message)?.is_trusted()
+                && store.find_receipt_state(message, own_unit).is_none())
+            .then_some(MessageBody::Receipt { message, state })
+        }));
+        let tallies = (self.pending_tallies).extract_if(.., |_, due| *due <= now);
+        bodies.extend(tallies.filter_map(|(order, _)| build_tally(store, order)));
+        for body in bodies {
+            let result = self.sign_and_add(store, signatory, std::slice::from_ref(&body));
+            if let Err(MessageRefusal::TooFrequent { interval_s }) = result {
+                let due = now + Duration::from_secs(interval_s);
+                match body {
+                    MessageBody::Receipt { message, .. } => {
+                        let store_number = durable_number;
+                        (self.pending_receipts)
+                            .insert(message, PendingReceipt { store_number, due });
+                    }
+                    _ => self
+                        .pending_tallies
+                        .extend(body.get_target().zip(Some(due))),
+                }
+            }
+        }
+    }
+
+    /// Returns when to call `poll`, unless a store is answered earlier.
+    pub fn get_deadline(&self, durable_number: u64) -> Option<Monotonic> {
+        let receipts = self.pending_receipts.values();
+        let stored = receipts.filter(|receipt| receipt.store_number <= durable_number);
+        (stored.map(|receipt| receipt.due))
+            .chain(self.pending_tallies.values().copied())
+            .min()
+    }
+
+    /// Signs again what nodes no longer take from a retired key: this node's own messages, and each
+    /// cancellation that it may give, so that the emergency does not come back at a new node.
+    pub fn repeat_retired(&mut self, store: &mut MessageStore, signatory: Signatory) {
+        if !signatory.is_trusted() {
+            return;
+        }
+        let repeat_message = |entry: &Entry| {
+            let (message, stamp) = (entry.get_message(), entry.signed.get_stamp());
+            let (stamp, body) = match message.body {
+                MessageBody::Emergency { .. } => return None,
+                _ if entry.origin == Origin::Own => (stamp, message.body.clone()),
+                MessageBody::Cancellation {
+                    emergency,
+                    on_behalf_of,
+                } => {
+                    let on_behalf_of = on_behalf_of.or(Some(message.key.unit));
+                    // The canceller's own repeat has the lower serial, and so precedes this one.
+                    let serial = stamp.serial.saturating_add(1);
+                    let body = MessageBody::Cancellation {
+                        emergency,
+                        on_behalf_of,
+                    };
+                    (MessageStamp { serial, ..stamp }, body)
+                }
+                _ => return None,
+            };
+            SignedMessage::sign(
+                signatory.identity,
+                stamp,
+                body,
+                entry.signed.get_emergency(),
+            )
+            .ok()
+        };
+        let retired = store.iter_entries().filter(|entry| !entry.is_trusted());
+        for signed in Vec::from_iter(retired.filter_map(repeat_message)) {
+            self.add_signed(store, signatory, signed);
+        }
+    }
+
+    /// Returns what the node has signed since the last call.
+    pub fn take_signed_messages(&mut self) -> Vec<Message> {
+        std::mem::take(&mut self.signed_messages)
+    }
+
+    fn sign_and_add(
+        &mut self,
+        store: &mut MessageStore,
+        signatory: Signatory,
+        bodies: &[MessageBody],
+    ) -> Result<Vec<MessageId>, MessageRefusal> {
+        let (context, key) = (signatory.context, signatory.get_key());
+        let mut serials = list_next_serials(store, key);
+        let mut class_counts = BTreeMap::<Class, u32>::new();
+        let mut signed_messages = Vec::new();
+        for body in bodies {
+            let class = Class::from_body(body);
+            let next_serial = serials.entry((class, body.get_subject())).or_default();
+            let time_ms = context.time_ms.unwrap_or(signatory.wall_clock_ms);
+            let serial = (time_ms.max(0) as u64).max(*next_serial);
+            *next_serial = serial.saturating_add(1);
+            let stamp = MessageStamp {
+                time_ms: context.time_ms,
+                serial,
+                nonce: body.get_text().map_or(0, |_| self.rng.random()),
+            };
+            let emergency = (body.get_target().and_then(|id| store.get_entry(id)))
+                .filter(|_| class == Class::Cancellation)
+                .map(|entry| &entry.signed);
+            let signed = SignedMessage::sign(signatory.identity, stamp, body.clone(), emergency)?;
+            check_references(store, signatory, body)?;
+            let count = class_counts.entry(class).or_default();
+            *count += 1;
+            match class {
+                Class::Emergency => {}
+                _ if !signatory.is_trusted() => return Err(MessageRefusal::RetiredKey),
+                Class::Cancellation => {}
+                _ if *count > store.count_available(context, key, class) => {
+                    let interval_s = context.get_quota(key, class).interval.as_secs();
+                    return Err(MessageRefusal::TooFrequent { interval_s });
+                }
+                _ => {}
+            }
+            if store.is_outranked(context, signed.get_message()) {
+                return Err(MessageRefusal::Outranked);
+            }
+            signed_messages.push(signed);
+        }
+        let ids = Vec::from_iter(signed_messages.iter().map(|signed| signed.get_message().id));
+        for signed in signed_messages {
+            self.add_signed(store, signatory, signed);
+        }
+        Ok(ids)
+    }
+
+    /// The store drops an answer that another already covers.
+    fn add_signed(
+        &mut self,
+        store: &mut MessageStore,
+        signatory: Signatory,
+        signed: SignedMessage,
+    ) {
+        let message = signed.get_message().clone();
+        if store.add_message(signatory.context, signed, Origin::Own) {
+            self.signed_messages.push(message);
+        }
+    }
+}
+
+/// Returns the lowest serial that beats each rival: any key's for a subject, and else those of `key`.
+fn list_next_serials(store: &MessageStore, key: KeyId) -> BTreeMap<(Class, Option<UnitId>), u64> {
+    let mut serials = BTreeMap::new();
+    for message in store.iter_entries().map(Entry::get_message) {
+        let subject = message.body.get_subject();
+        if message.key == key || subject.is_some() {
+            let serial = (serials.entry((Class::from_body(&message.body), subject))).or_default();
+            *serial = message.serial.saturating_add(1).max(*serial);
+        }
+    }
+    serials
+}
+
+/// Refuses a body that names a unit or a message which the node does not know.
+fn check_references(
+    store: &MessageStore,
+    signatory: Signatory,
+    body: &MessageBody,
+) -> Result<(), MessageRefusal> {
+    let get_body = |id| match store.get_entry(id) {
+        Some(entry) => Ok(&entry.get_message().body),
+        None => Err(MessageRefusal::UnknownMessage(id)),
+    };
+    let units = match body {
+        MessageBody::Order {
+            addressees,
+            supersedes,
+            ..
+        } => {
+            if let Some(id) = *supersedes
+                && !matches!(get_body(id)?, MessageBody::Order { .. })
+            {
+                return Err(MessageRefusal::UnknownMessage(id));
+            }
+            Vec::from_iter(addressees.iter())
+        }
+        MessageBody::Receipt { message: id, .. } => {
+            return match get_body(*id)? {
+                MessageBody::Order { addressees, .. }
+                    if !addressees.contains(signatory.get_key().unit) =>
+                {
+                    Err(MessageRefusal::NotAddressed(*id))
+                }
+                MessageBody::Text { .. } if !signatory.has_command_role() => {
+                    Err(MessageRefusal::NoCommandRole("acknowledge a text"))
+                }
+                target => (target.get_text().map(drop)).ok_or(MessageRefusal::UnknownMessage(*id)),
+            };
+        }
+        _ => Vec::from_iter(body.get_subject()),
+    };
+    let directory = signatory.context.directory;
+    let unknown_unit =
+        (units.into_iter()).find(|unit| directory.get_certificates(*unit).is_empty());
+    unknown_unit.map_or(Ok(()), |unit| Err(MessageRefusal::UnknownUnit(unit)))
+}
+
+/// Returns `None` while no addressee has answered.
+fn build_tally(store: &MessageStore, order: MessageId) -> Option<MessageBody> {
+    let entry = store.get_entry(order).filter(|entry| entry.is_trusted())?;
+    let MessageBody::Order { addressees, .. } = &entry.get_message().body else {
+        return None;
+    };
+    let states = Vec::from_iter(
+        (addressees.iter()).filter_map(|unit| Some((unit, store.find_receipt_state(order, unit)?))),
+    );
+    let select_units = |selected: ReceiptState| {
+        let matching = states.iter().filter(|(_, state)| *state == selected);
+        matching.map(|(unit, _)| *unit).collect()
+    };
+    (!states.is_empty()).then(|| MessageBody::Tally {
+        order,
+        received: select_units(ReceiptState::Received),
+        acknowledged: select_units(ReceiptState::Acknowledged),
+    })
+}

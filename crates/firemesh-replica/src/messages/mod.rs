@@ -1,0 +1,10 @@
+//! The messages that a node holds: their merge rule, their file, and the signing of its own.
+
+mod author;
+mod file;
+mod quota;
+mod store;
+
+pub use self::author::{MessageAuthor, Signatory};
+pub(crate) use self::file::{MessageFile, decode_messages, encode_messages};
+pub use self::store::{MessageChange, MessageContext, MessageStore, Origin};

@@ -1,0 +1,450 @@
+//! The merge rule of messages.
+//!
+//! A key keeps its newest messages of each class, and a message goes once another covers it. Both
+//! are orders on the messages themselves, so arrival order and repeats do not matter. The shared
+//! messages, which nodes reconcile, are a function of those seen, the trust in their keys and the time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use firemesh_log::SignedMessage;
+use firemesh_types::{
+    KeyId, Message, MessageBody, MessageId, Monotonic, ReceiptState, ShownMessage, Trust, UnitId,
+    UnixMs,
+};
+use serde::{Deserialize, Serialize};
+
+use super::quota::{Class, Quota, RateLimiter};
+use crate::directory::Directory;
+
+/// For orders, texts and their receipts. One without a time lasts until its quota displaces it.
+const LIFETIME_MS: UnixMs = 24 * 3_600_000;
+
+#[derive(Clone, Copy)]
+pub struct MessageContext<'a> {
+    pub directory: &'a Directory,
+    pub now: Monotonic,
+    /// From the receiver or the neighbours.
+    pub time_ms: Option<UnixMs>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A neighbour sent it. It may bear this node's key all the same.
+    Mesh,
+    /// This node signed it.
+    Own,
+}
+
+#[derive(Debug)]
+pub enum MessageChange {
+    /// The message is new, or the trust in its key has changed.
+    Shown(ShownMessage),
+    Removed(MessageId),
+    /// An urgent one travels with the proofs.
+    Shared {
+        id: MessageId,
+        bytes: Arc<[u8]>,
+        is_urgent: bool,
+    },
+    Unshared(Arc<[u8]>),
+}
+
+pub(super) struct Entry {
+    pub signed: SignedMessage,
+    pub origin: Origin,
+    pub trust: Trust,
+    is_shared: bool,
+}
+
+/// The messages that share a quota: the key, the class and any subject.
+type Group = (KeyId, Class, Option<UnitId>);
+type Rank = (u64, Option<UnixMs>, MessageId);
+
+#[derive(Default)]
+pub struct MessageStore {
+    entries: BTreeMap<MessageId, Entry>,
+    groups: BTreeMap<Group, BTreeSet<Rank>>,
+    /// The target, unit and id of each cancellation, receipt and tally.
+    answers: BTreeSet<(MessageId, UnitId, MessageId)>,
+    rate_limiter: RateLimiter,
+    changes: Vec<MessageChange>,
+}
+
+impl MessageContext<'_> {
+    pub(super) fn has_command_role(&self, key: KeyId) -> bool {
+        (self.directory.get_certificate(key)).is_some_and(|held| held.has_command_role())
+    }
+
+    pub(super) fn get_quota(&self, key: KeyId, class: Class) -> Quota {
+        class.get_quota(self.has_command_role(key))
+    }
+
+    fn is_expired(&self, message: &Message) -> bool {
+        Class::from_body(&message.body).has_expiry()
+            && (self.time_ms.zip(message.time_ms))
+                .is_some_and(|(now_ms, time_ms)| now_ms.saturating_sub(time_ms) >= LIFETIME_MS)
+    }
+}
+
+impl Entry {
+    pub fn get_message(&self) -> &Message {
+        self.signed.get_message()
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.trust == Trust::Trusted
+    }
+
+    pub fn get_class(&self) -> Class {
+        self.get_group().1
+    }
+
+    fn get_group(&self) -> Group {
+        get_group(self.get_message())
+    }
+
+    fn get_rank(&self) -> Rank {
+        get_rank(self.get_message())
+    }
+
+    /// Of answers that say the same, the earliest under a trusted key stays.
+    fn get_precedence(&self) -> (bool, Reverse<Rank>) {
+        (self.is_trusted(), Reverse(self.get_rank()))
+    }
+
+    fn get_answer_index(&self) -> Option<(MessageId, UnitId, MessageId)> {
+        let message = self.get_message();
+        Some((message.body.get_target()?, message.key.unit, message.id))
+    }
+}
+
+impl MessageStore {
+    /// Returns whether the message is new and now held. Of a retired or marked key only an emergency
+    /// is taken, and of any key no more than its rate allows.
+    pub fn merge_message(&mut self, context: MessageContext, signed: SignedMessage) -> bool {
+        let entry = create_entry(context, signed, Origin::Mesh);
+        let (key, class, _) = entry.get_group();
+        let is_admitted = |store: &Self, entry: &Entry| {
+            let (key, class, _) = entry.get_group();
+            !store.is_charged(entry) || store.count_available(context, key, class) > 0
+        };
+        // A cancellation must not carry an emergency past the rate of its key.
+        let has_admitted_emergency = entry.signed.get_emergency().is_none_or(|emergency| {
+            self.entries.contains_key(&emergency.get_message().id)
+                || is_admitted(
+                    self,
+                    &create_entry(context, emergency.clone(), Origin::Mesh),
+                )
+        });
+        (class == Class::Emergency || context.directory.get_known_trust(key) == Trust::Trusted)
+            && is_admitted(self, &entry)
+            && has_admitted_emergency
+            && self.insert_entry(context, entry)
+    }
+
+    /// As `merge_message` without its refusals, for what this node has signed or had taken before.
+    pub fn add_message(
+        &mut self,
+        context: MessageContext,
+        signed: SignedMessage,
+        origin: Origin,
+    ) -> bool {
+        self.insert_entry(context, create_entry(context, signed, origin))
+    }
+
+    /// Applies changes of trust, and drops what has expired.
+    pub fn refresh_messages(&mut self, context: MessageContext) {
+        self.rate_limiter.remove_refilled(context.now);
+        let mut changes = Vec::new();
+        for (id, entry) in &self.entries {
+            let trust = context.directory.get_known_trust(entry.get_message().key);
+            if trust != entry.trust || context.is_expired(entry.get_message()) {
+                changes.push((*id, trust));
+            }
+        }
+        for (id, trust) in changes {
+            let Some(entry) = self.entries.get_mut(&id) else {
+                continue;
+            };
+            entry.trust = trust;
+            if context.is_expired(entry.get_message()) || is_void(entry) {
+                self.remove_entry(id);
+            } else {
+                self.publish_entry(id);
+            }
+        }
+    }
+
+    pub fn take_changes(&mut self) -> Vec<MessageChange> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Returns the encodings that nodes reconcile.
+    pub fn iter_shared(&self) -> impl Iterator<Item = &Arc<[u8]>> {
+        let shared = self.entries.values().filter(|entry| entry.is_shared);
+        shared.map(|entry| entry.signed.get_bytes())
+    }
+
+    pub(super) fn get_entry(&self, id: MessageId) -> Option<&Entry> {
+        self.entries.get(&id)
+    }
+
+    pub(super) fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    /// Returns the cancellations, receipts and tallies of `target`: those of `unit`, or else all.
+    pub(super) fn iter_answers(
+        &self,
+        target: MessageId,
+        unit: Option<UnitId>,
+    ) -> impl Iterator<Item = &Entry> {
+        let first = (target, unit.unwrap_or(UnitId(0)), MessageId::MIN);
+        let last = (target, unit.unwrap_or(UnitId(u16::MAX)), MessageId::MAX);
+        (self.answers.range(first..=last)).map(|(_, _, id)| &self.entries[id])
+    }
+
+    pub(super) fn get_cancellation(&self, emergency: MessageId) -> Option<&Entry> {
+        (self.iter_answers(emergency, None)).find(|entry| entry.signed.get_emergency().is_some())
+    }
+
+    /// Returns how far `unit` has answered `target`, by its own receipt or by the issuer's tally.
+    pub(super) fn find_receipt_state(
+        &self,
+        target: MessageId,
+        unit: UnitId,
+    ) -> Option<ReceiptState> {
+        let get_bodies =
+            |unit| (self.iter_answers(target, Some(unit))).map(|entry| &entry.get_message().body);
+        let receipts = get_bodies(unit).filter_map(|body| match body {
+            MessageBody::Receipt { state, .. } => Some(*state),
+            _ => None,
+        });
+        let tallies = (self.get_issuer(target).into_iter()).flat_map(get_bodies);
+        (receipts.chain(tallies.filter_map(|body| body.get_tallied_state(unit)))).max()
+    }
+
+    /// Returns whether the quota of its key is full of newer messages.
+    pub(super) fn is_outranked(&self, context: MessageContext, message: &Message) -> bool {
+        let group @ (key, class, _) = get_group(message);
+        self.groups.get(&group).is_some_and(|ranks| {
+            ranks.len() >= context.get_quota(key, class).held_count
+                && ranks.first() > Some(&get_rank(message))
+        })
+    }
+
+    /// Returns the unit whose tallies count for `order`.
+    pub(super) fn get_issuer(&self, order: MessageId) -> Option<UnitId> {
+        let entry = (self.entries.get(&order)).filter(|entry| entry.get_class() == Class::Order)?;
+        Some(entry.get_message().key.unit)
+    }
+
+    pub(super) fn count_available(&self, context: MessageContext, key: KeyId, class: Class) -> u32 {
+        let quota = context.get_quota(key, class);
+        (self.rate_limiter).count_available(context.now, key, class, quota)
+    }
+
+    /// A message that fills a free position for good costs nothing, because that can happen only once.
+    fn is_charged(&self, entry: &Entry) -> bool {
+        let group @ (_, class, subject) = entry.get_group();
+        match (entry.signed.get_emergency(), subject) {
+            (Some(emergency), _) => self.get_cancellation(emergency.get_message().id).is_some(),
+            (_, Some(_)) => self.groups.contains_key(&group),
+            _ => class != Class::Cancellation,
+        }
+    }
+
+    fn insert_entry(&mut self, context: MessageContext, entry: Entry) -> bool {
+        let (group @ (key, class, _), id) = (entry.get_group(), entry.get_message().id);
+        let quota = context.get_quota(key, class);
+        // One key can make many valid signatures of one message.
+        let is_superseded = self.entries.get(&id).is_some_and(|held| {
+            (held.get_message().key, held.signed.get_bytes()) >= (key, entry.signed.get_bytes())
+        });
+        if is_superseded
+            || self.is_outranked(context, entry.get_message())
+            || is_void(&entry)
+            || context.is_expired(entry.get_message())
+            || self
+                .iter_rivals(&entry)
+                .any(|held| self.covers(held, &entry))
+        {
+            return false;
+        }
+        if let Some(emergency) = entry.signed.get_emergency() {
+            self.add_message(context, emergency.clone(), Origin::Mesh);
+            if !self.entries.contains_key(&emergency.get_message().id) {
+                return false;
+            }
+        }
+        if self.is_charged(&entry) {
+            (self.rate_limiter).charge_message(context.now, key, class, quota);
+        }
+        self.take_entry(id);
+        self.answers.extend(entry.get_answer_index());
+        let ranks = self.groups.entry(group).or_default();
+        ranks.insert(entry.get_rank());
+        let displaced = (ranks.first().copied()).filter(|_| ranks.len() > quota.held_count);
+        self.entries.insert(id, entry);
+        self.publish_entry(id);
+        let displaced_ids = displaced.map(|(_, _, id)| id);
+        for id in self.list_covered(id).into_iter().chain(displaced_ids) {
+            self.remove_entry(id);
+        }
+        true
+    }
+
+    /// Returns the held answers that may cover `entry`.
+    fn iter_rivals(&self, entry: &Entry) -> impl Iterator<Item = &Entry> {
+        let Message { key, body, .. } = entry.get_message();
+        let target = body.get_target();
+        let issuer = target.and_then(|id| self.get_issuer(id));
+        let units = match body {
+            MessageBody::Cancellation { .. } => vec![None],
+            _ => vec![Some(key.unit), issuer.or(Some(key.unit))],
+        };
+        (units.into_iter()).flat_map(move |unit| {
+            target
+                .into_iter()
+                .flat_map(move |id| self.iter_answers(id, unit))
+        })
+    }
+
+    /// Returns the answers that have become redundant through the message with `id`.
+    fn list_covered(&self, id: MessageId) -> Vec<MessageId> {
+        let Message { key, body, .. } = self.entries[&id].get_message();
+        let unit = matches!(body, MessageBody::Receipt { .. }).then_some(key.unit);
+        let answers = self.iter_answers(body.get_target().unwrap_or(id), unit);
+        let covered =
+            answers.filter(|entry| self.iter_rivals(entry).any(|held| self.covers(held, entry)));
+        covered.map(|entry| entry.get_message().id).collect()
+    }
+
+    /// Returns whether `held` says all that `other` says, of two answers to one message.
+    fn covers(&self, held: &Entry, other: &Entry) -> bool {
+        let (first, second) = (held.get_message(), other.get_message());
+        let is_same_unit = first.key.unit == second.key.unit;
+        let precedes = held.get_precedence() > other.get_precedence();
+        let includes = |tally: &MessageBody, part: &MessageBody| match part {
+            MessageBody::Tally {
+                received,
+                acknowledged,
+                ..
+            } => (received.iter().chain(acknowledged.iter()))
+                .all(|unit| tally.get_tallied_state(unit) >= part.get_tallied_state(unit)),
+            _ => false,
+        };
+        first.id != second.id
+            && match (&first.body, &second.body) {
+                (MessageBody::Cancellation { .. }, MessageBody::Cancellation { .. }) => precedes,
+                _ if !held.is_trusted() => false,
+                (MessageBody::Receipt { state: held, .. }, MessageBody::Receipt { state, .. }) => {
+                    is_same_unit && (held > state || held == state && precedes)
+                }
+                (MessageBody::Tally { order, .. }, MessageBody::Receipt { state, .. }) => {
+                    first.body.get_tallied_state(second.key.unit) >= Some(*state)
+                        && self.get_issuer(*order) == Some(first.key.unit)
+                }
+                (tally @ MessageBody::Tally { .. }, part) => {
+                    is_same_unit && includes(tally, part) && (precedes || !includes(part, tally))
+                }
+                _ => false,
+            }
+    }
+
+    fn publish_entry(&mut self, id: MessageId) {
+        let entry = &self.entries[&id];
+        let emergency = entry.signed.get_emergency();
+        let emergency_id = emergency.map(|emergency| emergency.get_message().id);
+        self.changes.push(MessageChange::Shown(ShownMessage {
+            message: entry.get_message().clone(),
+            trust: entry.trust,
+        }));
+        for id in emergency_id.into_iter().chain([id]) {
+            self.update_sharing(id);
+        }
+    }
+
+    /// An emergency travels inside its cancellation, while the canceller's key is trusted.
+    fn update_sharing(&mut self, id: MessageId) {
+        let is_carried = self.get_cancellation(id).is_some_and(Entry::is_trusted);
+        let Some(entry) = self.entries.get_mut(&id) else {
+            return;
+        };
+        let body = &entry.signed.get_message().body;
+        let is_shared = match body {
+            MessageBody::Emergency { .. } => !is_carried,
+            _ => entry.is_trusted(),
+        };
+        let (bytes, is_urgent) = (
+            entry.signed.get_bytes().clone(),
+            Class::from_body(body).is_urgent(),
+        );
+        match (
+            std::mem::replace(&mut entry.is_shared, is_shared),
+            is_shared,
+        ) {
+            (false, true) => self.changes.push(MessageChange::Shared {
+                id,
+                bytes,
+                is_urgent,
+            }),
+            (true, false) => self.changes.push(MessageChange::Unshared(bytes)),
+            _ => {}
+        }
+    }
+
+    /// An emergency takes its cancellation with it. Its key's newer ones keep it from coming back.
+    fn remove_entry(&mut self, id: MessageId) {
+        let cancellation_id = self
+            .get_cancellation(id)
+            .map(|entry| entry.get_message().id);
+        for id in [id].into_iter().chain(cancellation_id) {
+            if self.take_entry(id).is_some() {
+                self.changes.push(MessageChange::Removed(id));
+            }
+        }
+    }
+
+    fn take_entry(&mut self, id: MessageId) -> Option<Entry> {
+        let entry = self.entries.remove(&id)?;
+        let ranks = self.groups.get_mut(&entry.get_group())?;
+        ranks.remove(&entry.get_rank());
+        if ranks.is_empty() {
+            self.groups.remove(&entry.get_group());
+        }
+        if let Some(index) = entry.get_answer_index() {
+            self.answers.remove(&index);
+        }
+        if entry.is_shared {
+            let bytes = entry.signed.get_bytes().clone();
+            self.changes.push(MessageChange::Unshared(bytes));
+        }
+        Some(entry)
+    }
+}
+
+fn get_group(Message { key, body, .. }: &Message) -> Group {
+    (*key, Class::from_body(body), body.get_subject())
+}
+
+fn get_rank(message: &Message) -> Rank {
+    (message.serial, message.time_ms, message.id)
+}
+
+fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) -> Entry {
+    Entry {
+        trust: context.directory.get_known_trust(signed.get_message().key),
+        signed,
+        origin,
+        is_shared: false,
+    }
+}
+
+/// A revoked or marked key may have silenced an alarm, so its duty states stop counting.
+fn is_void(entry: &Entry) -> bool {
+    matches!(entry.get_message().body, MessageBody::Duty { .. })
+        && matches!(entry.trust, Trust::Revoked | Trust::Untrusted)
+}
