@@ -68,9 +68,6 @@ fn check_frame(frame: &[u8]) -> Option<()> {
         FrameKind::Request => {
             let read_request = |frame| Envelope::decode(frame, START_MS)?.read_request(FIRST_SLOT);
             let request = read_request(frame)?;
-            if let Some(filter) = &request.records {
-                filter.is_missing(u64::MAX);
-            }
             let mut encoded = request.encode(sender, sender, START_MS, &KEY);
             if request.is_signed {
                 encoded.extend([0; 64]);

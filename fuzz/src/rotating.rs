@@ -11,7 +11,7 @@ use firemesh_dissemination::wire::item::{
 };
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
-use firemesh_dissemination::wire::request::{RecordFilter, Request};
+use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
 use firemesh_link::token_chain::TokenChain;
@@ -20,6 +20,7 @@ use firemesh_log::{Bundle, Identity, Scheme, Seal, encode_bundle, encode_bundle_
 use firemesh_proto::wire::record::encode_record_frame;
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
+use firemesh_sync::Summary;
 use firemesh_sync::records::RecordDigest;
 use firemesh_types::{KeyId, RadioProfile, Slot, UnitId};
 
@@ -105,8 +106,6 @@ pub struct RequestPlan {
     delivery_eighths: u8,
     items: Vec<u8>,
     symbol_counts: Vec<(u8, u32)>,
-    record_salt: Option<u8>,
-    heads: BTreeMap<u8, u32>,
 }
 
 #[derive(Arbitrary, Debug)]
@@ -225,13 +224,6 @@ impl RotatingRogue {
             symbol_counts: (plan.symbol_counts.iter())
                 .map(|&(age, count)| (slot - Slot::from(age), count as usize))
                 .collect(),
-            records: plan.record_salt.map(|salt| RecordFilter::new(&[], salt)),
-            hop_key_epoch: plan.delivery_eighths.into(),
-            certificates: plan.record_salt.map(|salt| RecordFilter::new(&[], salt)),
-            heads: (plan.heads.iter())
-                .map(|(&unit, &head)| (UnitId(unit.into()), move_near(head.into(), slot)))
-                .collect(),
-            certificate_bounds: (plan.heads.keys().map(|&unit| UnitId(unit.into()))).collect(),
         };
         let (target, key) = self.derive_send_key(plan.target);
         let time_ms = scene.now_ms + i64::from(plan.time_offset_ms);
@@ -366,18 +358,20 @@ impl DigestPlan {
         Digest {
             items: self.items.iter().filter_map(find_item).collect(),
             queued_count: 0,
-            records: RecordDigest {
-                hop_key_epoch,
-                perimeter_version,
-                count,
-                checksum,
-            },
-            head_count: self.urgent_counts[0],
-            silent_lag: self.silent_lag.into(),
             range_codes: self.range_codes,
-            urgent_counts: self.urgent_counts,
-            first_unknown_unit: UnitId(self.first_unknown_unit.into()),
-            certificate_checksum: checksum as u8,
+            sync: Summary {
+                records: RecordDigest {
+                    hop_key_epoch,
+                    perimeter_version,
+                    count,
+                    checksum,
+                },
+                head_count: self.urgent_counts[0],
+                silent_lag: self.silent_lag.into(),
+                urgent_counts: self.urgent_counts,
+                first_unknown_unit: UnitId(self.first_unknown_unit.into()),
+                certificate_checksum: checksum as u8,
+            },
         }
     }
 }

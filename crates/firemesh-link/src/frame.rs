@@ -14,12 +14,14 @@ pub const SIGNATURE_BYTES: usize = 64;
 /// A frame names a slot by this many low bits.
 pub const SLOT_BITS: u32 = 6;
 
-/// The first three bits of a frame. They are also its version: version 1 has 1 there.
+/// The first three bits of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr)]
 #[repr(u8)]
 pub enum FrameKind {
     Acknowledgement = 0,
-    Uplink = 2,
+    /// A request for records and silent heads.
+    Sync,
+    Uplink,
     Poll,
     Broadcast,
     Request,

@@ -1,7 +1,7 @@
 //! What a neighbour's digest can claim about the perimeter.
 
 use firemesh_dissemination::testing::{SLOT, create_context, set_slot_age};
-use firemesh_dissemination::wire::broadcast::Digest;
+use firemesh_sync::Summary;
 use firemesh_types::UnitId;
 
 use crate::tasks::synchronizer::Synchronizer;
@@ -12,7 +12,7 @@ use crate::tasks::synchronizer::Synchronizer;
 fn perimeter_version_that_is_never_delivered_stops_counting() {
     let (mut context, _) = create_context(SLOT);
     let mut synchronizer = Synchronizer::default();
-    let mut digest = Digest::default();
+    let mut digest = Summary::default();
     digest.records.perimeter_version = 1000;
     for second in 0..600 {
         set_slot_age(&mut context, second * 1000);

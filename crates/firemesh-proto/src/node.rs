@@ -39,10 +39,12 @@ use crate::tasks::intake::Intake;
 use crate::tasks::introduction::Introduction;
 use crate::tasks::key_requester::KeyRequester;
 use crate::tasks::key_spread::KeySpread;
+use crate::tasks::live_volunteer::LiveVolunteer;
 use crate::tasks::near_units::NearUnits;
 use crate::tasks::reachability::Reachability;
 use crate::tasks::record_push::RecordPush;
 use crate::tasks::records::Assembler;
+use crate::tasks::sync_answers::SyncAnswers;
 use crate::tasks::synchronizer::Synchronizer;
 use crate::tasks::time_challenger::TimeChallenger;
 use crate::wire::key_request::KeyRequest;
@@ -63,6 +65,8 @@ pub struct RotatingNode {
     record_push: RecordPush,
     puller: Puller,
     answers: Answers,
+    live_volunteer: LiveVolunteer,
+    sync_answers: SyncAnswers,
     synchronizer: Synchronizer,
     surveyor: Surveyor,
     contact: Contact,
@@ -96,6 +100,8 @@ impl RotatingNode {
             record_push: RecordPush::default(),
             puller: Puller::default(),
             answers: Answers::default(),
+            live_volunteer: LiveVolunteer::default(),
+            sync_answers: SyncAnswers::default(),
             synchronizer: Synchronizer::default(),
             surveyor: Surveyor::default(),
             contact: Contact::new((boot.now.micros / 1000) as Ms),
@@ -153,17 +159,13 @@ impl RotatingNode {
                 }
                 return result;
             }
-            // A marked unit that missed its proof must pull it, or it keeps collecting its own runs.
-            FrameKind::Request if context.replica.directory.get_trusted_kind(sender).is_none() => {
-                self.answers.handle_request(
-                    context,
-                    &mut self.synchronizer,
-                    &mut self.puller,
-                    &self.record_push,
-                    sender,
-                    frame,
-                )?
-            }
+            FrameKind::Sync => self.sync_answers.handle_request(
+                context,
+                &mut self.synchronizer,
+                &self.record_push,
+                sender,
+                frame,
+            )?,
             _ if !context.is_credible(sender) => {
                 (self.synchronizer.conflict_search)
                     .observe_ignored_frame(context, kind, sender, frame);
@@ -192,9 +194,8 @@ impl RotatingNode {
             FrameKind::Request | FrameKind::Record | FrameKind::KeyRequest => {
                 self.answers.handle_request(
                     context,
-                    &mut self.synchronizer,
+                    &mut self.live_volunteer,
                     &mut self.puller,
-                    &self.record_push,
                     sender,
                     frame,
                 )?
@@ -364,7 +365,7 @@ impl RotatingNode {
             }
             let checksum = context.replica.compute_certificate_checksum(slot);
             if let Some(peer) = context.peers.get_mut(sender) {
-                peer.has_other_certificates = digest.certificate_checksum != checksum;
+                peer.has_other_certificates = digest.sync.certificate_checksum != checksum;
             }
             self.puller.observe_digest(context, sender, &digest);
             if is_reliable {
@@ -373,13 +374,14 @@ impl RotatingNode {
                     .confirm_own_items(covered_ms - 3 * SHORT_VERIFY_BATCH_MS, is_listed);
             }
             if is_reliable || !is_liar && (!context.is_member() || !context.has_reliable_peer()) {
-                self.introduction.observe_digest(context, &digest);
+                self.introduction.observe_digest(context, &digest.sync);
             }
             (self.reachability).observe_listing(context, digest.items.iter().map(|(id, _)| *id));
             (self.fork_search).observe_listing(sender, digest.items.iter().map(|(id, _)| *id));
             let ordering = self
                 .synchronizer
-                .observe_digest(context, sender, slot, &digest);
+                .observe_digest(context, sender, slot, &digest.sync);
+            self.live_volunteer.observe_digest(context, sender, &digest);
             self.acceptance
                 .catch_up
                 .observe_digest(context.now_ms, sender, ordering);
@@ -633,7 +635,7 @@ impl RotatingNode {
         for item in heads.chain(self.origin.take_silent_run(context)) {
             self.intake.add_bundle(context, item, true);
         }
-        self.synchronizer
+        self.live_volunteer
             .look_for_unconnected(context, &self.surveyor);
         self.acceptance.catch_up.poll(context, &self.surveyor);
         self.fork_search.publish_no_time_notice(context);

@@ -4,9 +4,8 @@ pub(crate) use firemesh_dissemination::parameters::{
     ANSWER_BURST_S, ASSEMBLY_TIMEOUT_MS, CHECK_RATE_HZ, CLASS_COUNT, COLLECTOR_TIMEOUT_MS,
     COVERAGE_RETENTION_MS, DISTURBED_CONGESTION, DISTURBED_LOSS, FARTHER_HOLDER_COST,
     FORCED_ROUND_COUNT, FRAGMENT_BYTES, FRAME_AGE_MS, IDLE_ANSWER_FRACTION, IDLE_FRAME_COUNT,
-    INDEPENDENT_LOSS, JOIN_MS, MAX_REPAIR_COUNT, MIN_OUTDATED_AGE_MS, RECEIVE_DELAY_MS,
-    RECORD_SHARE, RESEND_GUARD_MS, ROUND_MS, STARTUP_MS, SYNC_SHARE, Share, TIMEOUT_DELAY_COUNT,
-    UNPLANNED_CHECK_RATE_HZ, define_share,
+    INDEPENDENT_LOSS, JOIN_MS, MAX_REPAIR_COUNT, MIN_OUTDATED_AGE_MS, RECEIVE_DELAY_MS, ROUND_MS,
+    STARTUP_MS, SYNC_SHARE, Share, TIMEOUT_DELAY_COUNT, UNPLANNED_CHECK_RATE_HZ, define_share,
 };
 pub(crate) use firemesh_link::parameters::{FLOOD_MEMORY_MS, ISOLATION_MS};
 pub(crate) use firemesh_replica::parameters::{HISTORY_MS, LIVE_MS, SEARCH_TIMEOUT_MS, SILENCE_MS};
@@ -70,11 +69,10 @@ pub(crate) const MAX_SYNC_DEFERRAL_MS: Ms = 3000;
 /// A holder that has left this many unanswered is asked once a round.
 pub(crate) const MAX_UNANSWERED_SYNC_COUNT: u8 = 5;
 /// A requester's budget at one holder, in copies of all records and silent heads: the burst, the
-/// rate, the least size of a copy, and the cost of one at a holder that is not among its nearest.
+/// rate and the least size of a copy.
 pub(crate) const SYNC_ANSWER_BURST_COUNT: f64 = 3.0;
 pub(crate) const SYNC_ANSWER_RATE_HZ: f64 = 0.1;
 pub(crate) const MIN_SYNC_BYTES: usize = 4000;
-pub(crate) const FAR_SYNC_ANSWER_COST: f64 = 4.0;
 /// A node outside the plan acts on a difference only from this share of the senders on. The members
 /// settle a smaller one among themselves, and a few liars then cost the others nothing.
 pub(crate) const COMMON_DIFFERENCE_FRACTION: f64 = 0.33;
@@ -98,13 +96,6 @@ pub(crate) const MAX_PUSHED_PROOF_BYTES: usize = 3000;
 /// The queue of records and silent heads: at a member, and of those without a deadline at any other node.
 pub(crate) const MAX_QUEUED_RECORD_BYTES: usize = 9000;
 pub(crate) const MAX_LISTENER_RECORD_BYTES: usize = 1500;
-/// A queued record or silent head is dropped after this long, and this much more for each further fragment.
-pub(crate) const RECORD_EXPIRY_MS: Ms = 1500;
-pub(crate) const FRAGMENT_EXPIRY_MS: Ms = 250;
-/// Records that a member pushes go before bundles, up to this many bytes at once.
-pub(crate) const PUSH_CREDIT_BYTES: f64 = 12_000.0;
-/// The airtime of a pushed byte, with repeats and frame overhead.
-pub(crate) const PUSH_CREDIT_FACTOR: f64 = 2.2;
 /// The uptimes from which heads of before the boot are shown: if no neighbour objects, and if one does.
 pub(crate) const CATCH_UP_MS: Ms = 6000;
 pub(crate) const MAX_CATCH_UP_MS: Ms = 12_000;

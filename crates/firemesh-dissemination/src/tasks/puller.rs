@@ -515,19 +515,12 @@ fn needs_signature(context: &Context) -> bool {
         .peers
         .iter()
         .filter(|peer| context.is_reliable(peer));
-    let counts = holders
-        .map(|peer| u32::from(peer.unanswered_count) + u32::from(peer.unanswered_sync_count));
+    let counts = holders.map(|peer| u32::from(peer.unanswered_count));
     context.load.get_answer_rate() < 1.0 && counts.sum::<u32>() >= UNSIGNED_REQUEST_COUNT
 }
 
-pub fn send_request(context: &mut Context, holder: UnitId, mut request: Request) {
+fn send_request(context: &mut Context, holder: UnitId, mut request: Request) {
     request.is_signed = needs_signature(context);
-    if request.records.is_some() {
-        request.items = context
-            .store
-            .assemblies
-            .list_missing_ids(context.now_ms, holder);
-    }
     request.is_flooded = context.link.radio.is_flooded(context.now_ms);
     request.delivery_eighths = (8.0 * context.peers.delivery_ratios[0]).round() as u8;
     if let Some(key) = context.get_send_key(holder) {

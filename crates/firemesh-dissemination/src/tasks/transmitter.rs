@@ -577,25 +577,16 @@ fn make_digest(context: &Context, room: usize) -> Digest {
         .rev()
         .filter(|(_, live)| context.may_relay || live.is_pushed);
     let max_count = MAX_DIGEST_ITEM_COUNT.min(room.max(context.load.get_max_payload()) / 8);
-    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
     let listed = live
         .map(|(item, live)| (item.id, live.is_pushed))
         .take(max_count);
     let (queued, others): (Vec<_>, Vec<_>) =
         listed.partition(|(id, is_pushed)| *is_pushed && context.outbox.is_pending(*id));
-    let (head_count, silent_lag) = context.replica.summarize_heads(cutoff);
     Digest {
         queued_count: queued.len() as u8,
         items: [queued, others].concat(),
-        records: context.replica.records.get_digest(),
+        sync: context.replica.summarize_collections(context.time.slot),
         range_codes: context.planner.surveyed_codes,
-        urgent_counts: context.replica.records.get_urgent_counts(),
-        first_unknown_unit: context.replica.records.find_first_unknown_unit(),
-        head_count,
-        silent_lag,
-        certificate_checksum: context
-            .replica
-            .compute_certificate_checksum(context.time.slot),
     }
 }
 

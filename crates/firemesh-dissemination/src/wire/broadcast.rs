@@ -12,7 +12,7 @@ use firemesh_link::frame::{
 use firemesh_log::Identity;
 use firemesh_log::bits::{BitReader, BitWriter};
 use firemesh_replica::item::ItemId;
-use firemesh_sync::records::RecordDigest;
+use firemesh_sync::Summary;
 use firemesh_types::{Slot, UnitId, UnixMs};
 
 use crate::wire::parity::{MAX_WINDOW_ITEM_COUNT, Parity, SYMBOL_BYTES};
@@ -67,20 +67,10 @@ pub struct Digest {
     pub items: Vec<(ItemId, bool)>,
     /// The first this many items, or their parity, are still to be sent.
     pub queued_count: u8,
-    pub records: RecordDigest,
-    /// The units with a head. The higher of two is ahead in at least one unit.
-    pub head_count: u16,
-    /// A weighted sum of the silent heads' ages. At equal counts, the lower is ahead likewise.
-    pub silent_lag: u64,
+    /// What the sender holds of the records and silent heads.
+    pub sync: Summary,
     /// The ranges of the sender's plans, for a node that has yet to receive most surveys.
     pub range_codes: [u8; 3],
-    /// The lowest unit of which the sender has no first certificate. `records.count` includes
-    /// the units before it.
-    pub first_unknown_unit: UnitId,
-    /// How many of the records are proofs, and how many retire a key. Each has a deadline.
-    pub urgent_counts: [u16; 2],
-    /// Of the first certificates' public keys, which `records` does not cover. The slot salts it.
-    pub certificate_checksum: u8,
 }
 
 /// One byte for each of some receivers, with which a frame passes a flood without a known token.
@@ -139,7 +129,7 @@ impl<'a> ReceiverTags<'a> {
 impl Digest {
     /// An upper bound.
     pub fn estimate_length(&self) -> usize {
-        37 + (self.items.len() * 33).div_ceil(8)
+        5 + self.sync.estimate_length() + (self.items.len() * 33).div_ceil(8)
     }
 
     fn write(&self, writer: &mut BitWriter) {
@@ -149,30 +139,10 @@ impl Digest {
             writer.write_flag(is_pushed);
         }
         writer.write_unsigned(0, self.queued_count.into());
-        // Both counts are usually equal to this one.
-        let prefix_count = self.first_unknown_unit.0;
-        writer.write_unsigned(10, prefix_count.into());
-        writer.write_signed(0, i64::from(self.head_count) - i64::from(prefix_count));
-        let records = self.records;
-        let other_count = records.count.saturating_sub(prefix_count.into());
-        for value in [
-            records.hop_key_epoch,
-            records.perimeter_version,
-            other_count,
-        ] {
-            writer.write_unsigned(0, value.into());
-        }
-        if other_count > 0 {
-            writer.write_bits(u32::BITS, records.checksum.into());
-        }
-        writer.write_unsigned(8, self.silent_lag);
+        self.sync.write(writer);
         for code in self.range_codes {
             writer.write_bits(u8::BITS, code.into());
         }
-        for count in self.urgent_counts {
-            writer.write_unsigned(0, count.into());
-        }
-        writer.write_bits(u8::BITS, self.certificate_checksum.into());
     }
 
     fn read(reader: &mut BitReader) -> Option<Self> {
@@ -186,39 +156,16 @@ impl Digest {
         };
         let items = (0..count).map(read_item).collect::<Option<_>>()?;
         let queued_count = reader.read_unsigned(0)?.try_into().ok()?;
-        let prefix_count = u16::try_from(reader.read_unsigned(10)?).ok()?;
-        let head_count = reader.read_signed(0)?.checked_add(prefix_count.into())?;
-        let mut read_value = || u32::try_from(reader.read_unsigned(0)?).ok();
-        let (hop_key_epoch, perimeter_version, other_count) =
-            (read_value()?, read_value()?, read_value()?);
-        let checksum = if other_count > 0 {
-            reader.read_bits(u32::BITS)? as u32
-        } else {
-            0
-        };
         Some(Self {
             items,
             queued_count,
-            records: RecordDigest {
-                hop_key_epoch,
-                perimeter_version,
-                count: other_count.checked_add(prefix_count.into())?,
-                checksum,
-            },
-            head_count: head_count.try_into().ok()?,
-            silent_lag: reader.read_unsigned(8)?,
+            sync: Summary::read(reader)?,
             range_codes: [
                 reader.read_bits(u8::BITS)?,
                 reader.read_bits(u8::BITS)?,
                 reader.read_bits(u8::BITS)?,
             ]
             .map(|code| code as u8),
-            first_unknown_unit: UnitId(prefix_count),
-            urgent_counts: [
-                reader.read_unsigned(0)?.try_into().ok()?,
-                reader.read_unsigned(0)?.try_into().ok()?,
-            ],
-            certificate_checksum: reader.read_bits(u8::BITS)? as u8,
         })
     }
 }

@@ -43,8 +43,8 @@ use self::unconfirmed_evidence::UnconfirmedEvidence;
 use crate::composition::try_prove;
 use crate::parameters::*;
 use crate::tasks::inventory::{InventoryCheck, get_slot_count, is_recent_slot};
+use crate::tasks::live_volunteer::is_channel_idle;
 use crate::tasks::no_time_notices::NoTimeNotices;
-use crate::tasks::synchronizer::is_channel_idle;
 use crate::wire::inventory::Inventory;
 use crate::wire::tip_digests::{
     SHORT_DIGEST_BYTES, TipDigest, UpdateHashes, compute_digest, encode_tips, read_digests,

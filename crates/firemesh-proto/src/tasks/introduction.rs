@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use firemesh_dissemination::context::Context;
 use firemesh_dissemination::tasks::surveyor::Surveyor;
-use firemesh_dissemination::wire::broadcast::Digest;
 use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_link::work_stamp::StampSearch;
 use firemesh_log::{Record, Roster};
+use firemesh_sync::Summary;
 use firemesh_sync::records::compute_record_id;
 use firemesh_types::{FrameType, KeyId, UnitId};
 use rand::Rng;
@@ -94,7 +94,7 @@ impl Introduction {
         self.record_load = (self.get_record_load(now_ms) + 1.0, now_ms);
     }
 
-    pub fn observe_digest(&mut self, context: &Context, digest: &Digest) {
+    pub fn observe_digest(&mut self, context: &Context, digest: &Summary) {
         let (own_unit, own_records) =
             (context.get_own_unit(), context.replica.records.get_digest());
         // Units are enrolled in order, so an older roster lacks all from its first unknown one on.

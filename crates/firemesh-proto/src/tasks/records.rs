@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_dissemination::context::Context;
-use firemesh_dissemination::state::outbox::{GenerationId, Outgoing};
 use firemesh_dissemination::state::store::assemblies::compute_request_id;
-use firemesh_dissemination::wire::broadcast::Digest;
 use firemesh_dissemination::wire::item::{Fragment, Item, compute_item_id, encode_fragments};
 use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
@@ -14,6 +12,7 @@ use firemesh_log::{compress_record, decode_bundle_slot, expand_record};
 use firemesh_replica::item::ItemId;
 use firemesh_replica::ledger::HeadItem;
 use firemesh_replica::{RecordError, Replica};
+use firemesh_sync::Summary;
 use firemesh_sync::records::{HeldRecord, RecordKind, compute_record_id};
 use firemesh_types::{FrameType, UnitId};
 use rand::Rng;
@@ -118,12 +117,20 @@ pub fn get_rank(record: &HeldRecord) -> u32 {
 
 /// Returns the bytes that it queued.
 pub fn queue_record(context: &mut Context, record: &HeldRecord) -> usize {
+    queue_fragments(context, record, false)
+}
+
+fn queue_fragments(context: &mut Context, record: &HeldRecord, is_before_bundles: bool) -> usize {
     let rank = get_rank(record);
     if !has_room(context, rank) {
         return 0;
     }
-    context.outbox.has_proof |= record.kind == RecordKind::Proof;
-    queue_items(context, encode_record_fragments(context, record), rank)
+    queue_items(
+        context,
+        encode_record_fragments(context, record),
+        rank,
+        is_before_bundles,
+    )
 }
 
 /// Starts to send the fragments in `request_ids`, or all if it has none. Few holders do while another
@@ -177,7 +184,7 @@ pub fn select_perimeter_fragments(
 /// Queues the next fragment of the perimeter when it is due.
 pub fn advance_perimeter(context: &mut Context) {
     if !context.outbox.perimeter.fragments.is_empty()
-        && count_queued_bytes(context, PERIMETER_RANK) == 0
+        && context.count_queued_record_bytes(PERIMETER_RANK) == 0
         && context.is_due(context.outbox.perimeter.next_ms)
         && let Some(bytes) = context.outbox.perimeter.fragments.pop_front()
     {
@@ -185,7 +192,7 @@ pub fn advance_perimeter(context: &mut Context) {
         context.outbox.perimeter.next_ms =
             context.now_ms + (1000.0 * bytes.len() as f64 / rate) as Ms;
         let id = compute_item_id(&bytes);
-        queue_item(context, bytes, PERIMETER_RANK);
+        context.queue_record_item(bytes, PERIMETER_RANK, false);
         if let Some(item) = context.outbox.queue.iter_mut().find(|item| item.id == id) {
             item.sends.is_sent_once = true;
         }
@@ -195,21 +202,12 @@ pub fn advance_perimeter(context: &mut Context) {
 /// As `queue_record`, for a record that many nodes lack. It goes before bundles, because a member
 /// that sends it after its round only repeats the next round's members.
 pub fn push_record(context: &mut Context, record: &HeldRecord) -> usize {
-    let (byte_count, outbox) = (queue_record(context, record), &mut context.outbox);
-    let cost = PUSH_CREDIT_FACTOR * byte_count as f64;
-    (outbox.credit_budget).set_rate(
-        context.load.get_member_rate(RECORD_SHARE),
-        PUSH_CREDIT_BYTES,
-    );
-    if outbox.credit_budget.try_spend(context.time.now, cost) {
-        outbox.push_credit += cost;
-    }
-    byte_count
+    queue_fragments(context, record, true)
 }
 
 /// Neighbours drop the broadcasts of a retired or marked key, but take the authority's records in
 /// frames of their own from anyone. Sends one that `digest` may lack.
-pub fn offer_records_in_frames(context: &mut Context, digest: &Digest, budget: &mut Budget) {
+pub fn offer_records_in_frames(context: &mut Context, digest: &Summary, budget: &mut Budget) {
     let (own, other) = (context.replica.records.get_digest(), digest.records);
     let is_missing =
         |replica: &Replica, record: &HeldRecord| match (record.kind, record.enrolled_unit) {
@@ -357,11 +355,12 @@ pub fn queue_head_item(context: &mut Context, item: &HeadItem) -> usize {
     let bytes = item.bytes.clone();
     // A head from a file of version 1 can exceed a frame.
     match bytes.len() <= context.load.get_max_payload() {
-        true => queue_item(context, bytes, CERTIFICATE_RANK),
+        true => context.queue_record_item(bytes, CERTIFICATE_RANK, false),
         false => queue_items(
             context,
             encode_fragments(false, &bytes, get_fragment_length(context)),
             CERTIFICATE_RANK,
+            false,
         ),
     }
 }
@@ -395,10 +394,14 @@ fn encode_record_fragments(context: &Context, record: &HeldRecord) -> Vec<Vec<u8
     encode_fragments(is_proof, &bytes, get_fragment_length(context))
 }
 
-fn queue_items(context: &mut Context, fragments: Vec<Vec<u8>>, rank: u32) -> usize {
-    fragments
-        .into_iter()
-        .map(|fragment| queue_item(context, fragment.into(), rank))
+fn queue_items(
+    context: &mut Context,
+    fragments: Vec<Vec<u8>>,
+    rank: u32,
+    is_before_bundles: bool,
+) -> usize {
+    (fragments.into_iter())
+        .map(|fragment| context.queue_record_item(fragment.into(), rank, is_before_bundles))
         .sum()
 }
 
@@ -406,46 +409,12 @@ fn get_fragment_length(context: &Context) -> usize {
     FRAGMENT_BYTES.min(context.load.get_max_payload())
 }
 
-fn count_queued_bytes(context: &Context, max_rank: u32) -> usize {
-    let queued = context.outbox.queue.iter();
-    let ahead = queued.filter(|item| !item.generation.is_live && item.rank <= max_rank);
-    ahead.map(|item| item.bytes.len()).sum()
-}
-
 fn has_room(context: &Context, rank: u32) -> bool {
-    count_queued_bytes(context, rank)
+    context.count_queued_record_bytes(rank)
         < match context.is_member() || rank == URGENT_RANK {
             true => MAX_QUEUED_RECORD_BYTES,
             false => MAX_LISTENER_RECORD_BYTES,
         }
-}
-
-fn queue_item(context: &mut Context, bytes: Arc<[u8]>, rank: u32) -> usize {
-    let (id, length) = (compute_item_id(&bytes), bytes.len());
-    if context.outbox.is_queued(id)
-        || context
-            .outbox
-            .was_sent_since(id, context.now_ms - RESEND_GUARD_MS)
-    {
-        return 0;
-    }
-    // The fragments of one record are useless apart.
-    let sibling_count = match Item::decode(&bytes) {
-        Some(Item::Fragment(fragment)) => fragment.count - 1,
-        _ => 0,
-    };
-    context.outbox.push_item(Outgoing {
-        id,
-        bytes,
-        generation: GenerationId {
-            slot: context.time.slot,
-            is_live: false,
-        },
-        rank,
-        expiry_ms: context.now_ms + RECORD_EXPIRY_MS + FRAGMENT_EXPIRY_MS * sibling_count as Ms,
-        sends: Default::default(),
-    });
-    length
 }
 
 #[cfg(test)]

@@ -6,33 +6,25 @@ mod conflict_search;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use firemesh_dissemination::rounds::RoundTiming;
-use firemesh_types::{Slot, UnitId};
+use firemesh_types::{FrameType, Slot, UnitId};
 use rand::Rng;
 
 use self::conflict_search::ConflictSearch;
 use firemesh_dissemination::context::Context;
-use firemesh_dissemination::tasks::puller::send_request;
-use firemesh_dissemination::tasks::surveyor::Surveyor;
-use firemesh_dissemination::wire::broadcast::{Digest, MAX_DIGEST_ITEM_COUNT};
-use firemesh_dissemination::wire::request::{RecordFilter, Request, count_head_bytes};
 use firemesh_link::budget::Budget;
+use firemesh_link::radio::Ticket;
+use firemesh_sync::{RecordFilter, Summary};
 
 use crate::parameters::*;
+use crate::tasks::live_volunteer::{CERTAIN_ATTEMPT, Contention, is_channel_idle};
 use crate::tasks::records::{offer_records_in_frames, push_record};
+use crate::wire::sync_request::{SyncRequest, count_head_bytes};
 
-/// An attempt that makes every node act.
-const CERTAIN_ATTEMPT: u32 = 16;
-/// The attempt with which a node volunteers digests at the start of each long slot.
-const LONG_SLOT_ATTEMPT: u32 = 3;
 const RECORD_FRAME_RATE_HZ: f64 = 5.0;
 /// After this long without an equal digest, an operator's records go in frames of their own too.
 const MAX_OWN_RECORD_WAIT_MS: Ms = 3000;
 /// More ranges of missing certificates than one answer can fill.
 const MAX_CERTIFICATE_RANGE_COUNT: usize = 64;
-
-/// A node that has a position is in its own picture by this uptime.
-const UNLOCATED_MS: Ms = 4000;
 
 pub struct Synchronizer {
     /// How each recent sender's last digest compared, and when it came.
@@ -43,9 +35,8 @@ pub struct Synchronizer {
     /// For the records that a node sends once its own key is retired or marked.
     record_frame_budget: Budget,
     unshared_count: usize,
-    /// For a neighbour that lacks a record or a silent head, and for one that lacks live items.
+    /// For a neighbour that lacks a record or a silent head.
     record_volunteer: Contention,
-    live_volunteer: Contention,
     /// When a record or a silent head was last new.
     progress_ms: Ms,
     /// For how long they have kept coming, up to a round. A pause as long does not end the run.
@@ -69,56 +60,6 @@ struct Comparison {
     is_behind: bool,
 }
 
-/// Of the many nodes that see one difference, few act at first, and more in each interval in which
-/// nothing happens.
-struct Contention {
-    attempt: u32,
-    /// What an interval adds to `attempt`. Each 1 doubles the number of nodes that act.
-    step: u32,
-    last_ms: Ms,
-    budget: Budget,
-}
-
-impl Contention {
-    fn new(step: u32) -> Self {
-        Self {
-            attempt: 0,
-            step,
-            last_ms: NEVER,
-            budget: Budget::default(),
-        }
-    }
-
-    fn is_won(&mut self, context: &mut Context, min_attempt: u32) -> bool {
-        let elapsed_ms = context.now_ms - self.last_ms;
-        if elapsed_ms < SYNC_INTERVAL_MS {
-            return false;
-        }
-        self.attempt = if elapsed_ms > CONTENTION_TIMEOUT_MS {
-            0
-        } else {
-            (self.attempt + self.step * (elapsed_ms / SYNC_INTERVAL_MS).min(2) as u32)
-                .min(CERTAIN_ATTEMPT)
-        };
-        self.last_ms = context.now_ms;
-        context.draw_contention(self.attempt.max(min_attempt))
-    }
-
-    fn volunteer(&mut self, context: &mut Context) {
-        if !context.is_advertising()
-            && context.load.congestion < MAX_VOLUNTEER_CONGESTION
-            && self.is_won(context, 0)
-            && context.try_spend_share(
-                &mut self.budget,
-                VOLUNTEER_SHARE,
-                VOLUNTEER_SHARE.frame_bytes,
-            )
-        {
-            context.advertise_for(VOLUNTEER_MS);
-        }
-    }
-}
-
 impl Default for Synchronizer {
     fn default() -> Self {
         Self {
@@ -129,7 +70,6 @@ impl Default for Synchronizer {
             record_frame_budget: Budget::new(RECORD_FRAME_RATE_HZ, RECORD_FRAME_RATE_HZ),
             unshared_count: 0,
             record_volunteer: Contention::new(1),
-            live_volunteer: Contention::new(1),
             progress_ms: NEVER,
             progress_run_ms: 0,
             last_unanswered_count: 0,
@@ -174,7 +114,7 @@ impl Synchronizer {
         context: &mut Context,
         sender: UnitId,
         slot: Slot,
-        digest: &Digest,
+        digest: &Summary,
     ) -> Ordering {
         (context.replica).observe_neighbour_epoch(digest.records.hop_key_epoch);
         (context.replica.spread.announced_perimeter)
@@ -273,56 +213,7 @@ impl Synchronizer {
         {
             self.offer_difference(context);
         }
-        if !context.planner.is_planned(sender, context.get_round()) {
-            // Another volunteer is at work.
-            self.live_volunteer.attempt = 0;
-        }
-        if lacks_live_item(context, digest) {
-            self.live_volunteer.volunteer(context);
-        }
         ordering
-    }
-
-    pub fn offer_live_items(&mut self, context: &mut Context) {
-        self.live_volunteer.volunteer(context);
-    }
-
-    /// A neighbour that is overheard and not in the picture has no path to this node's part of the mesh.
-    pub fn look_for_unconnected(&mut self, context: &mut Context, surveyor: &Surveyor) {
-        // The plan is then several slots old, and a gap in it must be found within this slot.
-        if context.timing.has_long_slots()
-            && !context.is_congested()
-            && context.draw_contention(LONG_SLOT_ATTEMPT)
-        {
-            context.advertise_for(LIVE_MS);
-        }
-        let (directory, oldest_slot) = (
-            &context.replica.directory,
-            context
-                .time
-                .slot
-                .saturating_sub(context.timing.count_slots(LIVE_MS)),
-        );
-        let is_unconnected = |unit: UnitId| {
-            context.now_ms - surveyor.get_overheard_ms(unit) < context.timing.slot_ms
-                && context.replica.ledger.get_head_slot(unit, directory) < oldest_slot
-        };
-        // The digest of a node that hears no member shows its neighbours what it lacks.
-        let is_uncovered =
-            (UNCOVERED_MS..LIVE_MS).contains(&(context.now_ms - context.peers.heard_ms));
-        if !is_uncovered && !directory.iter_current().any(is_unconnected) {
-            return;
-        }
-        // A node without a position has no neighbours in the picture, and is none to others. Its
-        // digests make it known as a collector, and theirs give it the time.
-        if context.planner.neighbour_count > 0
-            || context.get_uptime_ms() >= UNLOCATED_MS && {
-                let overheard_count = surveyor.list_overheard(context).len();
-                overheard_count > 0 && context.rng.random_range(0..overheard_count) == 0
-            }
-        {
-            self.live_volunteer.volunteer(context);
-        }
     }
 
     /// Returns the share of the recent senders that differ in that way.
@@ -437,7 +328,7 @@ impl Synchronizer {
                 max_head_bytes,
             )
         });
-        let request = Request {
+        let request = SyncRequest {
             records: lacks_records.then(|| RecordFilter::new(&ids, context.rng.random())),
             hop_key_epoch: context.replica.records.get_digest().hop_key_epoch,
             heads,
@@ -445,7 +336,7 @@ impl Synchronizer {
                 true => list_certificate_bounds(context, holder),
                 false => Vec::new(),
             },
-            ..Request::default()
+            ..SyncRequest::default()
         };
         // Contention keeps long requests few, and a node that alone is behind must afford several.
         let length = (SYNC_SHARE.frame_bytes / 3
@@ -468,31 +359,15 @@ impl Synchronizer {
     }
 }
 
-/// Returns whether the predicted load is low, and the live units are not known to be late. What
-/// counts as congestion is then the latency of the radio or of the host.
-pub fn is_channel_idle(context: &Context) -> bool {
-    context.load.idle_share > 0.0
-        && (context.now_ms - context.joined_ms < JOIN_MS || context.is_picture_fresh())
-}
-
-fn lacks_live_item(context: &Context, digest: &Digest) -> bool {
-    let grace_ms = ITEM_GRACE_MS + 3 * context.peers.delay_ms;
-    let is_settled = |received_ms: Ms, expiry_ms: Ms| {
-        (received_ms + grace_ms..expiry_ms - ITEM_GRACE_MS).contains(&context.now_ms)
-    };
-    // A digest with an item that this node lacks may have superseded the others.
-    digest.items.len() < MAX_DIGEST_ITEM_COUNT
-        && digest.items.iter().all(|(id, _)| {
-            context
-                .store
-                .get(*id)
-                .is_some_and(|item| item.live.is_some())
-        })
-        && (context.store.iter_live()).any(|(item, live)| {
-            !live.units.is_empty()
-                && is_settled(item.received_ms, live.expiry_ms)
-                && digest.items.iter().all(|(id, _)| *id != item.id)
-        })
+pub fn send_request(context: &mut Context, holder: UnitId, mut request: SyncRequest) {
+    (request.target, request.time_ms) = (holder, context.time.unix_ms);
+    if request.records.is_some() {
+        request.fragment_ids = (context.store.assemblies).list_missing_ids(context.now_ms, holder);
+    }
+    if let Some(key) = context.get_send_key(holder) {
+        let frame = request.encode(context.get_own_unit(), &key);
+        context.transmit(frame, FrameType::Pull, Ticket::None);
+    }
 }
 
 /// Returns the ranges of missing certificates that fit a request. They start at one for which a
@@ -567,10 +442,10 @@ mod tests {
             let (mut context, identities) = create_context(SLOT - 1);
             // A latency that is not recognized reads as this much congestion.
             (context.load.congestion, context.load.idle_share) = (30.0, idle_share);
-            let digest = Digest {
+            let digest = Summary {
                 records: context.replica.records.get_digest(),
                 head_count: identities.len() as u16 + 1,
-                ..Digest::default()
+                ..Summary::default()
             };
             let mut synchronizer = Synchronizer::default();
             synchronizer.observe_digest(&mut context, UnitId(1), SLOT, &digest);

@@ -4,5 +4,6 @@
 pub mod inventory;
 pub mod key_request;
 pub mod record;
+pub mod sync_request;
 pub mod time_challenge;
 pub mod tip_digests;

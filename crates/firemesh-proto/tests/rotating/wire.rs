@@ -8,14 +8,16 @@ use firemesh_dissemination::wire::item::{
 };
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
-use firemesh_dissemination::wire::request::{Envelope, RecordFilter, Request};
+use firemesh_dissemination::wire::request::{Envelope, Request};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::acknowledgement::{decode_acknowledgement, encode_acknowledgement};
 use firemesh_link::frame::{HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp};
 use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
+use firemesh_proto::wire::sync_request::SyncRequest;
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
 use firemesh_sync::records::RecordDigest;
+use firemesh_sync::{RecordFilter, Summary};
 use firemesh_types::{KeyId, MAX_UNIT_COUNT, Report, Slot, UnitId, UnitKind, UnixMs};
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::option;
@@ -75,10 +77,11 @@ prop_compose! {
     ) -> Digest {
         let count = count + u32::from(first_unknown_unit.0);
         let records = RecordDigest { hop_key_epoch, perimeter_version, count, checksum };
-        Digest {
-            items, queued_count, records, head_count, silent_lag, range_codes, first_unknown_unit,
-            urgent_counts, certificate_checksum: checksum as u8,
-        }
+        let sync = Summary {
+            records, head_count, silent_lag, first_unknown_unit, urgent_counts,
+            certificate_checksum: checksum as u8,
+        };
+        Digest { items, queued_count, range_codes, sync }
     }
 }
 
@@ -123,19 +126,12 @@ prop_compose! {
         is_flooded: bool,
         items in vec(any::<u32>(), 0..20),
         symbol_counts in vec((generate_recent_slot(), 0..200usize), 0..4),
-        record_ids in option::of(vec(any::<u64>(), 0..400)),
-        heads in btree_map(generate_unit(), prop_oneof![Just(0), 1..SLOT], 0..20),
     ) -> Request {
         Request {
             is_signed: false,
             is_flooded,
             items,
             symbol_counts,
-            hop_key_epoch: record_ids.as_ref().map_or(0, |ids| ids.len() as u32),
-            certificates: record_ids.as_ref().map(|ids| RecordFilter::new(ids, 6)),
-            records: record_ids.map(|ids| RecordFilter::new(&ids, 5)),
-            certificate_bounds: heads.keys().copied().collect(),
-            heads: Vec::from_iter(heads),
             ..Request::default()
         }
     }
@@ -190,8 +186,8 @@ fn run_every_parser(bytes: &[u8]) {
         uplink.find_tag(&OTHER_KEY);
         uplink.read_bundle(IDENTITIES[0].certificate.clone());
     }
-    let request = Envelope::decode(bytes, NOW_MS).and_then(|envelope| envelope.read_request(SLOT));
-    if let Some(filter) = request.and_then(|request| request.records) {
+    Envelope::decode(bytes, NOW_MS).and_then(|envelope| envelope.read_request(SLOT));
+    if let Some(filter) = SyncRequest::decode(bytes, NOW_MS).and_then(|request| request.records) {
         filter.is_missing(1);
     }
 }

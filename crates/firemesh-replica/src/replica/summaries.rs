@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use firemesh_log::Certificate;
+use firemesh_sync::Summary;
 use firemesh_types::{KeyId, Slot, UnitId, mix_pair};
 
 use super::Replica;
 use crate::ledger::{Head, MAX_LAG};
+use crate::timing::Timing;
 
 /// Stands for a head under a retired key that is not yet silent. Only a later key's head answers it: after
 /// a rotation the nodes stop a slot apart, and their reports would delay the new certificate.
@@ -15,6 +17,19 @@ const RECENT_RETIRED_SLOT: Slot = 1;
 const RETIRED_HEAD_LAG: u64 = 1 << 30;
 
 impl Replica {
+    pub fn summarize_collections(&self, slot: Slot) -> Summary {
+        let cutoff = Timing::new(self.get_incident()).get_silence_cutoff(slot);
+        let (head_count, silent_lag) = self.summarize_heads(cutoff);
+        Summary {
+            records: self.records.get_digest(),
+            urgent_counts: self.records.get_urgent_counts(),
+            first_unknown_unit: self.records.find_first_unknown_unit(),
+            head_count,
+            silent_lag,
+            certificate_checksum: self.compute_certificate_checksum(slot),
+        }
+    }
+
     /// Returns the number of heads and the lag of the silent ones. A report counts in place of its unit's head.
     pub fn summarize_heads(&self, cutoff: Slot) -> (u16, u64) {
         let summary = self.ledger.summarize_heads(cutoff, &self.directory);

@@ -79,8 +79,8 @@ pub fn claim_to_be_sending(broadcast: &mut Broadcast) {
             .iter_mut()
             .for_each(|(_, is_pushed)| *is_pushed = true);
         digest.queued_count = digest.items.len() as u8;
-        digest.silent_lag = 0;
-        digest.head_count = digest.head_count.max(digest.first_unknown_unit.0);
+        digest.sync.silent_lag = 0;
+        digest.sync.head_count = digest.sync.head_count.max(digest.sync.first_unknown_unit.0);
     }
 }
 

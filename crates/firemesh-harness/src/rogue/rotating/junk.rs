@@ -18,7 +18,9 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::frames::{encode_item, replace_sender};
-use super::leech::{build_false_digest, encode_greedy_request};
+use super::leech::{
+    SYNC_REQUEST_PROBABILITY, build_false_digest, encode_greedy_request, encode_greedy_sync_request,
+};
 use super::observer::Observer;
 use super::runs::{OwnRuns, build_run, list_reports, sign_false_run, sign_run};
 use super::transmitter::{Transmitter, build_broadcast};
@@ -215,7 +217,11 @@ impl RotatingJunk {
             }
             2..4 => {
                 let sender = self.identities.choose(&mut context.rng)?;
-                encode_greedy_request(context, &self.observer, &mut self.transmitter, sender)
+                let encode = match context.rng.random_bool(SYNC_REQUEST_PROBABILITY) {
+                    true => encode_greedy_sync_request,
+                    false => encode_greedy_request,
+                };
+                encode(context, &self.observer, &mut self.transmitter, sender)
             }
             choice => {
                 let mut units = self.observer.draw_units(context, MAX_TAG_COUNT);

@@ -6,14 +6,16 @@ use std::time::Duration;
 use firemesh_dissemination::parameters::MAX_TAG_COUNT;
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, REPORT_COUNT};
 use firemesh_dissemination::wire::item::{NoticeKind, Tips, encode_notice};
-use firemesh_dissemination::wire::request::{RecordFilter, Request};
+use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header};
 use firemesh_log::Identity;
 use firemesh_proto::Output;
+use firemesh_proto::wire::sync_request::SyncRequest;
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::parameters::MIN_SHARED_UNIT_LIMIT;
 use firemesh_sync::records::RecordDigest;
+use firemesh_sync::{RecordFilter, Summary};
 use firemesh_types::{FeedEvent, FrameType, KeyId, Slot, UnitId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -33,6 +35,7 @@ const FALSE_NAME_RATE_HZ: f64 = 4.0;
 const FALSE_GAP_SLOT_COUNT: Slot = 20;
 const FRAMED_UNIT_COUNT: usize = 3;
 const FRAMING_PROBABILITY: f64 = 0.3;
+pub const SYNC_REQUEST_PROBABILITY: f64 = 0.25;
 /// Enough to use up the allowance for signed requests.
 const SIGNING_PROBABILITY: f64 = 0.025;
 const LISTED_COUNT: usize = 16;
@@ -131,18 +134,20 @@ pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
         items: (0..LISTED_COUNT)
             .map(|_| (context.rng.random::<u32>() << 1, false))
             .collect(),
-        records: RecordDigest {
-            hop_key_epoch: count,
-            perimeter_version: count,
-            count,
-            checksum: context.rng.random_range(0..=count),
+        sync: Summary {
+            records: RecordDigest {
+                hop_key_epoch: count,
+                perimeter_version: count,
+                count,
+                checksum: context.rng.random_range(0..=count),
+            },
+            head_count: count as u16,
+            silent_lag: if is_ahead { 0 } else { 1 << 30 },
+            urgent_counts: [count as u16; 2],
+            certificate_checksum: 0,
+            // Makes the neighbours send their certificates.
+            first_unknown_unit: UnitId(context.rng.random_range(0..=context.get_unit().0)),
         },
-        head_count: count as u16,
-        silent_lag: if is_ahead { 0 } else { 1 << 30 },
-        urgent_counts: [count as u16; 2],
-        certificate_checksum: 0,
-        // Makes the neighbours send their certificates.
-        first_unknown_unit: UnitId(context.rng.random_range(0..=context.get_unit().0)),
     };
     Broadcast {
         is_flooded: true,
@@ -153,8 +158,7 @@ pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
     }
 }
 
-/// Asks a broadcaster for what it has listed, for all its parity, and at times for every record and
-/// many heads, over the worst link.
+/// Asks a broadcaster for what it has listed and for all its parity, over the worst link.
 pub fn encode_greedy_request(
     context: &mut Context,
     observer: &Observer,
@@ -164,7 +168,7 @@ pub fn encode_greedy_request(
     let (target, broadcaster) = observer.draw_broadcaster(context)?;
     let listed = broadcaster.digest.iter().flat_map(|digest| &digest.items);
     let slot = context.get_slot();
-    let mut request = Request {
+    let request = Request {
         is_signed: context.rng.random_bool(SIGNING_PROBABILITY),
         is_flooded: true,
         is_repeated: true,
@@ -175,18 +179,7 @@ pub fn encode_greedy_request(
         symbol_counts: (slot.saturating_sub(3)..=slot)
             .map(|slot| (slot, 0))
             .collect(),
-        ..Request::default()
     };
-    if context.rng.random_bool(0.25) {
-        let certificates = &context.boot.roster.certificates;
-        let first_index = context.rng.random_range(0..certificates.len());
-        let listed = certificates[first_index..].iter().take(4 * LISTED_COUNT);
-        request.heads = listed
-            .map(|certificate| (certificate.key.unit, 0))
-            .collect();
-        request.certificate_bounds = vec![certificates[first_index].key.unit];
-        request.records = Some(RecordFilter::new(&[], context.rng.random()));
-    }
     let key = transmitter.get_send_key(context, sender, target)?;
     let mut frame = request.encode(
         sender.certificate.key.unit,
@@ -198,6 +191,31 @@ pub fn encode_greedy_request(
         frame.extend(sender.sign_frame(&frame));
     }
     Some(frame)
+}
+
+/// Asks a broadcaster for every record and many heads.
+pub fn encode_greedy_sync_request(
+    context: &mut Context,
+    observer: &Observer,
+    transmitter: &mut Transmitter,
+    sender: &Identity,
+) -> Option<Vec<u8>> {
+    let (target, _) = observer.draw_broadcaster(context)?;
+    let key = transmitter.get_send_key(context, sender, target)?;
+    let certificates = &context.boot.roster.certificates;
+    let first_index = context.rng.random_range(0..certificates.len());
+    let listed = certificates[first_index..].iter().take(4 * LISTED_COUNT);
+    let request = SyncRequest {
+        target,
+        time_ms: context.get_unix_ms(),
+        heads: listed
+            .map(|certificate| (certificate.key.unit, 0))
+            .collect(),
+        certificate_bounds: vec![certificates[first_index].key.unit],
+        records: Some(RecordFilter::new(&[], context.rng.random())),
+        ..SyncRequest::default()
+    };
+    Some(request.encode(sender.certificate.key.unit, &key))
 }
 
 impl Behavior for Leech {
@@ -250,6 +268,16 @@ impl Behavior for Leech {
                     context.broadcast_frame(copy, FrameType::Junk);
                 }
                 context.broadcast_frame(frame, FrameType::Junk);
+                if context.rng.random_bool(SYNC_REQUEST_PROBABILITY)
+                    && let Some(frame) = encode_greedy_sync_request(
+                        context,
+                        &self.observer,
+                        &mut self.transmitter,
+                        sender,
+                    )
+                {
+                    context.broadcast_frame(frame, FrameType::Junk);
+                }
             }
         }
         for _ in 0..self.digests.take_due_count(context.now) {

@@ -6,18 +6,19 @@
 use std::sync::Arc;
 
 use firemesh_dissemination::context::Context;
-use firemesh_dissemination::tasks::puller::send_request;
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
-use firemesh_dissemination::wire::request::{Envelope, RecordFilter, Request};
 use firemesh_link::budget::Budget;
 use firemesh_link::frame::{FrameKind, HEADER_BYTES, SIGNATURE_BYTES, Stamp};
 use firemesh_log::{Certificate, Record};
+use firemesh_sync::RecordFilter;
 use firemesh_types::{Slot, UnitId};
 use rand::Rng;
 
 use crate::parameters::*;
 use crate::tasks::key_spread::send_tagged_record;
-use crate::tasks::synchronizer::Contention;
+use crate::tasks::live_volunteer::Contention;
+use crate::tasks::synchronizer::send_request;
+use crate::wire::sync_request::SyncRequest;
 
 /// For the requests and for the answers, which a liar can cause.
 const CONFLICT_SHARE: Share = Share {
@@ -66,9 +67,9 @@ impl ConflictSearch {
             let ids = Vec::from_iter(
                 iter_certificates(context).map(|certificate| certificate.get_fingerprint()),
             );
-            let request = Request {
+            let request = SyncRequest {
                 certificates: Some(RecordFilter::new(&ids, context.rng.random())),
-                ..Request::default()
+                ..SyncRequest::default()
             };
             send_request(context, holder, request);
         }
@@ -109,18 +110,12 @@ impl ConflictSearch {
         {
             return None;
         }
-        if kind == FrameKind::Request {
-            let envelope = Envelope::decode(frame, context.time.unix_ms)
-                .filter(|envelope| envelope.target == context.get_own_unit())?;
-            (context.get_receive_key(sender)).filter(|key| envelope.is_authentic(key))?;
-            let filter = envelope.read_request(context.time.slot)?.certificates?;
-            self.answer_request(context, sender, &filter);
-        } else if kind == FrameKind::Broadcast {
+        if kind == FrameKind::Broadcast {
             let (message, _) = frame.split_last_chunk::<SIGNATURE_BYTES>()?;
             let (stamp, body) = Stamp::decode(message.get(HEADER_BYTES..)?)?;
             let broadcast =
                 Broadcast::decode(stamp, ReceiverTags::decode(body)?.1, context.time.slot)?;
-            let digest = broadcast.digest?;
+            let digest = broadcast.digest?.sync;
             if digest.first_unknown_unit == context.replica.records.find_first_unknown_unit() {
                 let slot = context.replica.get_incident().to_slot(broadcast.time_ms);
                 self.observe_checksum(context, sender, slot, digest.certificate_checksum);
