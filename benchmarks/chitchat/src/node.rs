@@ -96,6 +96,7 @@ impl Node {
             trust: Trust::Trusted,
             suspicion: None,
             is_from_before_restart: false,
+            age_offset_ms: 0,
         })
     }
 

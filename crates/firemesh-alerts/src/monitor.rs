@@ -90,6 +90,7 @@ pub struct AlertMonitor {
     /// The units of the latest pass that are not trusted.
     distrusts: BTreeMap<UnitId, Distrust>,
     occurrence_count: u64,
+    time_uncertainty_ms: u64,
     time: PassTime,
     transitions: Vec<Transition>,
 }
@@ -115,6 +116,7 @@ impl AlertMonitor {
             retired_key_reports: BTreeMap::new(),
             distrusts: BTreeMap::new(),
             occurrence_count: 0,
+            time_uncertainty_ms: 0,
             time: PassTime::default(),
             transitions: Vec::new(),
         }
@@ -122,6 +124,11 @@ impl AlertMonitor {
 
     pub fn set_burned_ground(&mut self, burned_ground: Option<BurnedGround>) {
         self.crew_monitor = burned_ground.map(|ground| CrewMonitor::new(ground, self.config));
+    }
+
+    /// Gives the following passes the most by which `PassTime::gnss_ms` is behind. They add it to every age.
+    pub fn set_time_uncertainty(&mut self, uncertainty_ms: u64) {
+        self.time_uncertainty_ms = uncertainty_ms;
     }
 
     /// Gives the following passes the own unit's position, while the node cannot sign it.
@@ -183,8 +190,7 @@ impl AlertMonitor {
                 }
             }
             let signed = monitored.entry.as_ref().and_then(|entry| {
-                let age_ms =
-                    (time.gnss_ms).and_then(|now| compute_fix_age_ms(entry, self.slot_ms, now));
+                let age_ms = self.compute_max_age_ms(entry);
                 if let Some(cause) = self.assess_age(monitored.kind, entry, age_ms) {
                     self.confirm_alert(unit, cause, PositionSource::Entry);
                 }
@@ -197,14 +203,23 @@ impl AlertMonitor {
             });
             let unsigned = (self.unsigned_fix).and_then(|(own, fix)| (own == unit).then_some(fix));
             let signed = signed.filter(|_| !unsigned.is_some_and(|fix| fix.supersedes_entry));
-            let unsigned = unsigned.map(|unsigned| unsigned.aged_fix);
+            let unsigned = unsigned.map(|UnsignedFix { aged_fix, .. }| AgedFix {
+                age_ms: aged_fix.age_ms.saturating_add(self.time_uncertainty_ms),
+                ..aged_fix
+            });
             match monitored.kind {
                 UnitKind::Drone | UnitKind::Aircraft => {
                     let is_current =
                         |fix: &AgedFix| time.gnss_ms.is_some() && fix.age_ms <= max_drone_age_ms;
                     let unsigned = unsigned.filter(is_current);
                     let fixes = signed.filter(is_current).into_iter().chain(unsigned);
-                    drones.extend(fixes.map(|fix| (unit, Motion::new(&fix, &separation))));
+                    drones.extend(fixes.map(|fix| {
+                        let motion = Motion::new(&fix, &separation);
+                        (
+                            unit,
+                            motion.remove_time_uncertainty(self.time_uncertainty_ms),
+                        )
+                    }));
                     unsigned_drone = unsigned.map(|own| (unit, own)).or(unsigned_drone);
                 }
                 UnitKind::Crew if monitored.entry.is_some() || unsigned.is_some() => {
@@ -253,15 +268,14 @@ impl AlertMonitor {
             .flatten()
             .flatten()
             .filter_map(|report| {
-                let age_ms = (self.time.gnss_ms)
-                    .and_then(|now| compute_fix_age_ms(&report, self.slot_ms, now));
+                let age_ms = self.compute_max_age_ms(&report);
                 let crew = AgedFix {
                     fix: report.report.fix?,
                     age_ms: age_ms.unwrap_or(u64::MAX),
                 };
                 Some((crew, PositionSource::RetiredKeyReport(report)))
             });
-        let positions = reported
+        let positions = (Vec::from_iter(reported).into_iter())
             .chain(signed.map(|crew| (crew, PositionSource::Entry)))
             .chain(unsigned.map(|crew| (crew, PositionSource::Unsigned(unit, crew))));
         let raised_cause = raised_alert.map(|alert| alert.cause);
@@ -286,6 +300,11 @@ impl AlertMonitor {
         {
             self.confirm_alert(unit, cause, source);
         }
+    }
+
+    fn compute_max_age_ms(&self, entry: &PictureEntry) -> Option<u64> {
+        let age_ms = compute_fix_age_ms(entry, self.slot_ms, self.time.gnss_ms?)?;
+        Some(age_ms.saturating_add(self.time_uncertainty_ms))
     }
 
     fn assess_age(

@@ -222,6 +222,7 @@ fn create_entry(slot_index: u64) -> PictureEntry {
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Clause {
     /// A node's time, and so every age that it shows, is off by more than twice `clock_skew_ms`
     /// plus 100 ms. A node that reports no time shows no age.
     WrongAge,
+    /// The upper end of a node's time, and so every `age_max_ms` that it shows, is below the truth.
+    MaxAgeTooLow,
     /// A pair's latency is over its deadline.
     LateUpdate,
     /// A running node had a fix and made no update. Each of its pairs is infinitely late.
@@ -80,9 +82,10 @@ impl Clause {
             | Self::KeyChangeNotLearned
             | Self::HopKeyNotAdopted
             | Self::ReplayAccepted => Promise::Authenticity,
-            Self::SequenceDecreased | Self::SequenceDecreasedAfterRestart | Self::WrongAge => {
-                Promise::Monotonicity
-            }
+            Self::SequenceDecreased
+            | Self::SequenceDecreasedAfterRestart
+            | Self::WrongAge
+            | Self::MaxAgeTooLow => Promise::Monotonicity,
             Self::LateUpdate
             | Self::MissingUpdate
             | Self::UnlistedUnit

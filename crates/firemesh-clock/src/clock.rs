@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firemesh_types::{Monotonic, Slot, TimeBase, UnitId, UnixMs};
+use firemesh_types::{Monotonic, Slot, TimeBase, TimeBound, UnitId, UnixMs};
 
 use crate::events::{ClockEvent, TimeCorrection};
 use crate::gnss_clock::JUMP_LIMIT_MICROS;
@@ -58,6 +58,8 @@ pub struct Clock {
     pub(crate) stored_time: StoredTime,
     /// The time of the last `ClockEvent::AgeBaseSet`.
     pub(crate) age_base: Option<TimeBase>,
+    pub(crate) bound: Option<TimeBound>,
+    pub(crate) max_delay_micros: i64,
     /// The first slot of which an update may have been accepted since time last jumped.
     pub(crate) time_start_slot: Slot,
     pub(crate) abandoned_time: Option<AbandonedTime>,
@@ -77,12 +79,19 @@ impl Clock {
             peer_time_check: PeerTimeCheck::default(),
             stored_time: StoredTime::new(boot.time_record),
             age_base: None,
+            bound: None,
+            max_delay_micros: JUMP_LIMIT_MICROS,
             time_start_slot: Slot::MAX,
             abandoned_time: None,
             has_stepped_back: false,
             corrections: Vec::new(),
             events: Vec::new(),
         }
+    }
+
+    pub fn set_max_delay(&mut self, max_delay: Option<Duration>) {
+        self.max_delay_micros =
+            max_delay.map_or(JUMP_LIMIT_MICROS, |delay| delay.as_micros() as i64);
     }
 
     /// Returns what the picture must apply, in order. Call it after each change of the clock.

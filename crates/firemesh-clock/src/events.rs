@@ -1,12 +1,13 @@
 //! What a change of the time means for the other parts of a node.
 
-use firemesh_types::{Slot, TimeBase, UnixMs};
+use firemesh_types::{Slot, TimeBase, TimeBound, UnixMs};
 
 /// What the picture must do to keep the ages of its entries true.
 #[derive(Clone, Copy, Debug)]
 pub enum ClockEvent {
     /// The time from which ages are computed has changed.
     AgeBaseSet(TimeBase),
+    BoundSet(TimeBound),
     BootSlotSet {
         slot: Slot,
         is_gnss_time: bool,

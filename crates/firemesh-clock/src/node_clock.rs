@@ -73,6 +73,10 @@ impl NodeClock {
         self.time_base
     }
 
+    pub fn get_receiver_offset_micros(&self) -> Option<i64> {
+        self.receiver.get_offset_micros()
+    }
+
     pub fn get_wall_clock_ms(&self, now: Monotonic) -> UnixMs {
         let offset_micros = self.wall_clock_micros;
         TimeBase { offset_micros }.to_unix_ms(now)

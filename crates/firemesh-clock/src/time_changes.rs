@@ -1,6 +1,6 @@
 //! Feeds the clocks, and turns their jumps into events.
 
-use firemesh_types::{Monotonic, Slot, TimeBase, UnitId, UnixMs};
+use firemesh_types::{Monotonic, Slot, TimeBase, TimeBound, TimeOrigin, UnitId, UnixMs};
 
 use crate::clock::{Clock, PEER_AGREEMENT_MS, Time};
 use crate::events::{ClockEvent, TimeChange, TimeCorrection};
@@ -197,6 +197,18 @@ impl Clock {
     }
 
     fn update_age_base(&mut self, now: Monotonic) {
+        if let Some(receiver_micros) = self.node_clock.get_receiver_offset_micros() {
+            // Rounded up to 10 ms, so that few epochs change it.
+            let offset_micros =
+                ((receiver_micros + self.max_delay_micros).div_euclid(10_000) + 1) * 10_000;
+            let bound = TimeBound {
+                max_base: TimeBase { offset_micros },
+                origin: TimeOrigin::Receiver,
+            };
+            if self.bound.replace(bound) != Some(bound) {
+                self.events.push(ClockEvent::BoundSet(bound));
+            }
+        }
         if let Some(base) = self.node_clock.compute_age_base(now)
             && self.age_base.replace(base) != Some(base)
         {

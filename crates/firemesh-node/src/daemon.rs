@@ -106,8 +106,13 @@ impl Daemon {
             stored: state.stored,
         });
         let mut outputs = Vec::new();
-        if config.position.is_some() {
-            protocol.handle_input(now, Input::PositionSourceStarted, &mut outputs);
+        if let Some(position) = &config.position {
+            let max_delay = position.get_max_delay();
+            protocol.handle_input(
+                now,
+                Input::PositionSourceStarted { max_delay },
+                &mut outputs,
+            );
         }
         if previous_identity.is_some() {
             protocol.handle_input(now, Input::Identity(identity), &mut outputs);

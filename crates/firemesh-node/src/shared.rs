@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_types::{
-    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase, Trust, UnitId,
-    UnitProfile, UnitRole, UnixMs,
+    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase, TimeBound,
+    TimeOrigin, Trust, UnitId, UnitProfile, UnitRole, UnixMs,
 };
 
 use crate::clock::read_monotonic_clock;
@@ -30,6 +30,8 @@ pub struct UnitState {
     certified_division: Option<Arc<str>>,
     /// The highest sequence number that this boot or an earlier one has shown.
     max_sequence: Slot,
+    /// Of `entry`, and of the next.
+    age_offset_ms: u64,
 }
 
 impl UnitState {
@@ -58,6 +60,7 @@ pub struct NodeState {
     pub authority_public_key: Option<[u8; 32]>,
     /// `None` while the node does not know GNSS time.
     pub time_base: Option<TimeBase>,
+    pub time_bound: Option<TimeBound>,
     /// Indexed by unit.
     pub units: Vec<Option<UnitState>>,
     /// Each unit's latest position under a retired key, while it is later than the unit's entry.
@@ -95,6 +98,7 @@ impl NodeState {
             slot_ms,
             authority_public_key: None,
             time_base: None,
+            time_bound: None,
             units: Vec::new(),
             retired_key_reports: BTreeMap::new(),
             tracks: Tracks::default(),
@@ -126,6 +130,17 @@ impl NodeState {
 
     pub fn has_command_role(&self, unit: UnitId) -> bool {
         matches!(self.units.get(unit.to_index()), Some(Some(state)) if state.role == Some(UnitRole::Command))
+    }
+
+    /// Returns the most by which `get_gnss_time_ms` is behind the true time.
+    pub fn compute_time_uncertainty_ms(&self) -> u64 {
+        (self.time_bound.zip(self.time_base))
+            .map_or(0, |(bound, base)| bound.compute_uncertainty_ms(base))
+    }
+
+    pub fn get_time_origin(&self) -> Option<TimeOrigin> {
+        let origin = (self.time_bound).map_or(TimeOrigin::Receiver, |bound| bound.origin);
+        self.time_base.and(Some(origin))
     }
 
     /// Returns the trust in the shown update's key, or in the newest key if no update is shown.
@@ -186,20 +201,32 @@ impl NodeState {
                     self.units.resize(index + 1, None);
                 }
                 let stored_sequence = self.stored_max_sequences.remove(&profile.unit).unwrap_or(0);
-                let (entry, max_sequence) = (self.units[index].take())
-                    .map_or((None, stored_sequence), |unit| {
-                        (unit.entry, unit.max_sequence)
-                    });
-                self.units[index] = Some(UnitState {
-                    profile: Arc::new(profile.clone()),
-                    entry,
+                let profile = Arc::new(profile.clone());
+                let unit = self.units[index].get_or_insert_with(|| UnitState {
+                    profile: profile.clone(),
+                    entry: None,
+                    max_sequence: stored_sequence,
+                    age_offset_ms: 0,
                     role: None,
                     certified_division: None,
-                    max_sequence,
                 });
+                unit.profile = profile;
+            }
+            FeedEvent::TimeBoundSet(bound) => self.time_bound = Some(*bound),
+            FeedEvent::AgeOffsetSet { unit, offset_ms } => {
+                if let Some(Some(unit)) = self.units.get_mut(unit.to_index()) {
+                    unit.age_offset_ms = *offset_ms;
+                    if let Some(entry) = &mut unit.entry {
+                        entry.age_offset_ms = *offset_ms;
+                    }
+                }
             }
             FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
                 if let Some(Some(unit)) = self.units.get_mut(entry.key.unit.to_index()) {
+                    let entry = &PictureEntry {
+                        age_offset_ms: unit.age_offset_ms,
+                        ..*entry
+                    };
                     let is_first = unit.entry.replace(*entry).is_none();
                     if matches!(event, FeedEvent::Shown(_)) {
                         unit.max_sequence = unit.max_sequence.max(entry.sequence);

@@ -823,7 +823,8 @@ impl Protocol for RotatingNode {
                         file: StateFile::History(_),
                         bytes,
                     } => context.replica.history.add_segment(bytes),
-                    Input::PositionSourceStarted => {
+                    Input::PositionSourceStarted { max_delay } => {
+                        context.replica.clock.set_max_delay(max_delay);
                         self.fork_search.no_time_notices.has_position_source = true;
                     }
                     Input::Identity(identity) => self.key_spread.set_identity(identity),

@@ -89,7 +89,10 @@ pub enum Input<'a> {
         queue_delay: Duration,
     },
     /// The node has a receiver, so that a lack of `Gnss` inputs is a fault.
-    PositionSourceStarted,
+    PositionSourceStarted {
+        /// The longest time from an epoch to its arrival. `None` allows for a slow serial line.
+        max_delay: Option<Duration>,
+    },
     /// The host's clocks, before the first poll and then every few seconds. Without it, the node
     /// cannot compare its time with that of its last boot.
     HostClock {

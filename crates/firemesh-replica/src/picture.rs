@@ -497,6 +497,7 @@ pub(super) fn build_entry(
         trust,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }
 

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    KeyId, Message, MessageId, PictureEntry, Report, ShownMessage, Slot, TimeBase, UnitId,
-    UnitProfile, UnitRole, UpdateHash,
+    KeyId, Message, MessageId, PictureEntry, Report, ShownMessage, Slot, TimeBase, TimeBound,
+    UnitId, UnitProfile, UnitRole, UpdateHash,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,4 +63,9 @@ pub enum FeedEvent {
     MessageShown(Box<ShownMessage>),
     /// The message has expired, or a later one has made it redundant.
     MessageRemoved(MessageId),
+    /// The upper end of the node's time, from which `age_max_ms` is computed. It precedes the
+    /// `TimeSet` of the same change. Without one, the time of `TimeSet` is exact.
+    TimeBoundSet(TimeBound),
+    /// Sets [`PictureEntry::age_offset_ms`] of the unit's entry and of its later ones.
+    AgeOffsetSet { unit: UnitId, offset_ms: u64 },
 }

@@ -36,6 +36,7 @@ pub fn make_entry(
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }
 

@@ -100,9 +100,11 @@ impl FeedWriter {
                     .extend(compute_fingerprint(&entry.hash, &entry.report).to_le_bytes());
             }
             FeedEvent::Enrolled(profile) => self.push_control(Control::Enrolled(profile.unit)),
-            FeedEvent::Shown(_) | FeedEvent::Restored(_) | FeedEvent::TimeSet(_) => {
-                self.push_control(Control::Event(event))
-            }
+            FeedEvent::Shown(_)
+            | FeedEvent::Restored(_)
+            | FeedEvent::TimeSet(_)
+            | FeedEvent::TimeBoundSet(_)
+            | FeedEvent::AgeOffsetSet { .. } => self.push_control(Control::Event(event)),
             FeedEvent::KeyReplaced(_) | FeedEvent::KeyRevoked(_) | FeedEvent::KeyMarked(_) => {
                 self.push_control(Control::Event(event));
                 append_value(&(time, event), &mut self.summary);

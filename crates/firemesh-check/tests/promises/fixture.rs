@@ -443,6 +443,7 @@ pub fn create_entry(update: SignedUpdate) -> PictureEntry {
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }
 

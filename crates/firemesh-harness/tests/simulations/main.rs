@@ -6,6 +6,7 @@ mod frame_trace;
 mod invariants;
 mod key_change_loss;
 mod keys_and_restarts;
+mod late_sources;
 mod long_slots;
 mod near_units;
 mod overload;

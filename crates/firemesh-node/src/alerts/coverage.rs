@@ -120,6 +120,7 @@ mod tests {
                 trust: Trust::Trusted,
                 suspicion: None,
                 is_from_before_restart: false,
+                age_offset_ms: 0,
             }),
         }
     }

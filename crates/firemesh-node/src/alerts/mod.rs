@@ -188,6 +188,7 @@ impl EvaluatorState {
             let now = read_monotonic_clock();
             let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
             self.monitor.set_unsigned_fix(unsigned_fix);
+            (self.monitor).set_time_uncertainty(state.compute_time_uncertainty_ms());
             let time = PassTime {
                 monotonic_ms: now.micros / 1000,
                 gnss_ms: state.get_gnss_time_ms(now),

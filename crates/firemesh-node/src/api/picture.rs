@@ -2,7 +2,7 @@
 
 use firemesh_alerts::{compute_fix_age_ms, compute_last_heard_ms};
 use firemesh_interop::time::try_format_time;
-use firemesh_types::{PictureEntry, Slot, Suspicion, Trust, UnitId, UnitKind, UnixMs};
+use firemesh_types::{PictureEntry, Slot, Suspicion, TimeOrigin, Trust, UnitId, UnitKind, UnixMs};
 use serde::{Deserialize, Serialize};
 
 use super::messages::Assignment;
@@ -12,6 +12,8 @@ use super::snapshot::Snapshot;
 pub struct Picture {
     /// The GNSS time that the ages refer to. `None` while the node does not know it.
     pub time: Option<String>,
+    #[serde(default)]
+    pub time_source: Option<TimeOrigin>,
     pub own_id: UnitId,
     pub stale_after_ms: u32,
     /// Every unit with a position, however old.
@@ -30,6 +32,8 @@ pub struct RetiredKeyReport {
     pub key_epoch: u16,
     pub fix_time: Option<String>,
     pub age_ms: Option<u64>,
+    #[serde(default)]
+    pub age_max_ms: Option<u64>,
     pub latitude_deg: f64,
     pub longitude_deg: f64,
 }
@@ -38,12 +42,14 @@ impl RetiredKeyReport {
     fn build(report: &PictureEntry, snapshot: &Snapshot) -> Option<Self> {
         let fix = report.report.fix?;
         let position = fix.to_gnss_fix();
+        let age_ms = (snapshot.time_ms)
+            .and_then(|now_ms| compute_fix_age_ms(report, snapshot.slot_ms, now_ms));
         Some(Self {
             id: report.key.unit,
             key_epoch: report.key.epoch,
             fix_time: try_format_time(fix.time_ms),
-            age_ms: (snapshot.time_ms)
-                .and_then(|now_ms| compute_fix_age_ms(report, snapshot.slot_ms, now_ms)),
+            age_ms,
+            age_max_ms: snapshot.compute_max_age_ms(age_ms),
             latitude_deg: position.latitude_deg,
             longitude_deg: position.longitude_deg,
         })
@@ -67,6 +73,8 @@ pub struct Unit {
     pub has_fix: bool,
     pub fix_time: Option<String>,
     pub age_ms: Option<u64>,
+    #[serde(default)]
+    pub age_max_ms: Option<u64>,
     pub last_heard_ms: Option<u64>,
     pub latitude_deg: f64,
     pub longitude_deg: f64,
@@ -134,6 +142,7 @@ impl Picture {
     pub(super) fn build(snapshot: &Snapshot, stale_after_ms: u32) -> Self {
         let mut picture = Self {
             time: snapshot.time_ms.and_then(try_format_time),
+            time_source: snapshot.time_origin,
             own_id: snapshot.own_unit,
             stale_after_ms,
             units: Vec::with_capacity(snapshot.units.len()),
@@ -197,6 +206,7 @@ impl Picture {
                 has_fix: entry.report.has_fix,
                 fix_time: try_format_time(fix.time_ms),
                 age_ms,
+                age_max_ms: snapshot.compute_max_age_ms(age_ms),
                 last_heard_ms,
                 latitude_deg: position.latitude_deg,
                 longitude_deg: position.longitude_deg,

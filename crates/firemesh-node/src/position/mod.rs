@@ -32,6 +32,8 @@ pub(crate) use unsigned::{find_unsigned_fix, is_newest_fix_misdated};
 const MAX_LINE_BYTES: u64 = 16_384;
 /// A source that sends nothing for this long is reconnected, which repeats the node's requests.
 const SOURCE_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An autopilot reads its receiver on a fast line. This allows for that, and for the link to the node.
+const AUTOPILOT_MAX_DELAY_MS: u16 = 500;
 /// A receiver is sent nothing about any unit, so any route serves.
 const SOURCE_LINK_OPTIONS: LinkOptions = LinkOptions {
     silence_timeout: Some(SOURCE_SILENCE_TIMEOUT),
@@ -44,6 +46,7 @@ const SOURCE_LINK_OPTIONS: LinkOptions = LinkOptions {
 pub enum PositionConfig {
     Nmea {
         link: LinkAddress,
+        max_delay_ms: Option<u16>,
     },
     /// A log, each epoch of which is passed on when the system clock reaches its time.
     NmeaFile {
@@ -57,27 +60,41 @@ pub enum PositionConfig {
         link: LinkAddress,
         /// gpsd's name of the receiver to read, such as `/dev/ttyACM0`.
         device: Option<String>,
+        max_delay_ms: Option<u16>,
     },
     Mavlink {
         link: LinkAddress,
         #[serde(default = "get_default_system_id")]
         system_id: NonZeroU8,
+        max_delay_ms: Option<u16>,
     },
 }
 
 impl PositionConfig {
     fn format_name(&self) -> String {
         match self {
-            Self::Nmea { link } => format!("nmea {link}"),
+            Self::Nmea { link, .. } => format!("nmea {link}"),
             Self::NmeaFile { path, .. } => format!("nmea_file {}", path.display()),
             Self::Gpsd { link, .. } => format!("gpsd {link}"),
-            Self::Mavlink { link, system_id } => format!("mavlink {link}, system {system_id}"),
+            Self::Mavlink {
+                link, system_id, ..
+            } => format!("mavlink {link}, system {system_id}"),
         }
+    }
+
+    /// Returns the longest time from an epoch to its arrival, if the operator has stated it.
+    pub(crate) fn get_max_delay(&self) -> Option<Duration> {
+        let delay_ms = match self {
+            Self::Nmea { max_delay_ms, .. } | Self::Gpsd { max_delay_ms, .. } => *max_delay_ms,
+            Self::Mavlink { max_delay_ms, .. } => max_delay_ms.or(Some(AUTOPILOT_MAX_DELAY_MS)),
+            Self::NmeaFile { .. } => None,
+        };
+        delay_ms.map(|delay_ms| Duration::from_millis(delay_ms.into()))
     }
 
     pub(crate) fn get_link(&self) -> Option<&LinkAddress> {
         match self {
-            Self::Nmea { link } | Self::Gpsd { link, .. } | Self::Mavlink { link, .. } => {
+            Self::Nmea { link, .. } | Self::Gpsd { link, .. } | Self::Mavlink { link, .. } => {
                 Some(link)
             }
             Self::NmeaFile { .. } => None,
@@ -121,14 +138,16 @@ pub(crate) fn start_source(
             replay::start_playback(path, *shift_to_now, sink)?;
             return Ok(source);
         }
-        Some(PositionConfig::Nmea { link }) => {
+        Some(PositionConfig::Nmea { link, .. }) => {
             nmea::start_receiver(link.clone(), DatumFlag::open(state_directory)?, sink)?
         }
-        Some(PositionConfig::Gpsd { link, device }) => {
+        Some(PositionConfig::Gpsd { link, device, .. }) => {
             let datum_flag = DatumFlag::open(state_directory)?;
             gpsd::start_client(link.clone(), device.clone(), datum_flag, sink)?
         }
-        Some(PositionConfig::Mavlink { link, system_id }) => {
+        Some(PositionConfig::Mavlink {
+            link, system_id, ..
+        }) => {
             let own_position = source.own_position.clone();
             let autopilot = Autopilot::start(
                 link.clone(),

@@ -141,6 +141,7 @@ pub fn move_units(state: &mut NodeState, now_ms: UnixMs) {
             },
             suspicion: (unit == SUSPECT_UNIT).then_some(Suspicion::ImpossibleJump),
             is_from_before_restart: false,
+            age_offset_ms: 0,
         }));
     }
 }

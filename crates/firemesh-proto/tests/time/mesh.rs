@@ -161,7 +161,7 @@ impl Mesh {
 
     pub fn start_position_source(&mut self, index: usize) {
         let now = self.get_now();
-        self.nodes[index].handle_input(now, Input::PositionSourceStarted);
+        self.nodes[index].handle_input(now, Input::PositionSourceStarted { max_delay: None });
     }
 
     pub fn kill_node(&mut self, index: usize) {

@@ -101,6 +101,9 @@ impl Replica {
                 ClockEvent::AgeBaseSet(base) => {
                     outputs.push(Output::Feed(FeedEvent::TimeSet(base)))
                 }
+                ClockEvent::BoundSet(bound) => {
+                    outputs.push(Output::Feed(FeedEvent::TimeBoundSet(bound)))
+                }
                 ClockEvent::BootSlotSet { slot, is_gnss_time } => {
                     picture.set_boot_slot(slot, is_gnss_time)
                 }

@@ -401,6 +401,7 @@ mod tests {
                 trust,
                 suspicion: None,
                 is_from_before_restart: false,
+                age_offset_ms: 0,
             }));
         }
         NodeHandle::new(state, drop)
