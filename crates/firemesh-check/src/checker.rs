@@ -6,7 +6,7 @@ use crate::findings::Findings;
 use crate::measurements;
 use crate::network::Network;
 use crate::promises::deadline::{Latencies, Obligations};
-use crate::promises::{Evidence, accountability, keys, picture, restart, silence};
+use crate::promises::{Evidence, accountability, keys, messages, picture, restart, silence};
 use crate::record::Promise;
 use crate::report::{Example, Heal, LateNode, LatePairs, PromiseReport, Report, TimelineSecond};
 use crate::summary::NodeSummary;
@@ -34,8 +34,10 @@ pub fn check_world(world: &World, selection: &TraceSelection) -> anyhow::Result<
     let replay = picture::replay_pictures(&evidence, &obligations)?;
     let (conflict_findings, detection_ms_max) =
         accountability::check_conflicts(&evidence, replay.receipts);
+    let (message_findings, latency_messages_ms) = messages::check_messages(&evidence)?;
     let mut findings = replay
         .findings
+        .merge(message_findings)
         .merge(hop_key_findings)
         .merge(conflict_findings)
         .merge(keys::check_key_changes(&evidence))
@@ -71,6 +73,7 @@ pub fn check_world(world: &World, selection: &TraceSelection) -> anyhow::Result<
         latency_near_drones_ms: latencies.near_drones.compute_percentiles(),
         latency_close_drones_ms: latencies.close_drones.compute_percentiles(),
         latency_rostered_ms: latencies.rostered.compute_percentiles(),
+        latency_messages_ms,
         latency_phases_ms: traces.phases_ms,
         traced_pairs: traces.traced_pairs,
         on_time_fraction: compute_fraction(latencies.on_time_count, latencies.running_count),

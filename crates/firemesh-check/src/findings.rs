@@ -64,9 +64,23 @@ pub enum Clause {
     LateDuringFlood,
     /// An honest node's resident memory passes 64 MiB.
     MemoryExceeded,
+    /// A connected node lacks an emergency, or a connected addressee an order, 3 s after its user asked.
+    LateMessage,
+    /// A connected issuer lacks a receipt 10 s after the addressee showed the order, or an
+    /// acknowledgement 10 s after its user gave it.
+    LateReceipt,
+    /// A node lacks one of those after 10 s connected to a node that has had it, itself included.
+    /// The 10 s of a restarted node begin with its process.
+    MessageNotShown,
+    /// A message under an honest key differs from all that it signed, or a tally lists a receipt
+    /// that the unit did not sign.
+    UnsignedMessage,
+    /// A message needs the command role and its signer lacks it, or it is no emergency and is newly
+    /// shown under a key that the observer knows to be retired.
+    UnauthorizedMessage,
 }
 
-const CLAUSE_COUNT: usize = Clause::MemoryExceeded as usize + 1;
+const CLAUSE_COUNT: usize = Clause::UnauthorizedMessage as usize + 1;
 
 impl Clause {
     /// Returns the clause's key in reports.
@@ -95,6 +109,11 @@ impl Clause {
             | Self::MarkLost
             | Self::HonestKeyMarked => Promise::Accountability,
             Self::LateDuringFlood | Self::MemoryExceeded => Promise::Overload,
+            Self::LateMessage
+            | Self::LateReceipt
+            | Self::MessageNotShown
+            | Self::UnsignedMessage
+            | Self::UnauthorizedMessage => Promise::Messages,
         }
     }
 }

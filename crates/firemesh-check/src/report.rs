@@ -38,6 +38,8 @@ pub struct Report {
     pub latency_close_drones_ms: Option<Percentiles>,
     /// Over pairs without a unit of `enrolled = "late"`.
     pub latency_rostered_ms: Option<Percentiles>,
+    /// From the start of each deadline of the `messages` promise, over the connected observers.
+    pub latency_messages_ms: BTreeMap<MessageKind, Percentiles>,
     /// Over the sample of `traced_pairs`, with each phase summed over a pair's hops. Both are `None`
     /// for a record without frames.
     pub latency_phases_ms: Option<BTreeMap<Phase, Distribution>>,
@@ -97,6 +99,15 @@ pub struct Distribution {
     pub percentiles: Percentiles,
     pub p90: u64,
     pub mean: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MessageKind {
+    Emergency,
+    Order,
+    Receipt,
+    Acknowledgement,
 }
 
 /// A part of a pair's latency. A pair's phases sum to its latency.

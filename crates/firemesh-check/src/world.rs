@@ -284,7 +284,7 @@ impl<'a> World<'a> {
                         .entry(partition_id)
                         .and_modify(|partition| partition.end = time);
                 }
-                TruthEvent::RogueStarted { unit, behavior } if behavior == "flood" => {
+                TruthEvent::RogueStarted { unit, behavior } if behavior.starts_with("flood") => {
                     floods.insert(unit, (time, FOREVER));
                 }
                 TruthEvent::RogueEnded { unit } => {
@@ -363,6 +363,7 @@ fn validate_event(event: &TruthEvent, node_count: usize) -> anyhow::Result<()> {
         | TruthEvent::ReceptionLost { unit }
         | TruthEvent::ReceptionRestored { unit }
         | TruthEvent::RogueStarted { unit, .. }
+        | TruthEvent::MessageRequested { unit, .. }
         | TruthEvent::Resources { unit, .. } => validate_unit(*unit),
         TruthEvent::LinksBlocked { unit, others } => {
             (others.iter().chain([unit]).copied()).try_for_each(validate_unit)

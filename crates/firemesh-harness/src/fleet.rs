@@ -56,10 +56,13 @@ impl Fleet {
             .enumerate())
         .map(|(unit_index, group)| {
             (
-                UnitDescription::new(
-                    &format_callsign(&group.name, unit_index),
-                    to_certified_kind(group.kind),
-                ),
+                UnitDescription {
+                    role: group.role,
+                    ..UnitDescription::new(
+                        &format_callsign(&group.name, unit_index),
+                        to_certified_kind(group.kind),
+                    )
+                },
                 rng.random(),
             )
         })

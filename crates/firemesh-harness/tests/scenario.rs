@@ -290,7 +290,7 @@ fn impossible_delays_and_far_deadlines_are_refused() {
 }
 
 #[test]
-fn nets_backhauls_and_messages_are_refused_as_unsupported() {
+fn nets_and_backhauls_are_refused_as_unsupported() {
     parse_text(&format!("{BASE}nets = [\"main\"]")).unwrap();
     let event = |action| format!("{BASE}[[event]]\nat_s = 1\naction = \"{action}\"\nto = []");
     for (text, expected) in [
@@ -300,15 +300,8 @@ fn nets_backhauls_and_messages_are_refused_as_unsupported() {
             "13: nets = [\"main\", \"air\"]",
         ),
         (format!("{BASE}backhaul = \"hub\""), "13: backhaul"),
-        (format!("{BASE}role = \"command\""), "13: role"),
         (format!("{BASE}[backhaul]\nloss = 0.01"), "13: [backhaul]"),
         (event("backhaul_outage"), "15: action \"backhaul_outage\""),
-        (event("emergency"), "15: action \"emergency\""),
-        (event("order"), "15: action \"order\""),
-        (
-            format!("informational = [\"messages\"]\n{BASE}"),
-            "1: the promise \"messages\"",
-        ),
     ] {
         let error = parse_text(&text).unwrap_err();
         assert!(

@@ -109,7 +109,12 @@ impl FeedWriter {
                 self.push_control(Control::Event(event));
                 append_value(&(time, event), &mut self.summary);
             }
-            FeedEvent::Made { .. } | FeedEvent::HopKeyAdopted { .. } | FeedEvent::RelayedOld(_) => {
+            FeedEvent::Made { .. }
+            | FeedEvent::HopKeyAdopted { .. }
+            | FeedEvent::RelayedOld(_)
+            | FeedEvent::MessageSigned(_)
+            | FeedEvent::MessageShown(_)
+            | FeedEvent::MessageRemoved(_) => {
                 append_value(&(time, event), &mut self.summary);
             }
             // No promise concerns the other events.

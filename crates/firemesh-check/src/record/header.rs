@@ -58,6 +58,7 @@ pub enum Promise {
     Delivery,
     Accountability,
     Overload,
+    Messages,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -219,12 +220,13 @@ impl NodeKind {
 }
 
 impl Promise {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Authenticity,
         Self::Monotonicity,
         Self::Delivery,
         Self::Accountability,
         Self::Overload,
+        Self::Messages,
     ];
 
     /// Returns the promise's key in scenario files and reports.
@@ -235,6 +237,7 @@ impl Promise {
             Self::Delivery => "delivery",
             Self::Accountability => "accountability",
             Self::Overload => "overload",
+            Self::Messages => "messages",
         }
     }
 }

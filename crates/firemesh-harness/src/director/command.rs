@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use firemesh_channel::RadioSet;
-use firemesh_types::{FrameType, GnssEpoch, HopKey};
+use firemesh_types::{FrameType, GnssEpoch, HopKey, MessageBody};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::DiskMode;
@@ -55,6 +55,8 @@ pub enum NodeCommand {
     Gnss(GnssEpoch),
     /// An encoded `Record`.
     Record(Vec<u8>),
+    /// What the node's user asks it to sign.
+    SendMessage(MessageBody),
     /// An encoded `Identity`.
     Identity(Vec<u8>),
     /// A message for the rogue wrapper.

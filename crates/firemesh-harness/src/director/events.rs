@@ -60,7 +60,11 @@ impl Director {
                         self.record_truth(TruthEvent::ReceptionRestored { unit });
                     }
                 }
-                Action::Partition | Action::RotateKey | Action::Revoke => {}
+                Action::Partition
+                | Action::RotateKey
+                | Action::Revoke
+                | Action::Emergency
+                | Action::Order => {}
             }
         }
     }
@@ -179,6 +183,8 @@ impl Director {
                         self.record_truth(TruthEvent::ReceptionLost { unit });
                     }
                 }
+                Action::Emergency => self.raise_emergency(node),
+                Action::Order => self.send_order(node, event.to.as_deref().unwrap_or_default()),
                 Action::RotateKey => self.rotate_key(node)?,
                 Action::Partition | Action::Revoke => {}
             }

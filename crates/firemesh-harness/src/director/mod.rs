@@ -16,6 +16,7 @@ mod outages;
 mod rogues;
 mod setup;
 mod state;
+mod users;
 
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ impl Director {
     pub fn begin(&mut self, start_unix_ms: UnixMs) {
         self.start_unix_ms = start_unix_ms;
         let first_epoch_ms = (-start_unix_ms).rem_euclid(self.scenario.get_slot_ms().into());
+        self.record_roles();
         self.schedule_script();
         self.schedule_step(
             Duration::from_millis(first_epoch_ms as u64),
@@ -135,6 +137,11 @@ impl Director {
                 self.schedule_step(self.now + ROUTINE_PERIOD, Step::Routine);
             }
             Step::StartNode(node) => self.start_node(node, DiskMode::Empty),
+            Step::AcknowledgeOrder {
+                node,
+                boot_count,
+                order,
+            } => self.acknowledge_order(node, boot_count, order),
             Step::StartRogues(entry_index) => self.start_rogues(entry_index),
             Step::EndRogues(entry_index) => self.end_rogues(entry_index),
             Step::SnapshotDisks(event_index) => self.snapshot_disks(event_index),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use firemesh_channel::{Channel, Collisions, ReceiveQueue};
 use firemesh_check::record::TruthEvent;
-use firemesh_types::{FrameType, GnssEpoch, UnitId, UnixMs, UpdateHash};
+use firemesh_types::{FrameType, GnssEpoch, MessageId, UnitId, UnixMs, UpdateHash};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Command, FrameBatch};
@@ -74,6 +74,11 @@ pub(super) enum Step {
     /// Records airtime, and sends each rogue its `Situation`.
     Routine,
     StartNode(usize),
+    AcknowledgeOrder {
+        node: usize,
+        boot_count: u32,
+        order: MessageId,
+    },
     StartRogues(usize),
     EndRogues(usize),
     SnapshotDisks(usize),

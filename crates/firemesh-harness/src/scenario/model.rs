@@ -3,7 +3,7 @@
 use firemesh_channel::{ChannelConfig, Elevation, Position};
 use firemesh_check::record::{FarPairs, NodeKind, Promise};
 use firemesh_node::radio::udp::PACKET_OVERHEAD_BYTES;
-use firemesh_types::RadioProfile;
+use firemesh_types::{RadioProfile, UnitRole};
 use serde::{Deserialize, Serialize};
 
 /// What an IP radio's `frame_overhead_bytes` includes for IP, UDP and encryption.
@@ -128,6 +128,7 @@ pub struct Group {
     /// Each unit's fixes arrive late by a constant that is drawn in this range. Default: `[0, 0]`.
     #[serde(default)]
     pub source_delay_ms: [f64; 2],
+    pub role: Option<UnitRole>,
     /// Only the default, `["main"]`, is supported.
     pub nets: Option<Vec<String>>,
 }
@@ -255,6 +256,7 @@ pub enum BehaviorKind {
     Censor,
     Pollute,
     Leech,
+    FloodMessages,
 }
 
 #[derive(
@@ -285,6 +287,7 @@ pub struct Event {
     pub disk: Option<DiskMode>,
     pub sides: Option<Vec<Vec<String>>>,
     pub offset_ms: Option<i64>,
+    pub to: Option<Vec<String>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -311,6 +314,11 @@ pub enum Action {
     Revoke,
     /// The node receives nothing for `duration_s`, and still transmits.
     Deafen,
+    /// The node's user raises an emergency.
+    Emergency,
+    /// The node, which has the command role, sends 200 bytes of text to the groups in `to`. Each
+    /// addressee's user acknowledges it 2 s after the node shows it.
+    Order,
 }
 
 /// What a killed node finds on its disk when it restarts.

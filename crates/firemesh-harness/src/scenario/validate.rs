@@ -251,7 +251,11 @@ impl Table<'_> {
         let is_partition = action == Action::Partition;
         self.check_interval("at_s", event.at_s, None)?;
         self.check_range("duration_s", event.duration_s, DURATION_S)?;
-        let is_instant = matches!(action, Action::RotateKey | Action::Revoke);
+        let is_instant = matches!(
+            action,
+            Action::RotateKey | Action::Revoke | Action::Emergency | Action::Order
+        );
+        let is_order = action == Action::Order;
         let has_end = matches!(
             action,
             Action::Pause | Action::Partition | Action::GnssLoss | Action::Deafen
@@ -268,6 +272,7 @@ impl Table<'_> {
                 has_end,
             ),
             ("disk", event.disk.is_some(), action == Action::Kill, false),
+            ("to", event.to.is_some(), is_order, is_order),
             ("sides", event.sides.is_some(), is_partition, is_partition),
             (
                 "offset_ms",
@@ -298,6 +303,19 @@ impl Table<'_> {
             let is_possible = action != Action::GnssLoss || group.kind.has_position_source();
             let cause = format!("is \"gnss_loss\", but group {name:?} has no GNSS");
             self.require("action", is_possible, &cause)?;
+            let cause = format!("is \"order\", but group {name:?} lacks role = \"command\"");
+            self.require("action", !is_order || group.role.is_some(), &cause)?;
+        }
+        if let Some(names) = &event.to {
+            let mut addressee_count = 0;
+            for name in names {
+                let is_sender_group = event.group.as_ref() == Some(name);
+                addressee_count += self
+                    .find_group("to", name)?
+                    .count
+                    .saturating_sub(is_sender_group.into());
+            }
+            self.require("to", addressee_count > 0, "names no unit but the sender")?;
         }
         event
             .sides

@@ -159,6 +159,7 @@ impl Node {
                 epoch: *epoch,
                 queue_delay: Duration::ZERO,
             },
+            NodeCommand::SendMessage(body) => Input::Messages(std::slice::from_ref(body)),
             NodeCommand::Record(record) => Input::Record(record),
             NodeCommand::Identity(identity) => {
                 Input::Identity(Arc::new(Identity::decode(identity)?))

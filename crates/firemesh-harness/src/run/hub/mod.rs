@@ -7,6 +7,7 @@ mod shard;
 mod sink;
 mod spot_check;
 mod supervisor;
+mod user_client;
 
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -21,6 +22,7 @@ use self::shard::{Shard, ShardBatch, SocketCommand};
 pub use self::sink::ReportSink;
 use self::spot_check::SpotChecker;
 use self::supervisor::{ProcessCommand, Supervisor};
+use self::user_client::UserClient;
 use super::messages::{Batch, HubSetup};
 use crate::director::NodeCommand;
 
@@ -30,6 +32,7 @@ pub struct Hub {
     supervisor: Supervisor,
     shards: Vec<Shard>,
     _spot_checker: SpotChecker,
+    user_client: UserClient,
     /// Each radio's shard. Radios are dealt to the shards as they start.
     shard_indexes: std::collections::BTreeMap<usize, usize>,
 }
@@ -55,6 +58,8 @@ impl Hub {
             },
         )?;
         let (spot_checker, report) = SpotChecker::start(setup.slot_ms, report)?;
+        let user_client = UserClient::default();
+        let report = user_client.observe_reports(report);
         let shard_count = std::thread::available_parallelism()?
             .get()
             .div_ceil(CORES_PER_SHARD);
@@ -64,6 +69,7 @@ impl Hub {
                 .map(|_| Shard::start(Arc::clone(&report)))
                 .collect::<Result<_, _>>()?,
             _spot_checker: spot_checker,
+            user_client,
             shard_indexes: Default::default(),
         })
     }
@@ -73,7 +79,8 @@ impl Hub {
         let mut socket_commands: Vec<Vec<_>> = self.shards.iter().map(|_| Vec::new()).collect();
         let mut process_commands = Vec::new();
         for (radio, command) in batch.commands {
-            let (socket_command, process_command) = split_command(command)?;
+            let (socket_command, process_command) =
+                split_command(&self.user_client, radio, command)?;
             let next_index = self.shard_indexes.len() % self.shards.len();
             let shard_index = *self.shard_indexes.entry(radio).or_insert(next_index);
             socket_commands[shard_index].extend(socket_command.map(|command| (radio, command)));
@@ -94,6 +101,8 @@ impl Hub {
 }
 
 fn split_command(
+    user_client: &UserClient,
+    radio: usize,
     command: NodeCommand,
 ) -> std::io::Result<(Option<SocketCommand>, Option<ProcessCommand>)> {
     let send = |message: ToNode<'_>| {
@@ -144,6 +153,10 @@ fn split_command(
             epoch,
             read_at: read_monotonic_clock(),
         }),
+        NodeCommand::SendMessage(body) => {
+            user_client.send_message(radio, body)?;
+            (None, None)
+        }
         NodeCommand::Record(record) => send(ToNode::Record(&record)),
         NodeCommand::Harness(message) => send(ToNode::Harness(&message)),
     })
