@@ -16,6 +16,8 @@ pub struct KeyRequester {
     /// The hop key period of the last draw, and whether the node asks in it.
     selection: Option<(i64, bool)>,
     hop_key_due_ms: Ms,
+    has_requested_hop_key: bool,
+    sent_period_index: i64,
     /// When a request last claimed a hop key that this node lacks.
     later_key_ms: Option<Ms>,
     certificate_suppression: Suppression,
@@ -92,11 +94,19 @@ impl KeyRequester {
         }
         let period_index = schedule.get_period_index();
         self.selection.take_if(|(index, _)| *index != period_index);
-        let (_, is_selected) = *self.selection.get_or_insert_with(|| {
-            let is_selected = is_required || self.hop_key_suppression.draw_selection(context);
+        // One answer serves all nodes that start together. Forged requests cannot suppress a node's first.
+        let is_crowded = self.hop_key_suppression.is_crowded(context.now_ms);
+        let (_, is_selected) = self.selection.get_or_insert_with(|| {
+            let is_selected = is_required && !(is_crowded && self.has_requested_hop_key)
+                || self.hop_key_suppression.draw_selection(context);
             (period_index, is_selected)
         });
-        if is_selected && context.is_due(self.hop_key_due_ms) {
+        if *is_selected && context.is_due(self.hop_key_due_ms) {
+            if is_crowded && self.has_requested_hop_key && self.sent_period_index == period_index {
+                return;
+            }
+            self.sent_period_index = period_index;
+            self.has_requested_hop_key |= is_required;
             self.hop_key_due_ms = context.now_ms + interval_ms + context.rng.random_range(0..10);
             context.is_due(self.hop_key_due_ms);
             send_request(context, Vec::new());

@@ -11,6 +11,8 @@ use rand::Rng;
 
 use crate::parameters::*;
 
+const MIN_CROWD_COUNT: usize = 4;
+
 pub struct Suppression {
     /// Each 1 doubles the probability.
     attempt: u32,
@@ -36,6 +38,12 @@ impl Suppression {
         if self.senders.len() < MAX_SUPPRESSION_SENDER_COUNT {
             self.senders.insert(unit, now_ms);
         }
+    }
+
+    /// Returns whether so many others are sending that one of their frames arrives.
+    pub fn is_crowded(&self, now_ms: Ms) -> bool {
+        let recent = (self.senders.values()).filter(|heard_ms| now_ms - **heard_ms < 2 * ROUND_MS);
+        recent.count() >= MIN_CROWD_COUNT
     }
 
     pub fn draw_selection(&mut self, context: &mut Context) -> bool {
