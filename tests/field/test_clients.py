@@ -16,7 +16,15 @@ from xml.etree import ElementTree
 
 import pytak
 import pytest
-from conftest import API_PORT, FIREMESH, MARKUP_CALLSIGN, REPOSITORY, format_epoch, format_sentence
+from conftest import (
+    API_PORT,
+    FIREMESH,
+    MARKUP_CALLSIGN,
+    REPOSITORY,
+    format_epoch,
+    format_sentence,
+    wait_until,
+)
 from pymavlink import mavutil
 
 SCHEMA_DIRECTORY = REPOSITORY.parent / "shared/samples/cot"
@@ -294,3 +302,40 @@ def test_pytak_receives_valid_events(fleet, key, scheme):
     for document, schema_name in documents:
         command = ["xmllint", "--noout", "--nonet", "--schema", SCHEMA_DIRECTORY / schema_name, "-"]
         subprocess.run(command, input=document, check=True)
+
+
+async def exchange_beacon(url, event_type, emergency_attributes):
+    """Sends an event as ATAK's beacon does, and returns the node's next emergency event."""
+    parser = configparser.ConfigParser()
+    parser["pytak"] = {"COT_URL": url}
+    reader, writer = await pytak.protocol_factory(parser["pytak"])
+    worker = pytak.RXWorker(asyncio.Queue(), parser["pytak"], reader)
+
+    async def read_event(uid):
+        while (event := ElementTree.fromstring(await worker.readcot())).get("uid") != uid:
+            pass
+        return event
+
+    if event_type == "b-a-o-can":
+        await read_event("firemesh-emergency-2")
+    event = pytak.gen_cot_xml(uid="ANDROID-1-9-1-1", cot_type=event_type)
+    ElementTree.SubElement(event.find("detail"), "emergency", emergency_attributes).text = "Sam"
+    await pytak.TXWorker(asyncio.Queue(), parser["pytak"], writer).send_data(
+        pytak.DEFAULT_XML_DECLARATION + b"\n" + ElementTree.tostring(event)
+    )
+    return await read_event("firemesh-emergency-2")
+
+
+def test_beacon_from_pytak_raises_and_cancels_the_emergency_of_a_unit_without_a_fix(fleet):
+    address = f"{fleet.hosts[2]}:18087"
+    crew = fleet.start_node(2, f"output.cot.tcp_listen = '{address}'")
+    wait_until(lambda: crew.fetch_json("status"))
+    for event_type, attributes in [
+        ("b-a-o-tbl", {"type": "911 Alert"}),
+        ("b-a-o-can", {"cancel": "true"}),
+    ]:
+        exchange = exchange_beacon(f"tcp://{address}", event_type, attributes)
+        assert asyncio.run(asyncio.wait_for(exchange, 20)).get("type") == event_type
+    (emergency,) = crew.fetch_json("messages")["emergencies"]
+    assert emergency["text"].startswith("911 Alert from Sam")
+    assert emergency["cancelled_by"]["callsign"] == MARKUP_CALLSIGN

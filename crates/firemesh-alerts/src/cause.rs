@@ -1,11 +1,18 @@
 //! Why a unit has an alert.
 
-use firemesh_types::UnitId;
+use firemesh_types::{MessageId, UnitId};
 
 use crate::{Approach, Edge};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cause {
+    /// The unit's newest open emergency.
+    Emergency(MessageId),
+    /// Between a drone and a crewed aircraft.
+    AircraftConflict {
+        other_unit: UnitId,
+        approach: Approach,
+    },
     DroneConflict {
         other_unit: UnitId,
         approach: Approach,
@@ -19,4 +26,16 @@ pub enum Cause {
     Overdue {
         age_ms: u64,
     },
+}
+
+impl Cause {
+    /// Returns the second unit of a conflict.
+    pub fn get_other_unit(&self) -> Option<UnitId> {
+        match *self {
+            Self::AircraftConflict { other_unit, .. } | Self::DroneConflict { other_unit, .. } => {
+                Some(other_unit)
+            }
+            _ => None,
+        }
+    }
 }

@@ -1,12 +1,14 @@
-//! Drone conflict, burned ground, untrusted and overdue alerts, as functions of the picture.
+//! Emergency, conflict, burned ground, untrusted and overdue alerts, as functions of the picture.
 
 mod age;
+mod airspace;
 mod approach;
 mod burned_ground;
 mod cause;
 mod config;
 mod conflict;
 mod crew;
+mod duty;
 mod monitor;
 mod severity;
 
@@ -15,6 +17,7 @@ pub use approach::{AgedFix, Approach, Separation, compute_closest_approach};
 pub use burned_ground::{BurnedGround, Edge};
 pub use cause::Cause;
 pub use config::*;
+pub use duty::StandDown;
 pub use monitor::*;
 
 /// A raised alert clears only outside thresholds that are this much wider.

@@ -128,6 +128,12 @@ impl NodeState {
         (self.units.get(unit.to_index())?.as_ref()?).get_division(&self.messages)
     }
 
+    /// Returns an empty text for an unknown unit.
+    pub fn get_callsign(&self, unit: UnitId) -> &str {
+        let state = self.units.get(unit.to_index()).and_then(Option::as_ref);
+        state.map_or("", |state| &state.profile.callsign)
+    }
+
     pub fn has_command_role(&self, unit: UnitId) -> bool {
         matches!(self.units.get(unit.to_index()), Some(Some(state)) if state.role == Some(UnitRole::Command))
     }

@@ -10,6 +10,8 @@ const FRESH_AGE_MS = 5000;
 const MAX_PRESENT_AGE_S = 3;
 
 const TITLES = {
+  emergency: "Emergency",
+  aircraft_conflict: "Aircraft conflict",
   inside_burned_ground: "Inside burned ground",
   drone_conflict: "Drone conflict",
   untrusted: "Untrusted",
@@ -68,7 +70,8 @@ export function summarizeAlert(alert) {
  * @param {Alert} alert
  */
 export function describeAlert(alert) {
-  return [describeMeasurements(alert), ...listCaveats(alert)].filter(Boolean).join(" · ").replace(/(\d) /g, "$1\u00a0");
+  const details = [describeMeasurements(alert), ...listCaveats(alert)].filter(Boolean).join(" · ");
+  return [alert.emergency?.text, details.replace(/(\d) /g, "$1\u00a0")].filter(Boolean).join(" · ");
 }
 
 /** @param {Alert} alert */

@@ -27,7 +27,8 @@ const SIGNING_DELAYS = {
 /** @type {(snapshot: Snapshot, units: Map<number, Unit>, isConnected: boolean) => void} */
 export function showHealth({ status, getElapsedMs }, units, isConnected) {
   const { mesh, position_source: source } = status;
-  const liveCount = [...units.values()].filter((unit) => unit.condition === "live").length;
+  const expectedUnits = [...units.values()].filter((unit) => unit.data.kind !== "viewer" && !unit.isStoodDown);
+  const liveCount = expectedUnits.filter((unit) => unit.condition === "live").length;
   const relay = mesh.is_relay ? "This node" : (mesh.primary_relay_callsign ?? "None");
   const formatPercentile = (/** @type {"p50" | "p99" | "max"} */ name) =>
     status.age_ms ? formatAge(status.age_ms[name]) : NO_VALUE;
@@ -45,7 +46,7 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
 
   setText(getElement("node-name"), `as seen by ${status.callsign ?? "this node"}`);
   showFields("summary", [
-    ["Live units", `${liveCount} of ${units.size}`, liveCount < units.size && "caution"],
+    ["Live units", `${liveCount} of ${expectedUnits.length}`, liveCount < expectedUnits.length && "caution"],
     ["Median age", formatPercentile("p50")],
     frameLoss,
     ["Relay", relay],

@@ -7,6 +7,7 @@ import { createElement, getElement, setText } from "./dom.js";
 import { formatDistance, formatName } from "./format.js";
 import { attachGestures } from "./gestures.js";
 import { showBanner, showHealth } from "./health.js";
+import { MessagePanels } from "./message-panels.js";
 import { CONDITIONS, computeReport, computeUnits, fetchSnapshot } from "./model.js";
 import { createMarkers, createPerimeter, drawScene, roundToStep } from "./renderer.js";
 import { RollCall } from "./roll-call.js";
@@ -16,8 +17,8 @@ import { attachTabs } from "./tabs.js";
 import { UnitCard } from "./unit-card.js";
 import { Viewport } from "./viewport.js";
 
-/** @import { Condition, Status } from "./api.js" */
-/** @import { Snapshot } from "./model.js" */
+/** @import { Status } from "./api.js" */
+/** @import { Condition, Snapshot } from "./model.js" */
 /** @import { Scene } from "./renderer.js" */
 /** @import { Shape } from "./symbols.js" */
 /** @import { Point } from "./viewport.js" */
@@ -39,6 +40,7 @@ const viewport = new Viewport();
 const unitCard = new UnitCard(updateDisplay, showPoints);
 const rollCall = new RollCall((id) => focusUnits([id]));
 const alertList = new AlertList(focusUnits, updateDisplay);
+const messagePanels = new MessagePanels(focusUnits, updateDisplay);
 
 /** @type {Scene} */
 const scene = { units: new Map(), alerts: [], coveredAreas: [], perimeter: null, basemap: null, selection: null };
@@ -97,14 +99,15 @@ function updateDisplay() {
   expiryTimer = window.setTimeout(updateDisplay, 1.5 * POLL_INTERVAL_MS);
   const isConnected = !hasRequestFailed && (snapshot?.getElapsedMs() ?? Infinity) < CONNECTION_TIMEOUT_MS;
   if (!loginDialog.open || snapshot) showBanner(snapshot, isConnected);
-  if (!snapshot) return;
+  if (!snapshot) return messagePanels.update(null, scene.units);
   const report = computeReport(snapshot);
   scene.alerts = report.alerts ?? [];
   scene.units = computeUnits(snapshot, scene.alerts, isConnected);
   scene.selection = unitCard.selection;
   showHealth(snapshot, scene.units, isConnected);
+  messagePanels.update(snapshot, scene.units);
   // The card comes first, because it can cover the alerts.
-  unitCard.update(scene.units, snapshot.status);
+  unitCard.update(scene.units, snapshot.status, snapshot.messages.has_command_role);
   alertList.update(report, isConnected);
   rollCall.update(scene.units, scene.selection?.id);
   moveViewport();
@@ -219,6 +222,9 @@ function applyTheme(theme) {
     ["own", "live"],
     ["crew", "live"],
     ["drone", "live"],
+    ["aircraft", "live"],
+    ["repeater", "live"],
+    ["crew", "stood_down"],
     ["crew", "stale"],
     ["crew", "no_fix"],
     ["crew", "suspect"],
@@ -230,7 +236,8 @@ function applyTheme(theme) {
       const symbol = createElement("canvas", "symbol");
       showSymbol(symbol, shape, condition);
       const shapeName = shape === "own" ? "This unit" : formatName(shape);
-      return createElement("li", "", symbol, condition === "live" ? shapeName : CONDITIONS[condition].label);
+      const conditionName = condition === "stood_down" ? "Stood down" : CONDITIONS[condition].label;
+      return createElement("li", "", symbol, condition === "live" ? shapeName : conditionName);
     }),
   );
 }

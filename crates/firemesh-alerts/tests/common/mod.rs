@@ -65,6 +65,8 @@ pub fn to_monitored_unit(kind: UnitKind, entry: &PictureEntry) -> MonitoredUnit 
         trust: entry.trust,
         is_marked: entry.trust == Trust::Untrusted,
         entry: Some(*entry),
+        emergency: None,
+        stand_down: None,
     }
 }
 

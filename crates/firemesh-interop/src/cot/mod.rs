@@ -1,6 +1,8 @@
 //! Cursor-on-Target (CoT) 2.0 events, as TAK clients read them.
 
 mod alert;
+mod chat;
+mod input;
 mod perimeter;
 
 use std::fmt::{Display, Write};
@@ -8,7 +10,9 @@ use std::fmt::{Display, Write};
 use firemesh_types::{Fix, PictureEntry, Trust, UnitKind, UnitProfile, UnixMs};
 use serde::Deserialize;
 
-pub use self::alert::CotAlert;
+pub use self::alert::{AlarmType, CotAlert};
+pub use self::chat::{CHAT_ROOM, CotChat, LEGACY_CHAT_ROOM};
+pub use self::input::{ClientEvent, EventContent, EventError, EventReader, MAX_EVENT_BYTES};
 use crate::time::format_time;
 use crate::velocity::to_course_and_speed;
 use crate::xml::escape_text;
@@ -16,7 +20,8 @@ use crate::xml::escape_text;
 const XML_DECLARATION: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\" standalone=\"yes\"?>\n";
 /// CoT's value for an unknown height or error.
 const UNKNOWN_M: f64 = 9_999_999.0;
-const PING_TYPE: &[u8] = b"t-x-c-t";
+/// Marks the events that a node would otherwise take for a user's, if a client sent them back.
+const ORIGIN_ELEMENT: &str = "__firemesh";
 
 /// How units appear in a TAK client.
 #[derive(Clone, Debug, Deserialize)]
@@ -26,6 +31,8 @@ pub struct CotStyle {
     pub uid_prefix: String,
     pub crew_type: String,
     pub drone_type: String,
+    pub aircraft_type: String,
+    pub repeater_type: String,
     pub stale_after_s: u16,
 }
 
@@ -35,6 +42,8 @@ impl Default for CotStyle {
             uid_prefix: "firemesh".into(),
             crew_type: "a-f-G-U-C".into(),
             drone_type: "a-f-A-M-H-Q".into(),
+            aircraft_type: "a-f-A-C".into(),
+            repeater_type: "a-f-G-I-U-T".into(),
             stale_after_s: 10,
         }
     }
@@ -79,38 +88,27 @@ impl CotStyle {
         Some(event)
     }
 
+    /// Returns whether `uid` is one that this style gives to events.
+    pub fn is_own_uid(&self, uid: &str) -> bool {
+        (uid.strip_prefix(&self.uid_prefix)).is_some_and(|suffix| suffix.starts_with('-'))
+    }
+
     fn format_uid(&self, suffix: impl Display) -> String {
         format!("{}-{suffix}", self.uid_prefix)
     }
 
     fn format_unit_type(&self, kind: UnitKind, trust: Trust) -> String {
         let event_type = match kind {
-            UnitKind::Crew | UnitKind::Repeater | UnitKind::Viewer => &self.crew_type,
-            UnitKind::Drone | UnitKind::Aircraft => &self.drone_type,
+            UnitKind::Crew | UnitKind::Viewer => &self.crew_type,
+            UnitKind::Drone => &self.drone_type,
+            UnitKind::Aircraft => &self.aircraft_type,
+            UnitKind::Repeater => &self.repeater_type,
         };
         match Vec::from_iter(event_type.splitn(3, '-'))[..] {
             // The affiliation "unknown" changes the symbol's shape as well as its colour.
             ["a", _, dimension] if trust != Trust::Trusted => format!("a-u-{dimension}"),
             _ => event_type.clone(),
         }
-    }
-}
-
-/// Finds the pings in a client's stream, however reads divide it.
-#[derive(Debug, Default)]
-pub struct PingCounter {
-    /// The end of the earlier bytes, which is too short to hold a ping.
-    tail: Vec<u8>,
-}
-
-impl PingCounter {
-    /// Returns the number of pings that the stream's next `bytes` complete.
-    pub fn count_pings(&mut self, bytes: &[u8]) -> usize {
-        self.tail.extend_from_slice(bytes);
-        let windows = self.tail.windows(PING_TYPE.len());
-        let ping_count = windows.filter(|&window| window == PING_TYPE).count();
-        (self.tail).drain(..self.tail.len().saturating_sub(PING_TYPE.len() - 1));
-        ping_count
     }
 }
 

@@ -1,6 +1,7 @@
 //! MAVLink: an autopilot's position in, and traffic reports out.
 
 mod estimate;
+mod flight;
 mod height_drift;
 mod monitor;
 mod position;
@@ -12,6 +13,7 @@ use mavlink::dialects::common::{HEARTBEAT_DATA, MavAutopilot, MavState, MavType}
 use mavlink::{MAVLinkV2MessageRaw, MavHeader};
 
 pub use estimate::{Estimate, decode_estimate};
+pub use flight::{FlightMonitor, FlightPhase};
 pub use mavlink::MavlinkReader;
 pub use mavlink::dialects::common::MavMessage;
 pub use mavlink::error::MessageReadError;

@@ -1,6 +1,6 @@
 //! Other drones as ADSB_VEHICLE reports.
 
-use firemesh_types::{Fix, UnitProfile};
+use firemesh_types::{Fix, UnitKind, UnitProfile};
 use mavlink::dialects::common::{
     ADSB_VEHICLE_DATA, AdsbAltitudeType, AdsbEmitterType, AdsbFlags, MavMessage, MavSeverity,
     STATUSTEXT_DATA,
@@ -56,7 +56,11 @@ pub fn make_adsb_vehicle(
         hor_velocity: (speed_mps * 100.0).round() as u16,
         ver_velocity: (position.climb_mps.unwrap_or(0.0) * 100.0).round() as i16,
         callsign: shorten_callsign(&profile.callsign).as_str().into(),
-        emitter_type: AdsbEmitterType::ADSB_EMITTER_TYPE_UAV,
+        // PX4 keeps a wider radius around every other type.
+        emitter_type: match profile.kind {
+            UnitKind::Aircraft => AdsbEmitterType::ADSB_EMITTER_TYPE_LIGHT,
+            _ => AdsbEmitterType::ADSB_EMITTER_TYPE_UAV,
+        },
         tslc: u8::try_from(age_ms.div_ceil(1000)).unwrap_or(u8::MAX),
         flags,
         squawk: 0,
@@ -73,8 +77,12 @@ pub fn make_traffic_warning(
     let (bearing_centidegrees, distance_m) = to_course_and_speed(own_fix.compute_offset_m(fix));
     let direction = COMPASS_POINTS[(usize::from(bearing_centidegrees) + 2250) / 4500 % 8];
     let callsign = shorten_callsign(&profile.callsign);
+    let kind = match profile.kind {
+        UnitKind::Aircraft => "Aircraft",
+        _ => "Drone",
+    };
     make_pilot_warning(&format!(
-        "Drone {callsign} {cause}, {distance_m:.0}m {direction}"
+        "{kind} {callsign} {cause}, {distance_m:.0}m {direction}"
     ))
 }
 

@@ -5,6 +5,7 @@ use firemesh_interop::time::try_format_time;
 use firemesh_types::{Trust, UnitId, UnixMs};
 use serde::{Deserialize, Serialize};
 
+use super::EmergencyDetails;
 use crate::shared::{NodeState, UnitState};
 
 /// The body of `GET /v1/alerts`.
@@ -68,6 +69,8 @@ pub struct Alert {
     /// The first unit's last position.
     pub latitude_deg: Option<f64>,
     pub longitude_deg: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub emergency: Option<Box<EmergencyDetails>>,
     #[serde(flatten)]
     pub measurements: Option<Measurements>,
 }
@@ -76,7 +79,9 @@ pub struct Alert {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertKind {
+    Emergency,
     InsideBurnedGround,
+    AircraftConflict,
     DroneConflict,
     Untrusted,
     Overdue,
@@ -128,8 +133,10 @@ impl IncompleteReason {
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 7] = [
+        Self::Emergency,
         Self::InsideBurnedGround,
+        Self::AircraftConflict,
         Self::DroneConflict,
         Self::Untrusted,
         Self::Overdue,
@@ -147,7 +154,7 @@ impl Alert {
         let (id_prefix, kind, measurements) = describe_cause(alert.cause);
         let mut unit_ids = vec![alert.unit];
         let mut id = format!("{id_prefix}-{}", alert.unit);
-        if let Cause::DroneConflict { other_unit, .. } = alert.cause {
+        if let Some(other_unit) = alert.cause.get_other_unit() {
             unit_ids.push(other_unit);
             id = format!("{id}-{other_unit}");
         }
@@ -163,6 +170,12 @@ impl Alert {
             None => get_entry(unit)?.report.fix,
         });
         let position = position.map(|fix| fix.to_gnss_fix());
+        let emergency_id = match alert.cause {
+            Cause::Emergency(id) => Some(id),
+            _ => None,
+        };
+        // An emergency may be under another key than the unit's entry.
+        let message_trust = emergency_id.and_then(|id| Some(state.messages.get_message(id)?.trust));
         Self {
             id,
             occurrence_id: format!("{boot_id:016x}-{}", alert.occurrence_number),
@@ -173,6 +186,7 @@ impl Alert {
             raised_time: alert.raised_ms.and_then(try_format_time),
             is_clearing: alert.is_clearing,
             trust: (units.iter().map(|unit| state.get_trust(unit)))
+                .chain(message_trust)
                 .find(|&trust| trust != Trust::Trusted)
                 .unwrap_or(Trust::Trusted),
             is_from_before_restart: (units.iter())
@@ -188,6 +202,7 @@ impl Alert {
             }),
             latitude_deg: position.map(|position| position.latitude_deg),
             longitude_deg: position.map(|position| position.longitude_deg),
+            emergency: emergency_id.map(|id| Box::new(EmergencyDetails::build(state, id))),
             measurements,
         }
     }
@@ -200,13 +215,18 @@ fn describe_cause(cause: Cause) -> (&'static str, AlertKind, Option<Measurements
         bearing_deg: edge.bearing_deg.round() % 360.0,
     };
     match cause {
-        Cause::DroneConflict { approach, .. } => {
+        Cause::Emergency(_) => ("emergency", AlertKind::Emergency, None),
+        Cause::AircraftConflict { approach, .. } | Cause::DroneConflict { approach, .. } => {
             let measurements = Measurements::Approach {
                 time_to_closest_s: approach.time_s.floor(),
                 horizontal_m: approach.horizontal_m.floor(),
                 vertical_m: approach.vertical_m.map(f64::floor),
             };
-            ("conflict", AlertKind::DroneConflict, Some(measurements))
+            let kind = match cause {
+                Cause::AircraftConflict { .. } => AlertKind::AircraftConflict,
+                _ => AlertKind::DroneConflict,
+            };
+            ("conflict", kind, Some(measurements))
         }
         Cause::InsideBurnedGround(edge) => {
             let measurements = Some(describe_edge(edge, f64::ceil));

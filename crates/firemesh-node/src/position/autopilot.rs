@@ -7,8 +7,9 @@ use std::thread;
 use std::time::Duration;
 
 use firemesh_interop::mavlink::{
-    AutopilotMonitor, MavMessage, MavlinkDecoder, MavlinkEncoder, MavlinkReader, MessageReadError,
-    MessageSource, StreamRequester, decode_estimate, make_heartbeat,
+    AutopilotMonitor, FlightMonitor, FlightPhase, MavMessage, MavlinkDecoder, MavlinkEncoder,
+    MavlinkReader, MessageReadError, MessageSource, StreamRequester, decode_estimate,
+    make_heartbeat,
 };
 
 use super::sink::EpochSink;
@@ -21,12 +22,14 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) struct Autopilot {
     pub link: Link,
+    system_id: u8,
     encoder: Arc<Mutex<MavlinkEncoder>>,
     state: Arc<Mutex<AutopilotState>>,
 }
 
 struct AutopilotState {
     monitor: AutopilotMonitor,
+    flight: FlightMonitor,
     /// It is `None` until a position source connects.
     requester: Option<StreamRequester>,
     /// What the node's heartbeat says.
@@ -49,6 +52,7 @@ impl Autopilot {
         };
         let state = Arc::new(Mutex::new(AutopilotState {
             monitor: AutopilotMonitor::new(system_id.get()),
+            flight: FlightMonitor::default(),
             requester: None,
             is_node_healthy: true,
         }));
@@ -63,6 +67,7 @@ impl Autopilot {
             link: Link::start(address, options, move |link, stream| {
                 reader.read_messages(link, stream)
             })?,
+            system_id: system_id.get(),
             encoder: Arc::new(Mutex::new(MavlinkEncoder::new(system_id.get()))),
             state,
         };
@@ -88,6 +93,10 @@ impl Autopilot {
         (lock_mutex(&self.state).monitor).is_on_ground(read_monotonic_clock())
     }
 
+    pub fn get_flight_phase(&self) -> Option<FlightPhase> {
+        (lock_mutex(&self.state).flight).get_phase(read_monotonic_clock())
+    }
+
     pub fn is_system_id_shared(&self) -> bool {
         (lock_mutex(&self.state).monitor).is_system_id_shared(read_monotonic_clock())
     }
@@ -102,6 +111,11 @@ impl Autopilot {
         if let Some(requester) = &mut state.requester {
             messages.extend(requester.poll_requests(read_monotonic_clock()));
         }
+        messages.extend(
+            state
+                .flight
+                .poll_request(read_monotonic_clock(), self.system_id),
+        );
         drop(state);
         messages
             .iter()
@@ -134,7 +148,9 @@ impl AutopilotReader {
             let source = state.monitor.identify_source(now, header, &message);
             let mut epochs = Vec::new();
             if source == MessageSource::OwnAutopilot {
-                if let Some(estimate) = decode_estimate(header, self.system_id, &message) {
+                let estimate = decode_estimate(header, self.system_id, &message);
+                state.flight.observe_message(now, &message, estimate);
+                if let Some(estimate) = estimate {
                     self.own_position.set_estimate(now, estimate);
                 }
                 if self.sink.is_some() {

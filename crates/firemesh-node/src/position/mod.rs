@@ -2,6 +2,7 @@
 
 mod autopilot;
 mod datum_flag;
+mod flight_duty;
 mod flushing_reader;
 mod gpsd;
 mod nmea;
@@ -23,6 +24,7 @@ use crate::link::{LinkAddress, LinkOptions};
 pub use crate::source_health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 pub(crate) use autopilot::Autopilot;
 use datum_flag::DatumFlag;
+pub(crate) use flight_duty::start_duty_updates;
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
@@ -156,6 +158,7 @@ pub(crate) fn start_source(
                 own_position,
                 Some(sink),
             )?;
+            start_duty_updates(autopilot.clone(), handle.clone())?;
             source.autopilot.insert(autopilot).link.clone()
         }
     };

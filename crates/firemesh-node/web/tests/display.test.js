@@ -86,7 +86,7 @@ test("every two symbols differ in outline, whatever their colour", async () => {
       return [...pixels].filter((_, index) => index % 4 === 3).map((alpha) => alpha > 127);
     }),
   );
-  assert.equal(masks.length, 8);
+  assert.equal(masks.length, 11);
   masks.forEach((first, index) => {
     for (const second of masks.slice(index + 1)) {
       assert.ok(first.filter((isOpaque, pixel) => isOpaque !== second[pixel]).length > 100);

@@ -42,6 +42,10 @@ pub struct Node {
 impl Fleet {
     /// Enrols the drones Alpha and Bravo and the crew Charlie.
     pub fn enroll() -> Self {
+        Self::enroll_units(UNIT_LIST)
+    }
+
+    pub fn enroll_units(unit_list: &str) -> Self {
         let hub = UdpSocket::bind("127.0.0.1:0").unwrap();
         let fleet = Self {
             directory: TempDir::new().unwrap(),
@@ -64,7 +68,7 @@ impl Fleet {
                 }
             }
         });
-        fs::write(fleet.get_path("units.csv"), UNIT_LIST).unwrap();
+        fs::write(fleet.get_path("units.csv"), unit_list).unwrap();
         fleet.run_command("authority init authority");
         fleet.run_command("authority enroll authority units.csv --output units");
         fleet

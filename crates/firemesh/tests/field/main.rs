@@ -7,6 +7,7 @@ mod clock_faults;
 mod cot_restart;
 mod datum;
 mod device_faults;
+mod emergencies;
 mod fleet;
 mod history;
 mod key_changes;

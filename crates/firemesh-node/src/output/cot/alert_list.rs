@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use firemesh_interop::cot::CotAlert;
+use firemesh_interop::cot::{AlarmType, CotAlert};
 use firemesh_types::{Fix, GnssFix, UnitId};
 
 use crate::alerts::{Alert, AlertEvaluator, AlertKind, AlertReport, IncompleteReason};
@@ -150,7 +150,7 @@ pub(super) fn convert_gap(reason: IncompleteReason, unit: UnitId) -> (Location, 
         },
         subject: reason.get_description().to_owned(),
         details: String::new(),
-        is_geofence_breach: false,
+        alarm_type: AlarmType::Custom,
     };
     (Location { unit, fix: None }, alert)
 }
@@ -185,7 +185,11 @@ pub(super) fn convert_alert(alert: &Alert) -> CotAlert {
         title: alert.kind.get_title(),
         subject: alert.callsigns.join(" and "),
         details: alert.describe_details() + &age,
-        is_geofence_breach: alert.kind == AlertKind::InsideBurnedGround,
+        alarm_type: match alert.kind {
+            AlertKind::Emergency => AlarmType::Distress,
+            AlertKind::InsideBurnedGround => AlarmType::GeofenceBreach,
+            _ => AlarmType::Custom,
+        },
     }
 }
 

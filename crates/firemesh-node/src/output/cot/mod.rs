@@ -2,25 +2,31 @@
 
 mod alert_list;
 mod alerts;
+mod chat;
+mod input;
 mod perimeter;
 mod source;
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
+use std::net::{
+    IpAddr, Ipv4Addr, Shutdown, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket,
+};
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use firemesh_interop::cot::{CotStyle, PingCounter, encode_pong};
+use firemesh_interop::cot::{CotStyle, encode_pong};
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
 use socket2::{SockRef, TcpKeepalive};
 
 use self::alert_list::AlertListBuilder;
 use self::alerts::AlertStream;
+use self::chat::ChatStream;
+use self::input::ClientInput;
 use self::perimeter::PerimeterStream;
 use self::source::EventSource;
 use super::copy_tracks;
@@ -47,6 +53,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Only a write shows that a client has gone, so an idle connection is probed this often.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Input waits while this many answers do.
+const MAX_REPLY_COUNT: usize = 16;
+
 /// The `[output.cot]` table.
 #[derive(Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -59,6 +68,8 @@ pub struct CotConfig {
     pub interval_ms: u32,
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
+    /// The TCP clients whose emergencies and chat the node signs. `None` stands for all.
+    pub input_from: Option<Vec<IpAddr>>,
     pub style: CotStyle,
 }
 
@@ -71,6 +82,7 @@ impl Default for CotConfig {
             interval_ms: 1000,
             alert_kinds: AlertKind::ALL.into(),
             send_perimeter: true,
+            input_from: None,
             style: CotStyle::default(),
         }
     }
@@ -110,16 +122,20 @@ pub(super) fn start_output(
 ) -> anyhow::Result<()> {
     config.validate()?;
     let batch_count = MIN_BATCH_COUNT.max(config.interval_ms.div_ceil(MAX_BATCH_INTERVAL_MS));
+    // No selection of alerts leaves out a call for help.
+    let emergency = (!config.alert_kinds.is_empty()).then_some(AlertKind::Emergency);
+    let alert_kinds = Vec::from_iter(config.alert_kinds.iter().copied().chain(emergency));
     let builder = AlertListBuilder {
         handle: handle.clone(),
         alerts: alerts.clone(),
-        alert_kinds: config.alert_kinds.clone(),
+        alert_kinds: alert_kinds.clone(),
     };
     let events = EventSource {
         alert_list: builder.start()?,
         handle: handle.clone(),
         alerts: alerts.clone(),
-        alert_kinds: config.alert_kinds.clone(),
+        alert_kinds,
+        input_from: config.input_from.clone(),
         send_perimeter: config.send_perimeter,
         style: config.style.clone(),
         batch_interval: Duration::from_millis(config.interval_ms.into()) / batch_count,
@@ -170,11 +186,13 @@ impl EventSource {
         mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut deadline = Instant::now();
-        let mut shape_events = VecDeque::new();
+        let (mut shape_events, mut chat_stream) = (VecDeque::new(), ChatStream::default());
         for batch_index in (0..self.batch_count).cycle() {
             let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
+            let mut chat_events = Vec::new();
             if is_lookup_due {
                 alert_stream.look_up_alerts(self)?;
+                chat_events = chat_stream.encode_due_events(self);
             }
             if is_lookup_due && shape_events.is_empty() && self.send_perimeter {
                 shape_events = perimeter_stream.encode_due_events(self).into();
@@ -190,6 +208,7 @@ impl EventSource {
             });
             let extra_events = [
                 take_batch_share(|| alert_stream.encode_next_event(self)),
+                chat_events,
                 take_batch_share(|| shape_events.pop_front()),
             ];
             let mut events = events.chain(extra_events.into_iter().flatten()).peekable();
@@ -273,7 +292,7 @@ fn accept_clients(listener: &TcpListener, events: &Arc<EventSource>) {
     }
 }
 
-fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
+fn serve_client(stream: TcpStream, events: &EventSource) -> io::Result<()> {
     stream.set_nodelay(true)?;
     stream.set_write_timeout(Some(STALL_TIMEOUT))?;
     let socket = SockRef::from(&stream);
@@ -283,23 +302,47 @@ fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
     socket.set_linger(Some(Duration::ZERO))?;
     let keepalive = TcpKeepalive::new().with_time(PROBE_INTERVAL);
     socket.set_tcp_keepalive(&keepalive.with_interval(PROBE_INTERVAL))?;
-    let mut request = [0; 4096];
-    let (mut ping_counter, mut written_at) = (PingCounter::default(), Instant::now());
+    let address = stream
+        .peer_addr()
+        .map_or(Ipv4Addr::UNSPECIFIED.into(), |peer| peer.ip());
+    let (sender, replies) = mpsc::sync_channel(MAX_REPLY_COUNT);
+    let stream = &stream;
+    thread::scope(|scope| {
+        // Input has its own thread, so that an emergency waits for no write and outlasts a failed one.
+        let read_input = move || {
+            let result = ClientInput::new(events, address, sender).read_events(stream);
+            // The failed read has taken the socket's error, so the writer needs another.
+            result.or_else(|_| stream.shutdown(Shutdown::Both))
+        };
+        (thread::Builder::new().name("cot-input".into())).spawn_scoped(scope, read_input)?;
+        let result = write_events(stream, events, replies);
+        let _ = stream.shutdown(Shutdown::Read);
+        result
+    })
+}
+
+fn write_events(
+    mut stream: &TcpStream,
+    events: &EventSource,
+    replies: Receiver<String>,
+) -> io::Result<()> {
+    let mut written_at = Instant::now();
     events.send_batches(
         AlertStream::default(),
         PerimeterStream::for_stream(),
         |mut batch| {
-            let pong_count = match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
-                // A client may close its sending side and keep reading. One that has closed both
-                // acknowledges keepalives for a minute, but answers data with a reset.
-                Ok((0, _)) => {
-                    usize::from(batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL)
+            batch.extend(replies.try_iter().take(MAX_REPLY_COUNT));
+            if batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL {
+                match replies.try_recv() {
+                    Ok(reply) => batch.push(reply),
+                    // A client may close its sending side and keep reading. One that has closed both
+                    // acknowledges keepalives for a minute, but answers data with a reset.
+                    Err(TryRecvError::Disconnected) => {
+                        batch.push(encode_pong(read_wall_clock_ms()))
+                    }
+                    Err(TryRecvError::Empty) => {}
                 }
-                Ok((length, _)) => ping_counter.count_pings(&request[..length]),
-                Err(Errno::AGAIN | Errno::INTR) => 0,
-                Err(error) => return Err(error.into()),
-            };
-            batch.extend((0..pong_count).map(|_| encode_pong(read_wall_clock_ms())));
+            }
             if !batch.is_empty() {
                 written_at = Instant::now();
             }
