@@ -14,6 +14,7 @@ from statistics import mean
 from typing import NamedTuple
 
 from .findings import Findings
+from .messages.checks import MESSAGE_CHECK_NAMES, MessageChecker
 from .picture_checks import PictureChecker
 from .power_loss import find_power_losses
 from .process_checks import check_processes, compute_minute_mean, group_readings
@@ -36,6 +37,7 @@ CHECK_NAMES = [
     "memory",
     "disk",
     "growth",
+    *MESSAGE_CHECK_NAMES,
 ]
 RESOURCE_REPORT_INTERVAL_MS = 5 * 60_000
 UNITS_PER_PROCESS = 75
@@ -88,6 +90,7 @@ def check_record(directory: Path, world: World) -> Outcome:
         for name, findings in outcome.findings.items():
             total.findings[name].merge(findings)
     check_processes(world, total.findings)
+    MessageChecker(world, total.findings).check_views()
     return total
 
 
@@ -124,6 +127,7 @@ def list_validity_problems(
             problems.append(f"{description} were too slow, or did not reach the protocol")
     required = ["delivery"]
     required += ["growth"] if any(each.get("is_soak") for each in by_kind["incident"]) else []
+    required += MESSAGE_CHECK_NAMES if by_kind["message"] else []
     required += ["marks"] if by_kind["conflict"] else []
     required += ["withdrawn_keys", "exclusion"] if by_kind["revocation"] else []
     return problems + [f"{name} checked nothing" for name in required if not findings[name].checked]
