@@ -16,6 +16,7 @@ use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::credentials::Credentials;
 use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
+use crate::messages::find_return_to_duty;
 use crate::radio::{Radio, RadioEvent};
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
@@ -67,6 +68,10 @@ impl EventLoop {
         if is_status_due {
             self.next_status = now + STATUS_INTERVAL;
             self.publish_status(now);
+            if let Some(body) = self.handle.read_state(find_return_to_duty) {
+                self.handle_input(Input::Messages(&[body]));
+                self.dispatch_outputs();
+            }
             if let Some(bytes) = self.credentials.take_identity_to_store(now) {
                 self.push_disk_request(StateFile::Identity, DiskRequest::Store(bytes));
             }
@@ -345,7 +350,7 @@ impl EventLoop {
                     is_urgent,
                 } => self.verifier.submit_job(job_id, job, is_urgent),
                 Output::Harness(message) => self.radio.send_harness_message(&message),
-                // Only a wrapper in the harness leaves a reply here.
+                // No client waits for it.
                 Output::MessageReply(_) => {}
                 Output::Feed(_) => unreachable!("feed events were extracted above"),
             }

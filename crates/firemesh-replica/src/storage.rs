@@ -23,6 +23,8 @@ pub enum StateFile {
     Records,
     /// Emergencies, duty states, orders, texts and their receipts.
     Messages,
+    /// Every message that the node has shown. The driver moves each entry to its history.
+    MessageLog,
     /// The last updates of silent units, and the time under which the node has stored its updates.
     Heads,
     /// The source of [`StoredState::picture`]. Only the driver writes it.

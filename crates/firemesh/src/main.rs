@@ -63,7 +63,9 @@ enum Command {
     Picture(remote::ShowArguments),
     /// Show a running node's alerts. Exits 0 for none, 1 for some, and 3 if the node cannot tell.
     Alerts(remote::ShowArguments),
-    /// Export a unit's past positions, verified again, or the alert log, from a node's disk.
+    #[command(flatten)]
+    Message(remote::MessageCommand),
+    /// Export a unit's past positions, verified again, the alert log or the messages, from a node's disk.
     History(history::HistoryArguments),
     /// Hand the authority's records to a running node, which spreads them.
     Submit(remote::SubmitArguments),
@@ -93,6 +95,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => remote::show_status(&arguments),
         Command::Picture(arguments) => remote::show_picture(&arguments),
         Command::Alerts(arguments) => remote::show_alerts(&arguments),
+        Command::Message(command) => remote::run_message_command(command),
         Command::History(arguments) => history::export_history(&arguments),
         Command::Submit(arguments) => remote::submit_records(&arguments),
         Command::Proof(command) => proof::run_proof_command(command),

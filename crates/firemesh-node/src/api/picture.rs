@@ -134,9 +134,18 @@ impl Condition {
 
 impl Picture {
     pub fn find_callsign(&self, id: UnitId) -> Option<&str> {
-        let others = (self.units_without_position.iter()).map(|unit| (unit.id, &unit.callsign));
-        let mut callsigns = (self.units.iter().map(|unit| (unit.id, &unit.callsign))).chain(others);
-        callsigns.find_map(|(unit, callsign)| (unit == id).then_some(callsign.as_str()))
+        (self.iter_assignments()).find_map(|(unit, callsign, _)| (unit == id).then_some(callsign))
+    }
+
+    /// Returns the id, callsign and assignment of every unit, with a position or without.
+    pub fn iter_assignments(&self) -> impl Iterator<Item = (UnitId, &str, &Assignment)> {
+        let others = (self.units_without_position.iter())
+            .map(|unit| (unit.id, &*unit.callsign, &unit.assignment));
+        (self
+            .units
+            .iter()
+            .map(|unit| (unit.id, &*unit.callsign, &unit.assignment)))
+        .chain(others)
     }
 
     pub(super) fn build(snapshot: &Snapshot, stale_after_ms: u32) -> Self {

@@ -14,7 +14,7 @@ use firemesh_proto::StateFile;
 use firemesh_replica::directory::Directory;
 use firemesh_replica::parameters::HISTORY_SEGMENT_MS;
 use firemesh_replica::record_file::{load_directory, verify_any_record};
-use firemesh_types::{Fix, Slot, Trust, UnitId, UnitProfile, UnixMs};
+use firemesh_types::{Fix, KeyId, Slot, Trust, UnitId, UnitProfile, UnixMs};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -23,6 +23,7 @@ use self::segment::{
     Corrections, Segment, decode_bundles, find_last_slot, list_segments, read_corrections,
     select_bundles,
 };
+use crate::messages::{LoggedMessages, read_message_log};
 use crate::storage::{format_file_name, ignore_not_found, read_authority_key};
 
 pub struct HistoryReader<'a> {
@@ -260,16 +261,24 @@ impl<'a> HistoryReader<'a> {
         Ok(slots.min().unwrap_or(Slot::MAX))
     }
 
-    fn iter_points(&self, run: &Run) -> impl Iterator<Item = HistoryPoint> {
-        let key = run.certificate.key;
+    pub fn read_messages(&self) -> io::Result<LoggedMessages> {
+        read_message_log(self.state_directory, &self.directory)
+    }
+
+    pub fn get_trust(&self, key: KeyId) -> PointTrust {
         let is_replaced = (self.directory.get_certificates(key.unit).iter())
             .any(|later| later.key > key && Some(later.first_slot) <= self.last_slot);
-        let trust = match self.directory.get_trust(key) {
+        match self.directory.get_trust(key) {
             Trust::Untrusted => PointTrust::Untrusted,
             Trust::Revoked => PointTrust::Revoked,
             _ if is_replaced => PointTrust::Replaced,
             Trust::Trusted | Trust::Replaced => PointTrust::Trusted,
-        };
+        }
+    }
+
+    fn iter_points(&self, run: &Run) -> impl Iterator<Item = HistoryPoint> {
+        let key = run.certificate.key;
+        let trust = self.get_trust(key);
         run.updates.iter().filter_map(move |update| {
             Some(HistoryPoint {
                 fix: update.update().report.fix?,

@@ -1,4 +1,5 @@
-//! The incident's history: the segments that the protocol no longer needs, and the alert log.
+//! The incident's history: the segments that the protocol no longer needs, and the alert log, which
+//! has the messages too.
 //!
 //! A segment is renamed, so no bundle is written twice. Files are numbered as they are added and
 //! removed in that order, so a wrong clock cannot decide what is lost.
@@ -252,6 +253,16 @@ pub(crate) fn list_archive_files(directory: &Path) -> io::Result<Vec<ArchiveFile
         };
         (file.to_string() == name).then_some(file)
     })
+}
+
+/// Visits the lines of the alert log, oldest first.
+pub(crate) fn visit_log_lines(directory: &Path, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+    let files = list_archive_files(directory)?;
+    for file in files.iter().filter(|file| file.first_slot.is_none()) {
+        let bytes = ignore_not_found(fs::read(directory.join(file.to_string())))?;
+        (bytes.split_inclusive(|&byte| byte == b'\n')).for_each(&mut visit);
+    }
+    Ok(())
 }
 
 fn round_to_blocks(length: u64) -> u64 {

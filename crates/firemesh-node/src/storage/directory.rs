@@ -19,6 +19,7 @@ use super::disk::{Disk, DiskObserver, ignore_not_found, list_files, read_file_in
 use super::incident::{VerifyContents, select_incident};
 use super::picture::{PICTURE_FILE_NAME, PictureFile};
 use super::reserve::{fill_reserve, replace_with_reserve};
+use crate::messages::encode_message_lines;
 use crate::warning::print_warning;
 
 /// Every state file but the counter, which has a thread of its own.
@@ -104,6 +105,9 @@ impl StateDirectory {
     }
 
     pub fn append_to_file(&mut self, file: StateFile, bytes: &[u8]) -> io::Result<()> {
+        if let (StateFile::MessageLog, Some(archive)) = (file, &self.archive) {
+            return archive.append_alerts(&encode_message_lines(bytes));
+        }
         self.appended_files.insert(file);
         self.disk.append_to_file(&format_file_name(file), bytes)
     }
@@ -221,6 +225,7 @@ pub(crate) fn format_file_name(file: StateFile) -> String {
         StateFile::Counter => COUNTER_FILE_NAME.to_owned(),
         StateFile::Records => "records".to_owned(),
         StateFile::Messages => "messages".to_owned(),
+        StateFile::MessageLog => "message-log".to_owned(),
         StateFile::Heads => "heads".to_owned(),
         StateFile::Identity => "identity".to_owned(),
         StateFile::Picture => PICTURE_FILE_NAME.to_owned(),

@@ -12,8 +12,8 @@ mod reserve;
 mod retired_units;
 
 pub use alert_losses::{AlertLosses, LostEntries};
-pub(crate) use archive::list_archive_files;
 pub use archive::{Archive, HistoryConfig};
+pub(crate) use archive::{list_archive_files, visit_log_lines};
 pub use counter::CounterFile;
 pub use directory::{OpenedState, StateDirectory};
 pub(crate) use directory::{format_file_name, list_history_segments};

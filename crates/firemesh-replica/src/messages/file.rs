@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use firemesh_types::Monotonic;
+use firemesh_types::{Monotonic, UnixMs};
+use serde::Deserialize;
 
 use super::{MessageStore, Origin};
 
@@ -65,7 +66,19 @@ pub(crate) fn encode_messages(store: &MessageStore) -> Vec<u8> {
 
 /// Ends at any damage. Each message verifies itself, and neighbours send the missing ones again.
 pub(crate) fn decode_messages(file: &[u8]) -> impl Iterator<Item = (Origin, &[u8])> {
-    let mut rest = file.strip_prefix(HEADER).unwrap_or_default();
+    decode_items(file.strip_prefix(HEADER).unwrap_or_default())
+}
+
+/// `time_ms` is when the node showed the message.
+pub(crate) fn encode_log_entry(time_ms: Option<UnixMs>, bytes: &[u8]) -> Vec<u8> {
+    postcard::to_stdvec(&(time_ms, bytes)).expect("a message serializes to a Vec")
+}
+
+pub fn decode_log_entries(entries: &[u8]) -> impl Iterator<Item = (Option<UnixMs>, &[u8])> {
+    decode_items(entries)
+}
+
+fn decode_items<'a, Item: Deserialize<'a>>(mut rest: &'a [u8]) -> impl Iterator<Item = Item> {
     std::iter::from_fn(move || {
         let item;
         (item, rest) = postcard::take_from_bytes(rest).ok()?;

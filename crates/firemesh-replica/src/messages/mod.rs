@@ -6,5 +6,6 @@ mod quota;
 mod store;
 
 pub use self::author::{MessageAuthor, Signatory};
-pub(crate) use self::file::{MessageFile, decode_messages, encode_messages};
+pub use self::file::decode_log_entries;
+pub(crate) use self::file::{MessageFile, decode_messages, encode_log_entry, encode_messages};
 pub use self::store::{MessageChange, MessageContext, MessageStore, Origin};

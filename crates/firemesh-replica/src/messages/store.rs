@@ -40,7 +40,7 @@ pub enum Origin {
 #[derive(Debug)]
 pub enum MessageChange {
     /// The message is new, or the trust in its key has changed.
-    Shown(ShownMessage),
+    Shown(ShownMessage, Arc<[u8]>),
     Removed(MessageId),
     /// An urgent one travels with the proofs.
     Shared {
@@ -358,10 +358,13 @@ impl MessageStore {
         let entry = &self.entries[&id];
         let emergency = entry.signed.get_emergency();
         let emergency_id = emergency.map(|emergency| emergency.get_message().id);
-        self.changes.push(MessageChange::Shown(ShownMessage {
-            message: entry.get_message().clone(),
-            trust: entry.trust,
-        }));
+        self.changes.push(MessageChange::Shown(
+            ShownMessage {
+                message: entry.get_message().clone(),
+                trust: entry.trust,
+            },
+            entry.signed.get_bytes().clone(),
+        ));
         for id in emergency_id.into_iter().chain([id]) {
             self.update_sharing(id);
         }
@@ -369,7 +372,8 @@ impl MessageStore {
 
     /// An emergency travels inside its cancellation, while the canceller's key is trusted.
     fn update_sharing(&mut self, id: MessageId) {
-        let is_carried = self.get_cancellation(id).is_some_and(Entry::is_trusted);
+        let is_carried = (self.iter_answers(id, None))
+            .any(|entry| entry.get_class() == Class::Cancellation && entry.is_trusted());
         let Some(entry) = self.entries.get_mut(&id) else {
             return;
         };

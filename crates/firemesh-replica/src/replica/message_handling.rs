@@ -10,7 +10,7 @@ use firemesh_types::{FeedEvent, MessageBody, Monotonic};
 use crate::directory::Directory;
 use crate::messages::{
     MessageAuthor, MessageChange, MessageContext, MessageFile, MessageStore, Signatory,
-    decode_messages, encode_messages,
+    decode_messages, encode_log_entry, encode_messages,
 };
 use crate::{Output, RecordError, Replica, StateFile};
 
@@ -133,7 +133,11 @@ impl Replica {
             .extend(signed_events.map(|message| Output::Feed(FeedEvent::MessageSigned(message))));
         for change in store.take_changes() {
             match change {
-                MessageChange::Shown(shown) => {
+                MessageChange::Shown(shown, bytes) => {
+                    outputs.push(Output::Append {
+                        file: StateFile::MessageLog,
+                        bytes: encode_log_entry(signatory.context.time_ms, &bytes),
+                    });
                     let message = &shown.message;
                     author.observe_message(store, signatory, message, file.get_next_number());
                     let is_answer = matches!(

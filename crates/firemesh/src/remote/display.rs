@@ -9,6 +9,8 @@ use firemesh_interop::time::try_format_time;
 use firemesh_node::alerts::{AlertKind, AlertReport};
 use firemesh_node::api::{Condition, Picture, Status, to_variant_name};
 
+use super::message_display::format_assignment;
+
 const UNKNOWN: &str = "unknown";
 const PICTURE_HEADER: [&str; 11] = [
     "ID",
@@ -195,6 +197,12 @@ pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
         let most_urgent_kind = alert_kinds.get(id).map(|kinds| kinds[0]);
         (most_urgent_kind.is_none(), most_urgent_kind, *order)
     });
+    let mut assignments = BTreeMap::from_iter(
+        (picture.iter_assignments()).map(|(id, _, assignment)| (id, format_assignment(assignment))),
+    );
+    assignments.retain(|_, text| !text.is_empty());
+    let mut header = PICTURE_HEADER.to_vec();
+    header.extend(Some("ASSIGNMENT").filter(|_| !assignments.is_empty()));
     let rows = rows.into_iter().map(|(id, _, mut cells)| {
         let mut kinds = alert_kinds.remove(&id).unwrap_or_default();
         kinds.dedup();
@@ -203,9 +211,10 @@ pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
             .map(|kind| to_variant_name(kind).to_uppercase());
         cells.resize(NUMERIC_COLUMNS.end, String::new());
         cells.push(Vec::from_iter(names).join(", "));
+        cells.extend(assignments.remove(&id));
         cells
     });
-    let table = format_table(&PICTURE_HEADER, rows, NUMERIC_COLUMNS);
+    let table = format_table(&header, rows, NUMERIC_COLUMNS);
     let reports = (picture.retired_key_reports.iter()).map(|report| {
         format!(
             "\n{} has an unconfirmed later report under its retired key: {:.5}, {:.5}, age {}.",

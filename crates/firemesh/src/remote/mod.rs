@@ -3,6 +3,8 @@
 mod alerts;
 mod client;
 mod display;
+mod message_display;
+mod messages;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -18,6 +20,7 @@ use firemesh_types::UnitId;
 use serde::de::DeserializeOwned;
 
 pub use self::client::NodeClient;
+pub use self::messages::{MessageCommand, run_message_command};
 use crate::io::{ignore_broken_pipe, read_file_prefix};
 use crate::unit_name;
 
@@ -144,11 +147,12 @@ fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T> {
         .context("the response is not from this version of the firemesh API")
 }
 
+/// A callsign or an id precedes a name that command has given.
 fn find_unit(picture: &Picture, name: &str) -> anyhow::Result<UnitId> {
-    let positioned = picture.units.iter().map(|unit| (unit.id, &unit.callsign));
-    let others = (picture.units_without_position.iter()).map(|unit| (unit.id, &unit.callsign));
-    let units = positioned.chain(others);
-    unit_name::find_unit(units.map(|(id, callsign)| (id, &**callsign, id)), name)
+    let callsigns = (picture.iter_assignments()).map(|(id, callsign, _)| (id, callsign, id));
+    let names = (picture.iter_assignments())
+        .filter_map(|(id, _, assignment)| Some((id, assignment.name.as_deref()?, id)));
+    unit_name::find_unit(callsigns, name).or_else(|_| unit_name::find_unit(names, name))
 }
 
 fn print_text(text: &str) -> anyhow::Result<ExitCode> {

@@ -1,0 +1,425 @@
+//! The merge rule of messages: its algebra, its quotas and rates, and whose word counts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use firemesh_log::{
+    Authority, Identity, MessageError, MessageStamp, Record, SignedMessage, UnitDescription,
+};
+use firemesh_replica::directory::Directory;
+use firemesh_replica::messages::{MessageContext, MessageStore};
+use firemesh_replica::record_file::load_directory;
+use firemesh_types::{
+    DutyState, MessageBody, MessageId, Monotonic, ReceiptState, UnitId, UnitKind, UnitRole, UnixMs,
+};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const NOW_MS: UnixMs = 1_800_000_000_000;
+const DAY_MS: UnixMs = 24 * 3_600_000;
+const COMMAND: usize = 0;
+const CREW: usize = 2;
+
+/// Units 0 and 1 have the command role, and 2 and 3 none.
+struct Fleet {
+    authority: Authority,
+    identities: Vec<Identity>,
+}
+
+struct Node {
+    store: MessageStore,
+    directory: Directory,
+    now: Monotonic,
+    time_ms: Option<UnixMs>,
+}
+
+impl Fleet {
+    fn enroll() -> Self {
+        let mut authority = Authority::new(&[1; 32], 500);
+        let units = (0..4).map(|index| {
+            let description = UnitDescription {
+                role: (index < 2).then_some(UnitRole::Command),
+                ..UnitDescription::new(&format!("Unit {index}"), UnitKind::Crew)
+            };
+            (description, [2 + index; 32])
+        });
+        let identities = authority.enroll_units(units.collect()).unwrap();
+        Self {
+            authority,
+            identities,
+        }
+    }
+
+    fn load_directory(&self) -> Directory {
+        load_directory(&self.authority.build_roster(), &[], &[0; 32])
+    }
+
+    fn start_node(&self) -> Node {
+        Node {
+            store: MessageStore::default(),
+            directory: self.load_directory(),
+            now: Monotonic::default(),
+            time_ms: Some(NOW_MS),
+        }
+    }
+
+    fn sign(&self, index: usize, serial: u64, body: MessageBody) -> SignedMessage {
+        SignedMessage::sign(&self.identities[index], create_stamp(serial), body, None).unwrap()
+    }
+
+    fn raise_emergency(&self, index: usize, serial: u64) -> SignedMessage {
+        let text = String::new();
+        self.sign(index, serial, MessageBody::Emergency { text })
+    }
+
+    fn cancel(&self, index: usize, emergency: &SignedMessage) -> SignedMessage {
+        let body = MessageBody::Cancellation {
+            emergency: get_id(emergency),
+            on_behalf_of: None,
+        };
+        SignedMessage::sign(
+            &self.identities[index],
+            create_stamp(0),
+            body,
+            Some(emergency),
+        )
+        .unwrap()
+    }
+
+    fn send_order(&self, index: usize, serial: u64) -> SignedMessage {
+        let body = MessageBody::Order {
+            text: "Withdraw".to_owned(),
+            addressees: (0..4).map(UnitId).collect(),
+            supersedes: None,
+        };
+        self.sign(index, serial, body)
+    }
+
+    fn revoke(&mut self, index: usize) -> Vec<Record> {
+        (self
+            .authority
+            .revoke(&[UnitId(index as u16)], NOW_MS, &[9; 32]))
+        .unwrap()
+    }
+
+    /// Draws messages that refer to each other, with many equal serials.
+    fn draw_messages(&self, rng: &mut ChaCha8Rng, count: usize) -> Vec<SignedMessage> {
+        let orders = [0, 1].map(|index| self.send_order(index, 0));
+        let mut emergencies = vec![self.raise_emergency(CREW, 0)];
+        let mut messages = Vec::from_iter(orders.iter().chain(&emergencies).cloned());
+        while messages.len() < count {
+            let (index, serial) = (rng.random_range(0..4), rng.random_range(0..6));
+            let (order, unit) = (get_id(orders.choose(rng).unwrap()), UnitId(index as u16));
+            messages.push(match rng.random_range(0..7) {
+                0 => {
+                    emergencies.push(self.raise_emergency(CREW, serial));
+                    emergencies[emergencies.len() - 1].clone()
+                }
+                1 => self.cancel(index % 3, emergencies.choose(rng).unwrap()),
+                2 => {
+                    let state = *[DutyState::OnDuty, DutyState::Landed].choose(rng).unwrap();
+                    let signer = *[COMMAND, index].choose(rng).unwrap();
+                    self.sign(signer, serial, MessageBody::Duty { unit, state })
+                }
+                3 => {
+                    let [received, acknowledged] = [(); 2].map(|()| {
+                        (0..4)
+                            .filter(|_| rng.random_bool(0.3))
+                            .map(UnitId)
+                            .collect()
+                    });
+                    self.sign(
+                        index % 2,
+                        serial,
+                        MessageBody::Tally {
+                            order,
+                            received,
+                            acknowledged,
+                        },
+                    )
+                }
+                4 => self.sign(
+                    index,
+                    serial,
+                    MessageBody::Text {
+                        text: "Water".to_owned(),
+                    },
+                ),
+                _ => {
+                    let state = *[ReceiptState::Received, ReceiptState::Acknowledged]
+                        .choose(rng)
+                        .unwrap();
+                    self.sign(
+                        index,
+                        serial,
+                        MessageBody::Receipt {
+                            message: order,
+                            state,
+                        },
+                    )
+                }
+            });
+        }
+        messages
+    }
+}
+
+impl Node {
+    fn merge(&mut self, message: &SignedMessage) -> bool {
+        self.merge_bytes(message.get_bytes())
+    }
+
+    fn merge_bytes(&mut self, bytes: &[u8]) -> bool {
+        let signed = SignedMessage::verify(bytes, &|key| self.directory.get_certificate(key));
+        let context = MessageContext {
+            directory: &self.directory,
+            now: self.now,
+            time_ms: self.time_ms,
+        };
+        self.store.merge_message(context, signed.unwrap())
+    }
+
+    /// Leaves a minute between them, so that no rate applies.
+    fn merge_slowly<'a>(&mut self, messages: impl IntoIterator<Item = &'a SignedMessage>) {
+        for message in messages {
+            self.now = self.now + Duration::from_secs(60);
+            self.merge(message);
+        }
+    }
+
+    fn refresh(&mut self) {
+        self.store.refresh_messages(MessageContext {
+            directory: &self.directory,
+            now: self.now,
+            time_ms: self.time_ms,
+        });
+    }
+
+    fn list_shared(&self) -> BTreeSet<Arc<[u8]>> {
+        self.store.iter_shared().cloned().collect()
+    }
+
+    #[track_caller]
+    fn assert_shares(&self, expected: &[&SignedMessage]) {
+        let expected = expected.iter().map(|message| message.get_bytes().clone());
+        assert!(
+            self.list_shared() == expected.collect(),
+            "the node shares {} messages",
+            self.list_shared().len()
+        );
+    }
+}
+
+fn create_stamp(serial: u64) -> MessageStamp {
+    MessageStamp {
+        time_ms: Some(NOW_MS),
+        serial,
+        nonce: 0,
+    }
+}
+
+fn get_id(message: &SignedMessage) -> MessageId {
+    message.get_message().id
+}
+
+#[test]
+fn result_depends_on_neither_order_nor_repeats_nor_grouping() {
+    let fleet = Fleet::enroll();
+    for seed in 0..60 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut messages = fleet.draw_messages(&mut rng, 50);
+        let mut expected = fleet.start_node();
+        expected.merge_slowly(&messages);
+        assert!(
+            messages.iter().all(|message| !expected.merge(message)),
+            "seed {seed}"
+        );
+
+        messages.shuffle(&mut rng);
+        let (mut first, mut second) = (fleet.start_node(), fleet.start_node());
+        first.merge_slowly(&messages[..30]);
+        second.merge_slowly(&messages[20..]);
+        for bytes in second.list_shared() {
+            first.now = first.now + Duration::from_secs(60);
+            first.merge_bytes(&bytes);
+        }
+        assert!(first.list_shared() == expected.list_shared(), "seed {seed}");
+    }
+}
+
+#[test]
+fn nodes_share_the_same_whenever_each_learned_of_a_revocation() {
+    for seed in 0..40 {
+        let (mut fleet, mut rng) = (Fleet::enroll(), ChaCha8Rng::seed_from_u64(seed));
+        let messages = fleet.draw_messages(&mut rng, 40);
+        let mut late_node = fleet.start_node();
+        late_node.merge_slowly(&messages);
+        fleet.revoke(seed as usize % 4);
+        late_node.directory = fleet.load_directory();
+        late_node.refresh();
+        let mut early_node = fleet.start_node();
+        early_node.merge_slowly(&messages);
+        let mut nodes = [late_node, early_node];
+        for _ in 0..2 {
+            nodes.reverse();
+            for bytes in nodes[0].list_shared() {
+                nodes[1].now = nodes[1].now + Duration::from_secs(60);
+                nodes[1].merge_bytes(&bytes);
+            }
+        }
+        assert!(
+            nodes[0].list_shared() == nodes[1].list_shared(),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn replayed_emergency_stays_away_after_its_cancellation_is_displaced() {
+    let fleet = Fleet::enroll();
+    let mut node = fleet.start_node();
+    let emergencies = Vec::from_iter((0..10).map(|serial| fleet.raise_emergency(CREW, serial)));
+    let cancellations = Vec::from_iter(
+        emergencies
+            .iter()
+            .map(|emergency| fleet.cancel(COMMAND, emergency)),
+    );
+    node.merge_slowly(&cancellations);
+    node.time_ms = Some(NOW_MS + 400 * DAY_MS);
+    node.refresh();
+    node.merge_slowly(&emergencies);
+    node.assert_shares(&Vec::from_iter(&cancellations[6..]));
+}
+
+#[test]
+fn key_past_its_rate_is_refused_and_delays_no_other_key_or_class() {
+    let fleet = Fleet::enroll();
+    let mut node = fleet.start_node();
+    let count_taken = |node: &mut Node, serials: std::ops::Range<u64>| {
+        let emergencies = serials.map(|serial| fleet.raise_emergency(CREW, serial));
+        // A cancellation would carry its emergency in too.
+        (emergencies.filter(|emergency| {
+            node.merge(emergency) || node.merge(&fleet.cancel(CREW, emergency))
+        }))
+        .count()
+    };
+    assert_eq!(count_taken(&mut node, 0..100), 12);
+    node.now = node.now + Duration::from_secs(25);
+    assert_eq!(count_taken(&mut node, 100..200), 2);
+    assert_eq!(node.list_shared().len(), 4);
+    assert!(node.merge(&fleet.raise_emergency(3, 0)));
+    assert!(node.merge(&fleet.sign(
+        CREW,
+        0,
+        MessageBody::Text {
+            text: "Water".to_owned()
+        }
+    )));
+    assert!(node.merge(&fleet.cancel(COMMAND, &fleet.raise_emergency(CREW, 101))));
+}
+
+#[test]
+fn only_an_emergency_is_taken_from_a_revoked_key() {
+    let mut fleet = Fleet::enroll();
+    fleet.revoke(COMMAND);
+    let mut node = fleet.start_node();
+    let emergencies = [CREW, COMMAND].map(|index| fleet.raise_emergency(index, 0));
+    node.merge_slowly(&emergencies);
+    let (unit, state) = (UnitId(3), DutyState::Released);
+    for message in [
+        fleet.cancel(COMMAND, &emergencies[0]),
+        fleet.cancel(COMMAND, &emergencies[1]),
+        fleet.send_order(COMMAND, 0),
+        fleet.sign(COMMAND, 0, MessageBody::Duty { unit, state }),
+    ] {
+        assert!(!node.merge(&message));
+    }
+    node.assert_shares(&emergencies.each_ref());
+}
+
+#[test]
+fn only_the_issuers_tally_replaces_a_receipt() {
+    let fleet = Fleet::enroll();
+    let (mut node, order) = (fleet.start_node(), fleet.send_order(COMMAND, 0));
+    let (message, state) = (get_id(&order), ReceiptState::Received);
+    let receipt = fleet.sign(CREW, 0, MessageBody::Receipt { message, state });
+    let [tally, foreign_tally] = [COMMAND, 1].map(|index| {
+        let body = MessageBody::Tally {
+            order: message,
+            received: [UnitId(CREW as u16)].into_iter().collect(),
+            acknowledged: Default::default(),
+        };
+        fleet.sign(index, 0, body)
+    });
+    node.merge_slowly([&order, &receipt, &foreign_tally]);
+    node.assert_shares(&[&order, &receipt, &foreign_tally]);
+    node.merge(&tally);
+    node.assert_shares(&[&order, &tally, &foreign_tally]);
+}
+
+#[test]
+fn order_expires_after_a_day_at_a_node_that_knows_the_time() {
+    let fleet = Fleet::enroll();
+    let (mut node, order) = (fleet.start_node(), fleet.send_order(COMMAND, 0));
+    node.merge(&order);
+    for (time_ms, expected_count) in [
+        (None, 1),
+        (Some(NOW_MS + DAY_MS - 1), 1),
+        (Some(NOW_MS + DAY_MS), 0),
+    ] {
+        node.time_ms = time_ms;
+        node.refresh();
+        node.merge(&order);
+        assert_eq!(node.list_shared().len(), expected_count);
+    }
+}
+
+#[test]
+fn any_changed_bit_or_length_fails_verification() {
+    let fleet = Fleet::enroll();
+    let directory = fleet.load_directory();
+    let verify = |bytes: &[u8]| SignedMessage::verify(bytes, &|key| directory.get_certificate(key));
+    let cancellation = fleet.cancel(COMMAND, &fleet.raise_emergency(CREW, 0));
+    let bytes = cancellation.get_bytes();
+    assert_eq!(verify(bytes).as_ref(), Ok(&cancellation));
+    for index in 0..bytes.len() {
+        let mut changed = bytes.to_vec();
+        changed[index] ^= 1 << (index % 8);
+        assert!(
+            verify(&changed).is_err() && verify(&bytes[..index]).is_err(),
+            "byte {index}"
+        );
+    }
+}
+
+#[test]
+fn receiver_checks_the_certified_role_itself() {
+    let mut fleet = Fleet::enroll();
+    let emergency = fleet.raise_emergency(3, 0);
+    // The same keys, under a certificate with the role that no other node has.
+    let mut forger = Authority::new(&[1; 32], 500);
+    let units = (0..3).map(|index| {
+        let description = UnitDescription {
+            role: Some(UnitRole::Command),
+            ..UnitDescription::new(&format!("Unit {index}"), UnitKind::Crew)
+        };
+        (description, [2 + index; 32])
+    });
+    fleet.identities[CREW] = forger.enroll_units(units.collect()).unwrap().remove(CREW);
+    let directory = fleet.load_directory();
+    let verify = |message: SignedMessage| {
+        SignedMessage::verify(message.get_bytes(), &|key| directory.get_certificate(key)).err()
+    };
+    assert_eq!(verify(fleet.raise_emergency(CREW, 0)), None);
+    let (unit, state, name) = (UnitId(3), DutyState::Released, "Chief".to_owned());
+    for message in [
+        fleet.send_order(CREW, 0),
+        fleet.cancel(CREW, &emergency),
+        fleet.sign(CREW, 0, MessageBody::Duty { unit, state }),
+        fleet.sign(CREW, 0, MessageBody::Name { unit, name }),
+    ] {
+        assert_eq!(verify(message), Some(MessageError::Invalid));
+    }
+}
