@@ -121,8 +121,8 @@ DEFENCES = [
         (
             Edit(
                 f"{DISSEMINATION}/plan.rs",
-                "compute_plan",
-                "if round > 0 { return self.compute_plan(0); }",
+                "compute_next_plan",
+                "if round > 0 { return self.compute_next_plan(0, previous); }",
             ),
             Edit(f"{DISSEMINATION}/tasks/origin.rs", "is_lost", "return false;"),
             Edit(f"{DISSEMINATION}/tasks/puller.rs", "add_offers", "return;"),

@@ -3,6 +3,7 @@
 pub mod director;
 pub mod fleet;
 mod frame_inspector;
+pub mod layout;
 mod motion;
 pub mod rogue;
 pub mod run;

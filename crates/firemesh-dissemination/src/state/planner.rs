@@ -6,12 +6,13 @@ use firemesh_log::{Run, Survey};
 use firemesh_replica::directory::Directory;
 use firemesh_replica::timing::Timing;
 use firemesh_types::{
-    COORDINATE_STEPS_PER_DEGREE, EARTH_RADIUS_M, Slot, UnitId, UnitKind, find_percentile,
+    COORDINATE_STEPS_PER_DEGREE, EARTH_RADIUS_M, Slot, UnitId, UnitKind, VELOCITY_STEPS_PER_MPS,
+    find_percentile,
 };
 use fixedbitset::FixedBitSet;
 
 use crate::parameters::*;
-use crate::plan::Topology;
+use crate::plan::{Plan, Topology};
 use crate::rounds::RoundTiming;
 
 /// The next round's plan, and three earlier ones.
@@ -20,12 +21,18 @@ const MIN_RANGE_M: f32 = 50.0;
 const RANGE_STEP: f32 = 1.04;
 /// A small plan uses its longest links, and units move after the snapshot.
 const RANGE_MARGIN: f32 = 0.99;
+/// It spans the snapshot's lag, a signing interval and one missed run.
+const MAX_EXTRAPOLATION_MS: u64 = 7000;
 
 /// Rounds down, so that a reported range is never too long.
 pub fn encode_range(range_m: f32) -> u8 {
     (RANGE_MARGIN * range_m / MIN_RANGE_M)
         .log(RANGE_STEP)
         .clamp(1.0, 255.0) as u8
+}
+
+pub fn decode_range(code: u8) -> f32 {
+    MIN_RANGE_M * RANGE_STEP.powi(i32::from(code))
 }
 
 pub struct Planner {
@@ -40,8 +47,10 @@ pub struct Planner {
     pub surveyed_codes: [u8; 3],
     /// The same of the neighbours, which stand in until then.
     pub peer_codes: [Option<u8>; 3],
-    /// Each round with its members, oldest first.
-    plans: VecDeque<(u64, FixedBitSet)>,
+    /// Each round with its plan, oldest first. The node adds to those what it observes.
+    plans: VecDeque<(u64, Plan)>,
+    /// The members of the newest plan without those additions, which other nodes do not share.
+    computed_members: FixedBitSet,
     /// The units that should hear this node. Zero if it does not know.
     pub neighbour_count: usize,
     /// The share of the candidates that are west of this node.
@@ -63,6 +72,8 @@ struct Site {
     slot: Slot,
     /// Longitude and latitude.
     position: Option<[i32; 2]>,
+    /// North and east, in the fix's steps. Zero without a current fix.
+    velocity: [i16; 2],
     survey: Option<Survey>,
 }
 
@@ -78,6 +89,7 @@ impl Planner {
             surveyed_codes: [0; 3],
             peer_codes: [None; 3],
             plans: VecDeque::new(),
+            computed_members: FixedBitSet::new(),
             neighbour_count: 0,
             east_quantile: None,
             disturbance: None,
@@ -94,6 +106,9 @@ impl Planner {
         let site = Site {
             slot: head.slot,
             position: head.report.fix.map(|fix| [fix.longitude, fix.latitude]),
+            velocity: (head.report.fix.filter(|_| head.report.has_fix))
+                .and_then(|fix| fix.ground_velocity)
+                .unwrap_or_default(),
             survey: (run.preamble.as_ref()).and_then(|preamble| preamble.survey.clone()),
         };
         self.recent.push((run.certificate.key.unit, site));
@@ -101,21 +116,29 @@ impl Planner {
 
     pub fn is_member(&self, unit: UnitId, round: u64) -> bool {
         let mut plans = self.plans.iter();
-        plans.any(|(other, plan)| *other == round && plan.contains(unit.to_index()))
+        plans.any(|(other, plan)| *other == round && plan.members.contains(unit.to_index()))
             || unit == self.own_unit && round <= self.forced_round.max(self.spare_round)
     }
 
     pub fn iter_members(&self, round: u64) -> impl Iterator<Item = UnitId> {
-        let plans = self.plans.iter().filter(move |(other, _)| *other == round);
-        plans
-            .flat_map(|(_, plan)| plan.ones())
-            .map(|index| UnitId(index as u16))
+        iter_units(self.get_plan(round).map(|plan| &plan.members))
     }
 
-    /// Returns whether `unit` is a member of `round` or of an adjacent one.
+    /// Returns the drones that stand in for members which the adjacent rounds do not replace.
+    pub fn iter_standbys(&self, round: u64) -> impl Iterator<Item = UnitId> {
+        iter_units(self.get_plan(round).map(|plan| &plan.standbys))
+    }
+
+    fn get_plan(&self, round: u64) -> Option<&Plan> {
+        (self.plans.iter()).find_map(|(other, plan)| (*other == round).then_some(plan))
+    }
+
+    /// Returns whether `unit` is a member or a standby of `round` or of an adjacent one.
     pub fn is_planned(&self, unit: UnitId, round: u64) -> bool {
         let mut plans = self.plans.iter();
-        plans.any(|(other, plan)| other.abs_diff(round) <= 1 && plan.contains(unit.to_index()))
+        let has_unit =
+            |plan: &Plan| plan.members[unit.to_index()] || plan.standbys[unit.to_index()];
+        plans.any(|(other, plan)| other.abs_diff(round) <= 1 && has_unit(plan))
             || unit == self.own_unit
                 && round <= self.forced_round.max(self.spare_round).saturating_add(1)
     }
@@ -142,7 +165,10 @@ impl Planner {
 
     /// Returns the mean size of the last plans, or 0 while there are none.
     pub fn get_plan_size(&self) -> f64 {
-        let sizes = self.plans.iter().map(|(_, plan)| plan.count_ones(..));
+        let sizes = self
+            .plans
+            .iter()
+            .map(|(_, plan)| plan.members.count_ones(..));
         let sizes = Vec::from_iter(
             sizes
                 .filter(|size| *size > 0)
@@ -164,8 +190,9 @@ impl Planner {
     /// Sets this node's membership in this round and the next, where its picture is too incomplete for a plan.
     pub fn set_own_membership(&mut self, is_member: impl Fn(u64) -> bool) {
         for (round, plan) in self.plans.iter_mut().rev().take(2) {
-            plan.grow(self.own_unit.to_index() + 1);
-            plan.set(self.own_unit.to_index(), is_member(*round));
+            plan.members.grow(self.own_unit.to_index() + 1);
+            plan.members
+                .set(self.own_unit.to_index(), is_member(*round));
         }
     }
 
@@ -189,7 +216,7 @@ impl Planner {
         members.intersect_with(&topology.candidates);
         let completed = topology.complete_plan(round, &members);
         for (_, plan) in self.plans.iter_mut().filter(|(other, _)| *other == round) {
-            plan.union_with(&completed);
+            plan.members.union_with(&completed);
         }
     }
 
@@ -243,14 +270,13 @@ impl Planner {
         if self
             .plans
             .back()
-            .is_none_or(|(last, plan)| *last != round || plan.is_clear())
+            .is_none_or(|(last, plan)| *last != round || plan.members.is_clear())
         {
             self.plans.retain(|(other, _)| *other != round);
-            self.plans
-                .push_back((round, self.topology.compute_plan(round)));
+            self.computed_members = self.topology.compute_plan(round.saturating_sub(1));
+            self.add_plan(round);
         }
-        self.plans
-            .push_back((round + 1, self.topology.compute_plan(round + 1)));
+        self.add_plan(round + 1);
         self.neighbour_count = (self.topology.find_neighbours(self.own_unit.to_index()))
             .intersection_count(&self.topology.candidates);
         // Silent units count, so that neither a partition nor its end changes the phases.
@@ -269,6 +295,12 @@ impl Planner {
         true
     }
 
+    fn add_plan(&mut self, round: u64) {
+        let plan = (self.topology).compute_next_plan(round, &self.computed_members);
+        self.computed_members.clone_from(&plan.members);
+        self.plans.push_back((round, plan));
+    }
+
     fn update_sites(&mut self, last_slot: Slot, directory: &Directory) {
         self.sites
             .resize(directory.get_unit_count(), Site::default());
@@ -285,6 +317,7 @@ impl Planner {
             *site = Site {
                 slot: new.slot,
                 position: new.position.or(site.position),
+                velocity: new.velocity,
                 survey: new.survey.or(site.survey.take()),
             };
         }
@@ -371,13 +404,11 @@ impl Planner {
                 .filter(|measured_code| Some(*measured_code) > code.max(Some(0)));
             self.surveyed_codes[kind] = measured_code.unwrap_or(self.surveyed_codes[kind]);
             let code = measured_code.or(code);
-            range_m = code.map_or(range_m, |code| {
-                MIN_RANGE_M * RANGE_STEP.powi(i32::from(code))
-            });
+            range_m = code.map_or(range_m, decode_range);
             range_m
         });
         self.topology = Topology {
-            positions: self.project_positions(&known),
+            positions: self.project_positions(&known, slot + self.timing.count_slots(ROUND_MS)),
             known,
             candidates,
             drones,
@@ -400,7 +431,10 @@ impl Planner {
     }
 
     /// Projects onto the plane at the median position, which no minority can move far.
-    fn project_positions(&self, known: &FixedBitSet) -> Vec<[f32; 2]> {
+    ///
+    /// Each unit is moved along its velocity to `slot`. A node that has missed a run then has nearly
+    /// the same position as the others, and so the same links and the same plan.
+    fn project_positions(&self, known: &FixedBitSet, slot: Slot) -> Vec<[f32; 2]> {
         const CENTRE_STEPS: i32 = 10_000;
         let centre = [0, 1].map(|axis| {
             let values = known
@@ -414,19 +448,30 @@ impl Planner {
             * (f64::from(centre[1]) / COORDINATE_STEPS_PER_DEGREE)
                 .to_radians()
                 .cos();
-        let project = |[longitude, latitude]: [i32; 2]| {
+        let project = |site: &Site| {
+            let [longitude, latitude] = site.position?;
+            let age_ms = slot
+                .saturating_sub(site.slot)
+                .saturating_mul(self.timing.slot_ms as u64);
+            let duration_s = age_ms.min(MAX_EXTRAPOLATION_MS) as f64 / 1000.0;
+            let [north_m, east_m] = site
+                .velocity
+                .map(|steps| f64::from(steps) / VELOCITY_STEPS_PER_MPS * duration_s);
             let east =
                 (longitude - centre[0] + full_turn / 2).rem_euclid(full_turn) - full_turn / 2;
-            [
-                f64::from(east) * east_step_m,
-                f64::from(latitude - centre[1]) * step_m,
-            ]
-            .map(|metres| metres as f32)
+            Some([
+                (f64::from(east) * east_step_m + east_m) as f32,
+                (f64::from(latitude - centre[1]) * step_m + north_m) as f32,
+            ])
         };
         (self
             .sites
             .iter()
-            .map(|site| site.position.map_or([0.0; 2], project)))
+            .map(|site| project(site).unwrap_or_default()))
         .collect()
     }
+}
+
+fn iter_units(units: Option<&FixedBitSet>) -> impl Iterator<Item = UnitId> {
+    (units.into_iter().flat_map(FixedBitSet::ones)).map(|index| UnitId(index as u16))
 }

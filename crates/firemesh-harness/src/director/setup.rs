@@ -10,7 +10,7 @@ use rand::Rng;
 
 use super::state::{AirtimeLedger, Director, ProcessState, RadioState, Step, to_unit};
 use crate::fleet::Fleet;
-use crate::motion::Track;
+use crate::layout::{create_tracks, draw_blocked_links};
 use crate::scenario::{Action, DiskMode, Enrolment, Pattern, RadioKind, Scenario};
 use crate::seed::{derive_rng, derive_seed};
 
@@ -22,13 +22,7 @@ impl Director {
     pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
         let fleet = Fleet::enroll(&scenario)?;
         let radios = create_radios(&scenario);
-        let tracks = (scenario.groups.iter())
-            .flat_map(|group| (0..group.count).map(move |index| (group, index)))
-            .enumerate()
-            .map(|(node, (group, index))| {
-                Track::new(group, index, derive_rng(scenario.seed, "motion", node))
-            })
-            .collect();
+        let tracks = create_tracks(&scenario);
         let channel = Channel::new(
             scenario.channel.to_config(),
             (0..scenario.jammers.len())
@@ -178,13 +172,7 @@ impl Director {
     }
 
     fn block_links(&mut self) {
-        let fraction = self.scenario.channel.blocked_link_fraction;
-        if fraction == 0.0 {
-            return;
-        }
-        let mut rng = derive_rng(self.scenario.seed, "terrain", 0);
-        for radio in 0..self.radios.len() {
-            let others: Vec<usize> = (0..radio).filter(|_| rng.random_bool(fraction)).collect();
+        for (radio, others) in draw_blocked_links(&self.scenario, self.radios.len()).enumerate() {
             for &other in &others {
                 self.channel.block_link(radio, other);
             }
