@@ -37,7 +37,7 @@ pub struct Topology {
     pub drones: FixedBitSet,
     /// By the number of drones on the link. Zero until a unit has reported one.
     pub ranges_m: [f32; 3],
-    /// For each unit, those that it does not hear or that do not hear it.
+    /// For each unit, those that it does not hear and those that do not hear it. One can be both.
     pub blocked: Vec<Vec<UnitId>>,
 }
 
@@ -232,21 +232,22 @@ impl Topology {
         (from[0] - to[0]).powi(2) + (from[1] - to[1]).powi(2)
     }
 
-    /// Candidates that no nominal link reaches are heard all the same, so the ranges are too low.
-    /// Returns the link to them that is most likely to work.
+    /// Candidates that no nominal link reaches are heard all the same, so a range is too low or a report
+    /// is false. Returns the link to them that is most likely to work: by its reports, then by its length.
     fn find_bridge(&self, unreached: &FixedBitSet) -> Option<[usize; 2]> {
         let reached = Vec::from_iter(self.candidates.difference(unreached));
         let links = (unreached.ones()).flat_map(|to| reached.iter().map(move |from| [*from, to]));
-        let get_square_ratio = |[from, to]: [usize; 2]| {
-            self.compute_square_m(from, to) / self.get_range_m(from, to).powi(2)
-        };
-        links
-            .map(|link| (get_square_ratio(link), link))
-            .filter(|(ratio, [from, to])| {
-                *ratio < MAX_BRIDGE_RATIO.powi(2) && !self.is_blocked(*from, *to)
+        let rank_link = |[from, to]: [usize; 2]| {
+            let square_ratio = self.compute_square_m(from, to) / self.get_range_m(from, to).powi(2);
+            (square_ratio < MAX_BRIDGE_RATIO.powi(2)).then(|| {
+                let reports = self.blocked[from]
+                    .iter()
+                    .filter(|unit| unit.to_index() == to);
+                // Floats that are not negative have the order of their bits.
+                (reports.count(), square_ratio.to_bits(), [from, to])
             })
-            .min_by(|first, second| first.0.total_cmp(&second.0))
-            .map(|(_, link)| link)
+        };
+        links.filter_map(rank_link).min().map(|(_, _, link)| link)
     }
 }
 

@@ -197,3 +197,17 @@ fn a_large_fleet_has_the_smallest_plan_and_a_second_forwarder_for_each_crew() {
         previous = plan.members;
     }
 }
+
+#[test]
+fn a_false_report_that_cuts_a_chain_leaves_both_ends_of_its_link_members() {
+    let mut topology = build_topology(1, 5, 0, 1.0);
+    topology.positions = (0..5).map(|unit| [unit as f32, 0.0]).collect();
+    for (first, second) in (0..5).flat_map(|first| (0..5).map(move |second| (first, second))) {
+        if usize::abs_diff(first, second) > 1 || (first, second) == (3, 2) {
+            block_link(&mut topology, first, second);
+        }
+    }
+    for round in ROUND..ROUND + CLASS_COUNT {
+        assert!(topology.compute_plan(round).contains_all_in_range(1..4));
+    }
+}
