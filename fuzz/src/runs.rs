@@ -28,6 +28,7 @@ pub enum RunStart {
         checkpoint: Option<(u8, [u8; 16])>,
         /// The range codes and the unheard units.
         survey: Option<([u8; 2], BTreeSet<u8>)>,
+        max_used_slot: Option<Slot>,
     },
     /// As in a linked log: the distance to the previous update and its hash, if there is one.
     Linked(Option<(u8, [u8; 16])>),
@@ -90,10 +91,15 @@ impl RunPlan {
 
 impl RunStart {
     fn build_preamble(&self) -> Option<Box<Preamble>> {
-        let Self::Preamble { checkpoint, survey } = self else {
+        let Self::Preamble {
+            checkpoint,
+            survey,
+            max_used_slot,
+        } = self
+        else {
             return None;
         };
-        let checkpoint = checkpoint.map(|(slot_count, digest)| match slot_count % 128 {
+        let checkpoint = checkpoint.map(|(slot_count, digest)| match slot_count % 127 {
             0 => Checkpoint::SEGMENT_START,
             slot_count => Checkpoint { slot_count, digest },
         });
@@ -103,7 +109,12 @@ impl RunStart {
                 .map(|&unit| UnitId(unit.into()))
                 .collect(),
         });
-        Preamble { checkpoint, survey }.into_boxed()
+        Preamble {
+            checkpoint,
+            survey,
+            max_used_slot: *max_used_slot,
+        }
+        .into_boxed()
     }
 }
 

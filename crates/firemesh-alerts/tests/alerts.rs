@@ -442,7 +442,7 @@ fn overdue_alert_uses_the_maximum_age() {
     }
 }
 
-/// The known issue "A time that jumps forward".
+/// The limit of the time "Time that was behind".
 #[test]
 #[should_panic(expected = "a unit that was just heard is overdue")]
 fn forward_jump_of_the_time_makes_no_unit_overdue() {

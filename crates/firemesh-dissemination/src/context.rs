@@ -153,18 +153,7 @@ impl Context {
 
     /// Returns the last slot that a peer may have reached, if this node's source is late.
     pub fn get_max_peer_slot(&self) -> u64 {
-        let lead_ms = if self.replica.clock.may_be_late() {
-            FRAME_AGE_MS
-        } else {
-            0
-        };
-        let slot = (self.replica.get_incident()).to_slot(self.time.unix_ms + lead_ms);
-        slot.max(self.time.slot + 1)
-    }
-
-    /// Returns when a run of `slot` is no longer too far ahead to be shown.
-    pub fn get_acceptance_ms(&self, slot: u64) -> Ms {
-        self.now_ms - self.get_slot_age_ms(slot - 1) + 1
+        self.replica.clock.get_max_peer_slot(self.time)
     }
 
     /// Returns whether the node pushes the bundles of this round, or may still push the last one's.

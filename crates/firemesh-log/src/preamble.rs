@@ -1,12 +1,14 @@
 //! What a self-contained run signs besides its fixes: a checkpoint of the log, and a link survey.
 
-use firemesh_types::{UnitId, UpdateHash};
+use firemesh_types::{Slot, UnitId, UpdateHash};
 
 use crate::bits::{BitReader, BitWriter};
 use crate::format::truncate_hash;
 
 /// The most runs between two checkpoints. It bounds the size of a fork's proof.
 pub const MAX_SPAN_RUN_COUNT: usize = 16;
+/// In place of a checkpoint's slot count, it announces `max_used_slot`. The checkpoint follows that.
+const USED_SLOT_MARKER: u64 = 127;
 /// The most units that one survey lists.
 pub const MAX_UNHEARD_COUNT: usize = 40;
 
@@ -14,13 +16,16 @@ pub const MAX_UNHEARD_COUNT: usize = 40;
 pub struct Preamble {
     pub checkpoint: Option<Checkpoint>,
     pub survey: Option<Survey>,
+    /// `Some` while the signer's time is before slots that it has used: the last of them. It is higher
+    /// after each jump back, so it orders the signer's runs where their slots do not.
+    pub max_used_slot: Option<Slot>,
 }
 
 /// Commits to the runs since the previous checkpoint. The first of them carries that checkpoint,
 /// so each one commits to the whole segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
-    /// How many slots before the checkpoint's run are covered, below 128. Zero starts a segment.
+    /// How many slots before the checkpoint's run are covered, below 127. Zero starts a segment.
     pub slot_count: u8,
     pub digest: UpdateHash,
 }
@@ -58,6 +63,12 @@ impl Preamble {
     }
 
     pub(crate) fn write(&self, writer: &mut BitWriter) {
+        if let Some(slot) = self.max_used_slot {
+            writer.write_optional(Some(slot), |writer, slot| {
+                writer.write_bits(7, USED_SLOT_MARKER);
+                writer.write_bytes(&slot.to_be_bytes());
+            });
+        }
         writer.write_optional(self.checkpoint.as_ref(), |writer, checkpoint| {
             writer.write_bits(7, checkpoint.slot_count.into());
             if checkpoint.slot_count > 0 {
@@ -71,14 +82,23 @@ impl Preamble {
     }
 
     pub(crate) fn read(reader: &mut BitReader) -> Option<Self> {
+        let mut slot_count = reader.read_optional(|reader| reader.read_bits(7))?;
+        let mut max_used_slot = None;
+        if slot_count == Some(USED_SLOT_MARKER) {
+            max_used_slot = Some(Slot::from_be_bytes(reader.read_array()?));
+            slot_count = reader.read_optional(|reader| reader.read_bits(7))?;
+        }
         Some(Self {
-            checkpoint: reader.read_optional(|reader| match reader.read_bits(7)? as u8 {
-                0 => Some(Checkpoint::SEGMENT_START),
-                slot_count => Some(Checkpoint {
-                    slot_count,
+            max_used_slot,
+            checkpoint: match slot_count {
+                None => None,
+                Some(0) => Some(Checkpoint::SEGMENT_START),
+                Some(USED_SLOT_MARKER) => return None,
+                Some(slot_count) => Some(Checkpoint {
+                    slot_count: slot_count as u8,
                     digest: reader.read_array()?,
                 }),
-            })?,
+            },
             survey: reader.read_optional(|reader| {
                 Some(Survey {
                     range_codes: reader.read_array()?,

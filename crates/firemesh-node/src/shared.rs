@@ -226,6 +226,7 @@ impl NodeState {
                         entry.age_offset_ms = *offset_ms;
                     }
                 }
+                self.check_stored_slot(*unit);
             }
             FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
                 if let Some(Some(unit)) = self.units.get_mut(entry.key.unit.to_index()) {
@@ -295,7 +296,8 @@ impl NodeState {
             && let Some(Some(state)) = self.units.get_mut(unit.to_index())
             && let Some(entry) = &mut state.entry
         {
-            let last_ms = boot_ms.saturating_add(BOOT_TIME_MARGIN_MS).max(0) as u64;
+            let last_ms = (boot_ms.saturating_add(BOOT_TIME_MARGIN_MS).max(0) as u64)
+                .saturating_add(entry.age_offset_ms);
             // The earlier boot accepted updates one slot ahead of its time.
             let is_future = stored.sequence > last_ms / u64::from(self.slot_ms) + 1;
             entry.sequence = if is_future {

@@ -336,11 +336,11 @@ fn stored_history_holds_verifiable_updates_of_every_other_running_unit() {
     let segment = fs::read(Path::new(FIXTURES).join("v1/state/history-3598785519")).unwrap();
     let feed = boot_from_fixture(|stored| stored.heads = segment);
     for unit in (1..=3).map(UnitId) {
-        assert!(is_shown(&feed, unit), "unit {unit}");
-        assert!(!is_shown(
-            &boot_from_fixture(|stored| stored.heads.clear()),
-            unit
-        ));
+        // A stored update is never shown as new, although this boot precedes the segment's end.
+        let flags = list_restart_flags(&feed, unit);
+        assert!(!flags.is_empty() && !flags.contains(&false), "unit {unit}");
+        let other_feed = boot_from_fixture(|stored| stored.heads.clear());
+        assert!(list_restart_flags(&other_feed, unit).is_empty());
     }
 }
 
@@ -368,11 +368,6 @@ fn every_stored_bundle_of_either_scheme_decodes_and_verifies() {
             "{fixture}"
         );
     }
-}
-
-fn is_shown(feed: &[FeedEvent], unit: UnitId) -> bool {
-    feed.iter()
-        .any(|event| matches!(event, FeedEvent::Shown(entry) if entry.key.unit == unit))
 }
 
 /// Returns `is_from_before_restart` for each entry of `unit` that the node served.

@@ -74,7 +74,7 @@ fn a_collector_sends_its_bundle_and_not_a_stored_item_with_the_same_id() {
     let update = HashedUpdate::open_run(&insider.certificate, SLOT, Report::default(), None);
     let (bundle, item) = sign_bundle(&insider, update);
     context.store.insert(0, item.id, &Arc::from([0; 60]));
-    Acceptance::new(&[]).accept_bundle(&mut context, &bundle, &item, Source::Collector);
+    Acceptance::default().accept_bundle(&mut context, &bundle, &item, Source::Collector);
     let queued = context.outbox.queue.iter().map(|queued| &queued.bytes);
     assert_eq!(Vec::from_iter(queued), [&item.bytes]);
 }
@@ -148,7 +148,7 @@ fn a_bundle_with_a_conflicting_id_brings_blame_only_if_neither_certificate_verif
             context.now_ms += LIVE_MS;
             intake.poll(&mut context);
             for Verification { job, .. } in std::mem::take(&mut context.verifications) {
-                intake.handle_verdicts(&mut context, &mut Acceptance::new(&[]), job.run());
+                intake.handle_verdicts(&mut context, &mut Acceptance::default(), job.run());
             }
         }
         assert_eq!(context.is_credible(SENDER), !is_forged, "{kind:?}");

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_clock::TimeCorrection;
-use firemesh_dissemination::context::{Context, Received, Verifier};
+use firemesh_dissemination::context::{Context, Received, Verifier, to_own_item};
 use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::state::load::estimate_plan_size;
 use firemesh_dissemination::state::peers::Peer;
@@ -93,7 +92,7 @@ impl RotatingNode {
             collector: Collector::new(boot.roster.clone()),
             intake: Intake::default(),
             near_units: NearUnits::default(),
-            acceptance: Acceptance::new(&boot.stored.heads),
+            acceptance: Acceptance::default(),
             fork_search: ForkSearch::default(),
             decoder: Decoder::default(),
             assembler: Assembler::default(),
@@ -356,13 +355,6 @@ impl RotatingNode {
         }
         if let Some(digest) = broadcast.digest {
             let context = &mut self.context;
-            if context.replica.clock.has_unconfirmed_step()
-                && let Some(head) = context.replica.ledger.get_head(context.get_own_unit())
-                && context.replica.own_log.is_last_signed(&head.hash)
-                && digest.items.iter().any(|(id, _)| *id == head.item.id)
-            {
-                context.replica.confirm_step();
-            }
             let checksum = context.replica.compute_certificate_checksum(slot);
             if let Some(peer) = context.peers.get_mut(sender) {
                 peer.has_other_certificates = digest.sync.certificate_checksum != checksum;
@@ -467,69 +459,16 @@ impl RotatingNode {
         context.retire_items();
     }
 
-    /// Makes sure that no update of a time that was ahead is passed on without its shift.
-    fn apply_time_corrections(&mut self) {
-        let (context, catch_up) = (&mut self.context, &mut self.acceptance.catch_up);
-        for correction in context.replica.clock.take_corrections() {
-            match correction {
-                TimeCorrection::SteppedBack {
-                    start_slot,
-                    time_start_slot,
-                    abandoned,
-                } => {
-                    catch_up.suspend_heads(context, start_slot, time_start_slot, abandoned);
-                    (context.replica.ledger).remove_heads_after(start_slot.saturating_sub(1));
-                    self.collector.remove_runs();
-                    self.near_units.remove_runs();
-                }
-                TimeCorrection::Confirmed { correction_slot } => {
-                    (context.replica.history)
-                        .mark_suspended_segments(correction_slot, &mut context.outputs);
-                    (context.replica.history).mark_archive(
-                        context.time.slot,
-                        correction_slot,
-                        &mut context.outputs,
-                    );
-                    catch_up.shift_suspended_heads(context);
-                    remove_future_history(context);
-                }
-                TimeCorrection::Undone {
-                    correction_slot,
-                    step_slots,
-                } => {
-                    (context.replica.ledger).supersede_earlier_runs(
-                        correction_slot,
-                        step_slots,
-                        context.time.slot,
-                    );
-                    (context.replica.history).undo_marks(
-                        context.time.slot,
-                        correction_slot,
-                        &mut context.outputs,
-                    );
-                    for item in catch_up.take_suspended_heads() {
-                        self.intake.add_bundle(context, item, true);
-                    }
-                }
-            }
-        }
-        // Neighbours with the same time would otherwise never learn of each other.
-        if context.replica.clock.is_outvoted(context.time.now)
-            && context.now_ms - context.advertised_ms >= 2 * ROUND_MS
-        {
-            context.advertise_for(ROUND_MS / 4);
-        }
-    }
-
     fn start_slot(&mut self) {
-        self.apply_time_corrections();
         let context = &mut self.context;
         if context.time.slot.abs_diff(self.slot) > context.timing.count_slots(2 * ROUND_MS) {
             context.joined_ms = context.now_ms;
         }
-        self.slot = context.time.slot;
-        if context.replica.clock.take_step_back() {
-            context.replica.ledger.remove_heads_after(self.slot + 1);
+        let previous_slot = std::mem::replace(&mut self.slot, context.time.slot);
+        // A smaller step only repeats slots whose runs are still live.
+        if context.get_max_peer_slot() <= previous_slot {
+            self.collector.remove_runs();
+            self.near_units.remove_runs();
             context.planner.remove_sites_after(self.slot + 1);
             self.origin = Origin::default();
         }
@@ -586,9 +525,7 @@ impl RotatingNode {
                     .history
                     .remove_expired(self.slot, &mut context.outputs);
             }
-            if context.replica.clock.is_time_confirmed() {
-                remove_future_history(context);
-            }
+            (context.replica).remove_future_history(context.time, &mut context.outputs);
             tracing::debug!(
                 is_member = context.planner.is_on_duty(self.slot),
                 plan_size = context.load.plan_size, members = ?Vec::from_iter(context.planner.iter_members(context.get_round()).map(|unit| unit.0)),
@@ -629,9 +566,7 @@ impl RotatingNode {
             context.peers.list_cadences(context.now_ms),
             is_joining,
         );
-        let catch_up = &mut self.acceptance.catch_up;
-        let stored_heads = catch_up.take_stored_heads(context);
-        let heads = (stored_heads.into_iter()).chain(catch_up.take_shifted_heads(context));
+        let heads = (context.replica.take_stored_heads(context.time).into_iter()).map(to_own_item);
         for item in heads.chain(self.origin.take_silent_run(context)) {
             self.intake.add_bundle(context, item, true);
         }
@@ -697,13 +632,6 @@ impl RotatingNode {
         self.reachability.poll(context);
         self.tasks_due_ms = context.wake_ms;
     }
-}
-
-fn remove_future_history(context: &mut Context) {
-    let future_slot = context.time.slot + 2 + context.timing.count_slots(LIVE_MS);
-    let correction_slot =
-        (context.replica.clock.get_correction_slot()).unwrap_or(context.time.slot);
-    (context.replica.history).remove_from(future_slot, correction_slot, &mut context.outputs);
 }
 
 /// Returns whether `frame` states a time, and that is too recent for it to be refused as a replay.

@@ -161,7 +161,7 @@ fn measure_verification_pause_ms(delay_ms: Ms) -> Option<Ms> {
     let job = take_job(&mut intake, &mut context)?;
     let (duration_ms, verdicts) = ((job.estimate_micros() / 1000) as Ms + delay_ms, job.run());
     set_slot_age(&mut context, duration_ms);
-    intake.handle_verdicts(&mut context, &mut Acceptance::new(&[]), verdicts);
+    intake.handle_verdicts(&mut context, &mut Acceptance::default(), verdicts);
     add_run(&mut intake, &mut context, &identities[2]);
     (0..ROUND_MS).find(|pause_ms| {
         set_slot_age(&mut context, duration_ms + pause_ms);

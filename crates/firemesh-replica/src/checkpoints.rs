@@ -33,7 +33,13 @@ impl CheckpointChain {
     }
 
     /// `previous_hash` is what the run that ends just before `slot` has signed. `None` starts a segment.
-    pub fn open_run(&mut self, unit: UnitId, slot: Slot, previous_hash: Option<UpdateHash>) {
+    pub fn open_run(
+        &mut self,
+        unit: UnitId,
+        slot: Slot,
+        previous_hash: Option<UpdateHash>,
+        max_used_slot: Option<Slot>,
+    ) {
         self.span_hashes.extend(previous_hash);
         let checkpoint = if previous_hash.is_none() {
             // Units that start together must not all send their checkpoints together.
@@ -56,6 +62,11 @@ impl CheckpointChain {
         }
         let is_survey_due = std::mem::take(&mut self.is_survey_due) || checkpoint.is_some();
         let survey = is_survey_due.then(|| self.survey.clone());
-        self.preamble = Preamble { checkpoint, survey }.into_boxed();
+        self.preamble = Preamble {
+            max_used_slot,
+            checkpoint,
+            survey,
+        }
+        .into_boxed();
     }
 }

@@ -26,9 +26,8 @@ pub struct History {
     /// Each file is named by the slot in which it was begun.
     segments: BTreeSet<Slot>,
     open_segment: Option<Slot>,
-    /// The files of earlier boots, and those of a time that a jump back may have abandoned.
-    stored_segments: BTreeSet<Slot>,
-    suspended_segments: BTreeSet<Slot>,
+    /// The files from before a jump back, until they are marked.
+    suspended_segments: Option<BTreeSet<Slot>>,
     /// Each unit's newest bundle item in the files of earlier boots that are of no abandoned time.
     stored_heads: BTreeMap<UnitId, (Slot, Arc<[u8]>)>,
     /// The files of earlier boots that are still to be read, oldest first.
@@ -51,8 +50,7 @@ impl History {
             items: BTreeMap::new(),
             byte_count: 0,
             unread: segments.iter().copied().collect(),
-            stored_segments: segments.clone(),
-            suspended_segments: BTreeSet::new(),
+            suspended_segments: None,
             stored_heads: BTreeMap::new(),
             segments,
             open_segment: None,
@@ -172,17 +170,9 @@ impl History {
         }
     }
 
-    /// Returns each unit's newest bundle item of the earlier boots, and forgets them if `is_last_call`.
-    pub fn list_stored_heads(&mut self, is_last_call: bool) -> Vec<(UnitId, Slot, Arc<[u8]>)> {
-        let heads = match is_last_call {
-            true => std::mem::take(&mut self.stored_heads),
-            false => self.stored_heads.clone(),
-        };
-        Vec::from_iter(
-            heads
-                .into_iter()
-                .map(|(unit, (slot, item))| (unit, slot, item)),
-        )
+    /// Returns each unit's newest bundle item of the earlier boots, with its slot.
+    pub(crate) fn take_stored_heads(&mut self) -> BTreeMap<UnitId, (Slot, Arc<[u8]>)> {
+        std::mem::take(&mut self.stored_heads)
     }
 
     /// Keeps the newest files and their bundles however old they look, so that neither an outage of the
@@ -221,8 +211,9 @@ impl History {
         self.unread.retain(|segment| *segment < first_slot);
         self.open_segment.take_if(|segment| *segment >= first_slot);
         // A later file may take the name.
-        self.stored_segments.split_off(&first_slot);
-        self.suspended_segments.split_off(&first_slot);
+        if let Some(suspended) = &mut self.suspended_segments {
+            suspended.split_off(&first_slot);
+        }
         for segment in self.segments.split_off(&first_slot) {
             outputs.push(mark_segment(segment, correction_slot));
             outputs.push(Output::Remove(StateFile::History(segment)));
@@ -230,41 +221,25 @@ impl History {
     }
 
     /// Call it when time has stepped back. The next bundle begins a file, so that none holds two times.
-    pub fn suspend_segments(&mut self, start_slot: Slot) {
+    pub(crate) fn suspend_segments(&mut self) {
         self.open_segment = None;
-        let segments = self.segments.range(self.get_first_segment(start_slot)..);
-        self.suspended_segments.extend(segments);
+        self.suspended_segments = Some(self.segments.clone());
     }
 
-    /// Call it when the step is confirmed. A later boot takes the marked files as evidence of forks, and no heads from them.
-    pub fn mark_suspended_segments(&mut self, correction_slot: Slot, outputs: &mut Vec<Output>) {
-        let suspended = std::mem::take(&mut self.suspended_segments);
-        let segments = suspended.intersection(&self.segments);
-        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
-    }
-
-    /// As `mark_suspended_segments`, for a step between the last boot and this one.
-    pub fn mark_stored_segments(
-        &self,
-        start_slot: Slot,
-        correction_slot: Slot,
-        outputs: &mut Vec<Output>,
-    ) {
-        let stored = self
-            .stored_segments
-            .range(self.get_first_segment(start_slot)..);
-        let segments = stored.filter(|segment| self.segments.contains(segment));
-        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
-    }
-
-    /// Call it with either of those two. The files that have expired cannot be marked, so one that
-    /// holds only the mark follows them into the archive, unless one of the corrected time may be there.
-    pub fn mark_archive(
-        &self,
+    /// Call it once the heads are stored. A later boot takes the marked files as evidence of forks, and no heads from them.
+    /// The files that have expired cannot be marked, so one that holds only the mark follows them into
+    /// the archive, unless one of the corrected time may be there.
+    pub(crate) fn mark_suspended_segments(
+        &mut self,
         current_slot: Slot,
         correction_slot: Slot,
         outputs: &mut Vec<Output>,
     ) {
+        let Some(suspended) = self.suspended_segments.take() else {
+            return;
+        };
+        let segments = suspended.intersection(&self.segments);
+        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
         if current_slot < correction_slot + self.timing.count_slots(HISTORY_MS)
             && let Some(segment) = (correction_slot..).find(|slot| !self.segments.contains(slot))
         {
@@ -284,7 +259,7 @@ impl History {
         correction_slot: Slot,
         outputs: &mut Vec<Output>,
     ) {
-        self.suspended_segments.clear();
+        self.suspended_segments = None;
         self.open_segment = None;
         self.append_entry(
             current_slot,
@@ -292,11 +267,6 @@ impl History {
             outputs,
         );
         self.open_segment = None;
-    }
-
-    /// Returns the least name of a file that was open in `slot`.
-    fn get_first_segment(&self, slot: Slot) -> Slot {
-        slot.saturating_sub(self.timing.count_slots(HISTORY_SEGMENT_MS))
     }
 
     fn insert_item(&mut self, slot: Slot, item: Arc<[u8]>) {

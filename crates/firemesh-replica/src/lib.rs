@@ -1,5 +1,6 @@
 //! A node's verified state: keys, records, the picture and the history. It has no radio state.
 
+mod age_offsets;
 pub mod checkpoints;
 pub mod coverage;
 pub mod coverage_index;

@@ -7,7 +7,7 @@ use firemesh_log::{
     HashedUpdate, Identity, MAX_RUN_LENGTH, Scheme, Signer, Survey, Update, VerifiedBundle,
 };
 use firemesh_types::{
-    FeedEvent, Fix, GnssEpoch, Monotonic, Report, SigningState, Slot, TimeBase, UnixMs, UpdateHash,
+    FeedEvent, Fix, GnssEpoch, Monotonic, Report, SigningState, Slot, TimeBase, UnixMs,
 };
 
 use crate::checkpoints::CheckpointChain;
@@ -72,6 +72,11 @@ impl OwnLog {
         &self.segment
     }
 
+    /// Returns the last slot that the node has used, if it is after `slot`, and otherwise 0.
+    pub(super) fn get_max_used_slot(&self, slot: Slot) -> Slot {
+        self.signer.get_max_used_slot(slot).unwrap_or(0)
+    }
+
     pub fn get_fix(&self) -> Option<&Fix> {
         self.report.fix.as_ref()
     }
@@ -129,11 +134,6 @@ impl OwnLog {
         self.end_segment();
         (self.report, self.previous_report) = Default::default();
         self.last_epoch_ms = 0;
-    }
-
-    /// Returns whether `hash` is of the update that was signed last.
-    pub fn is_last_signed(&self, hash: &UpdateHash) -> bool {
-        (self.signed.as_ref()).is_some_and(|bundle| bundle.runs()[0].head().hash() == hash)
     }
 
     /// Takes every epoch, even one that arrives before the clock is set.
@@ -238,6 +238,7 @@ impl OwnLog {
                 self.identity.certificate.key.unit,
                 slot,
                 signed_head.map(|head| head.hash),
+                self.signer.get_max_used_slot(slot),
             );
         }
         if previous.is_none() {

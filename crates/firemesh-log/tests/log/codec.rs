@@ -33,15 +33,23 @@ fn generate_report() -> impl Strategy<Value = Report> {
 }
 
 fn generate_preamble() -> impl Strategy<Value = Preamble> {
-    let checkpoint = (1..128u8, any::<[u8; 16]>())
+    let checkpoint = (1..127u8, any::<[u8; 16]>())
         .prop_map(|(slot_count, digest)| Checkpoint { slot_count, digest });
     let units = proptest::collection::btree_set((0..8192u16).prop_map(UnitId), 0..5);
     let survey = (any::<[u8; 2]>(), units).prop_map(|(range_codes, units)| Survey {
         range_codes,
         unheard: units.into_iter().collect(),
     });
-    (option::of(checkpoint), option::of(survey))
-        .prop_map(|(checkpoint, survey)| Preamble { checkpoint, survey })
+    (
+        option::of(checkpoint),
+        option::of(survey),
+        any::<Option<u64>>(),
+    )
+        .prop_map(|(checkpoint, survey, max_used_slot)| Preamble {
+            checkpoint,
+            survey,
+            max_used_slot,
+        })
 }
 
 proptest! {
@@ -80,6 +88,7 @@ fn a_linked_run_decodes_to_itself() {
 fn no_corruption_yields_another_valid_bundle() {
     let fleet = Fleet::new(2);
     let preamble = Preamble {
+        max_used_slot: None,
         checkpoint: Some(Checkpoint::SEGMENT_START),
         survey: Some(Survey::default()),
     };

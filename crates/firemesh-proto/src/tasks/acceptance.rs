@@ -1,5 +1,6 @@
 //! Takes a verified bundle: shows it, tests it against what the node holds, and makes it live.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use firemesh_dissemination::context::{Context, Received};
@@ -13,7 +14,6 @@ use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 use crate::composition::try_prove;
 use crate::parameters::*;
 use crate::tasks::catch_up::CatchUp;
-use crate::tasks::catch_up::shifted_heads::is_before_shifted_head;
 use crate::tasks::fork_search::compare_with_history;
 use crate::tasks::stored_spans::StoredSpans;
 
@@ -25,6 +25,7 @@ pub enum Source {
     Disk,
 }
 
+#[derive(Default)]
 pub struct Acceptance {
     pub catch_up: CatchUp,
     /// For each bundle that has brought silent heads: its sender, and one of their units.
@@ -33,14 +34,6 @@ pub struct Acceptance {
 }
 
 impl Acceptance {
-    pub fn new(heads_file: &[u8]) -> Self {
-        Self {
-            catch_up: CatchUp::new(heads_file),
-            new_silent_heads: Vec::new(),
-            stored_spans: StoredSpans::default(),
-        }
-    }
-
     pub fn accept_bundle(
         &mut self,
         context: &mut Context,
@@ -50,7 +43,7 @@ impl Acceptance {
     ) {
         let slot = bundle.slot();
         // Time has stepped back during the verification.
-        if slot > context.time.slot + 1 {
+        if slot > context.get_max_peer_slot() {
             return;
         }
         context.replica.prefetch_members(bundle);
@@ -61,6 +54,8 @@ impl Acceptance {
         });
         let age_ms = context.get_slot_age_ms(slot);
         tracing::trace!(item.id, age_ms, sender = ?item.sender.map(|unit| unit.0), "bundle accepted");
+        let is_live =
+            slot >= context.timing.get_silence_cutoff(context.time.slot) && source != Source::Disk;
         let mut needs_history = is_beyond_ledger(context, bundle);
         let is_outdated = source != Source::Collector && is_from_before_heal(context, bundle);
         let (mut head_units, mut forks, mut has_new_run) = (Vec::new(), Vec::new(), false);
@@ -69,7 +64,10 @@ impl Acceptance {
             let comparison = context.replica.ledger.compare_run(run);
             let is_marked = comparison == Comparison::Rival
                 && context.replica.directory.get_proof(key).is_some();
-            let is_abandoned = is_before_shifted_head(context, run);
+            let order = (context.replica).compare_with_head(context.time, run, is_live);
+            if order.is_gt() {
+                context.replica.supersede_entry(context.time, run, is_live);
+            }
             if comparison != Comparison::Known && !is_marked {
                 has_new_run = true;
                 needs_history |= comparison == Comparison::Rival;
@@ -80,19 +78,18 @@ impl Acceptance {
                         .insert_run(run)
                         .map(|runs| (key, runs)),
                 );
-                if !is_abandoned {
-                    (context.replica).show_run(
-                        context.time,
-                        bundle,
-                        run_index,
-                        &mut context.outputs,
-                    );
+                let (replica, outputs) = (&mut context.replica, &mut context.outputs);
+                replica.show_run(context.time, bundle, run_index, order.is_lt(), outputs);
+                if is_live && order.is_ge() {
+                    replica.observe_live_run(context.time.now, run, outputs);
+                } else if source == Source::Neighbour && order.is_ge() {
+                    replica.report_age_offset(run, 0, outputs);
                 }
             }
             if age_ms < LIVE_MS {
                 context.observe_live_unit(key.unit);
             }
-            if !is_abandoned && self.update_head(context, run, &head_item, source) {
+            if update_head(context, run, order, &head_item, source) {
                 head_units.push(key.unit);
                 self.catch_up.observe_head(context, bundle, run_index);
             }
@@ -125,48 +122,37 @@ impl Acceptance {
             }
         }
     }
+}
 
-    /// Returns whether the bundle is now the unit's head. Of two with the same run the larger is,
-    /// so that nobody forwards both.
-    fn update_head(
-        &mut self,
-        context: &mut Context,
-        run: &Run,
-        item: &Arc<HeadItem>,
-        source: Source,
-    ) -> bool {
-        let (key, update) = (run.certificate.key, run.head());
-        let previous = context.replica.ledger.get_head(key.unit);
-        let get_order =
-            |key: KeyId, slot: Slot, item: &HeadItem| (key.epoch, slot, item.member_count);
-        if previous.is_some_and(|head| {
-            get_order(head.key, head.slot, &head.item) >= get_order(key, update.slot(), item)
-                || !(context.replica).may_replace_head(key, update)
-        }) {
-            return false;
-        }
-        if previous.is_none_or(|head| head.slot < update.slot()) {
-            context.planner.observe_run(run);
-        }
-        let first_slot = previous
-            .filter(|head| {
-                head.key == key && head.first_slot >= context.replica.clock.get_time_start_slot()
-            })
-            .map_or(Slot::MAX, |head| head.first_slot);
-        context.replica.ledger.set_head(Head {
-            key,
-            slot: update.slot(),
-            first_slot: first_slot.min(update.slot()),
-            received_slot: match source {
-                Source::Neighbour => context.time.slot,
-                Source::Collector | Source::Disk => 0,
-            },
-            run_length: run.updates.len() as u8,
-            hash: *update.hash(),
-            item: item.clone(),
-        });
-        true
+/// Returns whether the bundle is now the unit's head. `order` compares the run with that. Of two with
+/// the same run the one without an age offset is, or else the larger, so that nobody forwards both.
+fn update_head(
+    context: &mut Context,
+    run: &Run,
+    order: Ordering,
+    item: &Arc<HeadItem>,
+    source: Source,
+) -> bool {
+    let (key, update) = (run.certificate.key, run.head());
+    let previous = context.replica.ledger.get_head(key.unit);
+    if previous.is_some_and(|head| {
+        let copy_order =
+            (update.slot(), item.member_count).cmp(&(head.slot, head.item.member_count));
+        order.then(copy_order).is_le() || !(context.replica).may_replace_head(key, update)
+    }) {
+        return false;
     }
+    if order.is_gt() {
+        context.planner.observe_run(run);
+    }
+    context.replica.ledger.set_head(Head {
+        received_slot: match source {
+            Source::Neighbour => context.time.slot,
+            Source::Collector | Source::Disk => 0,
+        },
+        ..Head::new(run, item.clone())
+    });
+    true
 }
 
 /// Holds the runs under retired keys that are later than their units' heads. Returns one of those units.
@@ -194,9 +180,7 @@ pub fn add_reports(
 }
 
 pub fn is_useful_report(context: &Context, run: &Run) -> bool {
-    context.replica.is_later_report(run)
-        && run.head().slot() <= context.time.slot + 1
-        && !is_before_shifted_head(context, run)
+    context.replica.is_later_report(run) && run.head().slot() <= context.time.slot + 1
 }
 
 /// The ledger reaches back neither far nor past the boot. The history does, but a search of it decodes
@@ -323,7 +307,7 @@ mod tests {
             Self {
                 authority,
                 context,
-                acceptance: Acceptance::new(&[]),
+                acceptance: Acceptance::default(),
                 lost_identity,
             }
         }

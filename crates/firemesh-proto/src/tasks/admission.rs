@@ -134,13 +134,8 @@ impl Admission {
         {
             return Err(DropReason::BadSignature);
         }
-        if broadcast.time_source > TimeSource::WallClock {
-            observe_peer_time(context, unit, broadcast.time_ms, broadcast.time_source);
-        }
-        check_time(context, unit, broadcast.time_ms).inspect_err(|_| {
-            self.time_evidence
-                .observe_bundles(context, unit, &broadcast)
-        })?;
+        observe_peer_time(context, unit, broadcast.time_ms, broadcast.time_source);
+        check_time(context, unit, broadcast.time_ms)?;
         if broadcast.time_source == TimeSource::Gnss {
             context.link.hop_schedule.confirm_time(broadcast.time_ms);
         }

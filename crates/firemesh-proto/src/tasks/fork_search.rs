@@ -1286,6 +1286,7 @@ mod tests {
             let certificate = context.replica.directory.get_current(SENDER).unwrap();
             slots.iter().any(|&slot| {
                 let preamble = (slot == 102).then(|| Preamble {
+                    max_used_slot: None,
                     checkpoint: Some(Checkpoint {
                         slot_count: 2,
                         digest: [0; 16],

@@ -13,6 +13,7 @@ pub mod key_spread;
 pub mod live_volunteer;
 pub mod near_units;
 pub mod no_time_notices;
+pub mod offset_heads;
 pub mod reachability;
 pub mod record_push;
 pub mod records;

@@ -134,7 +134,7 @@ impl NearUnits {
                 self.failure_budget.charge(1.0);
                 continue;
             };
-            if bundle.slot() > context.time.slot + 1
+            if bundle.slot() > context.get_max_peer_slot()
                 || (self.shown.iter()).any(|(other, _)| other.id() == bundle.id())
             {
                 continue;
@@ -155,7 +155,12 @@ impl NearUnits {
                 &item.bytes,
                 &mut context.outputs,
             );
-            (context.replica).show_run(context.time, &bundle, 0, &mut context.outputs);
+            (context.replica).show_run(context.time, &bundle, 0, false, &mut context.outputs);
+            (context.replica).observe_live_run(
+                context.time.now,
+                &bundle.runs()[0],
+                &mut context.outputs,
+            );
             tracing::trace!(origin = %bundle.runs()[0].certificate.key.unit, age_ms = context.get_slot_age_ms(bundle.slot()), "uplink shown");
             self.shown.push((bundle, item));
         }

@@ -73,7 +73,12 @@ mod tests {
 
     fn sign_run(signer: &Identity, slot: Slot, checkpoint: Option<Checkpoint>) -> Bundle {
         let (certificate, survey) = (signer.certificate.clone(), None);
-        let preamble = Preamble { checkpoint, survey }.into_boxed();
+        let preamble = Preamble {
+            checkpoint,
+            survey,
+            max_used_slot: None,
+        }
+        .into_boxed();
         let update =
             HashedUpdate::open_run(&certificate, slot, Report::default(), preamble.as_deref());
         let run = Run {
@@ -115,7 +120,7 @@ mod tests {
             bundles: vec![received, last],
             weight_seed: [9; 32],
         };
-        let mut acceptance = Acceptance::new(&[]);
+        let mut acceptance = Acceptance::default();
         for bundle in job.run().into_iter().map(Result::unwrap) {
             let bytes = encode_bundle_item(&encode_bundle(&bundle));
             let item = Received {

@@ -342,7 +342,7 @@ fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
     assert_rejoin(&mut mesh, 4);
 }
 
-/// The known issue "Nodes that start together on a future time". A spoofer would cause the same inputs.
+/// The limit of the time "No witness". A spoofer would cause the same inputs.
 #[test]
 #[should_panic(expected = "the early hop key is kept")]
 fn early_hop_key_is_undone_although_the_wall_clocks_were_ahead_too() {

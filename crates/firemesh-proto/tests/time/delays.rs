@@ -163,7 +163,7 @@ fn late_source_that_has_set_the_wall_clock_hears_its_only_peer() {
     }
 }
 
-/// Known issue: a single neighbour that is ahead.
+/// The limit of the time "Shared delay".
 #[test]
 #[should_panic(expected = "the node follows its neighbour")]
 fn one_neighbour_does_not_outvote_the_receiver_and_the_wall_clock() {
@@ -225,9 +225,8 @@ fn first_fix_of_a_2_s_receiver_lasts_until_its_second() {
     assert!(has_had_fix);
 }
 
-/// Known issue: two late receivers. They see what two prompt ones see of a unit that is ahead.
+/// They see what two prompt ones see of a unit that is ahead.
 #[test]
-#[should_panic(expected = "1 states")]
 fn two_adjacent_late_sources_lower_no_age() {
     // With one of the delays, the order of the first frames can happen to correct node 1.
     for delay_ms in [900, 700, 1100] {

@@ -228,7 +228,7 @@ fn node_that_signed_slots_twice_while_isolated_is_not_marked() {
     }
 }
 
-/// Known issue: a wrong time at a node that hears no peer.
+/// The limit of the time "No witness".
 #[test]
 #[should_panic(expected = "a slot is signed twice")]
 fn isolated_node_that_starts_behind_without_a_counter_signs_no_slot_twice() {
@@ -244,7 +244,7 @@ fn isolated_node_that_starts_behind_without_a_counter_signs_no_slot_twice() {
     assert!(!is_repeated, "a slot is signed twice");
 }
 
-/// Known issue: a wrong time at a node that hears no peer.
+/// The limit of the time "No witness".
 #[test]
 #[should_panic(expected = "the node is silent")]
 fn isolated_node_that_started_ahead_is_not_silent_later() {

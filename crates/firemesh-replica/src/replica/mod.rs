@@ -6,6 +6,7 @@ mod record_handling;
 mod record_store;
 mod retired_key_reports;
 mod runs;
+mod stored_heads;
 mod summaries;
 mod time_events;
 
@@ -13,16 +14,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_clock::{BOOT_TIME_MARGIN, Clock, ClockBoot, Time, TimeRecord, TimeSource};
+use firemesh_clock::{AgeOffset, BOOT_TIME_MARGIN, Clock, ClockBoot, Time, TimeRecord, TimeSource};
 use firemesh_log::{Certificate, Identity, Incident, Proof, Record, Roster, ScheduledHopKey};
 use firemesh_sync::RecordSpread;
 use firemesh_sync::records::{RecordKind, RecordSet};
-use firemesh_types::{KeyId, Monotonic, SigningState, UnixMs};
+use firemesh_types::{KeyId, Monotonic, SigningState, Slot, TimeBase, TimeBound, UnixMs};
 use rand::Rng;
 
 use self::message_handling::Messages;
 pub use self::record_handling::RecordError;
 use self::record_store::RecordStore;
+use self::stored_heads::StoredHeads;
 use crate::directory::Directory;
 use crate::history::History;
 use crate::hop_keyring::HopKeyring;
@@ -46,8 +48,11 @@ pub struct ReplicaBoot<'a> {
 
 pub struct Replica {
     pub identity: Arc<Identity>,
-    /// Change it only through the replica, which applies its events to the picture.
+    /// `update_time` applies what it has observed.
     pub clock: Clock,
+    published_interval: Option<(TimeBase, TimeBound)>,
+    /// As in [`TimeRecord`].
+    steps_back: Vec<(Slot, AgeOffset)>,
     pub own_log: OwnLog,
     pub directory: Directory,
     /// For each key id that the authority has certified twice, the certificate that is not in the directory.
@@ -58,7 +63,7 @@ pub struct Replica {
     pub ledger: Ledger,
     pub history: History,
     hop_keyring: HopKeyring,
-    has_heads_store_failed: bool,
+    stored_heads: StoredHeads,
     is_own_certificate_new: bool,
     /// New keys whose first slot has not begun, or else the keys that they replaced.
     standby_identity: Option<Arc<Identity>>,
@@ -77,10 +82,8 @@ impl Replica {
         let history_ms = (stored.history_segments.iter().max())
             .map_or(0, |slot| incident.to_start_ms(*slot))
             .min(MAX_HISTORY_MS);
-        let time_record = TimeRecord::split_file(&stored.heads).0;
-        let moved_entries = (time_record.iter()).flat_map(|record| &record.moved_entries);
-        let moved_slots =
-            BTreeMap::from_iter(moved_entries.map(|&(unit, hash, slot)| ((unit, hash), slot)));
+        let (time_record, heads) =
+            TimeRecord::split_file(&stored.heads, &stored.picture, incident.slot_ms);
         let mut replica = Self {
             identity: boot.identity.clone(),
             clock: Clock::new(ClockBoot {
@@ -89,7 +92,7 @@ impl Replica {
                 now: boot.now,
                 wall_clock_ms: boot.wall_clock_ms,
                 history_ms,
-                time_record,
+                time_record: time_record.clone(),
             }),
             own_log: OwnLog::new(boot.identity.clone(), &stored.counter),
             directory: Directory::default(),
@@ -100,7 +103,9 @@ impl Replica {
             ledger: Ledger::default(),
             history: History::new(Timing::new(incident), &stored.history_segments),
             hop_keyring: HopKeyring::default(),
-            has_heads_store_failed: false,
+            stored_heads: StoredHeads::default(),
+            published_interval: None,
+            steps_back: Vec::new(),
             is_own_certificate_new: false,
             standby_identity: None,
             retiring_ids: BTreeMap::new(),
@@ -128,12 +133,10 @@ impl Replica {
         replica.insert_identity_records(boot.now, &mut outputs);
         replica.show_boot_flags(&mut outputs);
         replica.load_messages(boot.now, &stored.messages, &mut outputs);
+        replica.load_stored_heads(time_record, heads);
         for entry in &stored.picture {
             let trust = replica.directory.get_known_trust(entry.key);
-            let slot = moved_slots.get(&(entry.key.unit, entry.hash));
-            let shift = slot.map_or(0, |slot| entry.sequence.saturating_sub(*slot));
-            let slot_ms = incident.slot_ms;
-            (replica.picture).restore_stored_entry(*entry, trust, shift, slot_ms, &mut outputs);
+            replica.picture.restore_entry(*entry, trust, &mut outputs);
         }
         replica.spread.new_records.clear();
         replica.deferred_outputs = outputs;
@@ -169,14 +172,9 @@ impl Replica {
             StateFile::Counter => self.own_log.confirm_reservation(is_durable),
             StateFile::Records => self.record_store.handle_reply(now, is_durable),
             StateFile::Messages => self.messages.handle_store_result(now, is_durable),
-            StateFile::Heads => self.has_heads_store_failed = !is_durable,
+            StateFile::Heads => self.stored_heads.has_store_failed = !is_durable,
             _ => {}
         }
-    }
-
-    /// Returns whether the last store of the silent heads has failed, once.
-    pub fn take_heads_store_failure(&mut self) -> bool {
-        std::mem::take(&mut self.has_heads_store_failed)
     }
 
     /// Makes scheduled keys effective, saves the records and drops the expired ones.
@@ -204,14 +202,11 @@ impl Replica {
         may_send_positions: bool,
         outputs: &mut Vec<Output>,
     ) -> UnixMs {
-        self.resume_stored_time(time.now, is_hop_key_unchecked, outputs);
-        self.clock.refresh_age_base(time.now);
-        self.apply_clock_events(outputs);
-        self.own_log.is_withheld = !may_send_positions || self.clock.is_outvoted(time.now);
+        self.own_log.is_withheld = !may_send_positions || self.clock.is_outvoted();
         if !self.clock.has_gnss_time() {
             return UnixMs::MAX;
         }
-        let is_time_doubted = self.clock.is_time_doubted(time.now, is_hop_key_unchecked);
+        let is_time_doubted = self.clock.is_time_doubted(is_hop_key_unchecked);
         self.advance_own_log(time, is_time_doubted, outputs)
     }
 
@@ -225,10 +220,8 @@ impl Replica {
         };
         match signing {
             SigningState::KeyRetired | SigningState::StorageFailed => signing,
-            _ if self.clock.is_outvoted(now) => SigningState::WaitingForTime,
-            _ if self.clock.is_time_doubted(now, is_hop_key_unchecked) => {
-                SigningState::WaitingForHopKey
-            }
+            _ if self.clock.is_outvoted() => SigningState::WaitingForTime,
+            _ if self.clock.is_time_doubted(is_hop_key_unchecked) => SigningState::WaitingForHopKey,
             SigningState::Signing if self.own_log.is_withheld => SigningState::WaitingForHopKey,
             _ => signing,
         }
@@ -265,11 +258,10 @@ impl Replica {
         }
         if let Some(update) = self.own_log.make_update(time.slot, outputs) {
             let trust = self.get_shown_trust(key);
-            if self.clock.has_unconfirmed_step() {
-                self.picture.show_unconfirmed(key, &update, trust, outputs);
-            } else {
-                (self.picture).show(key, &update, trust, time.unix_ms, outputs);
-            }
+            let max_used_slot = self.own_log.get_max_used_slot(time.slot);
+            let max_slot = self.get_max_entry_slot(time, true);
+            (self.picture).supersede_entry(key, time.slot, max_used_slot, max_slot);
+            (self.picture).show(key, &update, trust, time.unix_ms, outputs);
             // Each unsigned run starts a segment, which is no restart.
             if self.own_log.is_withheld {
                 self.picture.clear_restart_count(key.unit);

@@ -128,7 +128,7 @@ fn stored_update_keeps_its_age_when_the_receiver_is_corrected_between_two_starts
     std::thread::sleep(Duration::from_secs(8));
     let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
     let unit = alpha.wait_for_unit("Bravo", STARTUP_TIMEOUT, |unit| unit.age_ms.is_some());
-    let fix_time_ms = parse_time(unit.fix_time.as_ref().unwrap()).unwrap();
+    let fix_time_ms = read_wall_clock_ms() - unit.age_ms.unwrap() as i64;
     // The source's delay may differ between the starts.
     assert!(fix_time_ms <= stopped_ms + 2000, "{unit:?}");
 }

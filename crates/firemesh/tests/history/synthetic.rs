@@ -130,7 +130,12 @@ fn create_log(identity: &Identity, run_count: usize) -> Vec<Run> {
             }),
         };
         let survey = checkpoint.map(|_| Survey::default());
-        let preamble = Preamble { checkpoint, survey }.into_boxed();
+        let preamble = Preamble {
+            checkpoint,
+            survey,
+            max_used_slot: None,
+        }
+        .into_boxed();
         let first =
             HashedUpdate::open_run(certificate, slot, create_report(slot), preamble.as_deref());
         let head = Update {

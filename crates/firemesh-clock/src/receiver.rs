@@ -10,7 +10,7 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, TimeBase, UnixMs};
 
 /// Far enough from `i64::MAX` that no sum of times in microseconds overflows.
-const MAX_TIME_MS: UnixMs = 1 << 48;
+pub(crate) const MAX_TIME_MS: UnixMs = 1 << 48;
 /// A step beyond this is a jump. No source's delay or leap second explains it.
 pub const JUMP_LIMIT_MICROS: i64 = 1_500_000;
 /// Epochs of one steady source differ by at most this.
@@ -38,7 +38,7 @@ const PACE_DIVISOR: i64 = 4;
 const MAX_FIRST_DELAY_MICROS: i64 = 50_000;
 
 #[derive(Default)]
-pub struct GnssClock {
+pub struct Receiver {
     offset_micros: Option<i64>,
     /// An epoch that was ahead of `offset_micros`, until a second one is.
     peak: Option<Sample>,
@@ -47,6 +47,8 @@ pub struct GnssClock {
     /// When the epochs began to be over `CONFLICT_MICROS` off.
     conflict_started_at: Option<Monotonic>,
     last_epoch_at: Monotonic,
+    /// When an epoch last fitted `offset_micros`.
+    measured_at: Monotonic,
     independent_base: Option<TimeBase>,
 }
 
@@ -57,10 +59,15 @@ struct Sample {
     at: Monotonic,
 }
 
-impl GnssClock {
+impl Receiver {
     /// Returns GNSS time less monotonic time.
     pub fn get_offset_micros(&self) -> Option<i64> {
         self.offset_micros
+    }
+
+    /// Returns since when only the monotonic clock has carried the time.
+    pub fn get_measurement_instant(&self) -> Monotonic {
+        self.measured_at
     }
 
     /// Returns whether the receiver's newest epochs contradict the carried time.
@@ -119,6 +126,7 @@ impl GnssClock {
             self.offset_micros = Some(offset_micros + lead_micros.max(-drift_micros));
         }
         if (-PRECISION_MICROS..=JITTER_MICROS).contains(&lead_micros) {
+            self.measured_at = now;
             // A source whose delay varies has late epochs between its prompt ones.
             self.outliers.retain(|other| {
                 (1..=JUMP_LIMIT_MICROS).contains(&other.offset_micros.saturating_sub(offset_micros))
@@ -143,6 +151,7 @@ impl GnssClock {
         *self = Self {
             offset_micros: Some(offset_micros),
             last_epoch_at: self.last_epoch_at,
+            measured_at: self.last_epoch_at,
             ..Self::default()
         };
     }
@@ -228,13 +237,13 @@ mod tests {
     }
 
     /// Returns the clock's error after an epoch of `time_ms` that arrives at `arrival_ms`.
-    fn add_epoch(clock: &mut GnssClock, arrival_ms: i64, time_ms: i64) -> Option<i64> {
+    fn add_epoch(clock: &mut Receiver, arrival_ms: i64, time_ms: i64) -> Option<i64> {
         clock.observe_epoch(at_ms(arrival_ms), START_MS + time_ms, |_| true);
         Some((clock.get_offset_micros()? - START_MS * 1000) / 1000)
     }
 
-    fn start_clock() -> GnssClock {
-        let mut clock = GnssClock::default();
+    fn start_clock() -> Receiver {
+        let mut clock = Receiver::default();
         assert_eq!(add_epoch(&mut clock, 0, 0), None);
         assert_eq!(
             add_epoch(&mut clock, 100, 0),
@@ -256,7 +265,7 @@ mod tests {
     #[test]
     fn epochs_queued_before_the_first_time_do_not_set_it() {
         for backlog_ms in [0, 500, 1000, 8000] {
-            let mut clock = GnssClock::default();
+            let mut clock = Receiver::default();
             for elapsed_ms in (10_000 - backlog_ms..=10_000).step_by(500) {
                 assert_eq!(add_epoch(&mut clock, 10_400, elapsed_ms), None);
             }
@@ -268,7 +277,7 @@ mod tests {
     #[test]
     fn an_independent_time_confirms_a_first_epoch_only_if_it_did_not_wait() {
         for (delay_ms, is_accepted) in [(0, true), (50, true), (51, false), (1400, false)] {
-            let mut clock = GnssClock::default();
+            let mut clock = Receiver::default();
             clock.set_independent_time(Some(TimeBase {
                 offset_micros: START_MS * 1000,
             }));
@@ -318,7 +327,7 @@ mod tests {
                 assert_eq!(add_epoch(&mut clock, elapsed_ms, time_ms), Some(0));
             }
         }
-        let mut clock = GnssClock::default();
+        let mut clock = Receiver::default();
         assert_eq!(add_epoch(&mut clock, 0, 1000), None);
         assert_eq!(add_epoch(&mut clock, 2000, 2000), None);
         assert_eq!(add_epoch(&mut clock, 3000, 3000), Some(0));
@@ -344,7 +353,7 @@ mod tests {
     #[test]
     fn time_follows_the_prompt_epochs_of_a_varying_source_and_a_drifting_oscillator() {
         for drift_ppm in [-200, 200] {
-            let mut clock = GnssClock::default();
+            let mut clock = Receiver::default();
             for index in 0..3000 {
                 let drift_ms = index * drift_ppm / 1000;
                 let delay_ms = if index < 4 || index % 2 == 0 { 700 } else { 0 };
