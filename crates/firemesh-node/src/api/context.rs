@@ -27,6 +27,7 @@ pub(super) struct Context {
     pub node: NodeHandle,
     pub alerts: AlertEvaluator,
     pub token: Option<String>,
+    pub read_token: Option<String>,
     pub basemap: Option<BasemapSource>,
     pub tile_reader: DiskReader,
     /// Has one permit, so that the node holds one uploaded file at a time.
@@ -46,16 +47,19 @@ impl Context {
         node: NodeHandle,
         alerts: AlertEvaluator,
     ) -> anyhow::Result<Self> {
-        let token = config
-            .token_file
-            .as_deref()
-            .map(read_token_file)
-            .transpose()?;
+        let [token, read_token] = [&config.token_file, &config.read_token_file]
+            .map(|path| path.as_deref().map(read_token_file).transpose());
+        let (token, read_token) = (token?, read_token?);
+        anyhow::ensure!(
+            token.is_none() || token != read_token,
+            "api.read_token_file holds the same token as api.token_file"
+        );
         config.validate()?;
         Ok(Self {
             node,
             alerts,
             token,
+            read_token,
             basemap: config.basemap.as_ref().map(BasemapSource::new),
             tile_reader: DiskReader::default(),
             upload_limit: Semaphore::new(1),

@@ -13,6 +13,7 @@ mod history;
 mod key_changes;
 mod keys;
 mod memory;
+mod messages;
 mod outputs;
 mod perimeters;
 mod positions;
