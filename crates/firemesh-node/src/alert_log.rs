@@ -9,8 +9,7 @@ use std::{iter, mem, thread};
 use serde::{Deserialize, Serialize};
 
 use crate::alerts::{Alert, AlertChange, AlertEvaluator, AlertTransition};
-use crate::messages::is_message_line;
-use crate::storage::{Archive, LostEntries, visit_log_lines};
+use crate::storage::{Archive, LostEntries, is_message_line, visit_log_lines};
 use crate::warning::ThrottledWarning;
 
 #[derive(Serialize, Deserialize)]

@@ -16,8 +16,8 @@ use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::credentials::Credentials;
 use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
-use crate::messages::find_return_to_duty;
 use crate::radio::{Radio, RadioEvent};
+use crate::shift_start::find_return_to_duty;
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
     MISSED_HOP_KEY_ERROR, STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key,

@@ -21,6 +21,7 @@ pub mod position;
 pub mod radio;
 mod setting;
 pub mod shared;
+mod shift_start;
 mod source_health;
 pub mod storage;
 pub mod submission;

@@ -23,8 +23,9 @@ use self::segment::{
     Corrections, Segment, decode_bundles, find_last_slot, list_segments, read_corrections,
     select_bundles,
 };
-use crate::messages::{LoggedMessages, read_message_log};
-use crate::storage::{format_file_name, ignore_not_found, read_authority_key};
+use crate::storage::{
+    LoggedMessages, format_file_name, ignore_not_found, read_authority_key, read_message_log,
+};
 
 pub struct HistoryReader<'a> {
     state_directory: &'a Path,

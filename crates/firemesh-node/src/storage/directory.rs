@@ -17,9 +17,9 @@ use super::archive::{Archive, HistoryConfig};
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::disk::{Disk, DiskObserver, ignore_not_found, list_files, read_file_instance_id};
 use super::incident::{VerifyContents, select_incident};
+use super::message_log::encode_message_lines;
 use super::picture::{PICTURE_FILE_NAME, PictureFile};
 use super::reserve::{fill_reserve, replace_with_reserve};
-use crate::messages::encode_message_lines;
 use crate::warning::print_warning;
 
 /// Every state file but the counter, which has a thread of its own.

@@ -288,27 +288,34 @@ fn metrics_count_dropped_frames_by_reason_and_units_by_condition() {
 }
 
 #[test]
-fn event_stream_repeats_picture_alerts_status_and_messages() {
+fn event_stream_repeats_picture_alerts_and_status() {
     let server = Server::start(20, API_TABLE).unwrap();
     let body = server
         .send_request("/v1/events?interval_ms=250", &[], &[])
         .into_body();
     let lines: Vec<_> = BufReader::new(body.into_reader())
         .lines()
-        .take(14)
+        .take(11)
         .map(Result::unwrap)
         .collect();
     let names: Vec<_> = lines
         .iter()
         .filter_map(|line| line.strip_prefix("event: "))
         .collect();
-    assert_eq!(
-        names,
-        ["picture", "alerts", "status", "messages", "picture"]
-    );
-    let [first, second] = [1, 13]
+    assert_eq!(names, ["picture", "alerts", "status", "picture"]);
+    let [first, second] = [1, 10]
         .map(|index| serde_json::from_str::<Picture>(&lines[index]["data: ".len()..]).unwrap());
     assert!(second.time > first.time);
+}
+
+#[test]
+fn event_stream_adds_the_messages_on_request() {
+    let server = Server::start(20, API_TABLE).unwrap();
+    let response = server.send_request("/v1/events?messages=true", &[], &[]);
+    let lines = BufReader::new(response.into_body().into_reader()).lines();
+    let lines = Vec::from_iter(lines.skip(9).take(2).map(Result::unwrap));
+    let expected = format!("data: {}", server.get_text("/v1/messages"));
+    assert_eq!(lines, ["event: messages", &expected]);
 }
 
 #[test]

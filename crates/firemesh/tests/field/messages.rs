@@ -184,8 +184,8 @@ fn node_refuses_what_its_key_may_not_say_and_what_is_no_text() {
         assert!(matches!(result, Err(ureq::Error::StatusCode(code)) if code == expected));
     }
     assert_eq!(alpha.get_json("/v1/messages")["texts"], json!([]));
-    let codes = (0..14).map(|_| fleet.run_node_command("text Again", &charlie));
-    assert!(codes.last().unwrap().1.contains("429"));
+    let mut replies = (0..20).map(|_| fleet.run_node_command("text Again", &charlie));
+    assert!(replies.position(|(_, text)| text.contains("429")) >= Some(12));
 }
 
 #[test]

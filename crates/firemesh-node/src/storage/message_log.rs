@@ -10,7 +10,7 @@ use firemesh_replica::messages::decode_log_entries;
 use firemesh_types::{Message, UnixMs};
 use serde::{Deserialize, Serialize};
 
-use crate::storage::visit_log_lines;
+use super::visit_log_lines;
 
 /// Every line of a message starts with it, and no line of an alert.
 const LINE_PREFIX: &[u8] = br#"{"message":"#;
