@@ -17,11 +17,10 @@ use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
 use firemesh_link::token_chain::TokenChain;
 use firemesh_log::aggsig::{Signature, add_signatures};
 use firemesh_log::{Bundle, Identity, Scheme, Seal, encode_bundle, encode_bundle_proof};
-use firemesh_proto::wire::record::encode_record_frame;
+use firemesh_proto::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
-use firemesh_sync::Summary;
-use firemesh_sync::records::RecordDigest;
+use firemesh_sync::{State, Summary, SyncMessage};
 use firemesh_types::{KeyId, RadioProfile, Slot, UnitId};
 
 use crate::fleet::{FLEET, get_unit, move_near, to_slot};
@@ -56,6 +55,8 @@ pub enum RotatingAction {
     Request(RequestPlan),
     /// Sends one of the authority's records in a frame of its own.
     Record(u8),
+    /// Sends any message of reconciliation. A request gets the time and the tag for that honest node.
+    Sync(u8, Vec<u8>),
 }
 
 #[derive(Arbitrary, Debug, Default)]
@@ -81,11 +82,10 @@ pub struct BroadcastPlan {
 #[derive(Arbitrary, Debug)]
 struct DigestPlan {
     items: Vec<(u8, bool)>,
-    records: [u32; 4],
+    states: [(u32, u32, u16); 6],
     silent_lag: u32,
     range_codes: [u8; 3],
-    first_unknown_unit: u8,
-    urgent_counts: [u16; 2],
+    head_count: u16,
 }
 
 #[derive(Arbitrary, Debug, Default)]
@@ -160,7 +160,20 @@ impl Rogue for RotatingRogue {
             RotatingAction::Request(plan) => vec![self.build_request(plan, scene)],
             RotatingAction::Record(index) => {
                 let record = select_element(&FLEET.records, *index)?;
-                vec![encode_record_frame(sender, &record.encode(), 0)]
+                let fragments = encode_fragments(false, &record.encode(), FRAGMENT_BYTES);
+                (fragments.iter())
+                    .map(|bytes| encode_sync_frame(sender, &SyncMessage::Fragment(bytes), 0))
+                    .collect()
+            }
+            RotatingAction::Sync(target, bytes) => {
+                let (mut message, (holder, key)) =
+                    (SyncMessage::decode(bytes)?, self.derive_send_key(*target));
+                if let SyncMessage::Request(request) = &mut message {
+                    (request.holder, request.time) =
+                        (holder, request.time.and(Some(scene.now_ms as u16)));
+                }
+                let tag = compute_request_tag(&key, scene.now_ms, &message);
+                vec![encode_sync_frame(sender, &message, tag)]
             }
         };
         // No radio carries a longer one.
@@ -351,7 +364,6 @@ impl RotatingRogue {
 
 impl DigestPlan {
     fn build_digest(&self, known: &[Vec<u8>]) -> Digest {
-        let [hop_key_epoch, perimeter_version, count, checksum] = self.records;
         let find_item = |&(index, is_pushed): &(u8, bool)| {
             Some((compute_item_id(select_element(known, index)?), is_pushed))
         };
@@ -360,17 +372,14 @@ impl DigestPlan {
             queued_count: 0,
             range_codes: self.range_codes,
             sync: Summary {
-                records: RecordDigest {
-                    hop_key_epoch,
-                    perimeter_version,
+                salt: 0,
+                states: (self.states).map(|(version, count, checksum)| State {
+                    version,
                     count,
                     checksum,
-                },
-                head_count: self.urgent_counts[0],
+                }),
+                head_count: self.head_count,
                 silent_lag: self.silent_lag.into(),
-                urgent_counts: self.urgent_counts,
-                first_unknown_unit: UnitId(self.first_unknown_unit.into()),
-                certificate_checksum: checksum as u8,
             },
         }
     }

@@ -383,11 +383,6 @@ pub(crate) const COPY_SHARE: f64 = 0.04;
 pub const FRAGMENT_BYTES: usize = 720;
 /// An item sent this recently may still be on its way to the requester.
 pub const RESEND_GUARD_MS: Ms = 200;
-pub(crate) const MAX_ASSEMBLY_COUNT: usize = 32;
-pub(crate) const MAX_SENDER_ASSEMBLY_COUNT: usize = 4;
-/// It fits 255 fragments of the shortest frame, so a node can pass on whatever it has assembled.
-pub const MAX_ASSEMBLY_BYTES: usize = 30 << 10;
-pub const ASSEMBLY_TIMEOUT_MS: Ms = 10_000;
 /// Silent heads wait this long after a silent unit returns: at most so long in a row, and at most
 /// that share of the time. A unit whose first key request is lost returns a second later, and its
 /// bundle takes up to a slot.

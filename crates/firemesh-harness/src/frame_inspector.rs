@@ -9,7 +9,9 @@ use firemesh_dissemination::wire::request::Envelope;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
 use firemesh_log::decode_bundle_header;
+use firemesh_proto::wire::sync_frame::decode_sync_body;
 use firemesh_replica::item::decode_report_item;
+use firemesh_sync::SyncMessage;
 use firemesh_types::{Slot, UnixMs};
 
 /// Returns the parts of `frame`, which is on air at `now_ms`, in `current_slot`. A frame that has
@@ -41,6 +43,9 @@ fn decode_parts(frame: &[u8], now_ms: UnixMs, current_slot: Slot) -> Option<Vec<
         }
         FrameKind::Broadcast => return decode_broadcast(frame, body, now_ms, current_slot),
         FrameKind::KeyRequest => Content::KeyRequest,
+        FrameKind::Sync if matches!(decode_sync_body(body)?.0, SyncMessage::Status(_)) => {
+            Content::KeyRequest
+        }
         _ => return None,
     };
     Some(vec![create_part(frame.len(), content)])

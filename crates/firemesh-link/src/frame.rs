@@ -19,15 +19,14 @@ pub const SLOT_BITS: u32 = 6;
 #[repr(u8)]
 pub enum FrameKind {
     Acknowledgement = 0,
-    /// A request for records and silent heads.
+    /// A message of reconciliation.
     Sync,
     Uplink,
     Poll,
     Broadcast,
     Request,
-    Record,
-    /// Also a time challenge, and its answer.
-    KeyRequest,
+    /// A time challenge, or its answer.
+    KeyRequest = 7,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

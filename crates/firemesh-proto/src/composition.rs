@@ -4,6 +4,7 @@ use firemesh_clock::{TimeChange, TimeSource};
 use firemesh_dissemination::context::Context;
 use firemesh_log::{Record, encode_bundle_proof};
 use firemesh_replica::{RecordError, ReplicaBoot};
+use firemesh_sync::Collection;
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
@@ -129,7 +130,7 @@ pub fn get_replica_status(context: &Context, now: Monotonic) -> ProtocolStatus {
         has_missed_hop_key: context.link.has_missed_hop_key(replica) && !has_due_hop_key,
         hop_key_epoch: schedule.get_epoch(),
         pending_hop_key,
-        announced_perimeter_version: replica.spread.announced_perimeter.get_version(now),
+        announced_perimeter_version: replica.spread.get_announced_perimeter_version(now),
         dropped_frames: context.link.drops.to_map(),
         ..ProtocolStatus::default()
     }
@@ -143,7 +144,7 @@ pub fn add_record(context: &mut Context, is_proof: bool, bytes: &[u8]) -> Result
     if replica.refused_certificates.len() > refused_count {
         context.link.clear_ignored_senders();
     }
-    (replica.spread.retirement_gate).remove_record(compute_record_id(bytes));
+    replica.spread.confirm_record(compute_record_id(bytes));
     context.schedule_hop_keys();
     Ok(())
 }
@@ -153,7 +154,7 @@ pub fn try_prove(context: &mut Context, key: KeyId, encoded_bundles: &[&[u8]]) -
     if context.replica.directory.get_proof(key).is_none()
         && add_record(context, true, &encode_bundle_proof(key, encoded_bundles)).is_ok()
     {
-        (context.replica.spread.unshared_proof_ids).insert(compute_proof_id(key));
+        (context.replica.spread.unconfirmed_ids).insert(compute_proof_id(key), Collection::Proofs);
     }
     context.replica.directory.get_proof(key).is_some()
 }

@@ -15,7 +15,7 @@ use firemesh_dissemination::tasks::puller::Puller;
 use firemesh_dissemination::tasks::surveyor::Surveyor;
 use firemesh_dissemination::tasks::transmitter::Transmitter;
 use firemesh_dissemination::wire::broadcast::{Broadcast, is_unsigned};
-use firemesh_dissemination::wire::item::{Fragment, Item, compute_item_id};
+use firemesh_dissemination::wire::item::{Item, compute_item_id};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::acknowledgement::{decode_acknowledgement, get_code};
 use firemesh_link::contact::Contact;
@@ -24,6 +24,7 @@ use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, Stamp, expand_time};
 use firemesh_link::radio::Ticket;
 use firemesh_log::{RecordSnapshot, Survey, Verdict};
 use firemesh_replica::StateFile;
+use firemesh_sync::SyncMessage;
 use firemesh_types::{KeyId, Monotonic, ProtocolStatus, Slot, UnitId};
 
 use crate::composition::{
@@ -35,18 +36,12 @@ use crate::tasks::admission::Admission;
 use crate::tasks::answers::Answers;
 use crate::tasks::fork_search::ForkSearch;
 use crate::tasks::intake::Intake;
-use crate::tasks::introduction::Introduction;
-use crate::tasks::key_requester::KeyRequester;
-use crate::tasks::key_spread::KeySpread;
 use crate::tasks::live_volunteer::LiveVolunteer;
 use crate::tasks::near_units::NearUnits;
 use crate::tasks::reachability::Reachability;
-use crate::tasks::record_push::RecordPush;
-use crate::tasks::records::Assembler;
-use crate::tasks::sync_answers::SyncAnswers;
-use crate::tasks::synchronizer::Synchronizer;
+use crate::tasks::sync::Reconciler;
 use crate::tasks::time_challenger::TimeChallenger;
-use crate::wire::key_request::KeyRequest;
+use crate::wire::sync_frame::decode_sync_body;
 use crate::{Boot, Input, Output, Protocol, WireFormat};
 
 pub struct RotatingNode {
@@ -60,20 +55,14 @@ pub struct RotatingNode {
     acceptance: Acceptance,
     fork_search: ForkSearch,
     decoder: Decoder,
-    assembler: Assembler,
-    record_push: RecordPush,
     puller: Puller,
     answers: Answers,
     live_volunteer: LiveVolunteer,
-    sync_answers: SyncAnswers,
-    synchronizer: Synchronizer,
+    reconciler: Reconciler,
     surveyor: Surveyor,
     contact: Contact,
     reachability: Reachability,
-    key_requester: KeyRequester,
-    key_spread: KeySpread,
     time_challenger: TimeChallenger,
-    introduction: Introduction,
     transmitter: Transmitter,
     /// The slot of the last poll.
     slot: Slot,
@@ -95,20 +84,14 @@ impl RotatingNode {
             acceptance: Acceptance::default(),
             fork_search: ForkSearch::default(),
             decoder: Decoder::default(),
-            assembler: Assembler::default(),
-            record_push: RecordPush::default(),
             puller: Puller::default(),
             answers: Answers::default(),
             live_volunteer: LiveVolunteer::default(),
-            sync_answers: SyncAnswers::default(),
-            synchronizer: Synchronizer::default(),
+            reconciler: Reconciler::new(boot.identity.clone()),
             surveyor: Surveyor::default(),
             contact: Contact::new((boot.now.micros / 1000) as Ms),
             reachability: Reachability::default(),
-            key_requester: KeyRequester::default(),
-            key_spread: KeySpread::new(boot.identity.clone()),
             time_challenger: TimeChallenger::default(),
-            introduction: Introduction::new(boot.roster.clone()),
             transmitter: Transmitter::default(),
             slot: 0,
             replica_due: boot.now,
@@ -128,13 +111,13 @@ impl RotatingNode {
     fn handle_frame(&mut self, frame: &[u8]) -> Result<bool, DropReason> {
         let context = &mut self.context;
         let (Header { kind, sender }, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
-        if kind == FrameKind::Record {
-            (self.key_spread).handle_record(context, &self.contact, sender, body)?;
-            self.replica_due = context.time.now;
-            return Ok(false);
+        if kind == FrameKind::Sync {
+            return self.handle_sync_frame(sender, body);
         }
         if kind == FrameKind::KeyRequest {
-            return self.handle_key_request(sender, body).map(|()| false);
+            return (self.time_challenger)
+                .handle_frame(context, sender, body)
+                .map(|()| false);
         }
         if !context.replica.directory.has_current(sender) || sender == context.get_own_unit() {
             return Err(DropReason::UnknownSender);
@@ -158,18 +141,7 @@ impl RotatingNode {
                 }
                 return result;
             }
-            FrameKind::Sync => self.sync_answers.handle_request(
-                context,
-                &mut self.synchronizer,
-                &self.record_push,
-                sender,
-                frame,
-            )?,
-            _ if !context.is_credible(sender) => {
-                (self.synchronizer.conflict_search)
-                    .observe_ignored_frame(context, kind, sender, frame);
-                return Err(DropReason::UnknownSender);
-            }
+            _ if !context.is_credible(sender) => return Err(DropReason::UnknownSender),
             FrameKind::Poll => {
                 let (poll, time_ms, has_token) =
                     self.admission.admit_poll(context, sender, body)?;
@@ -190,7 +162,7 @@ impl RotatingNode {
                 }
                 self.handle_broadcast(sender, stamp, broadcast, is_signed);
             }
-            FrameKind::Request | FrameKind::Record | FrameKind::KeyRequest => {
+            FrameKind::Request | FrameKind::Sync | FrameKind::KeyRequest => {
                 self.answers.handle_request(
                     context,
                     &mut self.live_volunteer,
@@ -204,28 +176,24 @@ impl RotatingNode {
     }
 
     /// The sender may be a unit whose certificate this node lacks.
-    fn handle_key_request(&mut self, sender: UnitId, body: &[u8]) -> Result<(), DropReason> {
-        let Some(request) = KeyRequest::decode(body) else {
-            return (self.time_challenger).handle_frame(&mut self.context, sender, body);
-        };
-        if sender == self.context.get_own_unit() {
-            return Err(DropReason::UnknownSender);
-        }
-        match self.context.replica.directory.has_current(sender) {
-            true => self.surveyor.observe_sender(&self.context, sender, false),
-            false => self.observe_unverified_sender(sender),
-        }
+    fn handle_sync_frame(&mut self, sender: UnitId, body: &[u8]) -> Result<bool, DropReason> {
         let context = &mut self.context;
-        (self.time_challenger).observe_key_request(context, &request);
-        (self.key_requester).observe_request(context, sender, &request);
-        let is_addressed = self.introduction.observe_request(context, &request.keys);
-        let result = (self.key_spread).handle_request(context, sender, &request);
-        if is_addressed { Ok(()) } else { result }
-    }
-
-    fn observe_unverified_sender(&mut self, sender: UnitId) {
-        let due_ms = (self.key_requester).observe_unverified_sender(&self.context, sender);
-        self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
+        let (message, credential) = decode_sync_body(body).ok_or(DropReason::Malformed)?;
+        if let SyncMessage::Status(status) = &message {
+            if sender == context.get_own_unit() {
+                return Err(DropReason::UnknownSender);
+            }
+            if context.replica.directory.has_current(sender) {
+                self.surveyor.observe_sender(context, sender, false);
+            }
+            (self.time_challenger).observe_hop_key_epoch(context, status.hop_key_epoch);
+        }
+        let result =
+            (self.reconciler).handle_message(context, &self.contact, sender, &message, credential);
+        if self.reconciler.has_new_records() {
+            self.replica_due = context.time.now;
+        }
+        result
     }
 
     /// Notes what a frame's `result` says about the keys that this node holds.
@@ -243,10 +211,11 @@ impl RotatingNode {
             Err(DropReason::UnknownSender | DropReason::BadSignature) => {
                 self.contact.observe_unreadable_frame(now_ms);
                 if let Some((Header { kind, sender }, _)) = Header::decode(frame)
-                    && kind != FrameKind::Record
+                    && kind != FrameKind::Sync
                     && sender != self.context.get_own_unit()
                 {
-                    self.observe_unverified_sender(sender);
+                    let due_ms = (self.reconciler).observe_unverified_sender(&self.context, sender);
+                    self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
                 }
             }
             _ => {}
@@ -279,7 +248,6 @@ impl RotatingNode {
             false => peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.is_busy),
         }
         context.observe_live_unit(sender);
-        let is_liar = context.peers.is_liar(sender);
         let is_reliable = (context.peers.get(sender))
             .is_some_and(|peer| context.is_reliable(peer) && !peer.is_stray());
         if broadcast.is_flooded {
@@ -325,19 +293,6 @@ impl RotatingNode {
                     broadcast.is_busy,
                     is_signed,
                 );
-            } else {
-                // The fragments that came from others complete the sender's record too.
-                let held = parity
-                    .window
-                    .iter()
-                    .filter_map(|(id, _)| self.context.store.get(*id));
-                for bytes in Vec::from_iter(held.map(|item| item.bytes.clone())) {
-                    if let Some(Item::Fragment(fragment)) = Item::decode(&bytes)
-                        .filter(|item| matches!(item, Item::Fragment(part) if part.count > 1))
-                    {
-                        self.handle_fragment(sender, fragment, true);
-                    }
-                }
             }
             self.decoder
                 .add_parity(&self.context, sender, parity, is_signed);
@@ -355,23 +310,16 @@ impl RotatingNode {
         }
         if let Some(digest) = broadcast.digest {
             let context = &mut self.context;
-            let checksum = context.replica.compute_certificate_checksum(slot);
-            if let Some(peer) = context.peers.get_mut(sender) {
-                peer.has_other_certificates = digest.sync.certificate_checksum != checksum;
-            }
             self.puller.observe_digest(context, sender, &digest);
             if is_reliable {
                 let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
                 (context.outbox)
                     .confirm_own_items(covered_ms - 3 * SHORT_VERIFY_BATCH_MS, is_listed);
             }
-            if is_reliable || !is_liar && (!context.is_member() || !context.has_reliable_peer()) {
-                self.introduction.observe_digest(context, &digest.sync);
-            }
             (self.reachability).observe_listing(context, digest.items.iter().map(|(id, _)| *id));
             (self.fork_search).observe_listing(sender, digest.items.iter().map(|(id, _)| *id));
             let ordering = self
-                .synchronizer
+                .reconciler
                 .observe_digest(context, sender, slot, &digest.sync);
             self.live_volunteer.observe_digest(context, sender, &digest);
             self.acceptance
@@ -407,18 +355,15 @@ impl RotatingNode {
         };
         match Item::decode(&bytes) {
             None => context.blame_sender(sender),
-            Some(Item::Fragment(fragment)) => {
-                let record_count = context.replica.spread.new_records.len();
+            Some(Item::Fragment(_)) => {
                 context.store.insert(context.now_ms, id, &bytes);
                 self.transmitter.count_heard_records(context, bytes.len());
-                // A proof may have lacked a certificate, and a part of a record its other parts.
-                if is_new || fragment.is_proof || fragment.count > 1 {
-                    self.handle_fragment(sender, fragment, false);
-                }
-                let context = &mut self.context;
-                if context.replica.spread.new_records.len() > record_count {
-                    self.synchronizer.observe_progress(context, sender);
+                let head_item = (self.reconciler).add_fragment(context, sender, &bytes, is_new);
+                if self.reconciler.has_new_records() {
                     self.replica_due = context.time.now;
+                }
+                if let Some(bytes) = head_item {
+                    self.handle_item(sender, bytes, true);
                 }
             }
             Some(_) if !is_new => {}
@@ -434,13 +379,6 @@ impl RotatingNode {
             }
         }
         (self.context.store).count_copy(self.context.now_ms, id, sender);
-    }
-
-    fn handle_fragment(&mut self, sender: UnitId, fragment: Fragment, is_named: bool) {
-        let context = &mut self.context;
-        if let Some(bytes) = (self.assembler).add_fragment(context, sender, fragment, is_named) {
-            self.handle_item(sender, bytes, true);
-        }
     }
 
     fn handle_verdicts(&mut self, job_id: u64, verdicts: Vec<Verdict>) {
@@ -597,25 +535,14 @@ impl RotatingNode {
             context.is_due(outcome_ms);
         }
         for (sender, unit) in self.acceptance.new_silent_heads.drain(..) {
-            self.synchronizer.observe_progress(context, sender);
-            RecordPush::push_head(context, unit);
-        }
-        self.introduction
-            .observe_records(context, &self.assembler.record_ids);
-        if (self.record_push).poll(context, std::mem::take(&mut self.assembler.record_ids)) {
-            self.introduction.count_record(context.now_ms);
-            self.intake.retry_blocked(context);
+            self.reconciler.observe_silent_head(context, sender, unit);
         }
         self.acknowledger.poll(context);
-        self.key_requester.poll(context, &self.contact);
-        self.key_spread.poll(context, &self.contact, &self.surveyor);
         let is_known = self.origin.is_known(context);
-        let stamp_level = self.key_spread.get_stamp_level(context.now_ms);
-        (self.introduction).poll(context, &self.surveyor, is_known, stamp_level);
-        if !self
-            .introduction
-            .is_pending(context, self.origin.is_known(context))
-        {
+        if self.reconciler.poll(context, &self.contact, is_known) {
+            self.intake.retry_blocked(context);
+        }
+        if !self.reconciler.is_introducing(context, is_known) {
             self.origin
                 .poll(context, &mut self.collector, &self.surveyor, &self.puller);
         }
@@ -755,11 +682,7 @@ impl Protocol for RotatingNode {
                         context.replica.clock.set_max_delay(max_delay);
                         self.fork_search.no_time_notices.has_position_source = true;
                     }
-                    Input::Identity(identity) => self.key_spread.set_identity(identity),
-                    Input::Record(_) | Input::VerifiedRecord(_) => {
-                        self.synchronizer.note_own_record();
-                        self.record_push.has_own_record = true;
-                    }
+                    Input::Identity(identity) => self.reconciler.newest_identity = identity,
                     _ => {}
                 }
             }

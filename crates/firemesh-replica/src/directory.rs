@@ -26,8 +26,8 @@ pub struct Directory {
     slot: Option<Slot>,
     /// From GNSS or the neighbours, and 0 before either. It decides only what is shown.
     estimated_slot: Slot,
-    /// The XOR of the fingerprints of all first certificates.
-    first_certificate_checksum: u64,
+    /// The number of first certificates, and the XOR of their fingerprints.
+    first_certificate_summary: (u32, u64),
 }
 
 impl Directory {
@@ -56,8 +56,8 @@ impl Directory {
         &self.revoked_epochs
     }
 
-    pub fn get_first_certificate_checksum(&self) -> u64 {
-        self.first_certificate_checksum
+    pub fn get_first_certificate_summary(&self) -> (u32, u64) {
+        self.first_certificate_summary
     }
 
     /// By increasing epoch.
@@ -168,7 +168,8 @@ impl Directory {
         };
         certificates.insert(index, certificate);
         if key.epoch == 0 {
-            self.first_certificate_checksum ^= fingerprint;
+            self.first_certificate_summary.0 += 1;
+            self.first_certificate_summary.1 ^= fingerprint;
         }
         self.update_current_epoch(key.unit);
         self.find_effective_key(key.unit) == Some(key)

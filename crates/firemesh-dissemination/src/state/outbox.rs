@@ -3,7 +3,6 @@
 //! Each data frame has a chance of arriving, which the sensor and the measured loss give. A batch
 //! of items is done when the symbols that probably arrived exceed the batch by a margin.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use firemesh_link::budget::Budget;
@@ -92,17 +91,6 @@ pub struct Outbox {
     pub credit_budget: Budget,
     /// Set from when a proof is queued until it is no longer pending. A proof does not yield.
     pub has_proof: bool,
-    pub perimeter: PerimeterStream,
-}
-
-/// The fragments of the perimeter that are still to be queued. They go one at a time, because a
-/// burst of long frames would pass for congestion, and expire in the queue.
-#[derive(Default)]
-pub struct PerimeterStream {
-    pub fragments: VecDeque<Arc<[u8]>>,
-    pub next_ms: Ms,
-    /// When a neighbour last sent a fragment of a long record.
-    pub heard_ms: Option<Ms>,
 }
 
 impl Outgoing {

@@ -1,13 +1,10 @@
 //! The items of the last seconds: what the node lists, sends, and subtracts from parity.
 
-pub mod assemblies;
-
 use std::sync::Arc;
 
 use firemesh_replica::item::ItemId;
 use firemesh_types::{Ms, Slot, UnitId};
 
-use self::assemblies::Assemblies;
 use crate::parameters::LIVE_MS;
 
 const MAX_ITEM_COUNT: usize = 1024;
@@ -36,7 +33,6 @@ pub struct LiveItem {
 
 #[derive(Default)]
 pub struct Store {
-    pub assemblies: Assemblies,
     /// Apart from `items`, because every digest and request searches it.
     ids: Vec<ItemId>,
     /// Oldest first.

@@ -180,7 +180,7 @@ impl Transmitter {
         // Records are the members' job, and give way to bundles.
         let record_share = RECORD_SHARE
             / (1.0 + context.load.congestion.powi(2))
-            / if context.is_member() || !context.outbox.perimeter.fragments.is_empty() {
+            / if context.is_member() {
                 1.0
             } else {
                 CLASS_COUNT as f64

@@ -5,11 +5,11 @@ use firemesh_log::bits::{BitReader, BitWriter};
 use firemesh_log::{Certificate, Identity};
 use firemesh_replica::item::{BUNDLE, ItemId};
 use firemesh_sync::records::compute_record_id;
+pub use firemesh_sync::{Fragment, encode_fragments};
 use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 
 /// What a notice adds to its content.
 pub const NOTICE_OVERHEAD_BYTES: usize = 11 + SIGNATURE_BYTES;
-const FRAGMENT_OVERHEAD_BYTES: usize = 7;
 const FINGERPRINT_BITS: u32 = 12;
 
 const RECORD: u8 = 1;
@@ -21,17 +21,6 @@ pub enum Item<'a> {
     Bundle(&'a [u8]),
     Fragment(Fragment<'a>),
     Notice(Notice<'a>),
-}
-
-/// A part of an encoded record or proof, or of a silent head that exceeds a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Fragment<'a> {
-    pub is_proof: bool,
-    /// Of the whole.
-    pub checksum: u32,
-    pub index: u8,
-    pub count: u8,
-    pub data: &'a [u8],
 }
 
 /// A step in the search for forks, which its author signs so that it can be rate-limited.
@@ -82,28 +71,6 @@ pub fn is_notice_id(id: ItemId) -> bool {
     id & 1 == 1
 }
 
-/// Returns the items that carry `bytes`, each of at most `max_length` bytes.
-pub fn encode_fragments(is_proof: bool, bytes: &[u8], max_length: usize) -> Vec<Vec<u8>> {
-    let count = bytes
-        .len()
-        .div_ceil(max_length - FRAGMENT_OVERHEAD_BYTES)
-        .max(1);
-    let (kind, checksum) = (
-        [RECORD, PROOF][usize::from(is_proof)],
-        compute_item_id(bytes),
-    );
-    (bytes.chunks(bytes.len().div_ceil(count).max(1)).enumerate())
-        .map(|(index, data)| {
-            [
-                &[kind, index as u8, count as u8][..],
-                &checksum.to_be_bytes(),
-                data,
-            ]
-            .concat()
-        })
-        .collect()
-}
-
 pub fn encode_notice(identity: &Identity, slot: Slot, kind: NoticeKind, content: &[u8]) -> Vec<u8> {
     let mut bytes = vec![kind as u8];
     bytes.extend(identity.certificate.key.unit.0.to_be_bytes());
@@ -119,17 +86,7 @@ impl<'a> Item<'a> {
         let (&kind, body) = bytes.split_first()?;
         match kind {
             BUNDLE => Some(Self::Bundle(body)),
-            RECORD | PROOF => {
-                let (&[index, count], body) = body.split_first_chunk()?;
-                let (checksum, data) = body.split_first_chunk()?;
-                (index < count).then_some(Self::Fragment(Fragment {
-                    is_proof: kind == PROOF,
-                    checksum: u32::from_be_bytes(*checksum),
-                    index,
-                    count,
-                    data,
-                }))
-            }
+            RECORD | PROOF => Fragment::decode(bytes).map(Self::Fragment),
             _ => {
                 let (message, signature) = bytes.split_last_chunk()?;
                 let (author, body) = message.get(1..)?.split_first_chunk()?;

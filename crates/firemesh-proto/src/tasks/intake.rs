@@ -13,7 +13,7 @@ use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report};
 use crate::tasks::fork_search::compare_with_history;
 use crate::tasks::offset_heads::{accept_offset_bundle, is_useful_offset_run};
-use crate::tasks::records::queue_head;
+use crate::tasks::sync::queue_head;
 
 /// A bundle with fewer members is charged to its sender.
 const SMALL_MEMBER_COUNT: usize = 4;

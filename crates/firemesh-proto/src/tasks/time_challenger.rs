@@ -14,7 +14,6 @@ use rand::Rng;
 
 use crate::composition::update_time;
 use crate::parameters::{FRAME_AGE_MS, ROUND_MS};
-use crate::wire::key_request::KeyRequest;
 use crate::wire::time_challenge::{AnswerFrame, TimeChallenge};
 
 /// The interval between challenges doubles from the first of these to the second.
@@ -78,8 +77,8 @@ impl Default for TimeChallenger {
 }
 
 impl TimeChallenger {
-    pub fn observe_key_request(&mut self, context: &Context, request: &KeyRequest) {
-        if request.hop_key_epoch < context.link.hop_schedule.get_epoch() {
+    pub fn observe_hop_key_epoch(&mut self, context: &Context, epoch: u32) {
+        if epoch < context.link.hop_schedule.get_epoch() {
             self.earlier_key_ms = context.now_ms;
         }
     }

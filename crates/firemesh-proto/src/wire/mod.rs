@@ -2,8 +2,6 @@
 //! that it does not accept.
 
 pub mod inventory;
-pub mod key_request;
-pub mod record;
-pub mod sync_request;
+pub mod sync_frame;
 pub mod time_challenge;
 pub mod tip_digests;

@@ -3,9 +3,7 @@
 use std::sync::LazyLock;
 
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, OVERHEAD_BYTES, ReceiverTags};
-use firemesh_dissemination::wire::item::{
-    Item, NoticeKind, Tips, compute_item_id, encode_fragments, encode_notice,
-};
+use firemesh_dissemination::wire::item::{Item, NoticeKind, Tips, encode_fragments, encode_notice};
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::{Envelope, Request};
@@ -13,11 +11,9 @@ use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::acknowledgement::{decode_acknowledgement, encode_acknowledgement};
 use firemesh_link::frame::{HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp};
 use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
-use firemesh_proto::wire::sync_request::SyncRequest;
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
-use firemesh_sync::records::RecordDigest;
-use firemesh_sync::{RecordFilter, Summary};
+use firemesh_sync::Summary;
 use firemesh_types::{KeyId, MAX_UNIT_COUNT, Report, Slot, UnitId, UnitKind, UnixMs};
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::option;
@@ -67,20 +63,11 @@ prop_compose! {
 prop_compose! {
     fn generate_digest()(
         items in vec(any::<(u32, bool)>(), 0..20),
-        [hop_key_epoch, perimeter_version, count] in [0..1000u32, 0..1000u32, 1..20_000u32],
         queued_count in 0..=64u8,
-        checksum: u32,
         (head_count, silent_lag) in (0..=8192u16, 0..1u64 << 40),
         range_codes: [u8; 3],
-        first_unknown_unit in generate_unit(),
-        urgent_counts in [0..256u16, 0..256u16],
     ) -> Digest {
-        let count = count + u32::from(first_unknown_unit.0);
-        let records = RecordDigest { hop_key_epoch, perimeter_version, count, checksum };
-        let sync = Summary {
-            records, head_count, silent_lag, first_unknown_unit, urgent_counts,
-            certificate_checksum: checksum as u8,
-        };
+        let sync = Summary { head_count, silent_lag, ..Summary::default() };
         Digest { items, queued_count, range_codes, sync }
     }
 }
@@ -187,9 +174,6 @@ fn run_every_parser(bytes: &[u8]) {
         uplink.read_bundle(IDENTITIES[0].certificate.clone());
     }
     Envelope::decode(bytes, NOW_MS).and_then(|envelope| envelope.read_request(SLOT));
-    if let Some(filter) = SyncRequest::decode(bytes, NOW_MS).and_then(|request| request.records) {
-        filter.is_missing(1);
-    }
 }
 
 fn flip_bit(bytes: &[u8], bit: Index) -> Vec<u8> {
@@ -311,16 +295,6 @@ proptest! {
     }
 
     #[test]
-    fn record_filter_misses_no_held_id_and_finds_a_new_id_under_some_salt(
-        ids in vec(any::<u64>(), 0..700),
-        new_id: u64,
-    ) {
-        let filters = Vec::from_iter((0..12).map(|salt| RecordFilter::new(&ids, salt)));
-        prop_assert!(filters.iter().all(|filter| ids.iter().all(|id| !filter.is_missing(*id))));
-        prop_assert!(filters.iter().any(|filter| filter.is_missing(new_id)));
-    }
-
-    #[test]
     fn fragments_fit_and_reassemble(
         is_proof: bool,
         bytes in generate_bytes(5000),
@@ -333,8 +307,8 @@ proptest! {
             };
             prop_assert!(item.len() <= max_length);
             prop_assert_eq!(
-                (fragment.is_proof, fragment.checksum, fragment.index, fragment.count),
-                (is_proof, compute_item_id(&bytes), index as u8, items.len() as u8)
+                (fragment.is_proof, fragment.index, fragment.count),
+                (is_proof, index as u8, items.len() as u8)
             );
             joined.extend_from_slice(fragment.data);
         }

@@ -82,9 +82,7 @@ fn first_fix_beside_a_lone_unit_is_shown_within_a_second() {
     assert!(mesh.get_true_age_ms(1, 0).is_some());
 }
 
-/// The known issue "A start on gpsd".
 #[test]
-#[should_panic(expected = "the first update is late")]
 fn unit_on_gpsd_keeps_the_deadline_from_3_s_after_its_start() {
     // Each start has other fallback windows.
     for start_s in 0..16 {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use firemesh_clock::{Clock, TimeSource};
 use firemesh_log::{Identity, MessageError, SignedMessage};
-use firemesh_sync::records::{HeldRecord, RecordKind, Version, compute_record_id};
+use firemesh_sync::Collection;
+use firemesh_sync::records::{HeldRecord, compute_record_id};
 use firemesh_types::{FeedEvent, MessageBody, Monotonic};
 
 use crate::directory::Directory;
@@ -156,19 +157,21 @@ impl Replica {
                     bytes,
                     is_urgent,
                 } => {
-                    let kind = match is_urgent {
-                        true => RecordKind::UrgentMessage,
-                        false => RecordKind::Message,
+                    let collection = match is_urgent {
+                        true => Collection::UrgentMessages,
+                        false => Collection::Messages,
                     };
-                    let record = HeldRecord::new(kind, &bytes);
+                    let record = HeldRecord::new(collection, &bytes);
                     if own_ids.contains(&id) {
-                        self.spread.own_message_ids.insert(record.id);
+                        self.spread.unconfirmed_ids.insert(record.id, collection);
                     }
-                    self.records.insert(&record, Version::Permanent);
+                    self.records.insert(&record, None);
                     self.spread.new_records.push(record);
                 }
                 MessageChange::Unshared(bytes) => {
-                    self.records.remove_message(compute_record_id(&bytes));
+                    let id = compute_record_id(&bytes);
+                    self.records.remove_message(id);
+                    self.spread.unconfirmed_ids.remove(&id);
                 }
             }
         }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use firemesh_clock::{AgeOffset, BOOT_TIME_MARGIN, Clock, ClockBoot, Time, TimeRecord, TimeSource};
 use firemesh_log::{Certificate, Identity, Incident, Proof, Record, Roster, ScheduledHopKey};
 use firemesh_sync::RecordSpread;
-use firemesh_sync::records::{RecordKind, RecordSet};
+use firemesh_sync::records::RecordSet;
 use firemesh_types::{KeyId, Monotonic, SigningState, Slot, TimeBase, TimeBound, UnixMs};
 use rand::Rng;
 
@@ -121,8 +121,8 @@ impl Replica {
             .get_certificate(replica.get_own_key())
             .is_none();
         for record in decode_records(&stored.records) {
-            let is_proof = record.kind == RecordKind::Proof;
-            let _ = replica.add_held_record(boot.now, is_proof, &record.bytes, rng, &mut outputs);
+            let is_proof = record.is_proof();
+            let _ = replica.add_held_record(boot.now, is_proof, record.bytes, rng, &mut outputs);
         }
         replica.record_store.cancel_store();
         // A roster has the perimeter that was signed last, which the operator may have discarded.

@@ -1,10 +1,12 @@
-//! The short summaries by which neighbours compare their heads and certificates.
+//! The collections as reconciliation sees them: their summaries, and what a neighbour's listing lacks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firemesh_log::Certificate;
-use firemesh_sync::Summary;
-use firemesh_types::{KeyId, Slot, UnitId, mix_pair};
+use firemesh_log::{Certificate, Record};
+use firemesh_sync::records::HeldRecord;
+use firemesh_sync::{Collection, Listing, State, Summary};
+use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitId, mix_pair};
 
 use super::Replica;
 use crate::ledger::{Head, MAX_LAG};
@@ -16,22 +18,131 @@ const RECENT_RETIRED_SLOT: Slot = 1;
 /// Above the lag of any head under a current key.
 const RETIRED_HEAD_LAG: u64 = 1 << 30;
 
+/// Of a first certificate on air.
+const CERTIFICATE_BYTES: usize = 370;
+
 impl Replica {
     pub fn summarize_collections(&self, slot: Slot) -> Summary {
-        let cutoff = Timing::new(self.get_incident()).get_silence_cutoff(slot);
-        let (head_count, silent_lag) = self.summarize_heads(cutoff);
+        let (head_count, silent_lag) = self.summarize_heads(self.get_silence_cutoff(slot));
         Summary {
-            records: self.records.get_digest(),
-            urgent_counts: self.records.get_urgent_counts(),
-            first_unknown_unit: self.records.find_first_unknown_unit(),
             head_count,
             silent_lag,
-            certificate_checksum: self.compute_certificate_checksum(slot),
+            ..self.summarize_records(slot as u8)
         }
     }
 
+    /// Nodes with the same certificates have the same summary, whichever roster each started with. It
+    /// covers the refused ones, so it is equal once both sides of a conflict hold both.
+    pub fn summarize_records(&self, salt: u8) -> Summary {
+        let (count, checksum) = self.iter_refused_certificates().fold(
+            self.directory.get_first_certificate_summary(),
+            |(count, checksum), certificate| (count + 1, checksum ^ certificate.get_fingerprint()),
+        );
+        let mut summary = self.records.summarize(salt);
+        summary.states[Collection::Certificates as usize] = State {
+            version: 0,
+            count,
+            checksum: if count > 0 {
+                mix_pair(checksum, salt.into()) as u16
+            } else {
+                0
+            },
+        };
+        summary
+    }
+
+    /// The id of a first certificate is its fingerprint.
+    pub fn list_record_ids(&self, collection: Collection) -> Vec<u64> {
+        match collection {
+            Collection::Certificates => (self.iter_first_certificates())
+                .map(|certificate| certificate.get_fingerprint())
+                .collect(),
+            _ => (self.records.iter_collection(collection))
+                .map(|record| record.id)
+                .collect(),
+        }
+    }
+
+    pub fn find_record(&self, collection: Collection, id: u64) -> Option<HeldRecord> {
+        match collection {
+            Collection::Certificates => (self.iter_first_certificates())
+                .find(|certificate| certificate.get_fingerprint() == id)
+                .map(|certificate| {
+                    HeldRecord::from_record(&Record::Certificate(certificate.clone()))
+                }),
+            _ => self.records.get(id).cloned(),
+        }
+    }
+
+    pub fn list_missing_ids(&self, collection: Collection, listing: &Listing) -> Vec<u64> {
+        match listing {
+            Listing::Filter(filter) => (self.list_record_ids(collection).into_iter())
+                .filter(|id| filter.is_missing(*id))
+                .collect(),
+            Listing::MissingUnits(bounds) if collection == Collection::Certificates => {
+                let is_missing = |unit| bounds.partition_point(|bound| *bound <= unit) % 2 == 1;
+                (self.directory.iter_first_certificates())
+                    .filter(|certificate| is_missing(certificate.key.unit))
+                    .map(|certificate| certificate.get_fingerprint())
+                    .collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns the content of a [`Listing::MissingUnits`] from `first_unit` on.
+    pub fn list_missing_units(&self, first_unit: UnitId) -> Vec<UnitId> {
+        let last_index =
+            (self.directory.get_unit_count().max(first_unit.to_index())).min(MAX_UNIT_COUNT - 1);
+        let mut was_held = true;
+        ((first_unit.0..=last_index as u16).map(UnitId))
+            .filter(|&unit| {
+                let is_held = self
+                    .directory
+                    .get_certificate(KeyId { unit, epoch: 0 })
+                    .is_some();
+                std::mem::replace(&mut was_held, is_held) != is_held
+            })
+            .collect()
+    }
+
+    /// Returns the content of a [`Listing::Heads`]. It includes the units without a head, also if they are revoked.
+    pub fn list_silent_heads(&self, cutoff: Slot) -> Vec<(UnitId, Slot)> {
+        let units = (0..self.directory.get_unit_count() as u16).map(UnitId);
+        let is_requested = |&(unit, slot): &(UnitId, Slot)| match self.directory.has_current(unit) {
+            true => slot < cutoff,
+            false => {
+                (self.ledger.get_latest_head(unit)).is_none_or(|head| head.slot < cutoff)
+                    && !self.directory.get_certificates(unit).is_empty()
+            }
+        };
+        (units.map(|unit| (unit, self.get_requested_slot(unit, cutoff))))
+            .filter(is_requested)
+            .collect()
+    }
+
+    /// Returns the size of one copy of `collection` in `slot`.
+    pub fn count_collection_bytes(&self, collection: Collection, slot: Slot) -> usize {
+        match collection {
+            Collection::Certificates => CERTIFICATE_BYTES * self.directory.get_unit_count(),
+            Collection::Heads => {
+                let silent = self.ledger.iter_silent_heads(self.get_silence_cutoff(slot));
+                BTreeMap::from_iter(silent.map(|head| (head.item.id, head.item.bytes.len())))
+                    .into_values()
+                    .sum()
+            }
+            _ => (self.records.iter_collection(collection))
+                .map(|record| record.bytes.len())
+                .sum(),
+        }
+    }
+
+    fn get_silence_cutoff(&self, slot: Slot) -> Slot {
+        Timing::new(self.get_incident()).get_silence_cutoff(slot)
+    }
+
     /// Returns the number of heads and the lag of the silent ones. A report counts in place of its unit's head.
-    pub fn summarize_heads(&self, cutoff: Slot) -> (u16, u64) {
+    fn summarize_heads(&self, cutoff: Slot) -> (u16, u64) {
         let summary = self.ledger.summarize_heads(cutoff, &self.directory);
         (self.iter_units_with_retired_key())
             .filter_map(|unit| self.ledger.get_latest_head(unit))
@@ -43,7 +154,7 @@ impl Replica {
     }
 
     /// Returns the slot with which a request names what the node holds of the unit, or 0 for nothing.
-    pub fn get_requested_slot(&self, unit: UnitId, cutoff: Slot) -> Slot {
+    fn get_requested_slot(&self, unit: UnitId, cutoff: Slot) -> Slot {
         match self.ledger.get_latest_head(unit) {
             Some(head) if self.directory.is_current(head.key) || head.slot < cutoff => {
                 self.to_compared_slot(head)
@@ -90,16 +201,11 @@ impl Replica {
         })
     }
 
-    /// Returns a checksum of the first certificates for `slot`. It covers the refused certificates, so it is equal once both sides hold both.
-    pub fn compute_certificate_checksum(&self, slot: Slot) -> u8 {
-        let checksum = self.iter_refused_certificates().fold(
-            self.directory.get_first_certificate_checksum(),
-            |checksum, certificate| checksum ^ certificate.get_fingerprint(),
-        );
-        mix_pair(checksum, slot) as u8
+    fn iter_first_certificates(&self) -> impl Iterator<Item = &Arc<Certificate>> {
+        (self.directory.iter_first_certificates()).chain(self.iter_refused_certificates())
     }
 
-    pub fn iter_refused_certificates(&self) -> impl Iterator<Item = &Arc<Certificate>> {
+    fn iter_refused_certificates(&self) -> impl Iterator<Item = &Arc<Certificate>> {
         (self.refused_certificates.values()).filter(|certificate| certificate.key.epoch == 0)
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use firemesh_dissemination::wire::broadcast::Broadcast;
 use firemesh_proto::Output;
+use firemesh_sync::Collection;
 use firemesh_types::FrameType;
 
 use super::frames::{decode_broadcast, decode_poll, encode_item, get_frame};
@@ -80,7 +81,8 @@ pub fn claim_to_be_sending(broadcast: &mut Broadcast) {
             .for_each(|(_, is_pushed)| *is_pushed = true);
         digest.queued_count = digest.items.len() as u8;
         digest.sync.silent_lag = 0;
-        digest.sync.head_count = digest.sync.head_count.max(digest.sync.first_unknown_unit.0);
+        digest.sync.head_count = (digest.sync.head_count)
+            .max(digest.sync.get_state(Collection::Certificates).count as u16);
     }
 }
 

@@ -10,9 +10,10 @@ use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, SIGNATURE_BYTES, Stamp};
-use firemesh_log::{Bundle, Identity, Record, Run};
+use firemesh_log::{Bundle, Identity, Record, Run, compress_record};
 use firemesh_proto::Output;
-use firemesh_proto::wire::record::encode_record_frame;
+use firemesh_proto::wire::sync_frame::encode_sync_frame;
+use firemesh_sync::{SyncMessage, encode_fragments};
 use firemesh_types::{MAX_UNIT_COUNT, Monotonic, UnitId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -347,7 +348,12 @@ fn encode_unsigned(context: &mut Context, sender: UnitId, stamp: Stamp, tags: &[
 
 fn encode_certificate_frame(identity: &Identity) -> Vec<u8> {
     let record = Record::Certificate(identity.certificate.clone()).encode();
-    encode_record_frame(identity.certificate.key.unit, &record, 0)
+    let fragment = encode_fragments(false, &compress_record(&record), usize::MAX).remove(0);
+    encode_sync_frame(
+        identity.certificate.key.unit,
+        &SyncMessage::Fragment(&fragment),
+        0,
+    )
 }
 
 /// Acknowledges some neighbours, and asks the others to repeat.

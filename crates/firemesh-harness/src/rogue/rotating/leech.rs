@@ -11,12 +11,11 @@ use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header};
 use firemesh_log::Identity;
 use firemesh_proto::Output;
-use firemesh_proto::wire::sync_request::SyncRequest;
+use firemesh_proto::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::parameters::MIN_SHARED_UNIT_LIMIT;
-use firemesh_sync::records::RecordDigest;
-use firemesh_sync::{RecordFilter, Summary};
-use firemesh_types::{FeedEvent, FrameType, KeyId, Slot, UnitId};
+use firemesh_sync::{Collection, Listing, RecordFilter, State, Status, Summary, SyncMessage};
+use firemesh_types::{FeedEvent, FrameType, KeyId, Slot};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -124,30 +123,32 @@ fn encode_false_coverage(context: &mut Context) -> Vec<u8> {
     encode_notice(&context.boot.identity, slot, NoticeKind::Coverage, &content)
 }
 
-/// Lists items that do not exist, and claims to be far ahead or far behind in records and heads.
-pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
+/// Claims to be far ahead or far behind in every collection.
+fn build_false_summary(context: &mut Context) -> Summary {
     let is_ahead = context.rng.random();
-    let count = if is_ahead { 1000 } else { 0 };
+    let count = if is_ahead { 10_000 } else { 0 };
+    let checksum = if is_ahead { context.rng.random() } else { 0 };
+    Summary {
+        salt: context.rng.random(),
+        states: [State {
+            version: count,
+            count,
+            checksum,
+        }; _],
+        head_count: count as u16,
+        silent_lag: if is_ahead { 0 } else { 1 << 30 },
+    }
+}
+
+/// Lists items that do not exist, with a false summary.
+pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
     let digest = Digest {
         queued_count: 0,
         range_codes: context.rng.random(),
         items: (0..LISTED_COUNT)
             .map(|_| (context.rng.random::<u32>() << 1, false))
             .collect(),
-        sync: Summary {
-            records: RecordDigest {
-                hop_key_epoch: count,
-                perimeter_version: count,
-                count,
-                checksum: context.rng.random_range(0..=count),
-            },
-            head_count: count as u16,
-            silent_lag: if is_ahead { 0 } else { 1 << 30 },
-            urgent_counts: [count as u16; 2],
-            certificate_checksum: 0,
-            // Makes the neighbours send their certificates.
-            first_unknown_unit: UnitId(context.rng.random_range(0..=context.get_unit().0)),
-        },
+        sync: build_false_summary(context),
     };
     Broadcast {
         is_flooded: true,
@@ -193,7 +194,7 @@ pub fn encode_greedy_request(
     Some(frame)
 }
 
-/// Asks a broadcaster for every record and many heads.
+/// Asks a broadcaster for all of one collection, with a tag or directly, or sends a false status in its name.
 pub fn encode_greedy_sync_request(
     context: &mut Context,
     observer: &Observer,
@@ -205,17 +206,40 @@ pub fn encode_greedy_sync_request(
     let certificates = &context.boot.roster.certificates;
     let first_index = context.rng.random_range(0..certificates.len());
     let listed = certificates[first_index..].iter().take(4 * LISTED_COUNT);
-    let request = SyncRequest {
-        target,
-        time_ms: context.get_unix_ms(),
-        heads: listed
-            .map(|certificate| (certificate.key.unit, 0))
-            .collect(),
-        certificate_bounds: vec![certificates[first_index].key.unit],
-        records: Some(RecordFilter::new(&[], context.rng.random())),
-        ..SyncRequest::default()
+    let collections = [Collection::Heads, Collection::Certificates].repeat(3);
+    let collection = *(Collection::ALL.iter().chain(&collections)).choose(&mut context.rng)?;
+    let listing = match collection {
+        Collection::Heads => Listing::Heads(
+            listed
+                .map(|certificate| (certificate.key.unit, 0))
+                .collect(),
+        ),
+        Collection::Certificates => Listing::MissingUnits(vec![certificates[first_index].key.unit]),
+        _ => Listing::Filter(RecordFilter::new(&[], context.rng.random(), 100)),
     };
-    Some(request.encode(sender.certificate.key.unit, &key))
+    let (time_ms, choice) = (context.get_unix_ms(), context.rng.random_range(0..8));
+    if choice == 0 {
+        let status = Status {
+            unknown_keys: vec![certificates[first_index].key],
+            summary: Some(build_false_summary(context)),
+            ..Status::default()
+        };
+        return Some(encode_sync_frame(target, &SyncMessage::Status(status), 0));
+    }
+    let message = SyncMessage::Request(firemesh_sync::Request {
+        holder: target,
+        time: (choice > 1).then_some(time_ms as u16),
+        hop_key_epoch: 0,
+        collection,
+        listing,
+        partial_record: None,
+    });
+    let tag = compute_request_tag(&key, time_ms, &message);
+    Some(encode_sync_frame(
+        sender.certificate.key.unit,
+        &message,
+        tag,
+    ))
 }
 
 impl Behavior for Leech {

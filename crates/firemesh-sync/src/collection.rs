@@ -1,0 +1,49 @@
+//! The sets that all nodes reconcile.
+
+/// Each is compared and requested by itself, so that a large one delays no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Collection {
+    /// Revocations, the certificates of rotations, and hop key chunks.
+    Keys,
+    Proofs,
+    /// Emergencies, their cancellations and orders.
+    UrgentMessages,
+    Perimeter,
+    Messages,
+    /// Each unit's first certificate.
+    Certificates,
+    /// The last runs of silent units. They are bundles, and not records.
+    Heads,
+}
+
+impl Collection {
+    pub const COUNT: usize = 7;
+    pub const ALL: [Self; Self::COUNT] = [
+        Self::Keys,
+        Self::Proofs,
+        Self::UrgentMessages,
+        Self::Perimeter,
+        Self::Messages,
+        Self::Certificates,
+        Self::Heads,
+    ];
+
+    /// Returns whether its records have a deadline that congestion does not move.
+    pub fn is_urgent(self) -> bool {
+        self <= Self::UrgentMessages
+    }
+
+    /// Returns whether a revoked device, which holds the fallback key, may read its records.
+    pub fn is_public(self) -> bool {
+        matches!(self, Self::Keys | Self::Certificates)
+    }
+
+    pub fn is_message(self) -> bool {
+        matches!(self, Self::UrgentMessages | Self::Messages)
+    }
+
+    /// Returns whether records leave it, so that a node with fewer can hold a newer one.
+    pub fn has_removals(self) -> bool {
+        self == Self::Keys || self.is_message()
+    }
+}

@@ -1,0 +1,249 @@
+//! Decides when a node asks a neighbour whose summary differs.
+//!
+//! Many nodes see one difference and one answer serves them all, so few ask at first. Nothing that a
+//! third node sends cancels a request: it can only delay one, for a bounded time.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use firemesh_types::{Ms, NEVER, UnitId};
+use rand::Rng;
+
+use crate::{Collection, Orderings};
+
+/// The time between two draws, and the pause after a new record, which others are likely to follow.
+const INTERVAL_MS: Ms = 250;
+/// Records that keep arriving delay a request by at most this, since they may not include the missing one.
+const MAX_INTERVAL_MS: Ms = 1500;
+/// A difference that no summary has shown for this long is a new one. Overheard requests delay the
+/// node's own for as long.
+const DIFFERENCE_TIMEOUT_MS: Ms = 3000;
+/// The summaries of this time vote on whether a difference is common.
+const VOTE_MS: Ms = 1000;
+/// A rare difference, or one in which the neighbour ranks lower, is usually gone after this long.
+const GRACE_MS: Ms = 1500;
+/// After this many unanswered requests the interval for that neighbour doubles, up to the first of
+/// these for each node that hears it, within the others.
+const MAX_FAILURE_COUNT: f32 = 5.0;
+const BACKOFF_MS: [Ms; 3] = [100, 1000, 30_000];
+const NEIGHBOUR_TIMEOUT_MS: Ms = 60_000;
+
+/// Selects a few of the nodes that have one reason to send, and more for as long as none is heard.
+#[derive(Clone, Copy)]
+pub struct Contention {
+    /// About 2 to the power of this many nodes are selected.
+    exponent: u32,
+    drawn_ms: Ms,
+}
+
+#[derive(Default)]
+pub struct Exchange {
+    neighbours: BTreeMap<UnitId, Neighbour>,
+    differences: [Difference; Collection::COUNT],
+    pruned_ms: Ms,
+}
+
+struct Neighbour {
+    heard_ms: Ms,
+    orderings: Orderings,
+    holdings: [Holding; Collection::COUNT],
+}
+
+/// One collection of one neighbour.
+#[derive(Clone, Copy, Default)]
+struct Holding {
+    /// Since when its summaries have differed.
+    start_ms: Option<Ms>,
+    asked_ms: Ms,
+    failure_count: f32,
+}
+
+struct Difference {
+    contention: Contention,
+    /// When it began or last shrank.
+    start_ms: Ms,
+    progress_ms: Ms,
+    asked_ms: Ms,
+    /// Of the neighbour that was asked last.
+    failure_count: f32,
+}
+
+impl Default for Contention {
+    fn default() -> Self {
+        Self {
+            exponent: 0,
+            drawn_ms: NEVER,
+        }
+    }
+}
+
+impl Default for Difference {
+    fn default() -> Self {
+        Self {
+            contention: Contention::default(),
+            start_ms: NEVER,
+            progress_ms: NEVER,
+            asked_ms: NEVER,
+            failure_count: 0.0,
+        }
+    }
+}
+
+impl Contention {
+    /// Call it when another node has acted.
+    pub fn reset(&mut self) {
+        self.exponent = 0;
+    }
+
+    /// Returns whether this one of `node_count` nodes acts. A draw multiplies the chance by `2^step`,
+    /// and there is one in each interval at most.
+    pub fn draw(&mut self, now_ms: Ms, step: u32, node_count: usize, rng: &mut impl Rng) -> bool {
+        let elapsed_ms = now_ms - self.drawn_ms;
+        if elapsed_ms < INTERVAL_MS {
+            return false;
+        }
+        if elapsed_ms > DIFFERENCE_TIMEOUT_MS {
+            self.reset();
+        }
+        (self.exponent, self.drawn_ms) = (u16::BITS.min(self.exponent + step), now_ms);
+        rng.random_range(0..node_count.max(1)) < 1 << self.exponent
+    }
+}
+
+impl Exchange {
+    pub fn observe_summary(&mut self, now_ms: Ms, sender: UnitId, orderings: Orderings) {
+        if now_ms - self.pruned_ms > NEIGHBOUR_TIMEOUT_MS {
+            self.pruned_ms = now_ms;
+            (self.neighbours)
+                .retain(|_, neighbour| now_ms - neighbour.heard_ms < NEIGHBOUR_TIMEOUT_MS);
+        }
+        let neighbour = self.neighbours.entry(sender).or_insert(Neighbour {
+            heard_ms: now_ms,
+            orderings,
+            holdings: Default::default(),
+        });
+        (neighbour.heard_ms, neighbour.orderings) = (now_ms, orderings);
+        for (holding, ordering) in std::iter::zip(&mut neighbour.holdings, orderings) {
+            match ordering {
+                Ordering::Equal => *holding = Holding::default(),
+                _ => _ = holding.start_ms.get_or_insert(now_ms),
+            }
+        }
+    }
+
+    /// Takes a new, verified record from `sender`.
+    pub fn observe_progress(&mut self, now_ms: Ms, sender: UnitId, collection: Collection) {
+        let difference = &mut self.differences[collection as usize];
+        (difference.start_ms, difference.progress_ms) = (now_ms, now_ms);
+        difference.contention.reset();
+        if let Some(neighbour) = self.neighbours.get_mut(&sender) {
+            neighbour.holdings[collection as usize].failure_count = 0.0;
+        }
+    }
+
+    /// Takes another node's request, whose answer may serve this node too.
+    pub fn observe_request(&mut self, now_ms: Ms, collection: Collection) {
+        let difference = &mut self.differences[collection as usize];
+        if now_ms - difference.start_ms < DIFFERENCE_TIMEOUT_MS {
+            difference.contention.reset();
+        }
+    }
+
+    /// Returns whether a record of `collection` has just arrived, and so may be on its way to others.
+    pub fn is_progressing(&self, now_ms: Ms, collection: Collection) -> bool {
+        now_ms - self.differences[collection as usize].progress_ms < INTERVAL_MS
+    }
+
+    /// Returns whether a third of the recent summaries have `ordering`. Senders that answer no request have no vote.
+    pub fn is_common(&self, now_ms: Ms, collection: Collection, ordering: Ordering) -> bool {
+        let voters = self.neighbours.values().filter(|neighbour| {
+            now_ms - neighbour.heard_ms < VOTE_MS
+                && neighbour.holdings[collection as usize].failure_count < MAX_FAILURE_COUNT
+        });
+        let votes = (voters.clone())
+            .filter(|neighbour| neighbour.orderings[collection as usize] == ordering);
+        3 * votes.count() >= voters.count().max(1)
+    }
+
+    /// Returns how many requests in a row `holder` has left unanswered.
+    pub fn get_failure_count(&self, holder: UnitId, collection: Collection) -> f32 {
+        (self.neighbours.get(&holder)).map_or(0.0, |neighbour| {
+            neighbour.holdings[collection as usize].failure_count
+        })
+    }
+
+    /// Returns whether to ask `holder`, whose summary has just been observed. A forwarder asks first,
+    /// because it passes the answer on. Call `count_request` if the request is sent.
+    pub fn select_request(
+        &mut self,
+        now_ms: Ms,
+        holder: UnitId,
+        collection: Collection,
+        (is_forwarder, neighbour_count): (bool, usize),
+        rng: &mut impl Rng,
+    ) -> bool {
+        let Some(neighbour) = self.neighbours.get(&holder) else {
+            return false;
+        };
+        let (ordering, holding) = (
+            neighbour.orderings[collection as usize],
+            neighbour.holdings[collection as usize],
+        );
+        let Some(start_ms) =
+            (holding.start_ms).filter(|_| ordering.is_gt() || collection.has_removals())
+        else {
+            return false;
+        };
+        if holding.failure_count >= MAX_FAILURE_COUNT {
+            let [unit_ms, min_ms, max_ms] = BACKOFF_MS;
+            let backoff_ms =
+                INTERVAL_MS as f32 * (holding.failure_count - MAX_FAILURE_COUNT + 1.0).exp2();
+            let max_backoff_ms = (unit_ms * neighbour_count as Ms).clamp(min_ms, max_ms);
+            return now_ms - holding.asked_ms >= max_backoff_ms.min(backoff_ms as Ms);
+        }
+        let is_prompt =
+            ordering.is_gt() && (is_forwarder || self.is_common(now_ms, collection, ordering));
+        let is_progressing = self.is_progressing(now_ms, collection);
+        let difference = &mut self.differences[collection as usize];
+        let elapsed_ms = now_ms - difference.asked_ms.max(start_ms);
+        if !is_prompt && now_ms - start_ms < GRACE_MS
+            || is_progressing && elapsed_ms < MAX_INTERVAL_MS
+        {
+            return false;
+        }
+        if now_ms - difference.contention.drawn_ms > DIFFERENCE_TIMEOUT_MS {
+            difference.start_ms = now_ms;
+        }
+        // A request that a liar is unlikely to answer delays no other.
+        let is_better_holder = now_ms - difference.asked_ms < INTERVAL_MS
+            && holding.failure_count + 1.0 < difference.failure_count;
+        let rival_count = match (is_forwarder, collection.is_urgent()) {
+            (true, true) => 1,
+            (true, false) => neighbour_count.min(8),
+            (false, true) => neighbour_count / 2,
+            (false, false) => neighbour_count,
+        };
+        is_better_holder || difference.contention.draw(now_ms, 2, rival_count, rng)
+    }
+
+    /// A request that covers one of `part_count` parts of the collection is that part of a failure, until it is answered.
+    pub fn count_request(
+        &mut self,
+        now_ms: Ms,
+        holder: UnitId,
+        collection: Collection,
+        part_count: u8,
+    ) {
+        if let Some(neighbour) = self.neighbours.get_mut(&holder) {
+            let (holding, difference) = (
+                &mut neighbour.holdings[collection as usize],
+                &mut self.differences[collection as usize],
+            );
+            if holding.failure_count < MAX_FAILURE_COUNT {
+                (difference.asked_ms, difference.failure_count) = (now_ms, holding.failure_count);
+            }
+            holding.asked_ms = now_ms;
+            holding.failure_count += 1.0 / f32::from(part_count);
+        }
+    }
+}
