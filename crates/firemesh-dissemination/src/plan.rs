@@ -213,7 +213,7 @@ impl Topology {
         for drone in Vec::from_iter(self.candidates.intersection(&self.drones)) {
             let reporters = self.blocked[drone].iter().map(|unit| unit.to_index());
             let report_count = reporters
-                .filter(|unit| !self.drones.contains(*unit))
+                .filter(|unit| !self.drones.contains(*unit) && self.is_in_range(drone, *unit, 1.0))
                 .count();
             if report_count >= MIN_EXCLUSION_REPORT_COUNT {
                 let linked_count = self.find_neighbours(drone).difference_count(&self.drones);

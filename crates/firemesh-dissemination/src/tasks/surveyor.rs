@@ -6,7 +6,7 @@ use rand::Rng;
 
 use crate::context::Context;
 use crate::parameters::*;
-use crate::plan::compute_rendezvous_hash;
+use crate::plan::{Graph, compute_rendezvous_hash};
 use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
 use crate::state::planner::encode_range;
@@ -17,6 +17,9 @@ const URGENT_STEP_COUNT: u8 = 4;
 const SPARSE_NEIGHBOUR_COUNT: usize = 24;
 /// A crew that hears this many drones does not depend on other crews.
 const SUFFICIENT_DRONE_COUNT: usize = 3;
+/// A reported unit stays in the survey up to this many ranges away, so that one at the edge is reported once.
+const RETENTION_RANGE_RATIO: f32 = 1.1;
+const MAX_BRIDGE_TARGET_COUNT: usize = 16;
 const OVERHEARD_MS: Ms = 3000;
 const OVERHEARD_SLOT_COUNT: Ms = 3;
 const MIN_OVERHEARD_RANGE_UNIT_COUNT: usize = 32;
@@ -292,6 +295,12 @@ impl Surveyor {
             unheard: self.list_unheard(context),
         };
         let survey = self.forced_survey.clone().unwrap_or(survey);
+        // Any checkpoint may publish this survey, so what it lacks must be reported again. A unit that
+        // is heard again stays until a survey has withdrawn it.
+        let mut reported_units = std::mem::take(&mut self.reported.unheard);
+        reported_units
+            .retain(|unit| survey.unheard.contains(unit) || !self.is_unheard(context, *unit));
+        self.reported.unheard = reported_units;
         // A unit that hears a drone leaves its range to crews for the next checkpoint.
         let has_grown = |(new, old): (&u8, u8)| *new >= old.saturating_add(URGENT_STEP_COUNT);
         let is_news = survey
@@ -300,10 +309,7 @@ impl Surveyor {
             .zip(self.reported.range_codes)
             .skip(usize::from(range_codes[1] > 0))
             .any(has_grown)
-            || survey
-                .unheard
-                .iter()
-                .any(|unit| !self.reported.unheard.contains(unit));
+            || survey.unheard != self.reported.unheard;
         let topology = &context.planner.topology;
         let is_unreliable = context.load.congestion > MAX_SLACK_CONGESTION
             || 4 * topology.candidates.count_ones(..) < 3 * topology.known.count_ones(..);
@@ -430,12 +436,15 @@ impl Surveyor {
             .map(|(_, distance_m)| distance_m as f32)
     }
 
+    fn is_unheard(&self, context: &Context, unit: UnitId) -> bool {
+        (self.links.get(unit.to_index())).is_some_and(|link| link.is_unheard)
+            || context.is_distrusted(unit)
+    }
+
+    /// Returns the units to which a plan may rely on a link from this node, and that it does not hear.
     fn list_unheard(&self, context: &Context) -> Vec<UnitId> {
         let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
-        let is_unheard = |unit: &usize| {
-            self.links.get(*unit).is_some_and(|link| link.is_unheard)
-                || context.is_distrusted(UnitId(*unit as u16))
-        };
+        let is_unheard = |unit: &usize| self.is_unheard(context, UnitId(*unit as u16));
         let in_range = (topology.candidates.ones())
             .filter(|unit| *unit != own_index && topology.is_in_range(own_index, *unit, 1.0));
         let (drones, crews): (Vec<_>, Vec<_>) =
@@ -457,11 +466,21 @@ impl Surveyor {
         {
             relevant.extend(crews);
         }
-        let unheard = relevant
+        relevant.extend(list_bridge_targets(context));
+        let reported = self.reported.unheard.iter().map(|unit| unit.to_index());
+        relevant.extend(
+            reported.filter(|unit| topology.is_in_range(own_index, *unit, RETENTION_RANGE_RATIO)),
+        );
+        let mut units = Vec::new();
+        for unit in relevant
             .into_iter()
             .filter(is_unheard)
-            .take(MAX_UNHEARD_COUNT);
-        let mut units = Vec::from_iter(unheard.map(|unit| UnitId(unit as u16)));
+            .map(|unit| UnitId(unit as u16))
+        {
+            if units.len() < MAX_UNHEARD_COUNT && !units.contains(&unit) {
+                units.push(unit);
+            }
+        }
         units.sort_unstable();
         units
     }
@@ -472,6 +491,31 @@ impl Surveyor {
         }
         &mut self.links[unit.to_index()]
     }
+}
+
+/// Where no nominal link joins two parts of the plan, it tries longer ones. Returns the nearest units of
+/// the other parts. Without reports on those, the plan would keep the shortest link, which may not work.
+fn list_bridge_targets(context: &Context) -> Vec<usize> {
+    let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+    if !topology.known.contains(own_index) {
+        return Vec::new();
+    }
+    let graph = Graph::new(topology);
+    let members = context
+        .planner
+        .iter_members(context.get_round() + 1)
+        .map(UnitId::to_index);
+    let members = graph.collect_units(members.filter(|unit| topology.known[*unit]));
+    let own_part = graph.find_covered(&graph.find_component(own_index, &members));
+    let is_target = |unit: &usize| topology.is_in_range(own_index, *unit, MAX_BRIDGE_RATIO);
+    let mut targets = Vec::from_iter(topology.candidates.difference(&own_part).filter(is_target));
+    targets.sort_by_key(|unit| {
+        topology
+            .get_distance_m(own_index, *unit)
+            .map(|metres| metres as u32)
+    });
+    targets.truncate(MAX_BRIDGE_TARGET_COUNT);
+    targets
 }
 
 /// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard member

@@ -237,3 +237,25 @@ fn after_a_queue_no_delay_counts_as_latency() {
     }
     assert_eq!(mesh.get_status(0).fixes_per_signature, 2);
 }
+
+/// The outer crew hears only the farthest crew, which is beyond the range that most units report.
+#[test]
+fn a_crew_with_one_distant_neighbour_gets_it_as_a_forwarder() {
+    let mut mesh = start_mesh("cccccccc", 0.0, 10);
+    let norths_m = [300.0, 320.0, 340.0, 360.0, 380.0, 400.0, 500.0, 0.0];
+    for (node, north_m) in mesh.nodes.iter_mut().zip(norths_m) {
+        node.position_deg[0] = 40.0 + north_m / 111_200.0;
+    }
+    mesh.nodes[7].partition = 1;
+    mesh.links.push([6, 7]);
+    mesh.bitrate_bps = 1_000_000;
+    mesh.restart_with_latency(0, 5);
+    mesh.run_for(10);
+    for _ in 0..40 {
+        assert_on_time(&mut mesh, 1);
+        assert!(
+            mesh.get_status(6).is_relay,
+            "the neighbour does not forward"
+        );
+    }
+}

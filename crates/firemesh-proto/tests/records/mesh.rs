@@ -65,6 +65,8 @@ pub struct Node {
     pub has_gnss: bool,
     /// Without it, the receiver reports only the time.
     pub has_fix: bool,
+    /// Latitude and longitude. They do not decide which nodes hear each other.
+    pub position_deg: [f64; 2],
     pub gnss_error_ms: i64,
     /// The bytes of all frames of `FrameType::Record` that the node has sent.
     pub record_byte_count: usize,
@@ -143,6 +145,10 @@ impl Mesh {
             .collect();
         self.nodes
             .extend(identities.into_iter().map(|identity| Node {
+                position_deg: [
+                    40.0 + 1e-5 * f64::from(identity.certificate.key.unit.0),
+                    -120.0,
+                ],
                 identity: Arc::new(identity),
                 roster: roster.clone(),
                 partition: 0,
@@ -300,7 +306,7 @@ impl Mesh {
         for index in 0..self.nodes.len() {
             let node = &mut self.nodes[index];
             if node.has_gnss && self.elapsed_ms.is_multiple_of(100) {
-                node.feed_position(now, unix_ms + node.gnss_error_ms, index);
+                node.feed_position(now, unix_ms + node.gnss_error_ms);
             }
             for (key, frame) in node.run_step(now, self.elapsed_ms) {
                 self.broadcast_frame(index, key, &frame);
@@ -395,10 +401,10 @@ impl Node {
         }
     }
 
-    fn feed_position(&mut self, now: Monotonic, time_ms: UnixMs, index: usize) {
+    fn feed_position(&mut self, now: Monotonic, time_ms: UnixMs) {
         let fix = self.has_fix.then_some(GnssFix {
-            latitude_deg: 40.0 + 1e-5 * index as f64,
-            longitude_deg: -120.0,
+            latitude_deg: self.position_deg[0],
+            longitude_deg: self.position_deg[1],
             altitude_hae_m: None,
             ground_velocity_mps: None,
             climb_mps: None,
