@@ -127,7 +127,7 @@ impl Fleet {
     }
 }
 
-fn to_certified_kind(kind: NodeKind) -> UnitKind {
+pub fn to_certified_kind(kind: NodeKind) -> UnitKind {
     match kind {
         NodeKind::Crew => UnitKind::Crew,
         NodeKind::Drone => UnitKind::Drone,
@@ -138,7 +138,7 @@ fn to_certified_kind(kind: NodeKind) -> UnitKind {
 }
 
 /// The unit id makes the callsign unique, however much of the group's name is cut off.
-fn format_callsign(group_name: &str, unit_index: usize) -> String {
+pub fn format_callsign(group_name: &str, unit_index: usize) -> String {
     let suffix = format!("-{unit_index}");
     let name = group_name.trim_start();
     format!(

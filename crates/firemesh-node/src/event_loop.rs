@@ -226,6 +226,9 @@ impl EventLoop {
                 _ = self.submitted_files.try_send((file, reply))
             }
             Command::SendMessages { bodies, reply } => self.send_messages(&bodies, reply),
+            Command::ExportLinkModel { reply } => {
+                _ = reply.try_send(self.protocol.export_link_model())
+            }
             Command::ExportRecords { reply } => _ = reply.try_send(self.protocol.export_records()),
             Command::ExportProof { key, reply } => {
                 let _ = reply.try_send(self.protocol.export_proof(key));

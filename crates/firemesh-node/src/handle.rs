@@ -4,7 +4,9 @@ use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use firemesh_log::RecordSnapshot;
-use firemesh_types::{GnssEpoch, KeyId, MessageBody, MessageId, MessageRefusal, Monotonic};
+use firemesh_types::{
+    GnssEpoch, KeyId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic,
+};
 
 use crate::messages::MessageBoard;
 use crate::shared::NodeState;
@@ -30,6 +32,9 @@ pub enum Command {
     },
     ExportRecords {
         reply: SyncSender<RecordSnapshot>,
+    },
+    ExportLinkModel {
+        reply: SyncSender<Option<LinkModel>>,
     },
     ExportProof {
         key: KeyId,

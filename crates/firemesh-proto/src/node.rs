@@ -12,7 +12,7 @@ use firemesh_dissemination::tasks::collector::Collector;
 use firemesh_dissemination::tasks::decoder::Decoder;
 use firemesh_dissemination::tasks::origin::Origin;
 use firemesh_dissemination::tasks::puller::Puller;
-use firemesh_dissemination::tasks::surveyor::Surveyor;
+use firemesh_dissemination::tasks::surveyor::{Surveyor, build_link_model};
 use firemesh_dissemination::tasks::transmitter::Transmitter;
 use firemesh_dissemination::wire::broadcast::{Broadcast, is_unsigned};
 use firemesh_dissemination::wire::item::{Item, compute_item_id};
@@ -25,7 +25,7 @@ use firemesh_link::radio::Ticket;
 use firemesh_log::{RecordSnapshot, Survey, Verdict};
 use firemesh_replica::StateFile;
 use firemesh_sync::SyncMessage;
-use firemesh_types::{KeyId, Monotonic, ProtocolStatus, Slot, UnitId};
+use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, UnitId};
 
 use crate::composition::{
     drain_outputs, get_replica_status, handle_replica_input, poll_replica, start_context,
@@ -750,6 +750,10 @@ impl Protocol for RotatingNode {
 
     fn export_records(&self) -> RecordSnapshot {
         self.context.replica.export_records()
+    }
+
+    fn export_link_model(&self) -> Option<LinkModel> {
+        Some(build_link_model(&self.context))
     }
 
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {

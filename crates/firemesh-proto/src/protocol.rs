@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use firemesh_log::{Identity, Record, RecordSnapshot, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, LinkId, MessageBody, MessageId, MessageRefusal,
-    Monotonic, ProtocolStatus, RadioProfile, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, LinkId, LinkModel, MessageBody, MessageId,
+    MessageRefusal, Monotonic, ProtocolStatus, RadioProfile, UnixMs,
 };
 
 pub use firemesh_replica::{StateFile, StoredState};
@@ -32,6 +32,11 @@ pub trait Protocol: Send {
     /// Returns the authority's records that this node holds. A stub holds none.
     fn export_records(&self) -> RecordSnapshot {
         RecordSnapshot::default()
+    }
+
+    /// Returns what the node has learned of the radio's links. A stub knows nothing.
+    fn export_link_model(&self) -> Option<LinkModel> {
+        None
     }
 
     /// Makes the node a relay until calls stop, whatever the election says. For test harnesses.

@@ -2,6 +2,7 @@
 
 mod feed;
 mod fix;
+mod link_model;
 mod math;
 mod message;
 mod perimeter;
@@ -15,6 +16,7 @@ mod unit_set;
 
 pub use feed::*;
 pub use fix::*;
+pub use link_model::*;
 pub use math::*;
 pub use message::*;
 pub use perimeter::*;

@@ -11,6 +11,7 @@ mod io;
 mod matrix;
 mod node;
 mod perimeter_input;
+mod plan;
 mod proof;
 mod remote;
 mod run;
@@ -65,6 +66,8 @@ enum Command {
     Alerts(remote::ShowArguments),
     #[command(flatten)]
     Message(remote::MessageCommand),
+    /// Predict a fleet's load, cut-off units and single points of failure, with candidate repeater sites.
+    Plan(plan::PlanArguments),
     /// Export a unit's past positions, verified again, the alert log or the messages, from a node's disk.
     History(history::HistoryArguments),
     /// Hand the authority's records to a running node, which spreads them.
@@ -96,6 +99,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Picture(arguments) => remote::show_picture(&arguments),
         Command::Alerts(arguments) => remote::show_alerts(&arguments),
         Command::Message(command) => remote::run_message_command(command),
+        Command::Plan(arguments) => plan::run_plan(&arguments),
         Command::History(arguments) => history::export_history(&arguments),
         Command::Submit(arguments) => remote::submit_records(&arguments),
         Command::Proof(command) => proof::run_proof_command(command),

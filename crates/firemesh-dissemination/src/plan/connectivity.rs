@@ -25,6 +25,28 @@ impl<'a> Graph<'a> {
         self.neighbours[unit].get_or_init(|| self.topology.find_neighbours(unit))
     }
 
+    /// Links two units, whatever their range and the reports.
+    pub fn add_link(&mut self, [first, second]: [usize; 2]) {
+        for (unit, other) in [(first, second), (second, first)] {
+            let mut neighbours = self.get_neighbours(unit).clone();
+            neighbours.insert(other);
+            self.neighbours[unit] = OnceCell::from(neighbours);
+        }
+    }
+
+    /// Adds and returns the links by which a plan joins the candidates outside the main part.
+    pub fn add_bridges(&mut self) -> Vec<[usize; 2]> {
+        let candidates = &self.topology.candidates;
+        let add_bridge = || {
+            let mut unreached = candidates.clone();
+            unreached.difference_with(&self.find_main_part(candidates));
+            let link = self.topology.find_bridge(&unreached)?;
+            self.add_link(link);
+            Some(link)
+        };
+        std::iter::from_fn(add_bridge).collect()
+    }
+
     pub fn collect_units(&self, units: impl IntoIterator<Item = usize>) -> FixedBitSet {
         let mut set = FixedBitSet::with_capacity(self.neighbours.len());
         set.extend(units);

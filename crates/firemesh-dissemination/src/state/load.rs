@@ -78,6 +78,43 @@ pub fn estimate_plan_size(unit_count: usize) -> f64 {
     INITIAL_PLAN_SIZE.min((unit_count as f64).sqrt() / 2.0)
 }
 
+/// What a fleet needs of the channel, at the cadence that its nodes choose.
+pub struct LoadPrediction {
+    /// Of uplinks and pushes.
+    pub share: f64,
+    pub cadence: u64,
+    pub is_past_capacity: bool,
+}
+
+/// Returns the nodes' own prediction, which allows for jamming of 40%, with `fading_loss` on top.
+pub fn predict_load(
+    radio: RadioProfile,
+    slot_ms: u32,
+    unit_count: usize,
+    member_count: f64,
+    fading_loss: f64,
+) -> LoadPrediction {
+    let mut load = Load::new(
+        radio,
+        Timing {
+            slot_ms: slot_ms.into(),
+        },
+    );
+    load.update(
+        unit_count,
+        unit_count,
+        member_count,
+        [1.0 - fading_loss, 0.0],
+        0.4,
+        false,
+    );
+    LoadPrediction {
+        share: load.predict_share(load.predicted_cadence, fading_loss),
+        cadence: load.predicted_cadence,
+        is_past_capacity: load.is_past_capacity,
+    }
+}
+
 impl Load {
     pub fn new(radio: RadioProfile, timing: Timing) -> Self {
         Self {

@@ -35,6 +35,11 @@ pub fn decode_range(code: u8) -> f32 {
     MIN_RANGE_M * RANGE_STEP.powi(i32::from(code))
 }
 
+/// Returns about the longest range that has `code`.
+pub fn decode_max_range(code: u8) -> f32 {
+    (decode_range(code) * RANGE_STEP / RANGE_MARGIN * 0.999).floor()
+}
+
 pub struct Planner {
     timing: Timing,
     own_unit: UnitId,

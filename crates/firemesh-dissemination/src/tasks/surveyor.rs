@@ -1,7 +1,7 @@
 //! Measures the node's own links, and puts the result in its signed log for every node's plan.
 
 use firemesh_log::{MAX_UNHEARD_COUNT, Survey};
-use firemesh_types::{Slot, UnitId};
+use firemesh_types::{LinkModel, Slot, UnitId};
 use rand::Rng;
 
 use crate::context::Context;
@@ -9,7 +9,7 @@ use crate::parameters::*;
 use crate::plan::{Graph, compute_rendezvous_hash};
 use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
-use crate::state::planner::encode_range;
+use crate::state::planner::{decode_max_range, encode_range};
 
 /// A range that grew by this many steps is reported at once.
 const URGENT_STEP_COUNT: u8 = 4;
@@ -516,6 +516,22 @@ fn list_bridge_targets(context: &Context) -> Vec<usize> {
     });
     targets.truncate(MAX_BRIDGE_TARGET_COUNT);
     targets
+}
+
+pub fn build_link_model(context: &Context) -> LinkModel {
+    let blocked = (0..).map(UnitId).zip(&context.planner.topology.blocked);
+    let links = blocked.flat_map(|(unit, others)| others.iter().map(move |other| [unit, *other]));
+    let mut blocked_links = Vec::from_iter(links.filter(|[first, second]| first < second));
+    blocked_links.sort_unstable();
+    blocked_links.dedup();
+    LinkModel {
+        ranges_m: (context.planner.surveyed_codes)
+            .map(|code| (code > 0).then(|| decode_max_range(code))),
+        blocked_links,
+        fading_loss: context.peers.get_unsensed_loss(),
+        radio: context.link.radio.profile,
+        slot_ms: context.timing.slot_ms as u32,
+    }
 }
 
 /// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard member

@@ -15,6 +15,7 @@ use super::{
     access, assets, events, geojson, message_requests, metrics, proof, records, track, usng,
 };
 use crate::clock::read_monotonic_clock;
+use crate::handle::Command;
 
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -27,6 +28,7 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/picture", get(get_picture))
         .route("/v1/picture.geojson", get(get_picture_geojson))
         .route("/v1/status", get(get_status))
+        .route("/v1/links", get(get_links))
         .route("/v1/alerts", get(get_alerts))
         .route("/v1/messages", get(get_messages))
         .merge(message_requests::build_router())
@@ -70,6 +72,12 @@ async fn get_picture_geojson(State(context): SharedContext) -> impl IntoResponse
 
 async fn get_status(State(context): SharedContext) -> impl IntoResponse {
     Json(context.build_status())
+}
+
+async fn get_links(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {
+    let model = (context.request_reply(|reply| Command::ExportLinkModel { reply })).await?;
+    let message = "this node's protocol measures no links";
+    (model.map(Json)).ok_or_else(|| ApiError(StatusCode::NOT_FOUND, message.to_owned()))
 }
 
 async fn get_alerts(State(context): SharedContext) -> impl IntoResponse {

@@ -73,6 +73,16 @@ pub fn create_node(unit_count: u16) -> NodeHandle {
     state.apply_event(&FeedEvent::TimeSet(TimeBase { offset_micros }));
     NodeHandle::new(state, |command| match command {
         Command::ExportProof { reply, .. } => reply.send(Some(PROOF_FILE.to_vec())).unwrap(),
+        Command::ExportLinkModel { reply } => {
+            let model = firemesh_types::LinkModel {
+                ranges_m: [Some(1500.0), Some(6000.0), None],
+                blocked_links: vec![[UnitId(0), UnitId(1)]],
+                fading_loss: 0.0,
+                radio: Default::default(),
+                slot_ms: 500,
+            };
+            reply.send(Some(model)).unwrap();
+        }
         Command::ExportRecords { reply } => reply.send(Default::default()).unwrap(),
         Command::SubmitRecords { file, reply } => {
             let result = (file == RECORD_FILE)

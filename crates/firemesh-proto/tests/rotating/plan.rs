@@ -3,7 +3,7 @@
 use std::f32::consts::TAU;
 
 use firemesh_dissemination::parameters::CLASS_COUNT;
-use firemesh_dissemination::plan::Topology;
+use firemesh_dissemination::plan::{Graph, Topology};
 use firemesh_types::UnitId;
 use fixedbitset::FixedBitSet;
 use proptest::prelude::*;
@@ -209,5 +209,28 @@ fn a_false_report_that_cuts_a_chain_leaves_both_ends_of_its_link_members() {
     }
     for round in ROUND..ROUND + CLASS_COUNT {
         assert!(topology.compute_plan(round).contains_all_in_range(1..4));
+    }
+}
+
+proptest! {
+    #![proptest_config(get_property_config(64))]
+
+    #[test]
+    fn cut_vertices_are_those_that_removing_each_unit_finds(seed: u64, drone_count in 0..3usize) {
+        let mut topology = build_topology(seed, 40, drone_count, 14_000.0);
+        topology.candidates.remove_range(36..);
+        let graph = Graph::new(&topology);
+        let main_part = graph.find_main_part(&topology.candidates);
+        let forwarders = &main_part & &topology.candidates;
+        prop_assert!(is_connected(&topology, &forwarders));
+        let is_cut_vertex = |unit: &usize| {
+            let mut others = forwarders.clone();
+            others.remove(*unit);
+            let is_served = |other| other == *unit || is_dominated(&topology, &others, other);
+            !is_connected(&topology, &others) || !main_part.ones().all(is_served)
+        };
+        let mut found = Vec::from_iter(graph.list_cut_vertices().into_iter().map(|(unit, _)| unit));
+        found.sort_unstable();
+        prop_assert_eq!(found, Vec::from_iter(forwarders.ones().filter(is_cut_vertex)));
     }
 }

@@ -2,7 +2,7 @@
 
 mod alerts;
 mod client;
-mod display;
+pub mod display;
 mod message_display;
 mod messages;
 
@@ -142,7 +142,7 @@ fn show_resource<T: DeserializeOwned>(
     Ok(resource)
 }
 
-fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T> {
+pub fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T> {
     serde_json::from_slice(response)
         .context("the response is not from this version of the firemesh API")
 }
@@ -155,7 +155,7 @@ fn find_unit(picture: &Picture, name: &str) -> anyhow::Result<UnitId> {
     unit_name::find_unit(callsigns, name).or_else(|_| unit_name::find_unit(names, name))
 }
 
-fn print_text(text: &str) -> anyhow::Result<ExitCode> {
+pub fn print_text(text: &str) -> anyhow::Result<ExitCode> {
     ignore_broken_pipe(writeln!(io::stdout(), "{text}"))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -16,6 +16,7 @@ mod memory;
 mod messages;
 mod outputs;
 mod perimeters;
+mod planning;
 mod positions;
 mod receiver;
 mod restarts;
