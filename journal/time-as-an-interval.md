@@ -25,3 +25,6 @@ waited for an undisputed time, and one asserted an edited sequence number. `prop
 file lacks the named slot, so after a restart a stored run could replace a newer entry. The time record now keeps it.
 
 **What remains** is in [the limits](../docs/protocol.md#limits-of-the-time). Each has a twin with the same inputs, and the response is the one that overstates an age or keeps a correct node signing.
+
+**Cost.** Simulated on IP radios for 40 s, with seed 1. `field-devices-600` sends no challenge. In `ip-radio-600` with 360 crews that have no GNSS time from the start, challenges and answers took 0.35% of the channel (458 frames),
+and 0.7% before the backoff and the shared budget grew with the roster. The code for time is about 70% of what it was. Most of the rest is the votes that the tests of wrong receivers require, and the stored offsets.

@@ -21,8 +21,11 @@ const WALL_CLOCK_DELAY: Duration = Duration::from_millis(2000);
 /// How far the times of two boots may differ, through the delay of the position source and the part
 /// of it that the earlier boot had corrected.
 pub const BOOT_TIME_MARGIN: Duration = Duration::from_micros(400_000 + JUMP_LIMIT_MICROS as u64);
-/// Frames that wait for the air look behind too, so a correction is not given up at once.
-const RETRACTION_DELAY: Duration = Duration::from_secs(2);
+/// Frames that wait for the air look behind too. So a correction is given up only after this part of
+/// the time for which it has held, within the two limits.
+const RETRACTION_DIVISOR: u32 = 4;
+const MIN_RETRACTION_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRACTION_DELAY: Duration = Duration::from_secs(60);
 /// The host's clocks drift by at most the elapsed time divided by this, which is 100 ppm.
 const DRIFT_DIVISOR: i64 = 10_000;
 /// The upper bound is rounded up to this, so that few epochs change it.
@@ -91,6 +94,8 @@ pub struct Clock {
     correction_micros: Option<i64>,
     /// Since when most neighbours have been behind `correction_micros`.
     behind_since: Option<Monotonic>,
+    /// For how long most neighbours have supported it.
+    support_duration: Duration,
     /// The answer that gives the bounds of a node without a receiver.
     answer: Option<Answer>,
     has_new_answer: bool,
@@ -118,6 +123,7 @@ impl Clock {
             base: None,
             correction_micros: None,
             behind_since: None,
+            support_duration: Duration::ZERO,
             answer: None,
             has_new_answer: false,
             frame_span: None,
@@ -181,6 +187,19 @@ impl Clock {
         let offset_micros = step_count * BOUND_RESOLUTION_MICROS;
         let max_base = TimeBase { offset_micros };
         Some((self.base?, TimeBound { max_base, origin }))
+    }
+
+    /// Returns the time that the median answer shows to have come, at a node without a receiver. No
+    /// frame moves it.
+    pub fn get_answered_base(&self) -> Option<TimeBase> {
+        let offset_micros = self.answer.filter(|_| !self.has_gnss_time())?.min_micros;
+        Some(TimeBase { offset_micros })
+    }
+
+    /// Returns the latest of the answers' time, the wall clock and the history, once there is an answer.
+    pub fn get_latest_known_ms(&self, now: Monotonic) -> Option<UnixMs> {
+        let base = self.get_answered_base().and(self.base)?;
+        Some(base.to_unix_ms(now).max(self.fallback_base.to_unix_ms(now)))
     }
 
     /// Returns the last slot that a unit with the node's time may have reached at `time`.
@@ -393,17 +412,21 @@ impl Clock {
 
     /// Returns the best estimate: the receiver's time, or that of most neighbours while it is later.
     fn correct_delay(&mut self, now: Monotonic, receiver_micros: i64) -> i64 {
-        let drift_micros = compute_drift_micros(now - std::mem::replace(&mut self.updated_at, now));
-        let held = self.correction_micros.map(|micros| micros - drift_micros);
+        let interval = now - std::mem::replace(&mut self.updated_at, now);
+        let held = (self.correction_micros).map(|micros| micros - compute_drift_micros(interval));
         let majority =
             (self.neighbours).find_majority_micros(now, receiver_micros, self.wall_micros);
         let is_behind = (majority.zip(held))
             .is_some_and(|(majority, held)| majority.max(receiver_micros) < held - JITTER_MICROS);
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-        let held = held.filter(|_| {
-            self.behind_since
-                .is_none_or(|at| now - at < RETRACTION_DELAY)
-        });
+        let delay = (self.support_duration / RETRACTION_DIVISOR)
+            .clamp(MIN_RETRACTION_DELAY, MAX_RETRACTION_DELAY);
+        let held = held.filter(|_| self.behind_since.is_none_or(|at| now - at < delay));
+        if held.is_none() {
+            self.support_duration = Duration::ZERO;
+        } else if majority.is_some() && !is_behind {
+            self.support_duration += interval;
+        }
         self.correction_micros = held
             .max(majority.filter(|micros| *micros > receiver_micros + PRECISION_MICROS))
             .filter(|micros| *micros > receiver_micros);

@@ -21,7 +21,7 @@ pub struct Directory {
     proofs: BTreeMap<KeyId, Proof>,
     /// The units that have a certificate with a replacement slot.
     scheduled_units: BTreeSet<UnitId>,
-    /// `None` without GNSS time. Every certificate is then effective, so that replayed frames
+    /// `None` without GNSS time or a neighbour's answer. Every certificate is then effective, so that replayed frames
     /// cannot bring a replaced key back.
     slot: Option<Slot>,
     /// From GNSS or the neighbours, and 0 before either. It decides only what is shown.

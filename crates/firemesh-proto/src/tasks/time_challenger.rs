@@ -9,7 +9,7 @@ use firemesh_dissemination::context::Context;
 use firemesh_link::budget::Budget;
 use firemesh_link::drops::DropReason;
 use firemesh_link::radio::Ticket;
-use firemesh_types::{FrameType, Monotonic, Ms, NEVER, UnitId};
+use firemesh_types::{FrameType, Monotonic, Ms, NEVER, UnitId, UnitKind};
 use rand::Rng;
 
 use crate::composition::update_time;
@@ -33,12 +33,16 @@ const KEY_DOUBT_MS: Ms = 4000;
 /// Nothing authenticates a challenge, so this is the most that forged ones cause.
 const ANSWER_RATE_HZ: f64 = 1.0;
 const ANSWER_BURST_COUNT: f64 = 8.0;
-/// While more challenges and answers are heard, one that stops no signer waits.
-const SHARED_RATE_HZ: f64 = 1.0;
-const SHARED_BURST_COUNT: f64 = 24.0;
+/// While more challenges and answers are heard, one that stops no signer waits. A node hears only a
+/// part of a large mesh, so each frame costs the number of enrolled units.
+const SHARED_COST_RATE_HZ: f64 = 240.0;
+const SHARED_BURST_COST: f64 = 4000.0;
 /// For each enrolled unit: the longest backoff, and the longest wait that forged frames can cause.
-const BACKOFF_PER_UNIT_MS: Ms = 20;
+const BACKOFF_PER_UNIT_MS: Ms = 200;
 const MAX_WAIT_PER_UNIT_MS: Ms = 2000;
+/// Viewers and repeaters are few, and may never have a receiver, so they wait this much less. So does
+/// a node that hears two times, and may have the wrong one.
+const PRIORITY_DIVISOR: Ms = 100;
 
 pub struct TimeChallenger {
     /// The last challenges with their times, newest first.
@@ -71,7 +75,7 @@ impl Default for TimeChallenger {
             earlier_key_ms: NEVER,
             offset_ms: 0,
             answer_budget: Budget::new(ANSWER_RATE_HZ, ANSWER_BURST_COUNT),
-            shared_budget: Budget::new(SHARED_RATE_HZ, SHARED_BURST_COUNT),
+            shared_budget: Budget::new(SHARED_COST_RATE_HZ, SHARED_BURST_COST),
         }
     }
 }
@@ -99,8 +103,8 @@ impl TimeChallenger {
             return Err(DropReason::NotAddressed);
         }
         self.shared_budget.has_balance(now);
-        if self.shared_budget.get_balance() > -SHARED_BURST_COUNT {
-            self.shared_budget.charge(1.0);
+        if self.shared_budget.get_balance() > -SHARED_BURST_COST {
+            (self.shared_budget).charge(context.replica.directory.get_unit_count() as f64);
         }
         if let Some(challenge) = challenge {
             return self.answer_challenge(context, sender, challenge);
@@ -166,10 +170,17 @@ impl TimeChallenger {
         if !is_urgent && !needs_answer {
             self.backoff_ms = None;
         } else if context.is_due(self.sent_ms + self.interval_ms)
-            && (is_urgent || self.is_backoff_over(context))
+            && (is_urgent || self.is_retry(context) || self.is_backoff_over(context))
         {
             self.send_challenge(context);
         }
+    }
+
+    /// Returns whether the last challenge has selected too few units to draw an answer.
+    fn is_retry(&self, context: &Context) -> bool {
+        self.answer_count == 0
+            && context.now_ms - self.sent_ms <= MAX_INTERVAL_MS
+            && (self.challenges.front()).is_some_and(|(last, _)| last.max_draw < u8::MAX)
     }
 
     fn is_backoff_over(&mut self, context: &mut Context) -> bool {
@@ -177,13 +188,22 @@ impl TimeChallenger {
             context.now_ms,
             context.replica.directory.get_unit_count() as Ms,
         );
-        let mut draw_end_ms =
-            |per_unit_ms| now_ms + context.rng.random_range(0..=unit_count * per_unit_ms);
+        let divisor = match context.replica.identity.certificate.kind {
+            UnitKind::Viewer | UnitKind::Repeater => PRIORITY_DIVISOR,
+            _ if context.replica.clock.has_dissent() => PRIORITY_DIVISOR,
+            _ => 1,
+        };
+        let mut draw_end_ms = |per_unit_ms| {
+            now_ms
+                + context
+                    .rng
+                    .random_range(0..=unit_count * per_unit_ms / divisor)
+        };
         let [end_ms, max_end_ms] = (self.backoff_ms).get_or_insert_with(|| {
             [BACKOFF_PER_UNIT_MS, MAX_WAIT_PER_UNIT_MS].map(&mut draw_end_ms)
         });
         if now_ms >= *end_ms && !self.shared_budget.has_balance(context.time.now) {
-            *end_ms = draw_end_ms(10 * BACKOFF_PER_UNIT_MS) + 1;
+            *end_ms = draw_end_ms(BACKOFF_PER_UNIT_MS) + 1;
         }
         context.is_due(*end_ms.min(max_end_ms))
     }
@@ -207,6 +227,7 @@ impl TimeChallenger {
         self.interval_ms = (2 * self.interval_ms).clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS);
         (self.sent_ms, self.answer_count, self.backoff_ms) = (context.now_ms, 0, None);
         context.is_due(context.now_ms + self.interval_ms);
+        tracing::debug!(challenge.max_draw, "time challenge sent");
         // Frames with an earlier time make the radio's queue look full.
         let frame = challenge.encode(context.get_own_unit());
         context.transmit_at_once(frame, FrameType::Record, Ticket::None);
@@ -244,6 +265,7 @@ impl TimeChallenger {
         let key = (context.get_send_key(requester)).ok_or(DropReason::NotAddressed)?;
         let frame =
             AnswerFrame { requester, answer }.encode(context.get_own_unit(), &key, challenge);
+        tracing::debug!(%requester, "time answer sent");
         context.transmit(frame, FrameType::Record, Ticket::None);
         Ok(())
     }

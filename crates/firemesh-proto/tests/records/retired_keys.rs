@@ -206,6 +206,22 @@ fn revoked_unit_keeps_its_last_position_on_a_disk_of_the_previous_release() {
 }
 
 #[test]
+fn perimeter_spreads_promptly_while_no_node_has_gnss_time() {
+    for start_s in 5..17 {
+        let mut mesh = Mesh::start(2);
+        for index in 0..2 {
+            mesh.nodes[index].has_gnss = false;
+            mesh.start_node(index);
+        }
+        mesh.run_for(start_s);
+        let perimeter = mesh.authority.sign_perimeter(vec![7; 200]).unwrap();
+        mesh.submit_records(0, &[perimeter]);
+        let is_spread = mesh.run_until(10, |nodes| nodes[1].get_perimeter_version() == Some(1));
+        assert!(is_spread, "start_s={start_s}");
+    }
+}
+
+#[test]
 fn revocation_spreads_while_no_node_has_gnss_time() {
     let mut mesh = Mesh::start(3);
     for index in 0..3 {

@@ -258,3 +258,14 @@ fn buffered_frames_do_not_set_back_a_listener_that_was_paused() {
     mesh.check_for(3, |mesh| assert_eq!(mesh.nodes[0].entries[&5], entry));
     mesh.check_for(10, |mesh| assert!(mesh.get_true_age_ms(0, 1) < Some(3000)));
 }
+
+#[test]
+fn frames_that_wait_for_the_air_undo_no_lasting_correction() {
+    let mut mesh = Mesh::start(4, |nodes| nodes[0].receiver_delay_ms = 450);
+    mesh.run_for(50);
+    mesh.nodes[0].partition = 1;
+    mesh.check_for(10, |mesh| {
+        mesh.replay_frames(0, &[1, 2, 3], 600);
+        assert!(mesh.get_clock_error_ms(0).abs() < 50);
+    });
+}

@@ -160,13 +160,14 @@ impl Answers {
     }
 }
 
-/// Nothing authenticates `request`, so the key of the answer decides who reads it.
+/// Nothing authenticates `request`, so the key of the answer decides who reads it. Returns false if
+/// the answer must wait for the hop key.
 pub fn answer_directly(
     context: &mut Context,
     sender: &mut Sender,
     unit: UnitId,
     request: &Request,
-) {
+) -> bool {
     let (replica, collection) = (&mut context.replica, request.collection);
     replica.observe_neighbour_epoch(request.hop_key_epoch);
     let is_excluded = !replica.directory.is_current(replica.get_own_key())
@@ -178,10 +179,10 @@ pub fn answer_directly(
     } else if collection != Collection::Proofs && !context.link.hop_schedule.is_on_fallback_key() {
         FrameType::Relay
     } else {
-        return;
+        return collection == Collection::Proofs;
     };
     if !sender.has_airtime(context, collection.is_urgent()) {
-        return;
+        return true;
     }
     for record in list_missing_records(context, request) {
         if sender.has_airtime(context, collection.is_urgent()) {
@@ -195,6 +196,7 @@ pub fn answer_directly(
             );
         }
     }
+    true
 }
 
 fn list_missing_records(context: &mut Context, request: &Request) -> Vec<HeldRecord> {

@@ -19,7 +19,7 @@ use firemesh_dissemination::context::Context;
 use firemesh_link::contact::Contact;
 use firemesh_link::drops::DropReason;
 use firemesh_log::Identity;
-use firemesh_sync::{Collection, Fragment, Summary, SyncMessage};
+use firemesh_sync::{Collection, Fragment, Request, Summary, SyncMessage};
 use firemesh_types::{Slot, UnitId};
 
 use self::answers::Answers;
@@ -43,6 +43,8 @@ pub struct Reconciler {
     /// Hop keys are wrapped for it, even before its first slot.
     pub newest_identity: Arc<Identity>,
     has_new_records: bool,
+    /// The last direct request for records that the fallback key must not carry, and its sender.
+    deferred_request: Option<(UnitId, Request)>,
 }
 
 impl Reconciler {
@@ -57,6 +59,7 @@ impl Reconciler {
             introduction: Introduction::default(),
             newest_identity: identity,
             has_new_records: false,
+            deferred_request: None,
         }
     }
 
@@ -182,7 +185,9 @@ impl Reconciler {
                 Err(DropReason::NotAddressed)
             }
             SyncMessage::Request(request) => {
-                answers::answer_directly(context, &mut self.sender, sender, request);
+                if !answers::answer_directly(context, &mut self.sender, sender, request) {
+                    self.deferred_request = Some((sender, request.clone()));
+                }
                 Ok(false)
             }
             SyncMessage::Fragment(bytes) => {
@@ -259,6 +264,12 @@ impl Reconciler {
         }
         let stamp_level = self.receiver.get_stamp_level(context.now_ms);
         (self.introduction).poll(context, &mut self.sender, is_known, stamp_level);
+        // A node without the mesh's time leaves the fallback key only in its probe windows.
+        if !context.link.hop_schedule.is_on_fallback_key()
+            && let Some((unit, request)) = self.deferred_request.take()
+        {
+            answers::answer_directly(context, &mut self.sender, unit, &request);
+        }
         self.sender.poll(context);
         std::mem::take(&mut self.has_new_records)
     }
