@@ -47,9 +47,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             Ok(verified) => assert_eq!(verified, signed),
             Err(_) => assert_ne!(*bytes, **signed.get_bytes()),
         }
-        store.merge_message(context, signed.clone());
+        store.merge_message(context, None, signed.clone());
         assert!(
-            !store.merge_message(context, signed.clone()),
+            !store.merge_message(context, None, signed.clone()),
             "a repeat changes the store"
         );
         store.refresh_messages(context);

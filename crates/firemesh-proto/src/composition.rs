@@ -8,6 +8,7 @@ use firemesh_sync::Collection;
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
+use crate::receipt_rate::compute_receipt_spacing;
 use crate::tasks::offset_heads::update_head_offsets;
 use crate::{Boot, Input, Output};
 
@@ -60,6 +61,7 @@ pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input
 pub fn poll_replica(context: &mut Context, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
     context.replica.flush_outputs(&mut context.outputs);
     update_time(context, now);
+    (context.replica).set_receipt_spacing(compute_receipt_spacing(&context.load));
     context.replica.poll_records(now, &mut context.outputs);
     context.schedule_hop_keys();
     let Some(time) = context.replica.clock.get_time(now) else {
@@ -137,9 +139,26 @@ pub fn get_replica_status(context: &Context, now: Monotonic) -> ProtocolStatus {
 }
 
 pub fn add_record(context: &mut Context, is_proof: bool, bytes: &[u8]) -> Result<(), RecordError> {
+    add_record_from(context, None, is_proof, bytes)
+}
+
+/// `sender` has signed every frame that brought `bytes`.
+pub fn add_record_from(
+    context: &mut Context,
+    sender: Option<UnitId>,
+    is_proof: bool,
+    bytes: &[u8],
+) -> Result<(), RecordError> {
     let (replica, now) = (&mut context.replica, context.time.now);
     let refused_count = replica.refused_certificates.len();
-    replica.add_held_record(now, is_proof, bytes, &mut context.rng, &mut context.outputs)?;
+    replica.add_held_record(
+        now,
+        sender,
+        is_proof,
+        bytes,
+        &mut context.rng,
+        &mut context.outputs,
+    )?;
     // A blamed sender may have verified its bundle with this certificate.
     if replica.refused_certificates.len() > refused_count {
         context.link.clear_ignored_senders();

@@ -11,6 +11,7 @@ mod kind;
 mod node;
 pub mod parameters;
 mod protocol;
+mod receipt_rate;
 #[cfg(test)]
 mod recovery_tests;
 mod tasks;

@@ -8,7 +8,7 @@ use firemesh_log::{
     Authority, Identity, MessageError, MessageStamp, Record, SignedMessage, UnitDescription,
 };
 use firemesh_replica::directory::Directory;
-use firemesh_replica::messages::{MessageContext, MessageStore};
+use firemesh_replica::messages::{MessageAuthor, MessageContext, MessageStore, Signatory};
 use firemesh_replica::record_file::load_directory;
 use firemesh_types::{
     DutyState, MessageBody, MessageId, Monotonic, ReceiptState, UnitId, UnitKind, UnitRole, UnixMs,
@@ -31,6 +31,7 @@ struct Fleet {
 struct Node {
     store: MessageStore,
     directory: Directory,
+    sender: Option<UnitId>,
     now: Monotonic,
     time_ms: Option<UnixMs>,
 }
@@ -60,6 +61,7 @@ impl Fleet {
         Node {
             store: MessageStore::default(),
             directory: self.load_directory(),
+            sender: None,
             now: Monotonic::default(),
             time_ms: Some(NOW_MS),
         }
@@ -178,7 +180,8 @@ impl Node {
             now: self.now,
             time_ms: self.time_ms,
         };
-        self.store.merge_message(context, signed.unwrap())
+        self.store
+            .merge_message(context, self.sender, signed.unwrap())
     }
 
     /// Leaves a minute between them, so that no rate applies.
@@ -195,6 +198,24 @@ impl Node {
             now: self.now,
             time_ms: self.time_ms,
         });
+    }
+
+    /// Lets `act` sign as the crew.
+    fn run_author<T>(
+        &mut self,
+        fleet: &Fleet,
+        act: impl FnOnce(&mut MessageStore, Signatory) -> T,
+    ) -> T {
+        let signatory = Signatory {
+            context: MessageContext {
+                directory: &self.directory,
+                now: self.now,
+                time_ms: self.time_ms,
+            },
+            identity: &fleet.identities[CREW],
+            wall_clock_ms: 0,
+        };
+        act(&mut self.store, signatory)
     }
 
     fn list_shared(&self) -> BTreeSet<Arc<[u8]>> {
@@ -294,7 +315,7 @@ fn replayed_emergency_stays_away_after_its_cancellation_is_displaced() {
 }
 
 #[test]
-fn key_past_its_rate_is_refused_and_delays_no_other_key_or_class() {
+fn flooder_is_refused_and_delays_no_other_sender_key_or_class() {
     let fleet = Fleet::enroll();
     let mut node = fleet.start_node();
     let count_taken = |node: &mut Node, serials: std::ops::Range<u64>| {
@@ -307,7 +328,9 @@ fn key_past_its_rate_is_refused_and_delays_no_other_key_or_class() {
     };
     assert_eq!(count_taken(&mut node, 0..100), 12);
     node.now = node.now + Duration::from_secs(25);
-    assert_eq!(count_taken(&mut node, 100..200), 2);
+    assert_eq!(count_taken(&mut node, 100..200), 0);
+    node.sender = Some(UnitId(3));
+    assert_eq!(count_taken(&mut node, 100..104), 2);
     assert_eq!(node.list_shared().len(), 4);
     assert!(node.merge(&fleet.raise_emergency(3, 0)));
     assert!(node.merge(&fleet.sign(
@@ -422,4 +445,62 @@ fn receiver_checks_the_certified_role_itself() {
     ] {
         assert_eq!(verify(message), Some(MessageError::Invalid));
     }
+}
+
+#[test]
+fn addressees_spread_their_receipts_over_one_spacing_each() {
+    let fleet = Fleet::enroll();
+    let order = fleet.send_order(COMMAND, 0);
+    let (message, state) = (get_id(&order), ReceiptState::Acknowledged);
+    let mut counts_by_second = [0; 4];
+    for seed in 0..100 {
+        let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([seed; 32]));
+        author.set_receipt_spacing(Duration::from_secs(1));
+        node.merge(&order);
+        node.run_author(&fleet, |store, signatory| {
+            author.observe_message(store, signatory, order.get_message(), 0);
+            author.poll(store, signatory, 0);
+            (author.sign_bodies(store, signatory, &[MessageBody::Receipt { message, state }]))
+                .unwrap();
+        });
+        node.assert_shares(&[&order]);
+        node.now = author.get_deadline(0).unwrap();
+        counts_by_second[(node.now.micros / 1_000_000) as usize] += 1;
+        node.run_author(&fleet, |store, signatory| author.poll(store, signatory, 0));
+        assert_eq!(
+            node.list_shared().len(),
+            2,
+            "expected the order and the acknowledgement alone"
+        );
+    }
+    assert!(
+        counts_by_second
+            .iter()
+            .all(|count| (15..35).contains(count)),
+        "{counts_by_second:?}"
+    );
+}
+
+#[test]
+fn every_press_is_a_new_emergency_until_the_rate_ends() {
+    let fleet = Fleet::enroll();
+    let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    let mut send_message = |body| {
+        node.run_author(&fleet, |store, signatory| {
+            author.sign_bodies(store, signatory, &[body])
+        })
+        .unwrap()[0]
+    };
+    let body = MessageBody::Emergency {
+        text: String::new(),
+    };
+    let mut ids = Vec::from_iter((0..30).map(|_| send_message(body.clone())));
+    ids.dedup();
+    assert_eq!(ids.len(), 12);
+    let (emergency, on_behalf_of) = (ids[11], None);
+    send_message(MessageBody::Cancellation {
+        emergency,
+        on_behalf_of,
+    });
+    assert!(!ids.contains(&send_message(body)));
 }

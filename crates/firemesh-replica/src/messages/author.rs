@@ -13,12 +13,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::quota::Class;
+use super::receipt_pacer::ReceiptPacer;
 use super::store::{Entry, MessageContext, MessageStore, Origin};
 
-/// The addressees of one order spread their receipts over this time for each of them, up to a limit.
-/// An acknowledgement in the meantime saves the receipt.
-const RECEIPT_SPACING: Duration = Duration::from_millis(8);
-const MAX_RECEIPT_DELAY: Duration = Duration::from_secs(5);
 /// The issuer collects receipts for this long before it signs a tally.
 const TALLY_DELAY: Duration = Duration::from_secs(2);
 
@@ -41,6 +38,7 @@ pub struct MessageAuthor {
     /// By the id of the order or text.
     pending_receipts: BTreeMap<MessageId, PendingReceipt>,
     pending_tallies: BTreeMap<MessageId, Monotonic>,
+    pacer: ReceiptPacer,
     /// What the user has said since the boot, and what no message from a lost disk may displace.
     fresh_bodies: BTreeMap<MessageId, MessageBody>,
     signed_messages: Vec<Message>,
@@ -67,9 +65,15 @@ impl MessageAuthor {
             rng: ChaCha8Rng::from_seed(seed),
             pending_receipts: BTreeMap::new(),
             pending_tallies: BTreeMap::new(),
+            pacer: ReceiptPacer::default(),
             fresh_bodies: BTreeMap::new(),
             signed_messages: Vec::new(),
         }
+    }
+
+    /// `spacing` is the time in which the mesh may carry one receipt.
+    pub fn set_receipt_spacing(&mut self, spacing: Duration) {
+        self.pacer.spacing = spacing;
     }
 
     /// Signs all of `bodies`, or none if it refuses one.
@@ -79,6 +83,14 @@ impl MessageAuthor {
         signatory: Signatory,
         bodies: &[MessageBody],
     ) -> Result<Vec<MessageId>, MessageRefusal> {
+        // Other nodes would refuse a further one, and then show it long after the cancellation of the rest.
+        if let [MessageBody::Emergency { .. }] = bodies
+            && store.count_available(signatory.context, signatory.get_key(), Class::Emergency) == 0
+            && let Some(id) = store.find_newest_emergency(signatory.get_key())
+            && store.get_cancellation(id).is_none()
+        {
+            return Ok(vec![id]);
+        }
         let ids = self.sign_and_add(store, signatory, bodies)?;
         for (id, body) in ids.iter().zip(bodies) {
             if matches!(body, MessageBody::Emergency { .. }) || body.get_subject().is_some() {
@@ -98,20 +110,27 @@ impl MessageAuthor {
         store_number: u64,
     ) {
         let (own_unit, now) = (signatory.get_key().unit, signatory.context.now);
-        let receipt_window = match &message.body {
-            MessageBody::Order { addressees, .. } if addressees.contains(own_unit) => {
-                Some(MAX_RECEIPT_DELAY.min(RECEIPT_SPACING * addressees.len() as u32))
-            }
-            MessageBody::Text { .. } if signatory.has_command_role() => Some(Duration::ZERO),
+        let needs_receipt = match &message.body {
+            MessageBody::Order { addressees, .. } => addressees.contains(own_unit),
+            MessageBody::Text { .. } => signatory.has_command_role(),
             MessageBody::Cancellation { emergency, .. } => {
                 self.fresh_bodies.remove(emergency);
-                None
+                false
             }
-            _ => None,
+            MessageBody::Tally { .. } => {
+                self.pacer.shorten_windows(store, now, &mut self.rng);
+                false
+            }
+            _ => false,
         };
-        if let Some(window) = receipt_window {
-            let due = now + window.mul_f64(self.rng.random());
-            (self.pending_receipts).insert(message.id, PendingReceipt { store_number, due });
+        if needs_receipt {
+            (self.pending_receipts).insert(
+                message.id,
+                PendingReceipt {
+                    store_number,
+                    due: now,
+                },
+            );
         }
         // Receipts can arrive before their order, at an issuer that has lost its disk.
         let order_id = message.body.get_target().unwrap_or(message.id);
@@ -160,6 +179,7 @@ impl MessageAuthor {
                 }
             }
         }
+        self.pacer.release_due(store, now);
     }
 
     /// Returns when to call `poll`, unless a store is answered earlier.
@@ -168,6 +188,7 @@ impl MessageAuthor {
         let stored = receipts.filter(|receipt| receipt.store_number <= durable_number);
         (stored.map(|receipt| receipt.due))
             .chain(self.pending_tallies.values().copied())
+            .chain(self.pacer.get_deadline())
             .min()
     }
 
@@ -274,6 +295,19 @@ impl MessageAuthor {
         signed: SignedMessage,
     ) {
         let message = signed.get_message().clone();
+        if let MessageBody::Receipt {
+            message: order,
+            state,
+        } = message.body
+        {
+            (self.pacer).withhold_receipt(
+                store,
+                signatory.context.now,
+                order,
+                state,
+                &mut self.rng,
+            );
+        }
         if store.add_message(signatory.context, signed, Origin::Own) {
             self.signed_messages.push(message);
         }

@@ -3,6 +3,7 @@
 mod author;
 mod file;
 mod quota;
+mod receipt_pacer;
 mod store;
 
 pub use self::author::{MessageAuthor, Signatory};

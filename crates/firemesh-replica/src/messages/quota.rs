@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_types::{KeyId, MessageBody, Monotonic, ReceiptState};
+use firemesh_types::{KeyId, Message, MessageBody, Monotonic, ReceiptState, UnitId};
 
 /// Each has its own quota and rate, so that no kind of message can displace or delay another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +31,8 @@ pub(super) struct Quota {
 
 const INTERVAL: Duration = Duration::from_secs(10);
 const COMMAND_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after its flood a sender stays refused, for that key and class alone.
+const MAX_PENALTY: Duration = Duration::from_secs(60);
 const SPARE_BURST_COUNT: u32 = 8;
 /// Command may stand down or reassign a large fleet at once.
 const FLEET_BURST_COUNT: u32 = 4096;
@@ -85,22 +87,60 @@ impl Class {
     }
 }
 
-/// The generic cell rate algorithm: for each key and class, when its burst is available again.
+/// The generic cell rate algorithm. Each account holds the time at which its burst is whole again.
 #[derive(Default)]
-pub(super) struct RateLimiter(BTreeMap<(KeyId, Class), Monotonic>);
+pub(super) struct RateLimiter {
+    refills: BTreeMap<(KeyId, Class), Monotonic>,
+    /// For each neighbour that has offered more of a key than its rate allows, with the highest serial.
+    sender_refills: BTreeMap<(Option<UnitId>, KeyId, Class), (Monotonic, u64)>,
+}
+
+impl Quota {
+    fn count_available(self, now: Monotonic, refill: Monotonic) -> u32 {
+        let used_count = (refill - now).div_duration_f64(self.interval).ceil();
+        self.burst_count.saturating_sub(used_count as u32)
+    }
+}
 
 impl RateLimiter {
     pub fn count_available(&self, now: Monotonic, key: KeyId, class: Class, quota: Quota) -> u32 {
-        let debt = (self.0.get(&(key, class))).map_or(Duration::ZERO, |refill| *refill - now);
-        (quota.burst_count).saturating_sub(debt.div_duration_f64(quota.interval).ceil() as u32)
+        quota.count_available(now, self.refills.get(&(key, class)).copied().unwrap_or(now))
+    }
+
+    /// Returns whether the rate of its key allows a new `message` from `sender`.
+    ///
+    /// An honest neighbour passes on no more than that rate. One that offers more pays for refused
+    /// messages too, and so gets nothing in while it floods. Otherwise each node would take other
+    /// samples of the flood, and their sets would never agree.
+    pub fn admit_message(
+        &mut self,
+        now: Monotonic,
+        sender: Option<UnitId>,
+        message: &Message,
+        quota: Quota,
+    ) -> bool {
+        let (key, class) = (message.key, Class::from_body(&message.body));
+        let has_room = self.count_available(now, key, class, quota) > 0;
+        if has_room && !self.sender_refills.contains_key(&(sender, key, class)) {
+            return true;
+        }
+        let (refill, max_serial) = self.sender_refills.entry((sender, key, class)).or_default();
+        // An answer repeats what this node has refused.
+        if message.serial > *max_serial {
+            *max_serial = message.serial;
+            *refill = (now.max(*refill) + quota.interval)
+                .min(now + quota.interval * quota.burst_count + MAX_PENALTY);
+        }
+        has_room && quota.count_available(now, *refill) > 0
     }
 
     pub fn charge_message(&mut self, now: Monotonic, key: KeyId, class: Class, quota: Quota) {
-        let refill = self.0.entry((key, class)).or_default();
+        let refill = self.refills.entry((key, class)).or_default();
         *refill = now.max(*refill) + quota.interval;
     }
 
     pub fn remove_refilled(&mut self, now: Monotonic) {
-        self.0.retain(|_, refill| *refill > now);
+        self.refills.retain(|_, refill| *refill > now);
+        self.sender_refills.retain(|_, (refill, _)| *refill > now);
     }
 }

@@ -44,8 +44,8 @@ pub enum MessageChange {
     Removed(MessageId),
     /// An urgent one travels with the proofs.
     Shared {
-        id: MessageId,
         bytes: Arc<[u8]>,
+        origin: Origin,
         is_urgent: bool,
     },
     Unshared(Arc<[u8]>),
@@ -68,6 +68,8 @@ pub struct MessageStore {
     groups: BTreeMap<Group, BTreeSet<Rank>>,
     /// The target, unit and id of each cancellation, receipt and tally.
     answers: BTreeSet<(MessageId, UnitId, MessageId)>,
+    /// The orders whose receipts by this node wait for their turn. No other node has those.
+    withheld_targets: BTreeSet<MessageId>,
     rate_limiter: RateLimiter,
     changes: Vec<MessageChange>,
 }
@@ -123,24 +125,29 @@ impl Entry {
 impl MessageStore {
     /// Returns whether the message is new and now held. Of a retired or marked key only an emergency
     /// is taken, and of any key no more than its rate allows.
-    pub fn merge_message(&mut self, context: MessageContext, signed: SignedMessage) -> bool {
+    /// `sender` is the neighbour that has signed the frame, if any.
+    pub fn merge_message(
+        &mut self,
+        context: MessageContext,
+        sender: Option<UnitId>,
+        signed: SignedMessage,
+    ) -> bool {
         let entry = create_entry(context, signed, Origin::Mesh);
-        let (key, class, _) = entry.get_group();
-        let is_admitted = |store: &Self, entry: &Entry| {
-            let (key, class, _) = entry.get_group();
-            !store.is_charged(entry) || store.count_available(context, key, class) > 0
-        };
         // A cancellation must not carry an emergency past the rate of its key.
-        let has_admitted_emergency = entry.signed.get_emergency().is_none_or(|emergency| {
-            self.entries.contains_key(&emergency.get_message().id)
-                || is_admitted(
-                    self,
-                    &create_entry(context, emergency.clone(), Origin::Mesh),
-                )
-        });
-        (class == Class::Emergency || context.directory.get_known_trust(key) == Trust::Trusted)
-            && is_admitted(self, &entry)
-            && has_admitted_emergency
+        let new_emergency = (entry.signed.get_emergency())
+            .filter(|emergency| !self.entries.contains_key(&emergency.get_message().id))
+            .map(|emergency| create_entry(context, emergency.clone(), Origin::Mesh));
+        (entry.get_class() == Class::Emergency || entry.is_trusted())
+            && (new_emergency.iter().chain([&entry])).all(|entry| {
+                let quota = context.get_quota(entry.get_message().key, entry.get_class());
+                !self.is_charged(entry)
+                    || (self.rate_limiter).admit_message(
+                        context.now,
+                        sender,
+                        entry.get_message(),
+                        quota,
+                    )
+            })
             && self.insert_entry(context, entry)
     }
 
@@ -187,6 +194,19 @@ impl MessageStore {
         shared.map(|entry| entry.signed.get_bytes())
     }
 
+    pub(super) fn withhold_own_receipts(&mut self, order: MessageId) {
+        self.withheld_targets.insert(order);
+    }
+
+    pub(super) fn release_own_receipts(&mut self, order: MessageId) {
+        self.withheld_targets.remove(&order);
+        let own_answers =
+            (self.iter_answers(order, None)).filter(|entry| entry.origin == Origin::Own);
+        for id in Vec::from_iter(own_answers.map(|entry| entry.get_message().id)) {
+            self.update_sharing(id);
+        }
+    }
+
     pub(super) fn get_entry(&self, id: MessageId) -> Option<&Entry> {
         self.entries.get(&id)
     }
@@ -204,6 +224,11 @@ impl MessageStore {
         let first = (target, unit.unwrap_or(UnitId(0)), MessageId::MIN);
         let last = (target, unit.unwrap_or(UnitId(u16::MAX)), MessageId::MAX);
         (self.answers.range(first..=last)).map(|(_, _, id)| &self.entries[id])
+    }
+
+    pub(super) fn find_newest_emergency(&self, key: KeyId) -> Option<MessageId> {
+        let (_, _, id) = self.groups.get(&(key, Class::Emergency, None))?.last()?;
+        Some(*id)
     }
 
     pub(super) fn get_cancellation(&self, emergency: MessageId) -> Option<&Entry> {
@@ -380,6 +405,11 @@ impl MessageStore {
         let body = &entry.signed.get_message().body;
         let is_shared = match body {
             MessageBody::Emergency { .. } => !is_carried,
+            MessageBody::Receipt { message, .. }
+                if entry.origin == Origin::Own && self.withheld_targets.contains(message) =>
+            {
+                false
+            }
             _ => entry.is_trusted(),
         };
         let (bytes, is_urgent) = (
@@ -391,8 +421,8 @@ impl MessageStore {
             is_shared,
         ) {
             (false, true) => self.changes.push(MessageChange::Shared {
-                id,
                 bytes,
+                origin: entry.origin,
                 is_urgent,
             }),
             (true, false) => self.changes.push(MessageChange::Unshared(bytes)),

@@ -6,11 +6,11 @@ use firemesh_clock::{Clock, TimeSource};
 use firemesh_log::{Identity, MessageError, SignedMessage};
 use firemesh_sync::Collection;
 use firemesh_sync::records::{HeldRecord, compute_record_id};
-use firemesh_types::{FeedEvent, MessageBody, Monotonic};
+use firemesh_types::{FeedEvent, MessageBody, Monotonic, UnitId};
 
 use crate::directory::Directory;
 use crate::messages::{
-    MessageAuthor, MessageChange, MessageContext, MessageFile, MessageStore, Signatory,
+    MessageAuthor, MessageChange, MessageContext, MessageFile, MessageStore, Origin, Signatory,
     decode_messages, encode_log_entry, encode_messages,
 };
 use crate::{Output, RecordError, Replica, StateFile};
@@ -63,10 +63,16 @@ impl Replica {
         outputs.push(Output::MessageReply(reply));
     }
 
+    /// `spacing` is the time in which the mesh may carry one receipt of an order.
+    pub fn set_receipt_spacing(&mut self, spacing: Duration) {
+        self.messages.author.set_receipt_spacing(spacing);
+    }
+
     /// A valid message that the store refuses is no error.
     pub(super) fn add_received_message(
         &mut self,
         now: Monotonic,
+        sender: Option<UnitId>,
         bytes: &[u8],
         outputs: &mut Vec<Output>,
     ) -> Result<(), RecordError> {
@@ -77,7 +83,10 @@ impl Replica {
             })?;
         let signatory = get_signatory(&self.identity, &self.directory, &self.clock, now);
         let messages = &mut self.messages;
-        if messages.store.merge_message(signatory.context, signed) {
+        if messages
+            .store
+            .merge_message(signatory.context, sender, signed)
+        {
             (messages.author).repeat_displaced(&mut messages.store, signatory);
             self.publish_messages(now, outputs);
         }
@@ -127,9 +136,7 @@ impl Replica {
             file,
             ..
         } = &mut self.messages;
-        let signed_messages = author.take_signed_messages();
-        let own_ids = Vec::from_iter(signed_messages.iter().map(|message| message.id));
-        let signed_events = signed_messages.into_iter().map(Box::new);
+        let signed_events = author.take_signed_messages().into_iter().map(Box::new);
         outputs
             .extend(signed_events.map(|message| Output::Feed(FeedEvent::MessageSigned(message))));
         for change in store.take_changes() {
@@ -153,8 +160,8 @@ impl Replica {
                     outputs.push(Output::Feed(FeedEvent::MessageRemoved(id)));
                 }
                 MessageChange::Shared {
-                    id,
                     bytes,
+                    origin,
                     is_urgent,
                 } => {
                     let collection = match is_urgent {
@@ -162,7 +169,7 @@ impl Replica {
                         false => Collection::Messages,
                     };
                     let record = HeldRecord::new(collection, &bytes);
-                    if own_ids.contains(&id) {
+                    if origin == Origin::Own {
                         self.spread.unconfirmed_ids.insert(record.id, collection);
                     }
                     self.records.insert(&record, None);

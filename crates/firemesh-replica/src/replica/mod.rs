@@ -122,7 +122,8 @@ impl Replica {
             .is_none();
         for record in decode_records(&stored.records) {
             let is_proof = record.is_proof();
-            let _ = replica.add_held_record(boot.now, is_proof, record.bytes, rng, &mut outputs);
+            let _ =
+                replica.add_held_record(boot.now, None, is_proof, record.bytes, rng, &mut outputs);
         }
         replica.record_store.cancel_store();
         // A roster has the perimeter that was signed last, which the operator may have discarded.

@@ -29,6 +29,7 @@ impl Replica {
     pub fn add_held_record(
         &mut self,
         now: Monotonic,
+        sender: Option<UnitId>,
         is_proof: bool,
         bytes: &[u8],
         rng: &mut impl Rng,
@@ -49,7 +50,7 @@ impl Replica {
             }
         } else if self.records.get(compute_record_id(bytes)).is_none() {
             if is_message(bytes) {
-                return self.add_received_message(now, bytes, outputs);
+                return self.add_received_message(now, sender, bytes, outputs);
             }
             let record =
                 Record::decode(bytes, self.get_incident()).map_err(|_| RecordError::Invalid)?;

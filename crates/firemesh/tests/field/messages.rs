@@ -185,7 +185,7 @@ fn node_refuses_what_its_key_may_not_say_and_what_is_no_text() {
     }
     assert_eq!(alpha.get_json("/v1/messages")["texts"], json!([]));
     let mut replies = (0..20).map(|_| fleet.run_node_command("text Again", &charlie));
-    assert!(replies.position(|(_, text)| text.contains("429")) >= Some(12));
+    assert!(replies.position(|(_, text)| text.contains("429 Too Many Requests")) >= Some(12));
 }
 
 #[test]

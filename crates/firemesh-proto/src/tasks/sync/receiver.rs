@@ -15,7 +15,7 @@ use firemesh_sync::records::compute_record_id;
 use firemesh_sync::{Assembler, Fragment};
 use firemesh_types::UnitId;
 
-use crate::composition::add_record;
+use crate::composition::{add_record, add_record_from};
 use crate::parameters::*;
 use crate::wire::sync_frame::compute_record_tag;
 
@@ -84,7 +84,12 @@ impl Receiver {
                 .then(|| Assembled::Head(bytes.into()));
         }
         let bytes = expand_record(&bytes);
-        match add_record(context, fragment.is_proof, &bytes) {
+        match add_record_from(
+            context,
+            is_from_one_sender.then_some(sender),
+            fragment.is_proof,
+            &bytes,
+        ) {
             Ok(()) => {
                 self.assembler.remove_record(fragment.checksum);
                 return Some(Assembled::Record(compute_record_id(&bytes)));
