@@ -241,64 +241,62 @@ impl Authority {
             .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch < first_epoch));
     }
 
-    /// Returns the chunks of the hop keys that were issued with the revocations of the keys that
-    /// `identities` replace, unless a later one supersedes them. A later hop key may exclude units
-    /// whose records were never submitted.
+    /// Returns the chunks of the first hop keys that lock out the revoked keys which `identities` replace.
+    /// A key that a later one supersedes never takes effect, so it does not count.
     pub fn list_hop_key_records(&self, identities: &[Identity]) -> Vec<Record> {
         let is_superseded = |chunk: &HopKeyChunk| {
             (self.previous_hop_keys.iter().chain([&self.hop_key]))
                 .any(|key| key.epoch > chunk.epoch && key.activation_ms <= chunk.activation_ms)
         };
-        let epochs: BTreeSet<u32> = (identities.iter())
-            .filter_map(|identity| {
-                let key = identity.certificate.key;
-                let epoch = key.epoch.checked_sub(1)?;
-                self.find_revocation_epoch(KeyId { epoch, ..key })
-            })
-            .collect();
+        let find_epoch = |identity: &Identity| {
+            let key = identity.certificate.key;
+            let key = KeyId {
+                epoch: key.epoch.checked_sub(1)?,
+                ..key
+            };
+            let later_records = (self.records.iter()).skip_while(|record| {
+                record
+                    .as_revocation()
+                    .is_none_or(|revocation| revocation.key != key)
+            });
+            let mut chunks = later_records.filter_map(Record::as_hop_key_chunk);
+            Some(chunks.find(|chunk| !is_superseded(chunk))?.epoch)
+        };
+        let epochs = BTreeSet::from_iter(identities.iter().filter_map(find_epoch));
         (self.records.iter())
-            .filter(|record| {
-                matches!(record, Record::HopKey(chunk)
-                    if epochs.contains(&chunk.epoch) && !is_superseded(chunk))
-            })
+            .filter(
+                |record| matches!(record, Record::HopKey(chunk) if epochs.contains(&chunk.epoch)),
+            )
             .cloned()
             .collect()
     }
 
-    /// Adds the earlier records that explain whom the hop key in `file` reaches, so that a node
-    /// which has missed a file can tell it from [an outdated one](crate::OutdatedHopKey): each
-    /// revocation, and the certificate that has readmitted its unit.
+    /// Adds what the hop key in `file` depends on: each earlier revocation and rotation. The file then
+    /// has the same effect whichever earlier ones were skipped, and a node can tell it from
+    /// [an outdated one](crate::OutdatedHopKey). The hop key epoch numbers the changes, and a
+    /// certificate states the one at its issue.
     pub fn complete_record_file(&self, file: Vec<Record>) -> Vec<Record> {
         let chunks = file.iter().filter_map(Record::as_hop_key_chunk);
         let Some(last_chunk) = chunks.clone().max_by_key(|chunk| chunk.epoch) else {
             return file;
         };
         let entry_kinds = list_entry_kinds(chunks);
-        let earlier_records = (self.records.iter())
-            .take_while(|record| record.as_hop_key_chunk() != Some(last_chunk));
-        let mut added = Vec::new();
-        for revocation in earlier_records.filter_map(Record::as_revocation) {
-            let index = revocation.key.unit.to_index();
-            let certificates = self.certificates.get(index).into_iter().flatten();
-            let mut later = certificates.filter(|certificate| certificate.key > revocation.key);
-            let readmission = later.next().filter(|_| entry_kinds[index].is_some());
-            added.push(Record::Revocation(revocation.clone()));
-            added.extend(readmission.cloned().map(Record::Certificate));
-        }
+        let revocations = (self.records.iter())
+            .take_while(|record| record.as_hop_key_chunk() != Some(last_chunk))
+            .filter(|record| record.as_revocation().is_some());
+        // A certificate of an earlier release states epoch 0. One that readmits a unit without an entry is later.
+        let rotations = (self.certificates.iter().flatten()).filter(|certificate| {
+            certificate.key.epoch > 0
+                && certificate.hop_key_epoch < last_chunk.epoch
+                && entry_kinds[certificate.key.unit.to_index()].is_some()
+        });
+        let mut added = Vec::from_iter(
+            revocations
+                .cloned()
+                .chain(rotations.cloned().map(Record::Certificate)),
+        );
         added.retain(|record| !file.contains(record));
         [added, file].concat()
-    }
-
-    /// Returns the epoch of the hop key that was issued with the revocation of `key`. Only the order
-    /// of the records shows it, so it is unknown once the preceding hop key has been removed.
-    fn find_revocation_epoch(&self, key: KeyId) -> Option<u32> {
-        let index = self.records.iter().position(
-            |record| matches!(record, Record::Revocation(revocation) if revocation.key == key),
-        )?;
-        let get_epoch = |record: &Record| Some(record.as_hop_key_chunk()?.epoch);
-        let (earlier, later) = self.records.split_at(index);
-        let epoch = earlier.iter().rev().find_map(get_epoch).unwrap_or(0) + 1;
-        (later.iter().find_map(get_epoch) == Some(epoch)).then_some(epoch)
     }
 
     /// Issues the next perimeter version, starting at 1.

@@ -123,9 +123,7 @@ fn superseded_file_is_no_conflict_at_a_node_that_started_later() {
     assert!(!has_refused(&mesh.nodes[1]));
 }
 
-/// The known issue "A false report of a second authority".
 #[test]
-#[should_panic(expected = "the only authority is reported")]
 fn late_file_of_a_scheduled_rotation_is_no_conflict() {
     let mut mesh = Mesh::start(4);
     let (activation_ms, seed) = (mesh.get_unix_ms() + 600_000, mesh.make_seed());

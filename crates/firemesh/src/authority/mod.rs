@@ -17,7 +17,6 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use firemesh_interop::time::format_time;
 use firemesh_log::{Authority, Identity, Record};
 use firemesh_types::{UnitId, UnitKind};
 use jiff::{SignedDuration, Timestamp};
@@ -60,9 +59,10 @@ pub enum AuthorityCommand {
         configs: ConfigArguments,
         #[command(flatten)]
         change: DescriptionChange,
-        /// When the new keys replace the old ones, in RFC 3339 [default: at once].
+        /// When radios change to the new hop key, in RFC 3339 [default: in 15 seconds]. The new keys
+        /// replace the old ones as soon as they are installed or submitted.
         #[arg(long)]
-        at: Option<Timestamp>,
+        hop_key_at: Option<Timestamp>,
     },
     /// Withdraw units' keys, and replace the hop key for all other units.
     Revoke {
@@ -167,14 +167,14 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             callsigns,
             configs,
             change,
-            at,
+            hop_key_at,
         } => {
             let configs = configs.read_configs()?;
             let mut hop_key_time = None;
             target.apply_change(|authority| {
-                let activation_time = choose_hop_key_time(at);
+                let activation_time = choose_hop_key_time(hop_key_at);
                 let (identities, chunks) =
-                    rotate_units(authority, &callsigns, &change, at, activation_time)?;
+                    rotate_units(authority, &callsigns, &change, activation_time)?;
                 hop_key_time = (!chunks.is_empty()).then_some(activation_time);
                 // The units were revoked, but that file and its hop key may not have been submitted.
                 let chunks = match chunks.is_empty() {
@@ -183,9 +183,6 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
                 };
                 Ok(Issue::from_identities(identities, configs)?.with_records(chunks))
             })?;
-            if let Some(first_time) = at {
-                report_change(&format!("The new keys sign from {first_time:.0}."));
-            }
             if let Some(activation_time) = hop_key_time {
                 print_hop_key_time(activation_time);
             }
@@ -246,37 +243,21 @@ fn report_change(line: &str) {
     }
 }
 
-/// Without `first_time` the keys have no first slot, so this computer's clock cannot delay them.
+/// The keys have no first slot, so this computer's clock cannot delay them.
 fn rotate_units(
     authority: &mut Authority,
     callsigns: &[String],
     change: &DescriptionChange,
-    first_time: Option<Timestamp>,
     activation_time: Timestamp,
 ) -> anyhow::Result<(Vec<Identity>, Vec<Record>)> {
-    let first_slot = first_time.map_or(0, |time| {
-        authority.incident().to_slot(time.as_millisecond())
-    });
-    let units = find_units(authority, callsigns)?;
-    // A device holds one waiting key, so it would have none between the two times.
-    let now_slot = (authority.incident()).to_slot(Timestamp::now().as_millisecond());
-    for certificate in authority.iter_certificates() {
-        ensure!(
-            !units.contains(&certificate.key.unit)
-                || !(now_slot + 1..first_slot).contains(&certificate.first_slot),
-            "{:?} already changes its keys at {}; give an earlier --at, or repeat this command after that time",
-            certificate.callsign,
-            format_time(authority.incident().to_start_ms(certificate.first_slot))
-        );
-    }
-    let units = (units.into_iter())
+    let units = (find_units(authority, callsigns)?.into_iter())
         .map(|unit| Ok((unit, generate_seed()?)))
         .collect::<anyhow::Result<Vec<_>>>()?;
     let activation_ms = activation_time.as_millisecond();
     Ok(authority.rotate_with_change(
         &units,
         |description| change.apply_to(description),
-        first_slot,
+        0,
         activation_ms,
         &generate_seed()?,
     )?)

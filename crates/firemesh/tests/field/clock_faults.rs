@@ -86,7 +86,7 @@ fn drone_whose_autopilot_clock_is_off_is_shown_on_the_time_of_its_receiver() {
 fn signing_resumes_after_a_key_change_under_a_time_that_was_an_hour_ahead() {
     // The second key is not due yet under the corrected time, so the old key signs again.
     let later_time = jiff::Timestamp::now() + Duration::from_secs(1800);
-    for (option, expected_epoch) in [(String::new(), 1), (format!(" --at {later_time}"), 0)] {
+    for (first_time, expected_epoch) in [(None, 1), (Some(later_time), 0)] {
         let fleet = Fleet::enroll();
         let receivers = [4.0, 4.1].map(Receiver::start_stationary);
         receivers[0].set_script(|time_ms| format_epoch(time_ms + HOUR_MS, 4.0));
@@ -94,9 +94,10 @@ fn signing_resumes_after_a_key_change_under_a_time_that_was_an_hour_ahead() {
         let bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
         alpha.wait_until_live("Alpha");
         std::thread::sleep(Duration::from_secs(3));
-        fleet.run_command(&format!(
-            "authority rotate authority Alpha --output new{option}"
-        ));
+        match first_time {
+            Some(time) => fleet.schedule_rotation(time, "new"),
+            None => _ = fleet.run_command("authority rotate authority Alpha --output new"),
+        }
         alpha.install_identity(&fleet.get_path("new/0000-alpha/identity.key"));
         alpha.wait_for_unit("Alpha", STARTUP_TIMEOUT, |unit| unit.key_epoch == 1);
 

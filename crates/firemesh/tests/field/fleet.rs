@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -10,7 +11,9 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use firemesh_log::{Authority, Record, encode_record_file};
 use firemesh_node::api::{Condition, Picture, Unit};
+use firemesh_types::UnitId;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -72,6 +75,34 @@ impl Fleet {
         fleet.run_command("authority init authority");
         fleet.run_command("authority enroll authority units.csv --output units");
         fleet
+    }
+
+    /// Writes to `output_name` what `authority rotate Alpha --at FIRST_TIME` of 0.3.0 did. Users may hold such files.
+    pub fn schedule_rotation(&self, first_time: jiff::Timestamp, output_name: &str) {
+        let key_path = self.get_path("authority/authority.key");
+        let mut authority = Authority::decode(&fs::read(&key_path).unwrap()).unwrap();
+        let (time_ms, units) = (first_time.as_millisecond(), [(UnitId(0), [7; 32])]);
+        let first_slot = authority.incident().to_slot(time_ms);
+        let (identities, mut records) =
+            (authority.rotate_with_hop_key(&units, first_slot, time_ms, &[8; 32])).unwrap();
+        records.insert(0, Record::Certificate(identities[0].certificate.clone()));
+        let directory = self.get_path(output_name);
+        fs::create_dir_all(directory.join("0000-alpha")).unwrap();
+        for (path, bytes) in [
+            (key_path, authority.encode()),
+            (directory.join("records.bin"), encode_record_file(&records)),
+            (
+                directory.join("0000-alpha/roster.bin"),
+                authority.build_roster().encode(),
+            ),
+            (
+                directory.join("0000-alpha/identity.key"),
+                identities[0].encode(),
+            ),
+        ] {
+            fs::write(&path, bytes).unwrap();
+            fs::set_permissions(path, fs::Permissions::from_mode(0o600)).unwrap();
+        }
     }
 
     pub fn get_path(&self, relative_path: &str) -> PathBuf {

@@ -179,8 +179,8 @@ impl StatusSender {
         let is_required = !context.link.may_send_positions(replica) && !schedule.is_searching();
         // A node on another key still gets its neighbours' frames in each fallback window, or unreadable
         // ones. In a blackout no status suppresses another, and all together fill half of the channel.
-        let is_jammed = context.link.radio.get_silence_ms(now_ms) > 2 * ROUND_MS
-            && context.load.is_congestion_unknown(now_ms);
+        let is_jammed =
+            context.link.radio.get_silence_ms(now_ms) > 2 * ROUND_MS && !schedule.is_searching();
         let is_useful = !is_jammed
             && (schedule.is_searching()
                 || contact.may_lack_hop_key(now_ms)
