@@ -13,7 +13,9 @@ use crate::{Collection, Orderings};
 
 /// The time between two draws, and the pause after a new record, which others are likely to follow.
 const INTERVAL_MS: Ms = 250;
-/// Records that keep arriving delay a request by at most this, since they may not include the missing one.
+/// The pause after a record without a deadline that the node has not asked for. A push is under way.
+const PUSH_PAUSE_MS: Ms = 1000;
+/// Records that keep arriving delay an urgent request by at most this, and another by twice as much, since they may not include the missing one.
 const MAX_INTERVAL_MS: Ms = 1500;
 /// A difference that no summary has shown for this long is a new one. Overheard requests delay the
 /// node's own for as long.
@@ -62,7 +64,7 @@ struct Difference {
     contention: Contention,
     /// When it began or last shrank.
     start_ms: Ms,
-    progress_ms: Ms,
+    pause_end_ms: Ms,
     asked_ms: Ms,
     /// Of the neighbour that was asked last.
     failure_count: f32,
@@ -82,7 +84,7 @@ impl Default for Difference {
         Self {
             contention: Contention::default(),
             start_ms: NEVER,
-            progress_ms: NEVER,
+            pause_end_ms: NEVER,
             asked_ms: NEVER,
             failure_count: 0.0,
         }
@@ -134,11 +136,23 @@ impl Exchange {
     /// Takes a new, verified record from `sender`.
     pub fn observe_progress(&mut self, now_ms: Ms, sender: UnitId, collection: Collection) {
         let difference = &mut self.differences[collection as usize];
-        (difference.start_ms, difference.progress_ms) = (now_ms, now_ms);
+        let holding = (self.neighbours.get_mut(&sender))
+            .map(|neighbour| &mut neighbour.holdings[collection as usize]);
+        let is_answer = holding.is_some_and(|holding| {
+            holding.failure_count = 0.0;
+            now_ms - holding.asked_ms < DIFFERENCE_TIMEOUT_MS
+        });
+        let is_prompt = is_answer || collection.is_urgent() || collection == Collection::Heads;
+        difference.start_ms = now_ms;
+        difference.pause_end_ms = difference.pause_end_ms.max(
+            now_ms
+                + if is_prompt {
+                    INTERVAL_MS
+                } else {
+                    PUSH_PAUSE_MS
+                },
+        );
         difference.contention.reset();
-        if let Some(neighbour) = self.neighbours.get_mut(&sender) {
-            neighbour.holdings[collection as usize].failure_count = 0.0;
-        }
     }
 
     /// Takes another node's request, whose answer may serve this node too.
@@ -151,7 +165,7 @@ impl Exchange {
 
     /// Returns whether a record of `collection` has just arrived, and so may be on its way to others.
     pub fn is_progressing(&self, now_ms: Ms, collection: Collection) -> bool {
-        now_ms - self.differences[collection as usize].progress_ms < INTERVAL_MS
+        now_ms < self.differences[collection as usize].pause_end_ms
     }
 
     /// Returns whether a third of the recent summaries have `ordering`. Senders that answer no request have no vote.
@@ -207,7 +221,7 @@ impl Exchange {
         let difference = &mut self.differences[collection as usize];
         let elapsed_ms = now_ms - difference.asked_ms.max(start_ms);
         if !is_prompt && now_ms - start_ms < GRACE_MS
-            || is_progressing && elapsed_ms < MAX_INTERVAL_MS
+            || is_progressing && elapsed_ms < MAX_INTERVAL_MS << u8::from(!collection.is_urgent())
         {
             return false;
         }

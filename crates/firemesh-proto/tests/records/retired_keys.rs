@@ -160,7 +160,7 @@ fn late_revocation_of_a_unit_with_an_unknown_replacement_is_no_conflict() {
     );
 }
 
-/// The known issue "A scheduled rotation skips a slot".
+/// A limit of the rotations that 0.3.0 has scheduled.
 #[test]
 #[should_panic(expected = "a slot is skipped")]
 fn scheduled_rotation_leaves_no_slot_unsigned() {

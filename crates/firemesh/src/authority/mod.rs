@@ -63,6 +63,9 @@ pub enum AuthorityCommand {
         /// replace the old ones as soon as they are installed or submitted.
         #[arg(long)]
         hop_key_at: Option<Timestamp>,
+        /// As --hop-key-at, for a time in the next 15 seconds. A later one is refused.
+        #[arg(long, hide = true, conflicts_with = "hop_key_at")]
+        at: Option<Timestamp>,
     },
     /// Withdraw units' keys, and replace the hop key for all other units.
     Revoke {
@@ -168,11 +171,16 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             configs,
             change,
             hop_key_at,
+            at,
         } => {
+            ensure!(
+                at.is_none_or(|time| time <= Timestamp::now() + HOP_KEY_DELAY),
+                "--at cannot schedule a rotation: new keys replace the old ones as soon as they are installed or submitted. Use --hop-key-at to delay only the hop key"
+            );
             let configs = configs.read_configs()?;
             let mut hop_key_time = None;
             target.apply_change(|authority| {
-                let activation_time = choose_hop_key_time(hop_key_at);
+                let activation_time = choose_hop_key_time(hop_key_at.or(at));
                 let (identities, chunks) =
                     rotate_units(authority, &callsigns, &change, activation_time)?;
                 hop_key_time = (!chunks.is_empty()).then_some(activation_time);

@@ -227,7 +227,8 @@ fn rotation_cannot_be_scheduled() {
     workspace.write_file("units.csv", "A,crew\n");
     workspace.run_command(0, "authority enroll ca units.csv");
     let text = workspace.run_command(2, "authority rotate ca A --at 2100-01-02T00:00:00Z");
-    assert!(text.contains("'--at'"), "{text}");
+    assert!(text.contains("--hop-key-at"), "{text}");
+    workspace.run_command(0, "authority rotate ca A --at 2020-01-01T00:00:00Z");
 }
 
 #[test]

@@ -16,6 +16,7 @@ const INTERVAL_MS: Ms = 150;
 const MAX_INTERVAL_MS: Ms = 1200;
 /// After a key change the unit's updates have a deadline, so the wait does not grow during this many attempts.
 const PROMPT_ATTEMPT_COUNT: u32 = 16;
+const FORCED_ATTEMPT_INTERVAL: u32 = 8;
 /// Units that are enrolled together start together, so their certificates are spread over this.
 const ENROLMENT_SPREAD_MS: Ms = 1500;
 /// A new unit's runs wait this long at most for its certificate to be pushed, while others' arrive.
@@ -68,7 +69,7 @@ impl Introduction {
     pub fn is_pending(&self, context: &Context, is_known: bool) -> bool {
         let replica = &context.replica;
         let is_waiting = match self.sent_epoch {
-            None => replica.ledger.get_head(context.get_own_unit()).is_none(),
+            None => !self.was_pushed && replica.ledger.get_head(context.get_own_unit()).is_none(),
             Some(_) => {
                 is_known
                     && !self.was_pushed
@@ -113,10 +114,14 @@ impl Introduction {
     ) {
         let (key, now_ms) = (context.replica.get_own_key(), context.now_ms);
         let is_unsent = self.sent_epoch != Some(key.epoch);
-        let is_new = context.replica.is_own_certificate_new() && (!is_known || is_unsent);
+        // Once the forwarders have pushed a first certificate, a neighbour that has missed it asks.
+        let is_spreading = self.was_pushed && key.epoch == 0;
+        let is_new =
+            context.replica.is_own_certificate_new() && (!is_known || is_unsent) && !is_spreading;
         let is_requested = now_ms - self.requested_ms < ROUND_MS / 2;
-        let is_doubted =
-            now_ms - self.doubt_ms < ROUND_MS && self.doubt_budget.has_balance(context.time.now);
+        let is_doubted = now_ms - self.doubt_ms < ROUND_MS
+            && now_ms - self.certificate_ms > ROUND_MS
+            && self.doubt_budget.has_balance(context.time.now);
         if !(is_new || is_requested || is_doubted) || !context.replica.directory.is_current(key) {
             self.backoff.take_if(|(due_ms, _)| now_ms >= *due_ms);
             return;
@@ -131,11 +136,10 @@ impl Introduction {
         if !context.is_due(due_ms) {
             return;
         }
-        // Units that start together take turns. A first copy and a key change do not wait.
-        if !sender.has_airtime(
-            context,
-            is_new && (is_unsent || key.epoch > 0) || attempt_count >= 4,
-        ) {
+        // Units that start together take turns. A key change, the first copies and a few later ones do not wait.
+        let is_prompt = is_new && (key.epoch > 0 || attempt_count < 2)
+            || attempt_count % FORCED_ATTEMPT_INTERVAL == FORCED_ATTEMPT_INTERVAL - 1;
+        if !sender.has_airtime(context, is_prompt) {
             self.backoff = Some((
                 now_ms + context.rng.random_range(1..MAX_INTERVAL_MS),
                 attempt_count + 1,
@@ -159,7 +163,7 @@ impl Introduction {
         };
         let wait_ms = match key.epoch > 0 && attempt_count < PROMPT_ATTEMPT_COUNT {
             true => INTERVAL_MS,
-            false => MAX_INTERVAL_MS.min(INTERVAL_MS << (1 + attempt_count.min(8))),
+            false => MAX_INTERVAL_MS.min(INTERVAL_MS << (2 + attempt_count.min(8))),
         };
         let due_ms = now_ms + context.rng.random_range(wait_ms / 2..wait_ms * 3 / 2);
         context.is_due(due_ms);

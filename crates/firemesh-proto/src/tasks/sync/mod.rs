@@ -98,7 +98,11 @@ impl Reconciler {
         if ordering.is_gt() {
             (context.convergence).observe_sender_ahead(context.now_ms, sender);
         }
-        if ordering.is_ne() && !may_reconcile_heads(context) {
+        // A unit whose certificate is on its way has no head here yet.
+        let is_enrolling = certificate_ordering.is_ne()
+            && (self.requests.exchange).is_progressing(context.now_ms, Collection::Certificates)
+            && summary.silent_lag >= own.silent_lag;
+        if ordering.is_ne() && (is_enrolling || !may_reconcile_heads(context)) {
             *head_ordering = Ordering::Equal;
         }
         if self.requests.observe_summary(
@@ -291,6 +295,7 @@ impl Reconciler {
             if record.collection == Collection::Certificates {
                 self.introduction.certificate_ms = context.now_ms;
             }
+            tracing::debug!(?record.collection, record.id, is_broadcast, "record added");
             self.sender.push_record(context, record, is_broadcast);
             self.has_new_records = true;
         }

@@ -97,6 +97,7 @@ pub fn queue_head(context: &mut Context, unit: UnitId) {
 
 /// After a large hop key, and before the other records without a deadline.
 const HEAD_RANK: u32 = URGENT_RANK + 2;
+const CERTIFICATE_RANK: u32 = URGENT_RANK + 1 + Collection::Certificates as u32;
 
 fn get_rank(record: &HeldRecord) -> u32 {
     match record.is_urgent {
@@ -289,7 +290,9 @@ impl Sender {
                 is_answer,
                 ..
             } = self.queue.remove(index);
-            let length = context.queue_record_item(item, rank, rank == URGENT_RANK);
+            // Bundles wait for a live unit's certificate, and a push that is sent late only repeats the next round's.
+            let is_before_bundles = rank == URGENT_RANK || rank == CERTIFICATE_RANK && !is_answer;
+            let length = context.queue_record_item(item, rank, is_before_bundles);
             match is_answer {
                 true if rank != URGENT_RANK && rank != HEAD_RANK => {
                     self.charge_answer(length, false)

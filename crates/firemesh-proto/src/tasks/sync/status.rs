@@ -25,6 +25,8 @@ const WINDOW_SPREAD_MS: Ms = 40;
 const MIN_CROWD_COUNT: usize = 4;
 const CROWD_MS: Ms = 2000;
 const MAX_CROWD_COUNT: usize = 128;
+/// Fewer neighbours may all be silent by chance.
+const MIN_BLACKOUT_NEIGHBOUR_COUNT: usize = 16;
 /// How long the senders of unverifiable frames have to introduce themselves before they are asked.
 const CERTIFICATE_REQUEST_DELAY_MS: Ms = 200;
 /// After this long without a confirmation, a node's own records leave it by direct requests too.
@@ -179,8 +181,8 @@ impl StatusSender {
         let is_required = !context.link.may_send_positions(replica) && !schedule.is_searching();
         // A node on another key still gets its neighbours' frames in each fallback window, or unreadable
         // ones. In a blackout no status suppresses another, and all together fill half of the channel.
-        let is_jammed =
-            context.link.radio.get_silence_ms(now_ms) > 2 * ROUND_MS && !schedule.is_searching();
+        let is_jammed = context.link.radio.get_silence_ms(now_ms) > 2 * ROUND_MS
+            && context.planner.neighbour_count >= MIN_BLACKOUT_NEIGHBOUR_COUNT;
         let is_useful = !is_jammed
             && (schedule.is_searching()
                 || contact.may_lack_hop_key(now_ms)
