@@ -17,6 +17,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 FIREMESH = REPOSITORY / "target/release/firemesh"
 API_PORT = 17600
 MARKUP_CALLSIGN = "<b>Crew & 'Co'</b>"
+UNIT_LIST = f"callsign,kind\nAlpha,drone\nBravo,drone\n{MARKUP_CALLSIGN},crew\n"
 
 
 def format_sentence(body):
@@ -63,15 +64,14 @@ class Node:
 
 
 class Fleet:
-    """The drones Alpha and Bravo and one crew, as units 0, 1 and 2."""
+    """By default the drones Alpha and Bravo and one crew, as units 0, 1 and 2."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, unit_list=UNIT_LIST):
         self.directory = directory
         self.processes = []
         self.is_closed = threading.Event()
         subnet = ".".join(str(byte) for byte in (os.getpid() % 65536).to_bytes(2, "big"))
         self.hosts = [f"127.{subnet}.{number}" for number in (2, 3, 4)]
-        unit_list = f"callsign,kind\nAlpha,drone\nBravo,drone\n{MARKUP_CALLSIGN},crew\n"
         (directory / "units.csv").write_text(unit_list)
         for arguments in ("init authority", "enroll authority units.csv --output units"):
             subprocess.run([FIREMESH, "authority", *arguments.split()], cwd=directory, check=True)

@@ -67,6 +67,8 @@ fn create_header(node_count: u16, duration_s: u16) -> Header {
         callsign: format!("unit-{index}"),
         group: "fleet".into(),
         is_enrolled_late: false,
+        net_index: Some(0),
+        backhaul: None,
         source_delay_ms: [0.0; 2],
         kind: if index % 10 < 3 {
             NodeKind::Drone

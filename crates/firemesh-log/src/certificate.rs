@@ -64,6 +64,17 @@ impl Certificate {
         })
     }
 
+    /// Checks a signature made by [`crate::Identity::sign_binding`].
+    pub fn verify_binding(
+        &self,
+        binding: &[u8; 32],
+        is_dialer: bool,
+        signature: &[u8; 64],
+    ) -> bool {
+        let payload = [&binding[..], &[is_dialer.into()]].concat();
+        Domain::Backhaul.verify_strict(&self.ed25519_key, &self.digest, &payload, signature)
+    }
+
     /// Differs between certificates of different public keys.
     pub fn get_fingerprint(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|index| self.digest[index]))

@@ -135,6 +135,7 @@ pub(crate) enum Domain {
     Roster = 7,
     SubtreeChunk = 8,
     Message = 9,
+    Backhaul = 10,
 }
 
 /// A public key, a message and a signature.

@@ -101,6 +101,12 @@ impl Identity {
         Domain::Frame.sign(&self.secrets.ed25519, &self.certificate.digest, message)
     }
 
+    /// Proves to the other end of a backhaul connection that this end holds the key.
+    pub fn sign_binding(&self, binding: &[u8; 32], is_dialer: bool) -> [u8; 64] {
+        let payload = [&binding[..], &[is_dialer.into()]].concat();
+        Domain::Backhaul.sign(&self.secrets.ed25519, &self.certificate.digest, &payload)
+    }
+
     /// Costs one X25519 multiplication, so callers cache the result.
     pub fn derive_pair_keys(&self, peer: &Certificate) -> PairKeys {
         let shared_secret = self.secrets.compute_shared_secret(peer.x25519_key);

@@ -3,15 +3,16 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
+use firemesh_backhaul::BackhaulConfig;
 use firemesh_proto::ProtocolKind;
 use serde::Deserialize;
 use toml::de::{DeTable, DeValue};
 
 use crate::api::ApiConfig;
 use crate::output::OutputConfig;
-use crate::position::PositionConfig;
+use crate::position::{FixedPosition, PositionConfig};
 use crate::radio::RadioConfig;
-use crate::setting::SettingError;
+use crate::setting::{SettingError, ensure_setting};
 use crate::storage::HistoryConfig;
 
 /// Relative paths in the file are relative to its directory.
@@ -26,10 +27,13 @@ pub struct NodeConfig {
     pub state_directory: PathBuf,
     #[serde(default)]
     pub protocol: ProtocolKind,
-    pub radio: RadioConfig,
+    /// Only a node with a backhaul may lack it.
+    pub radio: Option<RadioConfig>,
+    pub backhaul: Option<BackhaulConfig>,
     #[serde(default)]
     pub api: ApiConfig,
     pub position: Option<PositionConfig>,
+    pub fixed_position: Option<FixedPosition>,
     #[serde(default)]
     pub output: OutputConfig,
     #[serde(default)]
@@ -58,8 +62,23 @@ impl NodeConfig {
         if let Some(traffic) = &self.output.mavlink {
             traffic.validate(self.position.as_ref())?;
         }
-        if let RadioConfig::Udp(radio) = &self.radio {
+        ensure_setting!(
+            "radio",
+            self.radio.is_some() || self.backhaul.is_some(),
+            "missing table [radio.udp], which a node without [backhaul] needs"
+        );
+        ensure_setting!(
+            "backhaul",
+            self.backhaul
+                .as_ref()
+                .is_none_or(|backhaul| backhaul.listen.is_some() || !backhaul.hubs.is_empty()),
+            "[backhaul] needs hubs to dial, or an address in listen"
+        );
+        if let Some(RadioConfig::Udp(radio)) = &self.radio {
             radio.validate()?;
+        }
+        if let Some(position) = &self.fixed_position {
+            position.validate()?;
         }
         self.api.validate()
     }

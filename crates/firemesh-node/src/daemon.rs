@@ -12,6 +12,7 @@ use crate::airtime::AirtimeMeter;
 use crate::alert_log::start_alert_log;
 use crate::alerts::AlertEvaluator;
 use crate::api;
+use crate::backhaul::BackhaulLink;
 use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
@@ -19,6 +20,7 @@ use crate::event_loop::EventLoop;
 use crate::handle::NodeHandle;
 use crate::history::verify_contents;
 use crate::inbox::{Message, create_inbox};
+use crate::radio::absent::AbsentRadio;
 use crate::radio::stand_in::StandInRadio;
 use crate::radio::udp::UdpRadio;
 use crate::radio::{Radio, RadioConfig};
@@ -44,6 +46,9 @@ impl Daemon {
     ) -> anyhow::Result<Self> {
         let reload_signals = Signals::new([signal_hook::consts::SIGHUP])?;
         let mut credentials = Credentials::load(&config.identity_file)?;
+        if config.fixed_position.is_some() {
+            position::FixedPosition::check_kind(credentials.identity.certificate.kind)?;
+        }
         let roster = Arc::new(credentials.load_roster(&config.roster_file)?);
         let mut state = StateDirectory::open_for_incident(
             &config.state_directory,
@@ -61,16 +66,20 @@ impl Daemon {
             .restore_previous_identity(&stored_identity, state.directory.read_instance_id());
         // Left to the first check, this would delay it just when the node has to catch up.
         roster.prepare_verification();
-        let mut radio = open_radio(&config.radio)?;
+        let mut radio = open_radio(config.radio.as_ref())?;
 
         let (sender, inbox) = create_inbox()?;
         let [
+            backhaul_sender,
             command_sender,
             counter_sender,
             disk_sender,
             identity_sender,
             submission_sender,
         ] = std::array::from_fn(|_| sender.clone());
+        let backhaul = (config.backhaul.as_ref())
+            .map(|config| BackhaulLink::start(config, move || backhaul_sender.wake_receiver()))
+            .transpose()?;
         let identity = Arc::clone(&credentials.identity);
         let handle = NodeHandle::new(
             NodeState {
@@ -114,6 +123,17 @@ impl Daemon {
                 &mut outputs,
             );
         }
+        if let Some(position) = config.fixed_position {
+            protocol.handle_input(
+                now,
+                Input::FixedPosition(position.to_gnss_fix()),
+                &mut outputs,
+            );
+        }
+        if backhaul.is_some() {
+            let has_radio = config.radio.is_some();
+            protocol.handle_input(now, Input::BackhaulStarted { has_radio }, &mut outputs);
+        }
         if previous_identity.is_some() {
             protocol.handle_input(now, Input::Identity(identity), &mut outputs);
         }
@@ -128,6 +148,7 @@ impl Daemon {
         let event_loop = EventLoop {
             protocol,
             radio,
+            backhaul,
             handle,
             inbox,
             verifier: Verifier::start(move |job_id, verdicts| {
@@ -173,10 +194,11 @@ impl Daemon {
     }
 }
 
-fn open_radio(config: &RadioConfig) -> anyhow::Result<Box<dyn Radio>> {
+fn open_radio(config: Option<&RadioConfig>) -> anyhow::Result<Box<dyn Radio>> {
     Ok(match config {
-        RadioConfig::StandIn(config) => Box::new(StandInRadio::open(config)?),
-        RadioConfig::Udp(config) => Box::new(UdpRadio::open(config)?),
+        None => Box::new(AbsentRadio::open()?),
+        Some(RadioConfig::StandIn(config)) => Box::new(StandInRadio::open(config)?),
+        Some(RadioConfig::Udp(config)) => Box::new(UdpRadio::open(config)?),
     })
 }
 

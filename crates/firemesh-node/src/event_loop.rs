@@ -12,6 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::airtime::AirtimeMeter;
+use crate::backhaul::BackhaulLink;
 use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::credentials::Credentials;
 use crate::handle::{Command, NodeHandle};
@@ -29,6 +30,7 @@ use crate::warning::print_warning;
 pub(crate) struct EventLoop {
     pub protocol: Box<dyn Protocol>,
     pub radio: Box<dyn Radio>,
+    pub backhaul: Option<BackhaulLink>,
     pub handle: NodeHandle,
     pub inbox: Inbox,
     pub verifier: Verifier,
@@ -108,6 +110,17 @@ impl EventLoop {
         if has_messages {
             for message in self.inbox.take_messages() {
                 self.handle_message(message);
+            }
+            for (id, event) in self
+                .backhaul
+                .iter_mut()
+                .flat_map(|link| link.transport.take_events())
+            {
+                (self.protocol).handle_input(
+                    read_monotonic_clock(),
+                    Input::Backhaul(id, event),
+                    &mut self.outputs,
+                );
             }
         }
         Ok(())
@@ -352,6 +365,11 @@ impl EventLoop {
                     job,
                     is_urgent,
                 } => self.verifier.submit_job(job_id, job, is_urgent),
+                Output::Backhaul(id, request) => {
+                    if let Some(link) = &self.backhaul {
+                        link.transport.apply_request(id, request);
+                    }
+                }
                 Output::Harness(message) => self.radio.send_harness_message(&message),
                 // No client waits for it.
                 Output::MessageReply(_) => {}
@@ -393,6 +411,9 @@ impl EventLoop {
     fn publish_status(&mut self, now: Monotonic) {
         let mut status = self.protocol.get_status(now);
         status.has_unsaved_state = self.disk_queue.has_unsaved_state();
+        if let Some((backhaul, link)) = status.backhaul.as_mut().zip(self.backhaul.as_mut()) {
+            backhaul.hubs = link.refresh_hubs();
+        }
         status.radio_problem = self.radio.get_problem().map(str::to_owned);
         (status.dropped_frames)
             .insert("undecryptable".into(), self.radio.get_undecryptable_count());

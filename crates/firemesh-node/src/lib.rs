@@ -4,6 +4,7 @@ mod airtime;
 pub mod alert_log;
 pub mod alerts;
 pub mod api;
+mod backhaul;
 pub mod clock;
 pub mod config;
 pub mod credentials;

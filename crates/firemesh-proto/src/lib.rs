@@ -7,6 +7,7 @@ mod blackout_tests;
 #[cfg(test)]
 mod blame_tests;
 mod composition;
+mod gateway;
 mod kind;
 mod node;
 pub mod parameters;
@@ -18,6 +19,7 @@ mod tasks;
 mod upgrade;
 pub mod wire;
 
+pub use gateway::wire as backhaul_wire;
 pub use kind::ProtocolKind;
 pub use node::RotatingNode;
 pub use protocol::*;

@@ -30,6 +30,7 @@ use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, UnitId};
 use crate::composition::{
     drain_outputs, get_replica_status, handle_replica_input, poll_replica, start_context,
 };
+use crate::gateway::{GATEWAY_JOB_ID, Gateway};
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::admission::Admission;
@@ -64,6 +65,8 @@ pub struct RotatingNode {
     reachability: Reachability,
     time_challenger: TimeChallenger,
     transmitter: Transmitter,
+    /// `None` without a backhaul.
+    gateway: Option<Gateway>,
     /// The slot of the last poll.
     slot: Slot,
     /// When the replica and the tasks must be polled again. Most frames change neither.
@@ -93,6 +96,7 @@ impl RotatingNode {
             reachability: Reachability::default(),
             time_challenger: TimeChallenger::default(),
             transmitter: Transmitter::default(),
+            gateway: None,
             slot: 0,
             replica_due: boot.now,
             tasks_due_ms: NEVER,
@@ -392,7 +396,11 @@ impl RotatingNode {
                     })
             }
             Some(Verifier::NearUnits) => self.near_units.handle_verdicts(context, verdicts),
-            None => {}
+            None => {
+                if let Some(gateway) = self.gateway.as_mut().filter(|_| job_id == GATEWAY_JOB_ID) {
+                    gateway.handle_verdicts(context, acceptance, verdicts);
+                }
+            }
         }
         context.retire_items();
     }
@@ -520,6 +528,11 @@ impl RotatingNode {
             self.context.now_ms + self.context.timing.slot_ms - self.context.time.slot_elapsed_ms;
         if self.context.time.slot != self.slot {
             self.start_slot();
+        }
+        if let Some(gateway) = &mut self.gateway
+            && gateway.poll(&mut self.context, &mut self.acceptance)
+        {
+            self.replica_due = self.context.time.now;
         }
         let context = &mut self.context;
         while let Some((ticket, is_clear)) = context.link.radio.take_outcome(context.now_ms) {
@@ -670,6 +683,12 @@ impl Protocol for RotatingNode {
                 );
                 self.tasks_due_ms = NEVER;
             }
+            Input::Backhaul(connection, event) => {
+                if let Some(gateway) = &mut self.gateway {
+                    gateway.events.push((connection, event));
+                    self.tasks_due_ms = NEVER;
+                }
+            }
             input => {
                 self.replica_due = now;
                 match input {
@@ -683,6 +702,9 @@ impl Protocol for RotatingNode {
                         self.fork_search.no_time_notices.has_position_source = true;
                     }
                     Input::Identity(identity) => self.reconciler.newest_identity = identity,
+                    Input::BackhaulStarted { has_radio } => {
+                        self.gateway = Some(Gateway::new(has_radio, &mut self.acceptance));
+                    }
                     _ => {}
                 }
             }
@@ -706,6 +728,9 @@ impl Protocol for RotatingNode {
             }
             self.poll_tasks();
             drain_outputs(&mut self.context, outputs);
+            if let Some(gateway) = &mut self.gateway {
+                outputs.append(&mut gateway.outputs);
+            }
         }
         self.replica_due
             .min(Monotonic::from_micros(self.tasks_due_ms as u64 * 1000))
@@ -741,7 +766,9 @@ impl Protocol for RotatingNode {
             is_congested: context.load.is_past_capacity,
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
-            is_unheard: self.reachability.is_unheard(context),
+            is_unheard: self.reachability.is_unheard(context)
+                && !self.gateway.as_ref().is_some_and(Gateway::has_peer),
+            backhaul: (self.gateway.as_ref()).map(|gateway| gateway.get_status(context.now_ms)),
             no_time_ages_ms: self.fork_search.no_time_notices.list_ages_ms(context),
             has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),
             ..get_replica_status(context, now)

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use firemesh_log::{Identity, Record, RecordSnapshot, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, LinkId, LinkModel, MessageBody, MessageId,
-    MessageRefusal, Monotonic, ProtocolStatus, RadioProfile, UnixMs,
+    BackhaulEvent, BackhaulRequest, ConnectionId, FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey,
+    KeyId, LinkId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic, ProtocolStatus,
+    RadioProfile, UnixMs,
 };
 
 pub use firemesh_replica::{StateFile, StoredState};
@@ -98,6 +99,8 @@ pub enum Input<'a> {
         /// The longest time from an epoch to its arrival. `None` allows for a slow serial line.
         max_delay: Option<Duration>,
     },
+    /// A repeater's configured position, before the first poll. A receiver then gives only the time.
+    FixedPosition(GnssFix),
     /// The host's clocks, before the first poll and then every few seconds. Without it, the node
     /// cannot compare its time with that of its last boot.
     HostClock {
@@ -130,6 +133,11 @@ pub enum Input<'a> {
     Messages(&'a [MessageBody]),
     /// The unit's new keys after a rotation. The driver has already saved them.
     Identity(Arc<Identity>),
+    /// The node has a backhaul. It precedes the first poll.
+    BackhaulStarted {
+        has_radio: bool,
+    },
+    Backhaul(ConnectionId, BackhaulEvent),
     /// A stand-in message for the harness's wrapper. It never reaches a protocol.
     Harness(&'a [u8]),
 }
@@ -169,6 +177,7 @@ pub enum Output {
     Feed(FeedEvent),
     /// The answer to [`Input::Messages`], with one id for each body.
     MessageReply(Result<Vec<MessageId>, MessageRefusal>),
+    Backhaul(ConnectionId, BackhaulRequest),
     /// A stand-in message from the harness's wrapper. No protocol emits it.
     Harness(Vec<u8>),
 }

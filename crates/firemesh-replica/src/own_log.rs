@@ -7,7 +7,8 @@ use firemesh_log::{
     HashedUpdate, Identity, MAX_RUN_LENGTH, Scheme, Signer, Survey, Update, VerifiedBundle,
 };
 use firemesh_types::{
-    FeedEvent, Fix, GnssEpoch, Monotonic, Report, SigningState, Slot, TimeBase, UnixMs,
+    FeedEvent, Fix, GnssEpoch, GnssFix, Monotonic, Report, SigningState, Slot, TimeBase, UnitKind,
+    UnixMs,
 };
 
 use crate::checkpoints::CheckpointChain;
@@ -24,6 +25,8 @@ pub struct OwnLog {
     report: Report,
     /// Serves while the fix of `report` lies after the slot.
     previous_report: Report,
+    /// A repeater's configured position. It replaces the receiver's in every update.
+    fixed_position: Option<GnssFix>,
     /// The last that the receiver gave, also before the clock was set or in an ignored epoch, and
     /// when it was read.
     last_read_fix: Option<(Fix, Monotonic)>,
@@ -48,6 +51,7 @@ impl OwnLog {
             identity,
             report: Report::default(),
             previous_report: Report::default(),
+            fixed_position: None,
             last_read_fix: None,
             delay_ms: 0,
             last_epoch_ms: 0,
@@ -65,6 +69,15 @@ impl OwnLog {
     /// Every checkpoint carries the survey. With `is_urgent`, so does the next run.
     pub fn set_survey(&mut self, survey: Survey, is_urgent: bool) {
         self.checkpoints.set_survey(survey, is_urgent);
+    }
+
+    pub fn set_fixed_position(&mut self, position: GnssFix) {
+        self.fixed_position = Some(position);
+    }
+
+    /// Returns `None` once a rotation has changed the kind.
+    pub(super) fn get_fixed_position(&self) -> Option<GnssFix> {
+        (self.fixed_position).filter(|_| self.identity.certificate.kind == UnitKind::Repeater)
     }
 
     /// The updates of the newest run, oldest first, in consecutive slots.
@@ -93,6 +106,10 @@ impl OwnLog {
         } else {
             SigningState::WaitingForCounter
         }
+    }
+
+    pub fn get_last_signed(&self) -> Option<&VerifiedBundle> {
+        self.signed.as_ref()
     }
 
     /// Signs the newest update, or returns its cached signature.
@@ -245,6 +262,10 @@ impl OwnLog {
             self.segment.clear();
         }
         let incident = &self.identity.incident;
+        if let Some(position) = self.get_fixed_position() {
+            let fix = Fix::quantize(incident.to_start_ms(slot), &position);
+            self.report = Report { fix, has_fix: true };
+        }
         // After time was corrected backwards, the last fix is in the future and must not be sent.
         let is_past = |report: &Report| {
             (report.fix).is_none_or(|fix| fix.time_ms < incident.to_start_ms(slot + 1))

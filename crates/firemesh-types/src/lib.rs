@@ -1,5 +1,6 @@
 //! Fixes, picture entries, and the radio and feed formats. No protocol logic and no cryptography.
 
+mod backhaul;
 mod feed;
 mod fix;
 mod link_model;
@@ -14,6 +15,7 @@ mod time;
 mod unit;
 mod unit_set;
 
+pub use backhaul::*;
 pub use feed::*;
 pub use fix::*;
 pub use link_model::*;

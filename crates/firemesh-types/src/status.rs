@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{UnitId, UnixMs};
+use crate::{BackhaulStatus, UnitId, UnixMs};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -21,6 +21,8 @@ pub enum SigningState {
     StorageFailed,
     /// The node's own key is replaced or revoked.
     KeyRetired,
+    /// The node is a viewer, which signs no update.
+    Viewer,
 }
 
 /// A hop key that the node holds and does not use yet.
@@ -75,6 +77,9 @@ pub struct ProtocolStatus {
     /// even flagged. The alerts report it too.
     #[serde(skip)]
     pub has_withheld_position: bool,
+    /// `None` on a node without a backhaul.
+    #[serde(default)]
+    pub backhaul: Option<BackhaulStatus>,
     /// Received frames that were dropped, by reason.
     pub dropped_frames: BTreeMap<String, u64>,
 }

@@ -38,6 +38,8 @@ struct Row {
     near: Deadline,
     /// `None` if the scenario has no far deadline, or if that falls after the end of the run.
     far: Option<Deadline>,
+    /// The observers with a working backhaul, for which no unit is far.
+    backhaul_nodes: FixedBitSet,
 }
 
 /// What holds throughout the time from one slot's fixes until their deadline.
@@ -127,8 +129,9 @@ impl Obligations {
         observer: usize,
     ) -> Option<&'a Deadline> {
         let (source, target) = (&row.cells[origin], &row.cells[observer]);
-        let is_far =
-            compute_squared_distance(source.position, target.position) > self.squared_near_distance;
+        let is_far = compute_squared_distance(source.position, target.position)
+            > self.squared_near_distance
+            && !row.backhaul_nodes.contains(observer);
         let deadline = if is_far { row.far.as_ref()? } else { &row.near };
         (source.is_due()
             && deadline.running.contains(origin)
@@ -160,6 +163,7 @@ fn build_row(evidence: &Evidence, slot: Slot) -> Row {
             .min(),
         cells: cells.collect(),
         near: build_deadline(evidence, Window::new(time, DEADLINE_MICROS)),
+        backhaul_nodes: (evidence.network).find_backhaul_nodes(Window::new(time, DEADLINE_MICROS)),
         far: (world.header.far_pairs)
             .map(|far| Window::new(time, (far.deadline_s * SECOND as f64).round() as i64))
             .filter(|window| window.end <= world.end)

@@ -1,5 +1,6 @@
 //! The facts of a run that do not change while it lasts.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::{fs, io};
 
@@ -72,6 +73,22 @@ pub struct Node {
     /// The range in which the constant delay of its fixes was drawn.
     #[serde(default)]
     pub source_delay_ms: [f64; 2],
+    /// `None` without a radio.
+    #[serde(default = "get_default_net_index")]
+    pub net_index: Option<usize>,
+    pub backhaul: Option<BackhaulRole>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackhaulRole {
+    /// Connects only to hubs, as behind NAT.
+    Client,
+    Hub,
+}
+
+fn get_default_net_index() -> Option<usize> {
+    Some(0)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +173,12 @@ impl Header {
         };
         let path = get_record_directory(output_directory).join(HEADER_NAME);
         fs::write(path, serde_json::to_vec_pretty(&file)?)
+    }
+
+    /// It is at least 1.
+    pub(crate) fn count_nets(&self) -> usize {
+        let indexes = self.nodes.iter().filter_map(|node| node.net_index);
+        BTreeSet::from_iter(indexes).len().max(1)
     }
 
     pub(crate) fn read(output_directory: &Path) -> anyhow::Result<Self> {

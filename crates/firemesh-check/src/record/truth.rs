@@ -175,6 +175,12 @@ pub enum TruthEvent {
         unit: UnitId,
         body: MessageBody,
     },
+    BackhaulLost {
+        unit: UnitId,
+    },
+    BackhaulRestored {
+        unit: UnitId,
+    },
 }
 
 /// The state of a node's disk when its process starts.

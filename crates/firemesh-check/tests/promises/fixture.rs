@@ -31,6 +31,8 @@ impl Run {
             kind: NodeKind::Crew,
             source_delay_ms: [0.0; 2],
             is_enrolled_late: false,
+            net_index: Some(0),
+            backhaul: None,
         };
         let header = Header {
             scenario: "test".into(),

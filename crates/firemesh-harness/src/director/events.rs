@@ -60,6 +60,12 @@ impl Director {
                         self.record_truth(TruthEvent::ReceptionRestored { unit });
                     }
                 }
+                Action::BackhaulOutage => {
+                    self.radios[node].backhaul_outage_count -= 1;
+                    if self.radios[node].backhaul_outage_count == 0 {
+                        self.record_truth(TruthEvent::BackhaulRestored { unit });
+                    }
+                }
                 Action::Partition
                 | Action::RotateKey
                 | Action::Revoke
@@ -185,6 +191,12 @@ impl Director {
                 }
                 Action::Emergency => self.raise_emergency(node),
                 Action::Order => self.send_order(node, event.to.as_deref().unwrap_or_default()),
+                Action::BackhaulOutage => {
+                    self.radios[node].backhaul_outage_count += 1;
+                    if self.radios[node].backhaul_outage_count == 1 {
+                        self.record_truth(TruthEvent::BackhaulLost { unit });
+                    }
+                }
                 Action::RotateKey => self.rotate_key(node)?,
                 Action::Partition | Action::Revoke => {}
             }

@@ -70,6 +70,12 @@ impl Director {
         self.is_switched_on(radio).then(|| state.boot_count - 1)
     }
 
+    /// Returns whether the node's process runs, and no outage has cut its backhaul.
+    pub fn has_backhaul_access(&self, node: usize) -> bool {
+        let state = &self.radios[node];
+        state.process == ProcessState::Running && state.backhaul_outage_count == 0
+    }
+
     pub(super) fn resume_node(&mut self, node: usize) {
         let state = &mut self.radios[node];
         if let Some(outage) = &mut state.outage {

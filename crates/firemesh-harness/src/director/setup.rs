@@ -23,7 +23,7 @@ impl Director {
         let fleet = Fleet::enroll(&scenario)?;
         let radios = create_radios(&scenario);
         let tracks = create_tracks(&scenario);
-        let channel = Channel::new(
+        let mut channel = Channel::new(
             scenario.channel.to_config(),
             (0..scenario.jammers.len())
                 .map(|index| create_jammer(&scenario, index, fleet.initial_hop_key))
@@ -34,6 +34,11 @@ impl Director {
                 .collect(),
             derive_seed(scenario.seed, "channel", 0),
         );
+        channel.set_nets(Vec::from_iter(
+            radios
+                .iter()
+                .map(|radio| scenario.find_net_index(radio.group_index)),
+        ));
         let [min_latency, max_latency] = scenario.channel.latency_ms.map(convert_milliseconds);
         let receive_queue = ReceiveQueue::new(
             min_latency..=max_latency,
@@ -135,6 +140,8 @@ impl Director {
                     is_enrolled_late: scenario.groups[member.group_index].enrolled
                         == Enrolment::Late,
                     source_delay_ms: scenario.groups[member.group_index].source_delay_ms,
+                    net_index: scenario.find_net_index(member.group_index),
+                    backhaul: scenario.groups[member.group_index].backhaul,
                 })
                 .collect(),
         }
@@ -210,6 +217,7 @@ fn create_radios(scenario: &Scenario) -> Vec<RadioState> {
             wall_clock_offset_ms: rng.random_range(-skew_ms..=skew_ms),
             gnss_loss_count: 0,
             deafen_count: 0,
+            backhaul_outage_count: 0,
             source_delay: draw_source_delay(scenario, group_index, radio),
             is_revoked: false,
             has_taken_revocation: false,

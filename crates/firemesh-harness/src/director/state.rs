@@ -47,6 +47,8 @@ pub(super) struct RadioState {
     pub gnss_loss_count: u32,
     /// The number of `deafen` events in force.
     pub deafen_count: u32,
+    /// The number of `backhaul_outage` events in force.
+    pub backhaul_outage_count: u32,
     /// The time from a GNSS epoch until the node gets it. `None` without a position source.
     pub source_delay: Option<Duration>,
     pub is_revoked: bool,

@@ -167,6 +167,7 @@ impl Generator {
             source_delay_ms: [0.0; 2],
             role: None,
             nets: None,
+            backhaul: None,
         }
     }
 
@@ -251,6 +252,7 @@ impl Generator {
             | Action::Partition
             | Action::GnssLoss
             | Action::Deafen
+            | Action::BackhaulOutage
             | Action::Emergency
             | Action::Order => {}
         }

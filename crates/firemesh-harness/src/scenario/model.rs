@@ -1,7 +1,9 @@
 //! The keys of a scenario file, with their meanings and defaults.
 
+use std::collections::BTreeSet;
+
 use firemesh_channel::{ChannelConfig, Elevation, Position};
-use firemesh_check::record::{FarPairs, NodeKind, Promise};
+use firemesh_check::record::{BackhaulRole, FarPairs, NodeKind, Promise};
 use firemesh_node::radio::udp::PACKET_OVERHEAD_BYTES;
 use firemesh_types::{RadioProfile, UnitRole};
 use serde::{Deserialize, Serialize};
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 const NOMINAL_PACKET_OVERHEAD_BYTES: u16 = 57;
 /// That, and an Ethernet header.
 const IP_FRAME_OVERHEAD_BYTES: u16 = NOMINAL_PACKET_OVERHEAD_BYTES + 14;
-pub(super) const MAIN_NET_NAME: &str = "main";
+const MAIN_NET_NAME: &str = "main";
 
 /// Coordinates are metres `[east, north]` from `origin_deg`. Times are seconds from the moment at
 /// which all nodes have started.
@@ -44,6 +46,7 @@ pub struct Scenario {
     /// Replaces the 3 s for units that are over `near_m` apart at the update's fix.
     pub far_deadline_s: Option<f64>,
     pub channel: ChannelSection,
+    pub backhaul: BackhaulSection,
     #[serde(rename = "group")]
     pub groups: Vec<Group>,
     #[serde(rename = "jammer")]
@@ -91,6 +94,31 @@ pub struct ChannelSection {
     pub batch_interval_ms: f64,
 }
 
+/// The `[backhaul]` table: one IP network, to which each machine has an access link of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BackhaulSection {
+    /// Default: 80.
+    pub round_trip_ms: f64,
+    /// A round trip is longer by a draw up to this. Default: 60.
+    pub jitter_ms: f64,
+    /// Of packets, each way. Default: 0.01.
+    pub loss: f64,
+    /// Each way, for a client. A hub has 100 times that. Default: 1,000,000.
+    pub bitrate_bps: u32,
+}
+
+impl Default for BackhaulSection {
+    fn default() -> Self {
+        Self {
+            round_trip_ms: 80.0,
+            jitter_ms: 60.0,
+            loss: 0.01,
+            bitrate_bps: 1_000_000,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RadioKind {
@@ -129,8 +157,10 @@ pub struct Group {
     #[serde(default)]
     pub source_delay_ms: [f64; 2],
     pub role: Option<UnitRole>,
-    /// Only the default, `["main"]`, is supported.
+    /// The name of the radio's net, or `[]` for no radio. Each net is a channel with the settings of
+    /// `[channel]`, its own airtime and the same jammers. Default: `["main"]`.
     pub nets: Option<Vec<String>>,
+    pub backhaul: Option<BackhaulRole>,
 }
 
 /// Selected by the key `shape`. Units are distributed uniformly.
@@ -314,6 +344,8 @@ pub enum Action {
     Revoke,
     /// The node receives nothing for `duration_s`, and still transmits.
     Deafen,
+    /// The node loses its backhaul for `duration_s`.
+    BackhaulOutage,
     /// The node's user raises an emergency.
     Emergency,
     /// The node, which has the command role, sends 200 bytes of text to the groups in `to`. Each
@@ -351,6 +383,21 @@ impl Scenario {
         Some(FarPairs { near_m, deadline_s })
     }
 
+    /// Nets are numbered in the order of their first groups. Returns `None` for a group without a radio.
+    pub fn find_net_index(&self, group_index: usize) -> Option<usize> {
+        let name = self.groups[group_index].get_net_name()?;
+        let earlier_names = self
+            .groups
+            .iter()
+            .filter_map(Group::get_net_name)
+            .take_while(|other| *other != name);
+        Some(BTreeSet::from_iter(earlier_names).len())
+    }
+
+    pub fn has_backhaul(&self) -> bool {
+        self.groups.iter().any(|group| group.backhaul.is_some())
+    }
+
     pub fn find_group_index(&self, name: &str) -> Option<usize> {
         self.groups.iter().position(|group| group.name == name)
     }
@@ -372,6 +419,7 @@ impl Default for Scenario {
             near_m: None,
             far_deadline_s: None,
             channel: ChannelSection::default(),
+            backhaul: BackhaulSection::default(),
             groups: Vec::new(),
             jammers: Vec::new(),
             rogues: Vec::new(),
@@ -444,6 +492,12 @@ impl Default for ChannelSection {
 }
 
 impl Group {
+    pub fn get_net_name(&self) -> Option<&str> {
+        (self.nets.as_ref()).map_or(Some(MAIN_NET_NAME), |names| {
+            names.first().map(String::as_str)
+        })
+    }
+
     pub fn get_altitude_m(&self) -> f64 {
         self.altitude_m.unwrap_or(match self.get_elevation() {
             Elevation::Ground => 0.0,

@@ -4,6 +4,7 @@
 //! parallel, and the record does not depend on the thread count. A frame is handed over at the end
 //! of the tick in which its airtime ends, or later if the protocol lets frames wait, as in the daemon.
 
+mod backhaul;
 mod disk;
 mod environment;
 mod medium;
@@ -24,6 +25,7 @@ use rand::Rng;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use self::backhaul::BackhaulNetwork;
 use self::disk::SpillFile;
 use self::environment::Environment;
 use self::medium::MediumProcess;
@@ -61,6 +63,7 @@ impl SimOptions {
 struct Simulation {
     director: Director,
     environment: Environment,
+    backhaul: BackhaulNetwork,
     nodes: Vec<Node>,
     /// One for each node, kept apart so that an idle node's memory is not touched.
     inboxes: Vec<Inbox>,
@@ -137,6 +140,15 @@ impl Simulation {
         let radio = scenario.channel.to_node_profile();
         let start_unix_ms =
             EARLIEST_START_UNIX_MS + derive_rng(seed, "start time", 0).random_range(0..60_000);
+        let groups =
+            (scenario.groups.iter()).flat_map(|group| std::iter::repeat_n(group, group.count));
+        let backhaul_nodes = (groups.clone().enumerate())
+            .filter(|(_, group)| group.backhaul.is_some())
+            .map(|(node, group)| (node, group.get_net_name().is_some()))
+            .collect();
+        let roles = groups.map(|group| group.backhaul);
+        let backhaul =
+            BackhaulNetwork::new(scenario.backhaul, roles, derive_rng(seed, "backhaul", 0));
         let mut director = Director::new(scenario)?;
         if let Some(medium) = medium {
             director.attach_medium(|scenario, elevations| {
@@ -158,6 +170,7 @@ impl Simulation {
                 roster,
                 radio,
                 node_count,
+                backhaul_nodes,
                 start_unix_ms,
                 output_directory: output_directory.into(),
                 verdicts: VerdictCache::default(),
@@ -181,12 +194,19 @@ impl Simulation {
                         .build()
                 })
                 .transpose()?,
+            backhaul,
             director,
         })
     }
 
     fn run_tick(&mut self, tick: Range<Duration>) -> anyhow::Result<()> {
         self.distribute_commands();
+        for (node, event) in self.backhaul.advance(tick.start, &self.director) {
+            self.inboxes[node]
+                .inputs
+                .push(NodeInput::Backhaul(Box::new(event)));
+            self.inboxes[node].wake_time = Duration::ZERO;
+        }
         let mut active: Vec<_> = (self.nodes.iter_mut().zip(&mut self.inboxes).enumerate())
             .filter(|(_, (_, inbox))| inbox.wake_time < tick.end)
             .collect();
@@ -201,6 +221,9 @@ impl Simulation {
         }
         let mut outputs = Vec::new();
         for (radio, (node, _)) in active {
+            for (time, id, request) in node.backhaul_outbox.drain(..) {
+                self.backhaul.apply_request(time, radio, id, request);
+            }
             outputs.extend(
                 node.outbox
                     .drain(..)

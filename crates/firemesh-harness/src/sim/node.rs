@@ -7,7 +7,9 @@ use std::time::Duration;
 use firemesh_check::record::FeedWriter;
 use firemesh_log::Identity;
 use firemesh_proto::{Boot, Input};
-use firemesh_types::{LinkId, Monotonic, UnitId, prefetch};
+use firemesh_types::{
+    BackhaulEvent, BackhaulRequest, ConnectionId, LinkId, Monotonic, UnitId, prefetch,
+};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -33,6 +35,7 @@ pub struct Node {
     /// `Some` while the process is paused.
     backlog: Option<Backlog>,
     pub outbox: Vec<(Duration, NodeOutput)>,
+    pub backhaul_outbox: Vec<(Duration, ConnectionId, BackhaulRequest)>,
 }
 
 /// Something for a node to handle at the start of a tick.
@@ -41,6 +44,8 @@ pub enum NodeInput {
     Frames(FrameBatch, Option<u64>),
     /// Boxed, because nearly all inputs are frames.
     Command(Box<NodeCommand>),
+    /// Only for a process that is running.
+    Backhaul(Box<(ConnectionId, BackhaulEvent)>),
 }
 
 #[derive(Default)]
@@ -58,6 +63,7 @@ impl Node {
             process: None,
             backlog: None,
             outbox: Vec::new(),
+            backhaul_outbox: Vec::new(),
         }
     }
 
@@ -105,6 +111,11 @@ impl Node {
                 NodeInput::Frames(frames, dwell_index) => {
                     self.receive_frames(now, frames, dwell_index)
                 }
+                NodeInput::Backhaul(event) => {
+                    if let Some(process) = &mut self.process {
+                        process.handle_input(now, Input::Backhaul(event.0, event.1));
+                    }
+                }
                 NodeInput::Command(command) => self.apply_command(now, &command, environment)?,
             }
         }
@@ -122,6 +133,7 @@ impl Node {
                 disk: &mut self.disk,
                 rng: &mut self.rng,
                 outbox: &mut self.outbox,
+                backhaul_outbox: &mut self.backhaul_outbox,
             };
             while process.get_wake_time() < tick.end {
                 process.run(process.get_wake_time().max(tick.start), &mut host)?;
@@ -225,12 +237,15 @@ impl Node {
                 )
             })
             .transpose()?;
-        self.process = Some(Process::new(
+        let process = self.process.insert(Process::new(
             rogue::wrap(environment.factory.clone(), boot),
             clock_origin,
             feed,
             environment.radio,
         ));
+        if let Some(&has_radio) = environment.backhaul_nodes.get(&self.radio) {
+            process.handle_input(now, Input::BackhaulStarted { has_radio });
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use firemesh_check::record::FeedWriter;
 use firemesh_log::{VerifyJob, take_modelled_time};
 use firemesh_node::radio::pacer::Pacer;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::{FrameType, LinkId, Monotonic, RadioProfile};
+use firemesh_types::{BackhaulRequest, ConnectionId, FrameType, LinkId, Monotonic, RadioProfile};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -53,6 +53,7 @@ pub struct Host<'a> {
     pub disk: &'a mut Disk,
     pub rng: &'a mut ChaCha8Rng,
     pub outbox: &'a mut Vec<(Duration, NodeOutput)>,
+    pub backhaul_outbox: &'a mut Vec<(Duration, ConnectionId, BackhaulRequest)>,
 }
 
 enum DiskRequest {
@@ -232,6 +233,7 @@ impl Process {
             // A simulated node polls on time, and so loads each key itself.
             Output::ScheduleHopKeys(..) => {}
             Output::MessageReply(_) => {}
+            Output::Backhaul(id, request) => host.backhaul_outbox.push((now, id, request)),
             Output::Harness(message) => host.outbox.push((now, NodeOutput::Harness(message))),
             Output::Store { file, bytes } => {
                 host.disk.begin_store(file, bytes);

@@ -1,5 +1,6 @@
 //! Whole fleets in the simulator. Cargo runs one test binary at a time, so these share one.
 
+mod backhaul;
 mod catch_up;
 mod deaf_units;
 mod frame_trace;

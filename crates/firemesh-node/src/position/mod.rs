@@ -2,6 +2,7 @@
 
 mod autopilot;
 mod datum_flag;
+mod fixed;
 mod flight_duty;
 mod flushing_reader;
 mod gpsd;
@@ -24,6 +25,7 @@ use crate::link::{LinkAddress, LinkOptions};
 pub use crate::source_health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 pub(crate) use autopilot::Autopilot;
 use datum_flag::DatumFlag;
+pub use fixed::FixedPosition;
 pub(crate) use flight_duty::start_duty_updates;
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;

@@ -1,5 +1,6 @@
 //! The one interface between the node and its radio.
 
+pub mod absent;
 pub mod pacer;
 pub mod stand_in;
 pub mod udp;

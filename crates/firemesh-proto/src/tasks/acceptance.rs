@@ -23,6 +23,8 @@ pub enum Source {
     Neighbour,
     Collector,
     Disk,
+    /// The gateway decides whether it goes on the radio.
+    Backhaul,
 }
 
 #[derive(Default)]
@@ -30,6 +32,8 @@ pub struct Acceptance {
     pub catch_up: CatchUp,
     /// For each bundle that has brought silent heads: its sender, and one of their units.
     pub new_silent_heads: Vec<(UnitId, UnitId)>,
+    /// The bundles that have brought a run, until the gateway takes them. `None` without one.
+    pub new_bundles: Option<Vec<(VerifiedBundle, Received, Source)>>,
     stored_spans: StoredSpans,
 }
 
@@ -82,7 +86,7 @@ impl Acceptance {
                 replica.show_run(context.time, bundle, run_index, order.is_lt(), outputs);
                 if is_live && order.is_ge() {
                     replica.observe_live_run(context.time.now, run, outputs);
-                } else if source == Source::Neighbour && order.is_ge() {
+                } else if matches!(source, Source::Neighbour | Source::Backhaul) && order.is_ge() {
                     replica.report_age_offset(run, 0, outputs);
                 }
             }
@@ -115,7 +119,10 @@ impl Acceptance {
             (self.new_silent_heads)
                 .extend(item.sender.zip(head_units.first().copied().or(report_unit)));
         }
-        if !head_units.is_empty() && age_ms < LIVE_MS {
+        if let Some(new_bundles) = self.new_bundles.as_mut().filter(|_| has_new_run) {
+            new_bundles.push((bundle.clone(), item.clone(), source));
+        }
+        if !head_units.is_empty() && age_ms < LIVE_MS && source != Source::Backhaul {
             context.load.count_arrivals(age_ms, head_units.len());
             if !is_outdated {
                 publish_bundle(context, item, slot, head_units, source == Source::Collector);
@@ -147,7 +154,7 @@ fn update_head(
     }
     context.replica.ledger.set_head(Head {
         received_slot: match source {
-            Source::Neighbour => context.time.slot,
+            Source::Neighbour | Source::Backhaul => context.time.slot,
             Source::Collector | Source::Disk => 0,
         },
         ..Head::new(run, item.clone())
@@ -206,7 +213,7 @@ fn is_from_before_heal(context: &Context, bundle: &VerifiedBundle) -> bool {
     })
 }
 
-fn publish_bundle(
+pub fn publish_bundle(
     context: &mut Context,
     item: &Received,
     slot: Slot,

@@ -204,17 +204,18 @@ impl Replica {
         outputs: &mut Vec<Output>,
     ) -> UnixMs {
         self.own_log.is_withheld = !may_send_positions || self.clock.is_outvoted();
-        if !self.clock.has_gnss_time() {
+        let Some((_, boot_margin)) = self.get_signing_time(time.now) else {
             return UnixMs::MAX;
-        }
+        };
         let is_time_doubted = self.clock.is_time_doubted(is_hop_key_unchecked);
-        self.advance_own_log(time, is_time_doubted, outputs)
+        self.advance_own_log(time, is_time_doubted, boot_margin, outputs)
     }
 
     pub fn get_signing_state(&self, now: Monotonic, is_hop_key_unchecked: bool) -> SigningState {
-        let signing = match self.clock.get_gnss_time_base() {
+        let signing = match self.get_signing_time(now) {
             _ if !self.directory.is_current(self.get_own_key()) => SigningState::KeyRetired,
-            Some(time_base) => self
+            _ if !self.identity.certificate.kind.is_origin() => return SigningState::Viewer,
+            Some((time_base, _)) => self
                 .own_log
                 .get_signing_state(self.get_incident().to_slot(time_base.to_unix_ms(now))),
             None => SigningState::WaitingForTime,
@@ -232,11 +233,26 @@ impl Replica {
         self.directory.get_proof(key).map(Proof::export)
     }
 
+    /// Returns the time by which the node signs, and how long after the boot a slot must begin.
+    ///
+    /// Only a repeater with a fixed position signs without a receiver, by its neighbours' answers. An
+    /// earlier boot may have had any time up to their upper bound.
+    fn get_signing_time(&self, now: Monotonic) -> Option<(TimeBase, Duration)> {
+        let (base, bound) = self.clock.get_interval(now)?;
+        if self.clock.has_gnss_time() {
+            (self.identity.certificate.kind.is_origin()).then_some((base, BOOT_TIME_MARGIN))
+        } else {
+            let uncertainty = Duration::from_millis(bound.compute_uncertainty_ms(base));
+            (self.own_log.get_fixed_position()).map(|_| (base, BOOT_TIME_MARGIN + uncertainty))
+        }
+    }
+
     /// Returns when to call it again.
     fn advance_own_log(
         &mut self,
         time: Time,
         is_time_doubted: bool,
+        boot_margin: Duration,
         outputs: &mut Vec<Output>,
     ) -> UnixMs {
         let (key, next_slot_ms) = (
@@ -250,7 +266,7 @@ impl Replica {
         self.own_log.reserve_slots(time.now, time.unix_ms, outputs);
         // An earlier boot may have signed any slot that began before this one, and its disk may be lost.
         let slot_elapsed = Duration::from_millis(time.slot_elapsed_ms as u64);
-        if self.clock.get_uptime(time.now) < slot_elapsed + BOOT_TIME_MARGIN {
+        if self.clock.get_uptime(time.now) < slot_elapsed + boot_margin {
             return next_slot_ms;
         }
         let due_ms = self.own_log.get_due_time_ms(time.slot);

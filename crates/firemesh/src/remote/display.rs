@@ -8,6 +8,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use firemesh_interop::time::try_format_time;
 use firemesh_node::alerts::{AlertKind, AlertReport};
 use firemesh_node::api::{Condition, Picture, Status, to_variant_name};
+use firemesh_types::BackhaulStatus;
 
 use super::message_display::format_assignment;
 
@@ -136,11 +137,33 @@ pub fn format_status(status: &Status) -> String {
     let problems = source_problem.into_iter().chain(output_problems);
     let lines = (rows
         .into_iter()
+        .chain(protocol.backhaul.iter().flat_map(list_backhaul_rows))
         .chain(problems)
         .chain(faults)
         .chain(conflict))
     .map(|(name, value)| format!("{name:<16}{value}"));
     Vec::from_iter(lines).join("\n")
+}
+
+fn list_backhaul_rows(backhaul: &BackhaulStatus) -> Vec<(&'static str, String)> {
+    let peers = backhaul.peers.iter().map(|peer| {
+        let round_trip = peer
+            .round_trip_ms
+            .map_or(UNKNOWN.to_owned(), |time_ms| format!("{time_ms} ms"));
+        let congestion = if peer.is_congested { ", congested" } else { "" };
+        let callsign = escape_controls(&peer.callsign);
+        (
+            "Backhaul peer",
+            format!("{callsign}, round trip {round_trip}{congestion}"),
+        )
+    });
+    let hubs = backhaul.hubs.iter().map(|hub| {
+        let state = hub.problem.as_deref().unwrap_or("connected");
+        ("Hub", escape_controls(&format!("{}: {state}", hub.address)))
+    });
+    let (sent_count, skipped_count) = (backhaul.sent_import_count, backhaul.skipped_import_count);
+    let imports = format!("{sent_count} bundles put on the radio, {skipped_count} left out");
+    hubs.chain(peers).chain([("Imports", imports)]).collect()
 }
 
 /// Lists first the units with alerts, then those that are not live, then the oldest positions.

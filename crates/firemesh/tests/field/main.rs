@@ -12,6 +12,7 @@ mod fleet;
 mod history;
 mod key_changes;
 mod keys;
+mod kinds;
 mod memory;
 mod messages;
 mod outputs;

@@ -1,0 +1,279 @@
+//! A model of the backhaul's transport, with the timeouts of `firemesh-backhaul`.
+//!
+//! A message waits for both access links, in the order of sending. Each lost packet costs it a round
+//! trip and a half. The model has no congestion control, and no priority between the lanes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firemesh_check::record::BackhaulRole;
+use firemesh_types::{BackhaulEvent, BackhaulRequest, ConnectionId, MessageLane};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::director::Director;
+use crate::scenario::BackhaulSection;
+
+const HUB_RATE_FACTOR: f64 = 100.0;
+const PACKET_PAYLOAD_BYTES: usize = 1150;
+/// IP, UDP and QUIC.
+const PACKET_OVERHEAD_BYTES: usize = 70;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while the dialer has another connection.
+const STANDBY_INTERVAL: Duration = Duration::from_secs(10);
+/// What a probe timeout adds to the round trip.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
+
+pub struct BackhaulNetwork {
+    config: BackhaulSection,
+    rng: ChaCha8Rng,
+    routes: Vec<Route>,
+    access_links: BTreeMap<usize, AccessLink>,
+    connection_count: u64,
+}
+
+struct AccessLink {
+    bitrate_bps: f64,
+    /// Until when it is busy: sending, and receiving.
+    busy_until: [Duration; 2],
+}
+
+/// A dialer and one of its hubs.
+struct Route {
+    /// The dialer first.
+    nodes: [usize; 2],
+    connection: Option<Connection>,
+    attempted_at: Option<Duration>,
+}
+
+struct Connection {
+    id: ConnectionId,
+    boot_indexes: [Option<u32>; 2],
+    /// By arrival time and order of sending, each with the index of its end.
+    events: BTreeMap<(Duration, u64), (usize, BackhaulEvent)>,
+    event_count: u64,
+    /// For each end: when its first message arrives, and its last ordered one.
+    first_arrivals: [Option<Duration>; 2],
+    ordered_until: [Duration; 2],
+    is_closed: bool,
+    /// When an interruption began, and when the next probe can end it.
+    interruption: Option<(Duration, Duration)>,
+}
+
+impl Connection {
+    fn schedule_event(&mut self, time: Duration, end: usize, event: BackhaulEvent) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), (end, event));
+    }
+}
+
+impl BackhaulNetwork {
+    /// `roles` has one item for each node. Of two hubs, the later one dials.
+    pub fn new(
+        config: BackhaulSection,
+        roles: impl Iterator<Item = Option<BackhaulRole>>,
+        rng: ChaCha8Rng,
+    ) -> Self {
+        let members = Vec::from_iter(
+            roles
+                .enumerate()
+                .filter_map(|(node, role)| Some((node, role? == BackhaulRole::Hub))),
+        );
+        let routes = members.iter().flat_map(|&(dialer, is_hub)| {
+            let hubs = members
+                .iter()
+                .filter(move |&&(node, is_other_hub)| is_other_hub && (!is_hub || node < dialer));
+            hubs.map(move |&(hub, _)| Route {
+                nodes: [dialer, hub],
+                connection: None,
+                attempted_at: None,
+            })
+        });
+        let access_links = members.iter().map(|&(node, is_hub)| {
+            let bitrate_bps =
+                f64::from(config.bitrate_bps) * if is_hub { HUB_RATE_FACTOR } else { 1.0 };
+            (
+                node,
+                AccessLink {
+                    bitrate_bps,
+                    busy_until: [Duration::ZERO; 2],
+                },
+            )
+        });
+        Self {
+            config,
+            rng,
+            routes: routes.collect(),
+            access_links: access_links.collect(),
+            connection_count: 0,
+        }
+    }
+
+    /// Returns each event that is due at `now`, with its node.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        director: &Director,
+    ) -> Vec<(usize, (ConnectionId, BackhaulEvent))> {
+        let mut due_events = Vec::new();
+        let probe_timeout = self.get_round_trip() + ACKNOWLEDGEMENT_DELAY;
+        for index in 0..self.routes.len() {
+            let route = &mut self.routes[index];
+            let boot_indexes = route.nodes.map(|node| director.get_boot_index(node));
+            let has_access = route
+                .nodes
+                .iter()
+                .all(|node| director.has_backhaul_access(*node));
+            let Some(connection) = &mut route.connection else {
+                self.attempt_connection(now, index, boot_indexes, has_access);
+                continue;
+            };
+            let is_up = has_access && boot_indexes == connection.boot_indexes;
+            // Probes back off exponentially, and the first one after the interruption ends it.
+            connection.interruption = match connection.interruption {
+                None => (!is_up).then_some((now, now + probe_timeout)),
+                Some((_, probe_at)) if now >= probe_at && is_up => None,
+                Some((start, probe_at)) if now >= probe_at => {
+                    Some((start, now + (now - start) + probe_timeout))
+                }
+                interruption => interruption,
+            };
+            let has_timed_out =
+                (connection.interruption).is_some_and(|(start, _)| now - start >= IDLE_TIMEOUT);
+            let has_restarted =
+                boot_indexes[0].is_some() && boot_indexes[0] != connection.boot_indexes[0];
+            if has_timed_out || has_restarted || connection.is_closed {
+                for end in (0..2).filter(|end| boot_indexes[*end] == connection.boot_indexes[*end])
+                {
+                    due_events.push((route.nodes[end], (connection.id, BackhaulEvent::Closed)));
+                }
+                (route.connection, route.attempted_at) = (None, (!has_restarted).then_some(now));
+            } else if connection.interruption.is_none() {
+                while let Some(entry) = connection.events.first_entry()
+                    && entry.key().0 <= now
+                {
+                    let (end, event) = entry.remove();
+                    due_events.push((route.nodes[end], (connection.id, event)));
+                }
+            }
+        }
+        due_events
+    }
+
+    pub fn apply_request(
+        &mut self,
+        now: Duration,
+        node: usize,
+        id: ConnectionId,
+        request: BackhaulRequest,
+    ) {
+        let has_id = |route: &Route| {
+            (route.connection.as_ref()).is_some_and(|connection| connection.id == id)
+        };
+        let Some(index) = self.routes.iter().position(has_id) else {
+            return;
+        };
+        let nodes = self.routes[index].nodes;
+        let end = usize::from(nodes[0] == node);
+        let arrival = match &request {
+            BackhaulRequest::Send(_, message) => {
+                self.draw_arrival(now, [node, nodes[end]], message.len())
+            }
+            _ => now,
+        };
+        let connection = self.routes[index]
+            .connection
+            .as_mut()
+            .expect("it has the id");
+        match request {
+            BackhaulRequest::Admit => {}
+            BackhaulRequest::Close(_) => connection.is_closed = true,
+            BackhaulRequest::Send(lane, message) => {
+                // An end reads nothing before the first ordered message, which is its peer's `Hello`.
+                let mut arrival =
+                    arrival.max(*connection.first_arrivals[end].get_or_insert(arrival));
+                if lane == MessageLane::Ordered {
+                    arrival = arrival.max(connection.ordered_until[end]);
+                    connection.ordered_until[end] = arrival;
+                }
+                connection.schedule_event(arrival, end, BackhaulEvent::Received(message));
+            }
+        }
+    }
+
+    fn attempt_connection(
+        &mut self,
+        now: Duration,
+        index: usize,
+        boot_indexes: [Option<u32>; 2],
+        has_access: bool,
+    ) {
+        let (dialer, round_trip) = (self.routes[index].nodes[0], self.get_round_trip());
+        let has_other_hub = (self.routes.iter()).any(|route| {
+            route.nodes[0] == dialer
+                && route
+                    .connection
+                    .as_ref()
+                    .is_some_and(|connection| connection.event_count > 2)
+        });
+        let interval = if has_other_hub {
+            STANDBY_INTERVAL
+        } else {
+            ATTEMPT_INTERVAL
+        };
+        let route = &mut self.routes[index];
+        if boot_indexes[0].is_none() {
+            route.attempted_at = None;
+        } else if route.attempted_at.is_none_or(|at| now - at >= interval) {
+            route.attempted_at = Some(now);
+            if has_access {
+                self.connection_count += 1;
+                let connection = route.connection.insert(Connection {
+                    id: ConnectionId(self.connection_count),
+                    boot_indexes,
+                    events: BTreeMap::new(),
+                    event_count: 0,
+                    first_arrivals: [None; 2],
+                    ordered_until: [Duration::ZERO; 2],
+                    is_closed: false,
+                    interruption: None,
+                });
+                let binding = self.rng.random();
+                for (end, is_dialer) in [(0, true), (1, false)] {
+                    connection.schedule_event(
+                        now + round_trip,
+                        end,
+                        BackhaulEvent::Opened { binding, is_dialer },
+                    );
+                }
+            }
+        }
+    }
+
+    /// `nodes` are the sender and the receiver.
+    fn draw_arrival(&mut self, now: Duration, nodes: [usize; 2], length: usize) -> Duration {
+        let packet_count = length.div_ceil(PACKET_PAYLOAD_BYTES);
+        let bit_count = 8 * (length + packet_count * PACKET_OVERHEAD_BYTES);
+        let mut time = now;
+        for (direction, node) in nodes.iter().enumerate() {
+            let link = self.access_links.get_mut(node).expect("it is on a route");
+            time = time.max(link.busy_until[direction])
+                + Duration::from_secs_f64(bit_count as f64 / link.bitrate_bps);
+            link.busy_until[direction] = time;
+        }
+        let mut count_losses = || {
+            std::iter::repeat_with(|| self.rng.random_bool(self.config.loss))
+                .take_while(|is_lost| *is_lost)
+                .count()
+        };
+        let loss_count = (0..packet_count).map(|_| count_losses()).max().unwrap_or(0);
+        let delay_ms =
+            self.config.round_trip_ms + self.rng.random_range(0.0..=self.config.jitter_ms);
+        time + Duration::from_secs_f64(delay_ms / 1000.0 * (0.5 + 1.5 * loss_count as f64))
+    }
+
+    fn get_round_trip(&self) -> Duration {
+        Duration::from_secs_f64((self.config.round_trip_ms + self.config.jitter_ms / 2.0) / 1000.0)
+    }
+}

@@ -1,0 +1,82 @@
+//! Two nets and a command post, joined by gateways and hubs.
+
+use firemesh_check::{Clause, Promise, Report};
+
+use crate::support::{assert_only_known_violations, simulate_text};
+
+/// The nets are 40 km apart, and `settings` has the scenario's other top-level keys.
+fn simulate_nets(settings: &str) -> Report {
+    let nets = [("west", -20_000), ("east", 20_000)].map(|(net, east_m)| {
+        let layout = format!("layout = {{ shape = 'disc', center_m = [{east_m}, 0], radius_m = 2000 }}");
+        format!(
+            "{{ name = '{net}-crews', kind = 'crew', count = 10, nets = ['{net}'], {layout} }},
+             {{ name = '{net}-gateways', kind = 'repeater', count = 2, nets = ['{net}'], backhaul = 'client', {layout} }},"
+        )
+    });
+    let remote =
+        "kind = 'viewer', nets = [], layout = { shape = 'disc', center_m = [0, 0], radius_m = 10 }";
+    simulate_text(&format!(
+        "name = 'nets'
+         channel = {{ radio = 'ip' }}
+         jammer = [{{ pattern = 'random', loss = 0.4 }}]
+         {settings}
+         group = [
+             {}
+             {{ name = 'hubs', count = 2, backhaul = 'hub', {remote} }},
+             {{ name = 'post', count = 1, backhaul = 'client', role = 'command', {remote} }},
+         ]",
+        nets.concat()
+    ))
+}
+
+#[test]
+fn a_dead_hub_and_a_dead_gateway_delay_no_position_or_message_at_600_ms() {
+    let report = simulate_nets(
+        "duration_s = 35
+         backhaul = { round_trip_ms = 600 }
+         event = [
+             { at_s = 12, action = 'kill', group = 'hubs', count = 1 },
+             { at_s = 13, action = 'kill', group = 'west-gateways', count = 1 },
+             { at_s = 14, action = 'emergency', group = 'west-crews', count = 1 },
+             { at_s = 15, action = 'order', group = 'post', to = ['east-crews'] },
+         ]",
+    );
+    assert_only_known_violations(&report, &[]);
+    assert!(report.promises[&Promise::Messages].checked > 0);
+}
+
+#[test]
+fn what_happened_during_an_outage_crosses_after_it() {
+    let report = simulate_nets(
+        "duration_s = 60
+         event = [
+             { at_s = 12, action = 'backhaul_outage', group = 'west-gateways', duration_s = 15 },
+             { at_s = 14, action = 'emergency', group = 'west-crews', count = 1 },
+             { at_s = 16, action = 'kill', group = 'west-crews', count = 1 },
+             { at_s = 32, action = 'kill', group = 'post', duration_s = 2, disk = 'empty' },
+             { at_s = 40, action = 'revoke', group = 'east-crews', count = 1 },
+         ]",
+    );
+    assert_only_known_violations(&report, &[]);
+}
+
+#[test]
+fn an_equivocator_is_marked_in_the_other_net_and_at_the_post() {
+    let report = simulate_nets(
+        "duration_s = 30
+         rogue = [{ group = 'west-crews', behavior = 'equivocate', start_s = 12 }]",
+    );
+    assert_only_known_violations(&report, &[]);
+    assert!(report.promises[&Promise::Accountability].checked > 0);
+}
+
+/// It shows that the checker expects the other net's positions, and that only the backhaul brings them.
+#[test]
+fn a_backhaul_that_is_too_slow_makes_positions_late_and_breaks_nothing_else() {
+    let report = simulate_nets(
+        "duration_s = 25
+         backhaul = { bitrate_bps = 8000 }",
+    );
+    assert_only_known_violations(&report, &[Clause::LateUpdate]);
+    assert!(report.late_pairs.count > 0);
+}
