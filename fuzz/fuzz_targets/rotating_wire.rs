@@ -5,7 +5,6 @@
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags, is_unsigned};
 use firemesh_dissemination::wire::item::{Item, Tips};
 use firemesh_dissemination::wire::parity::{MAX_UNKNOWN_SYMBOL_COUNT, count_symbols, solve_items};
-use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::Envelope;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_fuzz::fleet::{FIRST_SLOT, FLEET, START_MS};
@@ -37,14 +36,8 @@ fn check_frame(frame: &[u8]) -> Option<()> {
                 uplink.read_bundle(FLEET.honest[0].certificate.clone())
             };
             let bundle = read_bundle(frame)?;
-            let encoded = Uplink::encode(&bundle, false, &[KEY]);
+            let encoded = Uplink::encode(&bundle, false, None, &[KEY]);
             assert_eq!(read_bundle(&encoded), Some(bundle));
-        }
-        FrameKind::Poll => {
-            let (stamp, body) = Stamp::decode(body)?;
-            let poll = Poll::decode(body, FIRST_SLOT)?;
-            let body = &poll.encode(sender, stamp)[HEADER_BYTES + Stamp::BYTES..];
-            assert_eq!(Poll::decode(body, FIRST_SLOT), Some(poll));
         }
         FrameKind::Broadcast if is_unsigned(frame) => {
             let (stamp, body) = Stamp::decode(body)?;

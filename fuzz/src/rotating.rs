@@ -14,6 +14,7 @@ use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
+use firemesh_link::receipts::{MAX_RECEIPT_COUNT, Receipt};
 use firemesh_link::token_chain::TokenChain;
 use firemesh_log::aggsig::{Signature, add_signatures};
 use firemesh_log::{Bundle, Identity, Scheme, Seal, encode_bundle, encode_bundle_proof};
@@ -73,7 +74,7 @@ pub struct BroadcastPlan {
     cadence: u8,
     flags: [bool; 2],
     sensor_reports: u32,
-    receipts: Vec<u16>,
+    receipts: Vec<(u8, u16, u16)>,
     skipped_token_count: u8,
     /// Applied before the frame is signed.
     patches: Vec<Patch>,
@@ -147,14 +148,20 @@ impl Rogue for RotatingRogue {
             } => {
                 let bundle = sign_runs([(&self.identity, plan)], subtract_age(slot, *age))?;
                 let keys = collectors.map(|node| self.derive_send_key(node).1);
-                vec![Uplink::encode(&bundle, *is_flooded, &keys)]
+                vec![Uplink::encode(&bundle, *is_flooded, Some(scene.now_ms as u16), &keys)]
             }
             RotatingAction::Poll { age, received } => {
                 let poll = Poll {
                     slot: slot - Slot::from(*age),
+                    round_trip_ms: Some((*age).into()),
                     received: received.iter().map(|&unit| UnitId(unit.into())).collect(),
                 };
-                vec![poll.encode(sender, self.take_stamp(0, scene.now_ms))]
+                let broadcast = Broadcast {
+                    polls: vec![poll],
+                    is_probe: true,
+                    ..Broadcast::default()
+                };
+                vec![broadcast.encode_unsigned(sender, self.take_stamp(0, scene.now_ms))]
             }
             RotatingAction::Broadcast(plan) => self.build_broadcasts(plan, scene),
             RotatingAction::Request(plan) => vec![self.build_request(plan, scene)],
@@ -204,7 +211,9 @@ impl RotatingRogue {
                 is_busy: plan.flags[0],
                 is_flooded: plan.flags[1],
                 sensor_reports: plan.sensor_reports,
-                receipts: plan.receipts.clone(),
+                receipts: (plan.receipts.iter().take(MAX_RECEIPT_COUNT))
+                    .map(|&(unit, sequence, mask)| Receipt::new(UnitId(unit.into()), sequence, mask))
+                    .collect(),
                 digest: plan.digest.as_ref().map(|plan| plan.build_digest(&known)),
                 items: Vec::from_iter(item.as_deref()),
                 parity: (plan.parity.as_ref())

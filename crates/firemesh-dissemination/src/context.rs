@@ -22,6 +22,8 @@ use crate::state::load::Load;
 use crate::state::outbox::{GenerationId, Outbox, Outgoing};
 use crate::state::peers::{Peer, Peers};
 use crate::state::planner::Planner;
+use crate::state::repair_clock::RepairClock;
+use crate::state::sectors::Sectors;
 use crate::state::store::{LiveItem, Store};
 use crate::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
 use crate::wire::item::compute_item_id;
@@ -57,7 +59,9 @@ pub struct Context {
     pub link: Link,
     pub peers: Peers,
     pub planner: Planner,
+    pub sectors: Sectors,
     pub load: Load,
+    pub repair_clock: RepairClock,
     pub store: Store,
     pub convergence: Convergence,
     pub outbox: Outbox,
@@ -98,7 +102,9 @@ impl Context {
             link: Link::new(radio, boot.identity),
             peers: Peers::new(radio.has_send_reports, load.is_slow()),
             planner: Planner::new(timing, boot.identity.certificate.key.unit, load.is_slow()),
+            sectors: Sectors::default(),
             load,
+            repair_clock: RepairClock::default(),
             store: Store::default(),
             convergence: Convergence::default(),
             outbox: Outbox::default(),
@@ -170,6 +176,17 @@ impl Context {
                 .is_planned(self.get_own_unit(), self.get_round())
     }
 
+    /// Returns the members of the slot's round, in the order in which its origins choose a collector.
+    pub fn rank_collectors(&self, slot: u64) -> Vec<UnitId> {
+        let sector_count = self.load.get_sector_count();
+        let members = self.planner.iter_members(self.timing.to_round(slot));
+        (self.sectors).rank_collectors(
+            &self.planner.topology,
+            [slot % sector_count, sector_count],
+            members,
+        )
+    }
+
     pub fn advertise_for(&mut self, duration_ms: Ms) {
         self.advertise_until_ms = self.advertise_until_ms.max(self.now_ms + duration_ms);
     }
@@ -180,6 +197,56 @@ impl Context {
             self.wake_ms = self.wake_ms.min(due_ms);
         }
         due_ms <= self.now_ms
+    }
+
+    /// Returns the time of the repair clock.
+    pub fn get_repair_ms(&self) -> Ms {
+        self.repair_clock.get_time_ms(self.now_ms)
+    }
+
+    /// As `is_due`, for a time of the repair clock. That is never fast, so the node wakes early at worst.
+    pub fn is_repair_due(&mut self, due_ms: Ms) -> bool {
+        let remaining_ms = due_ms.saturating_sub(self.get_repair_ms());
+        let min_ms = if remaining_ms > 0 && self.repair_clock.get_rate() < 1.0 {
+            5
+        } else {
+            Ms::MIN
+        };
+        self.is_due(self.now_ms.saturating_add(remaining_ms.max(min_ms)))
+    }
+
+    /// The node's own frames show a standing queue exactly, if the radio reports their departures.
+    pub fn measure_own_wait(&mut self) {
+        // On a fast channel, an uplink waits for the others of its slot even when the channel is calm.
+        let (frame_count, calm_wait_ms, factor) = match self.load.is_slow() {
+            true => (1, self.load.get_frame_ms(), SLOW_OWN_WAIT_FACTOR),
+            false => (usize::MAX, UPLINK_BURST_WAIT_MS, OWN_WAIT_FACTOR),
+        };
+        let wait_ms = self.link.radio.get_least_wait_ms(self.now_ms, frame_count);
+        self.peers.own_wait_ms =
+            (factor * (wait_ms.min(ROUND_MS / 4) - calm_wait_ms).max(0) as f64) as Ms;
+    }
+
+    /// Call it when the peers' delays have changed.
+    pub fn update_congestion(&mut self) {
+        let now_ms = self.now_ms;
+        if !self.link.radio.profile.has_send_reports {
+            let contention = self.peers.estimate_contention(now_ms);
+            // One drone replaces many crews, so they leave it the channel.
+            let factor = if self.has_drones && !self.is_drone() {
+                CREW_CONTENTION_FACTOR
+            } else {
+                1.0
+            };
+            (self.link.radio.backlog).set_contention(now_ms, contention * factor);
+        }
+        let calm_delay_ms =
+            (CALM_FRAME_COUNT * self.load.get_airtime_ms(self.load.get_coded_payload())) as Ms;
+        (self.repair_clock).set_queue_delay(
+            now_ms,
+            self.peers.find_long_delay_ms(now_ms),
+            calm_delay_ms,
+        );
     }
 
     /// Returns a delay of up to `max_ms` whose density doubles six times, so that few of many draw an early one.
@@ -196,26 +263,9 @@ impl Context {
                 .random_bool((MAX_SLACK_CONGESTION - self.load.congestion).clamp(0.0, 1.0))
     }
 
-    /// Returns how much of the neighbours' mean delay in this slot is the latency of an IP radio.
-    pub fn get_latency_ms(&self) -> Ms {
-        self.bound_latency_ms(self.peers.get_mean_constant_delay_ms())
-    }
-
-    /// Returns how long the neighbours' frames wait for the air. A round trip takes their whole delay.
+    /// Returns how long the neighbours' frames wait for the air.
     pub fn get_queue_delay_ms(&self) -> Ms {
-        let constant_delay_ms = self.peers.delay_ms - self.peers.variable_delay_ms;
-        (self.peers.delay_ms - self.bound_latency_ms(constant_delay_ms)).max(0)
-    }
-
-    /// Returns the part of a delay that counts as latency, if `constant_delay_ms` of it never varies.
-    /// A large fleet hears each sender too rarely to tell that from a standing queue.
-    fn bound_latency_ms(&self, constant_delay_ms: Ms) -> Ms {
-        let is_idle = !self.link.radio.profile.has_send_reports && self.load.idle_share > 0.0;
-        match (is_idle, self.load.is_fleet_small) {
-            (true, true) => self.peers.estimate_latency_ms().max(constant_delay_ms),
-            (true, false) => self.peers.estimate_latency_ms(),
-            (false, _) => 0,
-        }
+        self.peers.queue_delay_ms
     }
 
     /// Returns whether a late item is more likely queued than lost.
@@ -250,6 +300,14 @@ impl Context {
             fresh_count += usize::from(age_ms < max_age_ms);
         }
         self.now_ms - self.joined_ms >= JOIN_MS && fresh_count > live_count * FRESH_PERCENTILE / 100
+    }
+
+    /// Returns whether a run that is overdue is more likely lost than queued, or a copy costs nothing.
+    pub fn is_loss_likely(&self) -> bool {
+        !self.convergence.is_active(self.now_ms) && self.is_picture_fresh()
+            || self.load.spare_member_count > 0
+                && !self.is_congested()
+                && self.now_ms - self.joined_ms >= JOIN_MS
     }
 
     pub fn has_reliable_peer(&self) -> bool {
@@ -302,15 +360,12 @@ impl Context {
     /// Drops the frame if an IP radio's queue is estimated to be full.
     pub fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
         if !self.link.radio.profile.has_send_reports {
-            // Broadcasts wait for room. The other frames are repeated by their tasks.
-            if self.now_ms < self.link.radio.backlog.get_ready_ms() {
+            // Broadcasts wait for an empty queue. The other frames are repeated by their tasks.
+            let backlog = &mut self.link.radio.backlog;
+            if backlog.get_empty_ms() - self.now_ms > MAX_IP_BACKLOG_MS {
                 return;
             }
-            self.link.radio.backlog.add_frame(
-                self.now_ms,
-                self.get_queue_delay_ms(),
-                self.peers.heard_ms,
-            );
+            backlog.add_frame(self.now_ms, self.load.get_airtime_ms(frame.len()));
         }
         self.transmit_at_once(frame, frame_type, ticket);
     }

@@ -1,10 +1,12 @@
 //! The live path's tunable values. `docs/protocol.md` explains the principal ones.
 
-pub(crate) use firemesh_link::parameters::{FLOOD_MEMORY_MS, IDLE_DELAY_MS};
+pub(crate) use firemesh_link::parameters::{FLOOD_MEMORY_MS, IDLE_DELAY_MS, MAX_IP_BACKLOG_MS};
 pub(crate) use firemesh_replica::parameters::{
     LIVE_MS, MAX_SIGNATURE_INTERVAL_MS, SEARCH_TIMEOUT_MS, SILENCE_MS,
 };
 pub(crate) use firemesh_types::{Ms, NEVER};
+
+pub const DEADLINE_MS: Ms = 3000;
 
 // Plan.
 
@@ -141,7 +143,8 @@ pub(crate) const REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 1.5);
 /// The same budget under independent loss, where no neighbour's request serves the node.
 pub(crate) const LONE_REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 20.0);
 pub const SYNC_SHARE: Share = define_share(0.06, 10.0, 60, 0.6);
-pub(crate) const BLIND_SHARE: Share = define_share(0.1, 5.0, 70, 8.0);
+/// What all origins offer while they get no answer.
+pub(crate) const BLIND_SHARE: f64 = 0.6;
 /// Congestion adds one fix per signature, and it stays for this long after the congestion.
 pub(crate) const CADENCE_HOLD_MS: Ms = 1000;
 /// It stays this long if the congestion has returned within this time.
@@ -161,6 +164,21 @@ pub const CADENCE_CONGESTION: f64 = 2.0;
 pub(crate) const ON_TIME_AGE_MS: Ms = 500;
 pub(crate) const DOUBLE_CONGESTION_LATENESS_MS: f64 = 400.0;
 
+// Congestion.
+
+/// The repair clock slows once frames wait for this many frame times, down to this rate.
+pub(crate) const CALM_FRAME_COUNT: f64 = 5.0;
+pub(crate) const MIN_REPAIR_RATE: f64 = 0.2;
+/// A crew in a fleet with drones takes this part of its share of a full IP channel.
+pub(crate) const CREW_CONTENTION_FACTOR: f64 = 4.0;
+/// Its digests are this much further apart for each time by which the repair clock is slow.
+pub(crate) const CREW_DIGEST_STRETCH_MS: f64 = 200.0;
+/// The longest usual wait of an uplink on a calm, fast channel.
+pub(crate) const UPLINK_BURST_WAIT_MS: Ms = 25;
+/// Most of a node's frames are shorter than a data frame, which waits this many times as long: on a fast channel, and on a slow one.
+pub(crate) const OWN_WAIT_FACTOR: f64 = 2.5;
+pub(crate) const SLOW_OWN_WAIT_FACTOR: f64 = 5.0;
+
 // Uplink and collection.
 
 pub const MAX_TAG_COUNT: usize = 3;
@@ -174,42 +192,43 @@ pub(crate) const MIN_PHASED_UNIT_COUNT: f64 = 80.0;
 /// scarcity adds to it. A longer window has less contention and more latency.
 pub(crate) const WINDOW_FACTOR: f64 = 1100.0;
 pub(crate) const SCARCE_WINDOW_FACTOR: f64 = 600.0;
-pub(crate) const SCARCE_IP_WINDOW_FACTOR: f64 = 1000.0;
-/// An origin that hears no poll repeats its uplink after this long, and a retry after the shorter time.
-pub(crate) const UPLINK_TIMEOUT_MS: Ms = 200;
-pub(crate) const RETRY_TIMEOUT_MS: Ms = 50;
-/// On an IP radio the retry's timeout grows to this at most, so that about four uplinks fit its slot.
-pub(crate) const MAX_IP_RETRY_TIMEOUT_MS: Ms = 100;
-/// If the collector is a crew, the timeout is at most this, and the repeats go on for this much longer.
-pub(crate) const CREW_UPLINK_TIMEOUT_MS: Ms = 80;
-pub(crate) const CREW_UPLINK_EXTENSION_MS: Ms = 600;
-/// Those timeouts and `CLAIM_TIMEOUT_MS` grow by this many channel delays.
+/// An origin that hears no poll repeats its uplink after this long, and the round trip.
+pub(crate) const UPLINK_TIMEOUT_MS: Ms = 80;
+/// The first repeats after a poll are spread over this time, and each later one over half as long.
+pub(crate) const REPEAT_SPREAD_MS: Ms = 20;
+/// The first uplinks of a run go one at a time. Later ones go in growing groups, up to the limit.
+pub(crate) const SINGLE_UPLINK_COUNT: u8 = 3;
+pub(crate) const MAX_UPLINK_COPY_COUNT: u8 = 4;
+/// A run that its collector has not bundled counts as sent this often, since as little time remains.
+pub(crate) const LATE_UPLINK_COUNT: u8 = 5;
+/// `CLAIM_TIMEOUT_MS` grows by this many channel delays.
 pub const TIMEOUT_DELAY_COUNT: Ms = 4;
-/// An origin's timeouts also grow by this for each unit of congestion above 1, because polls are late.
-pub(crate) const TIMEOUT_CONGESTION_MS: f64 = 50.0;
 /// An uplink that the sensor found clear has probably arrived, so its timeout is at least this.
 pub(crate) const CLEAR_TIMEOUT_MS: Ms = 250;
-/// After this many timeouts it tries another collector.
+/// After this many repeats without a poll it tries another collector. A crew gets more, for this much longer.
 pub(crate) const COLLECTOR_ATTEMPT_COUNT: u8 = 3;
+pub(crate) const SPARSE_ATTEMPT_COUNT: u8 = 6;
+pub(crate) const SPARSE_EXTENSION_MS: Ms = 200;
 /// The repeats of one run that the sensor alone may cause. It errs on a quiet channel.
 pub(crate) const MAX_SENSED_REPEAT_COUNT: u8 = 4;
-pub(crate) const MAX_UPLINK_COUNT: u8 = 12;
-pub(crate) const MIN_UPLINK_END_MS: Ms = 500;
-/// Under congestion, collectors poll for this much longer.
-pub(crate) const MAX_UPLINK_EXTENSION_MS: Ms = 150;
+pub(crate) const MIN_UPLINK_END_MS: Ms = 900;
+/// While nearly all runs are on time, an origin sends its own for this much longer.
+pub(crate) const MAX_UPLINK_EXTENSION_MS: Ms = 900;
 pub(crate) const MIN_CLEAR_FRACTION: f64 = 0.35;
 /// An acknowledged run that is in no bundle at this age is lost.
 pub(crate) const BUNDLE_TIMEOUT_MS: Ms = 1000;
-/// If the next run would be late, it is lost earlier: this long after the expected end of collection.
-pub(crate) const BUNDLE_MARGIN_MS: Ms = 260;
+/// Its origin sends it to another collector from this age on, and this long after the acknowledgement.
+pub(crate) const RESEND_AGE_MS: Ms = 900;
+pub(crate) const BUNDLE_MARGIN_MS: Ms = 450;
+/// These and the collector's waits hold if this much time remains after a signature, counting this many frame times.
+pub(crate) const UNSCALED_BUDGET_MS: Ms = 1700;
+pub(crate) const WAIT_FRAME_COUNT: Ms = 100;
 /// An origin avoids a collector that, within this time, has omitted this many acknowledged runs.
 pub(crate) const FAILURE_MEMORY_MS: Ms = 15_000;
 pub(crate) const MAX_FAILURE_COUNT: usize = 2;
-/// Below this congestion, an origin always retries a run that was polled and not acknowledged.
-pub(crate) const MAX_RETRY_CONGESTION: f64 = 4.0;
-/// It also retries at any congestion while this percentage of the live units is on time.
+/// The picture is fresh while this percentage of the live units is on time.
 pub(crate) const FRESH_PERCENTILE: usize = 85;
-/// From this congestion on, an origin neither signs before its turn nor repeats without a poll.
+/// From this congestion on, the channel has no room for an optional frame.
 pub(crate) const MAX_SLACK_CONGESTION: f64 = 2.2;
 /// The percentile of the neighbours' delays that counts there. Queues build only at the senders of data.
 pub(crate) const IP_DELAY_PERCENTILE: usize = 65;
@@ -224,24 +243,21 @@ pub(crate) const POLL_INTERVAL_MS: Ms = 21;
 pub(crate) const POLL_FRAME_COUNT: f64 = 0.7;
 pub(crate) const POLL_DELAY_FACTOR: f64 = 0.7;
 /// Polls end when this many have brought no uplink.
-pub(crate) const QUIET_POLL_COUNT: u8 = 4;
+pub(crate) const QUIET_POLL_COUNT: u8 = 3;
 /// How long after the first uplinks a collector waits for repeats.
 pub(crate) const COLLECT_MS: Ms = 105;
-/// What that grows by if senders can sense none of a 40% loss.
-pub(crate) const LOSS_MARGIN_MS: Ms = 125;
-/// It also grows by this many frame times, by this for each unit of congestion above 0.7, and by
-/// this at full scarcity, because one late bundle costs less airtime than two.
+/// It grows by this many frame times, and by this if senders can sense none of a 40% loss. At full
+/// scarcity, this part of it is stretched as other waits are, because one late bundle costs less airtime than two.
 pub(crate) const COLLECT_FRAME_COUNT: f64 = 3.0;
-pub(crate) const CONGESTED_COLLECT_MS: f64 = 15.0;
-pub(crate) const SCARCE_COLLECT_MS: f64 = 70.0;
-/// The least time between two bundles of one collector and slot.
-pub(crate) const BUNDLE_INTERVAL_MS: Ms = 250;
-/// A run that replaces a lost one is sent within this window, and bundled this long after it arrives.
-pub const RETRY_WINDOW_MS: Ms = 40;
-/// That applies while the first fix that the collector lacks has such an age.
-pub(crate) const RETRY_AGE_MS: std::ops::Range<Ms> = 1500..3000;
-/// A backup bundles a missing run this long, and this many channel delays, after the uplinks end.
-pub(crate) const BACKUP_MARGIN_MS: Ms = 200;
+pub(crate) const FADING_MARGIN_MS: f64 = 200.0;
+pub(crate) const SCARCE_COLLECT_MS: Ms = 250;
+/// A collector polls for the origins that it expects until their slot has this age.
+pub(crate) const EXPECTATION_MS: Ms = 700;
+/// The least time between two bundles of one collector and slot, and the most that congestion makes of it.
+pub(crate) const BUNDLE_INTERVAL_MS: Ms = 130;
+pub(crate) const MAX_BUNDLE_INTERVAL_MS: f64 = 450.0;
+/// A backup bundles a missing run this long, and this many latencies, after its collector should have.
+pub(crate) const BACKUP_MARGIN_MS: Ms = 280;
 pub(crate) const BACKUP_DELAY_COUNT: Ms = 3;
 
 // Push.
@@ -282,10 +298,10 @@ pub(crate) const MIN_SENSOR_CONTRAST: f64 = 0.3;
 pub(crate) const RESIDUAL_LOSS: f64 = 0.04;
 pub(crate) const PRESSURE_RESIDUAL_LOSS: f64 = 1.2;
 pub(crate) const MAX_REPEAT_COUNT: u8 = 10;
+/// Early copies end when a bundle has been in this many frames.
+pub(crate) const MAX_COPY_COUNT: usize = 16;
 /// How often one sender repairs an item that seemed to have arrived.
 pub const MAX_REPAIR_COUNT: usize = 3;
-/// A receipt takes ten times as long as a sensor, so a sender without one repeats in groups of up to this.
-pub(crate) const MAX_BLIND_COPY_COUNT: u8 = 3;
 pub(crate) const MIN_FRAME_INTERVAL_MS: Ms = 4;
 /// Frames this far apart are jammed independently, on a radio that states no dwell.
 pub(crate) const INDEPENDENT_INTERVAL_MS: Ms = 10;
@@ -299,12 +315,15 @@ pub(crate) const LISTENER_HOLD_MS: Ms = 150;
 /// the bundle.
 pub(crate) const COVERED_HOLD_MS: Ms = 250;
 pub(crate) const MEMBER_TIMEOUT_MS: Ms = 500;
+/// A listener waits this long for a bundle that a neighbour has pushed, and on a scarce channel for this many latencies.
+pub(crate) const PUSHED_HOLD_MS: Ms = 40;
+pub(crate) const HOLD_LATENCY_COUNT: Ms = 3;
 /// For this long only members that pushed a bundle are asked, because any other holder becomes a forwarder.
 pub(crate) const PUSHER_HOLD_MS: Ms = 900;
 /// Holds and claim timeouts grow by this multiple of the bundles' lateness on a congested channel.
 pub(crate) const BACKLOG_FACTOR: f64 = 1.0;
 /// Without pressure, holds elapse faster by this fraction, because an early request costs little.
-pub(crate) const CALM_HASTE: f64 = 0.7;
+pub(crate) const CALM_HOLD_SPEEDUP: f64 = 0.7;
 /// A node ignores listed items for this long after it joins, because newer runs supersede them.
 pub(crate) const JOIN_QUIET_MS: Ms = 1700;
 /// So it does with what returning units list in the first moments of a heal, and it forwards none of

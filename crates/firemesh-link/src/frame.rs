@@ -22,8 +22,7 @@ pub enum FrameKind {
     /// A message of reconciliation.
     Sync,
     Uplink,
-    Poll,
-    Broadcast,
+    Broadcast = 4,
     Request,
     /// A time challenge, or its answer.
     KeyRequest = 7,
@@ -36,7 +35,7 @@ pub struct Header {
     pub sender: UnitId,
 }
 
-/// What follows the header of a poll or a broadcast, at fixed offsets for cheap admission.
+/// What follows the header of a broadcast, at fixed offsets for cheap admission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// The low bits of the sender's time in milliseconds.

@@ -12,8 +12,10 @@ mod pair_keys;
 pub mod parameters;
 pub mod precedence;
 pub mod radio;
+pub mod receipts;
 pub mod token_chain;
 pub mod transit;
+pub mod window_minimum;
 pub mod work_stamp;
 
 pub use link::{Link, Output};

@@ -10,7 +10,9 @@ use firemesh_dissemination::state::peers::Peer;
 use firemesh_dissemination::tasks::acknowledger::Acknowledger;
 use firemesh_dissemination::tasks::collector::Collector;
 use firemesh_dissemination::tasks::decoder::Decoder;
+use firemesh_dissemination::tasks::feedback::exchange_receipts;
 use firemesh_dissemination::tasks::origin::Origin;
+use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::tasks::puller::Puller;
 use firemesh_dissemination::tasks::surveyor::{Surveyor, build_link_model};
 use firemesh_dissemination::tasks::transmitter::Transmitter;
@@ -114,6 +116,8 @@ impl RotatingNode {
     /// Returns whether a token, a tag or a signature has confirmed the frame.
     fn handle_frame(&mut self, frame: &[u8]) -> Result<bool, DropReason> {
         let context = &mut self.context;
+        let held_ms =
+            (context.link.radio).measure_hold_ms(context.now_ms, context.load.get_frame_ms());
         let (Header { kind, sender }, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
         if kind == FrameKind::Sync {
             return self.handle_sync_frame(sender, body);
@@ -146,15 +150,6 @@ impl RotatingNode {
                 return result;
             }
             _ if !context.is_credible(sender) => return Err(DropReason::UnknownSender),
-            FrameKind::Poll => {
-                let (poll, time_ms, has_token) =
-                    self.admission.admit_poll(context, sender, body)?;
-                let delay_ms = context
-                    .peers
-                    .compute_delay_ms(sender, context.time.unix_ms - time_ms);
-                self.origin.handle_poll(context, sender, &poll, delay_ms);
-                return Ok(has_token);
-            }
             FrameKind::Broadcast => {
                 let is_signed = !is_unsigned(frame);
                 let (stamp, broadcast) = match is_signed {
@@ -164,7 +159,7 @@ impl RotatingNode {
                 if let Some(acknowledgers) = broadcast.acknowledgers {
                     (self.acknowledger).observe_data(context, get_code(stamp), &acknowledgers);
                 }
-                self.handle_broadcast(sender, stamp, broadcast, is_signed);
+                self.handle_broadcast(sender, stamp, broadcast, is_signed, held_ms, frame.len());
             }
             FrameKind::Request | FrameKind::Sync | FrameKind::KeyRequest => {
                 self.answers.handle_request(
@@ -232,25 +227,38 @@ impl RotatingNode {
         stamp: Stamp,
         broadcast: Broadcast,
         is_signed: bool,
+        held_ms: Ms,
+        length: usize,
     ) {
         let context = &mut self.context;
         let (now_ms, slot) = (
             context.now_ms,
             context.replica.get_incident().to_slot(broadcast.time_ms),
         );
-        let offset_ms = context.time.unix_ms - broadcast.time_ms;
         let (peers, round) = (&mut context.peers, context.timing.to_round(slot));
         match is_signed {
-            true => peers.observe_broadcast(
-                now_ms,
-                sender,
-                stamp.sequence,
-                &broadcast,
-                offset_ms,
-                round,
-            ),
-            false => peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.is_busy),
+            true => {
+                peers.observe_broadcast(now_ms, sender, stamp.sequence, &broadcast, held_ms, round)
+            }
+            false => {
+                peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.uptime_ms, held_ms)
+            }
         }
+        if let Some(peer) = peers.get_mut(sender) {
+            (peer.is_busy, peer.airtime_ms) =
+                (broadcast.is_busy, context.load.get_airtime_ms(length));
+        }
+        context.update_congestion();
+        for poll in &broadcast.polls {
+            (poll.round_trip_ms).inspect(|ms| {
+                context.peers.observe_round_trip(
+                    now_ms,
+                    *ms,
+                    context.load.idle_share > 0.0 && context.load.is_fleet_small,
+                )
+            });
+        }
+        self.origin.handle_broadcast(context, sender, &broadcast);
         context.observe_live_unit(sender);
         let is_reliable = (context.peers.get(sender))
             .is_some_and(|peer| context.is_reliable(peer) && !peer.is_stray());
@@ -260,28 +268,17 @@ impl RotatingNode {
                 context.link.radio.neighbour_flooded_ms = now_ms;
             }
         }
-        let has_data = !broadcast.items.is_empty() || broadcast.parity.is_some();
-        if has_data {
-            context
-                .link
-                .radio
-                .add_receipt(now_ms, sender, stamp.sequence);
-        }
+        let has_data = broadcast.has_data();
         // This frame has waited for the air, and so has the data frame before it, which is longer.
-        let delay_ms = context.peers.get(sender).map_or(0, |peer| peer.delay_ms);
+        let delay_ms = context.peers.get(sender).map_or(0, |peer| peer.delay_ms)
+            + held_ms
+            + context.peers.get_latency_ms();
         let covered_ms = now_ms
             - delay_ms
             - 2 * delay_ms.max(context.peers.delay_ms)
             - 2 * context.load.get_frame_ms()
             - RECEIPT_MARGIN_MS;
-        let own_unit = context.get_own_unit();
-        (context.link.radio).observe_receipts(own_unit, covered_ms, &broadcast.receipts);
-        if !context.link.radio.profile.has_send_reports
-            && is_signed
-            && let Some(departed_ms) =
-                (context.link.radio).find_departure_ms(own_unit, &broadcast.receipts)
-        {
-            (context.peers).observe_round_trip(now_ms, sender, departed_ms);
+        if exchange_receipts(context, sender, stamp.sequence, &broadcast) && is_signed {
             self.reachability.observe_receipt(context);
         }
         audit_pushes(context, sender, &broadcast);
@@ -383,6 +380,7 @@ impl RotatingNode {
             }
         }
         (self.context.store).count_copy(self.context.now_ms, id, sender);
+        prune_item(&mut self.context, id);
     }
 
     fn handle_verdicts(&mut self, job_id: u64, verdicts: Vec<Verdict>) {
@@ -420,6 +418,11 @@ impl RotatingNode {
         }
         context.retire_items();
         let round = context.get_round();
+        context.link.radio.backlog.decay_contention(context.now_ms);
+        context.measure_own_wait();
+        if context.now_ms - context.peers.heard_ms > ROUND_MS / 2 {
+            context.repair_clock.set_queue_delay(context.now_ms, 0, 1);
+        }
         let has_send_reports = context.link.radio.profile.has_send_reports;
         context
             .peers
@@ -440,6 +443,8 @@ impl RotatingNode {
             is_disturbed,
         ) {
             self.surveyor.correct_membership(context);
+            context.sectors.update(&context.planner.topology);
+            context.link.radio.decay_reordering();
             let heard_count = (context.replica.ledger.iter_heads())
                 .filter(|head| context.get_slot_age_ms(head.slot) < COVERAGE_RETENTION_MS)
                 .count();
@@ -479,6 +484,7 @@ impl RotatingNode {
                 ranges_m = ?context.planner.topology.ranges_m,
                 ratios = ?context.peers.delivery_ratios,
                 congestion = context.load.congestion,
+                latency_ms = context.peers.get_latency_ms(),
                 "round started"
             );
         }
@@ -487,11 +493,6 @@ impl RotatingNode {
         Surveyor::yield_to_drones(context);
         let is_joining = context.now_ms - context.joined_ms < 2 * ROUND_MS
             && context.peers.iter().next().is_some();
-        // A slow channel can be so full that no broadcast arrives to show it. On a fast one, an
-        // uplink waits for the others of its slot even when the channel is calm.
-        let own_wait_ms = std::mem::take(&mut context.link.radio.uplink_wait_ms).min(ROUND_MS / 4)
-            - context.load.get_frame_ms();
-        let latency_ms = context.get_latency_ms() as f64;
         // A fleet that starts together is silent until it may sign.
         if context.get_uptime_ms() >= JOIN_MS {
             let silence_ms = context.link.radio.get_silence_ms(context.now_ms);
@@ -504,11 +505,8 @@ impl RotatingNode {
         (context.load).update_cadence(
             self.slot,
             context.now_ms,
-            (context.peers.take_mean_delay_ms() - latency_ms).max(if context.load.is_slow() {
-                own_wait_ms as f64
-            } else {
-                0.0
-            }),
+            // A channel can be so full that no broadcast arrives to show it.
+            (context.peers.take_mean_delay_ms()).max(context.peers.own_wait_ms as f64),
             context.peers.list_cadences(context.now_ms),
             is_joining,
         );
@@ -557,17 +555,15 @@ impl RotatingNode {
         }
         if !self.reconciler.is_introducing(context, is_known) {
             self.origin
-                .poll(context, &mut self.collector, &self.surveyor, &self.puller);
+                .poll(context, &mut self.collector, &self.surveyor);
         }
-        self.collector.poll(context, &mut self.transmitter);
+        self.collector.poll(context);
         self.intake.poll(context);
         (self.near_units).poll(context, &mut self.acceptance, &mut self.fork_search);
         self.fork_search.poll(context);
         self.puller.poll(context, &self.decoder);
-        // A long frame would keep the repeats of the uplink waiting in the radio.
-        if !(self.origin.is_awaiting_crew() && context.load.get_peak_congestion() > 1.0) {
-            self.transmitter.poll(context, &self.surveyor);
-        }
+        self.transmitter
+            .poll(context, &self.surveyor, &mut self.collector);
         self.time_challenger.poll(context);
         self.reachability.poll(context);
         self.tasks_due_ms = context.wake_ms;
@@ -579,7 +575,7 @@ fn has_current_time(context: &Context, kind: FrameKind, frame: &[u8]) -> bool {
     let age_ms = match kind {
         FrameKind::Uplink => Uplink::decode(frame, context.time.slot)
             .map(|uplink| context.get_slot_age_ms(uplink.slot + 1).max(0)),
-        FrameKind::Broadcast | FrameKind::Poll => Stamp::decode(&frame[HEADER_BYTES..])
+        FrameKind::Broadcast => Stamp::decode(&frame[HEADER_BYTES..])
             .map(|(stamp, _)| context.time.unix_ms - expand_time(stamp.time, context.time.unix_ms)),
         _ => None,
     };
@@ -624,7 +620,7 @@ fn check_witness(context: &mut Context, header: Header) -> bool {
     let is_planned = (context.planner).is_planned(header.sender, context.get_round());
     match (header.kind, context.peers.get_mut(header.sender).zip(dwell)) {
         (FrameKind::Uplink, _) => true,
-        (FrameKind::Poll | FrameKind::Broadcast, Some((peer, dwell))) => {
+        (FrameKind::Broadcast, Some((peer, dwell))) => {
             peer.count_dwell(now_ms, dwell);
             is_planned && !peer.is_suspect() && now_ms - peer.dense_ms >= FLOOD_MEMORY_MS
         }
@@ -681,6 +677,7 @@ impl Protocol for RotatingNode {
                     context.get_receipt_wait_ms(),
                     count,
                 );
+                context.measure_own_wait();
                 self.tasks_due_ms = NEVER;
             }
             Input::Backhaul(connection, event) => {

@@ -46,8 +46,7 @@ pub struct Load {
     congested_ms: Ms,
     /// How long that outlasts the congestion.
     hold_ms: Ms,
-    /// The loss of uplinks that origins cannot sense.
-    uplink_loss: f64,
+    unsensed_loss: f64,
     repeat_factor: f64,
     /// From 0 while two fixes per signature fit, to 1 when airtime is worth more than latency, as on any
     /// slow channel.
@@ -132,7 +131,7 @@ impl Load {
             congested_ms: NEVER,
             hold_ms: CADENCE_HOLD_MS,
             is_near_flood: false,
-            uplink_loss: 0.0,
+            unsensed_loss: 0.0,
             repeat_factor: REPEAT_FACTOR,
             scarcity: 1.0,
             idle_share: 0.0,
@@ -199,10 +198,9 @@ impl Load {
                 * (suspect_ratio - 0.2).max(0.0)
                 * (1.0 - unsensed_loss / 0.4).max(0.0);
         // Junk hides from an origin which dwells are jammed.
-        self.uplink_loss = if self.radio.has_send_reports && !is_near_flood {
-            unsensed_loss
-        } else {
-            frame_loss
+        self.unsensed_loss = match self.radio.has_send_reports && is_near_flood {
+            true => frame_loss,
+            false => (unsensed_loss - MIN_PARITY_LOSS).max(0.0),
         };
         self.unit_count = unit_count.max(1) as f64;
         let missing_fraction = 1.0 - (live_count as f64 / self.unit_count).min(1.0);
@@ -348,21 +346,23 @@ impl Load {
         (self.lateness_ms as f64 * self.congestion.min(1.0) * BACKLOG_FACTOR) as Ms
     }
 
-    /// Returns how long a collector waits for repeats. Every step takes longer where origins cannot
-    /// sense their losses, and under congestion.
+    /// Returns how long after the first uplinks a collector makes its first bundle.
     pub fn get_collect_ms(&self) -> Ms {
-        let margin_ms = LOSS_MARGIN_MS as f64 * self.uplink_loss / 0.4;
-        let extension_ms = CONGESTED_COLLECT_MS * (self.congestion - 0.7).max(0.0)
-            + self.scarcity * SCARCE_COLLECT_MS;
         COLLECT_MS
-            + (margin_ms + extension_ms) as Ms
+            + self.get_fading_margin_ms()
+            + (self.scarcity
+                * (self.scale_wait_ms(SCARCE_COLLECT_MS) - SCARCE_COLLECT_MS).max(0) as f64)
+                as Ms
             + (COLLECT_FRAME_COUNT * self.get_frame_ms() as f64) as Ms
     }
 
-    /// Returns the age of a slot until which its collectors poll.
-    pub fn get_uplink_end_ms(&self) -> Ms {
-        let extension = ((self.congestion - MAX_SLACK_CONGESTION) / 3.0).clamp(0.0, 1.0);
-        self.timing.get_uplink_end_ms() + (extension * MAX_UPLINK_EXTENSION_MS as f64) as Ms
+    /// Returns how often all units can repeat their uplinks within `BLIND_SHARE` of the channel.
+    pub fn get_blind_interval_ms(&self) -> Ms {
+        let uplink_share = self.unit_count * self.get_cost(UPLINK_BYTES as usize)
+            / (self.get_period_s(self.cadence) * self.get_bytes_per_s());
+        let end_ms =
+            (self.timing.get_uplink_end_ms() as f64).min(1000.0 * self.get_period_s(self.cadence));
+        (end_ms * uplink_share / BLIND_SHARE) as Ms
     }
 
     /// Returns a value that rises from 0 while the channel has room, to 1 when it has none.
@@ -372,12 +372,28 @@ impl Load {
 
     /// Returns over how many slots the signatures of one period are spread. A small fleet signs in
     /// one, because its bundles would otherwise be mostly overhead.
-    pub fn get_phase_count(&self) -> u64 {
+    pub fn get_sector_count(&self) -> u64 {
         if self.unit_count < MIN_PHASED_UNIT_COUNT {
             1
         } else {
             self.cadence
         }
+    }
+
+    /// Returns the age of a slot at which the first fix of its runs is late.
+    pub fn get_deadline_age_ms(&self) -> Ms {
+        DEADLINE_MS - (self.cadence as Ms - 1) * self.timing.slot_ms
+    }
+
+    /// Stretches a wait for repairs by the time that the signing interval leaves, and by a slow channel's frames.
+    pub fn scale_wait_ms(&self, wait_ms: Ms) -> Ms {
+        wait_ms * (self.get_deadline_age_ms() + WAIT_FRAME_COUNT * self.get_frame_ms())
+            / UNSCALED_BUDGET_MS
+    }
+
+    /// Returns how much longer a collector waits, because parity makes each further bundle expensive.
+    pub fn get_fading_margin_ms(&self) -> Ms {
+        (FADING_MARGIN_MS * self.unsensed_loss / 0.4) as Ms
     }
 
     pub fn get_peak_congestion(&self) -> f64 {
@@ -410,6 +426,10 @@ impl Load {
     /// Returns the bytes of airtime that a frame of `length` bytes takes.
     pub fn get_cost(&self, length: usize) -> f64 {
         length as f64 + f64::from(self.radio.frame_overhead_bytes)
+    }
+
+    pub fn get_airtime_ms(&self, length: usize) -> f64 {
+        1000.0 * self.get_cost(length) / self.get_bytes_per_s()
     }
 
     /// Returns the bytes a second of `share` that fall to one of all units.
@@ -455,12 +475,9 @@ impl Load {
     /// How long the first uplinks of one slot take on air, over which they are spread.
     pub fn get_uplink_window_ms(&self) -> Ms {
         let bytes =
-            self.unit_count / self.get_phase_count() as f64 * self.get_cost(UPLINK_BYTES as usize);
-        let scarce_factor = match self.radio.has_send_reports {
-            true => SCARCE_WINDOW_FACTOR,
-            false => SCARCE_IP_WINDOW_FACTOR,
-        };
-        (((WINDOW_FACTOR + scarce_factor * self.scarcity) * bytes / self.get_bytes_per_s()) as Ms)
+            self.unit_count / self.get_sector_count() as f64 * self.get_cost(UPLINK_BYTES as usize);
+        (((WINDOW_FACTOR + SCARCE_WINDOW_FACTOR * self.scarcity) * bytes / self.get_bytes_per_s())
+            as Ms)
             .clamp(10, self.timing.slot_ms / 2)
     }
 

@@ -58,8 +58,6 @@ pub struct Planner {
     computed_members: FixedBitSet,
     /// The units that should hear this node. Zero if it does not know.
     pub neighbour_count: usize,
-    /// The share of the candidates that are west of this node.
-    east_quantile: Option<f64>,
     /// The first and the last slot of a period in which the candidates stay as they were.
     disturbance: Option<[Slot; 2]>,
     /// Until then the node acts as a member of every round, whatever the plan says.
@@ -96,7 +94,6 @@ impl Planner {
             plans: VecDeque::new(),
             computed_members: FixedBitSet::new(),
             neighbour_count: 0,
-            east_quantile: None,
             disturbance: None,
             forced_round: 0,
             spare_round: 0,
@@ -181,15 +178,6 @@ impl Planner {
                 .take(CLASS_COUNT as usize),
         );
         sizes.iter().sum::<usize>() as f64 / sizes.len().max(1) as f64
-    }
-
-    /// Returns in which slots, modulo `cadence`, this node signs. The phase follows the east
-    /// coordinate's rank, so that neighbours sign together and the slots are equally full.
-    pub fn get_phase(&self, cadence: u64) -> u64 {
-        let own_index = self.own_unit.to_index() as u64;
-        self.east_quantile.map_or(own_index % cadence, |quantile| {
-            (quantile * cadence as f64) as u64
-        })
     }
 
     /// Sets this node's membership in this round and the next, where its picture is too incomplete for a plan.
@@ -284,19 +272,6 @@ impl Planner {
         self.add_plan(round + 1);
         self.neighbour_count = (self.topology.find_neighbours(self.own_unit.to_index()))
             .intersection_count(&self.topology.candidates);
-        // Silent units count, so that neither a partition nor its end changes the phases.
-        let (
-            Topology {
-                positions, known, ..
-            },
-            own_index,
-        ) = (&self.topology, self.own_unit.to_index());
-        let own_position = self.sites.get(own_index).and_then(|site| site.position);
-        self.east_quantile = own_position.map(|_| {
-            let to_west =
-                (known.ones()).filter(|unit| positions[*unit][0] < positions[own_index][0]);
-            to_west.count() as f64 / (known.count_ones(..) + 1) as f64
-        });
         true
     }
 

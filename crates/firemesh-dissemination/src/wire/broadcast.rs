@@ -1,4 +1,4 @@
-//! A frame with any of a digest, items and parity.
+//! A frame with any of polls, receipts, a digest, items and parity.
 //!
 //! Its layout is the header, the stamp, the receiver tags, bit fields, the items' and the parity's
 //! bytes, and an Ed25519 signature of all that. Bundles authenticate themselves, so an unsigned form
@@ -9,6 +9,7 @@ use firemesh_link::frame::{
     FrameKind, HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp, compute_mac, expand_slot,
     expand_time,
 };
+use firemesh_link::receipts::Receipt;
 use firemesh_log::Identity;
 use firemesh_log::bits::{BitReader, BitWriter};
 use firemesh_replica::item::ItemId;
@@ -16,16 +17,18 @@ use firemesh_sync::Summary;
 use firemesh_types::{Slot, UnitId, UnixMs};
 
 use crate::wire::parity::{MAX_WINDOW_ITEM_COUNT, Parity, SYMBOL_BYTES};
+use crate::wire::poll::Poll;
 
 /// The most that a frame takes besides its tags, digest, items and parity.
-pub const OVERHEAD_BYTES: usize = HEADER_BYTES + Stamp::BYTES + 1 + 13 + SIGNATURE_BYTES;
+pub const OVERHEAD_BYTES: usize = HEADER_BYTES + Stamp::BYTES + 1 + 16 + SIGNATURE_BYTES;
 pub const MAX_DIGEST_ITEM_COUNT: usize = 64;
 /// How many earlier frames `sensor_reports` covers.
 pub const REPORT_COUNT: u32 = 12;
 /// An item's length has this many bits.
 pub const LENGTH_BITS: u32 = 11;
 pub const MAX_ACKNOWLEDGER_COUNT: usize = 4;
-const RECEIPT_BITS: u32 = u16::BITS;
+const POLL_COUNT_BITS: u32 = 2;
+pub const MAX_POLL_COUNT: usize = (1 << POLL_COUNT_BITS) - 1;
 
 const TIME_HIGH_BITS: u32 = 27;
 /// In place of the length of the receiver tags' bitmap, which is always less.
@@ -40,6 +43,8 @@ pub fn is_unsigned(frame: &[u8]) -> bool {
 pub struct Broadcast<'a> {
     pub time_ms: UnixMs,
     pub time_source: TimeSource,
+    /// The low bits of the sender's monotonic time in milliseconds. No correction of a clock moves it, so it measures delays.
+    pub uptime_ms: u16,
     /// Bit `n` claims membership in the plan of `n` rounds before the next one.
     pub duty_mask: u8,
     /// The fixes per signature that the sender proposes, from 1 to 16.
@@ -52,8 +57,11 @@ pub struct Broadcast<'a> {
     /// Two bits for each earlier frame, newest lowest: 1 for data that the sender believes left in
     /// a clear dwell, 2 for data that it does not, and 0 for anything else.
     pub sensor_reports: u32,
-    /// From [`compute_receipt`], for the data frames that the sender has just heard.
-    pub receipts: Vec<u16>,
+    pub receipts: Vec<Receipt>,
+    /// True if the sender awaits receipts for its earlier frames.
+    pub is_probe: bool,
+    /// At most `MAX_POLL_COUNT`.
+    pub polls: Vec<Poll>,
     /// The low bytes of the units that are asked to acknowledge the frame, in their order.
     pub acknowledgers: Option<[u8; MAX_ACKNOWLEDGER_COUNT]>,
     pub digest: Option<Digest>,
@@ -171,6 +179,10 @@ impl Digest {
 }
 
 impl<'a> Broadcast<'a> {
+    pub fn has_data(&self) -> bool {
+        !self.items.is_empty() || self.parity.is_some()
+    }
+
     /// Returns the frame without its signature. `receiver_tags` is from [`ReceiverTags::encode`].
     pub fn encode_message(&self, sender: UnitId, stamp: Stamp, receiver_tags: &[u8]) -> Vec<u8> {
         let kind = FrameKind::Broadcast;
@@ -188,7 +200,7 @@ impl<'a> Broadcast<'a> {
         self.append_data(frame, writer)
     }
 
-    /// Returns a frame with the data and the receipts alone.
+    /// Returns a frame with the data, the polls and the receipts alone.
     pub fn encode_unsigned(&self, sender: UnitId, stamp: Stamp) -> Vec<u8> {
         let kind = FrameKind::Broadcast;
         let mut frame = Header { kind, sender }.encode().to_vec();
@@ -198,11 +210,12 @@ impl<'a> Broadcast<'a> {
     }
 
     fn append_data(&self, mut frame: Vec<u8>, mut writer: BitWriter) -> Vec<u8> {
+        writer.write_bits(u16::BITS, self.uptime_ms.into());
         writer.write_flag(self.is_busy);
-        writer.write_bits(4, self.receipts.len() as u64);
-        for &receipt in &self.receipts {
-            writer.write_bits(RECEIPT_BITS, receipt.into());
-        }
+        Receipt::write_list(&mut writer, &self.receipts);
+        writer.write_flag(self.is_probe);
+        writer.write_bits(POLL_COUNT_BITS, self.polls.len() as u64);
+        self.polls.iter().for_each(|poll| poll.write(&mut writer));
         writer.write_optional(self.acknowledgers.as_ref(), |writer, bytes| {
             writer.write_bits(u32::BITS, u32::from_be_bytes(*bytes).into())
         });
@@ -273,9 +286,12 @@ impl<'a> Broadcast<'a> {
         current_slot: Slot,
     ) -> Option<Self> {
         let mut broadcast = Self {
+            uptime_ms: reader.read_bits(u16::BITS)? as u16,
             is_busy: reader.read_flag()?,
-            receipts: (0..reader.read_bits(4)?)
-                .map(|_| Some(reader.read_bits(RECEIPT_BITS)? as u16))
+            receipts: Receipt::read_list(&mut reader)?,
+            is_probe: reader.read_flag()?,
+            polls: (0..reader.read_bits(POLL_COUNT_BITS)?)
+                .map(|_| Poll::read(&mut reader, current_slot))
                 .collect::<Option<_>>()?,
             acknowledgers: reader.read_optional(|reader| {
                 Some((reader.read_bits(u32::BITS)? as u32).to_be_bytes())

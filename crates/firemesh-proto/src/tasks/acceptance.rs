@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use firemesh_dissemination::context::{Context, Received};
 use firemesh_dissemination::state::store::LiveItem;
+use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Bundle, Run, VerifiedBundle};
 use firemesh_replica::item::encode_report_item;
@@ -237,6 +238,7 @@ pub fn publish_bundle(
     }
     if is_own || context.planner.is_on_duty(slot) {
         context.push_item(item.id, is_own);
+        prune_item(context, item.id);
     }
 }
 

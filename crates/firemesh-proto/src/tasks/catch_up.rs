@@ -148,7 +148,12 @@ impl CatchUp {
         let is_disputed = now_ms - self.past_capacity_ms < MAX_OBJECTION_MS
             && self.count_senders(Ordering::Equal) < self.comparisons.len();
         // If most senders object, the likelier cause is that this node's requests do not reach them.
-        if is_disputed || 2 * self.count_senders(Ordering::Greater) > self.comparisons.len() {
+        let is_unresolved = self.count_senders(Ordering::Equal) == 0
+            && now_ms - self.objection_ms < MAX_OBJECTION_MS;
+        if is_disputed
+            || is_unresolved
+            || 2 * self.count_senders(Ordering::Greater) > self.comparisons.len()
+        {
             self.informed_ms = NEVER;
         }
         // A liar objects for good and delivers nothing.

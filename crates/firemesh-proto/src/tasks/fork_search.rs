@@ -1378,7 +1378,7 @@ mod tests {
         let run = context.decode_bundle(&item.bytes[1..]).unwrap().runs()[0].clone();
         let self_contained = Bundle::new(100, vec![run], linked.seal().clone()).unwrap();
         for (bundle, is_accepted) in [(self_contained, true), (linked, false)] {
-            let frame = Uplink::encode(&bundle, false, &[[0; 16]]);
+            let frame = Uplink::encode(&bundle, false, None, &[[0; 16]]);
             let certificate = bundle.runs()[0].certificate.clone();
             let result = Uplink::decode(&frame, 100)
                 .unwrap()

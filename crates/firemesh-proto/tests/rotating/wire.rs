@@ -10,6 +10,7 @@ use firemesh_dissemination::wire::request::{Envelope, Request};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::acknowledgement::{decode_acknowledgement, encode_acknowledgement};
 use firemesh_link::frame::{HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp};
+use firemesh_link::receipts::{RECEIPT_BYTES, Receipt};
 use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
@@ -54,9 +55,10 @@ fn generate_bytes(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
 prop_compose! {
     fn generate_poll()(
         slot in generate_recent_slot(),
+        step_count in option::of(0..512i64),
         received in btree_set(generate_unit(), 0..100),
     ) -> Poll {
-        Poll { slot, received: Vec::from_iter(received) }
+        Poll { slot, round_trip_ms: step_count.map(|count| 4 * count), received: Vec::from_iter(received) }
     }
 }
 
@@ -87,7 +89,9 @@ prop_compose! {
     fn generate_broadcast()(
         duty_mask in 0..16u8,
         cadence in 1..=8u8,
-        [is_busy, is_flooded] in any::<[bool; 2]>(),
+        [is_busy, is_flooded, is_probe] in any::<[bool; 3]>(),
+        polls in vec(generate_poll(), 0..=3),
+        receipts in vec((generate_unit(), any::<u16>(), any::<u16>()), 0..=7),
         sensor_reports in 0..1u32 << 16,
         acknowledgers: Option<[u8; 4]>,
         digest in option::of(generate_digest()),
@@ -99,6 +103,10 @@ prop_compose! {
             cadence,
             is_busy,
             is_flooded,
+            uptime_ms: sensor_reports as u16,
+            is_probe,
+            polls,
+            receipts: Vec::from_iter(receipts.into_iter().map(|(unit, sequence, mask)| Receipt::new(unit, sequence, mask))),
             sensor_reports,
             acknowledgers,
             digest,
@@ -148,10 +156,6 @@ fn sign_bundle(slot: Slot) -> Bundle {
     Bundle::new(slot, vec![run], seal).unwrap()
 }
 
-fn decode_poll(frame: &[u8]) -> Option<Poll> {
-    Poll::decode(Stamp::decode(frame.get(HEADER_BYTES..)?)?.1, SLOT)
-}
-
 fn decode_broadcast(frame: &[u8]) -> Option<(Broadcast<'_>, ReceiverTags<'_>)> {
     let (message, _) = frame.split_last_chunk::<SIGNATURE_BYTES>()?;
     let (stamp, body) = Stamp::decode(message.get(HEADER_BYTES..)?)?;
@@ -164,7 +168,6 @@ fn run_every_parser(bytes: &[u8]) {
     Item::decode(bytes);
     Tips::decode(bytes);
     Coverage::decode(bytes);
-    decode_poll(bytes);
     Broadcast::decode_unsigned(STAMP, &[&[u8::MAX], bytes].concat(), NOW_MS, SLOT);
     if let Some((_, tags)) = decode_broadcast(bytes) {
         (0..3000).for_each(|unit| _ = tags.get_tag(UnitId(unit)));
@@ -192,8 +195,9 @@ proptest! {
         key_count in 1..=KEYS.len(),
     ) {
         let bundle = sign_bundle(slot);
-        let frame = Uplink::encode(&bundle, is_flooded, &KEYS[..key_count]);
+        let frame = Uplink::encode(&bundle, is_flooded, Some((NOW_MS - 40) as u16), &KEYS[..key_count]);
         let uplink = Uplink::decode(&frame, SLOT).unwrap();
+        prop_assert_eq!(uplink.measure_round_trip_ms(NOW_MS), Some(40));
         prop_assert_eq!(uplink.is_flooded, is_flooded);
         prop_assert_eq!(uplink.read_bundle(IDENTITIES[0].certificate.clone()), Some(bundle));
         for (index, key) in KEYS.iter().enumerate() {
@@ -203,7 +207,7 @@ proptest! {
 
     #[test]
     fn altered_or_late_uplink_has_no_valid_tag(bit: Index) {
-        let frame = Uplink::encode(&sign_bundle(SLOT), false, &KEYS[..1]);
+        let frame = Uplink::encode(&sign_bundle(SLOT), false, None, &KEYS[..1]);
         let find_tag = |frame, slot| Uplink::decode(frame, slot)?.find_tag(&KEYS[0]);
         let altered = flip_bit(&frame, bit);
         prop_assert_eq!(find_tag(&altered, SLOT), None);
@@ -219,12 +223,6 @@ proptest! {
         prop_assert_eq!(decode_acknowledgement(&body[1..]), None);
     }
 
-    #[test]
-    fn poll_round_trips(poll in generate_poll(), sender in generate_unit()) {
-        let frame = poll.encode(sender, STAMP);
-        prop_assert_eq!(Header::decode(&frame).unwrap().0.sender, sender);
-        prop_assert_eq!(decode_poll(&frame), Some(poll));
-    }
 
     #[test]
     fn broadcast_round_trips_within_its_estimated_length(
@@ -243,6 +241,8 @@ proptest! {
         // The transmitter fills frames by these estimates, and a radio refuses a longer frame.
         let estimate = OVERHEAD_BYTES
             + encoded_tags.len()
+            + broadcast.receipts.len() * RECEIPT_BYTES
+            + broadcast.polls.iter().map(Poll::measure_length).sum::<usize>()
             + items.iter().map(|item| item.len() + 2).sum::<usize>()
             + broadcast.digest.as_ref().map_or(0, Digest::estimate_length)
             + broadcast.parity.as_ref().map_or(0, |parity| {
@@ -351,15 +351,15 @@ proptest! {
     #[test]
     fn no_parser_panics_on_random_damaged_or_truncated_bytes(
         random_bytes in generate_bytes(200),
-        (poll, broadcast) in (generate_poll(), generate_broadcast()),
+        broadcast in generate_broadcast(),
         (request, tips) in (generate_request(), generate_tips()),
         indexes in vec(any::<Index>(), 20),
     ) {
         let tags = ReceiverTags::encode(&[(UnitId(70), 1), (UnitId(99), 2)]);
         for bytes in [
             random_bytes,
-            Uplink::encode(&sign_bundle(SLOT), false, &KEYS),
-            poll.encode(UnitId(1), STAMP),
+            Uplink::encode(&sign_bundle(SLOT), false, None, &KEYS),
+            broadcast.encode_unsigned(UnitId(1), STAMP),
             broadcast.encode(&IDENTITIES[0], STAMP, &tags),
             request.encode(UnitId(1), UnitId(2), NOW_MS, &KEYS[0]),
             tips.encode(),

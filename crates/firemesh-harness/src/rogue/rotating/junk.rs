@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_dissemination::parameters::MAX_TAG_COUNT;
+use firemesh_dissemination::wire::broadcast::Broadcast;
 use firemesh_dissemination::wire::broadcast::{ReceiverTags, is_unsigned};
 use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::Request;
@@ -148,7 +149,7 @@ impl RotatingJunk {
             }
             (5, Some((sender, broadcaster))) => {
                 let poll = build_false_poll(context);
-                return Some(poll.encode(sender, broadcaster.stamp));
+                return Some(poll.encode_unsigned(sender, broadcaster.stamp));
             }
             (6, Some((target, _))) => {
                 return Some(Request::default().encode(
@@ -214,7 +215,7 @@ impl RotatingJunk {
         match context.rng.random_range(0..10) {
             0..2 => {
                 let poll = build_false_poll(context);
-                Some(self.transmitter.encode_poll(context, &poll))
+                Some(poll.encode_unsigned(context.get_unit(), self.transmitter.take_stamp(context)))
             }
             2..4 => {
                 let sender = self.identities.choose(&mut context.rng)?;
@@ -235,7 +236,7 @@ impl RotatingJunk {
                     ];
                 }
                 let keys = self.transmitter.list_send_keys(context, &units);
-                (!keys.is_empty()).then(|| Uplink::encode(bundle, true, &keys))
+                (!keys.is_empty()).then(|| Uplink::encode(bundle, true, None, &keys))
             }
         }
     }
@@ -325,7 +326,12 @@ impl Stranger {
                 stamp,
                 &ReceiverTags::EMPTY,
             ),
-            uplink: Uplink::encode(&sign_run(&identity, run), true, &[context.rng.random()]),
+            uplink: Uplink::encode(
+                &sign_run(&identity, run),
+                true,
+                None,
+                &[context.rng.random()],
+            ),
         })
     }
 }
@@ -356,11 +362,17 @@ fn encode_certificate_frame(identity: &Identity) -> Vec<u8> {
     )
 }
 
-/// Acknowledges some neighbours, and asks the others to repeat.
-fn build_false_poll(context: &mut Context) -> Poll {
-    Poll {
+/// Acknowledges some neighbours, and asks the others to repeat and for receipts.
+fn build_false_poll(context: &mut Context) -> Broadcast<'static> {
+    let poll = Poll {
         slot: context.get_slot(),
+        round_trip_ms: Some(0),
         received: draw_tagged_units(context),
+    };
+    Broadcast {
+        polls: vec![poll],
+        is_probe: true,
+        ..build_broadcast(context, Vec::new())
     }
 }
 

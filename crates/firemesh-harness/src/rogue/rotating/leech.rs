@@ -267,7 +267,10 @@ impl Behavior for Leech {
                 .list_send_keys(context, &Vec::from_iter(neighbours.copied()));
             for key in keys {
                 if context.can_transmit() {
-                    context.broadcast_frame(Uplink::encode(&bundle, true, &[key]), FrameType::Junk);
+                    context.broadcast_frame(
+                        Uplink::encode(&bundle, true, None, &[key]),
+                        FrameType::Junk,
+                    );
                 }
             }
         }

@@ -1,0 +1,170 @@
+//! How a forwarder without a sensor learns of its losses in time.
+//!
+//! Receipts ride on frames that are sent anyway. Where none is, a forwarder sends a probe, whose
+//! receipt proves what was lost before it. A bundle that cannot wait for that is copied.
+
+use firemesh_link::budget::Budget;
+use firemesh_link::receipts::Receipt;
+use firemesh_types::{UnitId, mix_pair};
+
+use crate::context::Context;
+use crate::parameters::*;
+use crate::state::outbox::Outgoing;
+use crate::wire::broadcast::Broadcast;
+
+/// The time from a frame to the next probe on a calm channel. It grows after every third probe.
+const PROBE_INTERVAL_MS: Ms = 45;
+/// A member waits this long for a frame that can take a receipt, and up to the spread more. Other nodes wait two spreads longer.
+const RECEIPT_HOLD_MS: Ms = 12;
+const RECEIPT_SPREAD_MS: Ms = 25;
+const RECEIPT_LIFETIME_MS: Ms = 120;
+/// Of the channel, for all members' early copies.
+const EARLY_COPY_SHARE: f64 = 0.1;
+const EARLY_COPY_BURST_S: f64 = 0.6;
+/// A frame of this length is copied as often as would fit this many times into the time that remains. A longer one is copied more rarely.
+const SMALL_FRAME_BYTES: usize = 110;
+const SMALL_COPY_COUNT: f64 = 25.0;
+const UNSIGNED_OVERHEAD_BYTES: usize = 30;
+
+#[derive(Default)]
+pub struct Feedback {
+    /// Since the last data frame.
+    probe_count: u8,
+    copy_budget: Budget,
+}
+
+impl Feedback {
+    /// Returns whether a frame is due even without data: a probe, or receipts that no other frame has taken.
+    pub fn is_due(&self, context: &mut Context) -> bool {
+        // Past capacity, the frames that are sent anyway must suffice.
+        if context.link.radio.has_sensor()
+            || !context.is_advertising()
+            || context.load.is_past_capacity && context.load.plan_size > MAX_BUDGET_PLAN_SIZE
+        {
+            return false;
+        }
+        let radio = &context.link.radio;
+        let probe_ms = needs_probes(context).then(|| {
+            let interval_ms = PROBE_INTERVAL_MS
+                + 2 * context.get_queue_delay_ms()
+                + context.peers.get_latency_ms() / 2;
+            radio.get_sent_ms()
+                + ((interval_ms * (1 + Ms::from(self.probe_count) / 3)) as f64
+                    / context.repair_clock.get_rate().sqrt()) as Ms
+        });
+        let (own_unit, is_member) = (context.get_own_unit(), context.is_member());
+        let get_answer_ms = |(sender, asked_ms): (UnitId, Ms)| {
+            // Neighbours answer in a random order, so that the first suppresses the others.
+            let spread_ms = RECEIPT_SPREAD_MS + 4 * context.peers.delay_ms;
+            let backoff_ms =
+                (mix_pair(asked_ms as u64, own_unit.0.into()) % spread_ms as u64) as Ms;
+            (asked_ms > context.now_ms - get_receipt_life_ms(context)
+                && !context.peers.is_suspect(sender))
+            .then_some(
+                asked_ms + RECEIPT_HOLD_MS + backoff_ms + if is_member { 0 } else { 2 * spread_ms },
+            )
+        };
+        let answer_ms = radio
+            .receipts
+            .iter_unanswered()
+            .filter_map(get_answer_ms)
+            .min();
+        let ready_ms = radio.get_sent_ms() + INDEPENDENT_INTERVAL_MS;
+        let due_ms = probe_ms.into_iter().chain(answer_ms).min();
+        due_ms.is_some_and(|due_ms| context.is_due(due_ms.max(ready_ms)))
+    }
+
+    pub fn count_frame(&mut self, has_data: bool) {
+        self.probe_count = if has_data {
+            0
+        } else {
+            self.probe_count.saturating_add(1)
+        };
+    }
+
+    /// Repeats a bundle before a receipt has proved its loss. The less time remains and the smaller it
+    /// is, the sooner. Under overload every bundle qualifies, so contention makes the copies rare.
+    pub fn queue_early_copies(&mut self, context: &mut Context) {
+        if context.link.radio.has_sensor() {
+            return;
+        }
+        let rate = EARLY_COPY_SHARE * context.load.get_bytes_per_s() / context.load.plan_size;
+        self.copy_budget.set_rate(rate, rate * EARLY_COPY_BURST_S);
+        let small_cost = context.load.get_cost(SMALL_FRAME_BYTES);
+        let get_due_ms = |(item, sent_ms): (&Outgoing, Ms)| {
+            let remaining_ms =
+                item.expiry_ms - LIVE_MS + context.load.get_deadline_age_ms() - sent_ms;
+            let weight = context
+                .load
+                .get_cost(item.bytes.len() + UNSIGNED_OVERHEAD_BYTES)
+                / small_cost;
+            let interval_ms = weight
+                * (remaining_ms as f64 / SMALL_COPY_COUNT
+                    + 2.0 * context.get_queue_delay_ms() as f64)
+                / context.repair_clock.get_rate();
+            (remaining_ms > 0).then(|| {
+                (
+                    sent_ms + (interval_ms as Ms).max(INDEPENDENT_INTERVAL_MS),
+                    item.clone(),
+                )
+            })
+        };
+        let candidates = Vec::from_iter(context.outbox.iter_unconfirmed().filter_map(get_due_ms));
+        for (due_ms, item) in candidates {
+            let cost = context.load.get_cost(item.bytes.len());
+            if context.is_due(due_ms) && self.copy_budget.try_spend(context.time.now, cost) {
+                context.outbox.push_item(item);
+            }
+        }
+    }
+}
+
+pub fn needs_probes(context: &Context) -> bool {
+    !context.link.radio.has_sensor() && context.link.radio.is_awaiting_receipt()
+}
+
+pub fn take_receipts(context: &mut Context, max_count: usize) -> Vec<Receipt> {
+    let is_useful = !context.link.radio.has_sensor()
+        || context.peers.delivery_ratios[1] > MIN_RECEIPT_RATIO / 2.0;
+    let since_ms = context.now_ms - get_receipt_life_ms(context);
+    (context.link.radio.receipts).take_receipts(since_ms, if is_useful { max_count } else { 0 })
+}
+
+/// Notes an authentic frame for this node's receipts, and takes the frame's own. Returns whether one is for this node.
+pub fn exchange_receipts(
+    context: &mut Context,
+    sender: UnitId,
+    sequence: u16,
+    broadcast: &Broadcast,
+) -> bool {
+    let own_unit = context.get_own_unit();
+    // Under independent loss, one neighbour's miss says little of the others.
+    let is_conclusive = context.peers.get_unsensed_loss() < INDEPENDENT_LOSS
+        && (context.peers.get(sender)).is_some_and(|peer| context.is_reliable(peer));
+    let covered_ms = context
+        .peers
+        .to_own_time_ms(sender, broadcast.uptime_ms, context.now_ms)
+        - 2 * context.peers.get_latency_ms();
+    let radio = &mut context.link.radio;
+    let is_asking = broadcast.is_probe || broadcast.has_data();
+    (radio.receipts).observe_frame(context.now_ms, sender, sequence, is_asking);
+    if is_conclusive {
+        radio.receipts.observe_receipts(&broadcast.receipts);
+    }
+    let Some(receipt) = broadcast
+        .receipts
+        .iter()
+        .find(|receipt| receipt.sender == own_unit)
+    else {
+        return false;
+    };
+    for sequence in radio.observe_receipt(context.now_ms, *receipt, covered_ms, is_conclusive) {
+        context.outbox.confirm_frame(sequence);
+    }
+    true
+}
+
+/// Returns for how long a node's frames have a receipt for a sender that asked.
+fn get_receipt_life_ms(context: &Context) -> Ms {
+    RECEIPT_LIFETIME_MS + 4 * context.peers.delay_ms + 6 * context.load.get_frame_ms()
+}
