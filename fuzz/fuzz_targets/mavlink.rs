@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use firemesh_interop::mavlink::{
     AutopilotMonitor, FlightMonitor, MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError,
-    decode_estimate,
+    decode_adsb_vehicle, decode_estimate,
 };
 use firemesh_types::Monotonic;
 use mavlink::{MavHeader, MavlinkVersion, Message};
@@ -37,6 +37,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<TimedPayload>, &[u8])| {
             decoder.decode_message(now, header, &message);
             flight.observe_message(now, &message, decode_estimate(header, 1, &message));
             flight.get_phase(now);
+            decode_adsb_vehicle(&message);
         }
     }
 });

@@ -5,6 +5,7 @@ import json
 import operator
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -32,6 +33,11 @@ def format_epoch(time_s, north_minutes):
         f"GPRMC,{clock}.00,A,{position},3.89,0.00,{date},,,A",
     ]
     return "".join(map(format_sentence, bodies))
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        return reservation.getsockname()[1]
 
 
 def wait_until(probe, timeout_s=25):

@@ -8,7 +8,6 @@ import itertools
 import json
 import math
 import os
-import socket
 import subprocess
 import time
 import tty
@@ -21,6 +20,7 @@ from conftest import (
     FIREMESH,
     MARKUP_CALLSIGN,
     REPOSITORY,
+    find_free_port,
     format_epoch,
     format_sentence,
     wait_until,
@@ -28,11 +28,6 @@ from conftest import (
 from pymavlink import mavutil
 
 SCHEMA_DIRECTORY = REPOSITORY.parent / "shared/samples/cot"
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as reservation:
-        return reservation.getsockname()[1]
 
 
 def test_track_from_gpsfake_reaches_a_peer(fleet):

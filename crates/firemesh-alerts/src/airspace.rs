@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use firemesh_types::{UnitId, UnitKind};
 
 use crate::approach::Motion;
-use crate::conflict::find_conflicts;
-use crate::{AgedFix, AlertConfig, Cause};
+use crate::conflict::{MAX_CONFLICTS_PER_DRONE, find_conflicts};
+use crate::{AgedFix, AlertConfig, Cause, ReportedAircraft};
 
 #[derive(Default)]
 pub(crate) struct Airspace {
@@ -75,6 +75,33 @@ impl Airspace {
                 };
                 causes.push((unit, cause));
             }
+        }
+        causes
+    }
+
+    /// Returns each drone's worst conflicts with `aircraft`. An enrolled aircraft has none, because
+    /// its own transponder is among them.
+    pub fn find_reported_conflicts(
+        &self,
+        aircraft: &[ReportedAircraft],
+        config: &AlertConfig,
+        is_raised: impl Fn(UnitId, u32) -> bool,
+    ) -> Vec<(UnitId, Cause)> {
+        let mut causes = Vec::new();
+        for &(unit, _, fix) in self.fixes.iter().filter(|fix| fix.1 == UnitKind::Drone) {
+            let drone = Motion::new(&fix, &config.separation);
+            let mut conflicts = Vec::from_iter(aircraft.iter().filter_map(|other| {
+                let is_raised = || is_raised(unit, other.address);
+                Some((
+                    other.address,
+                    other.find_scaled_conflict(&drone, config, is_raised)?,
+                ))
+            }));
+            conflicts.sort_by(|left, right| left.1.threat_rank.total_cmp(&right.1.threat_rank));
+            conflicts.truncate(MAX_CONFLICTS_PER_DRONE);
+            causes.extend(conflicts.into_iter().map(|(address, approach)| {
+                (unit, Cause::ReportedAircraftConflict { address, approach })
+            }));
         }
         causes
     }

@@ -13,6 +13,11 @@ pub enum Cause {
         other_unit: UnitId,
         approach: Approach,
     },
+    /// Between a drone and the ADS-B aircraft with `address`.
+    ReportedAircraftConflict {
+        address: u32,
+        approach: Approach,
+    },
     DroneConflict {
         other_unit: UnitId,
         approach: Approach,

@@ -6,7 +6,7 @@ use crate::approach::{Motion, compute_approach};
 use crate::{Approach, CLEAR_THRESHOLD_FACTOR, Separation};
 
 /// Keeps the alert count linear when many drones stand on one landing pad.
-const MAX_CONFLICTS_PER_DRONE: usize = 3;
+pub(crate) const MAX_CONFLICTS_PER_DRONE: usize = 3;
 /// Covers the difference between chords and distances on the local flat Earth.
 const REACH_MARGIN_FACTOR: f64 = 1.05;
 

@@ -10,6 +10,7 @@ mod conflict;
 mod crew;
 mod duty;
 mod monitor;
+mod reported_aircraft;
 mod severity;
 
 pub use age::*;
@@ -19,6 +20,7 @@ pub use cause::Cause;
 pub use config::*;
 pub use duty::StandDown;
 pub use monitor::*;
+pub use reported_aircraft::ReportedAircraft;
 
 /// A raised alert clears only outside thresholds that are this much wider.
 const CLEAR_THRESHOLD_FACTOR: f64 = 1.25;

@@ -9,7 +9,8 @@ use crate::airspace::Airspace;
 use crate::crew::CrewMonitor;
 use crate::severity::Severity;
 use crate::{
-    AgedFix, AlertConfig, BurnedGround, Cause, StandDown, compute_fix_age_ms, compute_last_heard_ms,
+    AgedFix, AlertConfig, BurnedGround, Cause, ReportedAircraft, StandDown, compute_fix_age_ms,
+    compute_last_heard_ms,
 };
 
 /// What a pass reads of one enrolled unit.
@@ -93,6 +94,7 @@ pub struct AlertMonitor {
     retired_key_reports: BTreeMap<UnitId, PictureEntry>,
     /// The units of the latest pass that are not trusted.
     distrusts: BTreeMap<UnitId, Distrust>,
+    reported_aircraft: Vec<ReportedAircraft>,
     occurrence_count: u64,
     time_uncertainty_ms: u64,
     time: PassTime,
@@ -103,6 +105,7 @@ pub struct AlertMonitor {
 enum AlertKey {
     Emergency(UnitId),
     Conflict([UnitId; 2]),
+    ReportedConflict(UnitId, u32),
     BurnedGround(UnitId),
     Untrusted(UnitId),
     Overdue(UnitId),
@@ -120,6 +123,7 @@ impl AlertMonitor {
             no_time_ages_ms: BTreeMap::new(),
             retired_key_reports: BTreeMap::new(),
             distrusts: BTreeMap::new(),
+            reported_aircraft: Vec::new(),
             occurrence_count: 0,
             time_uncertainty_ms: 0,
             time: PassTime::default(),
@@ -152,6 +156,11 @@ impl AlertMonitor {
         self.retired_key_reports = reports;
     }
 
+    /// Gives the following passes the aircraft that ADS-B reports.
+    pub fn set_reported_aircraft(&mut self, aircraft: Vec<ReportedAircraft>) {
+        self.reported_aircraft = aircraft;
+    }
+
     /// Returns the alerts of the latest pass, ordered by kind and unit.
     pub fn iter_alerts(&self) -> impl Iterator<Item = &Alert> {
         self.alerts.values()
@@ -179,9 +188,18 @@ impl AlertMonitor {
             self.assess_unit(monitored, &mut airspace);
         }
         let is_raised = |pair| self.alerts.contains_key(&AlertKey::Conflict(pair));
-        for (unit, cause) in
-            airspace.find_conflicts(&self.config, self.time_uncertainty_ms, is_raised)
-        {
+        let mut conflicts =
+            airspace.find_conflicts(&self.config, self.time_uncertainty_ms, is_raised);
+        let is_raised = |unit, address| {
+            self.alerts
+                .contains_key(&AlertKey::ReportedConflict(unit, address))
+        };
+        conflicts.extend(airspace.find_reported_conflicts(
+            &self.reported_aircraft,
+            &self.config,
+            is_raised,
+        ));
+        for (unit, cause) in conflicts {
             let is_party = |own| unit == own || cause.get_other_unit() == Some(own);
             let source = (airspace.unsigned_fix.filter(|&(own, _)| is_party(own)))
                 .map_or(PositionSource::Entry, |(own, fix)| {
@@ -359,6 +377,9 @@ impl AlertMonitor {
             | Cause::DroneConflict { other_unit, .. } => AlertKey::Conflict([unit, other_unit]),
             Cause::InsideBurnedGround(_) | Cause::NearBurnedGround(_) => {
                 AlertKey::BurnedGround(unit)
+            }
+            Cause::ReportedAircraftConflict { address, .. } => {
+                AlertKey::ReportedConflict(unit, address)
             }
             Cause::Untrusted => AlertKey::Untrusted(unit),
             Cause::Overdue { .. } => AlertKey::Overdue(unit),

@@ -57,7 +57,8 @@ impl Severity {
                 count_distances(PRESENT_DISTANCES_M, approach.present_distance_m),
                 measure_collision_course(approach, hysteresis),
             ],
-            Cause::AircraftConflict { approach, .. } => [
+            Cause::AircraftConflict { approach, .. }
+            | Cause::ReportedAircraftConflict { approach, .. } => [
                 count_distances(AIRCRAFT_DISTANCES_M, approach.least_distance_m),
                 count_distances(AIRCRAFT_DISTANCES_M, approach.present_distance_m),
                 measure_collision_course(approach, hysteresis),

@@ -24,6 +24,7 @@ fn list_causes(units: &[MonitoredUnit]) -> Vec<&'static str> {
     Vec::from_iter(monitor.iter_alerts().map(|alert| match alert.cause {
         Cause::Emergency(_) => "emergency",
         Cause::AircraftConflict { .. } => "aircraft",
+        Cause::ReportedAircraftConflict { .. } => "reported",
         Cause::DroneConflict { .. } => "drone",
         Cause::InsideBurnedGround(_) => "inside",
         Cause::NearBurnedGround(_) => "near",
@@ -157,5 +158,40 @@ fn aircraft_has_larger_margins_and_no_crowd_of_drones_displaces_it() {
             .filter(|&&name| name == "aircraft")
             .count(),
         5
+    );
+}
+
+#[test]
+fn reported_aircraft_conflicts_with_flying_drones_within_the_error_of_its_height() {
+    let drone = make_unit(0, UnitKind::Drone, 0, FAR_M, AT_REST);
+    let count_alerts = |unit, height_m, height_error_m| {
+        let entry = make_entry(0, NOW_MS, [900.0, -6500.0, height_m], [0.0, 50.0, 0.0]);
+        let aged_fix = AgedFix {
+            fix: entry.report.fix.unwrap(),
+            age_ms: 0,
+        };
+        let mut monitor = create_monitor();
+        monitor.set_reported_aircraft(vec![ReportedAircraft {
+            address: 1,
+            aged_fix,
+            height_error_m,
+        }]);
+        monitor.update_alerts(&[unit], to_pass_time(NOW_MS));
+        monitor.iter_alerts().count()
+    };
+    assert_eq!(count_alerts(drone, 450.0, 400.0), 1);
+    assert_eq!(count_alerts(drone, 450.0, 0.0), 0);
+    assert_eq!(count_alerts(drone, 10_000.0, 400.0), 0);
+    assert_eq!(count_alerts(stand_down(drone, Some(60)), 0.0, 0.0), 0);
+    assert_eq!(
+        count_alerts(
+            MonitoredUnit {
+                kind: UnitKind::Aircraft,
+                ..drone
+            },
+            0.0,
+            0.0
+        ),
+        0
     );
 }

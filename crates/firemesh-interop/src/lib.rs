@@ -1,5 +1,6 @@
-//! NMEA, gpsd, MAVLink, Cursor-on-Target and perimeter formats, without I/O.
+//! NMEA, gpsd, MAVLink, ADS-B, Cursor-on-Target and perimeter formats, without I/O.
 
+pub mod adsb;
 mod climb;
 mod contradiction;
 pub mod cot;

@@ -9,9 +9,8 @@ use jiff::civil::{Date, Time};
 use crate::datum_confirmation::{Datum, DatumConfirmation, REMEDY, describe_unknown_datum};
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, is_plausible};
 use crate::time::DAY_MS;
-use crate::velocity::to_ground_velocity_mps;
+use crate::velocity::{MPS_PER_KNOT, to_ground_velocity_mps};
 
-const MPS_PER_KNOT: f64 = 1852.0 / 3600.0;
 /// Autonomous, differential, precise, RTK and float RTK.
 const MEASURED_GNS_MODES: [char; 5] = ['A', 'D', 'P', 'R', 'F'];
 /// Estimated, manual, not valid and simulated.

@@ -8,6 +8,7 @@ use firemesh_proto::ProtocolKind;
 use serde::Deserialize;
 use toml::de::{DeTable, DeValue};
 
+use crate::adsb::AdsbConfig;
 use crate::api::ApiConfig;
 use crate::output::OutputConfig;
 use crate::position::{FixedPosition, PositionConfig};
@@ -34,6 +35,8 @@ pub struct NodeConfig {
     pub api: ApiConfig,
     pub position: Option<PositionConfig>,
     pub fixed_position: Option<FixedPosition>,
+    #[serde(default)]
+    pub adsb: AdsbConfig,
     #[serde(default)]
     pub output: OutputConfig,
     #[serde(default)]

@@ -213,6 +213,7 @@ fn start_services(
     let alerts = AlertEvaluator::new(config.api.alerts, handle.clone())?;
     alerts.set_retired_units(retired_units);
     start_alert_log(&alerts, Arc::clone(&archive))?;
+    crate::adsb::start_receiver(&config.adsb, handle)?;
     let source = position::start_source(
         config.position.as_ref(),
         handle,

@@ -1,5 +1,6 @@
 //! The daemon: sockets, disk, clock, configuration and the HTTP API.
 
+pub mod adsb;
 mod airtime;
 pub mod alert_log;
 pub mod alerts;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use firemesh_interop::adsb::AdsbTable;
 use firemesh_types::{
     FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase, TimeBound,
     TimeOrigin, Trust, UnitId, UnitProfile, UnitRole, UnixMs,
@@ -66,6 +67,7 @@ pub struct NodeState {
     /// Each unit's latest position under a retired key, while it is later than the unit's entry.
     pub retired_key_reports: BTreeMap<UnitId, PictureEntry>,
     pub tracks: Tracks,
+    pub adsb: AdsbTable,
     pub messages: MessageBoard,
     pub marked_keys: Vec<KeyId>,
     /// The epoch of the newest key of each unit whose first key was replaced.
@@ -102,6 +104,7 @@ impl NodeState {
             units: Vec::new(),
             retired_key_reports: BTreeMap::new(),
             tracks: Tracks::default(),
+            adsb: AdsbTable::default(),
             messages: MessageBoard::default(),
             marked_keys: Vec::new(),
             newest_epochs: BTreeMap::new(),

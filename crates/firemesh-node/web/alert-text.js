@@ -71,7 +71,9 @@ export function summarizeAlert(alert) {
  */
 export function describeAlert(alert) {
   const details = [describeMeasurements(alert), ...listCaveats(alert)].filter(Boolean).join(" · ");
-  return [alert.emergency?.text, details.replace(/(\d) /g, "$1\u00a0")].filter(Boolean).join(" · ");
+  const aircraft =
+    alert.adsb_aircraft && `${alert.adsb_aircraft.callsign ?? alert.adsb_aircraft.address} (ADS-B, unverified)`;
+  return [alert.emergency?.text, aircraft, details.replace(/(\d) /g, "$1\u00a0")].filter(Boolean).join(" · ");
 }
 
 /** @param {Alert} alert */

@@ -74,6 +74,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number | null} latitude_deg
  * @property {number | null} longitude_deg
  * @property {{text: string}} [emergency]
+ * @property {AdsbName} [adsb_aircraft]
  * @property {number} [time_to_closest_s]
  * @property {number} [horizontal_m]
  * @property {number | null} [vertical_m]
@@ -110,6 +111,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {Record<string, number>} dropped_frames
  * @property {number} sent_airtime_fraction
  * @property {number} heard_airtime_fraction
+ * @property {{hubs: {address: string, problem: string | null}[], peers: object[]} | null} [backhaul]
  */
 
 /**
@@ -126,6 +128,10 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {{name: string, version: number, mapped_age_ms: number | null, signed_time: string | null} | null} perimeter
  * @property {string | null} perimeter_error
  */
+
+/** @typedef {{address: string, callsign: string | null}} AdsbName */
+/** @typedef {Pick<FixFields, "altitude_hae_m" | "velocity_north_mps" | "velocity_east_mps">} AdsbMotion */
+/** @typedef {AdsbName & Position & AdsbMotion & {age_ms: number, altitude_error_m: number}} AdsbAircraft */
 
 /** @typedef {{id: string, signed_by: Signature, text: string}} Message */
 /** @typedef {Message & {cancelled_by: Signature | null, acknowledged_by: Signature[]}} Emergency */

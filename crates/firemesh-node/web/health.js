@@ -3,7 +3,7 @@
 import { getElement, setFields, setText, setTone } from "./dom.js";
 import { NO_VALUE, formatAge, formatClockTime, formatName, formatPercent } from "./format.js";
 
-/** @import { Status } from "./api.js" */
+/** @import { MeshHealth, Status } from "./api.js" */
 /** @import { Field } from "./dom.js" */
 /** @import { Snapshot, Tone, Unit } from "./model.js" */
 /** @typedef {[title: string, text: string, tone: Tone]} Banner */
@@ -54,7 +54,7 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     ["GNSS time", status.time ? formatClockTime(status.time) : "Unknown", !status.time && "danger"],
   ]);
   showFields("health-fields", [
-    ["Own updates", formatName(mesh.signing), mesh.signing !== "signing" && "danger"],
+    ["Own updates", formatName(mesh.signing), !isSigningAsExpected(mesh) && "danger"],
     [
       "Position source",
       source ? `${source.name}: ${formatName(source.state).toLowerCase()}` : "None",
@@ -63,6 +63,7 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     ...[...(source ? [source] : []), ...status.outputs]
       .filter((device) => device.problem)
       .map((device) => /** @type {Field} */ (["Device problem", `${device.name}: ${device.problem}`, "danger"])),
+    ...listBackhaulFields(mesh),
     ["Relay", relay],
     ["Relays heard", String(mesh.heard_relay_count)],
     frameLoss,
@@ -91,6 +92,23 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     getElement("perimeter-note"),
     perimeter ? `${perimeter.name} perimeter, version ${perimeter.version}, ${mappedText}` : "No perimeter",
   );
+}
+
+/** @param {MeshHealth} mesh */
+function isSigningAsExpected({ signing }) {
+  return signing === "signing" || signing === "viewer";
+}
+
+/** @type {(mesh: MeshHealth) => Field[]} */
+function listBackhaulFields({ backhaul }) {
+  if (!backhaul) return [];
+  /** @type {Field[]} */
+  const hubs = backhaul.hubs.map(({ address, problem }) => [
+    "Hub",
+    `${address}: ${problem ?? "connected"}`,
+    !!problem && "caution",
+  ]);
+  return [["Backhaul peers", String(backhaul.peers.length)], ...hubs];
 }
 
 /** @type {(snapshot: Snapshot | null, isConnected: boolean) => void} */
@@ -123,7 +141,7 @@ function findFault({ time, mesh, perimeter_error, position_source }) {
   if (radioCause) return ["Radio problem", radioCause, "danger"];
   if (perimeter_error) return ["No perimeter", `The node ${perimeter_error}.`, "danger"];
   // A node without a position source only listens.
-  if (mesh.signing !== "signing" && position_source) {
+  if (!isSigningAsExpected(mesh) && position_source) {
     const cause = SIGNING_DELAYS[mesh.signing] ?? "permission to sign";
     return [
       "This unit is not reporting",
@@ -131,6 +149,9 @@ function findFault({ time, mesh, perimeter_error, position_source }) {
       "danger",
     ];
   }
+  const hubs = mesh.backhaul?.hubs ?? [];
+  if (hubs.length > 0 && hubs.every((hub) => hub.problem))
+    return ["No backhaul", `Other nets are not updated. ${hubs[0].address}: ${hubs[0].problem}.`, "danger"];
   if (mesh.has_time_conflict)
     return ["Time conflict", "The receiver's time contradicts the node's. Ages may be wrong.", "caution"];
   if (mesh.has_unsaved_state)

@@ -43,7 +43,15 @@ const alertList = new AlertList(focusUnits, updateDisplay);
 const messagePanels = new MessagePanels(focusUnits, updateDisplay);
 
 /** @type {Scene} */
-const scene = { units: new Map(), alerts: [], coveredAreas: [], perimeter: null, basemap: null, selection: null };
+const scene = {
+  units: new Map(),
+  alerts: [],
+  aircraft: [],
+  coveredAreas: [],
+  perimeter: null,
+  basemap: null,
+  selection: null,
+};
 /** @type {Snapshot | null} */
 let snapshot = null;
 let hasRequestFailed = false;
@@ -103,6 +111,8 @@ function updateDisplay() {
   const report = computeReport(snapshot);
   scene.alerts = report.alerts ?? [];
   scene.units = computeUnits(snapshot, scene.alerts, isConnected);
+  const elapsedMs = snapshot.getElapsedMs();
+  scene.aircraft = snapshot.aircraft.map((aircraft) => ({ ...aircraft, age_ms: aircraft.age_ms + elapsedMs }));
   scene.selection = unitCard.selection;
   showHealth(snapshot, scene.units, isConnected);
   messagePanels.update(snapshot, scene.units);
@@ -121,6 +131,7 @@ function moveViewport() {
   // The view of the whole incident would otherwise zoom with each notice.
   const notice = getElement("alert-notice").getBoundingClientRect();
   viewport.coveredHeight = viewTarget !== "incident" && notice.height > 0 ? notice.bottom - map.top : 0;
+  viewport.coveredBottomHeight = viewTarget !== "incident" ? 0 : getElement("legend").offsetHeight;
   scene.coveredAreas = [
     ...document.querySelectorAll("#controls, #alert-notice, #unit-card, #legend, .map-notes > *"),
   ].map((element) => {

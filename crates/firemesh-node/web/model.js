@@ -4,7 +4,7 @@ import { fetchJson } from "./api.js";
 import { describeSignature, formatDivision, formatName } from "./format.js";
 import { toWorldPoint } from "./viewport.js";
 
-/** @import { Alert, AlertReport, Condition as NodeCondition, Duty, Messages, Picture, Position, PositionedUnit, Status, UnitBase } from "./api.js" */
+/** @import { AdsbAircraft, Alert, AlertReport, Condition as NodeCondition, Duty, Messages, Picture, Position, PositionedUnit, Status, UnitBase } from "./api.js" */
 /** @import { Shape } from "./symbols.js" */
 /** @import { Point } from "./viewport.js" */
 
@@ -14,6 +14,7 @@ import { toWorldPoint } from "./viewport.js";
  * @property {AlertReport} report
  * @property {Status} status
  * @property {Messages} messages
+ * @property {AdsbAircraft[]} aircraft
  * @property {() => number} getElapsedMs The time since the request was sent.
  */
 
@@ -80,10 +81,9 @@ export const CONDITIONS = {
  */
 export async function fetchSnapshot() {
   const getElapsedMs = startStopwatch();
-  const [picture, report, status, messages] = await Promise.all(
-    ["picture", "alerts", "status", "messages"].map(fetchJson),
-  );
-  return { picture, report, status, messages, getElapsedMs };
+  const paths = ["picture", "alerts", "status", "messages", "adsb"];
+  const [picture, report, status, messages, { aircraft }] = await Promise.all(paths.map(fetchJson));
+  return { picture, report, status, messages, aircraft, getElapsedMs };
 }
 
 /** Returns a function that reads the elapsed milliseconds, and never understates them. */
@@ -189,7 +189,7 @@ export function compareCallsigns(first, second) {
 
 /**
  * Returns the speed, and the course in radians clockwise from north.
- * @param {Unit} unit
+ * @param {{fix: AdsbAircraft | PositionedUnit | null}} unit
  */
 export function computeVelocity({ fix }) {
   if (!fix || fix.velocity_north_mps === null || fix.velocity_east_mps === null) return null;

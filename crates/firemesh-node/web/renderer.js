@@ -1,5 +1,6 @@
 // Draws the map. Units stand where they signed that they were: nothing is extrapolated.
 
+import { drawAdsbAircraft } from "./adsb-layer.js";
 import { getAlertTone } from "./alert-text.js";
 import { getContext } from "./dom.js";
 import { LABEL_FONT, drawLabels } from "./labels.js";
@@ -7,7 +8,7 @@ import { CONDITIONS, computeVelocity } from "./model.js";
 import { SYMBOL_SIZE_PX, drawSymbol, getColor } from "./symbols.js";
 import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
 
-/** @import { Alert, PerimeterFeatures } from "./api.js" */
+/** @import { AdsbAircraft, Alert, PerimeterFeatures } from "./api.js" */
 /** @import { Basemap } from "./basemap.js" */
 /** @import { Unit } from "./model.js" */
 /** @import { Point, Viewport } from "./viewport.js" */
@@ -20,6 +21,7 @@ import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
  * @typedef {object} Scene
  * @property {Map<number, Unit>} units
  * @property {Alert[]} alerts
+ * @property {AdsbAircraft[]} aircraft
  * @property {DOMRect[]} coveredAreas The parts of the map under a control or a panel.
  * @property {Perimeter | null} perimeter
  * @property {Basemap | null} basemap
@@ -78,6 +80,7 @@ export function drawScene(canvas, viewport, scene) {
   context.globalAlpha = 1;
   if (scene.perimeter) drawPerimeter(context, viewport, scene.perimeter);
   const markers = createMarkers(viewport, scene);
+  drawAdsbAircraft(context, viewport, scene);
   drawVelocityVectors(context, viewport, markers);
   drawAlerts(context, viewport, scene);
   drawRetiredKeyReports(context, viewport, scene);

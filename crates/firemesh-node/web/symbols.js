@@ -9,7 +9,7 @@ import { CONDITIONS } from "./model.js";
 
 export const SYMBOL_SIZE_PX = 32;
 
-const SHAPE_PATHS = {
+export const SHAPE_PATHS = {
   crew: new Path2D("M4.5 0a4.5 4.5 0 1 0-9 0a4.5 4.5 0 1 0 9 0"),
   drone: new Path2D("M0-7.5 5.5 6 0 3-5.5 6Z"),
   aircraft: new Path2D("M0-10 1.6-7.5V-3L10 2v2.2L1.6 2v4.5L4 8.5V10L0 9-4 10V8.5l2.4-2V2L-10 4.2V2l8.4-5v-4.5Z"),

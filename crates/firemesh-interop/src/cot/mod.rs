@@ -13,6 +13,7 @@ use serde::Deserialize;
 pub use self::alert::{AlarmType, CotAlert};
 pub use self::chat::{CHAT_ROOM, CotChat, LEGACY_CHAT_ROOM};
 pub use self::input::{ClientEvent, EventContent, EventError, EventReader, MAX_EVENT_BYTES};
+use crate::adsb::AdsbTrack;
 use crate::time::format_time;
 use crate::velocity::to_course_and_speed;
 use crate::xml::escape_text;
@@ -20,6 +21,8 @@ use crate::xml::escape_text;
 const XML_DECLARATION: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\" standalone=\"yes\"?>\n";
 /// CoT's value for an unknown height or error.
 const UNKNOWN_M: f64 = 9_999_999.0;
+/// An air track of unknown affiliation.
+const ADSB_TYPE: &str = "a-u-A";
 /// Marks the events that a node would otherwise take for a user's, if a client sent them back.
 const ORIGIN_ELEMENT: &str = "__firemesh";
 
@@ -86,6 +89,17 @@ impl CotStyle {
         let mut event = format_event_start(&uid, &event_type, [time_ms, now_ms, stale_ms]);
         append_position(&mut event, &fix, &label, warning.is_none());
         Some(event)
+    }
+
+    /// Returns the event for an aircraft that the unit `reporter` has heard on ADS-B.
+    pub fn encode_adsb_track(&self, track: &AdsbTrack, reporter: &str, now_ms: UnixMs) -> String {
+        let time_ms = now_ms.saturating_sub_unsigned(track.age_ms);
+        let stale_ms = now_ms.max(time_ms + i64::from(self.stale_after_s) * 1000);
+        let uid = self.format_uid(format_args!("adsb-{}", track.address));
+        let mut event = format_event_start(&uid, ADSB_TYPE, [time_ms, now_ms, stale_ms]);
+        let label = format!("{} [ADS-B via {reporter}]", track.format_name());
+        append_position(&mut event, &track.fix, &label, true);
+        event
     }
 
     /// Returns whether `uid` is one that this style gives to events.

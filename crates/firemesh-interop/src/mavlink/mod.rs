@@ -20,7 +20,10 @@ pub use mavlink::error::MessageReadError;
 pub use monitor::{AutopilotMonitor, MessageSource};
 pub use position::MavlinkDecoder;
 pub use streams::StreamRequester;
-pub use traffic::{make_adsb_vehicle, make_pilot_warning, make_traffic_warning};
+pub use traffic::{
+    decode_adsb_vehicle, make_adsb_profile, make_adsb_vehicle, make_pilot_warning,
+    make_traffic_warning,
+};
 
 /// `MAV_COMP_ID_ADSB`: the node is a traffic receiver on board the vehicle.
 const OWN_COMPONENT_ID: u8 = 156;

@@ -29,6 +29,7 @@ pub(crate) use self::messages::{find_stand_down, list_acknowledging_units};
 use self::perimeter::PerimeterCache;
 pub use self::perimeter::{LoadedPerimeter, PerimeterSummary};
 pub use self::report::*;
+use crate::adsb::convert_track;
 use crate::clock::read_monotonic_clock;
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
@@ -197,6 +198,9 @@ impl EvaluatorState {
             let now = read_monotonic_clock();
             let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
             self.monitor.set_unsigned_fix(unsigned_fix);
+            (self.monitor).set_reported_aircraft(Vec::from_iter(
+                state.adsb.list_tracks(now).iter().map(convert_track),
+            ));
             (self.monitor).set_time_uncertainty(state.compute_time_uncertainty_ms());
             let time = PassTime {
                 monotonic_ms: now.micros / 1000,

@@ -1,6 +1,7 @@
 //! Alerts as the API, the outputs and the alert log present them.
 
 use firemesh_alerts::{Cause, Edge, compute_fix_age_ms};
+use firemesh_interop::adsb::AdsbAddress;
 use firemesh_interop::time::try_format_time;
 use firemesh_types::{Trust, UnitId, UnixMs};
 use serde::{Deserialize, Serialize};
@@ -71,8 +72,17 @@ pub struct Alert {
     pub longitude_deg: Option<f64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub emergency: Option<Box<EmergencyDetails>>,
+    /// The other party of a conflict, if only ADS-B reports it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adsb_aircraft: Option<Box<AdsbAircraft>>,
     #[serde(flatten)]
     pub measurements: Option<Measurements>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdsbAircraft {
+    pub address: AdsbAddress,
+    pub callsign: Option<String>,
 }
 
 /// The most urgent comes first.
@@ -158,6 +168,13 @@ impl Alert {
             unit_ids.push(other_unit);
             id = format!("{id}-{other_unit}");
         }
+        let mut adsb_aircraft = None;
+        if let Cause::ReportedAircraftConflict { address, .. } = alert.cause {
+            let address = AdsbAddress(address);
+            id = format!("{id}-adsb-{address}");
+            let callsign = state.adsb.get_callsign(address).map(str::to_owned);
+            adsb_aircraft = Some(Box::new(AdsbAircraft { address, callsign }));
+        }
         let units: Vec<_> = (unit_ids.iter())
             .filter_map(|id| state.units.get(id.to_index())?.as_ref())
             .collect();
@@ -203,6 +220,7 @@ impl Alert {
             latitude_deg: position.map(|position| position.latitude_deg),
             longitude_deg: position.map(|position| position.longitude_deg),
             emergency: emergency_id.map(|id| Box::new(EmergencyDetails::build(state, id))),
+            adsb_aircraft,
             measurements,
         }
     }
@@ -216,15 +234,17 @@ fn describe_cause(cause: Cause) -> (&'static str, AlertKind, Option<Measurements
     };
     match cause {
         Cause::Emergency(_) => ("emergency", AlertKind::Emergency, None),
-        Cause::AircraftConflict { approach, .. } | Cause::DroneConflict { approach, .. } => {
+        Cause::AircraftConflict { approach, .. }
+        | Cause::ReportedAircraftConflict { approach, .. }
+        | Cause::DroneConflict { approach, .. } => {
             let measurements = Measurements::Approach {
                 time_to_closest_s: approach.time_s.floor(),
                 horizontal_m: approach.horizontal_m.floor(),
                 vertical_m: approach.vertical_m.map(f64::floor),
             };
             let kind = match cause {
-                Cause::AircraftConflict { .. } => AlertKind::AircraftConflict,
-                _ => AlertKind::DroneConflict,
+                Cause::DroneConflict { .. } => AlertKind::DroneConflict,
+                _ => AlertKind::AircraftConflict,
             };
             ("conflict", kind, Some(measurements))
         }

@@ -72,6 +72,14 @@ impl Alert {
                 EmergencyDetails::describe_state,
             ),
         };
+        let measurements = match &self.adsb_aircraft {
+            Some(aircraft) => {
+                let name =
+                    (aircraft.callsign.clone()).unwrap_or_else(|| aircraft.address.to_string());
+                format!("{name} (ADS-B, unverified), {measurements}")
+            }
+            None => measurements,
+        };
         let is_untrusted = self.trust == Trust::Untrusted && self.kind != AlertKind::Untrusted;
         let flags = [
             (is_untrusted, ", untrusted"),

@@ -33,6 +33,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed!("acknowledgements.js", SCRIPT_TYPE),
     embed!("action-dialog.js", SCRIPT_TYPE),
     embed!("actions.js", SCRIPT_TYPE),
+    embed!("adsb-layer.js", SCRIPT_TYPE),
     embed!("alert-list.js", SCRIPT_TYPE),
     embed!("alert-notice.js", SCRIPT_TYPE),
     embed!("alert-text.js", SCRIPT_TYPE),

@@ -1,6 +1,7 @@
 //! The HTTP API and the live map.
 
 mod access;
+mod adsb;
 mod assets;
 mod basemap;
 mod config;

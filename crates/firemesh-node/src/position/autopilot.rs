@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use firemesh_interop::mavlink::{
     AutopilotMonitor, FlightMonitor, FlightPhase, MavMessage, MavlinkDecoder, MavlinkEncoder,
-    MavlinkReader, MessageReadError, MessageSource, StreamRequester, decode_estimate,
-    make_heartbeat,
+    MavlinkReader, MessageReadError, MessageSource, StreamRequester, decode_adsb_vehicle,
+    decode_estimate, make_heartbeat,
 };
 
 use super::sink::EpochSink;
 use super::{OwnPosition, SOURCE_SILENCE_TIMEOUT, lock_mutex};
 use crate::clock::read_monotonic_clock;
+use crate::handle::NodeHandle;
 use crate::link::{Link, LinkAddress, LinkOptions, LinkReader};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +44,7 @@ impl Autopilot {
         address: LinkAddress,
         system_id: NonZeroU8,
         radio_interface: Option<&str>,
+        node: NodeHandle,
         own_position: OwnPosition,
         sink: Option<EpochSink>,
     ) -> io::Result<Self> {
@@ -59,6 +61,7 @@ impl Autopilot {
         let mut reader = AutopilotReader {
             system_id: system_id.get(),
             decoder: MavlinkDecoder::new(system_id.get()),
+            node,
             own_position,
             sink,
             state: Arc::clone(&state),
@@ -126,6 +129,7 @@ impl Autopilot {
 struct AutopilotReader {
     system_id: u8,
     decoder: MavlinkDecoder,
+    node: NodeHandle,
     own_position: OwnPosition,
     sink: Option<EpochSink>,
     state: Arc<Mutex<AutopilotState>>,
@@ -172,6 +176,10 @@ impl AutopilotReader {
                 link.select_latest_sender();
             }
             link.health.record_message();
+            // A receiver on board is another component of the vehicle.
+            if let Some(report) = decode_adsb_vehicle(&message) {
+                (self.node).update_state(|state| state.adsb.add_report(now, report));
+            }
             if let Some(problem) = problem {
                 link.health.record_problem(problem);
             }

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use firemesh_interop::mavlink::FlightPhase;
-use firemesh_types::{DutyState, MessageBody, UnitId};
+use firemesh_types::{DutyState, MessageBody, MessageRefusal, UnitId};
 
 use super::Autopilot;
 use crate::handle::NodeHandle;
@@ -39,6 +39,8 @@ pub(crate) fn start_duty_updates(autopilot: Autopilot, node: NodeHandle) -> io::
             let bodies = select_messages(unit, &phase, is_new, duty);
             if !bodies.is_empty()
                 && let Err(refusal) = node.send_messages(bodies)
+                // The node spreads what its disk does not take, so a repeat would be a second text.
+                && !matches!(refusal, MessageRefusal::NotSaved(_))
             {
                 warning.print(format_args!("cannot sign the autopilot's state: {refusal}"));
                 thread::sleep(RETRY_INTERVAL);

@@ -12,7 +12,7 @@ mod replay;
 mod sink;
 mod unsigned;
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead};
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -21,7 +21,7 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use crate::handle::NodeHandle;
-use crate::link::{LinkAddress, LinkOptions};
+use crate::link::{LinkAddress, LinkOptions, MAX_LINE_BYTES};
 pub use crate::source_health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 pub(crate) use autopilot::Autopilot;
 use datum_flag::DatumFlag;
@@ -32,8 +32,6 @@ use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
 pub(crate) use unsigned::{find_unsigned_fix, is_newest_fix_misdated};
 
-/// gpsd's longest line is 10,240 bytes. A longer one is read in pieces, which do not parse.
-const MAX_LINE_BYTES: u64 = 16_384;
 /// A source that sends nothing for this long is reconnected, which repeats the node's requests.
 const SOURCE_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// An autopilot reads its receiver on a fast line. This allows for that, and for the link to the node.
@@ -157,6 +155,7 @@ pub(crate) fn start_source(
                 link.clone(),
                 *system_id,
                 radio_interface,
+                handle.clone(),
                 own_position,
                 Some(sink),
             )?;
@@ -174,20 +173,6 @@ pub(crate) fn start_source(
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// Calls `handle_line` with each line of `reader` until its end, in bounded memory.
-fn read_lines(mut reader: impl BufRead, mut handle_line: impl FnMut(&[u8])) -> io::Result<()> {
-    let mut line = Vec::new();
-    while (&mut reader)
-        .take(MAX_LINE_BYTES)
-        .read_until(b'\n', &mut line)?
-        > 0
-    {
-        handle_line(&line);
-        line.clear();
-    }
-    Ok(())
 }
 
 /// Calls `handle_sentence` with each NMEA sentence of `reader` until its end, in bounded memory.

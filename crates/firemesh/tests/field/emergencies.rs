@@ -222,6 +222,7 @@ fn landed_drone_stands_itself_down_and_a_crashed_one_reports_and_alarms() {
         });
     };
     fly_until("it has landed", &[], &|| get_duty()["duty"] == "landed");
+    CotClient::connect(&base).read_event_with("callsign=\"Alpha [LANDED]");
     check_repeatedly(Duration::from_secs(6), || {
         assert_eq!(find_alert(&base, AlertKind::Overdue), None)
     });

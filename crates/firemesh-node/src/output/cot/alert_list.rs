@@ -174,14 +174,15 @@ pub(super) fn locate_alert(alert: &Alert) -> Location {
 }
 
 pub(super) fn convert_alert(alert: &Alert) -> CotAlert {
-    let unit_ids = Vec::from_iter(alert.unit_ids.iter().map(ToString::to_string));
+    let mut ids = Vec::from_iter(alert.unit_ids.iter().map(ToString::to_string));
+    ids.extend((alert.adsb_aircraft.iter()).map(|aircraft| format!("adsb-{}", aircraft.address)));
     let age = match (alert.kind, alert.position_age_ms) {
         (AlertKind::Overdue, _) => String::new(),
         (_, Some(age_ms)) => format!(", position {} s old", age_ms.div_ceil(1000)),
         (_, None) => ", position of unknown age".to_owned(),
     };
     CotAlert {
-        id: format!("{}-{}", to_variant_name(&alert.kind), unit_ids.join("-")),
+        id: format!("{}-{}", to_variant_name(&alert.kind), ids.join("-")),
         title: alert.kind.get_title(),
         subject: alert.callsigns.join(" and "),
         details: alert.describe_details() + &age,

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use firemesh_interop::cot::{CotStyle, encode_pong};
+use firemesh_types::UnitProfile;
 use rustix::io::Errno;
 use serde::Deserialize;
 use socket2::{SockRef, TcpKeepalive};
@@ -29,11 +30,13 @@ use self::chat::ChatStream;
 use self::input::ClientInput;
 use self::perimeter::PerimeterStream;
 use self::source::EventSource;
-use super::copy_tracks;
-use crate::alerts::{AlertEvaluator, AlertKind};
-use crate::clock::read_wall_clock_ms;
+use super::{copy_tracks, read_output_time_ms};
+use crate::alerts::{AlertEvaluator, AlertKind, find_stand_down};
+use crate::api::to_variant_name;
+use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::handle::NodeHandle;
 use crate::link::{LinkHealth, check_route_avoids_radio};
+use crate::messages::MessageBoard;
 use crate::setting::{SettingError, ensure_setting};
 use crate::tcp_listener::bind_tcp_listener;
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
@@ -177,7 +180,41 @@ pub(super) fn start_output(
     Ok(())
 }
 
+/// Adds the unit's assigned name and its duty state to the callsign.
+fn label_profile(profile: &UnitProfile, board: &MessageBoard) -> UnitProfile {
+    let mut callsign = match board.get_name(profile.unit) {
+        Some(name) => format!("{name} ({})", profile.callsign),
+        None => profile.callsign.clone(),
+    };
+    if find_stand_down(board, profile.unit).is_some() {
+        let state = to_variant_name(&board.get_duty_state(profile.unit));
+        callsign += &format!(" [{}]", state.replace('_', " ").to_uppercase());
+    }
+    UnitProfile {
+        callsign,
+        ..*profile
+    }
+}
+
 impl EventSource {
+    /// Each track belongs to one batch of the interval.
+    fn encode_adsb_tracks(&self, batch_index: usize) -> Vec<String> {
+        let (mut tracks, reporter, now_ms) = self.handle.read_state(|state| {
+            let reporter = state.get_callsign(state.own_unit).to_owned();
+            (
+                state.adsb.list_tracks(read_monotonic_clock()),
+                reporter,
+                read_output_time_ms(state),
+            )
+        });
+        tracks.retain(|track| track.address.0 as usize % self.batch_count == batch_index);
+        Vec::from_iter(
+            tracks
+                .iter()
+                .map(|track| self.style.encode_adsb_track(track, &reporter, now_ms)),
+        )
+    }
+
     /// Calls `send_batch` until it fails. A slow call delays the next batch, and no position queues.
     fn send_batches(
         &self,
@@ -203,9 +240,12 @@ impl EventSource {
                     (batch_index..state.units.len()).step_by(self.batch_count),
                 )
             });
+            let board = self.handle.get_message_board();
             let events = tracks.iter().filter_map(|track| {
-                (self.style).encode_event(&track.profile, &track.entry, track.age_ms, track.now_ms)
+                let profile = label_profile(&track.profile, &board);
+                (self.style).encode_event(&profile, &track.entry, track.age_ms, track.now_ms)
             });
+            let events = events.chain(self.encode_adsb_tracks(batch_index));
             let extra_events = [
                 take_batch_share(|| alert_stream.encode_next_event(self)),
                 chat_events,

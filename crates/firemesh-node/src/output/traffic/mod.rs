@@ -1,6 +1,7 @@
 //! The most threatening drones as MAVLink ADSB_VEHICLE reports, for the unit's own autopilot.
 
 mod outage;
+mod reported;
 mod velocity;
 
 use std::num::NonZeroU8;
@@ -10,10 +11,11 @@ use std::time::Duration;
 use firemesh_alerts::{AgedFix, AlertConfig, compute_closest_approach};
 use firemesh_interop::geoid::Geoid;
 use firemesh_interop::mavlink::{make_adsb_vehicle, make_pilot_warning, make_traffic_warning};
-use firemesh_types::{Fix, GnssFix, Trust, UnitKind};
+use firemesh_types::{Fix, GnssFix, Trust, UnitKind, UnitProfile};
 use serde::Deserialize;
 
 use self::outage::{OutageAnnouncer, describe_outage};
+use self::reported::{ReportedConflict, list_reported_conflicts};
 use self::velocity::VelocityEstimator;
 use super::{Track, copy_tracks};
 use crate::alerts::{AlertEvaluator, find_stand_down};
@@ -111,6 +113,7 @@ pub(super) fn start_output(
             config.link.clone(),
             config.system_id,
             radio_interface,
+            handle.clone(),
             source.own_position.clone(),
             None,
         )?,
@@ -147,15 +150,25 @@ pub(super) fn start_output(
                             .is_some_and(|fix| is_parked_beside(&fix, &own.fix))
                     });
                 }
+                let mut conflicts = sender.list_reported_conflicts(own_fix, &thresholds);
                 if round % WARNING_PERIOD == 0 {
-                    sender.send_warning(&drones, own_fix, &thresholds);
+                    (sender.send_reported_warning(conflicts.first(), own_fix))
+                        .or_else(|| sender.send_warning(&drones, own_fix, &thresholds));
                 }
+                conflicts.retain(|conflict| {
+                    !conflict.is_known_to_autopilot && conflict.aged_fix.age_ms <= MAX_AGE_MS
+                });
+                // Unauthenticated tracks leave half of the reports to the mesh's.
+                conflicts.truncate(usize::from(vehicle_count).div_ceil(2));
+                let unit_count = usize::from(vehicle_count) - conflicts.len();
                 sender.announce_outage(&alerts);
                 let threat_indexes =
-                    select_threats(&drones, own_fix, &thresholds, vehicle_count.into(), round);
+                    select_threats(&drones, own_fix, &thresholds, unit_count, round);
                 // Even pacing keeps a serial link's and the autopilot's queues short.
                 for rank in 0..usize::from(vehicle_count) {
-                    if let Some(&unit_index) = threat_indexes.get(rank) {
+                    if let Some(conflict) = conflicts.get(rank) {
+                        sender.send_vehicle(&conflict.profile, conflict.aged_fix, own_fix);
+                    } else if let Some(&unit_index) = threat_indexes.get(rank - conflicts.len()) {
                         sender.send_report(unit_index, own_fix);
                     }
                     thread::sleep(REPORT_INTERVAL / vehicle_count.into());
@@ -228,7 +241,16 @@ impl TrafficSender {
             .read_state(|state| copy_tracks(state, [unit_index])))
         .pop()?;
         self.fill_velocity(&mut track);
-        let AgedFix { fix, age_ms } = get_reportable_fix(&track)?;
+        self.send_vehicle(&track.profile, get_reportable_fix(&track)?, own_fix);
+        Some(())
+    }
+
+    fn send_vehicle(
+        &mut self,
+        profile: &UnitProfile,
+        AgedFix { fix, age_ms }: AgedFix,
+        own_fix: Option<AgedFix>,
+    ) {
         // The autopilot ignores a report without an altitude.
         let own_fix = own_fix.map_or(fix, |own| self.fill_own_altitude(own).fix);
         let mut separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
@@ -240,8 +262,33 @@ impl TrafficSender {
                 geoid_separation_m,
             );
         }
-        let report = make_adsb_vehicle(&track.profile, &fix, &own_fix, separation_m, age_ms);
+        let report = make_adsb_vehicle(profile, &fix, &own_fix, separation_m, age_ms);
         self.autopilot.send_message(&report);
+    }
+
+    fn list_reported_conflicts(
+        &self,
+        own_fix: Option<AgedFix>,
+        thresholds: &AlertConfig,
+    ) -> Vec<ReportedConflict> {
+        let tracks =
+            (self.handle).read_state(|state| state.adsb.list_tracks(read_monotonic_clock()));
+        let own_fix = own_fix.filter(|own| own.age_ms <= MAX_WARNING_AGE_MS);
+        own_fix.map_or_else(Vec::new, |own| {
+            list_reported_conflicts(&tracks, &own, thresholds)
+        })
+    }
+
+    fn send_reported_warning(
+        &self,
+        conflict: Option<&ReportedConflict>,
+        own_fix: Option<AgedFix>,
+    ) -> Option<()> {
+        let ReportedConflict {
+            profile, aged_fix, ..
+        } = conflict?;
+        let warning = make_traffic_warning(profile, &aged_fix.fix, &own_fix?.fix, "on ADS-B");
+        self.autopilot.send_message(&warning);
         Some(())
     }
 

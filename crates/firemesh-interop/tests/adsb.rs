@@ -1,0 +1,122 @@
+use std::time::Duration;
+
+use firemesh_interop::adsb::*;
+use firemesh_interop::mavlink::{
+    MavMessage, decode_adsb_vehicle, make_adsb_profile, make_adsb_vehicle,
+};
+use firemesh_types::Monotonic;
+use mavlink::dialects::common::{ADSB_VEHICLE_DATA, AdsbFlags};
+
+const IDENTITY: &str =
+    "MSG,1,1,1,A1B2C3,1,2027/01/10,10:00:00.000,2027/01/10,10:00:00.000,N<12>3  ,,,,,,,,,,,0\r\n";
+const POSITION: &str = "MSG,3,1,1,A1B2C3,1,,,,,,5000,,,44.07,-121.3,,,0,,0,0\r\n";
+const VELOCITY: &str = "MSG,4,1,1,A1B2C3,1,,,,,,,100,90,,,-1200H,,,,,0\r\n";
+
+fn get_time(seconds: u64) -> Monotonic {
+    Monotonic::default() + Duration::from_secs(seconds)
+}
+
+fn add_line(table: &mut AdsbTable, seconds: u64, line: &str) {
+    table.add_report(
+        get_time(seconds),
+        parse_basestation_line(line.as_bytes()).unwrap(),
+    );
+}
+
+#[test]
+fn messages_join_into_a_track_whose_parts_expire_separately() {
+    let mut table = AdsbTable::default();
+    add_line(&mut table, 0, IDENTITY);
+    add_line(&mut table, 0, VELOCITY);
+    assert_eq!(table.list_tracks(get_time(0)), []);
+    add_line(&mut table, 5, POSITION);
+    let track = table.list_tracks(get_time(7)).remove(0);
+    let position = track.fix.to_gnss_fix();
+    assert_eq!((track.format_name().as_str(), track.age_ms), ("N123", 2000));
+    assert_eq!(
+        (position.latitude_deg, position.longitude_deg),
+        (44.07, -121.3)
+    );
+    assert_eq!(
+        (position.altitude_hae_m, track.height_error_m),
+        (Some(1524.0), 400.0)
+    );
+    assert_eq!(
+        (position.ground_velocity_mps, position.climb_mps),
+        (Some([0.0, 51.5]), Some(-6.0))
+    );
+    assert_eq!(table.list_tracks(get_time(12))[0].fix.ground_velocity, None);
+    assert_eq!(table.list_tracks(get_time(16)), []);
+
+    add_line(&mut table, 20, &POSITION.replace("5000", "5000H"));
+    assert_eq!(table.list_tracks(get_time(20))[0].height_error_m, 0.0);
+    add_line(&mut table, 21, &POSITION.replace(",0\r", ",-1\r"));
+    assert_eq!(table.list_tracks(get_time(21)), []);
+}
+
+#[test]
+fn damaged_line_gives_no_position() {
+    for line in [
+        &POSITION[..40],
+        &POSITION.replace("A1B2C3", "+1B2C3"),
+        &POSITION.replace("44.07", "NaN"),
+        &POSITION.replace("44.07", "94.07"),
+    ] {
+        let mut table = AdsbTable::default();
+        if let Some(report) = parse_basestation_line(line.as_bytes()) {
+            table.add_report(get_time(0), report);
+        }
+        assert_eq!(table.list_tracks(get_time(0)), [], "{line}");
+    }
+}
+
+#[test]
+fn full_table_drops_the_highest_aircraft_and_an_ignored_one_is_never_listed() {
+    let mut table = AdsbTable::default();
+    table.ignored_addresses.push(AdsbAddress(7));
+    for index in 0..1000 {
+        if index == 500 {
+            add_line(&mut table, 0, POSITION);
+        }
+        let line = POSITION.replace("A1B2C3", &format!("{index:06X}"));
+        add_line(
+            &mut table,
+            0,
+            &line.replace("5000", if index == 7 { "0" } else { "35000" }),
+        );
+    }
+    let addresses = Vec::from_iter(
+        table
+            .list_tracks(get_time(0))
+            .iter()
+            .map(|track| track.address.0),
+    );
+    assert_eq!(addresses.len(), MAX_TRACK_COUNT);
+    assert!(addresses.contains(&0xA1B2C3) && !addresses.contains(&7));
+}
+
+#[test]
+fn autopilots_report_keeps_its_age_and_the_nodes_own_is_not_read_back() {
+    let vehicle = ADSB_VEHICLE_DATA {
+        ICAO_address: 0xA1B2C3,
+        lat: 440_700_000,
+        lon: -1_213_000_000,
+        altitude: 1_500_000,
+        tslc: 3,
+        flags: AdsbFlags::ADSB_FLAGS_VALID_COORDS,
+        ..Default::default()
+    };
+    let mut table = AdsbTable::default();
+    table.add_report(
+        get_time(0),
+        decode_adsb_vehicle(&MavMessage::ADSB_VEHICLE(vehicle)).unwrap(),
+    );
+    let track = table.list_tracks(get_time(1)).remove(0);
+    assert_eq!((track.age_ms, track.is_known_to_autopilot), (4000, true));
+    assert_eq!(
+        (track.fix.altitude_hae_m, track.fix.ground_velocity),
+        (None, None)
+    );
+    let echo = make_adsb_vehicle(&make_adsb_profile(&track), &track.fix, &track.fix, 0.0, 0);
+    assert_eq!(decode_adsb_vehicle(&echo), None);
+}
