@@ -12,6 +12,7 @@ import { getElement, setText, setTone } from "./dom.js";
 import { EmergencyButton } from "./emergency-button.js";
 import { describeSignature, formatSigner } from "./format.js";
 import { MessageRows } from "./message-rows.js";
+import { playSignal } from "./signal.js";
 
 /** @import { Emergency, Messages, Order, Signature, TextMessage } from "./api.js" */
 /** @import { MessageRow } from "./message-rows.js" */
@@ -20,7 +21,6 @@ import { MessageRows } from "./message-rows.js";
 /** @typedef {{messages: Messages, units: Map<number, Unit>, time: string | null}} View */
 
 const MAX_SIGNER_COUNT = 3;
-const VIBRATION_PATTERN_MS = [400, 200, 400];
 
 export class MessagePanels {
   #urgentRows = new MessageRows(getElement("urgent"));
@@ -56,7 +56,7 @@ export class MessagePanels {
       this.#showTab(view);
     }
     if (urgentRows.some(({ id }) => !this.#urgentIds.includes(id))) {
-      if (navigator.userActivation?.hasBeenActive) navigator.vibrate?.(VIBRATION_PATTERN_MS);
+      playSignal();
       getElement("urgent").scrollTop = 0;
     }
     this.#urgentIds = urgentRows.map(({ id }) => id);

@@ -56,6 +56,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed!("roll-call.js", SCRIPT_TYPE),
     embed!("row-hold.js", SCRIPT_TYPE),
     embed!("search.js", SCRIPT_TYPE),
+    embed!("signal.js", SCRIPT_TYPE),
     embed!("storage.js", SCRIPT_TYPE),
     embed!("symbols.js", SCRIPT_TYPE),
     embed!("tabs.js", SCRIPT_TYPE),

@@ -112,6 +112,13 @@ test("a tap raises no emergency, and a hold does; the crew sees who acknowledges
 });
 
 test("an emergency that the node does not confirm is flagged and repeated, and the crew cancels it", async () => {
+  await command.evaluate(() => {
+    const { start } = OscillatorNode.prototype;
+    OscillatorNode.prototype.start = function () {
+      start.call(this);
+      document.body.dataset.toneCount = String(Number(document.body.dataset.toneCount ?? 0) + 1);
+    };
+  });
   await crew.route("**/v1/emergencies", (route) => route.abort());
   await crew.click("#sos");
   await crew.getByLabel("What is wrong").fill(MARKUP_CALLSIGN);
@@ -119,6 +126,7 @@ test("an emergency that the node does not confirm is flagged and repeated, and t
   await waitForText(crew, "#urgent li", "NOT SENT");
   await crew.unroute("**/v1/emergencies");
   await waitForText(command, "#urgent li", MARKUP_CALLSIGN);
+  assert.equal(await command.evaluate(() => document.body.dataset.toneCount), "1");
   await waitForText(command, "#alert-list li", MARKUP_CALLSIGN);
   await pressRowButton(crew, "#urgent", "Cancel");
   await confirmAction(crew);
