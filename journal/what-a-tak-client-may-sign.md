@@ -21,3 +21,5 @@ So a client cancels only a beacon whose `uid` it knows, and never an emergency f
 **Acknowledgement.** ATAK's read receipts exist only for direct chat, and mean that a window was open. A reply of `ACK` and a code needs a person, and cannot hit an order that arrived during the typing.
 
 Tests: `firemesh-interop/tests/cot_input.rs`, `firemesh/tests/field/emergencies.rs`, and PyTAK in `tests/field`. None has run against ATAK itself.
+
+**Duty states and orders** cannot be set over CoT: an unauthenticated stand-down would end a missing crew's alarm, and an order needs the command role's token.
