@@ -13,7 +13,7 @@ misstate an age, so it is applied at once and needs no confirmation. [The rules]
 | Every node asks five neighbours | 0.2% of the channel is under 4 frames a second for 600 units on IP radios, so one round in 15 minutes (computed) | Frames are free lower bounds. Only a node without a receiver, or in a dispute, asks |
 | `age_ms` from the narrowed upper bound | Unless a neighbour has PPS, nothing narrows it, so every age would be 1.5 s too high and fail the promise (reasoned) | The majority's lower bound |
 | Sign on the receiver alone | A late source's runs would end in an earlier slot than its neighbours', and miss their bundle (reasoned) | Sign on the best estimate. The boot's 1.9 s cover it |
-| Runs name a range of void slots, which nobody shows | A stolen key could void its owner's future without a proof (reasoned) | One slot, which never holds against a live run |
+| Runs name a range of void slots, which nobody shows | A stolen key could void its owner's future without a proof (reasoned) | One slot. Against a live run it holds only where the node has run before |
 | Any admissible update replaces a future entry | Lets replays in under a spoofed time, which `time_set_back_lets_no_replay_in_and_loses_no_silent_unit` forbids | Only once the system clock or an answer confirms the time |
 | A relay's offset raises only `age_max_ms` | `age_ms` would be too low at every node that starts after a correction (reasoned) | It raises both |
 | Predict a conflict from `age_max_ms` | `descent_of_an_nmea_drone_onto_another_is_a_collision` failed: the time to the collision was 1.5 s short | Predict from `age_ms`, and take the margin from `age_max_ms` |
@@ -22,7 +22,8 @@ misstate an age, so it is applied at once and needs no confirmation. [The rules]
 
 **Experiment.** The 129 tests of `firemesh-proto/tests/time` ran unchanged but for the helper that reads an age. On the first run, ten expected failures passed, and five tests failed: three because a bundle's other runs had lost their offset at a restart, one because stored heads
 waited for an undisputed time, and one asserted an edited sequence number. `properties.rs` then ran 60 seeds each of random delays, restarts and disk faults among liars, and of jumps that all receivers share. Seed 8 showed an older position: the picture
-file lacks the named slot, so after a restart a stored run could replace a newer entry. The time record now keeps it.
+file lacks the named slot, so after a restart a stored run could replace a newer entry. The time record now keeps it. With 100 seeds, seed 44 understated an age: a stored head waited for its verification across a jump,
+and kept the earlier offset. Such bundles are now dropped and offered again. A further test showed that a recording of a time that was ahead looked live when its slots came. With both fixed, 250 seeds of each test pass.
 
 **What remains** is in [the limits](../docs/protocol.md#limits-of-the-time). Each has a twin with the same inputs, and the response is the one that overstates an age or keeps a correct node signing.
 

@@ -105,6 +105,11 @@ DEFENCES = [
                 "if update.update().report.fix.is_some_and(|fix| now_ms - fix.time_ms > 3000)"
                 "{ *self.get_unit_mut(key.unit) = None; }",
             ),
+            Edit(
+                f"{REPLICA}/replica/runs.rs",
+                "show_run",
+                "if is_outdated { return self.show_run(time, bundle, run_index, false, outputs); }",
+            ),
         ),
         {"replay": "monotonicity"},
     ),

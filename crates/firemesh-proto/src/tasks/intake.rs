@@ -35,11 +35,15 @@ pub struct Intake {
     blocked: Vec<(Received, Ms)>,
     /// Small bundles that wait for a collector's bundle to supersede them, each until its time.
     deferred: Vec<(Received, Ms)>,
+    /// The replica's, when the waiting bundles arrived, and when those in `verifying` did.
+    jump_count: u64,
+    verifying_jump_count: u64,
 }
 
 impl Intake {
     /// Takes a bundle item that the store lacks.
     pub fn add_bundle(&mut self, context: &mut Context, item: Received, is_requested: bool) {
+        self.drop_items_after_jump(context);
         let (offset_slot_count, encoded) = split_bundle_item(&item.bytes);
         let bundle = match context.decode_bundle(encoded) {
             Ok(bundle) => bundle,
@@ -171,6 +175,7 @@ impl Intake {
 
     /// Call it when a certificate may have arrived.
     pub fn retry_blocked(&mut self, context: &mut Context) {
+        self.drop_items_after_jump(context);
         for (item, received_ms) in std::mem::take(&mut self.blocked) {
             match context.decode_bundle(split_bundle_item(&item.bytes).1) {
                 Err(CodecError::UnknownKey(_)) => self.blocked.push((item, received_ms)),
@@ -179,7 +184,19 @@ impl Intake {
         }
     }
 
+    /// A bundle that has waited across a jump of the time has the wrong age offset.
+    fn drop_items_after_jump(&mut self, context: &mut Context) {
+        if std::mem::replace(&mut self.jump_count, context.replica.jump_count) != self.jump_count {
+            let waiting =
+                (self.blocked.drain(..).chain(self.deferred.drain(..))).map(|(item, _)| item);
+            for item in waiting.chain(self.pending.drain(..).map(|(item, _)| item)) {
+                context.store.remove(item.id);
+            }
+        }
+    }
+
     pub fn poll(&mut self, context: &mut Context) {
+        self.drop_items_after_jump(context);
         let due = self
             .deferred
             .extract_if(.., |(_, due_ms)| context.is_due(*due_ms));
@@ -210,6 +227,7 @@ impl Intake {
             };
             let bundles;
             (self.verifying, bundles) = self.pending.extract_if(.., fits_job).unzip();
+            self.verifying_jump_count = self.jump_count;
             self.pacer.expected_end_ms = context.start_verification(Verifier::Intake, bundles);
         }
     }
@@ -226,6 +244,9 @@ impl Intake {
             .zip(verdicts)
         {
             match (verdict, item.sender) {
+                (Ok(_), _) if self.verifying_jump_count != context.replica.jump_count => {
+                    context.store.remove(item.id);
+                }
                 // The sender is honest, but this node trusts another certificate of a member's id.
                 (Ok(bundle), _) if context.has_refused_certificate(&bundle) => {}
                 (Err(bundle), _)

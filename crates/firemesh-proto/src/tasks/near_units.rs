@@ -155,12 +155,12 @@ impl NearUnits {
                 &item.bytes,
                 &mut context.outputs,
             );
-            (context.replica).show_run(context.time, &bundle, 0, false, &mut context.outputs);
-            (context.replica).observe_live_run(
-                context.time.now,
-                &bundle.runs()[0],
-                &mut context.outputs,
-            );
+            let (replica, run) = (&mut context.replica, &bundle.runs()[0]);
+            let is_outdated = replica.compare_with_head(context.time, run, true).is_lt();
+            replica.show_run(context.time, &bundle, 0, is_outdated, &mut context.outputs);
+            if !is_outdated {
+                replica.observe_live_run(context.time.now, run, &mut context.outputs);
+            }
             tracing::trace!(origin = %bundle.runs()[0].certificate.key.unit, age_ms = context.get_slot_age_ms(bundle.slot()), "uplink shown");
             self.shown.push((bundle, item));
         }

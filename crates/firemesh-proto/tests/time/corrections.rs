@@ -660,3 +660,50 @@ fn last_position_from_a_time_that_was_behind_outlasts_a_late_return() {
     let is_kept = mesh.nodes[0].entries[&3].hash == hash;
     assert!(is_kept, "0 shows an older position");
 }
+
+/// Its runs then name no used slot, as an owner's do after a thief has named any.
+#[test]
+fn unit_that_loses_its_disk_around_a_correction_stays_live() {
+    for is_corrected_first in [false, true] {
+        let mut mesh = Mesh::start(4, |nodes| {
+            (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = HOUR_MS);
+        });
+        set_errors(&mut mesh, 0);
+        if !is_corrected_first {
+            mesh.kill_node(3);
+        }
+        mesh.run_for(15);
+        mesh.nodes[3].files.clear();
+        mesh.start_node(3);
+        mesh.run_for(10);
+        mesh.check_for(10, |mesh| {
+            mesh.assert_live(&[0, 1, 2, 3], 3000);
+            mesh.assert_age_is_true(0, 3, 0);
+        });
+    }
+}
+
+#[test]
+fn correction_changes_no_entry() {
+    let mut mesh = correct_mesh_with_silent_unit(18_000, 12);
+    let expected = firemesh_types::PictureEntry {
+        age_offset_ms: 18_000,
+        ..mesh.nodes[0].entries[&3]
+    };
+    mesh.run_for(20);
+    assert_eq!(mesh.nodes[0].entries[&3], expected);
+}
+
+/// The unit is silent in the slots that it has signed, and a recording of them looks new.
+#[test]
+fn recording_of_a_time_that_was_ahead_is_not_shown_when_its_slots_come() {
+    let mut mesh = Mesh::start(4, |nodes| {
+        (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 40_000);
+    });
+    set_errors(&mut mesh, 0);
+    mesh.run_for(25);
+    mesh.check_for(25, |mesh| {
+        mesh.replay_frames(0, &[1, 2, 3], 40_000);
+        (1..4).for_each(|origin| mesh.assert_age_is_true(0, origin, 200));
+    });
+}

@@ -11,6 +11,7 @@ mod summaries;
 mod time_events;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,8 +52,12 @@ pub struct Replica {
     /// `update_time` applies what it has observed.
     pub clock: Clock,
     published_interval: Option<(TimeBase, TimeBound)>,
+    /// The jumps that have changed the age offsets. One that was read before a jump is wrong after it.
+    pub jump_count: u64,
     /// As in [`TimeRecord`].
     steps_back: Vec<(Slot, AgeOffset)>,
+    /// The slots through which this boot has run between its jumps. The last range is still open.
+    passed_slots: Vec<Range<Slot>>,
     pub own_log: OwnLog,
     pub directory: Directory,
     /// For each key id that the authority has certified twice, the certificate that is not in the directory.
@@ -105,7 +110,9 @@ impl Replica {
             hop_keyring: HopKeyring::default(),
             stored_heads: StoredHeads::default(),
             published_interval: None,
+            jump_count: 0,
             steps_back: Vec::new(),
+            passed_slots: Vec::new(),
             is_own_certificate_new: false,
             standby_identity: None,
             retiring_ids: BTreeMap::new(),

@@ -25,16 +25,15 @@ impl Replica {
     /// Compares a run with its unit's head, by signed data alone. `Greater` is newer.
     ///
     /// A run that names `max_used_slot` follows every slot up to that. A stolen key could name any, so
-    /// that never holds against a live run. `is_live` is for `run`.
+    /// against a run that `is_live` that holds only in slots through which this node has run before.
     pub fn compare_with_head(&self, time: Time, run: &Run, is_live: bool) -> Ordering {
         let (key, slot) = (run.certificate.key, run.head().slot());
         let get_order =
             |slot: Slot, max_used_slot: Slot| (slot.max(max_used_slot), max_used_slot, slot);
-        // After a restart the entry may be newer than the head.
         let order = get_order(slot, run.get_max_used_slot());
-        if !is_live
-            && (self.picture.max_used_slots.get(&key))
-                .is_some_and(|used| order < get_order(0, *used))
+        // The entry is compared too, because after a restart it may be newer than the head.
+        if (self.picture.max_used_slots.get(&key)).is_some_and(|used| order < get_order(0, *used))
+            && (!is_live || self.passed_slots.iter().any(|range| range.contains(&slot)))
         {
             return Ordering::Less;
         }

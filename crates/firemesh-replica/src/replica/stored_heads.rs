@@ -23,7 +23,7 @@ pub(super) struct StoredHeads {
     record: Option<TimeRecord>,
     file_items: BTreeSet<Arc<[u8]>>,
     /// The node's time has jumped, or a signer's.
-    pub is_store_due: bool,
+    is_store_due: bool,
     pub has_store_failed: bool,
 }
 
@@ -34,6 +34,16 @@ struct StoredItem {
     is_from_history: bool,
     /// The periodic stores since it was offered for verification.
     store_count: Option<u8>,
+}
+
+impl StoredHeads {
+    /// The items that wait for their verification are dropped, so all are offered again.
+    pub fn handle_jump(&mut self) {
+        self.is_store_due = true;
+        self.items
+            .values_mut()
+            .for_each(|item| item.store_count = None);
+    }
 }
 
 impl Replica {

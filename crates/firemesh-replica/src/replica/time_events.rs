@@ -91,6 +91,16 @@ impl Replica {
 
     fn apply_jump(&mut self, now: Monotonic, change: TimeChange, outputs: &mut Vec<Output>) {
         let slot = self.get_incident().to_slot(change.now_ms);
+        if let Some((range, step_ms)) = self.passed_slots.last_mut().zip(change.step_ms) {
+            // A neighbour's time may have been ahead of the node's.
+            range.end = self
+                .identity
+                .incident
+                .to_slot(change.now_ms - step_ms + LIVE_MS);
+        }
+        (self.passed_slots).drain(..self.passed_slots.len().saturating_sub(MAX_STEP_COUNT));
+        let first_slot = self.get_incident().to_slot(change.now_ms - LIVE_MS);
+        self.passed_slots.push(first_slot..first_slot);
         // The signer still never reuses the slots that it has signed.
         if change.has_stepped_back && change.step_ms.is_some() {
             self.own_log.abandon_future();
@@ -100,7 +110,8 @@ impl Replica {
         };
         let heads = (self.ledger.iter_heads()).map(|head| (head.key.unit, head.signed_slot));
         self.picture.apply_step(step, heads, outputs);
-        self.stored_heads.is_store_due = true;
+        self.stored_heads.handle_jump();
+        self.jump_count += 1;
         if step.back_ms > 0 {
             self.ledger.remove_runs(slot + 1);
             self.history.suspend_segments();
