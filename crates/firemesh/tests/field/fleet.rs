@@ -144,13 +144,24 @@ impl Fleet {
 
     /// `config` holds top-level keys, in which `HOST` stands for the node's own address.
     pub fn start_configured_node(&self, unit_directory: &str, config: &str) -> Node {
-        let (directory, host) = (self.get_path(unit_directory), allocate_host());
+        let radio = format!(
+            "radio.udp = {{ listen = 'HOST:{RADIO_PORT}', destinations = ['{}'] }}",
+            self.hub_address
+        );
+        self.start_node_on_host(
+            unit_directory,
+            allocate_host(),
+            &format!("{config}\n{radio}"),
+        )
+    }
+
+    /// As `start_configured_node`, without a radio unless `config` has one.
+    pub fn start_node_on_host(&self, unit_directory: &str, host: IpAddr, config: &str) -> Node {
+        let directory = self.get_path(unit_directory);
         let config = format!(
             "{config}\n\
              api.listen = 'HOST:{API_PORT}'\n\
-             output.cot.tcp_listen = 'HOST:{COT_PORT}'\n\
-             radio.udp = {{ listen = 'HOST:{RADIO_PORT}', destinations = ['{}'] }}\n",
-            self.hub_address
+             output.cot.tcp_listen = 'HOST:{COT_PORT}'\n"
         );
         let (config_file, log_file) = (directory.join("node.toml"), directory.join("node.log"));
         fs::write(&config_file, config.replace("HOST", &host.to_string())).unwrap();
@@ -322,7 +333,7 @@ pub fn check_repeatedly(duration: Duration, mut check: impl FnMut()) {
 }
 
 /// Each node has a loopback address of its own, so that all can use the same ports.
-fn allocate_host() -> IpAddr {
+pub fn allocate_host() -> IpAddr {
     static NEXT_HOST_NUMBER: AtomicU8 = AtomicU8::new(2);
     let [.., high, low] = std::process::id().to_be_bytes();
     Ipv4Addr::new(

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod autopilot;
+mod backhaul;
 mod clients;
 mod clock_faults;
 mod cot_restart;
