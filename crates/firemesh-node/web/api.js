@@ -119,6 +119,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {string} version
  * @property {number} id
  * @property {string | null} time
+ * @property {"receiver" | "neighbours" | null} time_source
  * @property {string | null} callsign
  * @property {PositionSource | null} position_source
  * @property {{name: string, problem: string | null}[]} outputs

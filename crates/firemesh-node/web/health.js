@@ -63,6 +63,11 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     ...[...(source ? [source] : []), ...status.outputs]
       .filter((device) => device.problem)
       .map((device) => /** @type {Field} */ (["Device problem", `${device.name}: ${device.problem}`, "danger"])),
+    [
+      "Time source",
+      status.time_source ? formatName(status.time_source) : "None",
+      status.time_source !== "receiver" && "caution",
+    ],
     ...listBackhaulFields(mesh),
     ["Relay", relay],
     ["Relays heard", String(mesh.heard_relay_count)],

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use firemesh_types::{KeyId, ProtocolStatus, UnitId};
+use firemesh_types::{KeyId, ProtocolStatus, TimeOrigin, UnitId};
 use serde::{Deserialize, Serialize};
 
 use super::snapshot::Snapshot;
@@ -18,6 +18,8 @@ use crate::submission::describe_conflict;
 pub struct Status {
     pub version: String,
     pub time: Option<String>,
+    #[serde(default)]
+    pub time_source: Option<TimeOrigin>,
     pub id: UnitId,
     pub callsign: Option<String>,
     /// `None` if none is configured.
@@ -123,6 +125,7 @@ impl Status {
             record_conflict: node
                 .read_state(|state| state.refused_record.as_deref().map(describe_conflict)),
             time: picture.time,
+            time_source: picture.time_source,
         }
     }
 }

@@ -49,7 +49,8 @@ impl NearUnits {
             return None;
         }
         let certificate = context.replica.directory.get_current(origin)?;
-        let bundle = Uplink::decode(frame, context.time.slot)?.read_bundle(certificate.clone())?;
+        let bundle = Uplink::decode(frame, context.get_max_peer_slot() - 1)?
+            .read_bundle(certificate.clone())?;
         if context.get_slot_age_ms(bundle.slot()) >= LIVE_MS {
             return None;
         }

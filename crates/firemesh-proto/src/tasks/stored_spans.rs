@@ -28,7 +28,7 @@ impl StoredSpans {
         let history = &context.replica.history;
         // Without stored bundles, the node's own ledger has the same runs.
         if !self.has_read_history && history.is_loaded() && history.has_stored_bundles() {
-            let slots = boot_slot.saturating_sub(MAX_SPAN_SLOT_COUNT)..=context.time.slot + 1;
+            let slots = boot_slot.saturating_sub(MAX_SPAN_SLOT_COUNT)..=context.get_max_peer_slot();
             let (mut ledger, bundles) = (Ledger::default(), history.iter_bundles(slots));
             for stored in bundles.filter_map(|bytes| context.decode_bundle(bytes).ok()) {
                 insert_bundle(&mut ledger, &stored, &mut forks);

@@ -8,7 +8,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use firemesh_interop::time::try_format_time;
 use firemesh_node::alerts::{AlertKind, AlertReport};
 use firemesh_node::api::{Condition, Picture, Status, to_variant_name};
-use firemesh_types::BackhaulStatus;
+use firemesh_types::{BackhaulStatus, TimeOrigin};
 
 use super::message_display::format_assignment;
 
@@ -32,6 +32,9 @@ pub fn format_status(status: &Status) -> String {
     let (mesh, protocol) = (&status.mesh, &status.mesh.protocol);
     let callsign = escape_controls(status.callsign.as_deref().unwrap_or(UNKNOWN));
     let mut time = status.time.as_deref().unwrap_or(UNKNOWN).to_owned();
+    if status.time_source == Some(TimeOrigin::Neighbours) {
+        time += " (from the neighbours)";
+    }
     if protocol.has_time_conflict {
         time += " (the receiver or the neighbours contradict it)";
     }

@@ -154,6 +154,24 @@ fn epochs_that_waited_while_the_node_was_stopped_do_not_set_its_time() {
     check_times(&alpha);
 }
 
+#[test]
+fn node_without_gnss_time_takes_its_neighbours_and_raises_alerts() {
+    let fleet = Fleet::enroll();
+    let receivers = [Receiver::start_stationary(4.0), Receiver::start_silent()];
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let charlie = fleet.start_node("units/0002-charlie", &receivers[1]);
+    charlie.wait_until_live("Alpha");
+    check_times(&charlie);
+    let (_, status) = fleet.run_node_command("status", &charlie);
+    assert!(status.contains("(from the neighbours)"), "{status}");
+    drop(alpha);
+    wait_until("Alpha is overdue", STARTUP_TIMEOUT, || {
+        let alerts = charlie.get_json("/v1/alerts")["alerts"].take();
+        let is_overdue = |alert: &serde_json::Value| alert["id"] == "overdue-0";
+        alerts.as_array()?.iter().any(is_overdue).then_some(())
+    });
+}
+
 fn play_clock_fault(skew_ms: i64, is_skewed_at_start: bool) {
     let fleet = Fleet::enroll();
     let receivers = [4.0, 4.1, 4.2].map(Receiver::start_stationary);
