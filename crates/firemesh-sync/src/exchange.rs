@@ -25,7 +25,7 @@ const VOTE_MS: Ms = 1000;
 /// A rare difference, or one in which the neighbour ranks lower, is usually gone after this long.
 const GRACE_MS: Ms = 1500;
 /// After this many unanswered requests the interval for that neighbour doubles, up to the first of
-/// these for each node that hears it, within the others.
+/// these for each node that hears it and each collection that it claims, within the others.
 const MAX_FAILURE_COUNT: f32 = 5.0;
 const BACKOFF_MS: [Ms; 3] = [100, 1000, 30_000];
 const NEIGHBOUR_TIMEOUT_MS: Ms = 60_000;
@@ -91,6 +91,18 @@ impl Default for Difference {
     }
 }
 
+impl Neighbour {
+    /// Failures in other collections count half, and at most 1.5 each. One that cannot
+    /// converge then delays no other, while a liar is soon found in all.
+    fn weigh_failures(&self, collection: Collection) -> f32 {
+        let weigh = |(index, holding): (usize, &Holding)| match index == collection as usize {
+            true => holding.failure_count,
+            false => (holding.failure_count / 2.0).min(1.5),
+        };
+        self.holdings.iter().enumerate().map(weigh).sum()
+    }
+}
+
 impl Contention {
     /// Call it when another node has acted.
     pub fn reset(&mut self) {
@@ -125,10 +137,17 @@ impl Exchange {
             holdings: Default::default(),
         });
         (neighbour.heard_ms, neighbour.orderings) = (now_ms, orderings);
-        for (holding, ordering) in std::iter::zip(&mut neighbour.holdings, orderings) {
-            match ordering {
-                Ordering::Equal => *holding = Holding::default(),
-                _ => _ = holding.start_ms.get_or_insert(now_ms),
+        for (index, holding) in neighbour.holdings.iter_mut().enumerate() {
+            if orderings[index].is_ne() {
+                holding.start_ms.get_or_insert(now_ms);
+                continue;
+            }
+            holding.start_ms = None;
+            // A liar can agree in between. An honest holder's records have come from another.
+            if self.differences[index].pause_end_ms > holding.asked_ms
+                || now_ms - holding.asked_ms > BACKOFF_MS[2]
+            {
+                holding.failure_count = 0.0;
             }
         }
     }
@@ -172,7 +191,7 @@ impl Exchange {
     pub fn is_common(&self, now_ms: Ms, collection: Collection, ordering: Ordering) -> bool {
         let voters = self.neighbours.values().filter(|neighbour| {
             now_ms - neighbour.heard_ms < VOTE_MS
-                && neighbour.holdings[collection as usize].failure_count < MAX_FAILURE_COUNT
+                && neighbour.weigh_failures(collection) < MAX_FAILURE_COUNT
         });
         let votes = (voters.clone())
             .filter(|neighbour| neighbour.orderings[collection as usize] == ordering);
@@ -208,11 +227,15 @@ impl Exchange {
         else {
             return false;
         };
-        if holding.failure_count >= MAX_FAILURE_COUNT {
+        let failure_count = neighbour.weigh_failures(collection);
+        if failure_count >= MAX_FAILURE_COUNT {
             let [unit_ms, min_ms, max_ms] = BACKOFF_MS;
-            let backoff_ms =
-                INTERVAL_MS as f32 * (holding.failure_count - MAX_FAILURE_COUNT + 1.0).exp2();
-            let max_backoff_ms = (unit_ms * neighbour_count as Ms).clamp(min_ms, max_ms);
+            let backoff_ms = INTERVAL_MS as f32 * (failure_count - MAX_FAILURE_COUNT + 1.0).exp2();
+            let claim_count = (neighbour.orderings.iter())
+                .filter(|ordering| ordering.is_gt())
+                .count();
+            let max_backoff_ms =
+                (unit_ms * (neighbour_count * claim_count.max(1)) as Ms).clamp(min_ms, max_ms);
             return now_ms - holding.asked_ms >= max_backoff_ms.min(backoff_ms as Ms);
         }
         let is_prompt =
@@ -249,11 +272,12 @@ impl Exchange {
         part_count: u8,
     ) {
         if let Some(neighbour) = self.neighbours.get_mut(&holder) {
+            let is_suspect = neighbour.weigh_failures(collection) >= MAX_FAILURE_COUNT;
             let (holding, difference) = (
                 &mut neighbour.holdings[collection as usize],
                 &mut self.differences[collection as usize],
             );
-            if holding.failure_count < MAX_FAILURE_COUNT {
+            if !is_suspect {
                 (difference.asked_ms, difference.failure_count) = (now_ms, holding.failure_count);
             }
             holding.asked_ms = now_ms;

@@ -285,3 +285,27 @@ fn order_is_received_only_where_it_is_on_disk_and_a_tally_replaces_the_receipts(
         );
     }
 }
+
+#[test]
+fn emergency_of_a_unit_that_cannot_receive_arrives_when_it_is_heard_again() {
+    let mut mesh = Mesh::start(3);
+    mesh.nodes[2].partition = 1;
+    mesh.run_for(2);
+    let id = raise_emergency(&mut mesh, 2);
+    mesh.run_for(15);
+    mesh.one_way_partitions = Some([1, 0]);
+    assert!(mesh.run_until(10, |nodes| is_shown(&nodes[0], id)));
+}
+
+#[test]
+fn emergency_crosses_several_hops_while_no_node_has_gnss_time() {
+    let mut mesh = Mesh::start(4);
+    mesh.links = vec![[0, 1], [1, 2], [2, 3]];
+    for index in 0..4 {
+        (mesh.nodes[index].partition, mesh.nodes[index].has_gnss) = (index as u8, false);
+        mesh.start_node(index);
+    }
+    mesh.run_for(5);
+    let id = raise_emergency(&mut mesh, 0);
+    assert!(mesh.run_until(15, |nodes| is_shown(&nodes[3], id)));
+}

@@ -74,20 +74,44 @@ impl Replica {
         }
     }
 
+    /// Of first certificates, that of the first listed unit comes first, since an item may wait for it.
+    /// Those of silent units follow, which cannot introduce themselves.
     pub fn list_missing_ids(&self, collection: Collection, listing: &Listing) -> Vec<u64> {
-        match listing {
-            Listing::Filter(filter) => (self.list_record_ids(collection).into_iter())
-                .filter(|id| filter.is_missing(*id))
-                .collect(),
-            Listing::MissingUnits(bounds) if collection == Collection::Certificates => {
-                let is_missing = |unit| bounds.partition_point(|bound| *bound <= unit) % 2 == 1;
-                (self.directory.iter_first_certificates())
-                    .filter(|certificate| is_missing(certificate.key.unit))
-                    .map(|certificate| certificate.get_fingerprint())
-                    .collect()
-            }
-            _ => Vec::new(),
+        if collection != Collection::Certificates {
+            let mut ids = self.list_record_ids(collection);
+            ids.retain(|id| matches!(listing, Listing::Filter(filter) if filter.is_missing(*id)));
+            return ids;
         }
+        let (is_missing, first_unit): (&dyn Fn(&Certificate) -> bool, _) = match listing {
+            Listing::Filter(filter) => (
+                &|certificate| filter.is_missing(certificate.get_fingerprint()),
+                None,
+            ),
+            Listing::MissingUnits(bounds) => (
+                &|certificate| {
+                    bounds.partition_point(|bound| *bound <= certificate.key.unit) % 2 == 1
+                },
+                bounds.first().copied(),
+            ),
+            Listing::Heads(_) => return Vec::new(),
+        };
+        let mut missing = Vec::from_iter(
+            self.iter_first_certificates()
+                .filter(|certificate| is_missing(certificate)),
+        );
+        missing.sort_by_cached_key(|certificate| {
+            let unit = certificate.key.unit;
+            (
+                Some(unit) != first_unit,
+                self.ledger
+                    .get_head(unit)
+                    .map_or(Slot::MAX, |head| head.slot),
+            )
+        });
+        missing
+            .iter()
+            .map(|certificate| certificate.get_fingerprint())
+            .collect()
     }
 
     /// Returns the content of a [`Listing::MissingUnits`] from `first_unit` on.

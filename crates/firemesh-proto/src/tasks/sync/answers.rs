@@ -181,11 +181,12 @@ pub fn answer_directly(
     } else {
         return collection == Collection::Proofs;
     };
-    if !sender.has_airtime(context, collection.is_urgent()) {
+    let may_use_reserve = is_excluded || collection.is_urgent();
+    if !sender.has_airtime(context, may_use_reserve) {
         return true;
     }
     for record in list_missing_records(context, request) {
-        if sender.has_airtime(context, collection.is_urgent()) {
+        if sender.has_airtime(context, may_use_reserve) {
             let partial = request.partial_record.as_ref();
             sender.send_directly(
                 context,
@@ -202,7 +203,7 @@ pub fn answer_directly(
 fn list_missing_records(context: &mut Context, request: &Request) -> Vec<HeldRecord> {
     let replica = &context.replica;
     let mut ids = replica.list_missing_ids(request.collection, &request.listing);
-    if matches!(request.listing, Listing::Filter(_)) {
+    if request.collection != Collection::Certificates {
         // Holders that are asked at once start with different records. A revocation precedes many rotations.
         ids.shuffle(&mut context.rng);
         ids.sort_by_key(|id| {

@@ -199,8 +199,9 @@ impl Reconciler {
                 self.take_new_records(context, None, false);
                 let result = (self.receiver)
                     .add_direct_fragment(context, contact, sender, fragment, credential);
+                // Junk counts too, since it leaves no room for answers and may prevent their check.
+                self.sender.observe_fragment(context, bytes, true);
                 if matches!(result, Ok(()) | Err(DropReason::Duplicate)) {
-                    self.sender.observe_fragment(context, bytes, true);
                     self.answers.key_contention.reset();
                 }
                 if self.take_new_records(context, Some(sender), false) {

@@ -17,12 +17,15 @@ use crate::tasks::live_volunteer::is_channel_idle;
 use crate::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 
 /// The same budget at a higher rate, while a holder of urgent records has not failed this often.
-const URGENT_SHARE: Share = define_share(0.2, 10.0, 60, 30.0);
+const URGENT_SHARE: Share = define_share(0.1, 10.0, 60, 30.0);
 const URGENT_FAILURE_COUNT: f32 = 5.0;
+/// For direct requests, which a forged status in any name can cause.
+const DIRECT_SHARE: Share = define_share(0.01, 8.0, 60, 1.0);
 /// After this many unanswered requests the holder may be unable to verify this node.
 const STALL_FAILURE_COUNT: f32 = 4.0;
 /// More ranges of missing certificates than one answer can fill.
 const MAX_RANGE_COUNT: usize = 64;
+const MAX_FILTERED_UNIT_COUNT: usize = 48;
 /// Late units look silent, so heads are reconciled only below this congestion: by any node, and by a forwarder.
 const MAX_HEAD_CONGESTION: [f64; 2] = [1.2, 2.5];
 
@@ -88,11 +91,13 @@ impl Requests {
                 None => (0, FrameType::Record),
             };
             let frame = encode_sync_frame(context.get_own_unit(), &message, tag);
-            let is_urgent =
-                collection.is_urgent() && failure_count < URGENT_FAILURE_COUNT && slot.is_some();
-            let share = match is_urgent || context.is_congested() && is_channel_idle(context) {
-                true => URGENT_SHARE,
-                false => SYNC_SHARE,
+            let is_urgent = collection.is_urgent() && failure_count < URGENT_FAILURE_COUNT;
+            let share = match slot {
+                None => DIRECT_SHARE,
+                _ if is_urgent || context.is_congested() && is_channel_idle(context) => {
+                    URGENT_SHARE
+                }
+                _ => SYNC_SHARE,
             };
             // Contention keeps long requests few, and a node that alone is behind must afford several.
             if context.try_spend_share(&mut self.budget, share, frame.len().min(share.frame_bytes))
@@ -148,8 +153,10 @@ impl Requests {
         slot: Option<Slot>,
     ) -> Listing {
         let max_bytes = context.load.get_max_payload();
-        // If the holder has no further unit, it has another certificate for one.
-        let seeks_conflict = self.exchange.get_failure_count(holder, collection) % 2.0 >= 1.0;
+        // If the holder has no further unit, it has another certificate for one. A small filter finds both.
+        let is_awaited = (context.peers.get(holder)).is_some_and(|peer| peer.unknown_key.is_some());
+        let seeks_conflict = self.exchange.get_failure_count(holder, collection) % 2.0 >= 1.0
+            || context.replica.directory.get_unit_count() <= MAX_FILTERED_UNIT_COUNT && !is_awaited;
         match collection {
             Collection::Heads => {
                 let cutoff = context.timing.get_silence_cutoff(slot.unwrap_or(0));

@@ -20,11 +20,14 @@ use crate::wire::sync_frame::{compute_record_tag, encode_sync_frame};
 /// The share of the channel for answers without a deadline. Every fragment that the node hears counts,
 /// so it bounds a neighbourhood and not each holder. A direct frame costs more, since anyone can cause it.
 const ANSWER_SHARE: f64 = 0.07;
-const ANSWER_BURST_S: f64 = 1.0;
+const CONGESTED_ANSWER_SHARE: f64 = 0.02;
+const ANSWER_BURST_S: f64 = 0.6;
 const DIRECT_COST_FACTOR: f64 = 2.5;
 /// What all units divide equally besides, so that replayed fragments silence no holder.
 const RESERVE_SHARE: f64 = 0.01;
 const RESERVE_BURST_BYTES: f64 = 16_000.0;
+/// Answers through the outbox leave this much of it to keys, and to the node's own certificate.
+const KEY_RESERVE_FRACTION: f64 = 0.9;
 /// The share at which all forwarders push records without a deadline, before repeats. The certificates
 /// of an operator's file cost more, because none of their units may be running.
 const PUSH_SHARE: f64 = 0.35;
@@ -38,7 +41,9 @@ const MAX_QUEUE_LENGTH: usize = 256;
 const QUEUE_TIMEOUT_MS: Ms = 3000;
 const BACKLOG_TIMEOUT_MS: Ms = 10_000;
 const RETRY_MS: Ms = 20;
-/// A node repeats its own urgent records at this interval, this often, until a neighbour has them.
+/// A node repeats its own urgent records at this interval, this often, until a neighbour has them. If it
+/// hears no digest, it goes on at the slow interval, since it may be heard all the same.
+const SLOW_REPEAT_INTERVAL_MS: Ms = 3000;
 const REPEAT_INTERVAL_MS: Ms = 500;
 const MAX_REPEAT_COUNT: u32 = 16;
 /// From this repeat on, a node that hears no digest sends withheld records too.
@@ -104,6 +109,14 @@ fn get_rank(record: &HeldRecord) -> u32 {
         true => URGENT_RANK,
         false => URGENT_RANK + 1 + record.collection as u32,
     }
+}
+
+fn get_answer_burst(context: &Context) -> f64 {
+    ANSWER_SHARE * context.load.get_bytes_per_s() * ANSWER_BURST_S
+}
+
+fn compute_cost(length: usize, is_direct: bool) -> f64 {
+    length as f64 * if is_direct { DIRECT_COST_FACTOR } else { 1.0 }
 }
 
 fn get_order(record: &HeldRecord) -> Order {
@@ -189,8 +202,11 @@ impl Sender {
         (self.queue).retain(|queued| {
             !(queued.is_answer && queued.rank > URGENT_RANK && *queued.item == *item)
         });
-        if self.has_airtime(context, false) {
-            self.charge_answer(item.len(), is_direct);
+        // Holders that find the budget positive together overdraw it, and that debt must count.
+        self.has_airtime(context, false);
+        if self.answer_budget.get_spent() < 2.0 * get_answer_burst(context) {
+            self.answer_budget
+                .charge(compute_cost(item.len(), is_direct));
         }
     }
 
@@ -211,8 +227,13 @@ impl Sender {
     }
 
     pub fn has_airtime(&mut self, context: &Context, may_use_reserve: bool) -> bool {
-        let rate = ANSWER_SHARE * context.load.get_bytes_per_s();
-        self.answer_budget.set_rate(rate, rate * ANSWER_BURST_S);
+        let share = if context.is_congested() {
+            CONGESTED_ANSWER_SHARE
+        } else {
+            ANSWER_SHARE
+        };
+        let rate = share * context.load.get_bytes_per_s();
+        (self.answer_budget).set_rate(rate, get_answer_burst(context));
         (self.reserve_budget).set_rate(
             context.load.get_unit_rate(RESERVE_SHARE),
             RESERVE_BURST_BYTES,
@@ -250,10 +271,7 @@ impl Sender {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if self.repeat_count < MAX_REPEAT_COUNT
-            && !context.replica.spread.unconfirmed_ids.is_empty()
-            && context.is_due(self.repeat_ms)
-        {
+        if !context.replica.spread.unconfirmed_ids.is_empty() && context.is_due(self.repeat_ms) {
             self.repeat_unconfirmed(context);
         }
         if self.queue.is_empty() && self.backlog.is_empty() {
@@ -266,10 +284,10 @@ impl Sender {
         let rate = context.load.get_member_rate(PUSH_SHARE);
         self.push_budget.set_rate(rate, rate * PUSH_BURST_S);
         loop {
-            let (has_answer_airtime, has_push_airtime) = (
-                self.has_airtime(context, true),
-                self.push_budget.has_balance(now),
-            );
+            let has_answer_airtime = self.has_airtime(context, true)
+                && (self.answer_budget.is_positive()
+                    || self.reserve_budget.get_fill_fraction() > KEY_RESERVE_FRACTION);
+            let has_push_airtime = self.push_budget.has_balance(now);
             let is_allowed = |queued: &Queued| match queued.is_answer {
                 true => has_answer_airtime || [URGENT_RANK, HEAD_RANK].contains(&queued.rank),
                 false => has_push_airtime || queued.rank == URGENT_RANK,
@@ -344,11 +362,21 @@ impl Sender {
     /// A node that is heard and hears nothing gets no confirmation, and may as well be alone.
     fn repeat_unconfirmed(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
-        (self.repeat_ms, self.repeat_count) = (now_ms + REPEAT_INTERVAL_MS, self.repeat_count + 1);
+        let is_slow = self.repeat_count >= MAX_REPEAT_COUNT;
+        self.repeat_ms = now_ms
+            + if is_slow {
+                SLOW_REPEAT_INTERVAL_MS
+            } else {
+                REPEAT_INTERVAL_MS
+            };
+        self.repeat_count += u32::from(!is_slow);
         let (is_deaf, node_count) = (
             now_ms - self.digest_ms > ROUND_MS,
             context.planner.neighbour_count,
         );
+        if is_slow && !is_deaf {
+            return;
+        }
         let has_proof_turn = (self.proof_contention).draw(now_ms, 4, node_count, &mut context.rng);
         let replica = &context.replica;
         let is_repeated = |record: &&HeldRecord| match record.collection {
@@ -408,7 +436,7 @@ impl Sender {
     }
 
     fn charge_answer(&mut self, length: usize, is_direct: bool) {
-        let cost = length as f64 * if is_direct { DIRECT_COST_FACTOR } else { 1.0 };
+        let cost = compute_cost(length, is_direct);
         match self.answer_budget.is_positive() || !self.reserve_budget.is_positive() {
             true => self.answer_budget.charge(cost),
             false => self.reserve_budget.charge(cost),

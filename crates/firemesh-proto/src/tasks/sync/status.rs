@@ -188,7 +188,8 @@ impl StatusSender {
                 || contact.may_lack_hop_key(now_ms)
                 || now_ms - self.later_key_ms < ISOLATION_MS);
         let (has_summary, is_current) = (
-            !schedule.is_key_unchecked(),
+            // Nodes without the mesh's time send no digests.
+            !schedule.is_key_unchecked() || schedule.is_searching(),
             replica.directory.is_current(replica.get_own_key()),
         );
         let node_count = context.planner.neighbour_count.max(self.crowd.len() + 1);
