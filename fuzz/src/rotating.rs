@@ -83,7 +83,7 @@ pub struct BroadcastPlan {
 #[derive(Arbitrary, Debug)]
 struct DigestPlan {
     items: Vec<(u8, bool)>,
-    states: [(u32, u32, u16); 6],
+    states: [(u32, u32, u16); 7],
     silent_lag: u32,
     range_codes: [u8; 3],
     head_count: u16,

@@ -10,6 +10,8 @@ pub enum Collection {
     UrgentMessages,
     Perimeter,
     Messages,
+    /// The receipts of units without the command role. One order draws hundreds, which only its issuer needs.
+    Receipts,
     /// Each unit's first certificate.
     Certificates,
     /// The last runs of silent units. They are bundles, and not records.
@@ -17,13 +19,14 @@ pub enum Collection {
 }
 
 impl Collection {
-    pub const COUNT: usize = 7;
+    pub const COUNT: usize = 8;
     pub const ALL: [Self; Self::COUNT] = [
         Self::Keys,
         Self::Proofs,
         Self::UrgentMessages,
         Self::Perimeter,
         Self::Messages,
+        Self::Receipts,
         Self::Certificates,
         Self::Heads,
     ];
@@ -39,7 +42,7 @@ impl Collection {
     }
 
     pub fn is_message(self) -> bool {
-        matches!(self, Self::UrgentMessages | Self::Messages)
+        matches!(self, Self::UrgentMessages | Self::Messages | Self::Receipts)
     }
 
     /// Returns whether records leave it, so that a node with fewer can hold a newer one.

@@ -23,7 +23,7 @@ fn generate_message() -> impl Strategy<Value = SyncMessage<'static>> {
             count,
             checksum,
         });
-    let states = prop::array::uniform6(prop_oneof![Just(State::default()), state]);
+    let states = prop::array::uniform7(prop_oneof![Just(State::default()), state]);
     let summary = (any::<(u8, u16)>(), states, 0..1u64 << 40).prop_map(
         |((salt, head_count), states, silent_lag)| Summary {
             salt,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use firemesh_sync::Collection;
 use firemesh_types::{KeyId, Message, MessageBody, Monotonic, ReceiptState, UnitId};
 
 /// Each has its own quota and rate, so that no kind of message can displace or delay another.
@@ -52,8 +53,13 @@ impl Class {
         }
     }
 
-    pub fn is_urgent(self) -> bool {
-        matches!(self, Self::Emergency | Self::Cancellation | Self::Order)
+    /// Command's acknowledgement of an emergency does not wait behind the receipts of an order.
+    pub fn get_collection(self, has_command_role: bool) -> Collection {
+        match self {
+            Self::Emergency | Self::Cancellation | Self::Order => Collection::UrgentMessages,
+            Self::Receipt(_) if !has_command_role => Collection::Receipts,
+            _ => Collection::Messages,
+        }
     }
 
     pub fn has_expiry(self) -> bool {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use firemesh_log::SignedMessage;
+use firemesh_sync::Collection;
 use firemesh_types::{
     KeyId, Message, MessageBody, MessageId, Monotonic, ReceiptState, ShownMessage, Trust, UnitId,
     UnixMs,
@@ -42,11 +43,10 @@ pub enum MessageChange {
     /// The message is new, or the trust in its key has changed.
     Shown(ShownMessage, Arc<[u8]>),
     Removed(MessageId),
-    /// An urgent one travels with the proofs.
     Shared {
         bytes: Arc<[u8]>,
         origin: Origin,
-        is_urgent: bool,
+        collection: Collection,
     },
     Unshared(Arc<[u8]>),
 }
@@ -55,6 +55,7 @@ pub(super) struct Entry {
     pub signed: SignedMessage,
     pub origin: Origin,
     pub trust: Trust,
+    collection: Collection,
     is_shared: bool,
 }
 
@@ -412,10 +413,7 @@ impl MessageStore {
             }
             _ => entry.is_trusted(),
         };
-        let (bytes, is_urgent) = (
-            entry.signed.get_bytes().clone(),
-            Class::from_body(body).is_urgent(),
-        );
+        let bytes = entry.signed.get_bytes().clone();
         match (
             std::mem::replace(&mut entry.is_shared, is_shared),
             is_shared,
@@ -423,7 +421,7 @@ impl MessageStore {
             (false, true) => self.changes.push(MessageChange::Shared {
                 bytes,
                 origin: entry.origin,
-                is_urgent,
+                collection: entry.collection,
             }),
             (true, false) => self.changes.push(MessageChange::Unshared(bytes)),
             _ => {}
@@ -469,8 +467,10 @@ fn get_rank(message: &Message) -> Rank {
 }
 
 fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) -> Entry {
+    let Message { key, body, .. } = signed.get_message();
     Entry {
-        trust: context.directory.get_known_trust(signed.get_message().key),
+        trust: context.directory.get_known_trust(*key),
+        collection: Class::from_body(body).get_collection(context.has_command_role(*key)),
         signed,
         origin,
         is_shared: false,

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use firemesh_clock::{Clock, TimeSource};
 use firemesh_log::{Identity, MessageError, SignedMessage};
-use firemesh_sync::Collection;
 use firemesh_sync::records::{HeldRecord, compute_record_id};
 use firemesh_types::{FeedEvent, MessageBody, Monotonic, UnitId};
 
@@ -162,12 +161,8 @@ impl Replica {
                 MessageChange::Shared {
                     bytes,
                     origin,
-                    is_urgent,
+                    collection,
                 } => {
-                    let collection = match is_urgent {
-                        true => Collection::UrgentMessages,
-                        false => Collection::Messages,
-                    };
                     let record = HeldRecord::new(collection, &bytes);
                     if origin == Origin::Own {
                         self.spread.unconfirmed_ids.insert(record.id, collection);

@@ -126,7 +126,10 @@ impl StatusSender {
         self.request_certificates(context);
         // Receipts and proofs are left out, because a whole fleet can have those at once.
         let is_offered = |collection: &Collection| {
-            !matches!(collection, Collection::Proofs | Collection::Messages)
+            !matches!(
+                collection,
+                Collection::Proofs | Collection::Messages | Collection::Receipts
+            )
         };
         if !(context.replica.spread.unconfirmed_ids.values()).any(is_offered) {
             self.confirmed_ms = now_ms;
