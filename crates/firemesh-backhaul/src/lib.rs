@@ -6,6 +6,7 @@
 mod address;
 mod connection;
 mod endpoints;
+mod fixed_window;
 mod tls;
 
 use std::collections::HashMap;

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn::congestion::BbrConfig;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{ClientConfig, ServerConfig, TransportConfig};
 use ring::rand::SystemRandom;
@@ -18,6 +17,8 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, SignatureScheme};
+
+use crate::fixed_window::FixedWindow;
 
 /// It changes with the format of the protocol's messages.
 const APPLICATION_PROTOCOL: &[u8] = b"firemesh/1";
@@ -80,8 +81,7 @@ fn create_transport_config() -> anyhow::Result<Arc<TransportConfig>> {
         .datagram_receive_buffer_size(None)
         // Streams of one priority then leave whole and in order.
         .send_fairness(false)
-        // A controller that takes loss for congestion gives about 200 kbit/s at 1% loss and 600 ms.
-        .congestion_controller_factory(Arc::new(BbrConfig::default()));
+        .congestion_controller_factory(Arc::new(FixedWindow));
     Ok(Arc::new(config))
 }
 

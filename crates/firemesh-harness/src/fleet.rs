@@ -58,6 +58,9 @@ impl Fleet {
             (
                 UnitDescription {
                     role: group.role,
+                    net: (scenario.find_net_index(group_indexes[unit_index]))
+                        .filter(|index| *index > 0)
+                        .map(|index| index.to_string()),
                     ..UnitDescription::new(
                         &format_callsign(&group.name, unit_index),
                         to_certified_kind(group.kind),

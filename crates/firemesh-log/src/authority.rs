@@ -21,7 +21,8 @@ use crate::incident::Signed;
 use crate::record::RecordData;
 use crate::{
     Certificate, DecodeError, HopKeyChunk, Identity, Incident, MAX_CALLSIGN_BYTES,
-    MAX_PERIMETER_BYTES, Record, Roster, ScheduledHopKey, UnitDescription, aggsig, fold_callsign,
+    MAX_NET_NAME_BYTES, MAX_PERIMETER_BYTES, Record, Roster, ScheduledHopKey, UnitDescription,
+    aggsig, fold_callsign,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +37,8 @@ pub enum AuthorityError {
          surrounding space"
     )]
     InvalidDivision(String),
+    #[error("mesh net {0:?} must have 1 to {MAX_NET_NAME_BYTES} bytes and no control character")]
+    InvalidNet(String),
     #[error("callsign {callsign:?} for unit {unit} is already used by unit {existing_unit}")]
     RepeatedCallsign {
         callsign: String,
@@ -182,7 +185,7 @@ impl Authority {
         self.rotate_with_change(units, |_| {}, first_slot, activation_ms, seed)
     }
 
-    /// As `rotate_with_hop_key`, and `change` sets each unit's new kind, role and division.
+    /// As `rotate_with_hop_key`, and `change` sets each unit's new kind, role, division and net.
     pub fn rotate_with_change(
         &mut self,
         units: &[(UnitId, [u8; 32])],
@@ -425,11 +428,7 @@ impl Authority {
         validity: Slot,
         description: UnitDescription,
     ) -> Result<Identity, AuthorityError> {
-        description
-            .division
-            .as_deref()
-            .map(check_division)
-            .transpose()?;
+        check_assignment(&description)?;
         for component in keys.aggregate_key.get_components() {
             if let Some(&existing_unit) = self.units_by_key_component.get(component) {
                 return Err(AuthorityError::RepeatedKey {
@@ -565,9 +564,17 @@ pub fn check_callsign(callsign: &str) -> Result<(), AuthorityError> {
         .ok_or_else(|| AuthorityError::InvalidCallsign(callsign.to_owned()))
 }
 
-pub fn check_division(division: &str) -> Result<(), AuthorityError> {
-    (is_valid_name(division).then_some(()))
-        .ok_or_else(|| AuthorityError::InvalidDivision(division.to_owned()))
+/// Checks the division and the net.
+pub fn check_assignment(description: &UnitDescription) -> Result<(), AuthorityError> {
+    match (&description.division, &description.net) {
+        (Some(division), _) if !is_valid_name(division) => {
+            Err(AuthorityError::InvalidDivision(division.clone()))
+        }
+        (_, Some(net)) if !is_valid_name(net) || net.len() > MAX_NET_NAME_BYTES => {
+            Err(AuthorityError::InvalidNet(net.clone()))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn is_valid_name(name: &str) -> bool {

@@ -14,6 +14,7 @@ use crate::{DecodeError, Incident, UnitDescription, aggsig};
 
 /// Also the limit of a division. It keeps an encoded certificate under 700 bytes.
 pub const MAX_CALLSIGN_BYTES: usize = 64;
+pub const MAX_NET_NAME_BYTES: usize = 16;
 /// In the signed `first_slot`: the unit's earlier keys are valid until then. Without it, as in every
 /// certificate of the first release, they are replaced at once.
 const SCHEDULED_BIT: Slot = 1 << 62;
@@ -40,6 +41,8 @@ pub struct Certificate {
     pub role: Option<UnitRole>,
     /// The division at the time of issue.
     pub division: Option<String>,
+    /// Forwarders are planned among the units of one net.
+    pub net: Option<String>,
     pub(crate) ed25519_key: [u8; 32],
     /// `ed25519_key` as a point, or `None` if it is invalid or weak. Few keys sign frames, hence the box.
     frame_key: OnceLock<Option<Box<VerifyingKey>>>,
@@ -98,6 +101,7 @@ impl Certificate {
             kind: self.kind,
             role: self.role,
             division: self.division.clone(),
+            net: self.net.clone(),
         }
     }
 
@@ -135,6 +139,7 @@ impl Certificate {
             callsign: data.description.callsign,
             role: data.description.role,
             division: data.description.division,
+            net: data.description.net,
             ed25519_key: data.public_keys.ed25519,
             frame_key: OnceLock::new(),
             x25519_key: data.public_keys.x25519,

@@ -80,3 +80,24 @@ fn a_backhaul_that_is_too_slow_makes_positions_late_and_breaks_nothing_else() {
     assert_only_known_violations(&report, &[Clause::LateUpdate]);
     assert!(report.late_pairs.count > 0);
 }
+
+#[test]
+fn two_nets_on_the_same_ground_plan_only_their_own_forwarders() {
+    let nets = ["first", "second"].map(|net| {
+        let layout = format!("nets = ['{net}'], layout = {{ shape = 'ellipse', center_m = [0, 0], radii_m = [7000, 4000], width_m = 1000 }}");
+        format!(
+            "{{ name = '{net}-crews', kind = 'crew', count = 25, {layout} }},
+             {{ name = '{net}-drones', kind = 'drone', count = 12, {layout} }},
+             {{ name = '{net}-gateways', kind = 'repeater', count = 2, backhaul = 'hub', {layout} }},"
+        )
+    });
+    let report = simulate_text(&format!(
+        "name = 'overlap'
+         duration_s = 30
+         channel = {{ radio = 'ip' }}
+         jammer = [{{ pattern = 'random', loss = 0.4 }}]
+         group = [{}]",
+        nets.concat()
+    ));
+    assert_only_known_violations(&report, &[]);
+}

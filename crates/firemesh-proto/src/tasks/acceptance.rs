@@ -150,7 +150,8 @@ fn update_head(
     }) {
         return false;
     }
-    if order.is_gt() {
+    // Another net's unit can be near, and is neither heard nor in need of a forwarder.
+    if order.is_gt() && run.certificate.net == context.replica.identity.certificate.net {
         context.planner.observe_run(run);
     }
     context.replica.ledger.set_head(Head {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{bail, ensure};
-use firemesh_log::{Authority, check_callsign, check_division};
+use firemesh_log::{Authority, check_assignment, check_callsign};
 
 use super::node_configs::NodeConfigs;
 use super::unit_list::{RowError, UnitRow, read_unit_list};
@@ -79,10 +79,8 @@ fn find_enrolment(authority: &Authority, row: &UnitRow) -> Result<Enrolment, Row
     check_callsign(&unit.callsign).map_err(|error| make_error(error.to_string()))?;
     let id = authority.find_unit(&unit.callsign);
     match id.and_then(|id| authority.get_certificate(id).ok()) {
-        None => match unit.division.as_deref().map(check_division) {
-            Some(Err(error)) => Err(make_error(error.to_string())),
-            _ => Ok(Enrolment::New),
-        },
+        None => (check_assignment(unit).map(|()| Enrolment::New))
+            .map_err(|error| make_error(error.to_string())),
         Some(certificate) if certificate.kind != unit.kind => Err(make_error(format!(
             "callsign {:?} is already used by unit {}, a {}; a {} needs another callsign",
             unit.callsign,

@@ -42,7 +42,7 @@ pub enum AuthorityCommand {
         #[command(flatten)]
         target: Target,
         /// A CSV file with a callsign column and a kind column (crew, drone, aircraft, repeater,
-        /// viewer, engine, UAS and so on), and optionally role and division columns.
+        /// viewer, engine, UAS and so on), and optionally role, division and mesh net columns.
         unit_list: PathBuf,
         #[command(flatten)]
         configs: ConfigArguments,
@@ -332,6 +332,9 @@ fn print_units(authority: &Authority) -> io::Result<()> {
         )?;
         if let Some(division) = &certificate.division {
             write!(stdout, "  (division {division})")?;
+        }
+        if let Some(net) = &certificate.net {
+            write!(stdout, "  (net {net})")?;
         }
         if certificate.has_command_role() {
             write!(stdout, "  (command role)")?;

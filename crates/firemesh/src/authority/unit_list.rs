@@ -56,6 +56,8 @@ const KIND_HEADINGS: [&str; 6] = [
     "type",
 ];
 const ROLE_HEADINGS: [&str; 2] = ["commandrole", "role"];
+/// "Net" alone often names a voice channel.
+const NET_HEADINGS: [&str; 1] = ["meshnet"];
 const DIVISION_HEADINGS: [&str; 4] = ["division", "div", "divisiongroup", "divgroup"];
 
 /// A row that has at least one field with text.
@@ -109,6 +111,7 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<Result<UnitRow,
     );
     let role_column = table.find_column(&ROLE_HEADINGS);
     let division_column = table.find_column(&DIVISION_HEADINGS);
+    let net_column = table.find_column(&NET_HEADINGS);
     let mut lines_by_callsign = HashMap::new();
     let parse_row = |row: &Row| {
         let (line, callsign) = (row.line, row.get_field(table.callsign_column));
@@ -133,6 +136,7 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<Result<UnitRow,
                 let description = UnitDescription {
                     role: is_command.then_some(UnitRole::Command),
                     division: row.get_optional_field(division_column).map(str::to_owned),
+                    net: row.get_optional_field(net_column).map(fold_callsign),
                     ..UnitDescription::new(callsign, kind)
                 };
                 return Ok(UnitRow { line, description });

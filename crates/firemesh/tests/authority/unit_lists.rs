@@ -116,9 +116,9 @@ fn kinds_roles_and_divisions_are_certified_and_rotation_changes_only_what_it_is_
     workspace.write_file(
         "units.csv",
         format!(
-            "Call Sign,Kind,Type,Role,Division\nICP,Viewer,,COMMAND ,\nR1,Repeater,,,A\n\
+            "Call Sign,Kind,Type,Role,Division,Mesh Net\nICP,Viewer,,COMMAND ,\nR1,Repeater,,,A\n\
              H1,Aircraft,Type 2 Helicopter,Pilot,\nK1,Aircraft,UAS,,B\nE7,crew,,Sawyer,\n\
-             {callsign},crew,,command,{division}\n"
+             {callsign},crew,,command,{division},North-Ridge-Fire\n"
         ),
     );
     let text = workspace.run_command(0, "authority enroll ca units.csv --output first");
@@ -140,6 +140,8 @@ fn kinds_roles_and_divisions_are_certified_and_rotation_changes_only_what_it_is_
         (UnitKind::Crew, true, Some(&*division)),
     ];
     assert_eq!(certified, expected);
+    let nets = [0, 5].map(|index| roster.certificates[index].net.as_deref());
+    assert_eq!(nets, [None, Some("north-ridge-fire")]);
     let records = decode_record_file(&workspace.read_file("first/records.bin"), &roster.incident);
     for record in records.unwrap() {
         let bytes = record.encode();
@@ -149,7 +151,7 @@ fn kinds_roles_and_divisions_are_certified_and_rotation_changes_only_what_it_is_
 
     for (index, (arguments, kind, has_role)) in [
         (" --role command", UnitKind::Drone, true),
-        (" --kind repeater", UnitKind::Repeater, true),
+        (" --kind repeater --net East", UnitKind::Repeater, true),
         ("", UnitKind::Repeater, true),
         (" --role none", UnitKind::Repeater, false),
     ]
@@ -169,6 +171,7 @@ fn kinds_roles_and_divisions_are_certified_and_rotation_changes_only_what_it_is_
         assert_eq!(certificate.division.as_deref(), Some("B"));
     }
     let text = workspace.run_command(0, "authority list ca");
+    assert!(text.contains("K1  (division B)  (net east)"), "{text}");
     assert!(
         text.contains("ICP  (command role)") && text.contains("R1  (division A)"),
         "{text}"
