@@ -27,5 +27,7 @@ and kept the earlier offset. Such bundles are now dropped and offered again. A f
 
 **What remains** is in [the limits](../docs/protocol.md#limits-of-the-time). Each has a twin with the same inputs, and the response is the one that overstates an age or keeps a correct node signing.
 
+**Steadiness.** In 30 s of `field-devices-600` with exact system clocks, the best estimates began 172 ms late at the median and 388 ms at the 90th percentile, and ended 130 and 183 ms late. None stepped back by over 20 ms.
+
 **Cost.** Simulated on IP radios for 40 s, with seed 1. `field-devices-600` sends no challenge. In `ip-radio-600` with 360 crews that have no GNSS time from the start, challenges and answers took 0.35% of the channel (458 frames),
 and 0.7% before the backoff and the shared budget grew with the roster. The code for time is about 70% of what it was. Most of the rest is the votes that the tests of wrong receivers require, and the stored offsets.
