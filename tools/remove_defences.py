@@ -129,7 +129,12 @@ DEFENCES = [
                 "compute_next_plan",
                 "if round > 0 { return self.compute_next_plan(0, previous); }",
             ),
-            Edit(f"{DISSEMINATION}/tasks/origin.rs", "is_lost", "return false;"),
+            Edit(
+                f"{DISSEMINATION}/tasks/origin.rs",
+                "await_bundle",
+                "self.step = Step::Done; return;",
+            ),
+            Edit(f"{DISSEMINATION}/tasks/collector.rs", "get_backup_ms", "return 1 << 30;"),
             Edit(f"{DISSEMINATION}/tasks/puller.rs", "add_offers", "return;"),
         ),
         {"blackhole": "delivery", "censor": "delivery"},

@@ -148,7 +148,12 @@ impl Rogue for RotatingRogue {
             } => {
                 let bundle = sign_runs([(&self.identity, plan)], subtract_age(slot, *age))?;
                 let keys = collectors.map(|node| self.derive_send_key(node).1);
-                vec![Uplink::encode(&bundle, *is_flooded, Some(scene.now_ms as u16), &keys)]
+                vec![Uplink::encode(
+                    &bundle,
+                    *is_flooded,
+                    Some(scene.now_ms as u16),
+                    &keys,
+                )]
             }
             RotatingAction::Poll { age, received } => {
                 let poll = Poll {
@@ -212,7 +217,9 @@ impl RotatingRogue {
                 is_flooded: plan.flags[1],
                 sensor_reports: plan.sensor_reports,
                 receipts: (plan.receipts.iter().take(MAX_RECEIPT_COUNT))
-                    .map(|&(unit, sequence, mask)| Receipt::new(UnitId(unit.into()), sequence, mask))
+                    .map(|&(unit, sequence, mask)| {
+                        Receipt::new(UnitId(unit.into()), sequence, mask)
+                    })
                     .collect(),
                 digest: plan.digest.as_ref().map(|plan| plan.build_digest(&known)),
                 items: Vec::from_iter(item.as_deref()),

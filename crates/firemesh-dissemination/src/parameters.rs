@@ -145,6 +145,8 @@ pub(crate) const LONE_REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 20.0);
 pub const SYNC_SHARE: Share = define_share(0.06, 10.0, 60, 0.6);
 /// What all origins offer while they get no answer.
 pub(crate) const BLIND_SHARE: f64 = 0.6;
+/// While other frames arrive, those repeats are this many times as far apart.
+pub(crate) const BUSY_BLIND_FACTOR: Ms = 3;
 /// Congestion adds one fix per signature, and it stays for this long after the congestion.
 pub(crate) const CADENCE_HOLD_MS: Ms = 1000;
 /// It stays this long if the congestion has returned within this time.
@@ -177,7 +179,7 @@ pub(crate) const CREW_DIGEST_STRETCH_MS: f64 = 200.0;
 pub(crate) const UPLINK_BURST_WAIT_MS: Ms = 25;
 /// Most of a node's frames are shorter than a data frame, which waits this many times as long: on a fast channel, and on a slow one.
 pub(crate) const OWN_WAIT_FACTOR: f64 = 2.5;
-pub(crate) const SLOW_OWN_WAIT_FACTOR: f64 = 5.0;
+pub(crate) const SLOW_OWN_WAIT_FACTOR: f64 = 1.0;
 
 // Uplink and collection.
 
@@ -221,8 +223,8 @@ pub(crate) const BUNDLE_TIMEOUT_MS: Ms = 1000;
 pub(crate) const RESEND_AGE_MS: Ms = 900;
 pub(crate) const BUNDLE_MARGIN_MS: Ms = 450;
 /// These and the collector's waits hold if this much time remains after a signature, counting this many frame times.
-pub(crate) const UNSCALED_BUDGET_MS: Ms = 1700;
-pub(crate) const WAIT_FRAME_COUNT: Ms = 100;
+pub(crate) const UNSCALED_BUDGET_MS: Ms = 1500;
+pub(crate) const WAIT_FRAME_COUNT: Ms = 20;
 /// An origin avoids a collector that, within this time, has omitted this many acknowledged runs.
 pub(crate) const FAILURE_MEMORY_MS: Ms = 15_000;
 pub(crate) const MAX_FAILURE_COUNT: usize = 2;

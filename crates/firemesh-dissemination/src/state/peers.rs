@@ -105,6 +105,8 @@ pub struct Peers {
     pub delay_ms: Ms,
     /// How long all of this node's last frames have waited.
     pub own_wait_ms: Ms,
+    /// The part of the least transit time that is airtime, rounding or a usual wait.
+    latency_margin_ms: Ms,
     delay_percentile: usize,
     /// The sum and the number of the values of `queue_delay_ms` in this slot.
     delay_samples: (Ms, u32),
@@ -203,6 +205,11 @@ impl Peers {
             delay_ms: 0,
             queue_delay_ms: 0,
             own_wait_ms: 0,
+            latency_margin_ms: if has_send_reports || is_channel_slow {
+                30
+            } else {
+                4
+            },
             delay_percentile: if has_send_reports {
                 49
             } else {
@@ -390,8 +397,8 @@ impl Peers {
 
     /// Returns how long a frame takes to a neighbour on an idle channel.
     pub fn get_latency_ms(&self) -> Ms {
-        // The rest is airtime and rounding.
-        (self.long_round_trip.get_minimum().unwrap_or(0) / 2 - 4).clamp(0, MAX_LATENCY_MS)
+        (self.long_round_trip.get_minimum().unwrap_or(0) / 2 - self.latency_margin_ms)
+            .clamp(0, MAX_LATENCY_MS)
     }
 
     /// Returns how long the last frame of `peer` has waited for the air. A radio's jitter is taken to be as long as its latency.

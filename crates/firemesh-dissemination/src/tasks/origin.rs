@@ -408,11 +408,15 @@ impl OwnRun {
                 return None;
             }
             Step::AwaitPoll => {
-                // Frames without a broadcast among them show a queue, and not a blackout.
-                let is_crowded = context.link.radio.get_silence_ms(context.now_ms)
-                    < UPLINK_TIMEOUT_MS
-                    && context.peers.heard_ms < self.sent_ms;
-                self.sent_ms + (context.load.get_blind_interval_ms() << u8::from(is_crowded))
+                // In a blackout the repeats have the channel to themselves, and a slow channel has few origins.
+                let is_silent =
+                    context.link.radio.get_silence_ms(context.now_ms) > UPLINK_TIMEOUT_MS;
+                let factor = if is_silent || context.load.is_slow() {
+                    1
+                } else {
+                    BUSY_BLIND_FACTOR
+                };
+                self.sent_ms + context.load.get_blind_interval_ms() * factor
             }
             // While most runs are late, this one is more likely queued than lost.
             Step::AwaitBundle if context.is_loss_likely() => return None,
@@ -453,10 +457,7 @@ impl OwnRun {
                     .random_range(UPLINK_TIMEOUT_MS..UPLINK_TIMEOUT_MS * 3 / 2);
         }
         let timeout_ms = draw_timeout_ms(context);
-        self.repair_due_ms = match context.link.radio.profile.has_send_reports {
-            true => NEVER,
-            false => context.get_repair_ms() + timeout_ms,
-        };
+        self.repair_due_ms = context.get_repair_ms() + timeout_ms;
         context.now_ms + timeout_ms
     }
 
