@@ -23,6 +23,8 @@ const RANGE_STEP: f32 = 1.04;
 const RANGE_MARGIN: f32 = 0.99;
 /// It spans the snapshot's lag, a signing interval and one missed run.
 const MAX_EXTRAPOLATION_MS: u64 = 7000;
+/// If fewer of the units are late, the cause is theirs and not the channel's.
+const MIN_DISTURBED_FRACTION: f64 = 0.05;
 
 /// Rounds down, so that a reported range is never too long.
 pub fn encode_range(range_m: f32) -> u8 {
@@ -44,9 +46,9 @@ pub struct Planner {
     timing: Timing,
     own_unit: UnitId,
     is_channel_slow: bool,
-    sites: Vec<Site>,
+    sites: Vec<UnitSnapshot>,
     /// The runs that are too new for the snapshot.
-    recent: Vec<(UnitId, Site)>,
+    recent: Vec<(UnitId, UnitSnapshot)>,
     pub topology: Topology,
     /// The ranges, where the node has the surveys of most units. Otherwise 0.
     pub surveyed_codes: [u8; 3],
@@ -71,7 +73,7 @@ pub struct Planner {
 }
 
 #[derive(Clone, Default)]
-struct Site {
+struct UnitSnapshot {
     slot: Slot,
     /// Longitude and latitude.
     position: Option<[i32; 2]>,
@@ -105,7 +107,7 @@ impl Planner {
     /// Takes a verified run that is its unit's newest.
     pub fn observe_run(&mut self, run: &Run) {
         let head = run.head().update();
-        let site = Site {
+        let site = UnitSnapshot {
             slot: head.slot,
             position: head.report.fix.map(|fix| [fix.longitude, fix.latitude]),
             velocity: (head.report.fix.filter(|_| head.report.has_fix))
@@ -189,18 +191,18 @@ impl Planner {
         }
     }
 
-    /// Adds to the plan of `round` what its members and the `claimants` lack without the `absent` units.
+    /// Adds to the plan of `round` what its members and the `announced` forwarders lack without the `absent` units.
     pub fn replace_members(
         &mut self,
         round: u64,
         absent: &[UnitId],
-        claimants: impl Iterator<Item = UnitId>,
+        announced: impl Iterator<Item = UnitId>,
     ) {
         let mut topology = self.topology.clone();
         let mut members = FixedBitSet::with_capacity(topology.known.len());
         members.extend(
             self.iter_members(round)
-                .chain(claimants)
+                .chain(announced)
                 .map(UnitId::to_index),
         );
         for unit in absent {
@@ -219,7 +221,7 @@ impl Planner {
         self.sites
             .iter_mut()
             .filter(|site| site.slot > slot)
-            .for_each(|site| *site = Site::default());
+            .for_each(|site| *site = UnitSnapshot::default());
     }
 
     /// Computes the next round's plan, once in each round. Returns whether it did.
@@ -283,10 +285,10 @@ impl Planner {
 
     fn update_sites(&mut self, last_slot: Slot, directory: &Directory) {
         self.sites
-            .resize(directory.get_unit_count(), Site::default());
+            .resize(directory.get_unit_count(), UnitSnapshot::default());
         // Crews would otherwise forward in place of a drone that has already returned.
         let stale_slot = last_slot.saturating_sub(self.timing.count_slots(CANDIDATE_AGE_MS));
-        let is_due = |(unit, site): &mut (UnitId, Site)| {
+        let is_due = |(unit, site): &mut (UnitId, UnitSnapshot)| {
             site.slot <= last_slot
                 || self.is_channel_slow
                     && self.sites[unit.to_index()].slot < stale_slot
@@ -294,7 +296,7 @@ impl Planner {
         };
         for (unit, new) in Vec::from_iter(self.recent.extract_if(.., is_due)) {
             let site = &mut self.sites[unit.to_index()];
-            *site = Site {
+            *site = UnitSnapshot {
                 slot: new.slot,
                 position: new.position.or(site.position),
                 velocity: new.velocity,
@@ -316,20 +318,7 @@ impl Planner {
             );
             drones.set(index, kind.is_some_and(UnitKind::is_long_range));
         }
-        let mut candidates = FixedBitSet::with_capacity(unit_count);
-        let frozen_slot = self.disturbance.map_or(Slot::MAX, |[start_slot, _]| {
-            (start_slot.saturating_sub(
-                self.timing
-                    .count_slots(SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS),
-            ))
-            .max(slot.saturating_sub(self.timing.count_slots(MAX_DISTURBANCE_MS)))
-        });
-        let min_slot = self.find_min_candidate_slot(&known).min(frozen_slot);
-        candidates.extend(
-            known
-                .ones()
-                .filter(|unit| self.sites[*unit].slot >= min_slot),
-        );
+        let candidates = self.select_candidates(&known, slot);
         let mut blocked = vec![Vec::new(); unit_count];
         let mut range_codes: [Vec<u8>; 3] = Default::default();
         for unit in known.ones() {
@@ -398,6 +387,32 @@ impl Planner {
         self.topology.remove_unheard_drones();
     }
 
+    /// Returns the units that are live. During a disturbance that makes many of them late, those that were.
+    ///
+    /// A dead forwarder causes requests, and so a disturbance, which must not keep it a candidate.
+    fn select_candidates(&self, known: &FixedBitSet, slot: Slot) -> FixedBitSet {
+        let select_units = |min_slot| {
+            let mut units = FixedBitSet::with_capacity(known.len());
+            units.extend((known.ones()).filter(|unit| self.sites[*unit].slot >= min_slot));
+            units
+        };
+        let min_slot = self.find_min_candidate_slot(known);
+        let live = select_units(min_slot);
+        let Some([start_slot, _]) = self.disturbance else {
+            return live;
+        };
+        let lag_count = (self.timing).count_slots(SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS);
+        let frozen_slot = (start_slot.saturating_sub(lag_count))
+            .max(slot.saturating_sub(self.timing.count_slots(MAX_DISTURBANCE_MS)));
+        let frozen = select_units(min_slot.min(frozen_slot));
+        let late_fraction = frozen.difference_count(&live) as f64 / frozen.count_ones(..) as f64;
+        if late_fraction < MIN_DISTURBED_FRACTION {
+            live
+        } else {
+            frozen
+        }
+    }
+
     /// Liveness is relative to the picture, so that an outage does not change the candidates.
     fn find_min_candidate_slot(&self, known: &FixedBitSet) -> Slot {
         let others = known
@@ -428,7 +443,7 @@ impl Planner {
             * (f64::from(centre[1]) / COORDINATE_STEPS_PER_DEGREE)
                 .to_radians()
                 .cos();
-        let project = |site: &Site| {
+        let project = |site: &UnitSnapshot| {
             let [longitude, latitude] = site.position?;
             let age_ms = slot
                 .saturating_sub(site.slot)
@@ -454,4 +469,26 @@ impl Planner {
 
 fn iter_units(units: Option<&FixedBitSet>) -> impl Iterator<Item = UnitId> {
     (units.into_iter().flat_map(FixedBitSet::ones)).map(|index| UnitId(index as u16))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the candidates among 100 units, 10 s into a disturbance in which some have been silent.
+    fn count_candidates(silent_count: usize) -> usize {
+        let mut planner = Planner::new(Timing { slot_ms: 500 }, UnitId(99), false);
+        let create_snapshot = |unit| UnitSnapshot {
+            slot: if unit < silent_count { 1000 } else { 1017 },
+            ..UnitSnapshot::default()
+        };
+        planner.sites = (0..100).map(create_snapshot).collect();
+        planner.disturbance = Some([1001, 1030]);
+        (planner.select_candidates(&(0..100).collect(), 1020)).count_ones(..)
+    }
+
+    #[test]
+    fn a_disturbance_keeps_silent_candidates_only_if_they_are_many() {
+        assert_eq!([1, 30].map(count_candidates), [99, 100]);
+    }
 }

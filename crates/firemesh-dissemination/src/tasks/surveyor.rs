@@ -39,7 +39,7 @@ pub struct Surveyor {
     overheard_ms: Ms,
     silence_end_ms: Ms,
     /// Set if the last report was made under congestion or in a partition, so that some nodes may lack it.
-    is_report_doubtful: bool,
+    may_report_be_lost: bool,
     reported: Survey,
     reported_ms: Ms,
     /// For test harnesses.
@@ -101,7 +101,7 @@ impl Surveyor {
     pub fn observe_sender(&mut self, context: &Context, unit: UnitId, has_current_time: bool) {
         let now_ms = context.now_ms;
         self.get_link(unit).overheard_ms = now_ms;
-        if !has_current_time && is_channel_prompt(context) {
+        if !has_current_time && is_channel_idle(context) {
             return;
         }
         if now_ms - std::mem::replace(&mut self.overheard_ms, now_ms) > ROUND_MS {
@@ -124,11 +124,11 @@ impl Surveyor {
     /// During a flood any name is overheard, so the picture must make the link plausible.
     pub fn list_overheard(&self, context: &Context) -> Vec<UnitId> {
         let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
-        let is_noisy =
+        let has_junk_frames =
             context.link.radio.is_overrun(context.now_ms) && context.planner.neighbour_count > 1;
         // A neighbour may send only one frame in each slot.
         let timeout_ms = OVERHEARD_MS.max(OVERHEARD_SLOT_COUNT * context.timing.slot_ms);
-        let is_plausible = |unit: UnitId| match is_noisy {
+        let is_plausible = |unit: UnitId| match has_junk_frames {
             true => {
                 topology.candidates.contains(unit.to_index())
                     && topology.is_linked(own_index, unit.to_index())
@@ -158,13 +158,13 @@ impl Surveyor {
             || joined_ms >= ROUND_MS && fresh.count() * 10 >= overheard.len() * 7;
         if !is_complete {
             let is_member = [round, round + 1].map(|round| {
-                joined_ms >= LISTEN_MS && is_interim_member(context, &overheard, round)
+                joined_ms >= LISTEN_MS && is_bootstrap_forwarder(context, &overheard, round)
             });
             context
                 .planner
                 .set_own_membership(|other| is_member[usize::from(other > round)]);
         } else if is_unlocated_drone(context, context.get_own_unit()) && is_crew_plan(context) {
-            let rivals = Vec::from_iter(
+            let unlocated_drones = Vec::from_iter(
                 overheard
                     .into_iter()
                     .filter(|unit| is_unlocated_drone(context, *unit)),
@@ -174,7 +174,7 @@ impl Surveyor {
                 let own_hash = compute_rendezvous_hash(round, own_index);
                 let is_earlier =
                     |unit: &&UnitId| compute_rendezvous_hash(round, unit.to_index()) < own_hash;
-                rivals.iter().filter(is_earlier).count() < UNLOCATED_MEMBER_COUNT
+                unlocated_drones.iter().filter(is_earlier).count() < UNLOCATED_MEMBER_COUNT
             });
         }
     }
@@ -231,14 +231,14 @@ impl Surveyor {
             (context.planner.topology.candidates.ones()).map(|index| UnitId(index as u16));
         absent.extend(candidates.filter(|unit| context.is_distrusted(*unit)));
         // A claim costs a liar nothing.
-        let claimants = (context.peers.iter())
+        let announced = (context.peers.iter())
             .filter(|peer| {
                 peer.claims_duty(round)
                     && !peer.claims_duty(round.saturating_sub(1))
                     && peer.push_audit.has_pushed()
             })
             .map(|peer| peer.unit);
-        context.planner.replace_members(round, &absent, claimants);
+        context.planner.replace_members(round, &absent, announced);
     }
 
     /// Returns the candidates in range that will not forward in this round: they have died, or their
@@ -281,11 +281,12 @@ impl Surveyor {
             let link = self.get_link(head.key.unit);
             // A node that broadcasts sends many frames, so that replays of a few would hide a missing link.
             let peer = context.peers.get(head.key.unit);
-            let is_stray = match peer.filter(|peer| context.now_ms - peer.heard_ms < ROUND_MS) {
+            let may_be_replay = match peer.filter(|peer| context.now_ms - peer.heard_ms < ROUND_MS)
+            {
                 Some(peer) => peer.is_stray(),
                 None => context.planner.is_planned(head.key.unit, round),
             };
-            link.is_newly_overheard &= !(is_calm && is_stray);
+            link.is_newly_overheard &= !(is_calm && may_be_replay);
             if std::mem::replace(&mut link.head_slot, head.slot) < head.slot {
                 link.count_run(context.now_ms, silent_count);
             }
@@ -303,7 +304,7 @@ impl Surveyor {
         self.reported.unheard = reported_units;
         // A unit that hears a drone leaves its range to crews for the next checkpoint.
         let has_grown = |(new, old): (&u8, u8)| *new >= old.saturating_add(URGENT_STEP_COUNT);
-        let is_news = survey
+        let has_changed = survey
             .range_codes
             .iter()
             .zip(self.reported.range_codes)
@@ -313,15 +314,15 @@ impl Surveyor {
         let topology = &context.planner.topology;
         let is_unreliable = context.load.congestion > MAX_SLACK_CONGESTION
             || 4 * topology.candidates.count_ones(..) < 3 * topology.known.count_ones(..);
-        let is_repeated = self.is_report_doubtful
+        let is_repeated = self.may_report_be_lost
             && !is_unreliable
             && !survey.unheard.is_empty()
             && context.rng.random_bool(0.3);
         let is_urgent =
-            (is_news || is_repeated) && context.now_ms - self.reported_ms >= SURVEY_INTERVAL_MS;
+            (has_changed || is_repeated) && context.now_ms - self.reported_ms >= SURVEY_INTERVAL_MS;
         if is_urgent {
             tracing::debug!(?survey, "survey changed");
-            self.is_report_doubtful = is_unreliable;
+            self.may_report_be_lost = is_unreliable;
             (self.reported, self.reported_ms) = (survey.clone(), context.now_ms);
         }
         context.replica.own_log.set_survey(survey, is_urgent);
@@ -359,7 +360,7 @@ impl Surveyor {
             *code = encode_range(distance_m).max(*code);
             self.first_signed_ms[kind].get_or_insert(context.now_ms);
         }
-        let is_noisy = context
+        let has_junk_frames = context
             .link
             .radio
             .was_overrun(context.now_ms, CONFIRMATION_MS)
@@ -378,13 +379,13 @@ impl Surveyor {
             context.get_uptime_ms() < STARTUP_MS && self.joined_codes[0].is_none();
         // Among few units one replayed name moves the estimate, and a range that is too short costs
         // only idle airtime. Long slots have too few signed frames.
-        let needs_signed_range = is_channel_prompt(context)
+        let needs_signed_range = is_channel_idle(context)
             && context.planner.topology.known.count_ones(..) < MIN_OVERHEARD_RANGE_UNIT_COUNT;
         let is_round_start = context.time.slot == context.timing.to_first_slot(context.get_round());
         [0, 1].map(|kind| {
             let signed_code = self.signed_codes[kind].into_iter().max().unwrap_or(0);
             if is_round_start
-                && !is_noisy
+                && !has_junk_frames
                 && let Some(range_m) = self.estimate_range_m(context, kind)
             {
                 self.overheard_codes[kind] =
@@ -536,7 +537,7 @@ pub fn build_link_model(context: &Context) -> LinkModel {
 
 /// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard member
 /// that is not among those stands for several, so that a drone that joins a working mesh does not.
-fn is_interim_member(context: &Context, overheard: &[UnitId], round: u64) -> bool {
+fn is_bootstrap_forwarder(context: &Context, overheard: &[UnitId], round: u64) -> bool {
     let is_drone = |unit: UnitId| get_kind_index(context, unit) == 1;
     let count_earlier = |unit: UnitId, round: u64| {
         let hash = compute_rendezvous_hash(round, unit.to_index());
@@ -613,7 +614,7 @@ pub fn may_use_spare_airtime(context: &Context) -> bool {
 }
 
 /// Returns whether each neighbour sends several frames a second, which do not wait for the air.
-fn is_channel_prompt(context: &Context) -> bool {
+fn is_channel_idle(context: &Context) -> bool {
     context.load.idle_share > 0.0 && !context.timing.has_long_slots()
 }
 
