@@ -75,6 +75,22 @@ while at most 256 units are undominated.
 A crew reaches no further than it covers. A cover that is connected afterwards wastes a fifth of its members, so crews are now added next to the connected set. The smallest set
 breaks a ring at one point. A shortcut closes it if each added member saves over five hops, which halves the diameter where the ring has no real gap.
 
+## Faults that the change exposed
+
+- **One false report cut a chain.** On five crews at 40% loss, 7 of 60 seeds were late, against none before: the smaller plan left out the ends of a link that one of them had wrongly reported.
+  Live units behind a cut show that some link works, so the plan now bridges the link with the fewest reports. One seed of 60 stays late.
+- **A crew with one neighbour** beyond the fleet's range was bridged to a nearer unit that it could not hear. Surveys covered only links within range, so nothing corrected that. They now
+  cover the nearest units of a plan's other parts. A unit that a checkpoint had dropped from the survey was not reported again before the next checkpoint either, which is 8 s at one fix per signature.
+  In 18 runs of a minute with real processes, the longest delay was 3.0 s before and 1.6 s after. The 8 s that was once seen did not recur with either.
+- **A dead repeater stayed in the plan for 14 s.** Its crews' requests were congestion, and congestion froze the candidates. They are now frozen only while 5% of the units are late.
+  With 580 crews and 20 repeaters, the death of a repeater that no other replaces makes 0.38% of 35 s of pairs late, against 0.32% before these changes, at 62% airtime against 67%.
+  Only crews can replace such a repeater, and no standby is a crew, so this takes 5 s.
+
+## Not done
+
+- With few repeaters, a crew's farthest is well within range, so the 70th percentile of the reports was 5,320 m of a true 6,000. That costs 0.5 of 10 members. A higher percentile lets fewer liars inflate it.
+- A plan that one node searches and signs would agree by construction. In terrain it would save about 1.5 of 16.7 members, and needs a new field in the log.
+
 ## Processor time
 
 The plan is under 1% of a node's 24 to 43 ms a second. Most of it was the distance test, which is now vectorized. With both versions alternating on one core:

@@ -122,6 +122,21 @@ fn the_load_fits_with_drones_and_not_without() {
 }
 
 #[test]
+fn a_scenario_with_several_nets_is_assessed_one_net_at_a_time() {
+    let scenario = VALLEY.replace(r#"name = "drone","#, r#"name = "drone", nets = ["air"],"#);
+    let (code, _, error) = run_plan(&scenario, &[]);
+    assert!(
+        code == 2 && error.contains(r#"{"air", "main"} as --net"#),
+        "{error}"
+    );
+    let (_, options) = list_options(&scenario, &["--net", "main"]);
+    assert_eq!(
+        options[0]["cut_off_units"],
+        json!(["far-4", "far-5", "lookout-6"])
+    );
+}
+
+#[test]
 fn bad_arguments_are_refused_with_their_cause() {
     let many_sites = ["--site-m", "0,0"].repeat(65);
     for (arguments, cause) in [

@@ -1,13 +1,13 @@
 //! The units and the channel that `firemesh plan` assesses, from a scenario or a running node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use firemesh_dissemination::parameters::COVERAGE_RETENTION_MS;
 use firemesh_dissemination::plan::{Graph, Topology};
 use firemesh_harness::fleet::{format_callsign, to_certified_kind};
 use firemesh_harness::layout::{build_topology, iter_unit_groups};
-use firemesh_harness::scenario::Scenario;
+use firemesh_harness::scenario::{Group, Scenario};
 use firemesh_node::api::{Condition, Picture, Unit};
 use firemesh_types::{Fix, GnssFix, LinkModel, RadioProfile, Trust, UnitId, UnitKind};
 
@@ -43,10 +43,11 @@ pub fn to_fix([latitude_deg, longitude_deg]: [f64; 2]) -> anyhow::Result<Fix> {
 }
 
 impl Deployment {
-    /// Takes every unit at its start position, and ignores events.
-    pub fn from_scenario(scenario: &Scenario) -> anyhow::Result<Self> {
+    /// Takes every unit of the net at its start position, and ignores events.
+    pub fn from_scenario(scenario: &Scenario, net: Option<&str>) -> anyhow::Result<Self> {
+        let net = select_net(scenario, net)?;
         let units = iter_unit_groups(scenario).enumerate();
-        Ok(Self {
+        let mut deployment = Self {
             topology: build_topology(scenario, 0.0),
             units: Vec::from_iter(units.map(|(index, group)| {
                 (
@@ -60,7 +61,13 @@ impl Deployment {
             slot_ms: scenario.get_slot_ms(),
             fading_loss: scenario.channel.fading_loss,
             origin: to_fix(scenario.origin_deg)?,
-        })
+        };
+        for (index, group) in iter_unit_groups(scenario).enumerate() {
+            if group.get_net_name() != Some(net) {
+                deployment.remove_unit(index);
+            }
+        }
+        Ok(deployment)
     }
 
     pub fn fetch(client: &NodeClient) -> anyhow::Result<Self> {
@@ -132,12 +139,26 @@ impl Deployment {
     }
 
     pub fn remove_airborne_units(&mut self) {
-        for (index, (_, kind)) in self.units.iter().enumerate() {
-            if kind.is_airborne() {
-                self.topology.known.remove(index);
-                self.topology.candidates.remove(index);
-                self.bridges.retain(|link| !link.contains(&index));
+        for index in 0..self.units.len() {
+            if self.units[index].1.is_airborne() {
+                self.remove_unit(index);
             }
         }
     }
+
+    fn remove_unit(&mut self, index: usize) {
+        self.topology.known.remove(index);
+        self.topology.candidates.remove(index);
+        self.bridges.retain(|link| !link.contains(&index));
+    }
+}
+
+fn select_net<'a>(scenario: &'a Scenario, name: Option<&str>) -> anyhow::Result<&'a str> {
+    let names = BTreeSet::from_iter(scenario.groups.iter().filter_map(Group::get_net_name));
+    let selected = match name {
+        Some(name) => names.get(name),
+        None => names.first().filter(|_| names.len() == 1),
+    };
+    (selected.copied())
+        .with_context(|| format!("pass one of the scenario's nets {names:?} as --net"))
 }

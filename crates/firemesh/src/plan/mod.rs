@@ -26,6 +26,9 @@ pub struct PlanArguments {
     /// Replaces the scenario's seed.
     #[arg(long, value_name = "N", requires = "scenario")]
     seed: Option<u64>,
+    /// The net to assess. Required for a scenario with several.
+    #[arg(long, value_name = "NAME", requires = "scenario")]
+    net: Option<String>,
     /// A candidate repeater site, in decimal degrees. Repeat it for more sites.
     #[arg(long = "site", value_name = "[NAME=]LAT,LON", allow_hyphen_values = true, value_parser = parse_site)]
     sites: Vec<Site>,
@@ -96,7 +99,7 @@ pub fn run_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
                 seed: arguments.seed,
                 duration_s: None,
             };
-            Deployment::from_scenario(&Scenario::load(path, overrides)?)?
+            Deployment::from_scenario(&Scenario::load(path, overrides)?, arguments.net.as_deref())?
         }
         None => Deployment::fetch(&arguments.client)?,
     };
