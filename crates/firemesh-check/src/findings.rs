@@ -75,7 +75,7 @@ pub enum Clause {
     /// A message under an honest key differs from all that it signed, or a tally lists a receipt
     /// that the unit did not sign.
     UnsignedMessage,
-    /// A message needs the command role and its signer lacks it, or it is no emergency and is newly
+    /// A message needs the command role and its signer lacks it, or it can end an alarm or instruct, and is newly
     /// shown under a key that the observer knows to be retired.
     UnauthorizedMessage,
 }

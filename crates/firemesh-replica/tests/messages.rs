@@ -8,7 +8,9 @@ use firemesh_log::{
     Authority, Identity, MessageError, MessageStamp, Record, SignedMessage, UnitDescription,
 };
 use firemesh_replica::directory::Directory;
-use firemesh_replica::messages::{MessageAuthor, MessageContext, MessageStore, Signatory};
+use firemesh_replica::messages::{
+    MessageAuthor, MessageChange, MessageContext, MessageStore, Origin, Signatory,
+};
 use firemesh_replica::record_file::load_directory;
 use firemesh_types::{
     DutyState, MessageBody, MessageId, Monotonic, ReceiptState, UnitId, UnitKind, UnitRole, UnixMs,
@@ -344,7 +346,7 @@ fn flooder_is_refused_and_delays_no_other_sender_key_or_class() {
 }
 
 #[test]
-fn only_an_emergency_is_taken_from_a_revoked_key() {
+fn revoked_key_cancels_orders_and_stands_down_nothing() {
     let mut fleet = Fleet::enroll();
     fleet.revoke(COMMAND);
     let mut node = fleet.start_node();
@@ -360,6 +362,61 @@ fn only_an_emergency_is_taken_from_a_revoked_key() {
         assert!(!node.merge(&message));
     }
     node.assert_shares(&emergencies.each_ref());
+}
+
+#[test]
+fn return_to_duty_outlasts_its_key_so_that_no_earlier_stand_down_returns() {
+    let mut fleet = Fleet::enroll();
+    let (unit, state) = (UnitId(CREW as u16), DutyState::OnDuty);
+    let on_duty = fleet.sign(COMMAND, 1, MessageBody::Duty { unit, state });
+    let mut node = fleet.start_node();
+    node.merge(&on_duty);
+    fleet.revoke(COMMAND);
+    node.directory = fleet.load_directory();
+    node.refresh();
+    node.assert_shares(&[&on_duty]);
+    assert!(fleet.start_node().merge(&on_duty));
+}
+
+#[test]
+fn cancellation_by_a_revoked_command_key_lapses_unless_it_is_repeated() {
+    for (canceller, is_lapsed) in [(COMMAND, true), (CREW, false)] {
+        let mut fleet = Fleet::enroll();
+        let cancellation = fleet.cancel(canceller, &fleet.raise_emergency(CREW, 0));
+        let mut node = fleet.start_node();
+        node.merge(&cancellation);
+        fleet.revoke(canceller);
+        node.directory = fleet.load_directory();
+        let removals = [100, 29, 1].map(|step_s| {
+            node.now = node.now + Duration::from_secs(step_s);
+            node.refresh();
+            (node.store.take_changes().iter())
+                .any(|change| matches!(change, MessageChange::Removed(_)))
+        });
+        assert_eq!(removals, [false, false, is_lapsed]);
+    }
+}
+
+#[test]
+fn stored_emergency_is_raised_again_if_those_of_a_lost_disk_displace_it() {
+    let fleet = Fleet::enroll();
+    let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    node.run_author(&fleet, |store, signatory| {
+        store.add_message(
+            signatory.context,
+            fleet.raise_emergency(CREW, 0),
+            Origin::Own,
+        );
+        author.resume_emergencies(store);
+    });
+    for serial in 1..5 {
+        node.merge(&fleet.cancel(CREW, &fleet.raise_emergency(CREW, serial)));
+    }
+    node.run_author(&fleet, |store, signatory| {
+        author.repeat_displaced(store, signatory)
+    });
+    let messages = author.take_signed_messages();
+    assert!(matches!(&messages[..], [message] if message.body.is_alarming() && message.serial > 4));
 }
 
 #[test]

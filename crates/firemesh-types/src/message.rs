@@ -97,7 +97,7 @@ pub struct Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShownMessage {
     pub message: Message,
-    /// The present trust in the key. Except for an emergency, it was trusted when the node took it.
+    /// The present trust in the key. Unless the body is alarming, it was trusted when the node took it.
     pub trust: Trust,
 }
 
@@ -136,6 +136,10 @@ pub enum MessageRefusal {
     )]
     Outranked,
     #[error(
+        "command has not received this unit's last {0} texts, and one more would displace the oldest"
+    )]
+    UnreceivedTexts(usize),
+    #[error(
         "cannot save the message in the node's state directory: {0}; the node spreads it only \
          while it runs"
     )]
@@ -156,6 +160,18 @@ impl MessageBody {
             Self::Emergency { text } | Self::Order { text, .. } | Self::Text { text } => Some(text),
             _ => None,
         }
+    }
+
+    /// Returns whether it can only add alarms. Such a message counts whatever the trust in its key.
+    pub fn is_alarming(&self) -> bool {
+        matches!(
+            self,
+            Self::Emergency { .. }
+                | Self::Duty {
+                    state: DutyState::OnDuty,
+                    ..
+                }
+        )
     }
 
     /// Returns the message that this one answers.

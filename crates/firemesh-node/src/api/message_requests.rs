@@ -104,7 +104,7 @@ impl From<MessageRefusal> for ApiError {
             }
             UnknownMessage(_) => StatusCode::NOT_FOUND,
             NoCommandRole(_) | NotAddressed(_) | RetiredKey | Outranked => StatusCode::FORBIDDEN,
-            TooFrequent { .. } => StatusCode::TOO_MANY_REQUESTS,
+            TooFrequent { .. } | UnreceivedTexts(_) => StatusCode::TOO_MANY_REQUESTS,
             NotSaved(_) | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self(status, refusal.to_string())
@@ -192,19 +192,32 @@ async fn send_order(
     let mut addressees = select_units(&snapshot, &request.units, &request.divisions)?;
     let everyone = snapshot.units.iter().filter(|_| request.everyone);
     addressees.extend(everyone.map(|unit| unit.profile.unit));
-    // Only a unit that is named is an addressee although it can give no answer.
-    addressees.retain(|id| {
-        request.units.contains(id)
-            || *id != snapshot.own_unit
-                && snapshot.find_unit(*id).is_some_and(|unit| {
-                    unit.profile.kind != UnitKind::Repeater
-                        && snapshot.get_trust(unit) != Trust::Revoked
-                })
-    });
+    let can_answer = |id: &UnitId| {
+        *id != snapshot.own_unit
+            && snapshot.find_unit(*id).is_some_and(|unit| {
+                unit.profile.kind != UnitKind::Repeater
+                    && snapshot.get_trust(unit) != Trust::Revoked
+            })
+    };
+    addressees.retain(|id| request.units.contains(id) || can_answer(id));
+    let supersedes = request.supersedes.as_deref().map(parse_id).transpose()?;
+    if let Some(earlier) = supersedes.and_then(|id| snapshot.messages.get_message(id))
+        && let MessageBody::Order {
+            addressees: earlier,
+            ..
+        } = &earlier.message.body
+        && let Some(unit) = earlier
+            .iter()
+            .find(|unit| !addressees.contains(unit) && can_answer(unit))
+    {
+        return Err(refuse_request(format!(
+            "the order to supersede is also for unit {unit}, which would be left without one"
+        )));
+    }
     let body = MessageBody::Order {
         text: clean_text(&request.text),
         addressees: addressees.into_iter().collect(),
-        supersedes: request.supersedes.as_deref().map(parse_id).transpose()?,
+        supersedes,
     };
     send_messages(&context, vec![body]).await
 }

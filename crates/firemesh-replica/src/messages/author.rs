@@ -91,6 +91,12 @@ impl MessageAuthor {
         {
             return Ok(vec![id]);
         }
+        if (bodies.iter()).any(|body| matches!(body, MessageBody::Text { .. }))
+            && let Some(count) =
+                store.find_unreceived_text_count(signatory.context, signatory.get_key())
+        {
+            return Err(MessageRefusal::UnreceivedTexts(count));
+        }
         let ids = self.sign_and_add(store, signatory, bodies)?;
         for (id, body) in ids.iter().zip(bodies) {
             if matches!(body, MessageBody::Emergency { .. }) || body.get_subject().is_some() {
@@ -99,6 +105,19 @@ impl MessageAuthor {
         }
         (self.fresh_bodies).retain(|id, _| store.get_entry(*id).is_some());
         Ok(ids)
+    }
+
+    /// Call it once the file is loaded. An open emergency that was confirmed must not be displaced either.
+    pub fn resume_emergencies(&mut self, store: &MessageStore) {
+        let own_messages = (store
+            .iter_entries()
+            .filter(|entry| entry.origin == Origin::Own))
+        .map(Entry::get_message);
+        let open = own_messages.filter(|message| {
+            matches!(message.body, MessageBody::Emergency { .. })
+                && store.get_cancellation(message.id).is_none()
+        });
+        (self.fresh_bodies).extend(open.map(|message| (message.id, message.body.clone())));
     }
 
     /// Takes each message that the store has shown. `store_number` is that of the file's next store.

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use firemesh_log::SignedMessage;
 use firemesh_sync::Collection;
@@ -21,6 +22,8 @@ use crate::directory::Directory;
 
 /// For orders, texts and their receipts. One without a time lasts until its quota displaces it.
 const LIFETIME_MS: UnixMs = 24 * 3_600_000;
+/// The time that a trusted key has to repeat a cancellation by a retired command key.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub struct MessageContext<'a> {
@@ -56,6 +59,8 @@ pub(super) struct Entry {
     pub origin: Origin,
     pub trust: Trust,
     collection: Collection,
+    /// When this boot last saw the trust in the key change.
+    trust_since: Monotonic,
     is_shared: bool,
 }
 
@@ -124,7 +129,7 @@ impl Entry {
 }
 
 impl MessageStore {
-    /// Returns whether the message is new and now held. Of a retired or marked key only an emergency
+    /// Returns whether the message is new and now held. Of a retired or marked key only an alarming one
     /// is taken, and of any key no more than its rate allows.
     /// `sender` is the neighbour that has signed the frame, if any.
     pub fn merge_message(
@@ -138,7 +143,7 @@ impl MessageStore {
         let new_emergency = (entry.signed.get_emergency())
             .filter(|emergency| !self.entries.contains_key(&emergency.get_message().id))
             .map(|emergency| create_entry(context, emergency.clone(), Origin::Mesh));
-        (entry.get_class() == Class::Emergency || entry.is_trusted())
+        (entry.get_message().body.is_alarming() || entry.is_trusted())
             && (new_emergency.iter().chain([&entry])).all(|entry| {
                 let quota = context.get_quota(entry.get_message().key, entry.get_class());
                 !self.is_charged(entry)
@@ -168,7 +173,10 @@ impl MessageStore {
         let mut changes = Vec::new();
         for (id, entry) in &self.entries {
             let trust = context.directory.get_known_trust(entry.get_message().key);
-            if trust != entry.trust || context.is_expired(entry.get_message()) {
+            if trust != entry.trust
+                || is_lapsed(context, entry)
+                || context.is_expired(entry.get_message())
+            {
                 changes.push((*id, trust));
             }
         }
@@ -176,8 +184,13 @@ impl MessageStore {
             let Some(entry) = self.entries.get_mut(&id) else {
                 continue;
             };
-            entry.trust = trust;
-            if context.is_expired(entry.get_message()) || is_void(entry) {
+            if std::mem::replace(&mut entry.trust, trust) != trust {
+                entry.trust_since = context.now;
+            }
+            if context.is_expired(entry.get_message())
+                || is_void(entry)
+                || is_lapsed(context, entry)
+            {
                 self.remove_entry(id);
             } else {
                 self.publish_entry(id);
@@ -225,6 +238,20 @@ impl MessageStore {
         let first = (target, unit.unwrap_or(UnitId(0)), MessageId::MIN);
         let last = (target, unit.unwrap_or(UnitId(u16::MAX)), MessageId::MAX);
         (self.answers.range(first..=last)).map(|(_, _, id)| &self.entries[id])
+    }
+
+    /// Returns the quota if a further text of `key` would displace one that no command role has received.
+    pub(super) fn find_unreceived_text_count(
+        &self,
+        context: MessageContext,
+        key: KeyId,
+    ) -> Option<usize> {
+        let held_count = context.get_quota(key, Class::Text).held_count;
+        let ranks = (self.groups.get(&(key, Class::Text, None)))
+            .filter(|ranks| ranks.len() >= held_count)?;
+        let mut answers = self.iter_answers(ranks.first()?.2, None);
+        (!answers.any(|answer| context.has_command_role(answer.get_message().key)))
+            .then_some(held_count)
     }
 
     pub(super) fn find_newest_emergency(&self, key: KeyId) -> Option<MessageId> {
@@ -411,7 +438,7 @@ impl MessageStore {
             {
                 false
             }
-            _ => entry.is_trusted(),
+            _ => entry.is_trusted() || body.is_alarming(),
         };
         let bytes = entry.signed.get_bytes().clone();
         match (
@@ -473,12 +500,22 @@ fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) 
         collection: Class::from_body(body).get_collection(context.has_command_role(*key)),
         signed,
         origin,
+        trust_since: context.now,
         is_shared: false,
     }
 }
 
-/// A revoked or marked key may have silenced an alarm, so its duty states stop counting.
+/// A thief may have cancelled another unit's emergency beside a node that did not know of the theft.
+fn is_lapsed(context: MessageContext, entry: &Entry) -> bool {
+    let signer = entry.get_message().key.unit;
+    !entry.is_trusted()
+        && context.now - entry.trust_since >= REPEAT_TIMEOUT
+        && (entry.signed.get_emergency())
+            .is_some_and(|emergency| emergency.get_message().key.unit != signer)
+}
+
+/// A revoked or marked key may have silenced an alarm, so its stand-downs stop counting.
 fn is_void(entry: &Entry) -> bool {
-    matches!(entry.get_message().body, MessageBody::Duty { .. })
+    matches!(entry.get_message().body, MessageBody::Duty { state, .. } if state.is_stood_down())
         && matches!(entry.trust, Trust::Revoked | Trust::Untrusted)
 }

@@ -100,6 +100,7 @@ impl Replica {
                 self.messages.store.add_message(context, signed, origin);
             }
         }
+        (self.messages.author).resume_emergencies(&self.messages.store);
         self.publish_messages(now, outputs);
     }
 

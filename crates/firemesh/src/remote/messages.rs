@@ -8,7 +8,7 @@ use firemesh_node::api::messages::Messages;
 use firemesh_node::api::{
     AssignmentRequest, DutyRequest, MessageIds, OrderRequest, Picture, TextRequest,
 };
-use firemesh_types::{DutyState, UnitId};
+use firemesh_types::{DutyState, MessageBody, UnitId};
 use serde::Serialize;
 use serde_json::json;
 
@@ -39,6 +39,7 @@ pub enum EmergencyCommand {
     /// Raise an emergency for the node's unit. It stays until it is cancelled.
     Raise {
         /// What has happened, in up to 200 bytes. It needs no quotes.
+        #[arg(allow_negative_numbers = true)]
         text: Vec<String>,
         #[command(flatten)]
         client: NodeClient,
@@ -77,7 +78,7 @@ pub struct DutyArguments {
 #[command(group(ArgGroup::new("addressees").required(true).multiple(true).args(["units", "divisions", "everyone"])))]
 pub struct OrderArguments {
     /// Up to 200 bytes.
-    #[arg(required = true)]
+    #[arg(required = true, allow_negative_numbers = true)]
     text: Vec<String>,
     #[command(flatten)]
     selection: Selection,
@@ -94,7 +95,7 @@ pub struct OrderArguments {
 #[derive(Args)]
 pub struct TextArguments {
     /// Up to 200 bytes.
-    #[arg(required = true)]
+    #[arg(required = true, allow_negative_numbers = true)]
     text: Vec<String>,
     #[command(flatten)]
     client: NodeClient,
@@ -128,6 +129,11 @@ pub fn run_message_command(command: MessageCommand) -> anyhow::Result<ExitCode> 
     match command {
         MessageCommand::Emergency(EmergencyCommand::Raise { text, client }) => {
             let text = text.join(" ");
+            let body = MessageBody::Emergency { text: text.clone() };
+            if let Err(refusal) = body.validate() {
+                post_request(&client, "/v1/emergencies", &TextRequest::default())?;
+                bail!("the emergency is raised, but without its text: {refusal}");
+            }
             post_request(&client, "/v1/emergencies", &TextRequest { text })
         }
         MessageCommand::Emergency(EmergencyCommand::Cancel { unit, client }) => {

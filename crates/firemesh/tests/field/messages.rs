@@ -184,8 +184,24 @@ fn node_refuses_what_its_key_may_not_say_and_what_is_no_text() {
         assert!(matches!(result, Err(ureq::Error::StatusCode(code)) if code == expected));
     }
     assert_eq!(alpha.get_json("/v1/messages")["texts"], json!([]));
-    let mut replies = (0..20).map(|_| fleet.run_node_command("text Again", &charlie));
-    assert!(replies.position(|(_, text)| text.contains("429 Too Many Requests")) >= Some(12));
+    let mut replies = (0..20).map(|_| fleet.run_node_command("duty landed", &charlie));
+    assert!(replies.position(|(_, text)| text.contains("429 Too Many Requests")) >= Some(10));
+
+    let id = run_command(&fleet, "order Wind -20 --everyone", &alpha);
+    let arguments = format!("order Stay --unit Bravo --supersedes {id}");
+    assert_refused(&fleet, &arguments, &alpha, "is also for unit 2");
+    let arguments = format!("emergency raise {}", "x".repeat(201));
+    assert_refused(
+        &fleet,
+        &arguments,
+        &charlie,
+        "without its text: text has 201 bytes",
+    );
+    let pointer = "/emergencies/0/signed_by/callsign";
+    wait_for_value(&charlie, "/v1/messages", pointer, json!("Charlie"));
+    fleet.set_connected(&charlie, false);
+    (0..4).for_each(|_| _ = run_command(&fleet, "text Again", &charlie));
+    assert_refused(&fleet, "text Again", &charlie, "command has not received");
 }
 
 #[test]

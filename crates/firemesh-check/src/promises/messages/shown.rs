@@ -185,7 +185,7 @@ impl ShownMessages {
                         Some((Clause::UnsignedMessage, "which its author did not sign"))
                     } else if !authorship.is_entitled(&message, &emergency_units) {
                         Some((Clause::UnauthorizedMessage, "which needs the command role"))
-                    } else if is_new && !is_emergency && is_retired() {
+                    } else if is_new && !message.body.is_alarming() && is_retired() {
                         Some((
                             Clause::UnauthorizedMessage,
                             "under a key that it knows to be retired",
