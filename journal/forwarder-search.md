@@ -86,6 +86,21 @@ breaks a ring at one point. A shortcut closes it if each added member saves over
   With 580 crews and 20 repeaters, the death of a repeater that no other replaces makes 0.38% of 35 s of pairs late, against 0.32% before these changes, at 62% airtime against 67%.
   Only crews can replace such a repeater, and no standby is a crew, so this takes 5 s.
 
+## In simulation
+
+Single runs of 35 to 55 s, so late shares are noisy.
+
+| Run | Live path | Result |
+| --- | --- | --- |
+| `ip-wifi-600`, seed 1, before and after the larger pools | 95abf6d's | 71.9% airtime to 69.9%, all of it from forwarded data. 0.046% late to 0.028% |
+| 580 crews and 20 repeaters, of which one with sole coverage is a blackhole | The new one | 0.019% late, at 59% airtime |
+| `rogues-600`, seed 11, its first 55 s | The new one | None late. The plans stay at 7 or 8, and so rotate |
+| `terrain-600`, seed 11 | The new one | 2.3% late, at 92% airtime |
+| `ip-terrain-600`, seed 11 | The new one | 4.8% late, at 92% airtime |
+
+Terrain is not solved. The plan reaches its 16 members only after 16 to 20 s, when the surveys have arrived. The channel is then full, nodes miss surveys, and in most sampled rounds one to five members
+of the most common plan do not act.
+
 ## Not done
 
 - With few repeaters, a crew's farthest is well within range, so the 70th percentile of the reports was 5,320 m of a true 6,000. That costs 0.5 of 10 members. A higher percentile lets fewer liars inflate it.
@@ -93,7 +108,7 @@ breaks a ring at one point. A shortcut closes it if each added member saves over
 
 ## Processor time
 
-The plan is under 1% of a node's 24 to 43 ms a second. Most of it was the distance test, which is now vectorized. With both versions alternating on one core:
+In `incident-600` the plan is under 1% of a node's 24 to 43 ms a second. Most of it was the distance test, which is now vectorized. With both versions alternating on one core:
 
 | Layout | 95abf6d | Now |
 | --- | --- | --- |
