@@ -44,6 +44,9 @@ A mass enrolment, with 68 of 150 units on 800 kbit/s, in late pairs:
 - **Ordering a source's backlog by id.** Chunks of twenty hop keys interleaved, so none was complete and every revocation waited.
 - **Requests in one direction only.** A node that blames its neighbour for a conflicting certificate reads none of its digests. The blamed node now sends its summary when a status names it.
 - **Charging the reserve whenever the budget was empty.** An answer's second frame was then free, and forged statuses drew over 4% of the channel.
+- **Clearing a neighbour's failures whenever it agreed, and an answer budget without debt.** Once the rogues sent the new messages, `defences/signed-flood` had 592 late pairs. Liars agreed in between,
+  and twenty holders each spent the same balance.
+- **Letting every node find out a liar by itself.** After the heal of `hard-heal-600`, three leeches drew 3,600 requests in 7 s. Overheard requests now count as failures too.
 
 ## `rotate --at`
 

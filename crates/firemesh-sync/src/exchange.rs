@@ -24,10 +24,15 @@ const DIFFERENCE_TIMEOUT_MS: Ms = 3000;
 const VOTE_MS: Ms = 1000;
 /// A rare difference, or one in which the neighbour ranks lower, is usually gone after this long.
 const GRACE_MS: Ms = 1500;
-/// After this many unanswered requests the interval for that neighbour doubles, up to the first of
-/// these for each node that hears it and each collection that it claims, within the others.
+/// After this many unanswered requests the interval for that neighbour doubles, up to `MAX_BACKOFF_MS`
+/// for each collection that it claims, and about `PROBER_COUNT` of the nodes that hear it go on asking.
 const MAX_FAILURE_COUNT: f32 = 5.0;
-const BACKOFF_MS: [Ms; 3] = [100, 1000, 30_000];
+const MAX_BACKOFF_MS: Ms = 1000;
+const PROBER_COUNT: usize = 8;
+/// What another node's request counts for, so that hundreds need not each find out a liar.
+const OVERHEARD_FAILURE_COUNT: f32 = 0.34;
+/// The failures of a neighbour that agrees are forgotten after this long.
+const FAILURE_TIMEOUT_MS: Ms = 30_000;
 const NEIGHBOUR_TIMEOUT_MS: Ms = 60_000;
 
 /// Selects a few of the nodes that have one reason to send, and more for as long as none is heard.
@@ -58,6 +63,8 @@ struct Holding {
     start_ms: Option<Ms>,
     asked_ms: Ms,
     failure_count: f32,
+    /// When that count last grew, or the node last drew whether to ask all the same.
+    suspected_ms: Ms,
 }
 
 struct Difference {
@@ -146,8 +153,8 @@ impl Exchange {
             }
             holding.start_ms = None;
             // A liar can agree in between. An honest holder's records have come from another.
-            if self.differences[index].pause_end_ms > holding.asked_ms
-                || now_ms - holding.asked_ms > BACKOFF_MS[2]
+            if self.differences[index].pause_end_ms > holding.suspected_ms
+                || now_ms - holding.suspected_ms > FAILURE_TIMEOUT_MS
             {
                 holding.failure_count = 0.0;
             }
@@ -177,11 +184,30 @@ impl Exchange {
         difference.contention.reset();
     }
 
-    /// Takes another node's request, whose answer may serve this node too.
-    pub fn observe_request(&mut self, now_ms: Ms, collection: Collection) {
+    /// Takes another node's request, whose answer may serve this node too. On a congested channel that
+    /// answer is more likely queued than lost, so no further nodes join in unless it is urgent.
+    pub fn observe_request(
+        &mut self,
+        now_ms: Ms,
+        holder: UnitId,
+        collection: Collection,
+        is_congested: bool,
+    ) {
         let difference = &mut self.differences[collection as usize];
-        if now_ms - difference.start_ms < DIFFERENCE_TIMEOUT_MS {
+        let is_suspect = (self.neighbours.get(&holder))
+            .is_some_and(|neighbour| neighbour.weigh_failures(collection) >= MAX_FAILURE_COUNT);
+        let may_wait = is_congested && !collection.is_urgent();
+        if !is_suspect && (may_wait || now_ms - difference.start_ms < DIFFERENCE_TIMEOUT_MS) {
             difference.contention.reset();
+        }
+        if let Some(neighbour) = self.neighbours.get_mut(&holder)
+            && now_ms >= difference.pause_end_ms
+            && let holding = &mut neighbour.holdings[collection as usize]
+            && holding.start_ms.is_some()
+            && holding.failure_count < MAX_FAILURE_COUNT
+        {
+            holding.failure_count += OVERHEARD_FAILURE_COUNT;
+            holding.suspected_ms = now_ms;
         }
     }
 
@@ -223,7 +249,7 @@ impl Exchange {
         (is_forwarder, neighbour_count): (bool, usize),
         rng: &mut impl Rng,
     ) -> bool {
-        let Some(neighbour) = self.neighbours.get(&holder) else {
+        let Some(neighbour) = self.neighbours.get_mut(&holder) else {
             return false;
         };
         let (ordering, holding) = (
@@ -237,14 +263,16 @@ impl Exchange {
         };
         let failure_count = neighbour.weigh_failures(collection);
         if failure_count >= MAX_FAILURE_COUNT {
-            let [unit_ms, min_ms, max_ms] = BACKOFF_MS;
             let backoff_ms = INTERVAL_MS as f32 * (failure_count - MAX_FAILURE_COUNT + 1.0).exp2();
             let claim_count = (neighbour.orderings.iter())
                 .filter(|ordering| ordering.is_gt())
                 .count();
-            let max_backoff_ms =
-                (unit_ms * (neighbour_count * claim_count.max(1)) as Ms).clamp(min_ms, max_ms);
-            return now_ms - holding.asked_ms >= max_backoff_ms.min(backoff_ms as Ms);
+            let max_backoff_ms = MAX_BACKOFF_MS * claim_count.max(1) as Ms;
+            if now_ms - holding.suspected_ms < max_backoff_ms.min(backoff_ms as Ms) {
+                return false;
+            }
+            neighbour.holdings[collection as usize].suspected_ms = now_ms;
+            return is_forwarder || rng.random_range(0..neighbour_count.max(1)) < PROBER_COUNT;
         }
         let is_prompt =
             ordering.is_gt() && (is_forwarder || self.is_common(now_ms, collection, ordering));
@@ -288,7 +316,7 @@ impl Exchange {
             if !is_suspect {
                 (difference.asked_ms, difference.failure_count) = (now_ms, holding.failure_count);
             }
-            holding.asked_ms = now_ms;
+            (holding.asked_ms, holding.suspected_ms) = (now_ms, now_ms);
             holding.failure_count += 1.0 / f32::from(part_count);
         }
     }

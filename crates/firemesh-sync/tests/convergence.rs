@@ -118,7 +118,8 @@ impl Mesh {
         let (node, now_ms) = (&mut self.nodes[index], self.now_ms);
         match SyncMessage::decode(bytes).unwrap() {
             SyncMessage::Request(request) if request.holder.to_index() != index => {
-                node.exchange.observe_request(now_ms, request.collection);
+                node.exchange
+                    .observe_request(now_ms, request.holder, request.collection, false);
             }
             SyncMessage::Request(Request {
                 collection,
@@ -154,7 +155,7 @@ impl Mesh {
         }
     }
 
-    /// Each liar claims to be ahead or echoes the node's own summary, asks a third node, and corrupts a fragment.
+    /// Each liar claims to be ahead or echoes the node's own summary, forges a request to an honest one, and corrupts a fragment.
     fn send_lies(&mut self, index: usize, salt: u8) {
         for liar in (100..100 + self.liar_count).map(UnitId) {
             let mut summary = self.nodes[index].records.summarize(salt);
@@ -167,7 +168,13 @@ impl Mesh {
             }
             self.receive_summary(index, liar, &summary);
             let record = self.records.choose(&mut self.rng).unwrap();
-            (self.nodes[index].exchange).observe_request(self.now_ms, record.collection);
+            let holder = UnitId(self.rng.random_range(0..self.nodes.len() as u16));
+            (self.nodes[index].exchange).observe_request(
+                self.now_ms,
+                holder,
+                record.collection,
+                false,
+            );
             let mut bytes = encode_fragments(false, &record.bytes, 720).remove(0);
             *bytes.last_mut().unwrap() ^= 1;
             self.receive_message(index, liar, &bytes);

@@ -138,8 +138,10 @@ impl Answers {
         if (self.key_contention).draw(now_ms, 2, node_count, &mut context.rng) {
             self.selected_until_ms = now_ms + SELECTION_MS;
         }
-        if (context.is_member() || now_ms < self.selected_until_ms)
-            && sender.has_airtime(context, true)
+        // An answer about a retirement has no deadline.
+        let is_urgent = records.is_empty() && epoch < u16::MAX;
+        if (is_urgent && context.is_member() || now_ms < self.selected_until_ms)
+            && sender.has_airtime(context, is_urgent)
         {
             if lacks_hop_key {
                 self.key_answer_count += 1;
@@ -181,7 +183,8 @@ pub fn answer_directly(
     } else {
         return collection == Collection::Proofs;
     };
-    let may_use_reserve = is_excluded || collection.is_urgent();
+    let may_use_reserve = is_excluded
+        || (context.replica.spread.unconfirmed_ids.values()).any(|own| *own == collection);
     if !sender.has_airtime(context, may_use_reserve) {
         return true;
     }

@@ -176,9 +176,12 @@ impl Reconciler {
                     Some(_) => &mut self.requests,
                     None => &mut self.direct_requests,
                 };
-                requests
-                    .exchange
-                    .observe_request(now_ms, request.collection);
+                requests.exchange.observe_request(
+                    now_ms,
+                    request.holder,
+                    request.collection,
+                    context.is_congested(),
+                );
                 Err(DropReason::NotAddressed)
             }
             SyncMessage::Request(request) if request.time.is_some() => {

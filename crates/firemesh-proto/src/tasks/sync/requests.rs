@@ -17,7 +17,7 @@ use crate::tasks::live_volunteer::is_channel_idle;
 use crate::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 
 /// The same budget at a higher rate, while a holder of urgent records has not failed this often.
-const URGENT_SHARE: Share = define_share(0.1, 10.0, 60, 30.0);
+const URGENT_SHARE: Share = define_share(0.05, 10.0, 60, 30.0);
 const URGENT_FAILURE_COUNT: f32 = 5.0;
 /// For direct requests, which a forged status in any name can cause.
 const DIRECT_SHARE: Share = define_share(0.01, 8.0, 60, 1.0);
@@ -61,6 +61,10 @@ impl Requests {
         self.exchange.observe_summary(now_ms, holder, orderings);
         for collection in Collection::ALL {
             if orderings[collection as usize].is_eq()
+                || slot.is_none()
+                    && !collection.is_urgent()
+                    && context.is_congested()
+                    && !is_channel_idle(context)
                 || !(self.exchange).select_request(
                     now_ms,
                     holder,

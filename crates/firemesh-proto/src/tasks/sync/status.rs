@@ -107,7 +107,9 @@ impl StatusSender {
             self.later_key_ms = context.now_ms;
         }
         // A sender that blames this node for a conflicting certificate needs its summary.
-        if (status.unknown_keys.iter()).any(|key| key.unit == context.get_own_unit()) {
+        if status.summary.is_some()
+            && (status.unknown_keys.iter()).any(|key| key.unit == context.get_own_unit())
+        {
             self.stalled_ms = context.now_ms;
         }
         if !status.unknown_keys.is_empty() {
@@ -266,7 +268,12 @@ impl StatusSender {
             && !is_flooded
             && (self.certificate_contention).draw(now_ms, 1, node_count, &mut context.rng)
         {
-            self.send_status(context, keys, true);
+            // A blamed sender may have another certificate for one id, which only a summary shows.
+            let is_blamed = |key: &KeyId| {
+                (context.link).is_ignored(now_ms, &context.replica.directory, key.unit)
+            };
+            let has_summary = keys.iter().any(is_blamed);
+            self.send_status(context, keys, has_summary);
         }
     }
 
