@@ -113,4 +113,57 @@ mod tests {
         assert_eq!(count_frames(Some(1.0), true), 30_000);
         assert!((15..25).contains(&count_frames(None, true)));
     }
+
+    /// Returns a backlog of 10 ms of airtime at time 0.
+    fn create_backlog(contention: f64) -> Backlog {
+        let mut backlog = Backlog::default();
+        backlog.set_contention(0, contention);
+        backlog.add_frame(0, 10.0);
+        backlog
+    }
+
+    #[test]
+    fn a_new_contention_applies_only_to_the_remaining_airtime() {
+        let mut backlog = create_backlog(10.0);
+        assert_eq!(backlog.get_empty_ms(), 100);
+        backlog.set_contention(50, 2.0);
+        assert_eq!(backlog.get_empty_ms(), 60);
+        backlog.set_contention(50, 0.0);
+        assert_eq!(backlog.get_empty_ms(), 55);
+    }
+
+    #[test]
+    fn idle_time_gives_no_credit_for_later_frames() {
+        let mut backlog = create_backlog(2.0);
+        backlog.add_frame(500, 10.0);
+        backlog.add_frame(500, 5.0);
+        assert_eq!(backlog.get_empty_ms(), 530);
+    }
+
+    #[test]
+    fn evidence_of_a_queue_is_reduced_by_its_age_and_never_lowers_the_estimate() {
+        let mut backlog = create_backlog(4.0);
+        backlog.observe_queue(20, 12, 1.0);
+        assert_eq!(backlog.get_empty_ms(), 40);
+        backlog.observe_queue(20, 12, 30.0);
+        assert_eq!(backlog.get_empty_ms(), 12 + 4 * 30);
+    }
+
+    #[test]
+    fn contention_decays_to_one_only_on_a_silent_channel() {
+        let decay_contention = |backlog: &mut Backlog, now_ms| {
+            backlog.decay_contention(now_ms);
+            backlog.get_contention()
+        };
+        let mut backlog = create_backlog(8.0);
+        assert_eq!(decay_contention(&mut backlog, RECENT_MS / 2), 8.0);
+        assert_eq!(decay_contention(&mut backlog, RECENT_MS), 2.0);
+        assert_eq!(decay_contention(&mut backlog, 2 * RECENT_MS), 1.0);
+        backlog.observe_stale_frame(3 * RECENT_MS);
+        assert_eq!(
+            decay_contention(&mut backlog, 4 * RECENT_MS),
+            SATURATED_CONTENTION
+        );
+        assert!(decay_contention(&mut backlog, 4 * RECENT_MS + 1) < SATURATED_CONTENTION);
+    }
 }

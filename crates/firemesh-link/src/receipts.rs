@@ -154,3 +154,148 @@ impl ReceiptLog {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SENDER: UnitId = UnitId(7);
+
+    /// Returns a log in which `SENDER` has asked for a receipt with each of `sequences`, at time 0.
+    fn create_log(sequences: &[u16]) -> ReceiptLog {
+        let mut log = ReceiptLog::default();
+        for sequence in sequences {
+            log.observe_frame(0, SENDER, *sequence, true);
+        }
+        log
+    }
+
+    fn create_receipt(sequences: &[u16]) -> Receipt {
+        create_log(sequences).take_receipts(0, 1)[0]
+    }
+
+    fn take_senders(log: &mut ReceiptLog, since_ms: Ms, max_count: usize) -> Vec<u16> {
+        Vec::from_iter(
+            log.take_receipts(since_ms, max_count)
+                .iter()
+                .map(|receipt| receipt.sender.0),
+        )
+    }
+
+    #[test]
+    fn a_receipt_covers_the_latest_frame_and_twelve_before_it_across_any_wrap_around() {
+        for latest in [50u16, 130, 3, u16::MAX] {
+            let received = [13, 12, 5, 1, 0].map(|age| latest.wrapping_sub(age));
+            let receipt = create_receipt(&received);
+            for sequence in (0..=12).map(|age| latest.wrapping_sub(age)) {
+                let expected = Some(received.contains(&sequence));
+                assert_eq!(
+                    receipt.has_frame(sequence),
+                    expected,
+                    "sequence = {sequence}"
+                );
+            }
+            assert_eq!(receipt.has_frame(latest.wrapping_sub(13)), None);
+            assert_eq!(receipt.has_frame(latest.wrapping_add(1)), None);
+        }
+    }
+
+    #[test]
+    fn a_sequence_number_expands_until_the_sender_is_127_frames_ahead() {
+        for latest in [0, 127, 1000, u16::MAX] {
+            for age in [0, 1, 127] {
+                assert_eq!(
+                    Receipt::new(SENDER, latest, 0).expand_sequence(latest.wrapping_add(age)),
+                    latest
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn reordered_and_duplicate_frames_give_the_same_receipt() {
+        let expected = create_receipt(&[u16::MAX - 7, 1, 4]);
+        assert_eq!(create_receipt(&[4, u16::MAX - 7, 1]), expected);
+        assert_eq!(create_receipt(&[1, 4, 4, 1, u16::MAX - 7]), expected);
+    }
+
+    #[test]
+    fn no_frame_is_confirmed_after_a_jump_of_any_length_beyond_the_mask() {
+        for sequence in 13..=u16::MAX - 12 {
+            assert_eq!(
+                create_receipt(&[0, sequence]),
+                Receipt::new(SENDER, sequence, 0)
+            );
+        }
+    }
+
+    #[test]
+    fn a_later_receipt_replaces_a_lost_one() {
+        let mut log = create_log(&[10]);
+        log.take_receipts(0, 1);
+        assert_eq!(log.iter_unanswered().count(), 0);
+        log.observe_frame(5, SENDER, 12, false);
+        assert_eq!(log.iter_unanswered().count(), 0);
+        assert_eq!(log.take_receipts(0, 1), [Receipt::new(SENDER, 12, 0b10)]);
+    }
+
+    #[test]
+    fn an_overheard_receipt_answers_a_sender_only_if_it_confirms_the_frame() {
+        for (receipt, is_answered) in [
+            (Receipt::new(SENDER, 10, 0), true),
+            (Receipt::new(SENDER, 11, 1), true),
+            (Receipt::new(SENDER, 11, 0), false),
+            (Receipt::new(SENDER, 9, u16::MAX), false),
+            (Receipt::new(UnitId(8), 10, 0), false),
+        ] {
+            let mut log = create_log(&[10]);
+            log.observe_receipts(&[receipt]);
+            let expected = (!is_answered).then_some((SENDER, 0));
+            assert_eq!(log.iter_unanswered().next(), expected, "{receipt:?}");
+        }
+    }
+
+    #[test]
+    fn unanswered_senders_go_first_and_then_the_most_recent() {
+        let mut log = ReceiptLog::default();
+        for unit in 0..10 {
+            log.observe_frame(unit.into(), UnitId(unit), 0, true);
+        }
+        assert_eq!(take_senders(&mut log, 0, 2), [9, 8]);
+        assert_eq!(take_senders(&mut log, 6, 7), [7, 6, 9, 8]);
+        assert_eq!(take_senders(&mut log, 0, 10), [5, 4, 3, 2, 1, 0, 9]);
+    }
+
+    #[test]
+    fn a_full_log_evicts_the_least_recent_sender() {
+        let (mut log, last_unit) = (ReceiptLog::default(), MAX_SENDER_COUNT as u16);
+        for unit in (0..last_unit).chain([0, last_unit]) {
+            log.observe_frame(0, UnitId(unit), 0, true);
+        }
+        let units = Vec::from_iter(log.iter_unanswered().map(|(unit, _)| unit.0));
+        assert_eq!(units, Vec::from_iter((2..last_unit).chain([0, last_unit])));
+    }
+
+    #[test]
+    fn a_full_list_round_trips_and_a_truncated_one_is_rejected() {
+        let receipts = [Receipt::new(UnitId(u16::MAX), u16::MAX, u16::MAX); MAX_RECEIPT_COUNT];
+        let mut writer = BitWriter::default();
+        Receipt::write_list(&mut writer, &receipts);
+        let bytes = writer.finish();
+        let read_prefix = |length| Receipt::read_list(&mut BitReader::new(&bytes[..length]));
+        assert_eq!(read_prefix(bytes.len()), Some(receipts.to_vec()));
+        assert!((0..bytes.len()).all(|length| read_prefix(length).is_none()));
+    }
+
+    #[test]
+    fn no_received_sequence_number_causes_a_panic() {
+        for sequence in 0..1 << SEQUENCE_BITS {
+            let receipt = Receipt::new(SENDER, sequence, u16::MAX);
+            for own_sequence in (0..256).chain(u16::MAX - 255..=u16::MAX) {
+                let age = own_sequence.wrapping_sub(receipt.expand_sequence(own_sequence));
+                assert!(age < 128, "age = {age}");
+                assert_ne!(receipt.has_frame(own_sequence), Some(false));
+            }
+        }
+    }
+}

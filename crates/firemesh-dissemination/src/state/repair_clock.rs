@@ -37,3 +37,44 @@ impl RepairClock {
         (self.time_ms + (now_ms - self.updated_ms) as f64 * self.rate) as Ms
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rate_falls_with_the_square_of_the_queue_delay_within_its_limits() {
+        for (queue_delay_ms, calm_delay_ms, expected) in [
+            (0, 10, 1.0),
+            (10, 10, 1.0),
+            (20, 10, 0.25),
+            (Ms::MAX, 10, MIN_REPAIR_RATE),
+            (0, 0, MIN_REPAIR_RATE),
+        ] {
+            let mut clock = RepairClock::default();
+            clock.set_queue_delay(0, queue_delay_ms, calm_delay_ms);
+            assert_eq!(
+                clock.get_rate(),
+                expected,
+                "queue_delay_ms = {queue_delay_ms}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_new_rate_applies_only_to_later_time() {
+        let mut clock = RepairClock::default();
+        clock.set_queue_delay(1000, 20, 10);
+        assert_eq!(clock.get_time_ms(1000), 1000);
+        assert_eq!(clock.get_time_ms(1400), 1100);
+        clock.set_queue_delay(1400, 0, 10);
+        assert_eq!(clock.get_time_ms(1450), 1150);
+    }
+
+    #[test]
+    fn frequent_updates_lose_no_time_to_rounding() {
+        let mut clock = RepairClock::default();
+        (0..=400).for_each(|now_ms| clock.set_queue_delay(now_ms, 20, 10));
+        assert_eq!(clock.get_time_ms(400), 100);
+    }
+}

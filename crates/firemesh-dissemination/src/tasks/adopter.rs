@@ -112,3 +112,122 @@ impl Adopter {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{SLOT, create_context, set_slot_age, sign_run};
+
+    const BACKUP_AGE_MS: Ms = 300;
+    /// The turn of a member that is 1000 m from the origin.
+    const TURN_MS: Ms = 20;
+
+    /// A node with a fresh picture that overhears unit 1.
+    struct Listener {
+        context: Context,
+        adopter: Adopter,
+        bundle: Bundle,
+    }
+
+    impl Listener {
+        fn new(is_member: bool) -> Self {
+            let (mut context, identities) = create_context(SLOT);
+            context.planner.forced_round = if is_member { u64::MAX } else { 0 };
+            for east in [0.0, 1000.0] {
+                context.planner.topology.add_unit([east, 0.0], false, true);
+            }
+            Self {
+                context,
+                adopter: Adopter::default(),
+                bundle: sign_run(&identities[1]),
+            }
+        }
+
+        /// Returns whether the run is queued for adoption.
+        fn overhear_uplink(&mut self, tag_count: usize) -> bool {
+            let frame = Uplink::encode(&self.bundle, false, None, &vec![[0; 16]; tag_count]);
+            let uplink = Uplink::decode(&frame, SLOT).unwrap();
+            let backup_ms = self.context.get_repair_ms() + BACKUP_AGE_MS;
+            (self.adopter)
+                .observe_uplink(&mut self.context, UnitId(1), &uplink, backup_ms)
+                .is_some()
+        }
+
+        /// Returns the slot's age when the run is adopted.
+        fn wait_for_adoption(&mut self, is_needed: bool) -> Option<Ms> {
+            (0..1000).find(|age_ms| {
+                set_slot_age(&mut self.context, *age_ms);
+                !self
+                    .adopter
+                    .take_due_runs(&mut self.context, |_, _| is_needed)
+                    .is_empty()
+            })
+        }
+    }
+
+    #[test]
+    fn a_member_adopts_an_untagged_run_once_and_in_its_turn() {
+        let mut member = Listener::new(true);
+        assert_eq!(
+            [0, 0, 1].map(|tag_count| member.overhear_uplink(tag_count)),
+            [true, false, false]
+        );
+        assert_eq!(member.wait_for_adoption(true), Some(TURN_MS));
+    }
+
+    #[test]
+    fn a_repeated_tagged_run_is_adopted_after_the_backup_even_if_a_copy_has_no_tags() {
+        for tag_counts in [[1, 1, 1], [1, 0, 0]] {
+            let mut member = Listener::new(true);
+            assert_eq!(
+                tag_counts.map(|tag_count| member.overhear_uplink(tag_count)),
+                [false, true, false]
+            );
+            let expected_ms = BACKUP_AGE_MS + MAX_DISTANCE_DELAY_MS + TURN_MS;
+            assert_eq!(member.wait_for_adoption(true), Some(expected_ms));
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_no_member_adopts_only_untagged_runs_and_after_the_backup() {
+        let mut listener = Listener::new(false);
+        assert_eq!(
+            [1, 1, 0].map(|tag_count| listener.overhear_uplink(tag_count)),
+            [false, false, true]
+        );
+        let age_ms = listener.wait_for_adoption(true).unwrap();
+        assert!((BACKUP_AGE_MS..=BACKUP_AGE_MS + BACKOFF_MS).contains(&age_ms));
+    }
+
+    #[test]
+    fn a_flood_suspends_adoption() {
+        let mut member = Listener::new(true);
+        let now_ms = member.context.now_ms;
+        member
+            .context
+            .link
+            .radio
+            .count_arrival(now_ms, 10_000_000, false);
+        assert!(!member.overhear_uplink(0));
+    }
+
+    #[test]
+    fn a_run_is_adopted_only_if_it_is_needed_and_the_failure_budget_has_a_balance() {
+        for (is_needed, failure_count, expected) in
+            [(true, 1, true), (false, 0, false), (true, 100, false)]
+        {
+            let mut member = Listener::new(true);
+            member
+                .adopter
+                .failure_budget
+                .has_balance(member.context.time.now);
+            member.adopter.count_failures(failure_count);
+            assert!(member.overhear_uplink(0));
+            assert_eq!(
+                member.wait_for_adoption(is_needed).is_some(),
+                expected,
+                "failure_count = {failure_count}"
+            );
+        }
+    }
+}

@@ -168,3 +168,98 @@ pub fn exchange_receipts(
 fn get_receipt_life_ms(context: &Context) -> Ms {
     RECEIPT_LIFETIME_MS + 4 * context.peers.delay_ms + 6 * context.load.get_frame_ms()
 }
+
+#[cfg(test)]
+mod tests {
+    use firemesh_link::radio::Ticket;
+
+    use super::*;
+    use crate::testing::{SLOT, create_context, set_slot_age};
+
+    const PEER: UnitId = UnitId(1);
+
+    fn create_member() -> Context {
+        let (mut context, _) = create_context(SLOT);
+        context.planner.forced_round = u64::MAX;
+        context.load.is_past_capacity = false;
+        context
+    }
+
+    fn send_data(context: &mut Context, sequence: u16) {
+        let (now_ms, radio) = (context.now_ms, &mut context.link.radio);
+        radio.add_sent_frame(now_ms, sequence, 1.0);
+        radio.push_frame(now_ms, Ticket::Data(sequence));
+        radio.count_departures(now_ms, 0, 0, 1);
+    }
+
+    /// Returns the slot's age when a frame is first due.
+    fn find_due_age_ms(feedback: &Feedback, context: &mut Context) -> Option<Ms> {
+        (0..500).find(|age_ms| {
+            set_slot_age(context, *age_ms);
+            feedback.is_due(context)
+        })
+    }
+
+    #[test]
+    fn the_probe_interval_grows_after_every_third_probe_until_the_next_data_frame() {
+        let (mut feedback, mut context) = (Feedback::default(), create_member());
+        send_data(&mut context, 0);
+        for (has_data, factor) in [(false, 1), (false, 1), (false, 2), (true, 1)] {
+            feedback.count_frame(has_data);
+            assert_eq!(
+                find_due_age_ms(&feedback, &mut context),
+                Some(factor * PROBE_INTERVAL_MS)
+            );
+        }
+    }
+
+    #[test]
+    fn a_node_with_a_sensor_sends_no_frame_for_receipts_alone() {
+        let mut context = create_member();
+        context
+            .link
+            .radio
+            .receipts
+            .observe_frame(context.now_ms, PEER, 0, true);
+        context.link.radio.set_dwell(1);
+        assert_eq!(find_due_age_ms(&Feedback::default(), &mut context), None);
+    }
+
+    #[test]
+    fn a_probe_or_a_data_frame_makes_a_receipt_due_until_a_frame_takes_it() {
+        for (is_probe, item_count) in [(true, 0), (false, 1), (false, 0)] {
+            let (feedback, mut context) = (Feedback::default(), create_member());
+            let broadcast = Broadcast {
+                is_probe,
+                items: vec![&[0]; item_count],
+                ..Broadcast::default()
+            };
+            exchange_receipts(&mut context, PEER, 5, &broadcast);
+            let age_ms = find_due_age_ms(&feedback, &mut context);
+            assert_eq!(age_ms.is_some(), is_probe || item_count > 0);
+            if let Some(age_ms) = age_ms {
+                assert!((RECEIPT_HOLD_MS..RECEIPT_HOLD_MS + RECEIPT_SPREAD_MS).contains(&age_ms));
+                assert_eq!(take_receipts(&mut context, 1), [Receipt::new(PEER, 5, 0)]);
+                assert!(!feedback.is_due(&mut context));
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_receipt_for_this_node_confirms_its_frame() {
+        let mut context = create_member();
+        send_data(&mut context, 5);
+        for (unit, is_own) in [(UnitId(2), false), (context.get_own_unit(), true)] {
+            let broadcast = Broadcast {
+                receipts: vec![Receipt::new(unit, 5, 0)],
+                ..Broadcast::default()
+            };
+            assert_eq!(exchange_receipts(&mut context, PEER, 0, &broadcast), is_own);
+            let outcome = context.link.radio.take_outcome(context.now_ms);
+            assert!(
+                outcome == is_own.then_some((Ticket::Data(5), true)),
+                "unit = {unit:?}"
+            );
+        }
+    }
+}

@@ -45,3 +45,23 @@ impl Poll {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trip_ms_is_rounded_up_and_saturates() {
+        for (round_trip_ms, expected_ms) in [(0, 0), (1, 4), (4, 4), (4093, 4092), (Ms::MAX, 4092)]
+        {
+            let poll = Poll {
+                round_trip_ms: Some(round_trip_ms),
+                ..Poll::default()
+            };
+            let mut writer = BitWriter::default();
+            poll.write(&mut writer);
+            let decoded = Poll::read(&mut BitReader::new(&writer.finish()), 0).unwrap();
+            assert_eq!(decoded.round_trip_ms, Some(expected_ms));
+        }
+    }
+}

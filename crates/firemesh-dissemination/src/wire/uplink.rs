@@ -96,3 +96,50 @@ impl<'a> Uplink<'a> {
             .filter(|bundle| bundle.runs()[0].updates[0].opens_run())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{SLOT, create_context, sign_run};
+
+    fn create_bundle() -> Bundle {
+        sign_run(&create_context(SLOT).1[1])
+    }
+
+    fn measure_round_trip_ms(bundle: &Bundle, echo_ms: Option<Ms>, now_ms: Ms) -> Option<Ms> {
+        let frame = Uplink::encode(bundle, false, echo_ms.map(|echo_ms| echo_ms as u16), &[]);
+        Uplink::decode(&frame, SLOT)
+            .unwrap()
+            .measure_round_trip_ms(now_ms)
+    }
+
+    #[test]
+    fn a_round_trip_is_less_than_one_step_too_long_across_any_wrap_around() {
+        let bundle = create_bundle();
+        for echo_ms in [0, ECHO_PERIOD_MS, 1 << 16, 1 << 40]
+            .into_iter()
+            .flat_map(|wrap_ms| wrap_ms - 5..wrap_ms + 5)
+        {
+            for round_trip_ms in [0, 37, 3800] {
+                let measured_ms =
+                    measure_round_trip_ms(&bundle, Some(echo_ms), echo_ms + round_trip_ms);
+                let expected_ms = round_trip_ms + echo_ms.rem_euclid(ECHO_STEP_MS);
+                assert_eq!(measured_ms, Some(expected_ms), "echo_ms = {echo_ms}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_echo_ahead_of_the_collector_gives_zero_and_no_echo_gives_none() {
+        let bundle = create_bundle();
+        for echo_ms in [1000, ECHO_PERIOD_MS] {
+            for lead_ms in [1, MAX_ECHO_LEAD_MS] {
+                assert_eq!(
+                    measure_round_trip_ms(&bundle, Some(echo_ms), echo_ms - lead_ms),
+                    Some(0)
+                );
+            }
+        }
+        assert_eq!(measure_round_trip_ms(&bundle, None, 1000), None);
+    }
+}
