@@ -6,7 +6,7 @@ pub enum Collection {
     /// Revocations, the certificates of rotations, and hop key chunks.
     Keys,
     Proofs,
-    /// Emergencies, their cancellations and orders.
+    /// Emergencies, their cancellations, orders and their tallies.
     UrgentMessages,
     Perimeter,
     Messages,

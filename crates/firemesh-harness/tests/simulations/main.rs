@@ -9,6 +9,7 @@ mod key_change_loss;
 mod keys_and_restarts;
 mod late_sources;
 mod long_slots;
+mod messages;
 mod near_units;
 mod overload;
 mod partial_roster;

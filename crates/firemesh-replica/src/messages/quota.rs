@@ -56,7 +56,9 @@ impl Class {
     /// Command's acknowledgement of an emergency does not wait behind the receipts of an order.
     pub fn get_collection(self, has_command_role: bool) -> Collection {
         match self {
-            Self::Emergency | Self::Cancellation | Self::Order => Collection::UrgentMessages,
+            Self::Emergency | Self::Cancellation | Self::Order | Self::Tally => {
+                Collection::UrgentMessages
+            }
             Self::Receipt(_) if !has_command_role => Collection::Receipts,
             _ => Collection::Messages,
         }
