@@ -232,6 +232,11 @@ impl Exchange {
         3 * votes.count() >= voters.count().max(1)
     }
 
+    /// Returns whether a summary of `unit` has just come.
+    pub fn is_heard(&self, now_ms: Ms, unit: UnitId) -> bool {
+        (self.neighbours.get(&unit)).is_some_and(|neighbour| now_ms - neighbour.heard_ms < VOTE_MS)
+    }
+
     /// Returns how many requests in a row `holder` has left unanswered.
     pub fn get_failure_count(&self, holder: UnitId, collection: Collection) -> f32 {
         (self.neighbours.get(&holder)).map_or(0.0, |neighbour| {

@@ -145,7 +145,10 @@ impl Reconciler {
                 self.status.observe_status(context, sender, status);
                 self.introduction
                     .observe_request(context, &status.unknown_keys);
-                if let Some(summary) = &status.summary {
+                // A sender whose signed digests arrive can be asked with a tag.
+                if let Some(summary) = (status.summary.as_ref())
+                    .filter(|_| !self.requests.exchange.is_heard(now_ms, sender))
+                {
                     let own = context.replica.summarize_records(summary.salt);
                     let mut orderings = summary.compare(&own);
                     // Its sender may be unable to fetch the certificates by which it ranks lower.

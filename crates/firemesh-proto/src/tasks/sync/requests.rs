@@ -20,7 +20,7 @@ use crate::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 const URGENT_SHARE: Share = define_share(0.05, 10.0, 60, 30.0);
 const URGENT_FAILURE_COUNT: f32 = 5.0;
 /// For direct requests, which a forged status in any name can cause.
-const DIRECT_SHARE: Share = define_share(0.01, 8.0, 60, 1.0);
+const DIRECT_SHARE: Share = define_share(0.01, 5.0, 60, 1.0);
 /// After this many unanswered requests the holder may be unable to verify this node.
 const STALL_FAILURE_COUNT: f32 = 4.0;
 /// More ranges of missing certificates than one answer can fill.
@@ -157,9 +157,11 @@ impl Requests {
         slot: Option<Slot>,
     ) -> Listing {
         let max_bytes = context.load.get_max_payload();
-        // If the holder has no further unit, it has another certificate for one. A small filter finds both.
+        // If the holder has no further unit, it has another certificate for one. A small filter finds both,
+        // and few nodes send a large one.
         let is_awaited = (context.peers.get(holder)).is_some_and(|peer| peer.unknown_key.is_some());
         let seeks_conflict = self.exchange.get_failure_count(holder, collection) % 2.0 >= 1.0
+            && (context.is_member() || context.draw_contention(3))
             || context.replica.directory.get_unit_count() <= MAX_FILTERED_UNIT_COUNT && !is_awaited;
         match collection {
             Collection::Heads => {
