@@ -9,7 +9,7 @@ between these. One count covered all records, so it was wrong for messages, whic
 ## Decision
 
 One summary, one request and one fragment format, over two transports. [The protocol](../docs/protocol.md#records-silent-units-and-forks) has the rules.
-The step that removed most code: a locked-out node sends only its summary, and its neighbours request what they lack as they would from a digest. It need not remember what is unshared,
+The main simplification: a locked-out node sends only its summary, and its neighbours request what they lack as they would from a digest. It need not remember what is unshared,
 so a restart loses nothing, and nothing needs a common time.
 
 ## Where the first design was overruled
@@ -37,6 +37,15 @@ A mass enrolment, with 68 of 150 units on 800 kbit/s, in late pairs:
 | 95abf6d | 227,000 in 50 s | |
 | The first exchange | 298,000 in 50 s | Repeated introductions took 25 to 29% of the channel, and congestion left pushes 11%. Each push then spanned several rounds, and reached few nodes. |
 | Certificates before bundles, two certain introductions, no request while a push is under way | 107,000 in 40 s | The three were not measured apart. |
+
+With 600 units, and the live path of the same day, which changed between the runs:
+
+| Scenario | Result | Target |
+| --- | --- | --- |
+| `mutual-aid-600`, 62 s | 2.4 million late pairs. The p99 is 12.7 s and the maximum 30 s, and units of the roster are up to 6.8 s old. | 10 s: missed. An earlier trace had 21 certificates a second, so the pushes alone take 13 s. |
+| `hard-heal-600` | 75,000 late pairs, down from 1.2 million before liars were found out together | 41,000: missed |
+
+The code has about 3,400 lines with its unit tests, against about 3,800. The aim was half. Admission of direct frames, the reasons to send a status and the queue did not shrink.
 
 ## What failed
 
