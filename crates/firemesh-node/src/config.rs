@@ -92,6 +92,9 @@ impl NodeConfig {
         resolve(&mut self.roster_file);
         resolve(&mut self.state_directory);
         self.api.resolve_paths(base_directory);
+        if let Some(server) = (self.output.cot.as_mut()).and_then(|cot| cot.tak_server.as_mut()) {
+            server.resolve_paths(base_directory);
+        }
         if let Some(position) = &mut self.position {
             position.resolve_paths(base_directory);
         }

@@ -12,7 +12,7 @@ use super::chat::CHAT_TYPE;
 pub const MAX_EVENT_BYTES: usize = 16 * 1024;
 const START_TAG: &[u8] = b"<event";
 const END_TAG: &[u8] = b"</event>";
-const PING_TYPE: &str = "t-x-c-t";
+pub(super) const PING_TYPE: &str = "t-x-c-t";
 /// Starts each message of TAK's binary protocol, and no XML text.
 const PROTOBUF_MAGIC: u8 = 0xBF;
 

@@ -128,7 +128,16 @@ impl CotStyle {
 
 /// Returns the answer to a ping. Without it ATAK disconnects from an idle stream after 25 s.
 pub fn encode_pong(now_ms: UnixMs) -> String {
-    let mut event = format_event_start("takPong", "t-x-c-t-r", [now_ms, now_ms, now_ms + 20_000]);
+    encode_control_event("takPong", "t-x-c-t-r", now_ms)
+}
+
+/// Returns the event that a server answers with a pong, and passes to no one.
+pub fn encode_ping(now_ms: UnixMs) -> String {
+    encode_control_event("firemesh-ping", input::PING_TYPE, now_ms)
+}
+
+fn encode_control_event(uid: &str, event_type: &str, now_ms: UnixMs) -> String {
+    let mut event = format_event_start(uid, event_type, [now_ms, now_ms, now_ms + 20_000]);
     append_point(&mut event, 0.0, 0.0, UNKNOWN_M);
     event + "</event>"
 }

@@ -41,11 +41,14 @@ pub struct Status {
     pub record_conflict: Option<String>,
 }
 
-/// The MAVLink output, or CoT on UDP.
+/// The MAVLink output, CoT on UDP, or a TAK Server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OutputStatus {
     pub name: String,
     pub problem: Option<String>,
+    /// Only for a TAK Server.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_connected: Option<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,6 +116,7 @@ impl Status {
             outputs: node.read_state(|state| {
                 Vec::from_iter(state.outputs.iter().map(|(name, health)| OutputStatus {
                     name: name.clone(),
+                    is_connected: health.is_connected(),
                     problem: health.describe_problem(read_monotonic_clock()),
                 }))
             }),

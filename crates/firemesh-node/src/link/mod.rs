@@ -448,7 +448,10 @@ fn connect_udp(address: SocketAddr, source_port: u16) -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
-fn connect_tcp(address: &str, radio_interface: Option<&str>) -> io::Result<TcpStream> {
+pub(crate) fn connect_tcp(
+    address: impl ToSocketAddrs,
+    radio_interface: Option<&str>,
+) -> io::Result<TcpStream> {
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
     for address in address.to_socket_addrs()? {
         result = result.or_else(|_| {

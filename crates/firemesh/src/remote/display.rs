@@ -134,8 +134,11 @@ pub fn format_status(status: &Status) -> String {
     let source_problem = (status.position_source.as_ref())
         .and_then(|source| Some(("Source problem", escape_controls(source.problem.as_ref()?))));
     let output_problems = status.outputs.iter().filter_map(|output| {
-        let text = format!("{}: {}", output.name, output.problem.as_ref()?);
-        Some(("Output problem", escape_controls(&text)))
+        let (label, state) = match &output.problem {
+            Some(problem) => ("Output problem", problem.as_str()),
+            None => output.is_connected?.then_some(("Output", "connected"))?,
+        };
+        Some((label, escape_controls(&format!("{}: {state}", output.name))))
     });
     let problems = source_problem.into_iter().chain(output_problems);
     let lines = (rows

@@ -2,11 +2,12 @@
 //!
 //! CoT is unauthenticated, so a client can only ask for help, withdraw its own call, answer a
 //! message and write to command. It speaks for the first device that it names, which for ATAK is
-//! itself. The users of any other that it passes on are not this unit.
+//! itself. The users of any other that it passes on are not this unit. A server passes on everyone's
+//! events in any order, so it speaks only for the devices in the configuration.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read};
-use std::net::{IpAddr, TcpStream};
+use std::net::IpAddr;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 use firemesh_interop::cot::{
     CHAT_ROOM, ClientEvent, CotChat, EventContent, EventReader, LEGACY_CHAT_ROOM, encode_pong,
 };
-use firemesh_types::{MessageBody, ReceiptState};
+use firemesh_types::{MessageBody, MessageId, ReceiptState};
 
 use super::chat::{format_reply_code, list_unanswered_messages};
 use super::source::EventSource;
@@ -30,9 +31,18 @@ const MAX_NAME_BYTES: usize = 64;
 /// Two connections must not both find an emergency missing.
 static SIGNING_LOCK: Mutex<()> = Mutex::new(());
 
+#[derive(Clone, Copy)]
+pub(super) enum Peer<'a> {
+    Client(IpAddr),
+    Server {
+        name: &'a str,
+        device_uids: &'a [String],
+    },
+}
+
 pub(super) struct ClientInput<'a> {
     source: &'a EventSource,
-    address: IpAddr,
+    peer: Peer<'a>,
     /// Takes the events that answer the client.
     replies: SyncSender<String>,
     device_uid: Option<String>,
@@ -41,10 +51,10 @@ pub(super) struct ClientInput<'a> {
 }
 
 impl<'a> ClientInput<'a> {
-    pub fn new(source: &'a EventSource, address: IpAddr, replies: SyncSender<String>) -> Self {
+    pub fn new(source: &'a EventSource, peer: Peer<'a>, replies: SyncSender<String>) -> Self {
         Self {
             source,
-            address: address.to_canonical(),
+            peer,
             replies,
             device_uid: None,
             logged_lines: BTreeSet::new(),
@@ -53,7 +63,7 @@ impl<'a> ClientInput<'a> {
     }
 
     /// Returns once the client has closed its sending side.
-    pub fn read_events(&mut self, mut stream: &TcpStream) -> io::Result<()> {
+    pub fn read_events(&mut self, mut stream: impl Read) -> io::Result<()> {
         let (mut reader, mut buffer) = (EventReader::default(), [0; 2048]);
         loop {
             let length = match stream.read(&mut buffer) {
@@ -71,6 +81,9 @@ impl<'a> ClientInput<'a> {
     }
 
     fn handle_event(&mut self, event: &ClientEvent) {
+        if matches!(self.peer, Peer::Server { .. }) && !self.is_request(event) {
+            return;
+        }
         let Err(cause) = self.forward_event(event) else {
             return;
         };
@@ -112,16 +125,22 @@ impl<'a> ClientInput<'a> {
             EventContent::Other => {
                 return Err("the mesh takes only emergencies and chat".to_owned());
             }
-            _ if (self.source.input_from.as_ref())
-                .is_some_and(|all| !all.contains(&self.address)) =>
+            _ if matches!((self.peer, &self.source.input_from), (Peer::Client(address), Some(all)) if !all.contains(&address)) =>
             {
                 return Err("the client is not in output.cot.input_from".to_owned());
             }
+            EventContent::Cancellation if matches!(self.peer, Peer::Server { .. }) => {
+                return Err(
+                    "a server does not show who has cancelled; cancel on the node's map".to_owned(),
+                );
+            }
             _ if self.is_from_other_device(event) => {
                 let uid = shorten_text(event.device_uid.as_deref().unwrap_or_default());
-                return Err(format!(
-                    "it is from {uid:?}, which is not the client's own device"
-                ));
+                let expected = match self.peer {
+                    Peer::Client(_) => "the client's own device",
+                    Peer::Server { .. } => "in output.cot.tak_server.device_uids",
+                };
+                return Err(format!("it is from {uid:?}, which is not {expected}"));
             }
             content => {
                 _guard = SIGNING_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
@@ -135,7 +154,35 @@ impl<'a> ClientInput<'a> {
     }
 
     fn is_from_other_device(&self, event: &ClientEvent) -> bool {
-        event.device_uid.is_some() && event.device_uid != self.device_uid
+        match (self.peer, &event.device_uid) {
+            (Peer::Client(_), uid) => uid.is_some() && *uid != self.device_uid,
+            (Peer::Server { device_uids, .. }, Some(uid)) => !device_uids.contains(uid),
+            // A cancellation names no device.
+            (Peer::Server { .. }, None) => event.content != EventContent::Cancellation,
+        }
+    }
+
+    /// Returns whether a server's `event` may concern this unit, so that its refusal is worth a line.
+    fn is_request(&self, event: &ClientEvent) -> bool {
+        !event.is_node_output
+            && match event.content {
+                EventContent::Emergency { .. } => true,
+                EventContent::Cancellation => !self.list_beacon_emergencies(&event.uid).is_empty(),
+                EventContent::Chat { .. } => !self.is_from_other_device(event),
+                EventContent::Ping | EventContent::Other => false,
+            }
+    }
+
+    /// Returns the own unit's open emergencies that the beacon `uid` has raised.
+    fn list_beacon_emergencies(&self, uid: &str) -> Vec<MessageId> {
+        let tag = format_beacon_tag(uid);
+        let (own_unit, board) =
+            (self.source.handle).read_state(|state| (state.own_unit, state.messages.clone()));
+        (board.iter_open_emergencies().map(|shown| &shown.message))
+            .filter(|message| message.key.unit == own_unit)
+            .filter(|message| (message.body.get_text()).is_some_and(|text| text.ends_with(&tag)))
+            .map(|message| message.id)
+            .collect()
     }
 
     /// Returns no message if the mesh has it already.
@@ -144,35 +191,25 @@ impl<'a> ClientInput<'a> {
         uid: &str,
         content: &EventContent,
     ) -> Result<Vec<MessageBody>, String> {
-        // The text names its beacon, so a cancellation finds it after a restart or a lost disk.
-        let tag = format!("(TAK {})", &blake3::hash(uid.as_bytes()).to_hex()[..8]);
-        let (own_unit, board) =
-            (self.source.handle).read_state(|state| (state.own_unit, state.messages.clone()));
-        let mut beacons = (board.iter_open_emergencies().map(|shown| &shown.message))
-            .filter(|message| message.key.unit == own_unit)
-            .filter(|message| {
-                message
-                    .body
-                    .get_text()
-                    .is_some_and(|text| text.ends_with(&tag))
-            })
-            .peekable();
+        let beacons = self.list_beacon_emergencies(uid);
         match content {
-            EventContent::Emergency { .. } if beacons.peek().is_some() => Ok(Vec::new()),
+            EventContent::Emergency { .. } if !beacons.is_empty() => Ok(Vec::new()),
             EventContent::Emergency { title, callsign } => {
                 let [title, callsign] = [title, callsign].map(|text| shorten_text(text));
-                let text = format!("{title} from {callsign} {tag}");
+                let text = format!("{title} from {callsign} {}", format_beacon_tag(uid));
                 Ok(vec![MessageBody::Emergency { text }])
             }
-            EventContent::Cancellation if beacons.peek().is_none() => {
+            EventContent::Cancellation if beacons.is_empty() => {
                 Err("that beacon has no open emergency".to_owned())
             }
-            EventContent::Cancellation => Ok(Vec::from_iter(beacons.map(|message| {
-                MessageBody::Cancellation {
-                    emergency: message.id,
-                    on_behalf_of: None,
-                }
-            }))),
+            EventContent::Cancellation => {
+                Ok(Vec::from_iter(beacons.into_iter().map(|emergency| {
+                    MessageBody::Cancellation {
+                        emergency,
+                        on_behalf_of: None,
+                    }
+                })))
+            }
             EventContent::Chat { room_id, text } => {
                 if ![CHAT_ROOM, LEGACY_CHAT_ROOM].contains(&room_id.as_str()) {
                     return Err(format!("only \"{CHAT_ROOM}\" leads to command"));
@@ -214,12 +251,18 @@ impl<'a> ClientInput<'a> {
         if self.logged_lines.len() < MAX_LOGGED_LINE_COUNT
             && self.logged_lines.insert(cause.clone())
         {
-            print_warning(format_args!(
-                "CoT from {} is not forwarded: {cause}",
-                self.address
-            ));
+            let name = match self.peer {
+                Peer::Client(address) => address.to_string(),
+                Peer::Server { name, .. } => name.to_owned(),
+            };
+            print_warning(format_args!("CoT from {name} is not forwarded: {cause}"));
         }
     }
+}
+
+/// An emergency's text names its beacon, so a cancellation finds it after a restart or a lost disk.
+fn format_beacon_tag(uid: &str) -> String {
+    format!("(TAK {})", &blake3::hash(uid.as_bytes()).to_hex()[..8])
 }
 
 /// An emergency must not fail for its text, so that is cut, and its control characters replaced.

@@ -1,4 +1,4 @@
-//! Cursor-on-Target over TCP and UDP.
+//! Cursor-on-Target over TCP and UDP, and to a TAK Server.
 
 mod alert_list;
 mod alerts;
@@ -6,6 +6,7 @@ mod chat;
 mod input;
 mod perimeter;
 mod source;
+mod tak_server;
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
@@ -27,9 +28,10 @@ use socket2::{SockRef, TcpKeepalive};
 use self::alert_list::AlertListBuilder;
 use self::alerts::AlertStream;
 use self::chat::ChatStream;
-use self::input::ClientInput;
+use self::input::{ClientInput, Peer};
 use self::perimeter::PerimeterStream;
 use self::source::EventSource;
+pub use self::tak_server::{CertificateFile, TakServerConfig};
 use super::{copy_tracks, read_output_time_ms};
 use crate::alerts::{AlertEvaluator, AlertKind, find_stand_down};
 use crate::api::to_variant_name;
@@ -67,6 +69,7 @@ pub struct CotConfig {
     pub udp_destination: Option<SocketAddrV4>,
     /// Required for multicast, because the default route may lead to the radio.
     pub udp_interface: Option<String>,
+    pub tak_server: Option<TakServerConfig>,
     /// Each unit is sent once in this interval.
     pub interval_ms: u32,
     pub alert_kinds: Vec<AlertKind>,
@@ -82,6 +85,7 @@ impl Default for CotConfig {
             tcp_listen: None,
             udp_destination: None,
             udp_interface: None,
+            tak_server: None,
             interval_ms: 1000,
             alert_kinds: AlertKind::ALL.into(),
             send_perimeter: true,
@@ -95,8 +99,10 @@ impl CotConfig {
     pub(crate) fn validate(&self) -> Result<(), SettingError> {
         ensure_setting!(
             "output.cot",
-            self.tcp_listen.is_some() || self.udp_destination.is_some(),
-            "expected tcp_listen or udp_destination"
+            self.tcp_listen.is_some()
+                || self.udp_destination.is_some()
+                || self.tak_server.is_some(),
+            "expected tcp_listen or udp_destination, or the table tak_server"
         );
         let max_interval_ms = u32::from(self.style.stale_after_s) * 500;
         ensure_setting!(
@@ -113,7 +119,7 @@ impl CotConfig {
                 "udp_destination {destination} needs udp_interface, to keep CoT off the radio"
             );
         }
-        Ok(())
+        (self.tak_server.iter()).try_for_each(TakServerConfig::validate)
     }
 }
 
@@ -170,6 +176,9 @@ pub(super) fn start_output(
                 )
             })?;
     }
+    if let Some(server) = &config.tak_server {
+        tak_server::start_client(server, events.clone(), radio_interface)?;
+    }
     if let Some(address) = config.tcp_listen {
         let listener =
             bind_tcp_listener(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -218,7 +227,7 @@ impl EventSource {
     /// Calls `send_batch` until it fails. A slow call delays the next batch, and no position queues.
     fn send_batches(
         &self,
-        mut alert_stream: AlertStream,
+        alert_stream: &mut AlertStream,
         mut perimeter_stream: PerimeterStream,
         mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
@@ -280,7 +289,7 @@ fn send_datagrams(
     avoided_interface: Option<&str>,
     destination: SocketAddrV4,
     events: &EventSource,
-    alert_stream: AlertStream,
+    mut alert_stream: AlertStream,
     perimeter_stream: PerimeterStream,
 ) -> io::Result<()> {
     let health = LinkHealth::default();
@@ -288,7 +297,7 @@ fn send_datagrams(
     events
         .handle
         .update_state(|state| state.outputs.push(output));
-    events.send_batches(alert_stream, perimeter_stream, |batch| {
+    events.send_batches(&mut alert_stream, perimeter_stream, |batch| {
         if batch.is_empty() {
             return Ok(());
         }
@@ -350,7 +359,8 @@ fn serve_client(stream: TcpStream, events: &EventSource) -> io::Result<()> {
     thread::scope(|scope| {
         // Input has its own thread, so that an emergency waits for no write and outlasts a failed one.
         let read_input = move || {
-            let result = ClientInput::new(events, address, sender).read_events(stream);
+            let peer = Peer::Client(address.to_canonical());
+            let result = ClientInput::new(events, peer, sender).read_events(stream);
             // The failed read has taken the socket's error, so the writer needs another.
             result.or_else(|_| stream.shutdown(Shutdown::Both))
         };
@@ -368,7 +378,7 @@ fn write_events(
 ) -> io::Result<()> {
     let mut written_at = Instant::now();
     events.send_batches(
-        AlertStream::default(),
+        &mut AlertStream::default(),
         PerimeterStream::for_stream(),
         |mut batch| {
             batch.extend(replies.try_iter().take(MAX_REPLY_COUNT));

@@ -171,7 +171,7 @@ pub(super) fn start_output(
                     } else if let Some(&unit_index) = threat_indexes.get(rank - conflicts.len()) {
                         sender.send_report(unit_index, own_fix);
                     }
-                    thread::sleep(REPORT_INTERVAL / vehicle_count.into());
+                    thread::sleep(REPORT_INTERVAL / u32::from(vehicle_count));
                 }
             }
         })?;
