@@ -59,6 +59,8 @@ let hasLoadedBasemap = false;
 let loadedPerimeterKey = "";
 /** @type {"incident" | "selection" | null} What the map keeps in view until the user moves it. */
 let viewTarget = "incident";
+/** Whether the followed unit's later report stays in view too. It ends when the user chooses a scale. */
+let isReportFollowed = false;
 let isDrawPending = false;
 let expiryTimer = 0;
 
@@ -138,19 +140,20 @@ function moveViewport() {
     const { x, y, width, height } = element.getBoundingClientRect();
     return new DOMRect(x - map.x, y - map.y, width, height);
   });
-  const selectedPoint = getSelectedPoint();
   if (viewTarget === "incident" && !isIncidentInView()) viewport.fitPoints(listIncidentPoints());
-  if (viewTarget === "selection" && selectedPoint) viewport.keepInView(selectedPoint);
+  const unit = getSelectedUnit();
+  if (viewTarget === "selection" && unit?.point)
+    viewport.keepInView(isReportFollowed && unit.report ? [unit.point, unit.report.point] : [unit.point]);
   getElement("unit-follow").ariaPressed = String(viewTarget === "selection");
 }
 
-function getSelectedPoint() {
-  return scene.selection && scene.units.get(scene.selection.id)?.point;
+function getSelectedUnit() {
+  return scene.selection && scene.units.get(scene.selection.id);
 }
 
 /** @param {typeof viewTarget} target */
 function setViewTarget(target) {
-  viewTarget = target;
+  [viewTarget, isReportFollowed] = [target, false];
   updateDisplay();
 }
 
@@ -189,7 +192,7 @@ function isIncidentInView() {
  * @param {number[]} ids
  */
 function focusUnits(ids) {
-  viewTarget = "selection";
+  [viewTarget, isReportFollowed] = ["selection", true];
   unitCard.selectUnit(ids[0]);
   viewport.fitPoints(
     ids.map((id) => scene.units.get(id)).flatMap((unit) => [unit?.point ?? [], unit?.report?.point ?? []].flat()),
@@ -211,7 +214,7 @@ function transformView(from, to, factor) {
 
 /** @param {Point} pixel */
 function selectNearestUnit(pixel) {
-  viewTarget = "selection";
+  [viewTarget, isReportFollowed] = ["selection", false];
   const markers = createMarkers(viewport, scene);
   const distancesPx = markers.map(({ x, y }) => Math.hypot(x - pixel.x, y - pixel.y));
   const limitPx = Math.min(Math.max(Math.min(...distancesPx) + TAP_TOLERANCE_PX, SYMBOL_CORE_RADIUS_PX), TAP_RADIUS_PX);
@@ -257,7 +260,7 @@ function attachControls() {
   /** @type {(id: string, listener: () => void) => void} */
   const onClick = (id, listener) => getElement(id).addEventListener("click", listener);
   const zoomBy = (/** @type {number} */ factor) => {
-    const followedPoint = viewTarget === "selection" && getSelectedPoint();
+    const followedPoint = viewTarget === "selection" && getSelectedUnit()?.point;
     const anchor = viewport.toScreen(followedPoint || viewport.center);
     viewport.transform(anchor, anchor, factor);
     setViewTarget(followedPoint ? "selection" : null);

@@ -85,15 +85,17 @@ export class Viewport {
   }
 
   /**
-   * Centres `point` if it is near an edge or covered, so that the map holds still until then.
-   * @param {Point} point
+   * Centres one point, or fits several, if any is near an edge or covered, so that the map holds still until then.
+   * @param {Point[]} points
    */
-  keepInView(point) {
-    const { x, y } = this.toScreen(point);
+  keepInView(points) {
+    const pixels = points.map((point) => this.toScreen(point));
     const bottom = this.height - this.coveredBottomHeight;
-    const center = { x: (this.coveredWidth + this.width) / 2, y: (this.coveredHeight + bottom) / 2 };
-    const marginPx = Math.min(x - this.coveredWidth, y - this.coveredHeight, this.width - x, bottom - y);
-    if (marginPx < FIT_MARGIN_PX - 1) this.transform({ x, y }, center, 1);
+    const isInView = (/** @type {Point} */ { x, y }) =>
+      Math.min(x - this.coveredWidth, y - this.coveredHeight, this.width - x, bottom - y) >= FIT_MARGIN_PX - 1;
+    if (pixels.every(isInView)) return;
+    if (points.length > 1) return this.fitPoints(points);
+    this.transform(pixels[0], { x: (this.coveredWidth + this.width) / 2, y: (this.coveredHeight + bottom) / 2 }, 1);
   }
 
   /** @param {Point[]} points */

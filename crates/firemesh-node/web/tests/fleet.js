@@ -4,9 +4,9 @@ import { execFileSync } from "node:child_process";
 import { cpSync, mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 
-import { TARGET_DIRECTORY, startServer, stopServers } from "./support.js";
+import { SUBNET, TARGET_DIRECTORY, startServer, stopServers } from "./support.js";
 
-const RADIO_ADDRESSES = [1, 2, 3, 4, 5].map((host) => `127.77.${process.pid % 256}.${host}:17601`);
+const RADIO_ADDRESSES = [1, 2, 3, 4, 5].map((host) => `${SUBNET}.${host}:17601`);
 
 export class Fleet {
   directory = mkdtempSync(`${tmpdir()}/firemesh-map-`);
@@ -47,7 +47,6 @@ export class Fleet {
     const config = [
       "position.nmea_file.path = 'fixes.nmea'",
       `radio.udp = { listen = '${RADIO_ADDRESSES[index]}', destinations = ${JSON.stringify(peers)} }`,
-      // On 127.0.0.1, a node of another run could take the port of a killed one.
       `api.listen = '${RADIO_ADDRESSES[index].split(":")[0]}:0'`,
       extraConfig,
     ];

@@ -48,20 +48,23 @@ async function touchEmergencyButton(page, durationMs) {
   const { x, y } = /** @type {DOMRect} */ (await page.locator("#sos").boundingBox());
   const session = await page.context().newCDPSession(page);
   await session.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x: x + 20, y: y + 20 }] });
-  await page.waitForTimeout(durationMs);
+  // The page's timers fire in order, however late, so the button's own precedes a longer one.
+  await page.evaluate((durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs)), durationMs);
   await session.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
 }
 
 /**
- * Waits until the button has faded in, because it ignores taps until then.
+ * Waits until the button has faded in, because it ignores taps until then. Each move starts that anew.
  * @type {(page: Page, list: string, name: string) => Promise<void>}
  */
 async function pressRowButton(page, list, name) {
   const button = page.locator(list).getByRole("button", { name }).first();
   await button.evaluate(async (element) => {
-    while (element.getAnimations().length > 0) await element.getAnimations()[0].finished;
+    do {
+      await Promise.all(element.getAnimations().map(({ finished }) => finished));
+      await new Promise((resolve) => setTimeout(resolve, 100));
+    } while (element.getAnimations().length > 0);
   });
-  await page.waitForTimeout(100);
   await button.click();
 }
 
