@@ -126,6 +126,18 @@ fn one_request_names_a_roster_of_units_that_were_never_heard() {
     );
 }
 
+fn encode_head_request(heads: Vec<(UnitId, Slot)>) -> Vec<u8> {
+    let request = Request {
+        holder: UnitId(0),
+        time: None,
+        hop_key_epoch: 0,
+        collection: Collection::Heads,
+        listing: Listing::Heads(heads),
+        partial_record: None,
+    };
+    SyncMessage::Request(request).encode()
+}
+
 #[test]
 fn consecutive_requests_name_every_silent_head() {
     let get_slot = |index: u16| 3_600_000_000 + Slot::from(index) * 7919 % 20_000;
@@ -138,6 +150,8 @@ fn consecutive_requests_name_every_silent_head() {
             panic!("not a listing of heads");
         };
         assert!(selected.is_sorted() && selected.len() < heads.len());
+        let length = encode_head_request(selected.clone()).len();
+        assert!(length <= MAX_BYTES + encode_head_request(Vec::new()).len());
         named.extend(selected);
     }
     assert_eq!(Vec::from_iter(named), heads);
@@ -171,4 +185,20 @@ fn senders_complete_each_other_and_a_false_fragment_only_costs_a_repeat() {
         }
         assert_eq!(assembled, Some((record.clone(), !is_honest)));
     }
+}
+
+#[test]
+fn another_holder_completes_a_record_after_a_gap_with_only_the_missing_fragments() {
+    let record = Vec::from_iter((0..11_000).map(|index| (index % 251) as u8));
+    let items = encode_fragments(false, &record, MAX_BYTES);
+    let fragments = Vec::from_iter(items.iter().map(|item| Fragment::decode(item).unwrap()));
+    let mut assembler = Assembler::default();
+    for fragment in &fragments[4..] {
+        assert!(assembler.add_fragment(0, UnitId(0), *fragment).is_none());
+    }
+    assert!((assembler.add_fragment(60_000, UnitId(1), fragments[3])).is_none());
+    let partial = assembler.find_partial_record(60_000, UnitId(1)).unwrap();
+    let missing = fragments.iter().filter(|each| !partial.contains(**each));
+    let results = missing.map(|fragment| assembler.add_fragment(60_000, UnitId(1), *fragment));
+    assert_eq!(Vec::from_iter(results), [None, None, Some((record, false))]);
 }

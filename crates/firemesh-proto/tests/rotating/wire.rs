@@ -15,6 +15,7 @@ use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
 use firemesh_sync::Summary;
+use firemesh_sync::records::compute_record_id;
 use firemesh_types::{KeyId, MAX_UNIT_COUNT, Report, Slot, UnitId, UnitKind, UnixMs};
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::option;
@@ -307,8 +308,8 @@ proptest! {
             };
             prop_assert!(item.len() <= max_length);
             prop_assert_eq!(
-                (fragment.is_proof, fragment.index, fragment.count),
-                (is_proof, index as u8, items.len() as u8)
+                (fragment.is_proof, fragment.checksum, fragment.index, fragment.count),
+                (is_proof, compute_record_id(&bytes) as u32, index as u8, items.len() as u8)
             );
             joined.extend_from_slice(fragment.data);
         }

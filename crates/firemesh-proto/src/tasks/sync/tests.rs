@@ -1,5 +1,6 @@
 //! What forged frames and lost devices can draw from one node.
 
+use firemesh_dissemination::testing::{SLOT, create_context};
 use firemesh_link::work_stamp::{STAMP_LEVEL_COUNT, StampSearch};
 use firemesh_log::{Authority, Record};
 use firemesh_sync::records::compute_record_id;
@@ -201,4 +202,23 @@ fn a_retired_key_gets_one_answer_in_a_fallback_window() {
             .count(),
         4
     );
+}
+
+#[test]
+fn a_missing_head_is_requested_under_congestion_only_on_an_idle_channel() {
+    let is_requested = |idle_share| {
+        let (mut context, identities) = create_context(SLOT - 1);
+        // A latency that is not recognized reads as this much congestion.
+        (context.load.congestion, context.load.idle_share) = (30.0, idle_share);
+        let mut summary = context.replica.summarize_collections(SLOT);
+        summary.head_count = identities.len() as u16 + 1;
+        let mut reconciler = Reconciler::new(context.replica.identity.clone());
+        (0..8).any(|_| {
+            context.now_ms += 500;
+            context.link.drain_outputs().for_each(drop);
+            reconciler.observe_digest(&mut context, SENDER, SLOT, &summary);
+            context.link.drain_outputs().count() > 0
+        })
+    };
+    assert_eq!([0.0, 0.4].map(is_requested), [false, true]);
 }
