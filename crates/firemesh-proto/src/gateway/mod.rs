@@ -76,6 +76,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(has_radio: bool, acceptance: &mut Acceptance) -> Self {
         acceptance.new_bundles = Some(Vec::new());
+        acceptance.has_no_radio = !has_radio;
         Self {
             radio_import: has_radio.then(RadioImport::default),
             events: Vec::new(),

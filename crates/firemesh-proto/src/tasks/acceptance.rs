@@ -35,6 +35,8 @@ pub struct Acceptance {
     pub new_silent_heads: Vec<(UnitId, UnitId)>,
     /// The bundles that have brought a run, until the gateway takes them. `None` without one.
     pub new_bundles: Option<Vec<(VerifiedBundle, Received, Source)>>,
+    /// Such a node plans no forwarders.
+    pub has_no_radio: bool,
     stored_spans: StoredSpans,
 }
 
@@ -95,6 +97,12 @@ impl Acceptance {
                 context.observe_live_unit(key.unit);
             }
             if update_head(context, run, order, &head_item, source) {
+                // Another net's unit can be near, and is neither heard nor in need of a forwarder.
+                let is_own_net = !self.has_no_radio
+                    && run.certificate.net == context.replica.identity.certificate.net;
+                if order.is_gt() && is_own_net {
+                    context.planner.observe_run(run);
+                }
                 head_units.push(key.unit);
                 self.catch_up.observe_head(context, bundle, run_index);
             }
@@ -149,10 +157,6 @@ fn update_head(
         order.then(copy_order).is_le() || !(context.replica).may_replace_head(key, update)
     }) {
         return false;
-    }
-    // Another net's unit can be near, and is neither heard nor in need of a forwarder.
-    if order.is_gt() && run.certificate.net == context.replica.identity.certificate.net {
-        context.planner.observe_run(run);
     }
     context.replica.ledger.set_head(Head {
         received_slot: match source {
