@@ -24,6 +24,8 @@ use crate::Output;
 /// inventories are answered no more often than the first.
 const MIN_INVENTORY_INTERVAL_MS: Ms = 1000;
 const MAX_INVENTORY_INTERVAL_MS: Ms = 30_000;
+/// A node without a time asks for heads once it has one, or after this long.
+const TIME_WAIT_MS: Ms = 3000;
 /// Keeps an inventory below `MAX_ORDERED_MESSAGE_BYTES`. The peer repeats the records beyond it.
 const MAX_INVENTORY_ID_COUNT: usize = 50_000;
 /// Far above an honest peer's messages, whose burst is every record and head.
@@ -150,7 +152,17 @@ impl Session {
     }
 
     pub fn poll(&mut self, context: &mut Context, outputs: &mut Vec<Output>) {
-        if self.has_gap && context.is_due(self.inventory_sent_ms + self.inventory_interval_ms) {
+        // The heads would fill a slow link in one direction, and so bias the first measurement of the time.
+        let awaits_time = context.now_ms - self.opened_ms < TIME_WAIT_MS
+            && context
+                .replica
+                .clock
+                .get_interval(context.time.now)
+                .is_none();
+        if self.has_gap
+            && !awaits_time
+            && context.is_due(self.inventory_sent_ms + self.inventory_interval_ms)
+        {
             self.send_inventory(context, outputs);
         }
         if self.inventory.is_some() && context.is_due(self.answered_ms + MIN_INVENTORY_INTERVAL_MS)
