@@ -1,5 +1,6 @@
 //! Scenarios, motion, the process launcher, the virtual-time simulator and rogues.
 
+mod access_links;
 pub mod director;
 pub mod fleet;
 mod frame_inspector;

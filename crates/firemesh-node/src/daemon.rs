@@ -131,7 +131,7 @@ impl Daemon {
             );
         }
         if backhaul.is_some() {
-            let has_radio = config.radio.is_some();
+            let has_radio = (config.radio.as_ref()).is_some_and(|radio| !radio.is_absent());
             protocol.handle_input(now, Input::BackhaulStarted { has_radio }, &mut outputs);
         }
         if previous_identity.is_some() {

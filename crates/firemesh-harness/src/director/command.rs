@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use firemesh_channel::RadioSet;
+use firemesh_check::record::BackhaulRole;
 use firemesh_types::{FrameType, GnssEpoch, HopKey, MessageBody};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,7 @@ pub enum NodeCommand {
     SendMessage(MessageBody),
     /// An encoded `Identity`.
     Identity(Vec<u8>),
+    Datagram(Datagram),
     /// A message for the rogue wrapper.
     Harness(Vec<u8>),
 }
@@ -70,6 +72,39 @@ pub struct StartCommand {
     /// The encoded `Identity`. It is provisioning, so it survives every disk mode.
     pub identity: Vec<u8>,
     pub wall_clock_offset_ms: i64,
+    pub has_radio: bool,
+    pub backhaul: Option<BackhaulSetup>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackhaulSetup {
+    pub role: BackhaulRole,
+    /// The nodes that it dials.
+    pub hubs: Vec<usize>,
+}
+
+/// The payload of a UDP datagram on the backhaul.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Datagram {
+    /// The dialer and the hub.
+    pub route: [usize; 2],
+    pub dialer_port: u16,
+    /// True if the hub has sent it.
+    pub is_reply: bool,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+impl Datagram {
+    /// Returns the sender and the receiver.
+    pub fn get_ends(&self) -> [usize; 2] {
+        let [dialer, hub] = self.route;
+        if self.is_reply {
+            [hub, dialer]
+        } else {
+            [dialer, hub]
+        }
+    }
 }
 
 /// The outputs of a protocol that concern the director.

@@ -270,6 +270,11 @@ impl Director {
                 boot_index,
                 identity,
                 wall_clock_offset_ms,
+                has_radio: self
+                    .scenario
+                    .find_net_index(self.radios[radio].group_index)
+                    .is_some(),
+                backhaul: self.datagrams.describe_backhaul(radio),
             }),
         );
         boot_index

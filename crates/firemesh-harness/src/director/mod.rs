@@ -10,6 +10,7 @@
 
 mod air;
 mod command;
+mod datagrams;
 mod events;
 mod frame_record;
 mod outages;
@@ -62,6 +63,7 @@ impl Director {
             }
         }
         self.advance_channel(now);
+        self.release_datagrams();
     }
 
     /// Advances to `now`, then handles an output of the process on `radio`.

@@ -8,6 +8,7 @@ use firemesh_check::record::{self, Header, Mode, TruthEvent};
 use firemesh_types::HopKey;
 use rand::Rng;
 
+use super::datagrams::DatagramNetwork;
 use super::state::{AirtimeLedger, Director, ProcessState, RadioState, Step, to_unit};
 use crate::fleet::Fleet;
 use crate::layout::{create_tracks, draw_blocked_links};
@@ -49,6 +50,7 @@ impl Director {
             fleet,
             channel,
             receive_queue,
+            datagrams: DatagramNetwork::new(&scenario),
             airtime: AirtimeLedger::default(),
             radios,
             tracks,

@@ -9,6 +9,7 @@ use firemesh_check::record::TruthEvent;
 use firemesh_types::{FrameType, GnssEpoch, MessageId, UnitId, UnixMs, UpdateHash};
 use rand_chacha::ChaCha8Rng;
 
+use super::datagrams::DatagramNetwork;
 use super::{Command, FrameBatch};
 use crate::fleet::Fleet;
 use crate::motion::Track;
@@ -20,6 +21,7 @@ pub struct Director {
     pub(super) fleet: Fleet,
     pub(super) channel: Channel<Payload>,
     pub(super) receive_queue: ReceiveQueue<Reception>,
+    pub(super) datagrams: DatagramNetwork,
     pub(super) airtime: AirtimeLedger,
     /// The nodes, then the thieves.
     pub(super) radios: Vec<RadioState>,

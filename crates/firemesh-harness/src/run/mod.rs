@@ -70,10 +70,6 @@ pub fn run_scenario(
     options: &RunOptions,
     on_start: impl FnOnce(&[NodeEntry]),
 ) -> anyhow::Result<()> {
-    anyhow::ensure!(
-        !scenario.has_backhaul(),
-        "a scenario with a backhaul runs only in `firemesh sim`"
-    );
     let output_directory = options.output_directory.as_path();
     let node_count = scenario.get_node_count();
     let machine_count = options

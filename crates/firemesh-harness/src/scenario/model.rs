@@ -394,10 +394,6 @@ impl Scenario {
         Some(BTreeSet::from_iter(earlier_names).len())
     }
 
-    pub fn has_backhaul(&self) -> bool {
-        self.groups.iter().any(|group| group.backhaul.is_some())
-    }
-
     pub fn find_group_index(&self, name: &str) -> Option<usize> {
         self.groups.iter().position(|group| group.name == name)
     }

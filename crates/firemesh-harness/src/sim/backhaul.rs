@@ -6,15 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_check::record::BackhaulRole;
 use firemesh_types::{BackhaulEvent, BackhaulRequest, ConnectionId, MessageLane};
 use rand::Rng;
-use rand_chacha::ChaCha8Rng;
 
+use crate::access_links::AccessLinks;
 use crate::director::Director;
-use crate::scenario::BackhaulSection;
+use crate::scenario::Scenario;
 
-const HUB_RATE_FACTOR: f64 = 100.0;
 const PACKET_PAYLOAD_BYTES: usize = 1150;
 /// IP, UDP and QUIC.
 const PACKET_OVERHEAD_BYTES: usize = 70;
@@ -26,17 +24,9 @@ const STANDBY_INTERVAL: Duration = Duration::from_secs(10);
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
 
 pub struct BackhaulNetwork {
-    config: BackhaulSection,
-    rng: ChaCha8Rng,
+    links: AccessLinks,
     routes: Vec<Route>,
-    access_links: BTreeMap<usize, AccessLink>,
     connection_count: u64,
-}
-
-struct AccessLink {
-    bitrate_bps: f64,
-    /// Until when it is busy: sending, and receiving.
-    busy_until: [Duration; 2],
 }
 
 /// A dialer and one of its hubs.
@@ -69,43 +59,16 @@ impl Connection {
 }
 
 impl BackhaulNetwork {
-    /// `roles` has one item for each node. Of two hubs, the later one dials.
-    pub fn new(
-        config: BackhaulSection,
-        roles: impl Iterator<Item = Option<BackhaulRole>>,
-        rng: ChaCha8Rng,
-    ) -> Self {
-        let members = Vec::from_iter(
-            roles
-                .enumerate()
-                .filter_map(|(node, role)| Some((node, role? == BackhaulRole::Hub))),
-        );
-        let routes = members.iter().flat_map(|&(dialer, is_hub)| {
-            let hubs = members
-                .iter()
-                .filter(move |&&(node, is_other_hub)| is_other_hub && (!is_hub || node < dialer));
-            hubs.map(move |&(hub, _)| Route {
-                nodes: [dialer, hub],
-                connection: None,
-                attempted_at: None,
-            })
-        });
-        let access_links = members.iter().map(|&(node, is_hub)| {
-            let bitrate_bps =
-                f64::from(config.bitrate_bps) * if is_hub { HUB_RATE_FACTOR } else { 1.0 };
-            (
-                node,
-                AccessLink {
-                    bitrate_bps,
-                    busy_until: [Duration::ZERO; 2],
-                },
-            )
+    pub fn new(scenario: &Scenario) -> Self {
+        let links = AccessLinks::new(scenario);
+        let routes = links.iter_routes().map(|nodes| Route {
+            nodes,
+            connection: None,
+            attempted_at: None,
         });
         Self {
-            config,
-            rng,
             routes: routes.collect(),
-            access_links: access_links.collect(),
+            links,
             connection_count: 0,
         }
     }
@@ -239,7 +202,7 @@ impl BackhaulNetwork {
                     is_closed: false,
                     interruption: None,
                 });
-                let binding = self.rng.random();
+                let binding = self.links.rng.random();
                 for (end, is_dialer) in [(0, true), (1, false)] {
                     connection.schedule_event(
                         now + round_trip,
@@ -254,26 +217,20 @@ impl BackhaulNetwork {
     /// `nodes` are the sender and the receiver.
     fn draw_arrival(&mut self, now: Duration, nodes: [usize; 2], length: usize) -> Duration {
         let packet_count = length.div_ceil(PACKET_PAYLOAD_BYTES);
-        let bit_count = 8 * (length + packet_count * PACKET_OVERHEAD_BYTES);
-        let mut time = now;
-        for (direction, node) in nodes.iter().enumerate() {
-            let link = self.access_links.get_mut(node).expect("it is on a route");
-            time = time.max(link.busy_until[direction])
-                + Duration::from_secs_f64(bit_count as f64 / link.bitrate_bps);
-            link.busy_until[direction] = time;
-        }
+        let byte_count = length + packet_count * PACKET_OVERHEAD_BYTES;
+        let time = self.links.enqueue_bytes(now, nodes, byte_count);
         let mut count_losses = || {
-            std::iter::repeat_with(|| self.rng.random_bool(self.config.loss))
+            std::iter::repeat_with(|| self.links.draw_loss())
                 .take_while(|is_lost| *is_lost)
                 .count()
         };
         let loss_count = (0..packet_count).map(|_| count_losses()).max().unwrap_or(0);
-        let delay_ms =
-            self.config.round_trip_ms + self.rng.random_range(0.0..=self.config.jitter_ms);
-        time + Duration::from_secs_f64(delay_ms / 1000.0 * (0.5 + 1.5 * loss_count as f64))
+        let round_trip_s = self.links.draw_round_trip_s();
+        time + Duration::from_secs_f64(round_trip_s * (0.5 + 1.5 * loss_count as f64))
     }
 
     fn get_round_trip(&self) -> Duration {
-        Duration::from_secs_f64((self.config.round_trip_ms + self.config.jitter_ms / 2.0) / 1000.0)
+        let config = &self.links.config;
+        Duration::from_secs_f64((config.round_trip_ms + config.jitter_ms / 2.0) / 1000.0)
     }
 }

@@ -1,6 +1,5 @@
 //! What all nodes of a run share.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -15,8 +14,6 @@ pub(super) struct Environment {
     pub roster: Arc<Roster>,
     pub radio: RadioProfile,
     pub node_count: usize,
-    /// For each node with a backhaul, whether it has a radio too.
-    pub backhaul_nodes: BTreeMap<usize, bool>,
     pub start_unix_ms: UnixMs,
     pub output_directory: PathBuf,
     pub verdicts: VerdictCache,

@@ -140,15 +140,7 @@ impl Simulation {
         let radio = scenario.channel.to_node_profile();
         let start_unix_ms =
             EARLIEST_START_UNIX_MS + derive_rng(seed, "start time", 0).random_range(0..60_000);
-        let groups =
-            (scenario.groups.iter()).flat_map(|group| std::iter::repeat_n(group, group.count));
-        let backhaul_nodes = (groups.clone().enumerate())
-            .filter(|(_, group)| group.backhaul.is_some())
-            .map(|(node, group)| (node, group.get_net_name().is_some()))
-            .collect();
-        let roles = groups.map(|group| group.backhaul);
-        let backhaul =
-            BackhaulNetwork::new(scenario.backhaul, roles, derive_rng(seed, "backhaul", 0));
+        let backhaul = BackhaulNetwork::new(&scenario);
         let mut director = Director::new(scenario)?;
         if let Some(medium) = medium {
             director.attach_medium(|scenario, elevations| {
@@ -170,7 +162,6 @@ impl Simulation {
                 roster,
                 radio,
                 node_count,
-                backhaul_nodes,
                 start_unix_ms,
                 output_directory: output_directory.into(),
                 verdicts: VerdictCache::default(),

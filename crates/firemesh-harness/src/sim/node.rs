@@ -192,6 +192,7 @@ impl Node {
                 self.disk.take_snapshot(*event_index);
                 return Ok(());
             }
+            NodeCommand::Datagram(_) => unreachable!("only real processes send datagrams"),
             // A protocol reads the wall clock only when it starts, and `Start` has the offset.
             NodeCommand::SetWallClockOffset { .. } => return Ok(()),
         };
@@ -243,7 +244,8 @@ impl Node {
             feed,
             environment.radio,
         ));
-        if let Some(&has_radio) = environment.backhaul_nodes.get(&self.radio) {
+        if start.backhaul.is_some() {
+            let has_radio = start.has_radio;
             process.handle_input(now, Input::BackhaulStarted { has_radio });
         }
         Ok(())

@@ -22,6 +22,12 @@ pub enum RadioConfig {
     StandIn(stand_in::StandInConfig),
 }
 
+impl RadioConfig {
+    pub fn is_absent(&self) -> bool {
+        matches!(self, Self::StandIn(config) if config.is_absent)
+    }
+}
+
 /// A broadcast radio. The protocol thread calls every method, so none may wait for the air.
 ///
 /// Each turn of the event loop calls `receive` if the socket is readable, then any number of

@@ -2,6 +2,7 @@
 
 mod api_port;
 mod directories;
+mod relay;
 mod served_entry;
 mod shard;
 mod sink;
@@ -18,6 +19,7 @@ use firemesh_node::radio::stand_in::wire::{ToNode, append_message};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::directories::{NodeDirectories, lock_directory};
+use self::relay::Relay;
 use self::shard::{Shard, ShardBatch, SocketCommand};
 pub use self::sink::ReportSink;
 use self::spot_check::SpotChecker;
@@ -31,6 +33,7 @@ pub struct Hub {
     // The fields are dropped in this order, which is the order in which reports flow.
     supervisor: Supervisor,
     shards: Vec<Shard>,
+    relay: Relay,
     _spot_checker: SpotChecker,
     user_client: UserClient,
     /// Each radio's shard. Radios are dealt to the shards as they start.
@@ -68,6 +71,7 @@ impl Hub {
             shards: (0..shard_count)
                 .map(|_| Shard::start(Arc::clone(&report)))
                 .collect::<Result<_, _>>()?,
+            relay: Relay::new(report),
             _spot_checker: spot_checker,
             user_client,
             shard_indexes: Default::default(),
@@ -80,7 +84,7 @@ impl Hub {
         let mut process_commands = Vec::new();
         for (radio, command) in batch.commands {
             let (socket_command, process_command) =
-                split_command(&self.user_client, radio, command)?;
+                split_command(&self.user_client, &mut self.relay, radio, command)?;
             let next_index = self.shard_indexes.len() % self.shards.len();
             let shard_index = *self.shard_indexes.entry(radio).or_insert(next_index);
             socket_commands[shard_index].extend(socket_command.map(|command| (radio, command)));
@@ -102,6 +106,7 @@ impl Hub {
 
 fn split_command(
     user_client: &UserClient,
+    relay: &mut Relay,
     radio: usize,
     command: NodeCommand,
 ) -> std::io::Result<(Option<SocketCommand>, Option<ProcessCommand>)> {
@@ -124,9 +129,14 @@ fn split_command(
                 boot_index: start.boot_index,
                 socket,
             };
+            let backhaul = (start.backhaul.as_ref()).map(|setup| relay.attach_node(radio, setup));
             (
                 Some(attach),
-                Some(ProcessCommand::Start(start, node_socket)),
+                Some(ProcessCommand::Start(
+                    start,
+                    node_socket,
+                    backhaul.transpose()?,
+                )),
             )
         }
         NodeCommand::SnapshotDisk { event_index } => {
@@ -155,6 +165,10 @@ fn split_command(
         }),
         NodeCommand::SendMessage(body) => {
             user_client.send_message(radio, body)?;
+            (None, None)
+        }
+        NodeCommand::Datagram(datagram) => {
+            relay.deliver_datagram(&datagram)?;
             (None, None)
         }
         NodeCommand::Record(record) => send(ToNode::Record(&record)),

@@ -29,8 +29,8 @@ pub(super) struct Supervisor {
 }
 
 pub(super) enum ProcessCommand {
-    /// The socket becomes the node's standard input.
-    Start(StartCommand, UnixStream),
+    /// The socket becomes the node's standard input, and the table its `[backhaul]`.
+    Start(StartCommand, UnixStream, Option<toml::Table>),
     SnapshotDisk {
         event_index: usize,
     },
@@ -152,9 +152,9 @@ impl ProcessTable {
                 .map(|process| process.send_signal(signal))
         };
         match command {
-            ProcessCommand::Start(start, socket) => {
+            ProcessCommand::Start(start, socket, backhaul) => {
                 let child = self
-                    .spawn_node(radio, &start, socket)
+                    .spawn_node(radio, &start, socket, backhaul)
                     .context("cannot start it")?;
                 let id = ProcessId {
                     radio,
@@ -188,13 +188,14 @@ impl ProcessTable {
         radio: usize,
         start: &StartCommand,
         socket: UnixStream,
+        backhaul: Option<toml::Table>,
     ) -> anyhow::Result<Child> {
         let directory = self.directories.get_node_directory(radio);
         let api_port = match self.api_ports.entry(radio) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(directory.reserve_api_port()?),
         };
-        let config_path = directory.provision_node(&self.setup, start, api_port)?;
+        let config_path = directory.provision_node(&self.setup, start, api_port, backhaul)?;
         let log = File::options()
             .create(true)
             .append(true)

@@ -25,6 +25,9 @@ pub struct StandInConfig {
     pub wall_clock_offset_ms: i64,
     /// Whether the harness tracks which writes would survive a power loss.
     pub tracks_synced_writes: bool,
+    /// The node has no radio, and the socket carries only its feed and the harness's commands.
+    #[serde(default)]
+    pub is_absent: bool,
     pub profile: RadioProfile,
 }
 
