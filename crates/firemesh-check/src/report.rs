@@ -141,6 +141,8 @@ pub enum Phase {
     /// From a bundle's arrival until a forwarder or the observer has verified it. That includes the
     /// radio's latency, the batching of received frames and the wait for the processor.
     Verification,
+    /// From a bundle's arrival at the first gateway of its net until a node of another has verified it.
+    Backhaul,
     /// What no honest frame explains, such as an update that a rogue replayed.
     Untraced,
 }
