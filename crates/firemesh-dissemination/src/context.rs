@@ -9,6 +9,7 @@ use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::{Bundle, CodecError, VerifyJob, decode_received_bundle};
 use firemesh_replica::item::ItemId;
+use firemesh_replica::ledger::Head;
 use firemesh_replica::timing::Timing;
 use firemesh_replica::{Output, Replica, ReplicaBoot};
 use firemesh_types::{FrameType, RadioProfile, UnitId};
@@ -289,11 +290,18 @@ impl Context {
             && self.planner.is_planned(peer.unit, self.get_round())
     }
 
+    /// Returns the heads of the units that share the node's channel.
+    pub fn iter_local_heads(&self) -> impl Iterator<Item = &Head> + Clone {
+        (self.replica.ledger.iter_heads())
+            .filter(|head| !self.replica.directory.is_imported(head.key.unit))
+    }
+
     /// Returns whether nearly all live units' runs arrive, so that few origins have a reason to retry.
     pub fn is_picture_fresh(&self) -> bool {
         let max_age_ms = self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
-        let ages_ms =
-            (self.replica.ledger.iter_heads()).map(|head| self.get_slot_age_ms(head.slot));
+        let ages_ms = self
+            .iter_local_heads()
+            .map(|head| self.get_slot_age_ms(head.slot));
         let (mut live_count, mut fresh_count) = (0, 0);
         for age_ms in ages_ms.filter(|age_ms| *age_ms < SILENCE_MS) {
             live_count += 1;
@@ -443,14 +451,12 @@ impl Context {
             .replica
             .ledger
             .get_head(unit)
-            .is_none_or(|head| head.slot < cutoff)
+            .is_none_or(|head| head.slot < self.replica.directory.to_unit_cutoff(unit, cutoff))
             && self.convergence.observe_return(self.time.now, self.now_ms)
         {
-            let silent = self
-                .replica
-                .ledger
-                .iter_heads()
-                .filter(|head| head.slot < cutoff);
+            let silent = self.replica.ledger.iter_heads().filter(|head| {
+                head.slot < self.replica.directory.to_unit_cutoff(head.key.unit, cutoff)
+            });
             let ids = BTreeSet::from_iter(silent.map(|head| head.item.id));
             self.outbox.remove_items(self.now_ms, &Vec::from_iter(ids));
         }

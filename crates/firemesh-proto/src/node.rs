@@ -38,6 +38,7 @@ use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::admission::Admission;
 use crate::tasks::answers::Answers;
 use crate::tasks::fork_search::ForkSearch;
+use crate::tasks::imports::update_import_load;
 use crate::tasks::intake::Intake;
 use crate::tasks::live_volunteer::LiveVolunteer;
 use crate::tasks::near_units::NearUnits;
@@ -445,13 +446,15 @@ impl RotatingNode {
             self.surveyor.correct_membership(context);
             context.sectors.update(&context.planner.topology);
             context.link.radio.decay_reordering();
-            let heard_count = (context.replica.ledger.iter_heads())
+            let local_count = update_import_load(context);
+            let heard_count = context
+                .iter_local_heads()
                 .filter(|head| context.get_slot_age_ms(head.slot) < COVERAGE_RETENTION_MS)
                 .count();
             let unit_count = context.load.estimate_unit_count(
                 context.now_ms,
                 context.joined_ms,
-                context.replica.directory.iter_current().count(),
+                local_count,
                 heard_count,
                 context.is_picture_fresh(),
             );

@@ -6,10 +6,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use firemesh_log::archive::TimeMark;
-use firemesh_log::{Bundle, BundleHeader, SimulationCache, archive, decode_bundle_header};
+use firemesh_log::{Bundle, BundleHeader, Run, SimulationCache, archive, decode_bundle_header};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use crate::coverage_index::CoverageIndex;
+use crate::directory::Directory;
 use crate::item::encode_bundle_item;
 use crate::parameters::*;
 use crate::timing::Timing;
@@ -87,11 +88,18 @@ impl History {
         })
     }
 
-    pub fn add_coverage(&mut self, current_slot: Slot, cadence: Slot, bundle: &Bundle) {
+    pub fn add_coverage(
+        &mut self,
+        current_slot: Slot,
+        cadence: Slot,
+        bundle: &Bundle,
+        directory: &Directory,
+    ) {
         let slot = bundle.slot();
         // A silent unit's head says nothing of which units the node was connected to.
         if slot >= self.timing.get_silence_cutoff(current_slot) {
-            for run in bundle.runs() {
+            let is_covered = |run: &&Run| !directory.is_thinned(run.certificate.key.unit);
+            for run in bundle.runs().iter().filter(is_covered) {
                 let slots = run.updates[0].slot()..slot + 1;
                 (self.coverage).insert_run(run.certificate.key.unit, slots, 2 * cadence - 1, true);
             }

@@ -109,8 +109,14 @@ impl Ledger {
     }
 
     /// Returns the reports, and the heads before `cutoff`.
-    pub fn iter_silent_heads(&self, cutoff: Slot) -> impl Iterator<Item = &Head> {
-        (self.iter_heads().filter(move |head| head.slot < cutoff)).chain(self.reports.values())
+    pub fn iter_silent_heads(
+        &self,
+        cutoff: Slot,
+        directory: &Directory,
+    ) -> impl Iterator<Item = &Head> {
+        let is_silent =
+            move |head: &&Head| head.slot < directory.to_unit_cutoff(head.key.unit, cutoff);
+        (self.iter_heads().filter(is_silent)).chain(self.reports.values())
     }
 
     pub(crate) fn set_report(&mut self, report: Head) {
@@ -156,6 +162,7 @@ impl Ledger {
             .iter_heads()
             .filter(|head| directory.is_current(head.key)))
         .fold((0, 0), |(count, sum), head| {
+            let cutoff = directory.to_unit_cutoff(head.key.unit, cutoff);
             (count + 1, sum + head.compute_lag(cutoff))
         })
     }

@@ -15,6 +15,12 @@ const BUNDLE_HEADER_BYTES: f64 = 64.0;
 const MEMBER_BYTES: f64 = 6.6;
 const FIX_BYTES: f64 = 1.1;
 const DIGEST_BYTES: f64 = 90.0;
+/// With its part of a bundle's header.
+const IMPORTED_RUN_BYTES: f64 = 12.5;
+/// The channel's share for other nets' bundles, with every forwarder's copies.
+pub const IMPORT_SHARE: f64 = 0.15;
+/// What a forwarder sends for each byte of those, with parity and repairs at 40% loss.
+pub const IMPORT_REDUNDANCY: f64 = 2.0;
 /// Frames sent for each one needed at 40% loss, if the sender learns of every loss.
 const REPEAT_FACTOR: f64 = 1.8;
 /// The plan's size for a large fleet of which nothing is known.
@@ -30,6 +36,8 @@ pub struct Load {
     radio: RadioProfile,
     timing: Timing,
     unit_count: f64,
+    /// The live units of other nets.
+    pub imported_unit_count: usize,
     /// Until then every unit of the roster counts as running.
     full_roster_until_ms: Ms,
     unit_factor: f64,
@@ -120,6 +128,7 @@ impl Load {
             radio,
             timing,
             unit_count: 1.0,
+            imported_unit_count: 0,
             full_roster_until_ms: NEVER,
             unit_factor: MIN_UNIT_FACTOR,
             is_fleet_small: false,
@@ -448,6 +457,12 @@ impl Load {
         self.predict_stream_bytes(self.cadence) / self.get_period_s(self.cadence)
     }
 
+    /// Returns the airtime in which `member_count` forwarders send one run of `unit_count` imported units.
+    pub fn get_import_cost_s(&self, unit_count: usize, member_count: f64) -> f64 {
+        unit_count as f64 * IMPORTED_RUN_BYTES * member_count * IMPORT_REDUNDANCY
+            / self.get_bytes_per_s()
+    }
+
     /// Returns how many senders of one item a requester may need.
     pub fn get_max_copy_count(&self) -> usize {
         ((COPY_SHARE / self.get_copy_share()) as usize).max(MIN_COPY_COUNT)
@@ -508,6 +523,9 @@ impl Load {
         let uplink_bytes = self.unit_count * self.get_cost(UPLINK_BYTES as usize) * REPEAT_FACTOR;
         uplink_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
             + self.plan_size * self.predict_member_share(cadence, unsensed_loss)
+            + (self.get_import_cost_s(self.imported_unit_count, self.plan_size)
+                / self.get_period_s(cadence))
+            .min(IMPORT_SHARE)
     }
 
     fn predict_member_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {

@@ -194,7 +194,7 @@ impl Surveyor {
                 && context.get_slot_age_ms(head_slot) >= late_ages_ms.start
                 && context.is_credible(unit)
                 // One late unit may be deaf, which no forwarder helps.
-                && context.replica.ledger.iter_heads().any(|head| {
+                && context.iter_local_heads().any(|head| {
                     head.key.unit != unit && late_ages_ms.contains(&context.get_slot_age_ms(head.slot))
                 })
         };

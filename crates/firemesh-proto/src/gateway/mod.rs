@@ -30,7 +30,6 @@ use self::handshake::{Handshake, is_trusted};
 use self::importer::{Arrival, Importer, Outcome};
 use self::radio_import::RadioImport;
 use self::session::{Session, encode_record, sort_records};
-use self::time_filter::TimeSample;
 use self::window::MAX_UNPROCESSED_BYTES;
 use self::wire::{BackhaulMessage, PeerStatus};
 use crate::Output;
@@ -234,7 +233,10 @@ impl Gateway {
         if !handshake.is_dialer {
             self.send_hello(context, id, handshake);
         }
-        (self.sessions).insert(id, Session::new(id, certificate, context.now_ms));
+        (self.sessions).insert(
+            id,
+            Session::new(id, certificate, handshake.is_dialer, context.now_ms),
+        );
         Ok(())
     }
 
@@ -400,7 +402,11 @@ impl Gateway {
     fn export_wrapped_heads(&mut self, context: &Context) {
         let exported_ids = std::mem::take(&mut self.exported_wrapped_ids);
         let cutoff = context.timing.get_silence_cutoff(context.time.slot);
-        for head in context.replica.ledger.iter_silent_heads(cutoff) {
+        for head in context
+            .replica
+            .ledger
+            .iter_silent_heads(cutoff, &context.replica.directory)
+        {
             let item = &head.item;
             if (split_bundle_item(&item.bytes).0 > 0 || decode_report_item(&item.bytes).is_some())
                 && self.exported_wrapped_ids.insert(item.id)
@@ -449,25 +455,17 @@ fn observe_status(
     if let Some((time_ms, uncertainty_ms, hop_count)) = status.time
         && !context.replica.clock.has_gnss_time()
     {
-        let hop_key_epoch = context.link.hop_schedule.get_epoch();
+        let (delay_ms, error) =
+            (session.time_filter).measure_delay(context.now_ms, status.sent_ms, round_trip_ms);
         let answer = TimeAnswer {
-            time_ms,
+            time_ms: time_ms.saturating_add(delay_ms),
             uncertainty_ms,
             hop_count,
-            hop_key_epoch,
+            hop_key_epoch: context.link.hop_schedule.get_epoch(),
         };
-        if let Some(sample) =
-            (session.time_filter).add_sample(TimeSample::new(now, answer, round_trip_ms))
-        {
-            (context.replica.clock).observe_answer(
-                sample.arrival,
-                unit,
-                sample.answer,
-                sample.round_trip,
-            );
-            update_time(context, now);
-            context.time = context.replica.clock.get_time(now).unwrap_or(context.time);
-        }
+        (context.replica.clock).observe_answer(now, unit, answer, error);
+        update_time(context, now);
+        context.time = context.replica.clock.get_time(now).unwrap_or(context.time);
     }
     // Heads from before the boot are shown as current only once no peer may have newer ones.
     let ordering = match status.has_sent_heads && !session.has_gap {

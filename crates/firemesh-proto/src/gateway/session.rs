@@ -67,7 +67,12 @@ enum HeadTransfer {
 }
 
 impl Session {
-    pub fn new(id: ConnectionId, certificate: Arc<Certificate>, now_ms: Ms) -> Self {
+    pub fn new(
+        id: ConnectionId,
+        certificate: Arc<Certificate>,
+        is_dialer: bool,
+        now_ms: Ms,
+    ) -> Self {
         Self {
             id,
             certificate,
@@ -83,7 +88,12 @@ impl Session {
             inventory_interval_ms: 0,
             processed_count: 0,
             unprocessed_bytes: 0,
-            status_sent_ms: NEVER,
+            // The acceptor waits for the dialer's first status. Behind its `Hello`, its own would measure a false time.
+            status_sent_ms: if is_dialer {
+                NEVER
+            } else {
+                now_ms + STATUS_TIMEOUT_MS
+            },
             last_status: None,
             round_trip_ms: None,
             time_filter: TimeFilter::default(),

@@ -1,58 +1,69 @@
-//! Turns a peer's statuses into answers for the clock, as NTP's clock filter does.
+//! Measures how long each status of a peer was on its way, so that its time can serve the clock.
+//!
+//! A status bounds the offset between the two connection clocks from one side, and its echo from the other. The
+//! tightest bounds of all statuses count, so a queue that builds later in either direction moves no estimate.
 
 use std::time::Duration;
 
-use firemesh_clock::TimeAnswer;
-use firemesh_types::{Monotonic, Ms};
+use firemesh_types::Ms;
 
-/// The narrowest sample of each such period renews the answer.
-const PERIOD: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy)]
-pub struct TimeSample {
-    pub arrival: Monotonic,
-    pub answer: TimeAnswer,
-    pub round_trip: Duration,
-}
+/// Of two clocks against each other.
+const MAX_DRIFT: f64 = 200e-6;
 
 #[derive(Default)]
 pub struct TimeFilter {
-    taken: Option<(Monotonic, Duration)>,
-    narrowest: Option<TimeSample>,
-}
-
-impl TimeSample {
-    /// The estimate counts half of the round trip as the way here, which on a satellite link is
-    /// 300 ms. The upper bound counts all of it.
-    pub fn new(arrival: Monotonic, mut answer: TimeAnswer, round_trip_ms: Ms) -> Self {
-        answer.time_ms = answer.time_ms.saturating_add(round_trip_ms / 2);
-        let round_trip = Duration::from_millis(round_trip_ms.unsigned_abs().div_ceil(2));
-        Self {
-            arrival,
-            answer,
-            round_trip,
-        }
-    }
-
-    fn get_width(&self) -> Duration {
-        self.round_trip + Duration::from_millis(self.answer.uncertainty_ms.into())
-    }
+    /// When the bounds held, and the least and greatest value of the peer's clock less this node's.
+    bounds: Option<(Ms, [f64; 2])>,
 }
 
 impl TimeFilter {
-    /// Returns a sample for the clock. Most have waited in a queue, and would only widen its bounds.
-    pub fn add_sample(&mut self, sample: TimeSample) -> Option<TimeSample> {
-        let now = sample.arrival;
-        let narrowest =
-            (self.narrowest.take()).filter(|held| held.get_width() < sample.get_width());
-        let width = self
-            .narrowest
-            .insert(narrowest.unwrap_or(sample))
-            .get_width();
-        if (self.taken).is_some_and(|(at, taken_width)| now - at < PERIOD && width >= taken_width) {
-            return None;
-        }
-        self.taken = Some((now, width));
-        self.narrowest.take()
+    /// Takes a status that has the peer's `sent_ms` and arrives at `now_ms`. Returns the best estimate
+    /// of its delay, and by how much the true delay can be longer.
+    pub fn measure_delay(&mut self, now_ms: Ms, sent_ms: Ms, round_trip_ms: Ms) -> (Ms, Duration) {
+        let offset_ms = sent_ms as f64 - now_ms as f64;
+        let sample = [offset_ms, offset_ms + round_trip_ms as f64];
+        let merged = self.bounds.map(|(at_ms, [min_ms, max_ms])| {
+            let drift_ms = MAX_DRIFT * (now_ms - at_ms) as f64;
+            [
+                sample[0].max(min_ms - drift_ms),
+                sample[1].min(max_ms + drift_ms),
+            ]
+        });
+        // Bounds that contradict the earlier ones follow a jump of either clock.
+        let [min_ms, max_ms] =
+            (merged.filter(|[min_ms, max_ms]| min_ms <= max_ms)).unwrap_or(sample);
+        self.bounds = Some((now_ms, [min_ms, max_ms]));
+        let error_ms = ((max_ms - min_ms) / 2.0).ceil() as u64;
+        (
+            (min_ms.midpoint(max_ms) - offset_ms).round() as Ms,
+            Duration::from_millis(error_ms),
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_in_either_direction_moves_no_estimate() {
+        let mut filter = TimeFilter::default();
+        // The peer's clock is 5 s ahead, and each direction takes 300 ms when it is idle.
+        let mut measure = |now_ms: Ms, outbound_ms: Ms, inbound_ms: Ms| {
+            filter.measure_delay(now_ms, now_ms + 5000 - inbound_ms, outbound_ms + inbound_ms)
+        };
+        assert_eq!(measure(1000, 900, 300), (600, Duration::from_millis(600)));
+        assert_eq!(measure(2000, 300, 2000), (2000, Duration::from_millis(301)));
+        assert_eq!(measure(30_000, 4000, 700).0, 700);
+    }
+
+    #[test]
+    fn a_jump_of_a_clock_replaces_the_bounds() {
+        let mut filter = TimeFilter::default();
+        filter.measure_delay(1000, 1000, 100);
+        assert_eq!(
+            filter.measure_delay(2000, 60_000, 100),
+            (50, Duration::from_millis(50))
+        );
     }
 }

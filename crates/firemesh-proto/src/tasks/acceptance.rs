@@ -16,6 +16,7 @@ use crate::composition::try_prove;
 use crate::parameters::*;
 use crate::tasks::catch_up::CatchUp;
 use crate::tasks::fork_search::compare_with_history;
+use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle, schedule_import};
 use crate::tasks::stored_spans::StoredSpans;
 
 /// How a verified bundle came to this node.
@@ -63,8 +64,15 @@ impl Acceptance {
         tracing::trace!(item.id, age_ms, sender = ?item.sender.map(|unit| unit.0), "bundle accepted");
         let is_live =
             slot >= context.timing.get_silence_cutoff(context.time.slot) && source != Source::Disk;
+        let is_import = is_imported_bundle(context, bundle);
+        let lifetime_ms = if is_import {
+            get_import_lifetime_ms(context)
+        } else {
+            LIVE_MS
+        };
         let mut needs_history = is_beyond_ledger(context, bundle);
-        let is_outdated = source != Source::Collector && is_from_before_heal(context, bundle);
+        let is_outdated =
+            source != Source::Collector && !is_import && is_from_before_heal(context, bundle);
         let (mut head_units, mut forks, mut has_new_run) = (Vec::new(), Vec::new(), false);
         for (run_index, run) in bundle.runs().iter().enumerate() {
             let key = run.certificate.key;
@@ -93,14 +101,15 @@ impl Acceptance {
                     replica.report_age_offset(run, 0, outputs);
                 }
             }
-            if age_ms < LIVE_MS {
+            if age_ms < lifetime_ms {
                 context.observe_live_unit(key.unit);
             }
             if update_head(context, run, order, &head_item, source) {
                 // Another net's unit can be near, and is neither heard nor in need of a forwarder.
-                let is_own_net = !self.has_no_radio
-                    && run.certificate.net == context.replica.identity.certificate.net;
-                if order.is_gt() && is_own_net {
+                if order.is_gt()
+                    && !self.has_no_radio
+                    && !context.replica.directory.is_imported(key.unit)
+                {
                     context.planner.observe_run(run);
                 }
                 head_units.push(key.unit);
@@ -112,7 +121,12 @@ impl Acceptance {
             compare_with_history(context, bundle, &item.bytes[1..]);
         }
         if has_new_run && source != Source::Disk {
-            (context.replica.history).add_coverage(context.time.slot, context.load.cadence, bundle);
+            (context.replica.history).add_coverage(
+                context.time.slot,
+                context.load.cadence,
+                bundle,
+                &context.replica.directory,
+            );
             (context.replica.history).append_item(
                 context.time.slot,
                 slot,
@@ -124,15 +138,17 @@ impl Acceptance {
         for (key, runs) in forks {
             prove_fork(context, key, &runs);
         }
-        if age_ms >= SILENCE_MS {
+        if age_ms >= SILENCE_MS.max(lifetime_ms) {
             (self.new_silent_heads)
                 .extend(item.sender.zip(head_units.first().copied().or(report_unit)));
         }
         if let Some(new_bundles) = self.new_bundles.as_mut().filter(|_| has_new_run) {
             new_bundles.push((bundle.clone(), item.clone(), source));
         }
-        if !head_units.is_empty() && age_ms < LIVE_MS && source != Source::Backhaul {
-            context.load.count_arrivals(age_ms, head_units.len());
+        if !head_units.is_empty() && age_ms < lifetime_ms && source != Source::Backhaul {
+            if !is_import {
+                context.load.count_arrivals(age_ms, head_units.len());
+            }
             if !is_outdated {
                 publish_bundle(context, item, slot, head_units, source == Source::Collector);
             }
@@ -230,9 +246,19 @@ pub fn publish_bundle(
     let distances = units
         .iter()
         .filter_map(|unit| context.planner.get_distance_m(own_unit, *unit));
+    let (slot, expiry_ms) = match units
+        .iter()
+        .all(|unit| context.replica.directory.is_imported(*unit))
+    {
+        true => schedule_import(context, slot),
+        false => (
+            slot,
+            context.now_ms + LIVE_MS - context.get_slot_age_ms(slot),
+        ),
+    };
     let live = LiveItem {
         slot,
-        expiry_ms: context.now_ms + LIVE_MS - context.get_slot_age_ms(slot),
+        expiry_ms,
         distance_m: distances.reduce(f32::min).unwrap_or(0.0),
         units,
         is_pushed: false,

@@ -209,9 +209,11 @@ impl CatchUp {
             context.timing.get_silence_cutoff(context.time.slot),
         );
         let agreeing_count = self.count_senders(Ordering::Equal);
-        let slots = context.replica.ledger.iter_heads().map(|head| head.slot);
-        let sum = slots.filter(|slot| *slot < cutoff).sum();
         let directory = &context.replica.directory;
+        let heads = context.replica.ledger.iter_heads();
+        let silent =
+            heads.filter(|head| head.slot < directory.to_unit_cutoff(head.key.unit, cutoff));
+        let sum = silent.map(|head| head.slot).sum();
         let is_late_neighbour = |unit| {
             now_ms - surveyor.get_overheard_ms(unit) < OBJECTION_MS
                 && context.replica.ledger.get_head_slot(unit, directory) < cutoff

@@ -1223,7 +1223,7 @@ mod tests {
         let count_tips = |congestion| {
             let (mut context, item) = create_listener(RadioProfile::default());
             let bundle = context.decode_bundle(&item.bytes[1..]).unwrap();
-            (context.replica.history).add_coverage(100, 1, &bundle);
+            (context.replica.history).add_coverage(100, 1, &bundle, &context.replica.directory);
             (context.replica.history).append_item(100, 100, &item.bytes, &mut Vec::new());
             (context.time.slot, context.time.unix_ms) = (105, 105 * 500);
             context.load.congestion = congestion;
@@ -1251,7 +1251,7 @@ mod tests {
         let count_tips = |lists_both| {
             let (mut context, item) = create_listener(RadioProfile::default());
             let bundle = context.decode_bundle(&item.bytes[1..]).unwrap();
-            (context.replica.history).add_coverage(100, 1, &bundle);
+            (context.replica.history).add_coverage(100, 1, &bundle, &context.replica.directory);
             (context.replica.history).append_item(100, 100, &item.bytes, &mut Vec::new());
             (context.time.slot, context.time.unix_ms) = (105, 105 * 500);
             let rival = encode_bundle(&create_linked_bundle(&context, &item, 99));

@@ -141,8 +141,9 @@ impl Intake {
                     .ledger
                     .get_head(run.certificate.key.unit)
                     .is_some_and(|head| {
-                        (URGENT_AGE_MS..SILENCE_MS)
-                            .contains(&context.get_slot_age_ms(head.slot + 1))
+                        !context.replica.directory.is_thinned(head.key.unit)
+                            && (URGENT_AGE_MS..SILENCE_MS)
+                                .contains(&context.get_slot_age_ms(head.slot + 1))
                     })
             });
             self.pending.push((item, bundle));
@@ -303,7 +304,7 @@ impl Intake {
 
     fn holds_expected_runs(&self, context: &Context) -> bool {
         let slot = self.pending[0].1.slot();
-        let heads = context.replica.ledger.iter_heads();
+        let heads = context.iter_local_heads();
         let expected_count = heads
             .filter(|head| head.slot + u64::from(head.run_length) == slot)
             .count();

@@ -73,7 +73,11 @@ impl InventoryCheck {
         let salt = context.rng.random();
         (starts.into_iter())
             .map(|start| {
-                let bundles = context.replica.history.iter_bundles(start..=end - 1);
+                let bundles = context
+                    .replica
+                    .history
+                    .iter_bundles(start..=end - 1)
+                    .filter(|bytes| !is_thinned(context, bytes));
                 Inventory::new(start..end, salt, bundles)
             })
             .find(|inventory| inventory.encode().len() <= max_length)
@@ -127,6 +131,7 @@ impl InventoryCheck {
             let listed_keys = BTreeSet::from_iter(headers.flat_map(|header| header.keys));
             let is_open = |key: KeyId| {
                 !listed_keys.contains(&key)
+                    && !context.replica.directory.is_thinned(key.unit)
                     && !self.compared.contains(&(slot, key))
                     && context.replica.directory.get_proof(key).is_none()
             };
@@ -141,6 +146,14 @@ impl InventoryCheck {
         }
         updates
     }
+}
+
+/// A gateway holds such bundles that its net never gets. It compares all that its net does get.
+fn is_thinned(context: &Context, bytes: &[u8]) -> bool {
+    let directory = &context.replica.directory;
+    directory.import_delay_slot_count > 0
+        && decode_bundle_header(bytes)
+            .is_some_and(|header| header.keys.iter().all(|key| directory.is_thinned(key.unit)))
 }
 
 /// Returns whether an inventory, or a tip that answers one, can name `slot`.

@@ -5,6 +5,7 @@ pub mod admission;
 pub mod answers;
 pub mod catch_up;
 pub mod fork_search;
+pub mod imports;
 pub mod intake;
 pub mod inventory;
 pub mod live_volunteer;

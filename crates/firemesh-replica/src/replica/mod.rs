@@ -100,7 +100,7 @@ impl Replica {
                 time_record: time_record.clone(),
             }),
             own_log: OwnLog::new(boot.identity.clone(), &stored.counter),
-            directory: Directory::default(),
+            directory: Directory::new(boot.identity.certificate.net.clone()),
             refused_certificates: BTreeMap::new(),
             records: RecordSet::default(),
             spread: RecordSpread::default(),

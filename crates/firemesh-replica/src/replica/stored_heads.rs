@@ -151,7 +151,10 @@ impl Replica {
         }
         let cutoff = Timing::new(&self.identity.incident).get_silence_cutoff(time.slot);
         let offset_heads = (self.ledger.iter_heads()).filter(|head| head.slot != head.signed_slot);
-        let heads = self.ledger.iter_silent_heads(cutoff).chain(offset_heads);
+        let heads = self
+            .ledger
+            .iter_silent_heads(cutoff, &self.directory)
+            .chain(offset_heads);
         let kept =
             (stored.items.iter()).filter(|(_, item)| !item.is_from_history || has_stored_offset);
         let items = heads

@@ -134,7 +134,7 @@ impl Replica {
     pub fn list_silent_heads(&self, cutoff: Slot) -> Vec<(UnitId, Slot)> {
         let units = (0..self.directory.get_unit_count() as u16).map(UnitId);
         let is_requested = |&(unit, slot): &(UnitId, Slot)| match self.directory.has_current(unit) {
-            true => slot < cutoff,
+            true => slot < self.directory.to_unit_cutoff(unit, cutoff),
             false => {
                 (self.ledger.get_latest_head(unit)).is_none_or(|head| head.slot < cutoff)
                     && !self.directory.get_certificates(unit).is_empty()
@@ -150,7 +150,9 @@ impl Replica {
         match collection {
             Collection::Certificates => CERTIFICATE_BYTES * self.directory.get_unit_count(),
             Collection::Heads => {
-                let silent = self.ledger.iter_silent_heads(self.get_silence_cutoff(slot));
+                let silent = self
+                    .ledger
+                    .iter_silent_heads(self.get_silence_cutoff(slot), &self.directory);
                 BTreeMap::from_iter(silent.map(|head| (head.item.id, head.item.bytes.len())))
                     .into_values()
                     .sum()
@@ -205,6 +207,10 @@ impl Replica {
             _ => self.ledger.get_latest_head(unit),
         };
         head.filter(|head| {
+            let cutoff = match self.directory.is_current(head.key) {
+                true => self.directory.to_unit_cutoff(unit, cutoff),
+                false => cutoff,
+            };
             (requested_slot.saturating_add(1)..cutoff).contains(&self.to_compared_slot(head))
         })
     }

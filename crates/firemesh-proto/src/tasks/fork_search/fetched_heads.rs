@@ -43,7 +43,8 @@ impl FetchedHeads {
                 self.superseded.extend(slots.map(|slot| (key, slot)));
             }
         }
-        for head in context.replica.ledger.iter_heads() {
+        let is_covered = |head: &&Head| !context.replica.directory.is_thinned(head.key.unit);
+        for head in context.replica.ledger.iter_heads().filter(is_covered) {
             let (unit, length) = (head.key.unit, Slot::from(head.run_length));
             if ((context.replica.history.oldest_slot..cutoff).contains(&head.slot)
                 || is_overheard(head))

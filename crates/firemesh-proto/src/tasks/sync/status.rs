@@ -230,8 +230,10 @@ impl StatusSender {
                 .saturating_sub(context.timing.count_slots(LIVE_MS)),
         );
         replica.records.get_active_hop_epoch() > 0
-            && (replica.directory.iter_current())
-                .any(|unit| replica.ledger.get_head_slot(unit, &replica.directory) < oldest_slot)
+            && (replica.directory.iter_current()).any(|unit| {
+                !replica.directory.is_imported(unit)
+                    && replica.ledger.get_head_slot(unit, &replica.directory) < oldest_slot
+            })
             && context.try_spend_share(
                 &mut self.announcement_budget,
                 ANNOUNCEMENT_SHARE,
