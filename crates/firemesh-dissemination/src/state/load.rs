@@ -16,9 +16,9 @@ const MEMBER_BYTES: f64 = 6.6;
 const FIX_BYTES: f64 = 1.1;
 const DIGEST_BYTES: f64 = 90.0;
 /// With its part of a bundle's header.
-const IMPORTED_RUN_BYTES: f64 = 12.5;
+pub const IMPORTED_RUN_BYTES: f64 = 12.5;
 /// The channel's share for other nets' bundles, with every forwarder's copies.
-pub const IMPORT_SHARE: f64 = 0.15;
+pub const IMPORT_SHARE: f64 = 0.2;
 /// What a forwarder sends for each byte of those, with parity and repairs at 40% loss.
 pub const IMPORT_REDUNDANCY: f64 = 2.0;
 /// Frames sent for each one needed at 40% loss, if the sender learns of every loss.

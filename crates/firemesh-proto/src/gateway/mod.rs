@@ -341,8 +341,8 @@ impl Gateway {
         for (bundle, item, source) in acceptance.new_bundles.iter_mut().flat_map(std::mem::take) {
             self.offer_bundle(context, &bundle, &item.bytes, connection);
             match (&mut self.radio_import, source) {
-                (Some(import), Source::Backhaul) => import.add_candidate(context, item, bundle),
-                (Some(import), _) => import.observe_carried(&bundle),
+                (Some(import), Source::Backhaul) => import.add_candidate(item, &bundle),
+                (Some(import), _) => import.observe_carried(context, &item, &bundle),
                 (None, _) => {}
             }
         }
