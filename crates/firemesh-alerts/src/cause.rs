@@ -1,6 +1,6 @@
 //! Why a unit has an alert.
 
-use firemesh_types::{MessageId, UnitId};
+use firemesh_types::{MessageId, UnitId, ZoneKind};
 
 use crate::{Approach, Edge};
 
@@ -25,6 +25,12 @@ pub enum Cause {
     /// The edge is the nearest exit.
     InsideBurnedGround(Edge),
     NearBurnedGround(Edge),
+    /// Inside a drop zone or a no-fly zone.
+    InsideZone {
+        kind: ZoneKind,
+        zone: MessageId,
+        exit: Edge,
+    },
     /// The unit's key signed conflicting updates.
     Untrusted,
     /// `age_ms` is the age of the position. Without one, it is a lower bound.
@@ -34,6 +40,13 @@ pub enum Cause {
 }
 
 impl Cause {
+    pub fn get_zone(&self) -> Option<MessageId> {
+        match *self {
+            Self::InsideZone { zone, .. } => Some(zone),
+            _ => None,
+        }
+    }
+
     /// Returns the second unit of a conflict.
     pub fn get_other_unit(&self) -> Option<UnitId> {
         match *self {

@@ -1,4 +1,4 @@
-//! Emergency, conflict, burned ground, untrusted and overdue alerts, as functions of the picture.
+//! Emergency, conflict, burned ground, zone, untrusted and overdue alerts, as functions of the picture.
 
 mod age;
 mod airspace;
@@ -12,6 +12,7 @@ mod duty;
 mod monitor;
 mod reported_aircraft;
 mod severity;
+mod zone;
 
 pub use age::*;
 pub use approach::{AgedFix, Approach, Separation, compute_closest_approach};
@@ -21,6 +22,7 @@ pub use config::*;
 pub use duty::StandDown;
 pub use monitor::*;
 pub use reported_aircraft::ReportedAircraft;
+pub use zone::{IndexedZone, ZoneOffset};
 
 /// A raised alert clears only outside thresholds that are this much wider.
 const CLEAR_THRESHOLD_FACTOR: f64 = 1.25;

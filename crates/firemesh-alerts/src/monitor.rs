@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
+use std::sync::Arc;
 
-use firemesh_types::{MessageId, PictureEntry, Trust, UnitId, UnitKind, UnixMs};
+use firemesh_types::{MessageId, PictureEntry, Trust, UnitId, UnitKind, UnixMs, ZoneKind};
 
 use crate::airspace::Airspace;
 use crate::crew::CrewMonitor;
 use crate::severity::Severity;
+use crate::zone::{assess_zones, list_forbidden_kinds};
 use crate::{
-    AgedFix, AlertConfig, BurnedGround, Cause, ReportedAircraft, StandDown, compute_fix_age_ms,
-    compute_last_heard_ms,
+    AgedFix, AlertConfig, BurnedGround, Cause, IndexedZone, ReportedAircraft, StandDown,
+    compute_fix_age_ms, compute_last_heard_ms,
 };
 
 /// What a pass reads of one enrolled unit.
@@ -95,6 +97,7 @@ pub struct AlertMonitor {
     /// The units of the latest pass that are not trusted.
     distrusts: BTreeMap<UnitId, Distrust>,
     reported_aircraft: Vec<ReportedAircraft>,
+    zones: Vec<Arc<IndexedZone>>,
     occurrence_count: u64,
     time_uncertainty_ms: u64,
     time: PassTime,
@@ -107,6 +110,7 @@ enum AlertKey {
     Conflict([UnitId; 2]),
     ReportedConflict(UnitId, u32),
     BurnedGround(UnitId),
+    Zone(UnitId, ZoneKind),
     Untrusted(UnitId),
     Overdue(UnitId),
 }
@@ -124,6 +128,7 @@ impl AlertMonitor {
             retired_key_reports: BTreeMap::new(),
             distrusts: BTreeMap::new(),
             reported_aircraft: Vec::new(),
+            zones: Vec::new(),
             occurrence_count: 0,
             time_uncertainty_ms: 0,
             time: PassTime::default(),
@@ -159,6 +164,11 @@ impl AlertMonitor {
     /// Gives the following passes the aircraft that ADS-B reports.
     pub fn set_reported_aircraft(&mut self, aircraft: Vec<ReportedAircraft>) {
         self.reported_aircraft = aircraft;
+    }
+
+    /// Gives the following passes the zones that are in effect.
+    pub fn set_zones(&mut self, zones: Vec<Arc<IndexedZone>>) {
+        self.zones = zones;
     }
 
     /// Returns the alerts of the latest pass, ordered by kind and unit.
@@ -257,6 +267,12 @@ impl AlertMonitor {
             self.confirm_alert(unit, cause, PositionSource::Entry);
         }
         let is_reporting = unsigned.is_some() || self.find_overdue_cause(kind, age_ms).is_none();
+        for &zone_kind in list_forbidden_kinds(kind) {
+            // A drop endangers what is on the ground too, while it is still there.
+            if stand_down.is_none() || is_reporting && zone_kind == ZoneKind::DropZone {
+                self.confirm_zone_alert(unit, zone_kind, signed, unsigned);
+            }
+        }
         if kind.is_airborne() && stand_down.is_none() {
             let is_current =
                 |fix: &AgedFix| self.time.gnss_ms.is_some() && fix.age_ms <= max_airborne_age_ms;
@@ -273,6 +289,31 @@ impl AlertMonitor {
         {
             let has_margin = stand_down.is_none() || is_reporting && kind == UnitKind::Crew;
             self.confirm_crew_alert(unit, signed, unsigned, has_margin);
+        }
+    }
+
+    fn confirm_zone_alert(
+        &mut self,
+        unit: UnitId,
+        kind: ZoneKind,
+        signed: Option<AgedFix>,
+        unsigned: Option<AgedFix>,
+    ) {
+        let raised_cause = (self.alerts.get(&AlertKey::Zone(unit, kind))).map(|alert| alert.cause);
+        let mut positions = (unsigned.into_iter())
+            .map(|own| (own, PositionSource::Unsigned(unit, own)))
+            .chain(signed.map(|last| (last, PositionSource::Entry)));
+        let assessed = positions.find_map(|(position, source)| {
+            let cause = assess_zones(&self.zones, kind, &position.fix, raised_cause)?;
+            Some((cause, source))
+        });
+        // The loss of the position ends no alert.
+        let held = raised_cause.filter(|cause| {
+            signed.or(unsigned).is_none()
+                && (self.zones.iter()).any(|zone| cause.get_zone() == Some(zone.id))
+        });
+        if let Some((cause, source)) = assessed.or(held.zip(Some(PositionSource::Entry))) {
+            self.confirm_alert(unit, cause, source);
         }
     }
 
@@ -381,6 +422,7 @@ impl AlertMonitor {
             Cause::ReportedAircraftConflict { address, .. } => {
                 AlertKey::ReportedConflict(unit, address)
             }
+            Cause::InsideZone { kind, .. } => AlertKey::Zone(unit, kind),
             Cause::Untrusted => AlertKey::Untrusted(unit),
             Cause::Overdue { .. } => AlertKey::Overdue(unit),
         };
@@ -393,6 +435,7 @@ impl AlertMonitor {
                 let mut severity = alert.severity;
                 let has_escalated = severity.update(&cause, &self.config)
                     || distrusts != alert.distrusts
+                    || cause.get_zone() != alert.cause.get_zone()
                     || matches!(cause, Cause::Emergency(_)) && cause != alert.cause;
                 (
                     alert.occurrence_number,

@@ -63,7 +63,7 @@ impl Severity {
                 count_distances(AIRCRAFT_DISTANCES_M, approach.present_distance_m),
                 measure_collision_course(approach, hysteresis),
             ],
-            Cause::InsideBurnedGround(exit) => {
+            Cause::InsideBurnedGround(exit) | Cause::InsideZone { exit, .. } => {
                 let depth_m = hysteresis.extend_distance_m(exit.distance_m);
                 // The cast maps every depth under `FIRST_DEPTH_M` to zero.
                 [((depth_m / FIRST_DEPTH_M).log2() + 1.0) as u8, 0, 0]

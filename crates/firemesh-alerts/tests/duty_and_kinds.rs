@@ -30,6 +30,7 @@ fn list_causes(units: &[MonitoredUnit]) -> Vec<&'static str> {
         Cause::NearBurnedGround(_) => "near",
         Cause::Untrusted => "untrusted",
         Cause::Overdue { .. } => "overdue",
+        Cause::InsideZone { .. } => "zone",
     }))
 }
 

@@ -17,5 +17,6 @@ pub mod perimeter;
 pub mod time;
 mod velocity;
 pub mod xml;
+pub mod zone;
 
 pub use epoch::ReceiverEpoch;

@@ -1,7 +1,7 @@
 //! A unit's signed messages. They use its Ed25519 key, so no number of them can harm its log.
 //!
 //! The encoding is a prefix byte, the key's epoch, the content, for a cancellation its whole
-//! emergency, and a signature of all of those.
+//! emergency or zone, and a signature of all of those.
 
 use std::sync::Arc;
 
@@ -170,11 +170,19 @@ fn check_body(
         {
             (emergency.key.unit != own_unit).then_some("cancel another unit's emergency")
         }
+        (MessageBody::Cancellation { emergency: id, .. }, Some(zone))
+            if zone.id == *id && zone.body.get_zone().is_some() =>
+        {
+            (zone.key.unit != own_unit).then_some("withdraw another unit's zone")
+        }
         (MessageBody::Cancellation { emergency: id, .. }, _) | (_, Some(Message { id, .. })) => {
             return Err(MessageRefusal::UnknownMessage(*id));
         }
         (MessageBody::Duty { unit, .. }, _) => {
             (*unit != own_unit).then_some("set another unit's duty state")
+        }
+        (MessageBody::Zone(zone), _) => {
+            (zone.kind.needs_command_role()).then_some("mark a zone other than a spot fire")
         }
         (MessageBody::Order { .. } | MessageBody::Tally { .. }, _) => Some("send an order"),
         (MessageBody::Division { .. } | MessageBody::Name { .. }, _) => {

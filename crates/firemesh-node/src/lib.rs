@@ -32,3 +32,4 @@ pub mod tracks;
 mod udp_socket;
 mod verifier;
 pub mod warning;
+mod zones;

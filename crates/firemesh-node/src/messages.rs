@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use firemesh_alerts::IndexedZone;
 use firemesh_types::{
-    DutyState, MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId,
+    DutyState, MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId, Zone,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,6 +13,7 @@ enum Topic {
     Emergencies,
     Orders,
     Texts,
+    Zones,
     Cancellations(MessageId),
     Receipts(MessageId),
     Tallies(MessageId),
@@ -32,6 +34,7 @@ struct Contents {
     messages: BTreeMap<MessageId, Arc<ShownMessage>>,
     /// With the unit that signed each.
     topics: BTreeSet<(Topic, UnitId, MessageId)>,
+    zone_indexes: BTreeMap<MessageId, Arc<IndexedZone>>,
 }
 
 impl Topic {
@@ -40,6 +43,7 @@ impl Topic {
             MessageBody::Emergency { .. } => Self::Emergencies,
             MessageBody::Order { .. } => Self::Orders,
             MessageBody::Text { .. } => Self::Texts,
+            MessageBody::Zone(_) => Self::Zones,
             MessageBody::Cancellation { emergency, .. } => Self::Cancellations(emergency),
             MessageBody::Receipt { message, .. } => Self::Receipts(message),
             MessageBody::Tally { order, .. } => Self::Tallies(order),
@@ -54,6 +58,10 @@ impl MessageBoard {
     pub fn insert_message(&mut self, shown: &ShownMessage) {
         let contents = self.edit_contents();
         contents.topics.insert(get_index(shown));
+        if let Some(zone) = shown.message.body.get_zone() {
+            let index = IndexedZone::new(shown.message.id, zone);
+            contents.zone_indexes.insert(index.id, Arc::new(index));
+        }
         (contents.messages).insert(shown.message.id, Arc::new(shown.clone()));
     }
 
@@ -61,6 +69,7 @@ impl MessageBoard {
         let contents = self.edit_contents();
         if let Some(shown) = contents.messages.remove(&id) {
             contents.topics.remove(&get_index(&shown));
+            contents.zone_indexes.remove(&id);
         }
     }
 
@@ -105,6 +114,22 @@ impl MessageBoard {
 
     pub fn iter_texts(&self) -> impl Iterator<Item = &ShownMessage> {
         self.iter_topic(Topic::Texts, None)
+    }
+
+    /// Includes the withdrawn ones, until they expire.
+    pub fn iter_zones(&self) -> impl Iterator<Item = (&ShownMessage, &Zone)> {
+        (self.iter_topic(Topic::Zones, None))
+            .filter_map(|shown| Some((shown, shown.message.body.get_zone()?)))
+    }
+
+    pub fn get_zone(&self, id: MessageId) -> Option<&Zone> {
+        self.get_message(id)?.message.body.get_zone()
+    }
+
+    /// Returns the zones that are not withdrawn.
+    pub fn iter_zone_indexes(&self) -> impl Iterator<Item = &Arc<IndexedZone>> {
+        (self.contents.zone_indexes.values())
+            .filter(|zone| self.get_cancellation(zone.id).is_none())
     }
 
     /// Returns each unit's receipt of `id` with the highest state, by unit.

@@ -4,7 +4,7 @@ import { describeFailure } from "./api.js";
 import { createElement, getElement, setText } from "./dom.js";
 
 /** @typedef {[value: string, label: string]} Choice */
-/** @typedef {{name: string, label: string, value?: string, choices?: Choice[], isRequired?: boolean}} ActionField */
+/** @typedef {{name: string, label: string, value?: string, choices?: Choice[], isRequired?: boolean, isNumber?: boolean}} ActionField */
 
 /**
  * @typedef {object} Action
@@ -52,10 +52,11 @@ export function openAction({ title, note = "", fields = [], confirmLabel, submit
 }
 
 /** @param {ActionField} field */
-function createField({ name, label, value, choices, isRequired = false }) {
+function createField({ name, label, value, choices, isRequired = false, isNumber = false }) {
   const options = choices?.map(([value, label]) => new Option(label, value));
   const control = options ? createElement("select", "", ...options) : createElement("input");
   Object.assign(control, { name, required: isRequired, autocomplete: "off" });
+  if (isNumber) Object.assign(control, { type: "number", min: "0", step: "any" });
   if (value !== undefined) control.value = value;
   return createElement("label", "", label, control);
 }

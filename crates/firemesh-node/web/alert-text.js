@@ -13,6 +13,8 @@ const TITLES = {
   emergency: "Emergency",
   aircraft_conflict: "Aircraft conflict",
   inside_burned_ground: "Inside burned ground",
+  inside_drop_zone: "Inside drop zone",
+  inside_no_fly_zone: "Inside no-fly zone",
   drone_conflict: "Drone conflict",
   untrusted: "Untrusted",
   overdue: "Overdue",
@@ -73,7 +75,9 @@ export function describeAlert(alert) {
   const details = [describeMeasurements(alert), ...listCaveats(alert)].filter(Boolean).join(" · ");
   const aircraft =
     alert.adsb_aircraft && `${alert.adsb_aircraft.callsign ?? alert.adsb_aircraft.address} (ADS-B, unverified)`;
-  return [alert.emergency?.text, aircraft, details.replace(/(\d) /g, "$1\u00a0")].filter(Boolean).join(" · ");
+  return [alert.emergency?.text, alert.zone?.name, aircraft, details.replace(/(\d) /g, "$1\u00a0")]
+    .filter(Boolean)
+    .join(" · ");
 }
 
 /** @param {Alert} alert */

@@ -63,7 +63,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {string} id
  * @property {string} occurrence_id
  * @property {number} escalation_count
- * @property {"emergency" | "inside_burned_ground" | "aircraft_conflict" | "drone_conflict" | "untrusted" | "overdue" | "near_burned_ground"} kind
+ * @property {"emergency" | "inside_burned_ground" | "inside_drop_zone" | "aircraft_conflict" | "inside_no_fly_zone" | "drone_conflict" | "untrusted" | "overdue" | "near_burned_ground"} kind
  * @property {number[]} unit_ids
  * @property {string[]} callsigns
  * @property {boolean} is_clearing
@@ -75,6 +75,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number | null} longitude_deg
  * @property {{text: string}} [emergency]
  * @property {AdsbName} [adsb_aircraft]
+ * @property {{name: string}} [zone]
  * @property {number} [time_to_closest_s]
  * @property {number} [horizontal_m]
  * @property {number | null} [vertical_m]
@@ -157,6 +158,26 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {Order[]} orders
  * @property {TextMessage[]} texts
  */
+
+/** @typedef {"safety_zone" | "escape_route" | "drop_zone" | "no_fly_zone" | "spot_fire"} ZoneKind */
+
+/**
+ * @typedef {object} ZoneProperties
+ * @property {ZoneKind} kind
+ * @property {string} name
+ * @property {string} label
+ * @property {number | null} radius_m
+ * @property {string | null} expiry_time
+ * @property {Signature} signed_by
+ * @property {Signature | null} withdrawn_by
+ * @property {boolean | null} is_inside
+ * @property {number | null} distance_m
+ * @property {number | null} bearing_deg
+ */
+
+/** @typedef {{type: "Point" | "LineString" | "Polygon", coordinates: any[]}} ZoneGeometry */
+/** @typedef {{id: string, geometry: ZoneGeometry, properties: ZoneProperties}} Zone */
+/** @typedef {{unit_id: number, features: Zone[], withdrawn: Zone[]}} Zones Distances are from the unit, nearest first. */
 
 /** @typedef {{features: {geometry: {coordinates: [number, number][][]}}[]}} PerimeterFeatures */
 /** @typedef {{sequence: number, time: string | null, position: Position | null}} ProofUpdate */

@@ -16,6 +16,8 @@ import { clearThemeCache, showSymbol } from "./symbols.js";
 import { attachTabs } from "./tabs.js";
 import { UnitCard } from "./unit-card.js";
 import { Viewport } from "./viewport.js";
+import { ZoneEditor } from "./zone-editor.js";
+import { ZonePanel } from "./zone-panel.js";
 
 /** @import { Status } from "./api.js" */
 /** @import { Condition, Snapshot } from "./model.js" */
@@ -41,12 +43,16 @@ const unitCard = new UnitCard(updateDisplay, showPoints);
 const rollCall = new RollCall((id) => focusUnits([id]));
 const alertList = new AlertList(focusUnits, updateDisplay);
 const messagePanels = new MessagePanels(focusUnits, updateDisplay);
+const zoneEditor = new ZoneEditor(() => setViewTarget(null));
+const zonePanel = new ZonePanel(zoneEditor, showPoints);
 
 /** @type {Scene} */
 const scene = {
   units: new Map(),
   alerts: [],
   aircraft: [],
+  zones: [],
+  draftPoints: zoneEditor.points,
   coveredAreas: [],
   perimeter: null,
   basemap: null,
@@ -75,7 +81,7 @@ async function pollNode() {
   for (;;) {
     const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
     try {
-      snapshot = await fetchSnapshot();
+      snapshot = await fetchSnapshot(unitCard.selection?.id);
       hasRequestFailed = false;
       loginDialog.close();
       await loadLayers(snapshot.status);
@@ -115,11 +121,13 @@ function updateDisplay() {
   scene.units = computeUnits(snapshot, scene.alerts, isConnected);
   const elapsedMs = snapshot.getElapsedMs();
   scene.aircraft = snapshot.aircraft.map((aircraft) => ({ ...aircraft, age_ms: aircraft.age_ms + elapsedMs }));
+  scene.zones = snapshot.zones.features;
   scene.selection = unitCard.selection;
   showHealth(snapshot, scene.units, isConnected);
   messagePanels.update(snapshot, scene.units);
+  zonePanel.update(snapshot, scene.units);
   // The card comes first, because it can cover the alerts.
-  unitCard.update(scene.units, snapshot.status, snapshot.messages.has_command_role);
+  unitCard.update(scene.units, snapshot.status, snapshot.messages.has_command_role, snapshot.zones);
   alertList.update(report, isConnected);
   rollCall.update(scene.units, scene.selection?.id);
   moveViewport();
@@ -135,7 +143,7 @@ function moveViewport() {
   viewport.coveredHeight = viewTarget !== "incident" && notice.height > 0 ? notice.bottom - map.top : 0;
   viewport.coveredBottomHeight = viewTarget !== "incident" ? 0 : getElement("legend").offsetHeight;
   scene.coveredAreas = [
-    ...document.querySelectorAll("#controls, #alert-notice, #unit-card, #legend, .map-notes > *"),
+    ...document.querySelectorAll("#controls, #alert-notice, #zone-editor, #unit-card, #legend, .map-notes > *"),
   ].map((element) => {
     const { x, y, width, height } = element.getBoundingClientRect();
     return new DOMRect(x - map.x, y - map.y, width, height);
@@ -265,7 +273,9 @@ function attachControls() {
     viewport.transform(anchor, anchor, factor);
     setViewTarget(followedPoint ? "selection" : null);
   };
-  attachGestures(canvas, transformView, selectNearestUnit);
+  attachGestures(canvas, transformView, (pixel) =>
+    zoneEditor.isOpen ? zoneEditor.addPoint(viewport.toWorld(pixel)) : selectNearestUnit(pixel),
+  );
   onClick("zoom-in", () => zoomBy(2));
   onClick("zoom-out", () => zoomBy(0.5));
   onClick("show-own", () => snapshot && focusUnits([snapshot.picture.own_id]));

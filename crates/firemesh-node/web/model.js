@@ -4,7 +4,7 @@ import { fetchJson } from "./api.js";
 import { describeSignature, formatDivision, formatName } from "./format.js";
 import { toWorldPoint } from "./viewport.js";
 
-/** @import { AdsbAircraft, Alert, AlertReport, Condition as NodeCondition, Duty, Messages, Picture, Position, PositionedUnit, Status, UnitBase } from "./api.js" */
+/** @import { AdsbAircraft, Alert, AlertReport, Condition as NodeCondition, Duty, Messages, Picture, Position, PositionedUnit, Status, UnitBase, Zones } from "./api.js" */
 /** @import { Shape } from "./symbols.js" */
 /** @import { Point } from "./viewport.js" */
 
@@ -15,6 +15,7 @@ import { toWorldPoint } from "./viewport.js";
  * @property {Status} status
  * @property {Messages} messages
  * @property {AdsbAircraft[]} aircraft
+ * @property {Zones} zones
  * @property {() => number} getElapsedMs The time since the request was sent.
  */
 
@@ -77,13 +78,15 @@ export const CONDITIONS = {
 /**
  * Polls, because the time since a request bounds the age of its answer. Nothing bounds how long
  * a pushed event waited in a buffer.
+ * @param {number} [selectedId] The unit from which the zones' distances are measured.
  * @returns {Promise<Snapshot>}
  */
-export async function fetchSnapshot() {
+export async function fetchSnapshot(selectedId) {
   const getElapsedMs = startStopwatch();
-  const paths = ["picture", "alerts", "status", "messages", "adsb"];
-  const [picture, report, status, messages, { aircraft }] = await Promise.all(paths.map(fetchJson));
-  return { picture, report, status, messages, aircraft, getElapsedMs };
+  const zonePath = selectedId === undefined ? "zones" : `zones?unit_id=${selectedId}`;
+  const paths = ["picture", "alerts", "status", "messages", "adsb", zonePath];
+  const [picture, report, status, messages, { aircraft }, zones] = await Promise.all(paths.map(fetchJson));
+  return { picture, report, status, messages, aircraft, zones, getElapsedMs };
 }
 
 /** Returns a function that reads the elapsed milliseconds, and never understates them. */

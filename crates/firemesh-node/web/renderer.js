@@ -7,8 +7,9 @@ import { LABEL_FONT, drawLabels } from "./labels.js";
 import { CONDITIONS, computeVelocity } from "./model.js";
 import { SYMBOL_SIZE_PX, drawSymbol, getColor } from "./symbols.js";
 import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
+import { drawZones } from "./zone-layer.js";
 
-/** @import { AdsbAircraft, Alert, PerimeterFeatures } from "./api.js" */
+/** @import { AdsbAircraft, Alert, PerimeterFeatures, Zone } from "./api.js" */
 /** @import { Basemap } from "./basemap.js" */
 /** @import { Unit } from "./model.js" */
 /** @import { Point, Viewport } from "./viewport.js" */
@@ -22,6 +23,8 @@ import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
  * @property {Map<number, Unit>} units
  * @property {Alert[]} alerts
  * @property {AdsbAircraft[]} aircraft
+ * @property {Zone[]} zones
+ * @property {Point[]} draftPoints Of the zone that the user is drawing.
  * @property {DOMRect[]} coveredAreas The parts of the map under a control or a panel.
  * @property {Perimeter | null} perimeter
  * @property {Basemap | null} basemap
@@ -79,6 +82,7 @@ export function drawScene(canvas, viewport, scene) {
   scene.basemap?.draw(context, viewport);
   context.globalAlpha = 1;
   if (scene.perimeter) drawPerimeter(context, viewport, scene.perimeter);
+  drawZones(context, viewport, scene);
   const markers = createMarkers(viewport, scene);
   drawAdsbAircraft(context, viewport, scene);
   drawVelocityVectors(context, viewport, markers);

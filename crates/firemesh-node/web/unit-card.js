@@ -11,8 +11,9 @@ import { PositionReadout } from "./position-readout.js";
 import { saveProof, showProof } from "./proof-panel.js";
 import { showSymbol } from "./symbols.js";
 import { toWorldPoint } from "./viewport.js";
+import { listEscapeFields } from "./zone-panel.js";
 
-/** @import { Position, ProofDescription, Status } from "./api.js" */
+/** @import { Position, ProofDescription, Status, Zones } from "./api.js" */
 /** @import { Field } from "./dom.js" */
 /** @import { Unit } from "./model.js" */
 /** @import { UnitSelection } from "./renderer.js" */
@@ -63,8 +64,9 @@ export class UnitCard {
    * @param {Map<number, Unit>} units
    * @param {Status} status
    * @param {boolean} hasCommandRole
+   * @param {Zones} zones
    */
-  update(units, status, hasCommandRole) {
+  update(units, status, hasCommandRole, zones) {
     const selection = this.selection;
     const unit = selection && units.get(selection.id);
     getElement("unit-card").hidden = !unit;
@@ -79,7 +81,10 @@ export class UnitCard {
     setText(getElement("unit-subtitle"), [...describeUnit(unit), `id ${selection.id}`].join(" · "));
     setText(getElement("unit-warning"), unit.isUnsigned ? UNSIGNED_WARNING : unit.report ? REPORT_WARNING : warning);
     setTone(getElement("unit-warning"), tone);
-    setFields(getElement("unit-directions"), listDirectionFields(unit, units.get(status.id)));
+    setFields(getElement("unit-directions"), [
+      ...listDirectionFields(unit, units.get(status.id)),
+      ...listEscapeFields(unit, zones),
+    ]);
     this.#readout.update(unit);
     setFields(getElement("unit-fields"), listUnitFields(unit));
     showAction("unit-duty", hasCommandRole || selection.id === status.id, () => openDutyChange([unit]));

@@ -14,6 +14,7 @@ mod status;
 mod time;
 mod unit;
 mod unit_set;
+mod zone;
 
 pub use backhaul::*;
 pub use feed::*;
@@ -29,3 +30,4 @@ pub use status::*;
 pub use time::*;
 pub use unit::*;
 pub use unit_set::*;
+pub use zone::*;

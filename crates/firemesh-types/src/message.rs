@@ -1,11 +1,11 @@
-//! What units say beside their positions: emergencies, duty states, orders, texts and receipts.
+//! What units say beside their positions: emergencies, duty states, orders, texts, receipts and zones.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyId, MAX_UNIT_COUNT, Trust, UnitId, UnitSet, UnixMs};
+use crate::{KeyId, MAX_UNIT_COUNT, Trust, UnitId, UnitSet, UnixMs, Zone};
 
 pub const MAX_TEXT_BYTES: usize = 200;
 /// The limit of a unit's name and of a division's.
@@ -42,6 +42,7 @@ pub enum MessageBody {
     Emergency {
         text: String,
     },
+    /// Ends an emergency, or withdraws a zone.
     Cancellation {
         emergency: MessageId,
         /// Set if the signer's node repeats the cancellation of this unit, whose key was retired.
@@ -80,6 +81,7 @@ pub enum MessageBody {
         unit: UnitId,
         name: String,
     },
+    Zone(Box<Zone>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +116,17 @@ pub enum MessageRefusal {
     InvalidCharacter(&'static str, char),
     #[error("{0} is empty")]
     Empty(&'static str),
+    #[error("the zone's shape is invalid: {0}")]
+    InvalidShape(&'static str),
+    #[error(
+        "this unit may have {0} unexpired zones of that kind; a withdrawn one gives up its \
+         position only if it is the first to expire"
+    )]
+    TooManyZones(usize),
+    #[error(
+        "this node has no time yet, from its receiver or a neighbour, so it cannot date an expiry"
+    )]
+    NoTime,
     #[error("unit {0} is not enrolled")]
     UnknownUnit(UnitId),
     #[error("this node holds no such message with the id {0}")]
@@ -158,6 +171,13 @@ impl MessageBody {
     pub fn get_text(&self) -> Option<&str> {
         match self {
             Self::Emergency { text } | Self::Order { text, .. } | Self::Text { text } => Some(text),
+            _ => None,
+        }
+    }
+
+    pub fn get_zone(&self) -> Option<&Zone> {
+        match self {
+            Self::Zone(zone) => Some(zone),
             _ => None,
         }
     }
@@ -221,6 +241,9 @@ impl MessageBody {
                 check_text("division", division, MAX_LABEL_BYTES, &[])
             }
             Self::Name { name, .. } => check_text("name", name, MAX_LABEL_BYTES, &[]),
+            Self::Zone(zone) => {
+                check_text("name", &zone.name, MAX_LABEL_BYTES, &[]).and(zone.validate_shape())
+            }
             _ => (self.get_text()).map_or(Ok(()), |text| {
                 check_text("text", text, MAX_TEXT_BYTES, &['\n', '\t'])
             }),

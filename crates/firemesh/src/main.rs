@@ -66,6 +66,9 @@ enum Command {
     Alerts(remote::ShowArguments),
     #[command(flatten)]
     Message(remote::MessageCommand),
+    /// Mark, import, list and withdraw safety zones, escape routes, drop zones, no-fly zones and spot fires.
+    #[command(subcommand)]
+    Zone(remote::ZoneCommand),
     /// Predict a fleet's load, cut-off units and single points of failure, with candidate repeater sites.
     Plan(plan::PlanArguments),
     /// Export a unit's past positions, verified again, the alert log or the messages, from a node's disk.
@@ -99,6 +102,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Picture(arguments) => remote::show_picture(&arguments),
         Command::Alerts(arguments) => remote::show_alerts(&arguments),
         Command::Message(command) => remote::run_message_command(command),
+        Command::Zone(command) => remote::run_zone_command(command),
         Command::Plan(arguments) => plan::run_plan(&arguments),
         Command::History(arguments) => history::export_history(&arguments),
         Command::Submit(arguments) => remote::submit_records(&arguments),

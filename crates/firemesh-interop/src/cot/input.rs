@@ -7,8 +7,10 @@ use quick_xml::{Reader, XmlVersion};
 use super::ORIGIN_ELEMENT;
 use super::alert::{CANCELLATION_TYPE, EMERGENCY_TYPES};
 use super::chat::CHAT_TYPE;
+use super::perimeter::DELETION_TYPE;
+use super::zone::CotDrawing;
 
-/// An emergency or a chat message has about 1 kB.
+/// An emergency or a chat message has about 1 kB, and a drawing 50 bytes more for each vertex.
 pub const MAX_EVENT_BYTES: usize = 16 * 1024;
 const START_TAG: &[u8] = b"<event";
 const END_TAG: &[u8] = b"</event>";
@@ -40,6 +42,12 @@ pub enum EventContent {
     Chat {
         room_id: String,
         text: String,
+    },
+    /// A shape, a route or a marker.
+    Drawing(CotDrawing),
+    /// Removes the drawing with `uid`.
+    Deletion {
+        uid: String,
     },
     Other,
 }
@@ -112,6 +120,7 @@ struct EventFields {
     uid: Option<String>,
     event_type: Option<String>,
     parent_uid: Option<String>,
+    creator_uid: Option<String>,
     callsign: Option<String>,
     /// Only a device's report of itself has `takv`, or a contact's `endpoint`.
     is_self_report: bool,
@@ -121,6 +130,8 @@ struct EventFields {
     emergency_text: String,
     room_id: Option<String>,
     remarks: String,
+    linked_uid: Option<String>,
+    drawing: CotDrawing,
 }
 
 fn parse_event(bytes: &[u8]) -> Result<ClientEvent, EventError> {
@@ -177,9 +188,21 @@ impl EventFields {
             None if path == ["event"] => {
                 (self.uid, self.event_type) = (get_value("uid")?, get_value("type")?);
             }
-            Some("link") if get_value("relation")?.as_deref() == Some("p-p") => {
-                self.parent_uid = get_value("uid")?;
+            None if path == ["event", "point"] => {
+                let point = get_value("lat")?.zip(get_value("lon")?);
+                self.drawing.center = point.map(|(lat, lon)| format!("{lat},{lon}"));
             }
+            None if path == ["event", "detail", "shape", "ellipse"] => {
+                (self.drawing.ellipses).push([get_value("major")?, get_value("minor")?]);
+            }
+            Some("link") => {
+                self.linked_uid = get_value("uid")?;
+                self.drawing.points.extend(get_value("point")?);
+                if get_value("relation")?.as_deref() == Some("p-p") {
+                    self.parent_uid.clone_from(&self.linked_uid);
+                }
+            }
+            Some("creator") => self.creator_uid = get_value("uid")?,
             Some("contact") => {
                 self.callsign = get_value("callsign")?;
                 self.is_self_report |= get_value("endpoint")?.is_some();
@@ -222,6 +245,23 @@ impl EventFields {
                     text: self.remarks.trim().replace("\r\n", "\n"),
                 };
                 (self.parent_uid, content)
+            }
+            (DELETION_TYPE, _) => {
+                let uid = self.linked_uid.unwrap_or_default();
+                (None, EventContent::Deletion { uid })
+            }
+            _ if !self.is_self_report
+                && CotDrawing::is_drawing_type(&event_type, self.parent_uid.is_some()) =>
+            {
+                let drawing = CotDrawing {
+                    event_type: event_type.clone(),
+                    name: self.callsign.unwrap_or_default(),
+                    ..self.drawing
+                };
+                (
+                    self.creator_uid.or(self.parent_uid),
+                    EventContent::Drawing(drawing),
+                )
             }
             _ => {
                 let is_device = self.is_self_report && event_type.starts_with("a-");

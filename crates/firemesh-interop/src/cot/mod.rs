@@ -4,6 +4,7 @@ mod alert;
 mod chat;
 mod input;
 mod perimeter;
+mod zone;
 
 use std::fmt::{Display, Write};
 
@@ -13,6 +14,7 @@ use serde::Deserialize;
 pub use self::alert::{AlarmType, CotAlert};
 pub use self::chat::{CHAT_ROOM, CotChat, LEGACY_CHAT_ROOM};
 pub use self::input::{ClientEvent, EventContent, EventError, EventReader, MAX_EVENT_BYTES};
+pub use self::zone::CotDrawing;
 use crate::adsb::AdsbTrack;
 use crate::time::format_time;
 use crate::velocity::to_course_and_speed;

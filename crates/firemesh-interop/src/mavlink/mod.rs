@@ -21,8 +21,8 @@ pub use monitor::{AutopilotMonitor, MessageSource};
 pub use position::MavlinkDecoder;
 pub use streams::StreamRequester;
 pub use traffic::{
-    decode_adsb_vehicle, make_adsb_profile, make_adsb_vehicle, make_pilot_warning,
-    make_traffic_warning,
+    decode_adsb_vehicle, get_compass_point, make_adsb_profile, make_adsb_vehicle,
+    make_pilot_warning, make_traffic_warning,
 };
 
 /// `MAV_COMP_ID_ADSB`: the node is a traffic receiver on board the vehicle.

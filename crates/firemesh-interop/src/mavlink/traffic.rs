@@ -133,7 +133,7 @@ pub fn make_traffic_warning(
     cause: &str,
 ) -> MavMessage {
     let (bearing_centidegrees, distance_m) = to_course_and_speed(own_fix.compute_offset_m(fix));
-    let direction = COMPASS_POINTS[(usize::from(bearing_centidegrees) + 2250) / 4500 % 8];
+    let direction = get_compass_point(f64::from(bearing_centidegrees) / 100.0);
     let callsign = shorten_callsign(&profile.callsign);
     let kind = match profile.kind {
         UnitKind::Aircraft => "Aircraft",
@@ -142,6 +142,11 @@ pub fn make_traffic_warning(
     make_pilot_warning(&format!(
         "{kind} {callsign} {cause}, {distance_m:.0}m {direction}"
     ))
+}
+
+/// `bearing_deg` is from 0 to 360.
+pub fn get_compass_point(bearing_deg: f64) -> &'static str {
+    COMPASS_POINTS[(bearing_deg / 45.0).round() as usize % 8]
 }
 
 /// Returns a STATUSTEXT with the first 50 bytes of `text`.

@@ -4,10 +4,11 @@
 use std::borrow::Cow;
 
 use firemesh_types::UnixMs;
-use geo::LineString;
+use geo::{Coord, LineString};
 use jiff::Timestamp;
 use jiff::fmt::rfc2822;
 
+use super::drawing::Drawing;
 use super::labels::{
     HEAT_PERIMETER_PHRASE, HEAT_PHRASES, OBSCURED_PHRASES, contains_phrase, has_fire_word,
     is_fire_category, is_layer_label, is_obscured_label, is_other_area, may_be_other_area,
@@ -112,6 +113,23 @@ impl<'a> Attributes<'a> {
         }
     }
 
+    pub fn to_drawing(&self, rings: Vec<LineString>, paths: Vec<Vec<Coord>>) -> Drawing {
+        let copy_value = |keys: &[&str]| self.find_value(keys).map(str::to_owned);
+        Drawing {
+            title: copy_value(&TITLE_KEYS),
+            category: copy_value(&["kind"]).or_else(|| copy_value(&CATEGORY_KEYS)),
+            folder: copy_value(&[FOLDER_KEY]),
+            radius_m: copy_value(&["radius_m"]),
+            is_deleted: self.is_deleted(),
+            rings,
+            paths,
+        }
+    }
+
+    fn is_deleted(&self) -> bool {
+        (self.iter_values(&DELETION_KEYS)).any(|value| contains_phrase(value, &["yes"]))
+    }
+
     /// The more a feature says that it is a fire, the fewer of its attributes can contradict that.
     fn find_exclusion(&self, is_heat_layer: bool) -> Option<Exclusion> {
         let category = self.find_value(&CATEGORY_KEYS);
@@ -124,7 +142,7 @@ impl<'a> Attributes<'a> {
             }
             _ => {}
         }
-        if (self.iter_values(&DELETION_KEYS)).any(|value| contains_phrase(value, &["yes"])) {
+        if self.is_deleted() {
             return Some(Exclusion::Deleted);
         }
         let (title, folder) = (self.find_value(&TITLE_KEYS), self.find_value(&[FOLDER_KEY]));

@@ -201,6 +201,7 @@ impl EvaluatorState {
             (self.monitor).set_reported_aircraft(Vec::from_iter(
                 state.adsb.list_tracks(now).iter().map(convert_track),
             ));
+            (self.monitor).set_zones(state.messages.iter_zone_indexes().cloned().collect());
             (self.monitor).set_time_uncertainty(state.compute_time_uncertainty_ms());
             let time = PassTime {
                 monotonic_ms: now.micros / 1000,

@@ -3,7 +3,7 @@
 use firemesh_alerts::{Cause, Edge, compute_fix_age_ms};
 use firemesh_interop::adsb::AdsbAddress;
 use firemesh_interop::time::try_format_time;
-use firemesh_types::{Trust, UnitId, UnixMs};
+use firemesh_types::{Trust, UnitId, UnixMs, ZoneKind};
 use serde::{Deserialize, Serialize};
 
 use super::EmergencyDetails;
@@ -75,6 +75,9 @@ pub struct Alert {
     /// The other party of a conflict, if only ADS-B reports it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub adsb_aircraft: Option<Box<AdsbAircraft>>,
+    /// The drop zone or no-fly zone that the unit is in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Box<EnteredZone>>,
     #[serde(flatten)]
     pub measurements: Option<Measurements>,
 }
@@ -85,13 +88,21 @@ pub struct AdsbAircraft {
     pub callsign: Option<String>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EnteredZone {
+    pub id: String,
+    pub name: String,
+}
+
 /// The most urgent comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertKind {
     Emergency,
     InsideBurnedGround,
+    InsideDropZone,
     AircraftConflict,
+    InsideNoFlyZone,
     DroneConflict,
     Untrusted,
     Overdue,
@@ -106,7 +117,7 @@ pub enum Measurements {
         horizontal_m: f64,
         vertical_m: Option<f64>,
     },
-    /// From the crew to the perimeter's nearest edge.
+    /// From the unit to the nearest edge of the perimeter or the zone.
     Edge {
         distance_m: f64,
         bearing_deg: f64,
@@ -143,10 +154,12 @@ impl IncompleteReason {
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Emergency,
         Self::InsideBurnedGround,
+        Self::InsideDropZone,
         Self::AircraftConflict,
+        Self::InsideNoFlyZone,
         Self::DroneConflict,
         Self::Untrusted,
         Self::Overdue,
@@ -221,6 +234,11 @@ impl Alert {
             longitude_deg: position.map(|position| position.longitude_deg),
             emergency: emergency_id.map(|id| Box::new(EmergencyDetails::build(state, id))),
             adsb_aircraft,
+            zone: alert.cause.get_zone().map(|id| {
+                let name = state.messages.get_zone(id).map(|zone| zone.name.clone());
+                let (id, name) = (id.to_string(), name.unwrap_or_default());
+                Box::new(EnteredZone { id, name })
+            }),
             measurements,
         }
     }
@@ -255,6 +273,13 @@ fn describe_cause(cause: Cause) -> (&'static str, AlertKind, Option<Measurements
         Cause::NearBurnedGround(edge) => {
             let measurements = Some(describe_edge(edge, f64::floor));
             ("burned-ground", AlertKind::NearBurnedGround, measurements)
+        }
+        Cause::InsideZone { kind, exit, .. } => {
+            let measurements = Some(describe_edge(exit, f64::ceil));
+            match kind {
+                ZoneKind::DropZone => ("drop-zone", AlertKind::InsideDropZone, measurements),
+                _ => ("no-fly-zone", AlertKind::InsideNoFlyZone, measurements),
+            }
         }
         Cause::Untrusted => ("untrusted", AlertKind::Untrusted, None),
         Cause::Overdue { age_ms } => {

@@ -8,6 +8,8 @@ impl AlertKind {
     pub fn get_title(self) -> &'static str {
         match self {
             Self::InsideBurnedGround => "Inside burned ground",
+            Self::InsideDropZone => "Inside drop zone",
+            Self::InsideNoFlyZone => "Inside no-fly zone",
             Self::Emergency => "Emergency",
             Self::AircraftConflict => "Aircraft conflict",
             Self::DroneConflict => "Drone conflict",
@@ -78,6 +80,10 @@ impl Alert {
                     (aircraft.callsign.clone()).unwrap_or_else(|| aircraft.address.to_string());
                 format!("{name} (ADS-B, unverified), {measurements}")
             }
+            None => measurements,
+        };
+        let measurements = match self.zone.as_ref().filter(|zone| !zone.name.is_empty()) {
+            Some(zone) => format!("\"{}\", {measurements}", zone.name),
             None => measurements,
         };
         let is_untrusted = self.trust == Trust::Untrusted && self.kind != AlertKind::Untrusted;

@@ -62,6 +62,9 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed!("tabs.js", SCRIPT_TYPE),
     embed!("unit-card.js", SCRIPT_TYPE),
     embed!("viewport.js", SCRIPT_TYPE),
+    embed!("zone-editor.js", SCRIPT_TYPE),
+    embed!("zone-layer.js", SCRIPT_TYPE),
+    embed!("zone-panel.js", SCRIPT_TYPE),
 ];
 
 pub(super) fn build_asset_router() -> Router {

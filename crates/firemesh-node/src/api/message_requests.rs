@@ -27,8 +27,8 @@ use crate::handle::Command;
 const MAX_BODY_BYTES: usize = 64 * 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
-type SharedContext = State<Arc<Context>>;
-type Reply = Result<Json<MessageIds>, ApiError>;
+pub(super) type SharedContext = State<Arc<Context>>;
+pub(super) type Reply = Result<Json<MessageIds>, ApiError>;
 
 /// The node has these messages on its disk.
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,19 +71,22 @@ pub struct AssignmentRequest {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct EmptyRequest {}
+pub(super) struct EmptyRequest {}
 
 /// No HTML form can send JSON's content type, so another site cannot post without a CORS preflight.
-struct JsonBody<T>(T);
+pub(super) struct JsonBody<T, const MAX_BYTES: usize = MAX_BODY_BYTES>(pub T);
 
-impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
+impl<T: DeserializeOwned, S: Send + Sync, const MAX_BYTES: usize> FromRequest<S>
+    for JsonBody<T, MAX_BYTES>
+{
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+    async fn from_request(mut request: Request, state: &S) -> Result<Self, ApiError> {
+        DefaultBodyLimit::max(MAX_BYTES).apply(&mut request);
         match timeout(BODY_TIMEOUT, Json::from_request(request, state)).await {
             Ok(Ok(Json(body))) => Ok(Self(body)),
             Ok(Err(rejection)) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
-                let message = format!("the body is over the limit of {MAX_BODY_BYTES} bytes");
+                let message = format!("the body is over the limit of {MAX_BYTES} bytes");
                 Err(ApiError(rejection.status(), message))
             }
             Ok(Err(rejection)) => Err(ApiError(rejection.status(), rejection.body_text())),
@@ -99,13 +102,15 @@ impl From<MessageRefusal> for ApiError {
     fn from(refusal: MessageRefusal) -> Self {
         use MessageRefusal::*;
         let status = match refusal {
-            TooLong { .. } | InvalidCharacter(..) | Empty(_) | UnknownUnit(_) => {
+            TooLong { .. } | InvalidCharacter(..) | Empty(_) | InvalidShape(_) | UnknownUnit(_) => {
                 StatusCode::UNPROCESSABLE_ENTITY
             }
             UnknownMessage(_) => StatusCode::NOT_FOUND,
             NoCommandRole(_) | NotAddressed(_) | RetiredKey | Outranked => StatusCode::FORBIDDEN,
-            TooFrequent { .. } | UnreceivedTexts(_) => StatusCode::TOO_MANY_REQUESTS,
-            NotSaved(_) | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            TooFrequent { .. } | UnreceivedTexts(_) | TooManyZones(_) => {
+                StatusCode::TOO_MANY_REQUESTS
+            }
+            NoTime | NotSaved(_) | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self(status, refusal.to_string())
     }
@@ -123,7 +128,6 @@ pub(super) fn build_router() -> Router<Arc<Context>> {
         .route("/v1/orders", post(send_order))
         .route("/v1/texts", post(send_text))
         .route("/v1/assignments", post(assign_units))
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
 }
 
 async fn raise_emergency(
@@ -314,7 +318,7 @@ fn select_units(
     }
 }
 
-async fn send_messages(context: &Context, bodies: Vec<MessageBody>) -> Reply {
+pub(super) async fn send_messages(context: &Context, bodies: Vec<MessageBody>) -> Reply {
     if bodies.is_empty() {
         return Err(MessageRefusal::Empty("the list of units").into());
     }
@@ -328,10 +332,10 @@ fn clean_text(text: &str) -> String {
     text.trim().replace("\r\n", "\n")
 }
 
-fn parse_id(text: &str) -> Result<MessageId, ApiError> {
+pub(super) fn parse_id(text: &str) -> Result<MessageId, ApiError> {
     (text.parse()).map_err(|message| ApiError(StatusCode::BAD_REQUEST, message))
 }
 
-fn refuse_request(message: String) -> ApiError {
+pub(super) fn refuse_request(message: String) -> ApiError {
     ApiError(StatusCode::UNPROCESSABLE_ENTITY, message)
 }

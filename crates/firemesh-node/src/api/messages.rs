@@ -80,7 +80,10 @@ pub struct Assignment {
 }
 
 impl Signature {
-    fn build(snapshot: &Snapshot, ShownMessage { message, trust }: &ShownMessage) -> Self {
+    pub(super) fn build(
+        snapshot: &Snapshot,
+        ShownMessage { message, trust }: &ShownMessage,
+    ) -> Self {
         let unit = snapshot.find_unit(message.key.unit);
         Self {
             unit_id: message.key.unit,

@@ -26,6 +26,7 @@ mod status;
 mod token;
 mod track;
 mod usng;
+pub mod zones;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

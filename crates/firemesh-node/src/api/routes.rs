@@ -13,6 +13,7 @@ use super::context::Context;
 use super::error::ApiError;
 use super::{
     access, adsb, assets, events, geojson, message_requests, metrics, proof, records, track, usng,
+    zones,
 };
 use crate::clock::read_monotonic_clock;
 use crate::handle::Command;
@@ -32,6 +33,7 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/alerts", get(get_alerts))
         .route("/v1/messages", get(get_messages))
         .merge(message_requests::build_router())
+        .merge(zones::build_router())
         .route("/v1/adsb", get(adsb::get_aircraft))
         .route("/v1/perimeter", get(get_perimeter))
         .route("/v1/events", get(events::stream_events))

@@ -288,18 +288,25 @@ impl MessageAuthor {
                 Class::Emergency => {}
                 _ if !signatory.is_trusted() => return Err(MessageRefusal::RetiredKey),
                 Class::Cancellation => {}
+                Class::Zone(_) if *count as usize > context.get_quota(key, class).held_count => {
+                    return Err(MessageRefusal::TooManyZones(*count as usize - 1));
+                }
                 _ if *count > store.count_available(context, key, class) => {
                     let interval_s = context.get_quota(key, class).interval.as_secs();
                     return Err(MessageRefusal::TooFrequent { interval_s });
                 }
                 _ => {}
             }
-            if store.is_outranked(context, signed.get_message()) {
+            if body.get_zone().is_none() && store.is_outranked(context, signed.get_message()) {
                 return Err(MessageRefusal::Outranked);
             }
             signed_messages.push(signed);
         }
-        let ids = Vec::from_iter(signed_messages.iter().map(|signed| signed.get_message().id));
+        let batch = Vec::from_iter(signed_messages.iter().map(SignedMessage::get_message));
+        if let Some(held_count) = store.find_exceeded_zone_quota(context, &batch) {
+            return Err(MessageRefusal::TooManyZones(held_count));
+        }
+        let ids = Vec::from_iter(batch.iter().map(|message| message.id));
         for signed in signed_messages {
             self.add_signed(store, signatory, signed);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_sync::Collection;
-use firemesh_types::{KeyId, Message, MessageBody, Monotonic, ReceiptState, UnitId};
+use firemesh_types::{KeyId, Message, MessageBody, Monotonic, ReceiptState, UnitId, ZoneKind};
 
 /// Each has its own quota and rate, so that no kind of message can displace or delay another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,6 +16,7 @@ pub(super) enum Class {
     Text,
     Division,
     Name,
+    Zone(ZoneKind),
     Tally,
     Receipt(ReceiptState),
 }
@@ -50,6 +51,7 @@ impl Class {
             MessageBody::Text { .. } => Self::Text,
             MessageBody::Division { .. } => Self::Division,
             MessageBody::Name { .. } => Self::Name,
+            MessageBody::Zone(zone) => Self::Zone(zone.kind),
         }
     }
 
@@ -59,6 +61,7 @@ impl Class {
             Self::Emergency | Self::Cancellation | Self::Order | Self::Tally => {
                 Collection::UrgentMessages
             }
+            Self::Zone(kind) if kind.is_restricted() => Collection::UrgentMessages,
             Self::Receipt(_) if !has_command_role => Collection::Receipts,
             _ => Collection::Messages,
         }
@@ -73,13 +76,15 @@ impl Class {
 
     pub fn get_quota(self, has_command_role: bool) -> Quota {
         let (held_count, burst_count) = match (self, has_command_role) {
-            // Each emergency has one cancellation at most, so their quota is the emergencies'.
+            // Each emergency or zone has one cancellation at most, so their quota is that one's.
             (Self::Cancellation, _) => (usize::MAX, 0),
             (Self::Duty | Self::Division | Self::Name, true) => (1, FLEET_BURST_COUNT),
             (Self::Duty | Self::Division | Self::Name, false) => (1, 1),
             (Self::Emergency | Self::Text, _) => (4, 4),
             (Self::Receipt(_), false) => (16, 16),
             (Self::Receipt(_), true) => (256, 256),
+            (Self::Zone(_), false) => (16, 16),
+            (Self::Zone(_), true) => (64, 64),
             (Self::Order, _) => (32, 32),
             (Self::Tally, _) => (64, 64),
         };

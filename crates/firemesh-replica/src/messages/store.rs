@@ -90,9 +90,13 @@ impl MessageContext<'_> {
     }
 
     fn is_expired(&self, message: &Message) -> bool {
-        Class::from_body(&message.body).has_expiry()
-            && (self.time_ms.zip(message.time_ms))
-                .is_some_and(|(now_ms, time_ms)| now_ms.saturating_sub(time_ms) >= LIFETIME_MS)
+        let expiry_ms = match &message.body {
+            MessageBody::Zone(zone) => Some(zone.expiry_ms),
+            body => (message.time_ms)
+                .filter(|_| Class::from_body(body).has_expiry())
+                .map(|time_ms| time_ms.saturating_add(LIFETIME_MS)),
+        };
+        (self.time_ms.zip(expiry_ms)).is_some_and(|(now_ms, expiry_ms)| now_ms >= expiry_ms)
     }
 }
 
@@ -252,6 +256,30 @@ impl MessageStore {
         let mut answers = self.iter_answers(ranks.first()?.2, None);
         (!answers.any(|answer| context.has_command_role(answer.get_message().key)))
             .then_some(held_count)
+    }
+
+    /// Returns the quota if the zones of `batch`, which one key has signed, would displace a zone
+    /// that is in effect, or each other.
+    pub(super) fn find_exceeded_zone_quota(
+        &self,
+        context: MessageContext,
+        batch: &[&Message],
+    ) -> Option<usize> {
+        let is_withdrawn = |id| {
+            self.get_cancellation(id).is_some()
+                || (batch.iter()).any(|message| message.body.get_target() == Some(id))
+        };
+        let mut groups = BTreeMap::<Group, BTreeSet<Rank>>::new();
+        for zone in batch.iter().filter(|new| new.body.get_zone().is_some()) {
+            let ranks = (groups.entry(get_group(zone)))
+                .or_insert_with_key(|group| self.groups.get(group).cloned().unwrap_or_default());
+            ranks.insert(get_rank(zone));
+        }
+        groups.into_iter().find_map(|((key, class, _), ranks)| {
+            let held_count = context.get_quota(key, class).held_count;
+            let mut displaced = ranks.iter().rev().skip(held_count);
+            (!displaced.all(|(_, _, id)| is_withdrawn(*id))).then_some(held_count)
+        })
     }
 
     pub(super) fn find_newest_emergency(&self, key: KeyId) -> Option<MessageId> {
@@ -423,7 +451,7 @@ impl MessageStore {
         }
     }
 
-    /// An emergency travels inside its cancellation, while the canceller's key is trusted.
+    /// An emergency or zone travels inside its cancellation, while the canceller's key is trusted.
     fn update_sharing(&mut self, id: MessageId) {
         let is_carried = (self.iter_answers(id, None))
             .any(|entry| entry.get_class() == Class::Cancellation && entry.is_trusted());
@@ -432,7 +460,7 @@ impl MessageStore {
         };
         let body = &entry.signed.get_message().body;
         let is_shared = match body {
-            MessageBody::Emergency { .. } => !is_carried,
+            _ if is_carried => false,
             MessageBody::Receipt { message, .. }
                 if entry.origin == Origin::Own && self.withheld_targets.contains(message) =>
             {
@@ -489,8 +517,15 @@ fn get_group(Message { key, body, .. }: &Message) -> Group {
     (*key, Class::from_body(body), body.get_subject())
 }
 
+/// A zone ranks by its expiry. So one that was displaced with its cancellation has expired before
+/// those that keep it out, and cannot return.
 fn get_rank(message: &Message) -> Rank {
-    (message.serial, message.time_ms, message.id)
+    let expiry_ms = (message.body.get_zone()).map(|zone| zone.expiry_ms.max(0) as u64);
+    (
+        expiry_ms.unwrap_or(message.serial),
+        message.time_ms,
+        message.id,
+    )
 }
 
 fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) -> Entry {
@@ -514,8 +549,12 @@ fn is_lapsed(context: MessageContext, entry: &Entry) -> bool {
             .is_some_and(|emergency| emergency.get_message().key.unit != signer)
 }
 
-/// A revoked or marked key may have silenced an alarm, so its stand-downs stop counting.
+/// A revoked or marked key may have silenced an alarm, or called dangerous ground safe.
 fn is_void(entry: &Entry) -> bool {
-    matches!(entry.get_message().body, MessageBody::Duty { state, .. } if state.is_stood_down())
-        && matches!(entry.trust, Trust::Revoked | Trust::Untrusted)
+    let is_all_clear = match &entry.get_message().body {
+        MessageBody::Duty { state, .. } => state.is_stood_down(),
+        MessageBody::Zone(zone) => !zone.kind.is_hazard(),
+        _ => false,
+    };
+    is_all_clear && matches!(entry.trust, Trust::Revoked | Trust::Untrusted)
 }

@@ -133,7 +133,7 @@ pub fn write_alerts(format: Format, rows: &[AlertRow], output: &mut dyn Write) -
     }
 }
 
-/// A message has no position, so the caller refuses GPX.
+/// Only a zone has a position, and GPX has no areas, so the caller refuses GPX.
 pub fn write_messages(
     format: Format,
     rows: &[MessageRow],
@@ -178,10 +178,12 @@ fn format_cell(value: &Value) -> String {
 fn write_geojson(rows: &[impl Serialize], output: &mut dyn Write) -> io::Result<()> {
     write!(output, r#"{{"type":"FeatureCollection","features":["#)?;
     for (index, row) in rows.iter().enumerate() {
-        let properties = serde_json::to_value(row)?;
+        let mut properties = serde_json::to_value(row)?;
+        let shape = (properties.as_object_mut()).and_then(|members| members.remove("geometry"));
         let coordinates = [&properties["longitude_deg"], &properties["latitude_deg"]];
         let geometry = (coordinates[0].is_number())
-            .then(|| json!({"type": "Point", "coordinates": coordinates}));
+            .then(|| json!({"type": "Point", "coordinates": coordinates}))
+            .or(shape);
         let feature = json!({"type": "Feature", "geometry": geometry, "properties": properties});
         write!(output, "{}\n{feature}", if index == 0 { "" } else { "," })?;
     }

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use firemesh_interop::time::try_format_time;
+use firemesh_interop::zone::ZoneGeometry;
 use firemesh_node::api::to_variant_name;
 use firemesh_node::history::{HistoryReader, PointTrust};
 use firemesh_types::{Message, MessageBody, UnitId, UnitSet, UnixMs};
 use serde::Serialize;
 
-pub const MESSAGE_COLUMNS: &str =
-    "time,signed_time,kind,callsign,state,units,text,message_id,refers_to,key_epoch,trust";
+pub const MESSAGE_COLUMNS: &str = "time,signed_time,kind,callsign,state,units,text,message_id,refers_to,key_epoch,trust,\
+    expiry_time,radius_m,geometry";
 
 #[derive(Serialize)]
 pub struct MessageRow {
@@ -27,6 +28,10 @@ pub struct MessageRow {
     refers_to: Option<String>,
     key_epoch: u16,
     trust: PointTrust,
+    /// The last three are a zone's.
+    expiry_time: Option<String>,
+    radius_m: Option<f64>,
+    geometry: Option<ZoneGeometry>,
 }
 
 /// With `unit`, it keeps the messages that the unit signed or that name it, and the answers to its own.
@@ -65,8 +70,13 @@ pub fn list_message_rows(
                 (Some(&**text), None)
             }
             MessageBody::Order { supersedes, .. } => (body.get_text(), *supersedes),
+            MessageBody::Zone(zone) => (Some(&*zone.name), None),
             _ => (body.get_text(), body.get_target()),
         };
+        let zone = body.get_zone();
+        let (geometry, radius_m) = zone
+            .map(|zone| ZoneGeometry::from_shape(&zone.shape))
+            .unzip();
         let answered_unit = body.get_target().and_then(|id| signers.get(&id).copied());
         for (kind, state, units) in describe_body(body) {
             let is_concerned = |unit| {
@@ -85,6 +95,9 @@ pub fn list_message_rows(
                     refers_to: refers_to.map(|id| id.to_string()),
                     key_epoch: message.key.epoch,
                     trust: reader.get_trust(message.key),
+                    expiry_time: zone.and_then(|zone| try_format_time(zone.expiry_ms)),
+                    radius_m: radius_m.flatten(),
+                    geometry: geometry.clone(),
                 });
             }
         }
@@ -103,6 +116,7 @@ fn describe_body(body: &MessageBody) -> Vec<(&'static str, Option<String>, Vec<U
         MessageBody::Receipt { state, .. } => ("receipt", Some(to_variant_name(state)), Vec::new()),
         MessageBody::Duty { unit, state } => ("duty", Some(to_variant_name(state)), vec![*unit]),
         MessageBody::Order { addressees, .. } => ("order", None, list_units(addressees)),
+        MessageBody::Zone(zone) => ("zone", Some(to_variant_name(&zone.kind)), Vec::new()),
         MessageBody::Text { .. } => ("text", None, Vec::new()),
         MessageBody::Division { unit, .. } => ("division", None, vec![*unit]),
         MessageBody::Name { unit, .. } => ("name", None, vec![*unit]),

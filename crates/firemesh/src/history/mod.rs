@@ -141,7 +141,7 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     let (row_count, invalid_count) = if arguments.messages {
         ensure!(
             !matches!(select_format(arguments), Format::Gpx),
-            "messages have no position, so their format is csv or geojson"
+            "the format of messages is csv or geojson"
         );
         let log = reader.read_messages().with_context(describe_state_error)?;
         let unit = unit.map(|profile| profile.unit);

@@ -6,7 +6,7 @@ use firemesh_types::{Trust, UnitId};
 
 use super::display::escape_controls;
 
-const SHORT_ID_LENGTH: usize = 8;
+pub(super) const SHORT_ID_LENGTH: usize = 8;
 
 /// A heading and its labelled details. Empty details are left out.
 type Block = (String, Vec<(&'static str, String)>);
@@ -115,7 +115,7 @@ fn shorten_id(id: &str) -> &str {
     id.get(..SHORT_ID_LENGTH).unwrap_or(id)
 }
 
-fn format_signature(signature: &Signature) -> String {
+pub(super) fn format_signature(signature: &Signature) -> String {
     let time = signature.time.as_deref().unwrap_or("an unknown time");
     let text = format!("{} at {time}", signature.callsign);
     match signature.trust {

@@ -201,7 +201,7 @@ fn cancel_emergency(client: &NodeClient, names: &[String]) -> anyhow::Result<Exi
     post_request(client, &path, &json!({}))
 }
 
-fn post_request(
+pub(super) fn post_request(
     client: &NodeClient,
     path: &str,
     request: &impl Serialize,
@@ -213,7 +213,7 @@ fn post_request(
     })
 }
 
-fn find_units(client: &NodeClient, names: &[String]) -> anyhow::Result<Vec<UnitId>> {
+pub(super) fn find_units(client: &NodeClient, names: &[String]) -> anyhow::Result<Vec<UnitId>> {
     if names.is_empty() {
         return Ok(Vec::new());
     }

@@ -5,6 +5,7 @@ mod client;
 pub mod display;
 mod message_display;
 mod messages;
+mod zones;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -21,6 +22,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::client::NodeClient;
 pub use self::messages::{MessageCommand, run_message_command};
+pub use self::zones::{ZoneCommand, run_zone_command};
 use crate::io::{ignore_broken_pipe, read_file_prefix};
 use crate::unit_name;
 

@@ -93,6 +93,7 @@ impl<'a> Authorship<'a> {
                     emergency_units.get(emergency) == Some(&signer)
                 }
                 MessageBody::Duty { unit, .. } => *unit == signer,
+                MessageBody::Zone(zone) => zone.kind == firemesh_types::ZoneKind::SpotFire,
                 MessageBody::Order { .. }
                 | MessageBody::Tally { .. }
                 | MessageBody::Division { .. }

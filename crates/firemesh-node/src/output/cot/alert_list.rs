@@ -188,7 +188,9 @@ pub(super) fn convert_alert(alert: &Alert) -> CotAlert {
         details: alert.describe_details() + &age,
         alarm_type: match alert.kind {
             AlertKind::Emergency => AlarmType::Distress,
-            AlertKind::InsideBurnedGround => AlarmType::GeofenceBreach,
+            AlertKind::InsideBurnedGround
+            | AlertKind::InsideDropZone
+            | AlertKind::InsideNoFlyZone => AlarmType::GeofenceBreach,
             _ => AlarmType::Custom,
         },
     }

@@ -1,9 +1,9 @@
-//! What the node signs for a TAK client: its user's emergency, and its chat to command.
+//! What the node signs for a TAK client: its user's emergency, its chat to command, and its zones.
 //!
 //! CoT is unauthenticated, so a client can only ask for help, withdraw its own call, answer a
-//! message and write to command. It speaks for the first device that it names, which for ATAK is
-//! itself. The users of any other that it passes on are not this unit. A server passes on everyone's
-//! events in any order, so it speaks only for the devices in the configuration.
+//! message, write to command and mark a hazard. It speaks for the first device that it names, which for
+//! ATAK is itself. The users of any other that it passes on are not this unit. A server passes on
+//! everyone's events in any order, so it speaks only for the devices in the configuration.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read};
@@ -19,6 +19,7 @@ use firemesh_types::{MessageBody, MessageId, ReceiptState};
 
 use super::chat::{format_reply_code, list_unanswered_messages};
 use super::source::EventSource;
+use super::zones::convert_drawing;
 use crate::clock::read_wall_clock_ms;
 use crate::warning::print_warning;
 
@@ -96,7 +97,8 @@ impl<'a> ClientInput<'a> {
             EventContent::Emergency { .. } => "emergency",
             EventContent::Cancellation => "cancellation",
             EventContent::Chat { .. } => "message",
-            EventContent::Ping | EventContent::Other => return,
+            EventContent::Drawing(ref drawing) if drawing.find_kind().is_some() => "zone",
+            _ => return,
         };
         let now_ms = read_wall_clock_ms();
         let chat = CotChat {
@@ -123,7 +125,7 @@ impl<'a> ClientInput<'a> {
                 return Ok(());
             }
             EventContent::Other => {
-                return Err("the mesh takes only emergencies and chat".to_owned());
+                return Err("the mesh takes only emergencies, chat and zones".to_owned());
             }
             _ if matches!((self.peer, &self.source.input_from), (Peer::Client(address), Some(all)) if !all.contains(&address)) =>
             {
@@ -216,6 +218,10 @@ impl<'a> ClientInput<'a> {
                 }
                 Ok(vec![self.convert_chat(text)?])
             }
+            EventContent::Drawing(drawing) => {
+                convert_drawing(self.source, self.address, uid, Some(drawing))
+            }
+            EventContent::Deletion { uid } => convert_drawing(self.source, self.address, uid, None),
             EventContent::Ping | EventContent::Other => Ok(Vec::new()),
         }
     }

@@ -7,6 +7,7 @@ mod input;
 mod perimeter;
 mod source;
 mod tak_server;
+mod zones;
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
@@ -32,6 +33,7 @@ use self::input::{ClientInput, Peer};
 use self::perimeter::PerimeterStream;
 use self::source::EventSource;
 pub use self::tak_server::{CertificateFile, TakServerConfig};
+use self::zones::ZoneStream;
 use super::{copy_tracks, read_output_time_ms};
 use crate::alerts::{AlertEvaluator, AlertKind, find_stand_down};
 use crate::api::to_variant_name;
@@ -74,8 +76,10 @@ pub struct CotConfig {
     pub interval_ms: u32,
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
-    /// The TCP clients whose emergencies and chat the node signs. `None` stands for all.
+    /// The TCP clients whose emergencies, chat and hazards the node signs. `None` stands for all.
     pub input_from: Option<Vec<IpAddr>>,
+    /// The TCP clients that may also draw safety zones and escape routes, which crews rely on.
+    pub safety_zones_from: Vec<IpAddr>,
     pub style: CotStyle,
 }
 
@@ -90,6 +94,7 @@ impl Default for CotConfig {
             alert_kinds: AlertKind::ALL.into(),
             send_perimeter: true,
             input_from: None,
+            safety_zones_from: Vec::new(),
             style: CotStyle::default(),
         }
     }
@@ -145,6 +150,7 @@ pub(super) fn start_output(
         alerts: alerts.clone(),
         alert_kinds,
         input_from: config.input_from.clone(),
+        safety_zones_from: config.safety_zones_from.clone(),
         send_perimeter: config.send_perimeter,
         style: config.style.clone(),
         batch_interval: Duration::from_millis(config.interval_ms.into()) / batch_count,
@@ -233,12 +239,14 @@ impl EventSource {
     ) -> io::Result<()> {
         let mut deadline = Instant::now();
         let (mut shape_events, mut chat_stream) = (VecDeque::new(), ChatStream::default());
+        let mut zone_stream = ZoneStream::default();
         for batch_index in (0..self.batch_count).cycle() {
             let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
             let mut chat_events = Vec::new();
             if is_lookup_due {
                 alert_stream.look_up_alerts(self)?;
                 chat_events = chat_stream.encode_due_events(self);
+                zone_stream.look_up_zones(self);
             }
             if is_lookup_due && shape_events.is_empty() && self.send_perimeter {
                 shape_events = perimeter_stream.encode_due_events(self).into();
@@ -258,6 +266,7 @@ impl EventSource {
             let extra_events = [
                 take_batch_share(|| alert_stream.encode_next_event(self)),
                 chat_events,
+                take_batch_share(|| zone_stream.encode_next_event(self)),
                 take_batch_share(|| shape_events.pop_front()),
             ];
             let mut events = events.chain(extra_events.into_iter().flatten()).peekable();

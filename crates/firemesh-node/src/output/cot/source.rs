@@ -17,6 +17,7 @@ pub(super) struct EventSource {
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
     pub input_from: Option<Vec<IpAddr>>,
+    pub safety_zones_from: Vec<IpAddr>,
     pub style: CotStyle,
     pub batch_count: usize,
     pub batch_interval: Duration,

@@ -3,6 +3,7 @@
 mod outage;
 mod reported;
 mod velocity;
+mod zones;
 
 use std::num::NonZeroU8;
 use std::thread;
@@ -17,6 +18,7 @@ use serde::Deserialize;
 use self::outage::{OutageAnnouncer, describe_outage};
 use self::reported::{ReportedConflict, list_reported_conflicts};
 use self::velocity::VelocityEstimator;
+use self::zones::ZoneAnnouncer;
 use super::{Track, copy_tracks};
 use crate::alerts::{AlertEvaluator, find_stand_down};
 use crate::clock::read_monotonic_clock;
@@ -134,6 +136,7 @@ pub(super) fn start_output(
         geoid: Geoid::default(),
         velocities: VelocityEstimator::default(),
         outages: OutageAnnouncer::default(),
+        zones: ZoneAnnouncer::default(),
     };
     thread::Builder::new()
         .name("traffic".into())
@@ -162,6 +165,7 @@ pub(super) fn start_output(
                 conflicts.truncate(usize::from(vehicle_count).div_ceil(2));
                 let unit_count = usize::from(vehicle_count) - conflicts.len();
                 sender.announce_outage(&alerts);
+                sender.announce_zone(own_fix, &thresholds);
                 let threat_indexes =
                     select_threats(&drones, own_fix, &thresholds, unit_count, round);
                 // Even pacing keeps a serial link's and the autopilot's queues short.
@@ -186,6 +190,7 @@ struct TrafficSender {
     geoid: Geoid,
     velocities: VelocityEstimator,
     outages: OutageAnnouncer,
+    zones: ZoneAnnouncer,
 }
 
 impl TrafficSender {
@@ -197,6 +202,13 @@ impl TrafficSender {
         self.autopilot.set_node_health(outage.is_none());
         if let Some(text) = self.outages.select_text(outage) {
             self.autopilot.send_message(&make_pilot_warning(text));
+        }
+    }
+
+    fn announce_zone(&mut self, own_fix: Option<AgedFix>, thresholds: &AlertConfig) {
+        let own_fix = own_fix.filter(|own| own.age_ms <= MAX_WARNING_AGE_MS);
+        if let Some(text) = self.zones.select_text(&self.handle, own_fix, thresholds) {
+            self.autopilot.send_message(&make_pilot_warning(&text));
         }
     }
 

@@ -1,0 +1,174 @@
+//! The zones of a GeoJSON, KML or KMZ file.
+
+use firemesh_types::{ZoneKind, ZoneShape};
+use geo::{Coord, Intersects, LineString, Polygon};
+
+use super::{ShapeError, ZoneGeometry, recognize_zone_kind, shorten_name};
+use crate::perimeter::ImportError;
+use crate::perimeter::drawing::{Drawing, read_drawings};
+
+/// The quotas of all kinds together.
+const MAX_ZONE_COUNT: usize = 320;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ZoneSelection<'a> {
+    /// The kind of every selected shape. Without it, only shapes whose label names one are read.
+    pub kind: Option<ZoneKind>,
+    /// If there are any, only the shapes with one of these titles, folders or categories are read.
+    pub labels: &'a [String],
+    /// For the points that have none.
+    pub radius_m: Option<f64>,
+}
+
+#[derive(Debug, Default)]
+pub struct ZoneFile {
+    /// The kind, the name and the shape of each.
+    pub zones: Vec<(ZoneKind, String, ZoneShape)>,
+    /// The labels of the selected shapes that are no zones.
+    pub omitted_shapes: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ZoneFileError {
+    #[error(transparent)]
+    Import(#[from] ImportError),
+    #[error("the shape {0}")]
+    Shape(String, #[source] ShapeError),
+    #[error("the shape {0} is labelled as something else; select the others with --select")]
+    OtherKind(String),
+    #[error("no shape has the title, folder or category {0:?}")]
+    UnknownLabel(String),
+    #[error(
+        "no point, line or polygon has a category, title or folder that starts with a kind of \
+         zone, such as \"Safety zone\"; give --kind"
+    )]
+    NoZone,
+    #[error("the file has over {MAX_ZONE_COUNT} zones; select some with --select")]
+    TooManyZones,
+}
+
+impl ZoneFile {
+    pub fn parse(bytes: &[u8], selection: ZoneSelection) -> Result<Self, ZoneFileError> {
+        let (mut drawings, unreadable_count) = read_drawings(bytes)?;
+        let is_unknown = |label: &&String| !drawings.iter().any(|item| has_label(item, label));
+        if let Some(label) = selection.labels.iter().find(is_unknown) {
+            return Err(ZoneFileError::UnknownLabel(label.clone()));
+        }
+        if !selection.labels.is_empty() {
+            drawings.retain(|item| selection.labels.iter().any(|label| has_label(item, label)));
+        }
+        let mut file = Self::default();
+        for drawing in &drawings {
+            match select_kind(drawing, selection)? {
+                Some(kind) => file.add_drawing(drawing, kind, selection.radius_m)?,
+                None => file.omitted_shapes.push(describe_labels(drawing)),
+            }
+        }
+        if unreadable_count > 0 {
+            (file.omitted_shapes).push(format!("{unreadable_count} KML tracks or models"));
+        }
+        match file.zones.is_empty() {
+            true => Err(ZoneFileError::NoZone),
+            false => Ok(file),
+        }
+    }
+
+    /// Each part of `drawing` becomes a zone.
+    fn add_drawing(
+        &mut self,
+        drawing: &Drawing,
+        kind: ZoneKind,
+        default_radius_m: Option<f64>,
+    ) -> Result<(), ZoneFileError> {
+        if self.zones.len() + drawing.rings.len() + drawing.paths.len() > MAX_ZONE_COUNT {
+            return Err(ZoneFileError::TooManyZones);
+        }
+        let radius_m = (drawing.radius_m.as_ref()).map(|text| text.parse().unwrap_or(f64::NAN));
+        let polygons = drawing
+            .rings
+            .iter()
+            .enumerate()
+            .filter_map(|(index, ring)| {
+                let others =
+                    (drawing.rings.iter().enumerate()).filter(|(other, _)| *other != index);
+                let mut others = others
+                    .map(|(_, other)| other)
+                    .filter(|other| *other != ring);
+                let holes = others.clone().filter(|other| is_enclosed(other, ring));
+                let rings = [ring].into_iter().chain(holes.take(1));
+                let rings = Vec::from_iter(rings.map(|ring| to_positions(&ring.0)));
+                (!others.any(|other| is_enclosed(ring, other)))
+                    .then_some((ZoneGeometry::Polygon(rings), None))
+            });
+        // Editors add a point to a polygon as the position of its label.
+        let paths = (drawing.paths.iter())
+            .filter(|path| path.len() > 1 || drawing.rings.is_empty())
+            .map(|path| match &path[..] {
+                [point] => (
+                    ZoneGeometry::Point(vec![point.x, point.y]),
+                    radius_m.or(default_radius_m),
+                ),
+                // Editors export a drawn circle as a closed line.
+                [first, .., last] if first == last && kind != ZoneKind::EscapeRoute => {
+                    (ZoneGeometry::Polygon(vec![to_positions(path)]), None)
+                }
+                _ => (ZoneGeometry::LineString(to_positions(path)), None),
+            });
+        let name = shorten_name(drawing.title.as_deref().unwrap_or_default());
+        for (geometry, radius_m) in polygons.chain(paths) {
+            let shape = (geometry.to_shape(kind, radius_m))
+                .map_err(|error| ZoneFileError::Shape(describe_labels(drawing), error))?;
+            self.zones.push((kind, name.clone(), shape));
+        }
+        Ok(())
+    }
+}
+
+/// A category is definite, so a title counts only without one.
+fn select_kind(
+    drawing: &Drawing,
+    selection: ZoneSelection,
+) -> Result<Option<ZoneKind>, ZoneFileError> {
+    let labelled_kind = match &drawing.category {
+        Some(category) => recognize_zone_kind(category),
+        None => iter_labels(drawing).find_map(recognize_zone_kind),
+    };
+    let is_unlabelled = drawing.category.is_none() || !selection.labels.is_empty();
+    match (selection.kind, labelled_kind) {
+        _ if drawing.is_deleted => Ok(None),
+        (None, kind) => Ok(kind),
+        (Some(kind), None) if is_unlabelled => Ok(Some(kind)),
+        (kind, _) if kind == labelled_kind => Ok(kind),
+        _ => Err(ZoneFileError::OtherKind(describe_labels(drawing))),
+    }
+}
+
+fn iter_labels(drawing: &Drawing) -> impl Iterator<Item = &str> {
+    [&drawing.title, &drawing.folder, &drawing.category]
+        .into_iter()
+        .filter_map(Option::as_deref)
+}
+
+fn has_label(drawing: &Drawing, expected: &str) -> bool {
+    let expected = expected.trim().to_lowercase();
+    iter_labels(drawing).any(|label| label.to_lowercase() == expected)
+}
+
+fn describe_labels(drawing: &Drawing) -> String {
+    let labels = Vec::from_iter(iter_labels(drawing).map(|label| format!("{label:?}")));
+    match labels.is_empty() {
+        true => "without a label".to_owned(),
+        false => labels.join(" "),
+    }
+}
+
+/// Tests a sample of the vertices, because the rings of a valid polygon do not cross.
+fn is_enclosed(inner: &LineString, outer: &LineString) -> bool {
+    let area = Polygon::new(outer.clone(), Vec::new());
+    let mut sample = inner.coords().step_by(inner.0.len().div_ceil(256));
+    sample.all(|vertex| area.intersects(vertex))
+}
+
+fn to_positions(vertices: &[Coord]) -> Vec<Vec<f64>> {
+    Vec::from_iter(vertices.iter().map(|vertex| vec![vertex.x, vertex.y]))
+}
