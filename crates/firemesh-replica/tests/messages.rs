@@ -1,5 +1,8 @@
 //! The merge rule of messages: its algebra, its quotas and rates, and whose word counts.
 
+#[path = "messages/zones.rs"]
+mod zones;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;

@@ -11,6 +11,7 @@ import {
   isInView,
   launchBrowser,
   openMap,
+  pressRowButton,
   saveScreenshot,
   searchUnits,
   selectUnit,
@@ -51,21 +52,6 @@ async function touchEmergencyButton(page, durationMs) {
   // The page's timers fire in order, however late, so the button's own precedes a longer one.
   await page.evaluate((durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs)), durationMs);
   await session.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
-}
-
-/**
- * Waits until the button has faded in, because it ignores taps until then. Each move starts that anew.
- * @type {(page: Page, list: string, name: string) => Promise<void>}
- */
-async function pressRowButton(page, list, name) {
-  const button = page.locator(list).getByRole("button", { name }).first();
-  await button.evaluate(async (element) => {
-    do {
-      await Promise.all(element.getAnimations().map(({ finished }) => finished));
-      await new Promise((resolve) => setTimeout(resolve, 100));
-    } while (element.getAnimations().length > 0);
-  });
-  await button.click();
 }
 
 /** @param {Page} page */

@@ -236,6 +236,21 @@ export function findOnMap(page, textOrRadius) {
 }
 
 /**
+ * Waits until the button has faded in, because it ignores taps until then. Each move starts that anew.
+ * @type {(page: Page, list: string, name: string) => Promise<void>}
+ */
+export async function pressRowButton(page, list, name) {
+  const button = page.locator(list).getByRole("button", { name }).first();
+  await button.evaluate(async (element) => {
+    do {
+      await Promise.all(element.getAnimations().map(({ finished }) => finished));
+      await new Promise((resolve) => setTimeout(resolve, 100));
+    } while (element.getAnimations().length > 0);
+  });
+  await button.click();
+}
+
+/**
  * Saves a screenshot if SCREENSHOT_DIRECTORY is set.
  * @type {(page: Page, name: string) => Promise<void>}
  */

@@ -28,3 +28,4 @@ mod submissions;
 mod traffic;
 mod unsigned_position;
 mod upgrade;
+mod zones;
