@@ -135,7 +135,14 @@ fn imported_zones_survive_a_kill_a_partition_and_a_lost_disk_until_they_end() {
         &base,
         0,
     );
-    wait_for_zones(&alpha, &["SZ far"]);
+    wait_until("Alpha has the withdrawal", STARTUP_TIMEOUT, || {
+        let zones = alpha.get_json("/v1/zones");
+        (zones["withdrawn"]
+            .as_array()?
+            .iter()
+            .any(|zone| zone["id"] == id))
+        .then_some(())
+    });
     drop(base);
     fs::remove_dir_all(fleet.get_path(BASE_DIRECTORY).join("state")).unwrap();
     let base = fleet.start_node(BASE_DIRECTORY, &receiver);
