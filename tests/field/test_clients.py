@@ -321,6 +321,33 @@ async def exchange_beacon(url, event_type, emergency_attributes):
     return await read_event("firemesh-emergency-2")
 
 
+async def exchange_marker(url):
+    """Sends a marker as ATAK's point dropper does, and returns the node's event for its zone."""
+    parser = configparser.ConfigParser()
+    parser["pytak"] = {"COT_URL": url}
+    reader, writer = await pytak.protocol_factory(parser["pytak"])
+    marker = pytak.gen_cot_xml(lat=44.1, lon=-121.3, uid="marker-1", cot_type="b-m-p-s-m")
+    ElementTree.SubElement(marker.find("detail"), "contact", callsign="Spot fire <1>")
+    await pytak.TXWorker(asyncio.Queue(), parser["pytak"], writer).send_data(
+        ElementTree.tostring(marker)
+    )
+    worker = pytak.RXWorker(asyncio.Queue(), parser["pytak"], reader)
+    while b'uid="firemesh-zone-' not in (event := await worker.readcot()):
+        pass
+    return ElementTree.fromstring(event)
+
+
+def test_marker_from_pytak_becomes_a_spot_fire_and_comes_back(fleet):
+    address = f"{fleet.hosts[0]}:18087"
+    config = fleet.start_serial_receiver(4.0) + f"output.cot.tcp_listen = '{address}'"
+    alpha = fleet.start_node(0, config)
+    alpha.wait_until_live("Alpha")
+    event = asyncio.run(asyncio.wait_for(exchange_marker(f"tcp://{address}"), 20))
+    assert event.find("detail/contact").get("callsign").startswith("Spot fire <1> [until ")
+    (zone,) = alpha.fetch_json("zones")["features"]
+    assert zone["geometry"] == {"type": "Point", "coordinates": [-121.3, 44.1]}
+
+
 def test_beacon_from_pytak_raises_and_cancels_the_emergency_of_a_unit_without_a_fix(fleet):
     address = f"{fleet.hosts[2]}:18087"
     crew = fleet.start_node(2, f"output.cot.tcp_listen = '{address}'")

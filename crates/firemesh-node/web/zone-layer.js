@@ -64,12 +64,14 @@ export function drawZones(context, viewport, { zones, draftPoints }) {
     // The zones come nearest first, so that one keeps its label.
     const text = isTrusted ? label : `${label} (key ${signed_by.trust})`;
     const { width } = context.measureText(text);
-    const area = new DOMRect(x - width / 2, y - 2 * MARKER_RADIUS_PX - 8, width, 14);
+    const xs = pixels.map((pixel) => pixel.x);
+    const labelX = kind === "escape_route" ? x : (Math.min(...xs) + Math.max(...xs)) / 2;
+    const area = new DOMRect(labelX - width / 2, y - 2 * MARKER_RADIUS_PX - 8, width, 14);
     const overlaps = (/** @type {DOMRect} */ { left, right, top, bottom }) =>
       left < area.right && area.left < right && top < area.bottom && area.top < bottom;
     if (labelAreas.some(overlaps)) continue;
     labelAreas.push(area);
-    context.fillText(text, x, area.top + area.height / 2);
+    context.fillText(text, labelX, area.top + area.height / 2);
   }
   const draftPixels = draftPoints.map((point) => viewport.toScreen(point));
   Object.assign(context, { strokeStyle: getColor("text"), fillStyle: getColor("text") });

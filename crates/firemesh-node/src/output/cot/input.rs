@@ -13,7 +13,8 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use firemesh_interop::cot::{
-    CHAT_ROOM, ClientEvent, CotChat, EventContent, EventReader, LEGACY_CHAT_ROOM, encode_pong,
+    CHAT_ROOM, ClientEvent, CotChat, CotDrawing, EventContent, EventReader, LEGACY_CHAT_ROOM,
+    encode_pong,
 };
 use firemesh_types::{MessageBody, MessageId, ReceiptState};
 
@@ -171,7 +172,10 @@ impl<'a> ClientInput<'a> {
                 EventContent::Emergency { .. } => true,
                 EventContent::Cancellation => !self.list_beacon_emergencies(&event.uid).is_empty(),
                 EventContent::Chat { .. } => !self.is_from_other_device(event),
-                EventContent::Ping | EventContent::Other => false,
+                EventContent::Drawing(ref drawing) => {
+                    drawing.find_kind().is_some() && !self.is_from_other_device(event)
+                }
+                EventContent::Ping | EventContent::Deletion { .. } | EventContent::Other => false,
             }
     }
 
@@ -218,11 +222,21 @@ impl<'a> ClientInput<'a> {
                 }
                 Ok(vec![self.convert_chat(text)?])
             }
-            EventContent::Drawing(drawing) => {
-                convert_drawing(self.source, self.address, uid, Some(drawing))
-            }
-            EventContent::Deletion { uid } => convert_drawing(self.source, self.address, uid, None),
+            EventContent::Drawing(drawing) => self.convert_zone(uid, Some(drawing)),
+            EventContent::Deletion { uid } => self.convert_zone(uid, None),
             EventContent::Ping | EventContent::Other => Ok(Vec::new()),
+        }
+    }
+
+    /// Every user of a server knows a drawing's `uid`, and could move or delete its zone.
+    fn convert_zone(
+        &self,
+        uid: &str,
+        drawing: Option<&CotDrawing>,
+    ) -> Result<Vec<MessageBody>, String> {
+        match self.peer {
+            Peer::Client(address) => convert_drawing(self.source, address, uid, drawing),
+            Peer::Server { .. } => Err("the node takes zones only on its own port".to_owned()),
         }
     }
 
