@@ -43,6 +43,16 @@ pub struct Backhaul {
     events: mpsc::Receiver<(ConnectionId, BackhaulEvent)>,
 }
 
+/// Lets another thread send on the admitted connections.
+pub struct BackhaulSender(Arc<Shared>);
+
+impl BackhaulSender {
+    /// As [`Backhaul::apply_request`].
+    pub fn apply_request(&self, id: ConnectionId, request: BackhaulRequest) {
+        self.0.apply_request(id, request);
+    }
+}
+
 struct Shared {
     connections: Mutex<HashMap<ConnectionId, ConnectionHandle>>,
     next_id: AtomicU64,
@@ -115,9 +125,11 @@ impl Backhaul {
 
     /// A request for a connection that has closed has no effect.
     pub fn apply_request(&self, id: ConnectionId, request: BackhaulRequest) {
-        if let Some(handle) = lock_mutex(&self.shared.connections).get_mut(&id) {
-            handle.apply_request(request);
-        }
+        self.shared.apply_request(id, request);
+    }
+
+    pub fn create_sender(&self) -> BackhaulSender {
+        BackhaulSender(Arc::clone(&self.shared))
     }
 
     pub fn list_hubs(&self) -> Vec<HubStatus> {
@@ -126,6 +138,12 @@ impl Backhaul {
 }
 
 impl Shared {
+    fn apply_request(&self, id: ConnectionId, request: BackhaulRequest) {
+        if let Some(handle) = lock_mutex(&self.connections).get_mut(&id) {
+            handle.apply_request(request);
+        }
+    }
+
     fn add_connection(&self, handle: ConnectionHandle) -> ConnectionId {
         let id = ConnectionId(self.next_id.fetch_add(1, Ordering::Relaxed));
         lock_mutex(&self.connections).insert(id, handle);

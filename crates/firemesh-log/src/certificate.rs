@@ -78,6 +78,11 @@ impl Certificate {
         Domain::Backhaul.verify_strict(&self.ed25519_key, &self.digest, &payload, signature)
     }
 
+    /// Checks the result of [`crate::Identity::sign_export`].
+    pub fn verify_export(&self, hash: &[u8; 32], signature: &[u8; 64]) -> bool {
+        Domain::Export.verify_strict(&self.ed25519_key, &self.digest, hash, signature)
+    }
+
     /// Differs between certificates of different public keys.
     pub fn get_fingerprint(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|index| self.digest[index]))

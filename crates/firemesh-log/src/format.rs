@@ -136,6 +136,7 @@ pub(crate) enum Domain {
     SubtreeChunk = 8,
     Message = 9,
     Backhaul = 10,
+    Export = 20,
 }
 
 /// A public key, a message and a signature.

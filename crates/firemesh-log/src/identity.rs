@@ -107,6 +107,11 @@ impl Identity {
         Domain::Backhaul.sign(&self.secrets.ed25519, &self.certificate.digest, &payload)
     }
 
+    /// Vouches that an export of the history with this hash is complete as it left the node.
+    pub fn sign_export(&self, hash: &[u8; 32]) -> [u8; 64] {
+        Domain::Export.sign(&self.secrets.ed25519, &self.certificate.digest, hash)
+    }
+
     /// Costs one X25519 multiplication, so callers cache the result.
     pub fn derive_pair_keys(&self, peer: &Certificate) -> PairKeys {
         let shared_secret = self.secrets.compute_shared_secret(peer.x25519_key);

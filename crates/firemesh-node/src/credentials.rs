@@ -187,6 +187,16 @@ pub fn check_secret_file_mode(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Requires that both are of one incident.
+pub fn read_identity_and_roster(
+    identity_file: &Path,
+    roster_file: &Path,
+) -> anyhow::Result<(Arc<Identity>, Roster)> {
+    let credentials = Credentials::load(identity_file)?;
+    let roster = credentials.load_roster(roster_file)?;
+    Ok((credentials.identity, roster))
+}
+
 fn read_identity(path: &Path) -> anyhow::Result<Identity> {
     check_secret_file_mode(path)?;
     decode_file(path, Identity::decode)

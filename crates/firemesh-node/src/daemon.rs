@@ -17,7 +17,9 @@ use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::event_loop::EventLoop;
+use crate::fill_link::{FillLink, select_fill_hours};
 use crate::handle::NodeHandle;
+use crate::history::fill::Filler;
 use crate::history::verify_contents;
 use crate::inbox::{Message, create_inbox};
 use crate::radio::absent::AbsentRadio;
@@ -92,6 +94,13 @@ impl Daemon {
         );
         let retired_units = state.load_retired_units(&roster)?;
         let archive = state.directory.open_archive(config.history);
+        let history_fill = (backhaul.as_ref())
+            .map(|link| {
+                let hour_count = select_fill_hours(config, &identity.certificate);
+                let filler = Filler::new(Arc::clone(&archive), Arc::clone(&roster), hour_count)?;
+                FillLink::start(filler, handle.clone(), link.transport.create_sender())
+            })
+            .transpose()?;
         let api_server = start_services(
             config,
             &handle,
@@ -149,6 +158,7 @@ impl Daemon {
             protocol,
             radio,
             backhaul,
+            history_fill,
             handle,
             inbox,
             verifier: Verifier::start(move |job_id, verdicts| {

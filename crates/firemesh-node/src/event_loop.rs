@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::Context;
 use firemesh_log::Record;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::{FeedEvent, LinkId, MessageBody, MessageId, MessageRefusal, Monotonic};
+use firemesh_types::{
+    BackhaulEvent, FeedEvent, LinkId, MessageBody, MessageId, MessageRefusal, Monotonic,
+};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
@@ -15,6 +17,7 @@ use crate::airtime::AirtimeMeter;
 use crate::backhaul::BackhaulLink;
 use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::credentials::Credentials;
+use crate::fill_link::FillLink;
 use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
 use crate::radio::{Radio, RadioEvent};
@@ -31,6 +34,7 @@ pub(crate) struct EventLoop {
     pub protocol: Box<dyn Protocol>,
     pub radio: Box<dyn Radio>,
     pub backhaul: Option<BackhaulLink>,
+    pub history_fill: Option<FillLink>,
     pub handle: NodeHandle,
     pub inbox: Inbox,
     pub verifier: Verifier,
@@ -116,6 +120,9 @@ impl EventLoop {
                 .iter_mut()
                 .flat_map(|link| link.transport.take_events())
             {
+                if let (BackhaulEvent::Closed, Some(fill)) = (&event, &mut self.history_fill) {
+                    fill.remove_connection(id);
+                }
                 (self.protocol).handle_input(
                     read_monotonic_clock(),
                     Input::Backhaul(id, event),
@@ -368,6 +375,14 @@ impl EventLoop {
                 Output::Backhaul(id, request) => {
                     if let Some(link) = &self.backhaul {
                         link.transport.apply_request(id, request);
+                    }
+                }
+                Output::BackhaulPeer(id, key) => {
+                    (self.history_fill.iter_mut()).for_each(|fill| fill.add_connection(id, key));
+                }
+                Output::HistoryFrame(id, frame) => {
+                    if let Some(fill) = &mut self.history_fill {
+                        fill.add_frame(id, frame);
                     }
                 }
                 Output::Harness(message) => self.radio.send_harness_message(&message),

@@ -12,6 +12,7 @@ pub mod credentials;
 pub mod daemon;
 mod essential_thread;
 mod event_loop;
+mod fill_link;
 pub mod handle;
 pub mod history;
 mod identity_copy;

@@ -10,6 +10,7 @@ use firemesh_types::{
 };
 
 use crate::clock::read_monotonic_clock;
+use crate::history::fill::FillStatus;
 use crate::link::LinkHealth;
 use crate::messages::MessageBoard;
 use crate::radio::BroadcastRepeater;
@@ -83,6 +84,7 @@ pub struct NodeState {
     pub position_source: Option<SourceHealth>,
     /// The name and health of each output that leads to one device.
     pub outputs: Vec<(String, LinkHealth)>,
+    pub history_fill: Option<FillStatus>,
     pub sent_airtime_fraction: f64,
     pub heard_airtime_fraction: f64,
     pub broadcast_repeater: Option<BroadcastRepeater>,
@@ -114,6 +116,7 @@ impl NodeState {
             status: ProtocolStatus::default(),
             position_source: None,
             outputs: Vec::new(),
+            history_fill: None,
             sent_airtime_fraction: 0.0,
             heard_airtime_fraction: 0.0,
             broadcast_repeater: None,

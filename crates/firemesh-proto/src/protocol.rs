@@ -178,6 +178,10 @@ pub enum Output {
     /// The answer to [`Input::Messages`], with one id for each body.
     MessageReply(Result<Vec<MessageId>, MessageRefusal>),
     Backhaul(ConnectionId, BackhaulRequest),
+    /// The connection's peer has proved that it holds the key.
+    BackhaulPeer(ConnectionId, KeyId),
+    /// What such a peer has sent for the driver's exchange of stored history.
+    HistoryFrame(ConnectionId, Vec<u8>),
     /// A stand-in message from the harness's wrapper. No protocol emits it.
     Harness(Vec<u8>),
 }

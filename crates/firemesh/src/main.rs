@@ -73,6 +73,9 @@ enum Command {
     Plan(plan::PlanArguments),
     /// Export a unit's past positions, verified again, the alert log or the messages, from a node's disk.
     History(history::HistoryArguments),
+    /// Export the whole incident's record to one signed file, or verify such a file offline.
+    #[command(subcommand)]
+    Incident(history::IncidentCommand),
     /// Hand the authority's records to a running node, which spreads them.
     Submit(remote::SubmitArguments),
     /// Handle proofs that a key signed conflicting updates.
@@ -105,6 +108,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Zone(command) => remote::run_zone_command(command),
         Command::Plan(arguments) => plan::run_plan(&arguments),
         Command::History(arguments) => history::export_history(&arguments),
+        Command::Incident(command) => history::run_incident_command(command),
         Command::Submit(arguments) => remote::submit_records(&arguments),
         Command::Proof(command) => proof::run_proof_command(command),
     }

@@ -233,6 +233,8 @@ impl Process {
             // A simulated node polls on time, and so loads each key itself.
             Output::ScheduleHopKeys(..) => {}
             Output::MessageReply(_) => {}
+            // The daemon fills the history, and no simulated node does.
+            Output::BackhaulPeer(..) | Output::HistoryFrame(..) => {}
             Output::Backhaul(id, request) => host.backhaul_outbox.push((now, id, request)),
             Output::Harness(message) => host.outbox.push((now, NodeOutput::Harness(message))),
             Output::Store { file, bytes } => {

@@ -10,6 +10,7 @@ use super::{Condition, Picture};
 use crate::alerts::{AlertEvaluator, PerimeterSummary};
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
+use crate::history::fill::FillStatus;
 use crate::position::{SourceStatus, find_unsigned_fix, is_newest_fix_misdated};
 use crate::radio::BroadcastRepeater;
 use crate::submission::describe_conflict;
@@ -26,6 +27,9 @@ pub struct Status {
     pub position_source: Option<SourceStatus>,
     #[serde(default)]
     pub outputs: Vec<OutputStatus>,
+    /// Only on a node that fills its history from the backhaul.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_fill: Option<FillStatus>,
     pub mesh: MeshHealth,
     /// Has every condition as a key.
     pub unit_counts: BTreeMap<Condition, usize>,
@@ -120,6 +124,7 @@ impl Status {
                     problem: health.describe_problem(read_monotonic_clock()),
                 }))
             }),
+            history_fill: node.read_state(|state| state.history_fill),
             mesh,
             unit_counts,
             age_ms: summarize_ages(&picture),

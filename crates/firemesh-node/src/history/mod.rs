@@ -1,6 +1,8 @@
 //! The incident's history in a state directory. Reading takes no lock, so the node may be running.
 
 mod authenticate;
+pub mod export;
+pub mod fill;
 mod segment;
 
 use std::ops::RangeInclusive;
@@ -97,8 +99,7 @@ impl<'a> HistoryReader<'a> {
             ));
         }
         let record_path = state_directory.join(format_file_name(StateFile::Records));
-        let mut weight_seed = [0; 32];
-        getrandom::fill(&mut weight_seed)?;
+        let weight_seed = create_weight_seed()?;
         let records = ignore_not_found(fs::read(record_path))?;
         let directory = load_directory(roster, &records, &weight_seed);
         Ok(Self {
@@ -129,9 +130,10 @@ impl<'a> HistoryReader<'a> {
         .count()
     }
 
-    /// Returns the start times of the segments that begin by `to_ms`, oldest first.
+    /// Returns the start times of the segments that the node began by `to_ms`, oldest first.
     pub fn list_segment_times_ms(&self, to_ms: UnixMs) -> io::Result<Vec<UnixMs>> {
         let segments = list_segments(self.state_directory)?.into_iter();
+        let segments = segments.filter(|segment| !segment.is_filled);
         let times_ms = segments.map(|segment| self.incident.to_start_ms(segment.first_slot));
         Ok(times_ms.take_while(|&time_ms| time_ms <= to_ms).collect())
     }
@@ -254,12 +256,7 @@ impl<'a> HistoryReader<'a> {
                 self.corrections.get_or_init(|| corrections)
             }
         };
-        let marks = marks.iter().chain(corrections.iter_later_marks(segment));
-        let slots = marks.filter_map(|mark| match mark {
-            TimeMark::Abandoned(slot) if !corrections.undone_slots.contains(slot) => Some(*slot),
-            _ => None,
-        });
-        Ok(slots.min().unwrap_or(Slot::MAX))
+        Ok(corrections.find_correction_slot(segment, marks))
     }
 
     pub fn read_messages(&self) -> io::Result<LoggedMessages> {
@@ -289,6 +286,12 @@ impl<'a> HistoryReader<'a> {
             })
         })
     }
+}
+
+fn create_weight_seed() -> io::Result<[u8; 32]> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed)?;
+    Ok(seed)
 }
 
 /// Returns whether any record or recent bundle is of the roster's incident, if there are some.

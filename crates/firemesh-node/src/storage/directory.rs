@@ -217,7 +217,11 @@ fn check_version(disk: &Disk) -> anyhow::Result<()> {
 }
 
 pub(crate) fn list_history_segments(path: &Path) -> io::Result<Vec<u64>> {
-    list_files(path, |name| name.strip_prefix(HISTORY_PREFIX)?.parse().ok())
+    list_files(path, parse_segment_name)
+}
+
+pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
+    name.strip_prefix(HISTORY_PREFIX)?.parse().ok()
 }
 
 pub(crate) fn format_file_name(file: StateFile) -> String {

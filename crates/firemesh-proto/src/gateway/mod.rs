@@ -233,6 +233,7 @@ impl Gateway {
         if !handshake.is_dialer {
             self.send_hello(context, id, handshake);
         }
+        (self.outputs).push(Output::BackhaulPeer(id, certificate.key));
         (self.sessions).insert(
             id,
             Session::new(id, certificate, handshake.is_dialer, context.now_ms),
@@ -286,6 +287,9 @@ impl Gateway {
                     },
                     item,
                 );
+            }
+            BackhaulMessage::History(frame) => {
+                (self.outputs).push(Output::HistoryFrame(connection, frame.to_vec()))
             }
             BackhaulMessage::Status(status) => {
                 observe_status(context, acceptance, session, &status)

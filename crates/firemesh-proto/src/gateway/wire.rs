@@ -31,6 +31,8 @@ pub enum BackhaulMessage<'a> {
     /// A bundle's item, as on the radio.
     Bundle(#[serde(with = "serde_bytes")] &'a [u8]),
     Status(PeerStatus),
+    /// A frame of the exchange that fills gaps in the stored history, which the driver runs.
+    History(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

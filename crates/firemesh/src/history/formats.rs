@@ -145,7 +145,11 @@ pub fn write_messages(
     }
 }
 
-fn write_csv(columns: &str, rows: &[impl Serialize], output: &mut dyn Write) -> io::Result<()> {
+pub fn write_csv(
+    columns: &str,
+    rows: impl IntoIterator<Item = impl Serialize>,
+    output: &mut dyn Write,
+) -> io::Result<()> {
     let mut writer = csv::Writer::from_writer(output);
     // The library's own conversion would hide a broken pipe.
     let to_io_error = |error: csv::Error| match error.kind() {

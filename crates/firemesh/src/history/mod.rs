@@ -2,6 +2,7 @@
 
 mod formats;
 mod gaps;
+mod incident;
 mod messages;
 
 use std::fs::{self, File};
@@ -16,6 +17,7 @@ use firemesh_log::Roster;
 use firemesh_node::alert_log::read_alert_log;
 use firemesh_node::alerts::AlertTransition;
 use firemesh_node::config::NodeConfig;
+use firemesh_node::history::export::ROSTER_FILE_NAME;
 use firemesh_node::history::{HistoryReader, PositionQuery};
 use firemesh_node::storage::AlertLosses;
 use firemesh_types::{UnitProfile, UnixMs};
@@ -26,6 +28,7 @@ use self::gaps::{
     MAX_POSITION_INTERVAL_MS, MAX_SEGMENT_INTERVAL_MS, find_gaps, overlaps, print_gaps,
     print_lost_entries,
 };
+pub use self::incident::{IncidentCommand, run_incident_command};
 use self::messages::list_message_rows;
 use crate::io::ignore_broken_pipe;
 use crate::unit_name::find_unit;
@@ -59,6 +62,9 @@ pub struct HistoryArguments {
     /// The node's configuration, which names its roster and state directory.
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     config: PathBuf,
+    /// Read the directory that `firemesh incident verify --extract` has created, instead of a node's.
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "config")]
+    extracted: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy)]
@@ -68,13 +74,17 @@ enum TimeArgument {
 }
 
 pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> {
-    let config = NodeConfig::load(&arguments.config)?;
-    let describe_roster_error = || format!("cannot read {}", config.roster_file.display());
-    let roster = fs::read(&config.roster_file).with_context(describe_roster_error)?;
+    let (roster_file, state_directory) = match &arguments.extracted {
+        Some(path) => (path.join(ROSTER_FILE_NAME), path.clone()),
+        None => NodeConfig::load(&arguments.config)
+            .map(|config| (config.roster_file, config.state_directory))?,
+    };
+    let describe_roster_error = || format!("cannot read {}", roster_file.display());
+    let roster = fs::read(&roster_file).with_context(describe_roster_error)?;
     let roster = Roster::decode(&roster).with_context(describe_roster_error)?;
-    let describe_state_error = || format!("cannot read {}", config.state_directory.display());
+    let describe_state_error = || format!("cannot read {}", state_directory.display());
     let mut reader =
-        HistoryReader::open(&config.state_directory, &roster).with_context(describe_state_error)?;
+        HistoryReader::open(&state_directory, &roster).with_context(describe_state_error)?;
     reader.includes_abandoned = arguments.include_abandoned;
     let resolve_time = |argument, default_ms| match argument {
         None => Ok(default_ms),
@@ -156,8 +166,8 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
         (rows.len(), log.invalid_count)
     } else {
         let is_selected = |transition: &_| is_alert_selected(transition, unit, &times_ms);
-        let (transitions, unreadable_count) = read_alert_log(&config.state_directory, is_selected)
-            .with_context(describe_state_error)?;
+        let (transitions, unreadable_count) =
+            read_alert_log(&state_directory, is_selected).with_context(describe_state_error)?;
         let rows = Vec::from_iter(transitions.iter().map(AlertRow::new));
         write_output(arguments, |format, output| {
             formats::write_alerts(format, &rows, output)
@@ -173,7 +183,7 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
         idle_gaps,
         "the node was off or stored no position for most of the time",
     );
-    let losses = AlertLosses::read(&config.state_directory).with_context(describe_state_error)?;
+    let losses = AlertLosses::read(&state_directory).with_context(describe_state_error)?;
     let has_expired =
         print_lost_entries(losses.expired, &times_ms, "the oldest files were removed");
     let has_unwritten =

@@ -8,6 +8,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use firemesh_interop::time::try_format_time;
 use firemesh_node::alerts::{AlertKind, AlertReport};
 use firemesh_node::api::{Condition, Picture, Status, to_variant_name};
+use firemesh_node::history::fill::FillStatus;
 use firemesh_types::{BackhaulStatus, TimeOrigin};
 
 use super::message_display::format_assignment;
@@ -144,11 +145,28 @@ pub fn format_status(status: &Status) -> String {
     let lines = (rows
         .into_iter()
         .chain(protocol.backhaul.iter().flat_map(list_backhaul_rows))
+        .chain(
+            status
+                .history_fill
+                .map(|fill| ("History", describe_fill(fill))),
+        )
         .chain(problems)
         .chain(faults)
         .chain(conflict))
     .map(|(name, value)| format!("{name:<16}{value}"));
     Vec::from_iter(lines).join("\n")
+}
+
+fn describe_fill(fill: FillStatus) -> String {
+    let state = match fill.pending_window_count {
+        _ if fill.is_complete => "has all that the connected peers hold".to_owned(),
+        0 => "waits for a peer".to_owned(),
+        count => format!("{} s left to compare or fetch", 10 * count),
+    };
+    format!(
+        "{state}; filled {} bundles and {} messages, refused {}",
+        fill.bundle_count, fill.message_count, fill.invalid_count
+    )
 }
 
 fn list_backhaul_rows(backhaul: &BackhaulStatus) -> Vec<(&'static str, String)> {

@@ -1,5 +1,7 @@
 //! `firemesh history` on stored files.
 
+mod export;
+mod fill;
 mod gaps;
 mod keys;
 mod synthetic;
