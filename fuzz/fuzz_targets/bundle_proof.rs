@@ -58,7 +58,7 @@ fn sign_log(identity: &Identity, is_honest: bool) -> Vec<Vec<u8>> {
         let preamble = Preamble {
             checkpoint,
             survey,
-            max_used_slot: None,
+            ..Preamble::default()
         }
         .into_boxed();
         let (certificate, slot) = (identity.certificate.clone(), FIRST_SLOT + index as u64);

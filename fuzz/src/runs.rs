@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use arbitrary::Arbitrary;
 use firemesh_log::{
-    Bundle, Certificate, Checkpoint, HashedUpdate, Link, MAX_RUN_LENGTH, MAX_UNHEARD_COUNT,
-    Preamble, Run, Seal, Survey, Update, aggsig,
+    Bundle, Certificate, Checkpoint, Extension, HashedUpdate, Link, MAX_RUN_LENGTH,
+    MAX_RUN_RECEIPT_COUNT, MAX_UNHEARD_COUNT, Preamble, Run, RunReceipt, Seal, Survey, Update,
+    aggsig,
 };
-use firemesh_types::{Fix, Report, Slot, UnitId, UnixMs};
+use firemesh_types::{DeviceHealth, Fix, ReceiptState, Report, Slot, UnitHealth, UnitId, UnixMs};
 
 use crate::fleet::{FIRST_SLOT, FLEET};
 
@@ -29,6 +30,10 @@ pub enum RunStart {
         /// The range codes and the unheard units.
         survey: Option<([u8; 2], BTreeSet<u8>)>,
         max_used_slot: Option<Slot>,
+        /// A byte of the order's id, and whether it is acknowledged.
+        receipts: Vec<(u8, bool)>,
+        /// The version, the neighbours, the loss and the battery.
+        health: Option<([u8; 3], Option<u16>, [Option<u8>; 2])>,
     },
     /// As in a linked log: the distance to the previous update and its hash, if there is one.
     Linked(Option<(u8, [u8; 16])>),
@@ -95,11 +100,13 @@ impl RunStart {
             checkpoint,
             survey,
             max_used_slot,
+            receipts,
+            health,
         } = self
         else {
             return None;
         };
-        let checkpoint = checkpoint.map(|(slot_count, digest)| match slot_count % 127 {
+        let checkpoint = checkpoint.map(|(slot_count, digest)| match slot_count % 126 {
             0 => Checkpoint::SEGMENT_START,
             slot_count => Checkpoint { slot_count, digest },
         });
@@ -109,7 +116,26 @@ impl RunStart {
                 .map(|&unit| UnitId(unit.into()))
                 .collect(),
         });
+        let receipts = (receipts.iter().take(MAX_RUN_RECEIPT_COUNT)).map(|receipt| RunReceipt {
+            order: [receipt.0; 8],
+            state: [ReceiptState::Received, ReceiptState::Acknowledged][usize::from(receipt.1)],
+        });
+        let health = health.map(|(version, neighbour_count, percents)| {
+            let [loss_percent, battery_percent] = percents.map(|percent| Some(percent? % 101));
+            UnitHealth {
+                device: DeviceHealth {
+                    version,
+                    battery_percent,
+                },
+                neighbour_count,
+                loss_percent,
+            }
+        });
         Preamble {
+            extension: Extension {
+                receipts: receipts.collect(),
+                health,
+            },
             checkpoint,
             survey,
             max_used_slot: *max_used_slot,

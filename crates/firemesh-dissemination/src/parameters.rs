@@ -29,7 +29,7 @@ pub(crate) const MAX_DISTURBANCE_MS: Ms = 30_000;
 /// How long the plan covers a silent unit's last position.
 pub const COVERAGE_RETENTION_MS: Ms = 15 * 60_000;
 /// The percentile of the reported ranges that the plan uses.
-pub(crate) const RANGE_PERCENTILE: usize = 70;
+pub const RANGE_PERCENTILE: usize = 70;
 /// Members that serve one unit alone may be this many, or as many as the others.
 pub(crate) const MIN_SOLE_MEMBER_LIMIT: usize = 6;
 /// A drone is no candidate if this many crews, and this share of those in range, do not hear or trust it.

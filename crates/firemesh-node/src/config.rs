@@ -26,6 +26,9 @@ pub struct NodeConfig {
     pub roster_file: PathBuf,
     #[serde(default = "get_default_state_directory")]
     pub state_directory: PathBuf,
+    /// Linux's power_supply class, which has the host's batteries.
+    #[serde(default = "get_default_power_supply_directory")]
+    pub power_supply_directory: PathBuf,
     #[serde(default)]
     pub protocol: ProtocolKind,
     /// Only a node with a backhaul may lack it.
@@ -91,6 +94,7 @@ impl NodeConfig {
         resolve(&mut self.identity_file);
         resolve(&mut self.roster_file);
         resolve(&mut self.state_directory);
+        resolve(&mut self.power_supply_directory);
         self.api.resolve_paths(base_directory);
         if let Some(server) = (self.output.cot.as_mut()).and_then(|cot| cot.tak_server.as_mut()) {
             server.resolve_paths(base_directory);
@@ -123,6 +127,10 @@ fn get_default_identity_file() -> PathBuf {
 
 fn get_default_roster_file() -> PathBuf {
     "roster.bin".into()
+}
+
+fn get_default_power_supply_directory() -> PathBuf {
+    "/sys/class/power_supply".into()
 }
 
 fn get_default_state_directory() -> PathBuf {

@@ -16,6 +16,7 @@ use crate::backhaul::BackhaulLink;
 use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
+use crate::device_health::start_health_reports;
 use crate::event_loop::EventLoop;
 use crate::fill_link::{FillLink, select_fill_hours};
 use crate::handle::NodeHandle;
@@ -224,6 +225,7 @@ fn start_services(
     alerts.set_retired_units(retired_units);
     start_alert_log(&alerts, Arc::clone(&archive))?;
     crate::adsb::start_receiver(&config.adsb, handle)?;
+    start_health_reports(config.power_supply_directory.clone(), handle.clone())?;
     let source = position::start_source(
         config.position.as_ref(),
         handle,

@@ -241,6 +241,7 @@ impl EventLoop {
                 };
                 self.protocol.handle_input(now, input, &mut self.outputs);
             }
+            Command::Health(health) => self.handle_input(Input::Health(health)),
             // A full queue drops `reply`, which tells the client.
             Command::SubmitRecords { file, reply } => {
                 _ = self.submitted_files.try_send((file, reply))

@@ -5,7 +5,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use firemesh_log::RecordSnapshot;
 use firemesh_types::{
-    GnssEpoch, KeyId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic,
+    DeviceHealth, GnssEpoch, KeyId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic,
 };
 
 use crate::messages::MessageBoard;
@@ -19,6 +19,7 @@ pub enum Command {
         epoch: GnssEpoch,
         read_at: Monotonic,
     },
+    Health(DeviceHealth),
     /// Verifies and spreads the records of a file that the authority wrote. The reply is the
     /// receipt, or the reason for refusal.
     SubmitRecords {

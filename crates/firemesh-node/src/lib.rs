@@ -10,6 +10,7 @@ pub mod clock;
 pub mod config;
 pub mod credentials;
 pub mod daemon;
+mod device_health;
 mod essential_thread;
 mod event_loop;
 mod fill_link;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_interop::adsb::AdsbTable;
+use firemesh_interop::mavlink::BatteryMonitor;
 use firemesh_types::{
-    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase, TimeBound,
-    TimeOrigin, Trust, UnitId, UnitProfile, UnitRole, UnixMs,
+    FeedEvent, HealthReport, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase,
+    TimeBound, TimeOrigin, Trust, UnitId, UnitProfile, UnitRole, UnixMs,
 };
 
 use crate::clock::read_monotonic_clock;
@@ -21,6 +22,8 @@ use crate::tracks::{TRACK_INTERVAL_MS, Tracks};
 const BOOT_TIME_MARGIN_MS: UnixMs = 2000;
 /// A slot that never comes, so that its entry has no age.
 const UNKNOWN_SLOT: Slot = Slot::MAX;
+
+pub type HealthReports = BTreeMap<UnitId, Arc<HealthReport>>;
 
 /// One unit as this node knows it.
 #[derive(Clone, Debug)]
@@ -70,6 +73,8 @@ pub struct NodeState {
     pub tracks: Tracks,
     pub adsb: AdsbTable,
     pub messages: MessageBoard,
+    pub health_reports: HealthReports,
+    pub vehicle_battery: BatteryMonitor,
     pub marked_keys: Vec<KeyId>,
     /// The epoch of the newest key of each unit whose first key was replaced.
     pub newest_epochs: BTreeMap<UnitId, u16>,
@@ -108,6 +113,8 @@ impl NodeState {
             tracks: Tracks::default(),
             adsb: AdsbTable::default(),
             messages: MessageBoard::default(),
+            health_reports: BTreeMap::new(),
+            vehicle_battery: BatteryMonitor::default(),
             marked_keys: Vec::new(),
             newest_epochs: BTreeMap::new(),
             revoked_epochs: BTreeMap::new(),
@@ -272,6 +279,9 @@ impl NodeState {
             }
             FeedEvent::MessageShown(shown) => self.messages.insert_message(shown),
             FeedEvent::MessageRemoved(id) => self.messages.remove_message(*id),
+            FeedEvent::HealthReported(report) => {
+                (self.health_reports).insert(report.key.unit, report.clone().into());
+            }
             FeedEvent::RetiredKeyReport(report) => self.add_retired_key_report(report),
             FeedEvent::KeyReplaced(key) => raise_epoch(&mut self.newest_epochs, key),
             FeedEvent::KeyRevoked(key) => raise_epoch(&mut self.revoked_epochs, key),

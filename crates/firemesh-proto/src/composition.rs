@@ -8,7 +8,6 @@ use firemesh_sync::Collection;
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
-use crate::receipt_rate::compute_receipt_spacing;
 use crate::tasks::offset_heads::update_head_offsets;
 use crate::{Boot, Input, Output};
 
@@ -62,7 +61,6 @@ pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input
 pub fn poll_replica(context: &mut Context, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
     context.replica.flush_outputs(&mut context.outputs);
     update_time(context, now);
-    (context.replica).set_receipt_spacing(compute_receipt_spacing(&context.load));
     context.replica.poll_records(now, &mut context.outputs);
     context.schedule_hop_keys();
     let Some(time) = context.replica.clock.get_time(now) else {

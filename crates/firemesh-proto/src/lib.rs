@@ -8,11 +8,11 @@ mod blackout_tests;
 mod blame_tests;
 mod composition;
 mod gateway;
+mod health;
 mod kind;
 mod node;
 pub mod parameters;
 mod protocol;
-mod receipt_rate;
 #[cfg(test)]
 mod recovery_tests;
 mod tasks;

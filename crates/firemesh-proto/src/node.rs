@@ -27,12 +27,13 @@ use firemesh_link::radio::Ticket;
 use firemesh_log::{RecordSnapshot, Survey, Verdict};
 use firemesh_replica::StateFile;
 use firemesh_sync::SyncMessage;
-use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, UnitId};
+use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, UnitHealth, UnitId};
 
 use crate::composition::{
     drain_outputs, get_replica_status, handle_replica_input, poll_replica, start_context,
 };
 use crate::gateway::{GATEWAY_JOB_ID, Gateway};
+use crate::health::offer_health;
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::admission::Admission;
@@ -573,6 +574,12 @@ impl RotatingNode {
     }
 }
 
+/// Returns `None` while the node hears no forwarder.
+fn get_frame_loss(context: &Context) -> Option<f64> {
+    let is_heard = context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS;
+    context.peers.frame_loss.filter(|_| is_heard)
+}
+
 /// Returns whether `frame` states a time, and that is too recent for it to be refused as a replay.
 fn has_current_time(context: &Context, kind: FrameKind, frame: &[u8]) -> bool {
     let age_ms = match kind {
@@ -689,6 +696,16 @@ impl Protocol for RotatingNode {
                     self.tasks_due_ms = NEVER;
                 }
             }
+            Input::Health(device) => {
+                let has_radio = self.gateway.as_ref().is_none_or(Gateway::has_radio);
+                let health = UnitHealth {
+                    device,
+                    neighbour_count: has_radio
+                        .then(|| self.surveyor.list_overheard(context).len() as u16),
+                    loss_percent: get_frame_loss(context).map(|loss| (100.0 * loss).round() as u8),
+                };
+                offer_health(context, health);
+            }
             input => {
                 self.replica_due = now;
                 match input {
@@ -751,17 +768,13 @@ impl Protocol for RotatingNode {
 
     fn get_status(&self, now: Monotonic) -> ProtocolStatus {
         let context = &self.context;
-        let is_heard = |heard_ms: Ms| context.now_ms - heard_ms < COLLECTOR_TIMEOUT_MS;
         ProtocolStatus {
             is_relay: context.may_relay && context.is_member(),
             primary_relay: self.origin.get_primary(),
             heard_relay_count: context
                 .peers
                 .count_heard(context.now_ms, COLLECTOR_TIMEOUT_MS),
-            frame_loss: context
-                .peers
-                .frame_loss
-                .filter(|_| is_heard(context.peers.heard_ms)),
+            frame_loss: get_frame_loss(context),
             fixes_per_signature: context.load.cadence as u8,
             is_congested: context.load.is_past_capacity,
             has_unreadable_traffic: (self.contact)

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use firemesh_log::{Identity, Record, RecordSnapshot, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
-    BackhaulEvent, BackhaulRequest, ConnectionId, FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey,
-    KeyId, LinkId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic, ProtocolStatus,
-    RadioProfile, UnixMs,
+    BackhaulEvent, BackhaulRequest, ConnectionId, DeviceHealth, FeedEvent, FrameType, GnssEpoch,
+    GnssFix, HopKey, KeyId, LinkId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic,
+    ProtocolStatus, RadioProfile, UnixMs,
 };
 
 pub use firemesh_replica::{StateFile, StoredState};
@@ -108,6 +108,8 @@ pub enum Input<'a> {
         monotonic_id: [u8; 16],
         wall_clock_ms: UnixMs,
     },
+    /// The device's state, every few seconds. Without it the node signs no health report.
+    Health(DeviceHealth),
     /// The answer to each [`Output::Store`], in order per file.
     Stored {
         file: StateFile,

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use firemesh_clock::{JITTER_MICROS, JUMP_LIMIT_MICROS};
 use firemesh_log::{
-    HashedUpdate, Identity, MAX_RUN_LENGTH, Scheme, Signer, Survey, Update, VerifiedBundle,
+    HashedUpdate, Identity, MAX_RUN_LENGTH, RunReceipt, Scheme, Signer, Survey, Update,
+    VerifiedBundle,
 };
 use firemesh_types::{
-    FeedEvent, Fix, GnssEpoch, GnssFix, Monotonic, Report, SigningState, Slot, TimeBase, UnitKind,
-    UnixMs,
+    FeedEvent, Fix, GnssEpoch, GnssFix, Monotonic, Report, SigningState, Slot, TimeBase,
+    UnitHealth, UnitKind, UnixMs,
 };
 
 use crate::checkpoints::CheckpointChain;
@@ -69,6 +70,11 @@ impl OwnLog {
     /// Every checkpoint carries the survey. With `is_urgent`, so does the next run.
     pub fn set_survey(&mut self, survey: Survey, is_urgent: bool) {
         self.checkpoints.set_survey(survey, is_urgent);
+    }
+
+    /// A checkpoint carries `health`, at most once in `interval_slot_count` slots.
+    pub fn set_health(&mut self, health: UnitHealth, interval_slot_count: u64) {
+        self.checkpoints.set_health(health, interval_slot_count);
     }
 
     pub fn set_fixed_position(&mut self, position: GnssFix) {
@@ -235,9 +241,11 @@ impl OwnLog {
     }
 
     /// Appends the update of `slot`, unless it exists or the slot is not durably reserved.
+    /// It calls `take_receipts` if the update begins a run that may be signed.
     pub(super) fn make_update(
         &mut self,
         slot: Slot,
+        take_receipts: impl FnOnce() -> Vec<RunReceipt>,
         outputs: &mut Vec<Output>,
     ) -> Option<HashedUpdate> {
         let head = self.segment.last();
@@ -256,6 +264,7 @@ impl OwnLog {
                 slot,
                 signed_head.map(|head| head.hash),
                 self.signer.get_max_used_slot(slot),
+                (!self.is_withheld).then(take_receipts).unwrap_or_default(),
             );
         }
         if previous.is_none() {

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_log::{
-    Authority, Identity, MessageError, MessageStamp, Record, SignedMessage, UnitDescription,
+    Authority, Identity, MessageError, MessageStamp, Record, RunReceipt, SignedMessage,
+    UnitDescription,
 };
 use firemesh_replica::directory::Directory;
 use firemesh_replica::messages::{
@@ -507,38 +508,74 @@ fn receiver_checks_the_certified_role_itself() {
     }
 }
 
+/// Returns a crew that holds `orders`, and has signed its receipts.
+fn receive_orders(fleet: &Fleet, orders: &[SignedMessage]) -> (Node, MessageAuthor) {
+    let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    orders.iter().for_each(|order| assert!(node.merge(order)));
+    poll_author(fleet, &mut node, &mut author);
+    poll_author(fleet, &mut node, &mut author);
+    (node, author)
+}
+
+fn poll_author(fleet: &Fleet, node: &mut Node, author: &mut MessageAuthor) {
+    node.run_author(fleet, |store, signatory| {
+        for change in store.take_changes() {
+            if let MessageChange::Shown(shown, _) = change {
+                author.observe_message(store, signatory, &shown.message, 0);
+            }
+        }
+        author.poll(store, signatory, 0);
+    });
+}
+
+/// Begins a run 2 s after the last, and returns its receipts.
+fn begin_run(fleet: &Fleet, node: &mut Node, author: &mut MessageAuthor) -> Vec<RunReceipt> {
+    node.now = node.now + Duration::from_secs(2);
+    poll_author(fleet, node, author);
+    author.take_run_receipts(&node.store, node.now)
+}
+
 #[test]
-fn addressees_spread_their_receipts_over_one_spacing_each() {
+fn runs_repeat_a_receipt_until_a_tally_lists_it() {
     let fleet = Fleet::enroll();
     let order = fleet.send_order(COMMAND, 0);
-    let (message, state) = (get_id(&order), ReceiptState::Acknowledged);
-    let mut counts_by_second = [0; 4];
-    for seed in 0..100 {
-        let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([seed; 32]));
-        author.set_receipt_spacing(Duration::from_secs(1));
-        node.merge(&order);
-        node.run_author(&fleet, |store, signatory| {
-            author.observe_message(store, signatory, order.get_message(), 0);
-            author.poll(store, signatory, 0);
-            (author.sign_bodies(store, signatory, &[MessageBody::Receipt { message, state }]))
-                .unwrap();
-        });
-        node.assert_shares(&[&order]);
-        node.now = author.get_deadline(0).unwrap();
-        counts_by_second[(node.now.micros / 1_000_000) as usize] += 1;
-        node.run_author(&fleet, |store, signatory| author.poll(store, signatory, 0));
-        assert_eq!(
-            node.list_shared().len(),
-            2,
-            "expected the order and the acknowledgement alone"
-        );
+    let (mut node, mut author) = receive_orders(&fleet, std::slice::from_ref(&order));
+    let counts = [(); 9].map(|()| begin_run(&fleet, &mut node, &mut author).len());
+    assert_eq!(counts, [1, 1, 1, 0, 1, 0, 1, 0, 1]);
+    node.assert_shares(&[&order]);
+    let body = MessageBody::Tally {
+        order: get_id(&order),
+        received: [UnitId(CREW as u16)].into_iter().collect(),
+        acknowledged: Default::default(),
+    };
+    assert!(node.merge(&fleet.sign(COMMAND, 1, body)));
+    for _ in 0..3 {
+        assert_eq!(begin_run(&fleet, &mut node, &mut author), []);
     }
-    assert!(
-        counts_by_second
-            .iter()
-            .all(|count| (15..35).contains(count)),
-        "{counts_by_second:?}"
-    );
+    assert_eq!(author.get_deadline(0), None);
+}
+
+#[test]
+fn receipts_that_exceed_one_run_take_turns() {
+    let fleet = Fleet::enroll();
+    let orders = Vec::from_iter((0..12).map(|serial| fleet.send_order(COMMAND, serial)));
+    let (mut node, mut author) = receive_orders(&fleet, &orders);
+    for _ in 0..2 {
+        let receipts = (0..3).flat_map(|_| begin_run(&fleet, &mut node, &mut author));
+        let prefixes = BTreeSet::from_iter(receipts.map(|receipt| receipt.order));
+        assert_eq!(prefixes.len(), orders.len());
+    }
+}
+
+#[test]
+fn receipt_becomes_a_record_when_no_run_begins() {
+    let fleet = Fleet::enroll();
+    let (mut node, mut author) = receive_orders(&fleet, &[fleet.send_order(COMMAND, 0)]);
+    assert_eq!(node.list_shared().len(), 1);
+    node.now = author.get_deadline(0).unwrap();
+    poll_author(&fleet, &mut node, &mut author);
+    assert_eq!(node.list_shared().len(), 2);
+    assert_eq!(begin_run(&fleet, &mut node, &mut author), []);
 }
 
 #[test]

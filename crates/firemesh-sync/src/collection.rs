@@ -10,7 +10,7 @@ pub enum Collection {
     UrgentMessages,
     Perimeter,
     Messages,
-    /// The receipts of units without the command role. One order draws hundreds, which only its issuer needs.
+    /// The receipts of units without the command role that no run carries. A whole fleet can have them at once.
     Receipts,
     /// Each unit's first certificate.
     Certificates,

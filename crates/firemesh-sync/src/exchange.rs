@@ -72,7 +72,6 @@ struct Difference {
     /// When it began or last shrank.
     start_ms: Ms,
     pause_end_ms: Ms,
-    progress_ms: Ms,
     asked_ms: Ms,
     /// Of the neighbour that was asked last.
     failure_count: f32,
@@ -93,7 +92,6 @@ impl Default for Difference {
             contention: Contention::default(),
             start_ms: NEVER,
             pause_end_ms: NEVER,
-            progress_ms: NEVER,
             asked_ms: NEVER,
             failure_count: 0.0,
         }
@@ -180,7 +178,6 @@ impl Exchange {
                     PUSH_PAUSE_MS
                 },
         );
-        difference.progress_ms = now_ms;
         difference.contention.reset();
     }
 
@@ -214,11 +211,6 @@ impl Exchange {
     /// Returns whether a record of `collection` has just arrived, and so may be on its way to others.
     pub fn is_progressing(&self, now_ms: Ms, collection: Collection) -> bool {
         now_ms < self.differences[collection as usize].pause_end_ms
-    }
-
-    /// Returns the time since a record of `collection` was last new.
-    pub fn get_idle_ms(&self, now_ms: Ms, collection: Collection) -> Ms {
-        now_ms - self.differences[collection as usize].progress_ms
     }
 
     /// Returns whether a third of the recent summaries have `ordering`. Senders that answer no request have no vote.

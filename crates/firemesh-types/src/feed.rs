@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    KeyId, Message, MessageId, PictureEntry, Report, ShownMessage, Slot, TimeBase, TimeBound,
-    UnitId, UnitProfile, UnitRole, UpdateHash,
+    HealthReport, KeyId, Message, MessageId, PictureEntry, Report, ShownMessage, Slot, TimeBase,
+    TimeBound, UnitId, UnitProfile, UnitRole, UpdateHash,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,4 +68,6 @@ pub enum FeedEvent {
     TimeBoundSet(TimeBound),
     /// Sets [`PictureEntry::age_offset_ms`] of the unit's entry and of its later ones.
     AgeOffsetSet { unit: UnitId, offset_ms: u64 },
+    /// This report replaces that of its unit.
+    HealthReported(Box<HealthReport>),
 }

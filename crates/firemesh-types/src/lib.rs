@@ -3,6 +3,7 @@
 mod backhaul;
 mod feed;
 mod fix;
+mod health;
 mod link_model;
 mod math;
 mod message;
@@ -19,6 +20,7 @@ mod zone;
 pub use backhaul::*;
 pub use feed::*;
 pub use fix::*;
+pub use health::*;
 pub use link_model::*;
 pub use math::*;
 pub use message::*;

@@ -64,6 +64,8 @@ enum Command {
     Picture(remote::ShowArguments),
     /// Show a running node's alerts. Exits 0 for none, 1 for some, and 3 if the node cannot tell.
     Alerts(remote::ShowArguments),
+    /// Show the version, neighbours, loss and battery of every unit, and those without a standby.
+    Fleet(remote::ShowArguments),
     #[command(flatten)]
     Message(remote::MessageCommand),
     /// Mark, import, list and withdraw safety zones, escape routes, drop zones, no-fly zones and spot fires.
@@ -104,6 +106,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => remote::show_status(&arguments),
         Command::Picture(arguments) => remote::show_picture(&arguments),
         Command::Alerts(arguments) => remote::show_alerts(&arguments),
+        Command::Fleet(arguments) => remote::show_fleet(&arguments),
         Command::Message(command) => remote::run_message_command(command),
         Command::Zone(command) => remote::run_zone_command(command),
         Command::Plan(arguments) => plan::run_plan(&arguments),

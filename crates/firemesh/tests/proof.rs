@@ -9,9 +9,8 @@ const SLOT: Slot = 3_600_000_000;
 
 fn encode_signed_run(identity: &Identity, slot: Slot, checkpoint: Checkpoint) -> Vec<u8> {
     let preamble = Preamble {
-        max_used_slot: None,
         checkpoint: Some(checkpoint),
-        survey: None,
+        ..Preamble::default()
     };
     let report = Report {
         fix: None,

@@ -104,6 +104,7 @@ impl FeedWriter {
             | FeedEvent::Restored(_)
             | FeedEvent::TimeSet(_)
             | FeedEvent::TimeBoundSet(_)
+            | FeedEvent::HealthReported(_)
             | FeedEvent::AgeOffsetSet { .. } => self.push_control(Control::Event(event)),
             FeedEvent::KeyReplaced(_) | FeedEvent::KeyRevoked(_) | FeedEvent::KeyMarked(_) => {
                 self.push_control(Control::Event(event));

@@ -42,6 +42,14 @@ pub fn decode_max_range(code: u8) -> f32 {
     (decode_range(code) * RANGE_STEP / RANGE_MARGIN * 0.999).floor()
 }
 
+/// Returns each range of a unit's survey that counts, after the number of drones on such a link.
+///
+/// A drone knows its range to crews from unsigned frames alone, so the crews' reports count.
+pub fn iter_link_codes(range_codes: [u8; 2], is_drone: bool) -> impl Iterator<Item = (usize, u8)> {
+    let codes = (usize::from(is_drone)..).zip(range_codes);
+    (codes.skip(usize::from(is_drone))).filter(|(_, code)| *code > 0)
+}
+
 pub struct Planner {
     timing: Timing,
     own_unit: UnitId,
@@ -333,15 +341,8 @@ impl Planner {
                 blocked[unit].push(*other);
                 blocked[other.to_index()].push(UnitId(unit as u16));
             }
-            // A drone knows its range to crews from unsigned frames alone, so the crews' reports count.
-            let is_drone = drones.contains(unit);
-            for (kind, code) in survey
-                .range_codes
-                .into_iter()
-                .enumerate()
-                .skip(usize::from(is_drone))
-            {
-                range_codes[kind + usize::from(is_drone)].extend((code > 0).then_some(code));
+            for (kind, code) in iter_link_codes(survey.range_codes, drones.contains(unit)) {
+                range_codes[kind].push(code);
             }
         }
         // Until the first report of a kind of link, the node's own measurement stands in.

@@ -41,6 +41,8 @@ pub struct Scenario {
     pub gnss_noise_m: f64,
     /// Each wall clock is off by a uniform draw within this. Default: 50.
     pub clock_skew_ms: f64,
+    /// Whether simulated nodes sign health reports, as daemons always do. Default: false.
+    pub health_reports: bool,
     /// With `far_deadline_s`. Nodes are told neither. Default: 3 s for every pair.
     pub near_m: Option<f64>,
     /// Replaces the 3 s for units that are over `near_m` apart at the update's fix.
@@ -411,6 +413,7 @@ impl Default for Scenario {
             report_rate_hz: 2.0,
             origin_deg: [39.9, -121.2],
             gnss_noise_m: 0.5,
+            health_reports: false,
             clock_skew_ms: 50.0,
             near_m: None,
             far_deadline_s: None,

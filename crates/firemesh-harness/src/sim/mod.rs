@@ -20,7 +20,7 @@ use anyhow::Context;
 use firemesh_check::record::{Mode, TruthWriter, create_record_directory, write_manifest};
 use firemesh_log::{VerdictCache, enable_simulation_cache};
 use firemesh_proto::ProtocolKind;
-use firemesh_types::UnixMs;
+use firemesh_types::{DeviceHealth, UnixMs};
 use rand::Rng;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -141,6 +141,8 @@ impl Simulation {
         let start_unix_ms =
             EARLIEST_START_UNIX_MS + derive_rng(seed, "start time", 0).random_range(0..60_000);
         let backhaul = BackhaulNetwork::new(&scenario);
+        // The value does not change the size of a report.
+        let device_health = (scenario.health_reports).then(|| DeviceHealth::new(Some(100)));
         let mut director = Director::new(scenario)?;
         if let Some(medium) = medium {
             director.attach_medium(|scenario, elevations| {
@@ -162,6 +164,7 @@ impl Simulation {
                 roster,
                 radio,
                 node_count,
+                device_health,
                 start_unix_ms,
                 output_directory: output_directory.into(),
                 verdicts: VerdictCache::default(),

@@ -206,6 +206,9 @@ impl Node {
             }
         } else if let Some(process) = &mut self.process {
             process.handle_input(now, input);
+            if let (NodeCommand::Gnss(_), Some(health)) = (command, environment.device_health) {
+                process.handle_input(now, Input::Health(health));
+            }
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! MAVLink: an autopilot's position in, and traffic reports out.
 
+mod battery;
 mod estimate;
 mod flight;
 mod height_drift;
@@ -12,6 +13,7 @@ mod vehicles;
 use mavlink::dialects::common::{HEARTBEAT_DATA, MavAutopilot, MavState, MavType};
 use mavlink::{MAVLinkV2MessageRaw, MavHeader};
 
+pub use battery::BatteryMonitor;
 pub use estimate::{Estimate, decode_estimate};
 pub use flight::{FlightMonitor, FlightPhase};
 pub use mavlink::MavlinkReader;

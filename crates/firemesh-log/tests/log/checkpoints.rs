@@ -15,9 +15,8 @@ fn sign_pair(
     checkpoint: Option<Checkpoint>,
 ) -> VerifiedBundle {
     let preamble = Preamble {
-        max_used_slot: None,
         checkpoint,
-        survey: None,
+        ..Preamble::default()
     };
     sign_reports(
         &fleet.units[0],
@@ -101,9 +100,8 @@ fn a_run_cannot_shed_or_change_its_preamble() {
     let fleet = Fleet::new(1);
     let bundle = sign_pair(&fleet, SLOT, 1, Some(Checkpoint::SEGMENT_START));
     let other = Preamble {
-        max_used_slot: None,
         checkpoint: build_checkpoint(2, &[]),
-        survey: None,
+        ..Preamble::default()
     };
     for preamble in [None, other.into_boxed()] {
         let run = Run {
@@ -122,9 +120,8 @@ fn encode_short_survey(fleet: &Fleet, range_code: u8) -> Vec<u8> {
         unheard: (0..39).chain([900]).map(UnitId).collect(),
     };
     let preamble = Preamble {
-        max_used_slot: None,
-        checkpoint: None,
         survey: Some(survey),
+        ..Preamble::default()
     };
     let bundle = sign_reports(&fleet.units[0], SLOT, &[Report::default()], preamble);
     let mut writer = BitWriter::default();

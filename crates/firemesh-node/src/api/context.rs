@@ -14,6 +14,7 @@ use super::basemap::BasemapSource;
 use super::disk_reader::DiskReader;
 use super::document::{Document, DocumentCache, DocumentReader};
 use super::error::ApiError;
+use super::fleet::FleetCache;
 use super::messages::Messages;
 use super::snapshot::Snapshot;
 use super::{ApiConfig, Picture, Status, geojson, read_token_file};
@@ -34,7 +35,8 @@ pub(super) struct Context {
     pub upload_limit: Semaphore,
     /// Likewise for the exported record file.
     pub export_limit: Arc<Semaphore>,
-    stale_after_ms: u32,
+    pub fleet: FleetCache,
+    pub stale_after_ms: u32,
     pictures: DocumentCache,
     geojson_pictures: DocumentCache,
     alert_reports: DocumentCache,
@@ -64,6 +66,7 @@ impl Context {
             tile_reader: DiskReader::default(),
             upload_limit: Semaphore::new(1),
             export_limit: Arc::new(Semaphore::new(1)),
+            fleet: FleetCache::default(),
             stale_after_ms: config.stale_after_ms,
             pictures: DocumentCache::default(),
             geojson_pictures: DocumentCache::default(),

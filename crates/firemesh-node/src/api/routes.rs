@@ -12,15 +12,15 @@ use axum::{Json, Router, middleware};
 use super::context::Context;
 use super::error::ApiError;
 use super::{
-    access, adsb, assets, events, geojson, message_requests, metrics, proof, records, track, usng,
-    zones,
+    access, adsb, assets, events, fleet, geojson, message_requests, metrics, proof, records, track,
+    usng, zones,
 };
 use crate::clock::read_monotonic_clock;
 use crate::handle::Command;
 
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-const JSON_CONTENT_TYPE: &str = "application/json";
+pub(super) const JSON_CONTENT_TYPE: &str = "application/json";
 
 type SharedContext = State<Arc<Context>>;
 
@@ -30,6 +30,7 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/picture.geojson", get(get_picture_geojson))
         .route("/v1/status", get(get_status))
         .route("/v1/links", get(get_links))
+        .route("/v1/fleet", get(fleet::get_fleet))
         .route("/v1/alerts", get(get_alerts))
         .route("/v1/messages", get(get_messages))
         .merge(message_requests::build_router())

@@ -7,9 +7,9 @@ use std::thread;
 use std::time::Duration;
 
 use firemesh_interop::mavlink::{
-    AutopilotMonitor, FlightMonitor, FlightPhase, MavMessage, MavlinkDecoder, MavlinkEncoder,
-    MavlinkReader, MessageReadError, MessageSource, StreamRequester, decode_adsb_vehicle,
-    decode_estimate, make_heartbeat,
+    AutopilotMonitor, BatteryMonitor, FlightMonitor, FlightPhase, MavMessage, MavlinkDecoder,
+    MavlinkEncoder, MavlinkReader, MessageReadError, MessageSource, StreamRequester,
+    decode_adsb_vehicle, decode_estimate, make_heartbeat,
 };
 
 use super::sink::EpochSink;
@@ -31,6 +31,7 @@ pub(crate) struct Autopilot {
 struct AutopilotState {
     monitor: AutopilotMonitor,
     flight: FlightMonitor,
+    battery: BatteryMonitor,
     /// It is `None` until a position source connects.
     requester: Option<StreamRequester>,
     /// What the node's heartbeat says.
@@ -55,6 +56,7 @@ impl Autopilot {
         let state = Arc::new(Mutex::new(AutopilotState {
             monitor: AutopilotMonitor::new(system_id.get()),
             flight: FlightMonitor::default(),
+            battery: BatteryMonitor::default(),
             requester: None,
             is_node_healthy: true,
         }));
@@ -119,6 +121,7 @@ impl Autopilot {
                 .flight
                 .poll_request(read_monotonic_clock(), self.system_id),
         );
+        messages.extend((state.battery).poll_request(read_monotonic_clock(), self.system_id));
         drop(state);
         messages
             .iter()
@@ -154,6 +157,7 @@ impl AutopilotReader {
             if source == MessageSource::OwnAutopilot {
                 let estimate = decode_estimate(header, self.system_id, &message);
                 state.flight.observe_message(now, &message, estimate);
+                state.battery.observe_message(now, &message);
                 if let Some(estimate) = estimate {
                     self.own_position.set_estimate(now, estimate);
                 }
@@ -171,7 +175,11 @@ impl AutopilotReader {
             let problem = (state.monitor.describe_problem(now))
                 .or_else(|| self.decoder.describe_problem())
                 .or_else(|| state.requester.as_ref()?.describe_problem());
+            let battery = state.battery;
             drop(state);
+            if matches!(message, MavMessage::SYS_STATUS(_)) {
+                (self.node).update_state(|state| state.vehicle_battery = battery);
+            }
             if source != MessageSource::Other {
                 link.select_latest_sender();
             }

@@ -94,6 +94,10 @@ impl Gateway {
         }
     }
 
+    pub fn has_radio(&self) -> bool {
+        self.radio_import.is_some()
+    }
+
     pub fn has_peer(&self) -> bool {
         !self.sessions.is_empty()
     }

@@ -76,7 +76,7 @@ mod tests {
         let preamble = Preamble {
             checkpoint,
             survey,
-            max_used_slot: None,
+            ..Preamble::default()
         }
         .into_boxed();
         let update =

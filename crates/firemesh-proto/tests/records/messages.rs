@@ -1,6 +1,6 @@
 //! Emergencies, duty states and orders on a lossy mesh, through restarts, lost disks and key changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use firemesh_log::Record;
 use firemesh_types::{
@@ -284,6 +284,83 @@ fn order_is_received_only_where_it_is_on_disk_and_a_tally_replaces_the_receipts(
             "expected the order and one tally"
         );
     }
+}
+
+fn acknowledge_order(mesh: &mut Mesh, index: usize, message: MessageId) {
+    let state = ReceiptState::Acknowledged;
+    (mesh.send_message(index, MessageBody::Receipt { message, state })).unwrap();
+}
+
+#[track_caller]
+fn wait_for_receipts(mesh: &mut Mesh, order: MessageId, states: [ReceiptState; 4]) {
+    let list_states = |node: &Node| [1, 2, 3, 4].map(|index| get_receipt_state(node, order, index));
+    mesh.run_until(10, |nodes| {
+        list_states(&nodes[COMMAND_INDEX]) == states.map(Some)
+    });
+    assert_eq!(list_states(&mesh.nodes[COMMAND_INDEX]), states.map(Some));
+}
+
+/// Returns the units whose receipts have reached the issuer as records.
+fn list_record_senders(mesh: &Mesh) -> BTreeSet<usize> {
+    let senders = (mesh.nodes[COMMAND_INDEX].feed.iter()).filter_map(|event| match event {
+        FeedEvent::MessageShown(shown) => matches!(shown.message.body, MessageBody::Receipt { .. })
+            .then_some(shown.message.key.unit.to_index()),
+        _ => None,
+    });
+    senders.collect()
+}
+
+#[test]
+fn only_units_that_sign_no_run_send_their_receipts_as_records() {
+    let mut mesh = start_mesh();
+    (mesh.nodes[1].has_fix, mesh.nodes[2].has_gnss) = (false, false);
+    (1..3).for_each(|index| mesh.start_node(index));
+    mesh.run_for(10);
+    let order = send_order(&mut mesh);
+    wait_for_receipts(&mut mesh, order, [ReceiptState::Received; 4]);
+    (1..5).for_each(|index| acknowledge_order(&mut mesh, index, order));
+    wait_for_receipts(&mut mesh, order, [ReceiptState::Acknowledged; 4]);
+    assert_eq!(list_record_senders(&mesh), [2].into());
+}
+
+#[test]
+fn receipts_outlast_a_partition_a_restart_and_the_disk_of_the_issuer() {
+    let mut mesh = start_mesh();
+    let order = send_order(&mut mesh);
+    wait_for_all(&mut mesh, 3, |node| is_shown(node, order));
+    mesh.nodes[COMMAND_INDEX].partition = 1;
+    acknowledge_order(&mut mesh, CREW_INDEX, order);
+    mesh.run_for(1);
+    mesh.kill_node(CREW_INDEX);
+    mesh.start_node(CREW_INDEX);
+    mesh.run_for(30);
+    mesh.nodes[COMMAND_INDEX].partition = 0;
+    let mut states = [ReceiptState::Received; 4];
+    states[CREW_INDEX - 1] = ReceiptState::Acknowledged;
+    wait_for_receipts(&mut mesh, order, states);
+
+    mesh.kill_node(COMMAND_INDEX);
+    (1..5).for_each(|index| acknowledge_order(&mut mesh, index, order));
+    mesh.run_for(20);
+    restart_with_empty_disk(&mut mesh, COMMAND_INDEX);
+    wait_for_receipts(&mut mesh, order, [ReceiptState::Acknowledged; 4]);
+}
+
+#[test]
+fn run_under_a_revoked_key_confirms_no_order() {
+    let mut mesh = start_mesh();
+    let order = send_order(&mut mesh);
+    wait_for_receipts(&mut mesh, order, [ReceiptState::Received; 4]);
+    mesh.nodes[COMMAND_INDEX].partition = 1;
+    acknowledge_order(&mut mesh, CREW_INDEX, order);
+    acknowledge_order(&mut mesh, 1, order);
+    let revocation = mesh.revoke_unit(CREW_INDEX);
+    mesh.submit_records(COMMAND_INDEX, &revocation);
+    mesh.nodes[COMMAND_INDEX].partition = 0;
+    mesh.run_for(10);
+    let mut states = [ReceiptState::Received; 4];
+    states[0] = ReceiptState::Acknowledged;
+    wait_for_receipts(&mut mesh, order, states);
 }
 
 #[test]

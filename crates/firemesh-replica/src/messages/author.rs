@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_log::{Identity, MessageStamp, SignedMessage};
+use firemesh_log::{Identity, MessageStamp, RunReceipt, SignedMessage};
 use firemesh_types::{
     KeyId, Message, MessageBody, MessageId, MessageRefusal, Monotonic, ReceiptState, Trust, UnitId,
     UnixMs,
@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::quota::Class;
-use super::receipt_pacer::ReceiptPacer;
+use super::receipt_carrier::ReceiptCarrier;
 use super::store::{Entry, MessageContext, MessageStore, Origin};
 
 /// The issuer collects receipts for this long before it signs a tally.
@@ -33,12 +33,18 @@ struct PendingReceipt {
     due: Monotonic,
 }
 
+struct PendingTally {
+    due: Monotonic,
+    /// The receipts that have come in runs. If the node stops, their units repeat them.
+    run_states: BTreeMap<UnitId, ReceiptState>,
+}
+
 pub struct MessageAuthor {
     rng: ChaCha8Rng,
     /// By the id of the order or text.
     pending_receipts: BTreeMap<MessageId, PendingReceipt>,
-    pending_tallies: BTreeMap<MessageId, Monotonic>,
-    pacer: ReceiptPacer,
+    pending_tallies: BTreeMap<MessageId, PendingTally>,
+    carrier: ReceiptCarrier,
     /// What the user has said since the boot, and what no message from a lost disk may displace.
     fresh_bodies: BTreeMap<MessageId, MessageBody>,
     signed_messages: Vec<Message>,
@@ -65,15 +71,35 @@ impl MessageAuthor {
             rng: ChaCha8Rng::from_seed(seed),
             pending_receipts: BTreeMap::new(),
             pending_tallies: BTreeMap::new(),
-            pacer: ReceiptPacer::default(),
+            carrier: ReceiptCarrier::default(),
             fresh_bodies: BTreeMap::new(),
             signed_messages: Vec::new(),
         }
     }
 
-    /// `spacing` is the time in which the mesh may carry one receipt.
-    pub fn set_receipt_spacing(&mut self, spacing: Duration) {
-        self.pacer.spacing = spacing;
+    /// Returns the receipts for a run that the node begins now.
+    pub fn take_run_receipts(&mut self, store: &MessageStore, now: Monotonic) -> Vec<RunReceipt> {
+        self.carrier.take_receipts(store, now)
+    }
+
+    /// Takes a receipt of the node's own `order` from a run of `unit`, for the next tally.
+    pub fn count_receipt(
+        &mut self,
+        store: &MessageStore,
+        now: Monotonic,
+        order: MessageId,
+        unit: UnitId,
+        state: ReceiptState,
+    ) {
+        let is_addressee = store.get_entry(order).is_some_and(|entry| {
+            matches!(&entry.get_message().body,
+                MessageBody::Order { addressees, .. } if addressees.contains(unit))
+        });
+        if is_addressee && store.find_receipt_state(order, unit) < Some(state) {
+            let run_states = &mut self.schedule_tally(now, order).run_states;
+            let highest = run_states.entry(unit).or_insert(state);
+            *highest = state.max(*highest);
+        }
     }
 
     /// Signs all of `bodies`, or none if it refuses one.
@@ -136,10 +162,6 @@ impl MessageAuthor {
                 self.fresh_bodies.remove(emergency);
                 false
             }
-            MessageBody::Tally { .. } => {
-                self.pacer.shorten_windows(store, now, &mut self.rng);
-                false
-            }
             _ => false,
         };
         if needs_receipt {
@@ -151,10 +173,13 @@ impl MessageAuthor {
                 },
             );
         }
+        if (store.get_entry(message.id)).is_some_and(|entry| entry.is_withheld) {
+            self.carrier.add_receipt(now, message.id);
+        }
         // Receipts can arrive before their order, at an issuer that has lost its disk.
         let order_id = message.body.get_target().unwrap_or(message.id);
         if store.get_issuer(order_id) == Some(own_unit) {
-            (self.pending_tallies.entry(order_id)).or_insert(now + TALLY_DELAY);
+            self.schedule_tally(now, order_id);
         }
     }
 
@@ -174,31 +199,27 @@ impl MessageAuthor {
             receipt.due <= now && receipt.store_number <= durable_number
                 || store.get_entry(*id).is_none()
         });
-        let mut bodies = Vec::from_iter(receipts.filter_map(|(message, _)| {
+        let receipts = receipts.filter(|(message, _)| {
+            store.get_entry(*message).is_some_and(Entry::is_trusted)
+                && store.find_receipt_state(*message, own_unit).is_none()
+        });
+        for (message, receipt) in Vec::from_iter(receipts) {
             let state = ReceiptState::Received;
-            (store.get_entry(message)?.is_trusted()
-                && store.find_receipt_state(message, own_unit).is_none())
-            .then_some(MessageBody::Receipt { message, state })
-        }));
-        let tallies = (self.pending_tallies).extract_if(.., |_, due| *due <= now);
-        bodies.extend(tallies.filter_map(|(order, _)| build_tally(store, order)));
-        for body in bodies {
-            let result = self.sign_and_add(store, signatory, std::slice::from_ref(&body));
-            if let Err(MessageRefusal::TooFrequent { interval_s }) = result {
-                let due = now + Duration::from_secs(interval_s);
-                match body {
-                    MessageBody::Receipt { message, .. } => {
-                        let store_number = durable_number;
-                        (self.pending_receipts)
-                            .insert(message, PendingReceipt { store_number, due });
-                    }
-                    _ => self
-                        .pending_tallies
-                        .extend(body.get_target().zip(Some(due))),
-                }
+            let body = MessageBody::Receipt { message, state };
+            if let Some(due) = self.sign_or_defer(store, signatory, body) {
+                (self.pending_receipts).insert(message, PendingReceipt { due, ..receipt });
             }
         }
-        self.pacer.release_due(store, now);
+        let tallies = (self.pending_tallies).extract_if(.., |_, tally| tally.due <= now);
+        for (order, tally) in Vec::from_iter(tallies) {
+            if let Some(body) = build_tally(store, order, &tally.run_states)
+                && let Some(due) = self.sign_or_defer(store, signatory, body)
+            {
+                (self.pending_tallies).insert(order, PendingTally { due, ..tally });
+            }
+        }
+        let is_origin = signatory.identity.certificate.kind.is_origin();
+        self.carrier.poll(store, now, is_origin);
     }
 
     /// Returns when to call `poll`, unless a store is answered earlier.
@@ -206,8 +227,8 @@ impl MessageAuthor {
         let receipts = self.pending_receipts.values();
         let stored = receipts.filter(|receipt| receipt.store_number <= durable_number);
         (stored.map(|receipt| receipt.due))
-            .chain(self.pending_tallies.values().copied())
-            .chain(self.pacer.get_deadline())
+            .chain(self.pending_tallies.values().map(|tally| tally.due))
+            .chain(self.carrier.get_deadline())
             .min()
     }
 
@@ -254,6 +275,28 @@ impl MessageAuthor {
     /// Returns what the node has signed since the last call.
     pub fn take_signed_messages(&mut self) -> Vec<Message> {
         std::mem::take(&mut self.signed_messages)
+    }
+
+    fn schedule_tally(&mut self, now: Monotonic, order: MessageId) -> &mut PendingTally {
+        (self.pending_tallies.entry(order)).or_insert(PendingTally {
+            due: now + TALLY_DELAY,
+            run_states: BTreeMap::new(),
+        })
+    }
+
+    /// Returns when to try again, if the rate of the key refuses `body`.
+    fn sign_or_defer(
+        &mut self,
+        store: &mut MessageStore,
+        signatory: Signatory,
+        body: MessageBody,
+    ) -> Option<Monotonic> {
+        match self.sign_and_add(store, signatory, &[body]) {
+            Err(MessageRefusal::TooFrequent { interval_s }) => {
+                Some(signatory.context.now + Duration::from_secs(interval_s))
+            }
+            _ => None,
+        }
     }
 
     fn sign_and_add(
@@ -321,19 +364,6 @@ impl MessageAuthor {
         signed: SignedMessage,
     ) {
         let message = signed.get_message().clone();
-        if let MessageBody::Receipt {
-            message: order,
-            state,
-        } = message.body
-        {
-            (self.pacer).withhold_receipt(
-                store,
-                signatory.context.now,
-                order,
-                state,
-                &mut self.rng,
-            );
-        }
         if store.add_message(signatory.context, signed, Origin::Own) {
             self.signed_messages.push(message);
         }
@@ -398,14 +428,19 @@ fn check_references(
 }
 
 /// Returns `None` while no addressee has answered.
-fn build_tally(store: &MessageStore, order: MessageId) -> Option<MessageBody> {
+fn build_tally(
+    store: &MessageStore,
+    order: MessageId,
+    run_states: &BTreeMap<UnitId, ReceiptState>,
+) -> Option<MessageBody> {
     let entry = store.get_entry(order).filter(|entry| entry.is_trusted())?;
     let MessageBody::Order { addressees, .. } = &entry.get_message().body else {
         return None;
     };
-    let states = Vec::from_iter(
-        (addressees.iter()).filter_map(|unit| Some((unit, store.find_receipt_state(order, unit)?))),
-    );
+    let find_state =
+        |unit| (store.find_receipt_state(order, unit)).max(run_states.get(&unit).copied());
+    let states =
+        Vec::from_iter((addressees.iter()).filter_map(|unit| Some((unit, find_state(unit)?))));
     let select_units = |selected: ReceiptState| {
         let matching = states.iter().filter(|(_, state)| *state == selected);
         matching.map(|(unit, _)| *unit).collect()

@@ -3,7 +3,7 @@
 mod author;
 mod file;
 mod quota;
-mod receipt_pacer;
+mod receipt_carrier;
 mod store;
 
 pub use self::author::{MessageAuthor, Signatory};

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::SignedMessage;
+use firemesh_log::{OrderPrefix, SignedMessage};
 use firemesh_sync::Collection;
 use firemesh_types::{
     KeyId, Message, MessageBody, MessageId, Monotonic, ReceiptState, ShownMessage, Trust, UnitId,
@@ -61,6 +61,8 @@ pub(super) struct Entry {
     collection: Collection,
     /// When this boot last saw the trust in the key change.
     trust_since: Monotonic,
+    /// True for this node's receipt of an order, while only its runs carry it.
+    pub is_withheld: bool,
     is_shared: bool,
 }
 
@@ -74,8 +76,6 @@ pub struct MessageStore {
     groups: BTreeMap<Group, BTreeSet<Rank>>,
     /// The target, unit and id of each cancellation, receipt and tally.
     answers: BTreeSet<(MessageId, UnitId, MessageId)>,
-    /// The orders whose receipts by this node wait for their turn. No other node has those.
-    withheld_targets: BTreeSet<MessageId>,
     rate_limiter: RateLimiter,
     changes: Vec<MessageChange>,
 }
@@ -142,6 +142,8 @@ impl MessageStore {
         sender: Option<UnitId>,
         signed: SignedMessage,
     ) -> bool {
+        // An earlier boot has sent it as a record, so the sets would differ without it.
+        self.release_receipt(signed.get_message().id);
         let entry = create_entry(context, signed, Origin::Mesh);
         // A cancellation must not carry an emergency past the rate of its key.
         let new_emergency = (entry.signed.get_emergency())
@@ -168,7 +170,11 @@ impl MessageStore {
         signed: SignedMessage,
         origin: Origin,
     ) -> bool {
-        self.insert_entry(context, create_entry(context, signed, origin))
+        let mut entry = create_entry(context, signed, origin);
+        entry.is_withheld = origin == Origin::Own
+            && matches!(entry.get_message().body,
+                MessageBody::Receipt { message, .. } if self.get_issuer(message).is_some());
+        self.insert_entry(context, entry)
     }
 
     /// Applies changes of trust, and drops what has expired.
@@ -212,15 +218,20 @@ impl MessageStore {
         shared.map(|entry| entry.signed.get_bytes())
     }
 
-    pub(super) fn withhold_own_receipts(&mut self, order: MessageId) {
-        self.withheld_targets.insert(order);
+    /// Returns the order of `issuer` whose id starts with `prefix`.
+    pub fn find_order(&self, issuer: UnitId, prefix: OrderPrefix) -> Option<MessageId> {
+        let [first, last] = [MessageId::MIN, MessageId::MAX].map(|mut id| {
+            id.0[..prefix.len()].copy_from_slice(&prefix);
+            id
+        });
+        let mut ids = self.entries.range(first..=last).map(|(id, _)| *id);
+        ids.find(|id| self.get_issuer(*id) == Some(issuer))
     }
 
-    pub(super) fn release_own_receipts(&mut self, order: MessageId) {
-        self.withheld_targets.remove(&order);
-        let own_answers =
-            (self.iter_answers(order, None)).filter(|entry| entry.origin == Origin::Own);
-        for id in Vec::from_iter(own_answers.map(|entry| entry.get_message().id)) {
+    /// Shares the message with `id` if it is a withheld receipt.
+    pub(super) fn release_receipt(&mut self, id: MessageId) {
+        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_withheld) {
+            entry.is_withheld = false;
             self.update_sharing(id);
         }
     }
@@ -460,12 +471,7 @@ impl MessageStore {
         };
         let body = &entry.signed.get_message().body;
         let is_shared = match body {
-            _ if is_carried => false,
-            MessageBody::Receipt { message, .. }
-                if entry.origin == Origin::Own && self.withheld_targets.contains(message) =>
-            {
-                false
-            }
+            _ if is_carried || entry.is_withheld => false,
             _ => entry.is_trusted() || body.is_alarming(),
         };
         let bytes = entry.signed.get_bytes().clone();
@@ -536,6 +542,7 @@ fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) 
         signed,
         origin,
         trust_since: context.now,
+        is_withheld: false,
         is_shared: false,
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use firemesh_clock::{Clock, TimeSource};
-use firemesh_log::{Identity, MessageError, SignedMessage};
+use firemesh_log::{Identity, MessageError, RunReceipt, SignedMessage};
 use firemesh_sync::records::{HeldRecord, compute_record_id};
 use firemesh_types::{FeedEvent, MessageBody, Monotonic, UnitId};
 
@@ -38,6 +38,23 @@ impl Messages {
         self.file.handle_reply(now, is_durable);
     }
 
+    pub fn take_run_receipts(&mut self, now: Monotonic) -> Vec<RunReceipt> {
+        self.author.take_run_receipts(&self.store, now)
+    }
+
+    /// Takes a receipt from a run of `unit` under a trusted key.
+    pub fn observe_run_receipt(
+        &mut self,
+        now: Monotonic,
+        own_unit: UnitId,
+        unit: UnitId,
+        receipt: RunReceipt,
+    ) {
+        if let Some(order) = self.store.find_order(own_unit, receipt.order) {
+            (self.author).count_receipt(&self.store, now, order, unit, receipt.state);
+        }
+    }
+
     pub fn limit_deadline(&self, deadline: Monotonic) -> Monotonic {
         let author_deadline = self.author.get_deadline(self.file.get_durable_number());
         (author_deadline.into_iter().chain(self.file.get_deadline())).fold(deadline, Monotonic::min)
@@ -60,11 +77,6 @@ impl Replica {
             self.publish_messages(now, outputs);
         }
         outputs.push(Output::MessageReply(reply));
-    }
-
-    /// `spacing` is the time in which the mesh may carry one receipt of an order.
-    pub fn set_receipt_spacing(&mut self, spacing: Duration) {
-        self.messages.author.set_receipt_spacing(spacing);
     }
 
     /// A valid message that the store refuses is no error.

@@ -5,6 +5,7 @@ mod message_handling;
 mod record_handling;
 mod record_store;
 mod retired_key_reports;
+mod run_extensions;
 mod runs;
 mod stored_heads;
 mod summaries;
@@ -280,7 +281,8 @@ impl Replica {
         if time.unix_ms < due_ms {
             return due_ms;
         }
-        if let Some(update) = self.own_log.make_update(time.slot, outputs) {
+        let take_receipts = || self.messages.take_run_receipts(time.now);
+        if let Some(update) = self.own_log.make_update(time.slot, take_receipts, outputs) {
             let trust = self.get_shown_trust(key);
             let max_used_slot = self.own_log.get_max_used_slot(time.slot);
             let max_slot = self.get_max_entry_slot(time, true);

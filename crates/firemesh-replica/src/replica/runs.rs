@@ -98,6 +98,7 @@ impl Replica {
         if key == self.get_own_key() && self.own_log.get_segment().is_empty() {
             self.own_log.skip_through(bundle.slot());
         }
+        self.observe_extension(time.now, run, is_outdated, outputs);
         let trust = self.get_shown_trust(key);
         for update in &run.updates {
             if is_outdated || !self.picture.show(key, update, trust, time.unix_ms, outputs) {

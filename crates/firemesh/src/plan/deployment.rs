@@ -1,15 +1,15 @@
 //! The units and the channel that `firemesh plan` assesses, from a scenario or a running node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use firemesh_dissemination::parameters::COVERAGE_RETENTION_MS;
 use firemesh_dissemination::plan::{Graph, Topology};
 use firemesh_harness::fleet::{format_callsign, to_certified_kind};
 use firemesh_harness::layout::{build_topology, iter_unit_groups};
 use firemesh_harness::scenario::{Group, Scenario};
-use firemesh_node::api::{Condition, Picture, Unit};
-use firemesh_types::{Fix, GnssFix, LinkModel, RadioProfile, Trust, UnitId, UnitKind};
+use firemesh_node::api::Picture;
+use firemesh_node::api::topology::{self, LiveTopology};
+use firemesh_types::{Fix, LinkModel, RadioProfile, UnitKind};
 
 use crate::remote::{NodeClient, parse_response};
 
@@ -30,14 +30,7 @@ pub struct Deployment {
 }
 
 pub fn to_fix([latitude_deg, longitude_deg]: [f64; 2]) -> anyhow::Result<Fix> {
-    let fix = GnssFix {
-        latitude_deg,
-        longitude_deg,
-        altitude_hae_m: None,
-        ground_velocity_mps: None,
-        climb_mps: None,
-    };
-    Fix::quantize(0, &fix).with_context(|| {
+    topology::to_fix([latitude_deg, longitude_deg]).with_context(|| {
         format!("{latitude_deg},{longitude_deg} is not a latitude within 90 and a longitude within 180 degrees")
     })
 }
@@ -75,61 +68,39 @@ impl Deployment {
         Self::from_picture(&picture, &parse_response(&client.get("/v1/links")?)?)
     }
 
-    /// A silent unit needs a forwarder in range for as long as the nodes give it one, but forwards nothing.
     fn from_picture(picture: &Picture, links: &LinkModel) -> anyhow::Result<Self> {
         ensure!(
             picture.time.is_some(),
             "the node has no time, so it cannot tell which units are running"
         );
-        let is_recent = |unit: &&Unit| {
-            unit.trust == Trust::Trusted
-                && (unit.last_heard_ms).is_some_and(|age_ms| age_ms <= COVERAGE_RETENTION_MS as u64)
-        };
-        let (units, others): (Vec<_>, Vec<_>) = picture.units.iter().partition(is_recent);
-        let locate_unit = |unit: &Unit| to_fix([unit.latitude_deg, unit.longitude_deg]);
-        // No minority of false positions moves the median far.
-        let mut by_latitude = units.clone();
-        by_latitude.sort_by(|first, second| first.latitude_deg.total_cmp(&second.latitude_deg));
-        let median = (by_latitude.get(units.len() / 2))
+        let ranges_m = links.ranges_m.map(|range_m| range_m.unwrap_or(0.0));
+        let live = LiveTopology::new(picture, |_| true, ranges_m, &links.blocked_links)
             .context("the node shows no unit with a recent position")?;
+        let ids = BTreeSet::from_iter(live.units.iter().map(|unit| unit.id));
+        let others = picture.units.iter().filter(|unit| !ids.contains(&unit.id));
         let unlocated =
             (picture.units_without_position.iter()).filter(|unit| unit.kind.is_origin());
         let omitted =
-            (others.iter().map(|unit| &unit.callsign)).chain(unlocated.map(|unit| &unit.callsign));
-        let mut deployment = Self {
-            topology: Topology {
-                ranges_m: links.ranges_m.map(|range_m| range_m.unwrap_or(0.0)),
-                ..Topology::default()
-            },
-            units: Vec::new(),
+            (others.map(|unit| &unit.callsign)).chain(unlocated.map(|unit| &unit.callsign));
+        Ok(Self {
+            bridges: Graph::new(&live.topology).add_bridges(),
+            topology: live.topology,
+            units: Vec::from_iter(
+                live.units
+                    .iter()
+                    .map(|unit| (unit.callsign.clone(), unit.kind)),
+            ),
             omitted_units: omitted.cloned().collect(),
-            bridges: Vec::new(),
             radio: links.radio,
             slot_ms: links.slot_ms,
             fading_loss: links.fading_loss,
-            origin: locate_unit(median)?,
-        };
-        let mut indexes = BTreeMap::new();
-        for unit in units {
-            indexes.insert(unit.id, UnitId(indexes.len() as u16));
-            let is_running = unit.condition != Condition::Stale
-                && unit.last_heard_ms <= Some(picture.stale_after_ms.into());
-            let position = deployment.project_fix(&locate_unit(unit)?);
-            deployment.add_unit(&unit.callsign, unit.kind, position, is_running);
-        }
-        for link in &links.blocked_links {
-            if let [Some(first), Some(second)] = link.map(|unit| indexes.get(&unit)) {
-                deployment.topology.block_link(*first, *second);
-            }
-        }
-        deployment.bridges = Graph::new(&deployment.topology).add_bridges();
-        Ok(deployment)
+            origin: live.origin,
+        })
     }
 
     /// Returns metres east and north.
     pub fn project_fix(&self, fix: &Fix) -> [f32; 2] {
-        let [north_m, east_m] = self.origin.compute_offset_m(fix);
-        [east_m as f32, north_m as f32]
+        topology::project_fix(&self.origin, fix)
     }
 
     pub fn add_unit(&mut self, name: &str, kind: UnitKind, position: [f32; 2], is_running: bool) {

@@ -291,7 +291,7 @@ pub fn format_table(
     table.trim_fmt()
 }
 
-fn format_condition(condition: Condition) -> String {
+pub fn format_condition(condition: Condition) -> String {
     let name = to_variant_name(&condition);
     if condition == Condition::Live {
         name

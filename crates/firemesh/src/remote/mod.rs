@@ -3,6 +3,7 @@
 mod alerts;
 mod client;
 pub mod display;
+mod fleet;
 mod message_display;
 mod messages;
 mod zones;
@@ -72,6 +73,13 @@ pub fn show_picture(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
         let mut lines = vec![display::format_picture(picture, &report)];
         lines.extend(alerts::list_limitations(&report));
         Ok(lines.join("\n"))
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn show_fleet(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
+    show_resource(arguments, "/v1/fleet", |fleet| {
+        Ok(fleet::format_fleet(fleet))
     })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -163,7 +163,7 @@ pub fn create_log(identity: &Identity, run_count: usize) -> Vec<Run> {
         let preamble = Preamble {
             checkpoint,
             survey,
-            max_used_slot: None,
+            ..Preamble::default()
         }
         .into_boxed();
         let first =

@@ -140,9 +140,8 @@ fn forge_proof(context: &mut Context, bundles: &VecDeque<Bundle>, victim: &Run) 
                 digest: context.rng.random(),
             };
             let preamble = Preamble {
-                max_used_slot: None,
                 checkpoint: Some(checkpoint),
-                survey: None,
+                ..Preamble::default()
             };
             let report = victim.head().update().report;
             sign_run(

@@ -61,9 +61,8 @@ impl Fork {
         let (slot, digest) = (head.slot() + 1, context.rng.random());
         let slot_count = (slot - first_slot) as u8;
         let preamble = Preamble {
-            max_used_slot: None,
             checkpoint: Some(Checkpoint { slot_count, digest }),
-            survey: None,
+            ..Preamble::default()
         };
         let fork = build_run(
             &last.certificate,

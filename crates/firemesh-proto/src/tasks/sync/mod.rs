@@ -81,13 +81,6 @@ impl Reconciler {
         );
         (replica.spread.unconfirmed_ids)
             .retain(|_, collection| orderings[*collection as usize].is_ne());
-        // Sets always differ while receipts stream in, and the issuer's tally soon removes those that a
-        // node has missed. Repairs would cost more than the receipts (journal/messages.md).
-        if (self.requests.exchange).get_idle_ms(context.now_ms, Collection::Receipts) < ROUND_MS
-            && !replica.identity.certificate.has_command_role()
-        {
-            orderings[Collection::Receipts as usize] = Ordering::Equal;
-        }
         let certificate_ordering = orderings[Collection::Certificates as usize];
         if let Some(peer) = context.peers.get_mut(sender) {
             peer.has_other_certificates = certificate_ordering.is_ne();

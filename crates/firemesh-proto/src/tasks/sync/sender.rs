@@ -40,8 +40,6 @@ const MAX_OUTBOX_BYTES: usize = 2400;
 const MAX_QUEUE_LENGTH: usize = 256;
 const QUEUE_TIMEOUT_MS: Ms = 3000;
 const BACKLOG_TIMEOUT_MS: Ms = 10_000;
-/// Receipts arrive one by one, and a frame of its own would cost each three times its length.
-const RECEIPT_BATCH_MS: Ms = 400;
 const RETRY_MS: Ms = 20;
 /// A node repeats its own urgent records at this interval, this often, until a neighbour has them. If it
 /// hears no digest, it goes on at the slow interval, since it may be heard all the same.
@@ -105,8 +103,6 @@ pub fn queue_head(context: &mut Context, unit: UnitId) {
 /// After a large hop key, and before the other records without a deadline.
 const HEAD_RANK: u32 = URGENT_RANK + 2;
 const CERTIFICATE_RANK: u32 = URGENT_RANK + 1 + Collection::Certificates as u32;
-
-const RECEIPT_RANK: u32 = URGENT_RANK + 1 + Collection::Receipts as u32;
 
 fn get_rank(record: &HeldRecord) -> u32 {
     match record.is_urgent {
@@ -287,9 +283,6 @@ impl Sender {
             .retain(|queued| now_ms < queued.expiry_ms && !(is_paused && queued.rank == HEAD_RANK));
         let rate = context.load.get_member_rate(PUSH_SHARE);
         self.push_budget.set_rate(rate, rate * PUSH_BURST_S);
-        let is_receipt = |queued: &Queued| queued.rank == RECEIPT_RANK && !queued.is_answer;
-        let has_receipt_batch = (self.queue.iter().find(|queued| is_receipt(queued)))
-            .is_some_and(|oldest| now_ms >= oldest.expiry_ms - QUEUE_TIMEOUT_MS + RECEIPT_BATCH_MS);
         loop {
             let has_answer_airtime = self.has_airtime(context, true)
                 && (self.answer_budget.is_positive()
@@ -297,7 +290,6 @@ impl Sender {
             let has_push_airtime = self.push_budget.has_balance(now);
             let is_allowed = |queued: &Queued| match queued.is_answer {
                 true => has_answer_airtime || [URGENT_RANK, HEAD_RANK].contains(&queued.rank),
-                false if is_receipt(queued) && !has_receipt_batch => false,
                 false => has_push_airtime || queued.rank == URGENT_RANK,
             };
             let index = self.queue.iter().position(is_allowed);
