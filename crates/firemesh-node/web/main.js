@@ -4,6 +4,7 @@ import { AlertList } from "./alert-list.js";
 import { ApiError, fetchJson, hasToken, setToken } from "./api.js";
 import { Basemap } from "./basemap.js";
 import { createElement, getElement, setText } from "./dom.js";
+import { FleetLayer } from "./fleet-layer.js";
 import { formatDistance, formatName } from "./format.js";
 import { attachGestures } from "./gestures.js";
 import { showBanner, showHealth } from "./health.js";
@@ -45,6 +46,7 @@ const alertList = new AlertList(focusUnits, updateDisplay);
 const messagePanels = new MessagePanels(focusUnits, updateDisplay);
 const zoneEditor = new ZoneEditor(() => setViewTarget(null));
 const zonePanel = new ZonePanel(zoneEditor, showPoints);
+const fleetLayer = new FleetLayer(updateDisplay);
 
 /** @type {Scene} */
 const scene = {
@@ -53,6 +55,7 @@ const scene = {
   aircraft: [],
   zones: [],
   draftPoints: zoneEditor.points,
+  coverageMarks: new Map(),
   coveredAreas: [],
   perimeter: null,
   basemap: null,
@@ -123,6 +126,7 @@ function updateDisplay() {
   scene.aircraft = snapshot.aircraft.map((aircraft) => ({ ...aircraft, age_ms: aircraft.age_ms + elapsedMs }));
   scene.zones = snapshot.zones.features;
   scene.selection = unitCard.selection;
+  scene.coverageMarks = fleetLayer.update();
   showHealth(snapshot, scene.units, isConnected);
   messagePanels.update(snapshot, scene.units);
   zonePanel.update(snapshot, scene.units);

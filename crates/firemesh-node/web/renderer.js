@@ -3,6 +3,7 @@
 import { drawAdsbAircraft } from "./adsb-layer.js";
 import { getAlertTone } from "./alert-text.js";
 import { getContext } from "./dom.js";
+import { drawCoverage } from "./fleet-layer.js";
 import { LABEL_FONT, drawLabels } from "./labels.js";
 import { CONDITIONS, computeVelocity } from "./model.js";
 import { SYMBOL_SIZE_PX, drawSymbol, getColor } from "./symbols.js";
@@ -11,6 +12,7 @@ import { drawZones } from "./zone-layer.js";
 
 /** @import { AdsbAircraft, Alert, PerimeterFeatures, Zone } from "./api.js" */
 /** @import { Basemap } from "./basemap.js" */
+/** @import { CoverageMark } from "./fleet-layer.js" */
 /** @import { Unit } from "./model.js" */
 /** @import { Point, Viewport } from "./viewport.js" */
 
@@ -25,6 +27,7 @@ import { drawZones } from "./zone-layer.js";
  * @property {AdsbAircraft[]} aircraft
  * @property {Zone[]} zones
  * @property {Point[]} draftPoints Of the zone that the user is drawing.
+ * @property {Map<number, CoverageMark>} coverageMarks
  * @property {DOMRect[]} coveredAreas The parts of the map under a control or a panel.
  * @property {Perimeter | null} perimeter
  * @property {Basemap | null} basemap
@@ -84,6 +87,7 @@ export function drawScene(canvas, viewport, scene) {
   if (scene.perimeter) drawPerimeter(context, viewport, scene.perimeter);
   drawZones(context, viewport, scene);
   const markers = createMarkers(viewport, scene);
+  drawCoverage(context, markers, scene.coverageMarks);
   drawAdsbAircraft(context, viewport, scene);
   drawVelocityVectors(context, viewport, markers);
   drawAlerts(context, viewport, scene);

@@ -41,6 +41,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed!("basemap.js", SCRIPT_TYPE),
     embed!("dom.js", SCRIPT_TYPE),
     embed!("emergency-button.js", SCRIPT_TYPE),
+    embed!("fleet-layer.js", SCRIPT_TYPE),
     embed!("format.js", SCRIPT_TYPE),
     embed!("geodesy.js", SCRIPT_TYPE),
     embed!("gestures.js", SCRIPT_TYPE),

@@ -22,7 +22,7 @@ fn get_picture(server: &Server) -> Picture {
     serde_json::from_value(server.get_json("/v1/picture")).unwrap()
 }
 
-fn assert_matches_openapi(server: &Server) {
+pub fn assert_matches_openapi(server: &Server) {
     let description = server.get_json("/v1/openapi.json");
     let mut checked_count = 0;
     for (path, item) in description["paths"].as_object().unwrap() {

@@ -8,7 +8,8 @@ use firemesh_types::UnixMs;
 use mavlink::MavHeader;
 use mavlink::dialects::common::{
     EXTENDED_SYS_STATE_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType,
-    HEARTBEAT_DATA, MavLandedState, MavModeFlag, MavSeverity, STATUSTEXT_DATA, SYSTEM_TIME_DATA,
+    HEARTBEAT_DATA, MavLandedState, MavModeFlag, MavSeverity, STATUSTEXT_DATA, SYS_STATUS_DATA,
+    SYSTEM_TIME_DATA,
 };
 
 use crate::fleet::{Fleet, MAVLINK_PORT, Node};
@@ -43,6 +44,15 @@ impl Autopilot {
     /// Waits for the next 5 Hz epoch, and reports a flight east at 5 m/s that climbs at 2.5 m/s.
     pub fn send_epoch(&self, node: &Node, clock_error_ms: i64) {
         self.send_messages(node, clock_error_ms, [500, -250], Vec::new());
+    }
+
+    /// As `send_epoch`, at rest and with the charge of the battery.
+    pub fn send_battery(&self, node: &Node, battery_remaining: i8) {
+        let status = MavMessage::SYS_STATUS(SYS_STATUS_DATA {
+            battery_remaining,
+            ..Default::default()
+        });
+        self.send_messages(node, 0, [0, 0], vec![status]);
     }
 
     /// As `send_epoch`, at rest.

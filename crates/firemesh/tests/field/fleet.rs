@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 use firemesh_log::{Authority, Record, encode_record_file};
 use firemesh_node::api::{Condition, Picture, Unit};
 use firemesh_types::UnitId;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -34,6 +36,8 @@ pub struct Fleet {
     connected_hosts: Arc<Mutex<BTreeSet<IpAddr>>>,
     /// It receives, and the hub drops what it sends.
     pub mute_host: Arc<Mutex<Option<IpAddr>>>,
+    /// It receives one datagram in four.
+    pub lossy_host: Arc<Mutex<Option<IpAddr>>>,
 }
 
 pub struct Node {
@@ -55,16 +59,25 @@ impl Fleet {
             hub_address: hub.local_addr().unwrap(),
             connected_hosts: Arc::default(),
             mute_host: Arc::default(),
+            lossy_host: Arc::default(),
         };
         let connected_hosts = Arc::clone(&fleet.connected_hosts);
         let mute_host = Arc::clone(&fleet.mute_host);
+        let lossy_host = Arc::clone(&fleet.lossy_host);
         thread::spawn(move || {
+            let mut rng = ChaCha8Rng::seed_from_u64(1);
             let mut datagram = [0; 2048];
             while let Ok((length, sender)) = hub.recv_from(&mut datagram) {
                 if *mute_host.lock().unwrap() == Some(sender.ip()) {
                     continue;
                 }
-                let hosts = connected_hosts.lock().unwrap().clone();
+                let mut hosts = connected_hosts.lock().unwrap().clone();
+                if let Some(host) = *lossy_host.lock().unwrap()
+                    && host != sender.ip()
+                    && rng.random_bool(0.75)
+                {
+                    hosts.remove(&host);
+                }
                 for &host in hosts.iter().filter(|_| hosts.contains(&sender.ip())) {
                     hub.send_to(&datagram[..length], (host, RADIO_PORT))
                         .unwrap();

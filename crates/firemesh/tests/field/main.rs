@@ -10,6 +10,7 @@ mod datum;
 mod device_faults;
 mod emergencies;
 mod fleet;
+mod health;
 mod history;
 mod key_changes;
 mod keys;
