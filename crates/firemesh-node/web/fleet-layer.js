@@ -19,6 +19,7 @@ const POLL_INTERVAL_MS = 2000;
 const THIN_RADIUS_PX = 28;
 const STANDBY_SIZE_PX = 36;
 const LABEL_OFFSET_PX = 38;
+const LABEL_HEIGHT_PX = 14;
 /** More would hide the map. The rest appear on zooming in. */
 const MAX_LABEL_COUNT = 25;
 const MAX_LISTED_COUNT = 100;
@@ -96,8 +97,8 @@ export class FleetLayer {
 }
 
 /**
- * A disc marks thin coverage, and a square a unit without a standby.
- * @type {(context: CanvasRenderingContext2D, markers: Marker[], marks: Map<number, CoverageMark>) => void}
+ * A disc marks thin coverage, and a square a unit without a standby. Returns the areas of their labels.
+ * @type {(context: CanvasRenderingContext2D, markers: Marker[], marks: Map<number, CoverageMark>) => DOMRect[]}
  */
 export function drawCoverage(context, markers, marks) {
   const shown = markers.flatMap(({ unit, x, y }) => {
@@ -118,6 +119,11 @@ export function drawCoverage(context, markers, marks) {
   for (const { x, y } of shown.filter((mark) => !mark.hasStandby))
     context.strokeRect(x - STANDBY_SIZE_PX / 2, y - STANDBY_SIZE_PX / 2, STANDBY_SIZE_PX, STANDBY_SIZE_PX);
   shown.sort((first, second) => Number(first.hasStandby) - Number(second.hasStandby));
-  for (const { text, x, y } of shown.slice(0, MAX_LABEL_COUNT)) context.fillText(text, x, y + LABEL_OFFSET_PX);
+  const labelAreas = shown.slice(0, MAX_LABEL_COUNT).map(({ text, x, y }) => {
+    const { width } = context.measureText(text);
+    context.fillText(text, x, y + LABEL_OFFSET_PX);
+    return new DOMRect(x - width / 2, y + LABEL_OFFSET_PX - LABEL_HEIGHT_PX / 2, width, LABEL_HEIGHT_PX);
+  });
   context.restore();
+  return labelAreas;
 }

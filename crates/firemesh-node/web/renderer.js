@@ -87,13 +87,13 @@ export function drawScene(canvas, viewport, scene) {
   if (scene.perimeter) drawPerimeter(context, viewport, scene.perimeter);
   drawZones(context, viewport, scene);
   const markers = createMarkers(viewport, scene);
-  drawCoverage(context, markers, scene.coverageMarks);
+  const coverageLabels = drawCoverage(context, markers, scene.coverageMarks);
   drawAdsbAircraft(context, viewport, scene);
   drawVelocityVectors(context, viewport, markers);
   drawAlerts(context, viewport, scene);
   drawRetiredKeyReports(context, viewport, scene);
   drawSelection(context, viewport, scene);
-  drawLabels(context, viewport, [...markers].reverse(), scene.coveredAreas);
+  drawLabels(context, viewport, [...markers].reverse(), [...scene.coveredAreas, ...coverageLabels]);
   drawSymbols(context, markers);
 }
 
