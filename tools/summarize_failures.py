@@ -16,8 +16,10 @@ TAIL_LINE_COUNT = 8
 # The groups of a match describe one failure.
 FAILURE_PATTERNS = [
     # cargo test. A test may print before it panics, and an expected failure may not panic.
-    r"^---- (\S+) stdout ----\n(?:(?!---- |failures:).*\n)*?"
-    r"(?:thread .* panicked at .*\n|note: )((?:(?!stack backtrace|note: run|---- |failures:).*\n){0,6})",
+    (
+        r"^---- (\S+) stdout ----\n(?:(?!---- |failures:).*\n)*?"
+        r"(?:thread .* panicked at .*\n|note: )((?:(?!stack backtrace|note: run|---- |failures:).*\n){0,6})"
+    ),
     # node --test
     r"^test at (\S+)\n✖ (.*?)(?: \([\d.]+ms\))?\n((?:(?! +at |test at ).*\n){0,4})",
     # pytest -ra, and unittest
@@ -34,7 +36,9 @@ FAILURE_PATTERNS = [
 def list_failures(output: str) -> list[str]:
     """Returns the last lines if no pattern matches."""
     matches = [
-        match for pattern in FAILURE_PATTERNS for match in re.finditer(pattern, output, re.MULTILINE)
+        match
+        for pattern in FAILURE_PATTERNS
+        for match in re.finditer(pattern, output, re.MULTILINE)
     ]
     failures = [" ".join(": ".join(match.groups()).split()) for match in matches]
     tail = [" ".join(line.split()) for line in output.splitlines() if line.strip()]

@@ -44,8 +44,10 @@ class SummaryTest(unittest.TestCase):
                 "links::lossy_chain: test did not panic as expected at tests/links.rs:170:4",
             ],
             NODE_OUTPUT: [
-                "tests/alerts.test.js:192:1: a report is shown: "
-                "AssertionError [ERR_ASSERTION]: the report is not on the map"
+                (
+                    "tests/alerts.test.js:192:1: a report is shown: "
+                    "AssertionError [ERR_ASSERTION]: the report is not on the map"
+                )
             ],
             UNITTEST_OUTPUT: ["test_limit: AssertionError: 1 != 2"],
             "...\nFAILED tests/test_a.py::test_b - assert 1 == 2\n1 failed\n": [
