@@ -363,6 +363,78 @@ fn run_under_a_revoked_key_confirms_no_order() {
     wait_for_receipts(&mut mesh, order, states);
 }
 
+const DAY_MS: i64 = 24 * 3_600_000;
+
+/// Restarts the issuer with a receiver and a wall clock that are two days behind, and sends an order.
+fn send_order_under_a_past_time(mesh: &mut Mesh) -> MessageId {
+    let node = &mut mesh.nodes[COMMAND_INDEX];
+    (node.gnss_error_ms, node.wall_clock_error_ms) = (-2 * DAY_MS, -2 * DAY_MS);
+    restart_with_empty_disk(mesh, COMMAND_INDEX);
+    mesh.run_for(10);
+    send_order(mesh)
+}
+
+#[test]
+fn order_under_a_disputed_time_does_not_expire_unseen() {
+    let mut mesh = start_mesh();
+    let order = send_order_under_a_past_time(&mut mesh);
+    assert!(mesh.get_status(COMMAND_INDEX).has_time_conflict);
+    wait_for_all(&mut mesh, 10, |node| is_shown(node, order));
+}
+
+/// The known issue "An order under a time that is a day behind".
+#[test]
+#[should_panic(expected = "the order has expired unseen")]
+fn order_of_a_lone_node_under_a_past_time_arrives_at_the_heal() {
+    let mut mesh = start_mesh();
+    mesh.nodes[COMMAND_INDEX].partition = 1;
+    let order = send_order_under_a_past_time(&mut mesh);
+    mesh.nodes[COMMAND_INDEX].partition = 0;
+    let is_delivered = mesh.run_until(15, |nodes| is_shown(&nodes[CREW_INDEX], order));
+    assert!(is_delivered, "the order has expired unseen");
+}
+
+/// The known issue "A withdrawn order can stand as current".
+#[test]
+#[should_panic(expected = "the withdrawn order stands")]
+fn node_that_was_away_learns_of_a_withdrawal_whose_key_is_revoked() {
+    let mut mesh = start_mesh();
+    let order = send_order(&mut mesh);
+    wait_for_all(&mut mesh, 3, |node| is_shown(node, order));
+    mesh.nodes[CREW_INDEX].partition = 1;
+    let body = MessageBody::Order {
+        text: "Hold".to_owned(),
+        addressees: (1..5).map(UnitId).collect(),
+        supersedes: Some(order),
+    };
+    let successor = mesh.send_message(COMMAND_INDEX, body).unwrap();
+    assert!(mesh.run_until(3, |nodes| is_shown(&nodes[1], successor)));
+    mesh.kill_node(COMMAND_INDEX);
+    let revocation = mesh.revoke_unit(COMMAND_INDEX);
+    mesh.submit_records(1, &revocation);
+    mesh.run_for(5);
+    mesh.nodes[CREW_INDEX].partition = 0;
+    let is_withdrawn = mesh.run_until(20, |nodes| {
+        is_shown(&nodes[CREW_INDEX], successor) || !is_shown(&nodes[CREW_INDEX], order)
+    });
+    assert!(is_withdrawn, "the withdrawn order stands");
+}
+
+/// The known issue "A thief's cancellation". The same inputs come from a command device that is lost later.
+#[test]
+#[should_panic(expected = "the emergency stays cancelled")]
+fn revocation_of_a_stolen_command_key_reopens_what_it_has_cancelled() {
+    let mut mesh = start_mesh();
+    let id = raise_emergency(&mut mesh, CREW_INDEX);
+    wait_for_all(&mut mesh, 3, |node| is_open(node, id));
+    cancel(&mut mesh, COMMAND_INDEX, id).unwrap();
+    wait_for_all(&mut mesh, 3, |node| is_cancelled(node, id));
+    let revocation = mesh.revoke_unit(COMMAND_INDEX);
+    mesh.submit_records(1, &revocation);
+    let is_reopened = mesh.run_until(40, |nodes| is_open(&nodes[1], id));
+    assert!(is_reopened, "the emergency stays cancelled");
+}
+
 #[test]
 fn emergency_of_a_unit_that_cannot_receive_arrives_when_it_is_heard_again() {
     let mut mesh = Mesh::start(3);

@@ -199,7 +199,10 @@ fn get_signatory<'a>(
     clock: &Clock,
     now: Monotonic,
 ) -> Signatory<'a> {
-    let time = (clock.get_time(now)).filter(|_| clock.get_time_source() != TimeSource::WallClock);
+    // Under a wrong time, the node's messages would expire early at others, or theirs at this node.
+    let time = (clock.get_time(now)).filter(|_| {
+        clock.get_time_source() != TimeSource::WallClock && !clock.has_peer_conflict(now)
+    });
     Signatory {
         context: MessageContext {
             directory,
