@@ -508,6 +508,15 @@ fn receiver_checks_the_certified_role_itself() {
     }
 }
 
+fn send_order_to(fleet: &Fleet, addressee_count: u16, serial: u64) -> SignedMessage {
+    let body = MessageBody::Order {
+        text: "Withdraw".to_owned(),
+        addressees: (0..addressee_count).map(UnitId).collect(),
+        supersedes: None,
+    };
+    fleet.sign(COMMAND, serial, body)
+}
+
 /// Returns a crew that holds `orders`, and has signed its receipts.
 fn receive_orders(fleet: &Fleet, orders: &[SignedMessage]) -> (Node, MessageAuthor) {
     let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
@@ -538,7 +547,7 @@ fn begin_run(fleet: &Fleet, node: &mut Node, author: &mut MessageAuthor) -> Vec<
 #[test]
 fn runs_repeat_a_receipt_until_a_tally_lists_it() {
     let fleet = Fleet::enroll();
-    let order = fleet.send_order(COMMAND, 0);
+    let order = send_order_to(&fleet, 9, 0);
     let (mut node, mut author) = receive_orders(&fleet, std::slice::from_ref(&order));
     let counts = [(); 9].map(|()| begin_run(&fleet, &mut node, &mut author).len());
     assert_eq!(counts, [1, 1, 1, 0, 1, 0, 1, 0, 1]);
@@ -558,7 +567,7 @@ fn runs_repeat_a_receipt_until_a_tally_lists_it() {
 #[test]
 fn receipts_that_exceed_one_run_take_turns() {
     let fleet = Fleet::enroll();
-    let orders = Vec::from_iter((0..12).map(|serial| fleet.send_order(COMMAND, serial)));
+    let orders = Vec::from_iter((0..12).map(|serial| send_order_to(&fleet, 9, serial)));
     let (mut node, mut author) = receive_orders(&fleet, &orders);
     for _ in 0..2 {
         let receipts = (0..3).flat_map(|_| begin_run(&fleet, &mut node, &mut author));
@@ -570,12 +579,29 @@ fn receipts_that_exceed_one_run_take_turns() {
 #[test]
 fn receipt_becomes_a_record_when_no_run_begins() {
     let fleet = Fleet::enroll();
-    let (mut node, mut author) = receive_orders(&fleet, &[fleet.send_order(COMMAND, 0)]);
+    let (mut node, mut author) = receive_orders(&fleet, &[send_order_to(&fleet, 9, 0)]);
     assert_eq!(node.list_shared().len(), 1);
     node.now = author.get_deadline(0).unwrap();
     poll_author(&fleet, &mut node, &mut author);
     assert_eq!(node.list_shared().len(), 2);
     assert_eq!(begin_run(&fleet, &mut node, &mut author), []);
+}
+
+#[test]
+fn receipt_is_a_record_at_once_if_few_are_missing() {
+    let fleet = Fleet::enroll();
+    let order = send_order_to(&fleet, 600, 0);
+    let body = MessageBody::Tally {
+        order: get_id(&order),
+        received: (8..600).map(UnitId).collect(),
+        acknowledged: Default::default(),
+    };
+    let tally = fleet.sign(COMMAND, 1, body);
+    for messages in [vec![send_order_to(&fleet, 8, 0)], vec![order, tally]] {
+        let (mut node, mut author) = receive_orders(&fleet, &messages);
+        assert_eq!(node.list_shared().len(), messages.len() + 1);
+        assert_eq!(begin_run(&fleet, &mut node, &mut author), []);
+    }
 }
 
 #[test]

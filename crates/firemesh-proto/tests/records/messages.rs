@@ -286,6 +286,18 @@ fn order_is_received_only_where_it_is_on_disk_and_a_tally_replaces_the_receipts(
     }
 }
 
+/// It also addresses ten units that never start, so that its receipts travel in runs.
+fn send_large_order(mesh: &mut Mesh) -> MessageId {
+    let certificates = mesh.enroll_units(10);
+    mesh.submit_records(COMMAND_INDEX, &certificates);
+    let body = MessageBody::Order {
+        text: "Withdraw".to_owned(),
+        addressees: (1..15).map(UnitId).collect(),
+        supersedes: None,
+    };
+    mesh.send_message(COMMAND_INDEX, body).unwrap()
+}
+
 fn acknowledge_order(mesh: &mut Mesh, index: usize, message: MessageId) {
     let state = ReceiptState::Acknowledged;
     (mesh.send_message(index, MessageBody::Receipt { message, state })).unwrap();
@@ -316,7 +328,7 @@ fn only_units_that_sign_no_run_send_their_receipts_as_records() {
     (mesh.nodes[1].has_fix, mesh.nodes[2].has_gnss) = (false, false);
     (1..3).for_each(|index| mesh.start_node(index));
     mesh.run_for(10);
-    let order = send_order(&mut mesh);
+    let order = send_large_order(&mut mesh);
     wait_for_receipts(&mut mesh, order, [ReceiptState::Received; 4]);
     (1..5).for_each(|index| acknowledge_order(&mut mesh, index, order));
     wait_for_receipts(&mut mesh, order, [ReceiptState::Acknowledged; 4]);
@@ -326,8 +338,8 @@ fn only_units_that_sign_no_run_send_their_receipts_as_records() {
 #[test]
 fn receipts_outlast_a_partition_a_restart_and_the_disk_of_the_issuer() {
     let mut mesh = start_mesh();
-    let order = send_order(&mut mesh);
-    wait_for_all(&mut mesh, 3, |node| is_shown(node, order));
+    let order = send_large_order(&mut mesh);
+    wait_for_receipts(&mut mesh, order, [ReceiptState::Received; 4]);
     mesh.nodes[COMMAND_INDEX].partition = 1;
     acknowledge_order(&mut mesh, CREW_INDEX, order);
     mesh.run_for(1);
@@ -349,7 +361,7 @@ fn receipts_outlast_a_partition_a_restart_and_the_disk_of_the_issuer() {
 #[test]
 fn run_under_a_revoked_key_confirms_no_order() {
     let mut mesh = start_mesh();
-    let order = send_order(&mut mesh);
+    let order = send_large_order(&mut mesh);
     wait_for_receipts(&mut mesh, order, [ReceiptState::Received; 4]);
     mesh.nodes[COMMAND_INDEX].partition = 1;
     acknowledge_order(&mut mesh, CREW_INDEX, order);

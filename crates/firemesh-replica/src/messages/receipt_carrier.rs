@@ -1,6 +1,6 @@
-//! Puts the node's receipts of orders in its runs, until the issuer's tally lists them.
+//! Puts the node's receipts of large orders in its runs, until the issuer's tally lists them.
 //!
-//! As records, those of a large order would fill the channel (journal/messages.md). So a receipt
+//! As records they would fill the channel (journal/messages.md). So such a receipt
 //! becomes a record only if the node signs no run that could carry it.
 
 use std::collections::BTreeMap;

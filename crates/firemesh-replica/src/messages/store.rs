@@ -24,6 +24,9 @@ use crate::directory::Directory;
 const LIFETIME_MS: UnixMs = 24 * 3_600_000;
 /// The time that a trusted key has to repeat a cancellation by a retired command key.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(30);
+/// While an order lacks at most this many receipts, they travel as records. Unlike a run, a record
+/// reaches an issuer that returns after its unit has stopped.
+const MAX_RECEIPT_RECORD_COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct MessageContext<'a> {
@@ -172,8 +175,7 @@ impl MessageStore {
     ) -> bool {
         let mut entry = create_entry(context, signed, origin);
         entry.is_withheld = origin == Origin::Own
-            && matches!(entry.get_message().body,
-                MessageBody::Receipt { message, .. } if self.get_issuer(message).is_some());
+            && self.count_missing_receipts(&entry.get_message().body) > MAX_RECEIPT_RECORD_COUNT;
         self.insert_entry(context, entry)
     }
 
@@ -336,6 +338,18 @@ impl MessageStore {
     pub(super) fn count_available(&self, context: MessageContext, key: KeyId, class: Class) -> u32 {
         let quota = context.get_quota(key, class);
         (self.rate_limiter).count_available(context.now, key, class, quota)
+    }
+
+    /// Returns how many addressees have not answered as far as `receipt`, or 0 if it is no receipt of an order.
+    fn count_missing_receipts(&self, receipt: &MessageBody) -> usize {
+        if let MessageBody::Receipt { message: id, state } = *receipt
+            && let Some(order) = self.get_entry(id)
+            && let MessageBody::Order { addressees, .. } = &order.get_message().body
+        {
+            let is_missing = |unit: &UnitId| self.find_receipt_state(id, *unit) < Some(state);
+            return addressees.iter().filter(is_missing).count();
+        }
+        0
     }
 
     /// A message that fills a free position for good costs nothing, because that can happen only once.
