@@ -93,14 +93,21 @@ impl Airspace {
             let mut conflicts = Vec::from_iter(aircraft.iter().filter_map(|other| {
                 let is_raised = || is_raised(unit, other.address);
                 Some((
-                    other.address,
+                    other,
                     other.find_scaled_conflict(&drone, config, is_raised)?,
                 ))
             }));
             conflicts.sort_by(|left, right| left.1.threat_rank.total_cmp(&right.1.threat_rank));
+            let mut addresses = BTreeSet::new();
+            conflicts.retain(|(other, _)| addresses.insert(other.address));
             conflicts.truncate(MAX_CONFLICTS_PER_DRONE);
-            causes.extend(conflicts.into_iter().map(|(address, approach)| {
-                (unit, Cause::ReportedAircraftConflict { address, approach })
+            causes.extend(conflicts.into_iter().map(|(other, approach)| {
+                let cause = Cause::ReportedAircraftConflict {
+                    address: other.address,
+                    reporter: other.reporter,
+                    approach,
+                };
+                (unit, cause)
             }));
         }
         causes

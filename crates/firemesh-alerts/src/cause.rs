@@ -16,6 +16,7 @@ pub enum Cause {
     /// Between a drone and the ADS-B aircraft with `address`.
     ReportedAircraftConflict {
         address: u32,
+        reporter: Option<UnitId>,
         approach: Approach,
     },
     DroneConflict {

@@ -1,6 +1,6 @@
 //! Conflicts with aircraft that are not enrolled, and that only ADS-B reports.
 
-use firemesh_types::UnitKind;
+use firemesh_types::{UnitId, UnitKind};
 
 use crate::approach::{Motion, compute_approach};
 use crate::{AgedFix, AlertConfig, Approach, CLEAR_THRESHOLD_FACTOR};
@@ -8,6 +8,8 @@ use crate::{AgedFix, AlertConfig, Approach, CLEAR_THRESHOLD_FACTOR};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ReportedAircraft {
     pub address: u32,
+    /// `None` if this node hears it. Several may report one address.
+    pub reporter: Option<UnitId>,
     pub aged_fix: AgedFix,
     /// Widens the vertical separation.
     pub height_error_m: f64,

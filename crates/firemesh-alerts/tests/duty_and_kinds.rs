@@ -173,6 +173,7 @@ fn reported_aircraft_conflicts_with_flying_drones_within_the_error_of_its_height
         };
         let mut monitor = create_monitor();
         monitor.set_reported_aircraft(vec![ReportedAircraft {
+            reporter: None,
             address: 1,
             aged_fix,
             height_error_m,

@@ -4,7 +4,7 @@ use firemesh_interop::adsb::*;
 use firemesh_interop::mavlink::{
     MavMessage, decode_adsb_vehicle, make_adsb_profile, make_adsb_vehicle,
 };
-use firemesh_types::Monotonic;
+use firemesh_types::{Fix, Monotonic, PerimeterVertex, ReportedTrack, UnitId};
 use mavlink::dialects::common::{ADSB_VEHICLE_DATA, AdsbFlags};
 
 const IDENTITY: &str =
@@ -119,4 +119,42 @@ fn autopilots_report_keeps_its_age_and_the_nodes_own_is_not_read_back() {
     );
     let echo = make_adsb_vehicle(&make_adsb_profile(&track), &track.fix, &track.fix, 0.0, 0);
     assert_eq!(decode_adsb_vehicle(&echo), None);
+}
+
+#[test]
+fn report_hides_only_a_track_that_it_agrees_with() {
+    let mut reports = TrafficReports::default();
+    // Unit 1 is honest. Each other report is younger.
+    for (unit, time_ms, latitude, height_m) in
+        [(1, 0, 0, 900), (2, 500, 5000, 900), (3, 600, 0, 2000)]
+    {
+        let track = ReportedTrack {
+            address: 7,
+            callsign: String::new(),
+            fix: Fix {
+                altitude_hae_m: Some(height_m),
+                ..PerimeterVertex {
+                    latitude,
+                    longitude: 0,
+                }
+                .into()
+            },
+            height_error_m: 0,
+            age_ms: 0,
+        };
+        reports.set_report(UnitId(unit), time_ms, vec![track]);
+    }
+    let list_reporters = |tracks| {
+        let merged = merge_tracks(tracks, AdsbTrack::covers);
+        Vec::from_iter(merged.iter().map(|track| track.reporter.map(|unit| unit.0)))
+    };
+    let mut tracks = reports.list_tracks(1000);
+    assert_eq!(list_reporters(tracks.clone()), [Some(3), Some(2), Some(1)]);
+    tracks.push(AdsbTrack {
+        reporter: None,
+        age_ms: 1500,
+        ..tracks[0].clone()
+    });
+    assert_eq!(list_reporters(tracks), [None, Some(3), Some(2)]);
+    assert_eq!(list_reporters(reports.list_tracks(10_550)), [Some(3)]);
 }

@@ -189,7 +189,10 @@ fn check_body(
             Some("reassign or rename a unit")
         }
         (
-            MessageBody::Emergency { .. } | MessageBody::Receipt { .. } | MessageBody::Text { .. },
+            MessageBody::Emergency { .. }
+            | MessageBody::Receipt { .. }
+            | MessageBody::Text { .. }
+            | MessageBody::Traffic(_),
             _,
         ) => None,
     };

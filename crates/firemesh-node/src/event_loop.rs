@@ -247,6 +247,7 @@ impl EventLoop {
                 _ = self.submitted_files.try_send((file, reply))
             }
             Command::SendMessages { bodies, reply } => self.send_messages(&bodies, reply),
+            Command::SendTransient(body) => self.handle_input(Input::Messages(&[body])),
             Command::ExportLinkModel { reply } => {
                 _ = reply.try_send(self.protocol.export_link_model())
             }

@@ -31,6 +31,8 @@ pub enum Command {
         bodies: Vec<MessageBody>,
         reply: SyncSender<Result<Vec<MessageId>, MessageRefusal>>,
     },
+    /// Signs and spreads a message that is not stored. Nobody learns of a refusal.
+    SendTransient(MessageBody),
     ExportRecords {
         reply: SyncSender<RecordSnapshot>,
     },

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firemesh_interop::adsb::AdsbTable;
+use firemesh_interop::adsb::{AdsbTable, TrafficReports};
 use firemesh_interop::mavlink::BatteryMonitor;
 use firemesh_types::{
-    FeedEvent, HealthReport, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase,
-    TimeBound, TimeOrigin, Trust, UnitId, UnitProfile, UnitRole, UnixMs,
+    FeedEvent, HealthReport, KeyId, Message, MessageBody, Monotonic, PictureEntry, ProtocolStatus,
+    Slot, TimeBase, TimeBound, TimeOrigin, Trust, UnitId, UnitProfile, UnitRole, UnixMs,
 };
 
 use crate::clock::read_monotonic_clock;
@@ -72,6 +72,8 @@ pub struct NodeState {
     pub retired_key_reports: BTreeMap<UnitId, PictureEntry>,
     pub tracks: Tracks,
     pub adsb: AdsbTable,
+    /// Those of other units.
+    pub traffic_reports: TrafficReports,
     pub messages: MessageBoard,
     pub health_reports: HealthReports,
     pub vehicle_battery: BatteryMonitor,
@@ -112,6 +114,7 @@ impl NodeState {
             retired_key_reports: BTreeMap::new(),
             tracks: Tracks::default(),
             adsb: AdsbTable::default(),
+            traffic_reports: TrafficReports::default(),
             messages: MessageBoard::default(),
             health_reports: BTreeMap::new(),
             vehicle_battery: BatteryMonitor::default(),
@@ -277,7 +280,20 @@ impl NodeState {
                     state.certified_division = division.as_deref().map(Arc::from);
                 }
             }
-            FeedEvent::MessageShown(shown) => self.messages.insert_message(shown),
+            FeedEvent::MessageShown(shown) => match &shown.message {
+                Message {
+                    key,
+                    time_ms,
+                    body: MessageBody::Traffic(tracks),
+                    ..
+                } => match time_ms {
+                    Some(time_ms) if shown.trust == Trust::Trusted && key.unit != self.own_unit => {
+                        (self.traffic_reports).set_report(key.unit, *time_ms, tracks.clone());
+                    }
+                    _ => self.traffic_reports.remove_report(key.unit),
+                },
+                _ => self.messages.insert_message(shown),
+            },
             FeedEvent::MessageRemoved(id) => self.messages.remove_message(*id),
             FeedEvent::HealthReported(report) => {
                 (self.health_reports).insert(report.key.unit, report.clone().into());

@@ -1,6 +1,6 @@
 // Aircraft that ADS-B reports. They are outlined and labelled, so that none passes for a unit that has signed.
 
-import { formatAge } from "./format.js";
+import { formatAdsbName, formatAge } from "./format.js";
 import { LABEL_FONT } from "./labels.js";
 import { computeVelocity } from "./model.js";
 import { SHAPE_PATHS, getColor } from "./symbols.js";
@@ -12,7 +12,7 @@ import { toWorldPoint } from "./viewport.js";
 const LABEL_OFFSET_PX = 15;
 
 /** @type {(context: CanvasRenderingContext2D, viewport: Viewport, scene: Scene) => void} */
-export function drawAdsbAircraft(context, viewport, { aircraft, alerts }) {
+export function drawAdsbAircraft(context, viewport, { aircraft, alerts, units }) {
   const conflictAddresses = new Set(alerts.map((alert) => alert.adsb_aircraft?.address));
   context.setLineDash([]);
   context.font = LABEL_FONT;
@@ -27,7 +27,12 @@ export function drawAdsbAircraft(context, viewport, { aircraft, alerts }) {
     context.restore();
     const error = track.altitude_error_m > 0 ? ` ± ${track.altitude_error_m}` : "";
     const height = track.altitude_hae_m === null ? "height unknown" : `${track.altitude_hae_m}${error} m`;
-    context.fillText(`${track.callsign ?? track.address} (ADS-B, unverified)`, x + LABEL_OFFSET_PX, y - 7);
+    const reporter = units.get(track.reported_by);
+    context.fillText(
+      formatAdsbName(track, reporter?.shape === "own" ? null : reporter?.data.callsign),
+      x + LABEL_OFFSET_PX,
+      y - 7,
+    );
     context.fillText(`${height}, ${formatAge(track.age_ms)}`, x + LABEL_OFFSET_PX, y + 7);
   }
 }

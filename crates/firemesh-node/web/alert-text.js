@@ -1,6 +1,6 @@
 // An alert as text, for the alert list, the roll call and the unit's card.
 
-import { formatAge, formatBearing, formatDistance } from "./format.js";
+import { formatAdsbName, formatAge, formatBearing, formatDistance } from "./format.js";
 
 /** @import { Alert, AlertReport } from "./api.js" */
 
@@ -73,8 +73,7 @@ export function summarizeAlert(alert) {
  */
 export function describeAlert(alert) {
   const details = [describeMeasurements(alert), ...listCaveats(alert)].filter(Boolean).join(" · ");
-  const aircraft =
-    alert.adsb_aircraft && `${alert.adsb_aircraft.callsign ?? alert.adsb_aircraft.address} (ADS-B, unverified)`;
+  const aircraft = alert.adsb_aircraft && formatAdsbName(alert.adsb_aircraft, alert.adsb_aircraft.reporter);
   return [alert.emergency?.text, alert.zone?.name, aircraft, details.replace(/(\d) /g, "$1\u00a0")]
     .filter(Boolean)
     .join(" · ");

@@ -74,7 +74,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number | null} latitude_deg
  * @property {number | null} longitude_deg
  * @property {{text: string}} [emergency]
- * @property {AdsbName} [adsb_aircraft]
+ * @property {AdsbName & {reporter: string | null}} [adsb_aircraft]
  * @property {{name: string}} [zone]
  * @property {number} [time_to_closest_s]
  * @property {number} [horizontal_m]
@@ -133,7 +133,7 @@ import { loadValue, storeValue } from "./storage.js";
 
 /** @typedef {{address: string, callsign: string | null}} AdsbName */
 /** @typedef {Pick<FixFields, "altitude_hae_m" | "velocity_north_mps" | "velocity_east_mps">} AdsbMotion */
-/** @typedef {AdsbName & Position & AdsbMotion & {age_ms: number, altitude_error_m: number}} AdsbAircraft */
+/** @typedef {AdsbName & Position & AdsbMotion & {age_ms: number, altitude_error_m: number, reported_by: number}} AdsbAircraft */
 
 /** @typedef {{id: string, signed_by: Signature, text: string}} Message */
 /** @typedef {Message & {cancelled_by: Signature | null, acknowledged_by: Signature[]}} Emergency */

@@ -1,6 +1,6 @@
 // Numbers as text.
 
-/** @import { Position, Signature } from "./api.js" */
+/** @import { AdsbName, Position, Signature } from "./api.js" */
 
 export const NO_VALUE = "–";
 const COMPASS_POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
@@ -59,6 +59,11 @@ export function formatClockTime(time) {
  */
 export function formatDivision(division) {
   return /^div(ision)?\b/i.test(division) ? division : `Division ${division}`;
+}
+
+/** @type {(aircraft: AdsbName, reporter: string | null | undefined) => string} */
+export function formatAdsbName({ address, callsign }, reporter) {
+  return `${callsign ?? address} (ADS-B${reporter ? ` via ${reporter}` : ""}, unverified)`;
 }
 
 /** @param {Signature} signature */

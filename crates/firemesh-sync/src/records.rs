@@ -25,6 +25,8 @@ pub struct HeldRecord {
     /// True if another record with its number was first. It is not applied or stored, and spreads so
     /// that every node reports the conflict.
     pub is_refused: bool,
+    /// True if it is only pushed. It changes every second, so summaries with it would never agree.
+    pub is_transient: bool,
 }
 
 impl HeldRecord {
@@ -36,6 +38,7 @@ impl HeldRecord {
             is_urgent: collection.is_urgent(),
             version: None,
             is_refused: false,
+            is_transient: false,
         }
     }
 
@@ -107,7 +110,7 @@ impl RecordSet {
             let mut states = [State::default(); _];
             states[Collection::Keys as usize].version = self.hop_key_epoch;
             states[Collection::Perimeter as usize].version = self.perimeter_version;
-            for record in self.iter() {
+            for record in self.iter().filter(|record| !record.is_transient) {
                 let state = &mut states[record.collection as usize];
                 state.count += 1;
                 state.checksum ^= mix_pair(record.id, salt.into()) as u16;
@@ -132,7 +135,7 @@ impl RecordSet {
 
     pub fn iter_collection(&self, collection: Collection) -> impl Iterator<Item = &HeldRecord> {
         self.iter()
-            .filter(move |record| record.collection == collection)
+            .filter(move |record| record.collection == collection && !record.is_transient)
     }
 
     pub fn get(&self, id: u64) -> Option<&HeldRecord> {

@@ -5,7 +5,10 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyId, MAX_UNIT_COUNT, Trust, UnitId, UnitSet, UnixMs, Zone};
+use crate::{
+    KeyId, MAX_REPORTED_TRACK_COUNT, MAX_UNIT_COUNT, ReportedTrack, Trust, UnitId, UnitSet, UnixMs,
+    Zone,
+};
 
 pub const MAX_TEXT_BYTES: usize = 200;
 /// The limit of a unit's name and of a division's.
@@ -82,6 +85,8 @@ pub enum MessageBody {
         name: String,
     },
     Zone(Box<Zone>),
+    /// The aircraft that the signer hears. It replaces the signer's earlier one.
+    Traffic(Vec<ReportedTrack>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +121,8 @@ pub enum MessageRefusal {
     InvalidCharacter(&'static str, char),
     #[error("{0} is empty")]
     Empty(&'static str),
+    #[error("the traffic report has an invalid track, or over {MAX_REPORTED_TRACK_COUNT}")]
+    InvalidTraffic,
     #[error("the zone's shape is invalid: {0}")]
     InvalidShape(&'static str),
     #[error(
@@ -182,6 +189,11 @@ impl MessageBody {
         }
     }
 
+    /// Returns whether it is of use only for seconds, so that nodes neither store nor reconcile it.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Traffic(_))
+    }
+
     /// Returns whether it can only add alarms. Such a message counts whatever the trust in its key.
     pub fn is_alarming(&self) -> bool {
         matches!(
@@ -241,6 +253,12 @@ impl MessageBody {
                 check_text("division", division, MAX_LABEL_BYTES, &[])
             }
             Self::Name { name, .. } => check_text("name", name, MAX_LABEL_BYTES, &[]),
+            Self::Traffic(tracks)
+                if tracks.len() > MAX_REPORTED_TRACK_COUNT
+                    || !tracks.iter().all(ReportedTrack::is_valid) =>
+            {
+                Err(MessageRefusal::InvalidTraffic)
+            }
             Self::Zone(zone) => {
                 check_text("name", &zone.name, MAX_LABEL_BYTES, &[]).and(zone.validate_shape())
             }

@@ -1,6 +1,7 @@
 //! Aircraft that an ADS-B receiver or an autopilot reports. Nothing about them is authenticated.
 
 mod basestation;
+mod reports;
 mod table;
 
 use std::fmt;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::basestation::parse_basestation_line;
+pub use self::reports::{TrafficReports, merge_tracks};
 pub use self::table::{AdsbTable, AdsbTrack, MAX_TRACK_COUNT};
 
 /// Pressure altitude is off by 210 m for 25 hPa, and by as much again at 2,500 m on a hot day.

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_types::{Fix, GnssFix, Monotonic};
+use firemesh_types::{Fix, GnssFix, Monotonic, UnitId};
 
 use super::{AdsbAddress, AdsbHeight, AdsbReport};
 
 pub const MAX_TRACK_COUNT: usize = 256;
 /// A transponder repeats its position and its velocity twice a second.
-const MAX_AGE: Duration = Duration::from_secs(10);
+pub(super) const MAX_AGE: Duration = Duration::from_secs(10);
 
 /// An airborne aircraft with a recent position.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,6 +22,8 @@ pub struct AdsbTrack {
     pub age_ms: u64,
     /// The unit's autopilot has it from its own receiver.
     pub is_known_to_autopilot: bool,
+    /// `None` if this node hears it.
+    pub reporter: Option<UnitId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -105,6 +107,7 @@ impl AdsbTable {
                 height_error_m: height.map_or(0.0, |height| height.error_m),
                 age_ms: age.as_millis() as u64,
                 is_known_to_autopilot: get_recent(aircraft.autopilot_report, now).is_some(),
+                reporter: None,
             })
         };
         self.aircraft.iter().filter_map(build_track).collect()

@@ -94,10 +94,20 @@ impl CotStyle {
     }
 
     /// Returns the event for an aircraft that the unit `reporter` has heard on ADS-B.
-    pub fn encode_adsb_track(&self, track: &AdsbTrack, reporter: &str, now_ms: UnixMs) -> String {
+    /// Tracks of one address that disagree differ in `rank`, which starts at 0.
+    pub fn encode_adsb_track(
+        &self,
+        track: &AdsbTrack,
+        rank: usize,
+        reporter: &str,
+        now_ms: UnixMs,
+    ) -> String {
         let time_ms = now_ms.saturating_sub_unsigned(track.age_ms);
         let stale_ms = now_ms.max(time_ms + i64::from(self.stale_after_s) * 1000);
-        let uid = self.format_uid(format_args!("adsb-{}", track.address));
+        let uid = match rank {
+            0 => self.format_uid(format_args!("adsb-{}", track.address)),
+            _ => self.format_uid(format_args!("adsb-{}-{rank}", track.address)),
+        };
         let mut event = format_event_start(&uid, ADSB_TYPE, [time_ms, now_ms, stale_ms]);
         let label = format!("{} [ADS-B via {reporter}]", track.format_name());
         append_position(&mut event, &track.fix, &label, true);

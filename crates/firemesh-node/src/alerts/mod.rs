@@ -29,7 +29,7 @@ pub(crate) use self::messages::{find_stand_down, list_acknowledging_units};
 use self::perimeter::PerimeterCache;
 pub use self::perimeter::{LoadedPerimeter, PerimeterSummary};
 pub use self::report::*;
-use crate::adsb::convert_track;
+use crate::adsb::{convert_track, list_tracks};
 use crate::clock::read_monotonic_clock;
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
@@ -199,7 +199,7 @@ impl EvaluatorState {
             let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
             self.monitor.set_unsigned_fix(unsigned_fix);
             (self.monitor).set_reported_aircraft(Vec::from_iter(
-                state.adsb.list_tracks(now).iter().map(convert_track),
+                list_tracks(state, now).iter().map(convert_track),
             ));
             (self.monitor).set_zones(state.messages.iter_zone_indexes().cloned().collect());
             (self.monitor).set_time_uncertainty(state.compute_time_uncertainty_ms());

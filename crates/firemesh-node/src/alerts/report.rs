@@ -86,6 +86,9 @@ pub struct Alert {
 pub struct AdsbAircraft {
     pub address: AdsbAddress,
     pub callsign: Option<String>,
+    /// The callsign of the unit that reports it, unless this node hears it.
+    #[serde(default)]
+    pub reporter: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -182,11 +185,21 @@ impl Alert {
             id = format!("{id}-{other_unit}");
         }
         let mut adsb_aircraft = None;
-        if let Cause::ReportedAircraftConflict { address, .. } = alert.cause {
+        if let Cause::ReportedAircraftConflict {
+            address, reporter, ..
+        } = alert.cause
+        {
             let address = AdsbAddress(address);
             id = format!("{id}-adsb-{address}");
-            let callsign = state.adsb.get_callsign(address).map(str::to_owned);
-            adsb_aircraft = Some(Box::new(AdsbAircraft { address, callsign }));
+            let callsign = match reporter {
+                Some(unit) => state.traffic_reports.get_callsign(unit, address),
+                None => state.adsb.get_callsign(address),
+            };
+            adsb_aircraft = Some(Box::new(AdsbAircraft {
+                address,
+                callsign: callsign.map(str::to_owned),
+                reporter: reporter.map(|unit| state.get_callsign(unit).to_owned()),
+            }));
         }
         let units: Vec<_> = (unit_ids.iter())
             .filter_map(|id| state.units.get(id.to_index())?.as_ref())

@@ -78,7 +78,9 @@ impl Alert {
             Some(aircraft) => {
                 let name =
                     (aircraft.callsign.clone()).unwrap_or_else(|| aircraft.address.to_string());
-                format!("{name} (ADS-B, unverified), {measurements}")
+                let source = (aircraft.reporter.as_ref())
+                    .map_or_else(String::new, |callsign| format!(" via {callsign}"));
+                format!("{name} (ADS-B{source}, unverified), {measurements}")
             }
             None => measurements,
         };

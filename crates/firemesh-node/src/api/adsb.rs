@@ -9,6 +9,7 @@ use firemesh_types::UnitId;
 use serde::Serialize;
 
 use super::context::Context;
+use crate::adsb::list_shown_tracks;
 use crate::clock::read_monotonic_clock;
 
 #[derive(Serialize)]
@@ -35,7 +36,7 @@ pub(super) async fn get_aircraft(State(context): State<Arc<Context>>) -> Json<Ad
     let (own_unit, tracks) = (context.node).read_state(|state| {
         (
             state.own_unit,
-            state.adsb.list_tracks(read_monotonic_clock()),
+            list_shown_tracks(state, read_monotonic_clock()),
         )
     });
     let convert_track = |track: AdsbTrack| {
@@ -43,7 +44,7 @@ pub(super) async fn get_aircraft(State(context): State<Arc<Context>>) -> Json<Ad
         Aircraft {
             address: track.address,
             callsign: track.callsign,
-            reported_by: own_unit,
+            reported_by: track.reporter.unwrap_or(own_unit),
             age_ms: track.age_ms,
             latitude_deg: position.latitude_deg,
             longitude_deg: position.longitude_deg,

@@ -102,9 +102,12 @@ impl From<MessageRefusal> for ApiError {
     fn from(refusal: MessageRefusal) -> Self {
         use MessageRefusal::*;
         let status = match refusal {
-            TooLong { .. } | InvalidCharacter(..) | Empty(_) | InvalidShape(_) | UnknownUnit(_) => {
-                StatusCode::UNPROCESSABLE_ENTITY
-            }
+            TooLong { .. }
+            | InvalidCharacter(..)
+            | Empty(_)
+            | InvalidShape(_)
+            | InvalidTraffic
+            | UnknownUnit(_) => StatusCode::UNPROCESSABLE_ENTITY,
             UnknownMessage(_) => StatusCode::NOT_FOUND,
             NoCommandRole(_) | NotAddressed(_) | RetiredKey | Outranked => StatusCode::FORBIDDEN,
             TooFrequent { .. } | UnreceivedTexts(_) | TooManyZones(_) => {

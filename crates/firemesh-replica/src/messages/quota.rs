@@ -19,6 +19,7 @@ pub(super) enum Class {
     Zone(ZoneKind),
     Tally,
     Receipt(ReceiptState),
+    Traffic,
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +33,7 @@ pub(super) struct Quota {
 }
 
 const INTERVAL: Duration = Duration::from_secs(10);
-const COMMAND_INTERVAL: Duration = Duration::from_secs(1);
+const SHORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after its flood a sender stays refused, for that key and class alone.
 const MAX_PENALTY: Duration = Duration::from_secs(60);
 const SPARE_BURST_COUNT: u32 = 8;
@@ -51,6 +52,7 @@ impl Class {
             MessageBody::Text { .. } => Self::Text,
             MessageBody::Division { .. } => Self::Division,
             MessageBody::Name { .. } => Self::Name,
+            MessageBody::Traffic(_) => Self::Traffic,
             MessageBody::Zone(zone) => Self::Zone(zone.kind),
         }
     }
@@ -79,7 +81,7 @@ impl Class {
             // Each emergency or zone has one cancellation at most, so their quota is that one's.
             (Self::Cancellation, _) => (usize::MAX, 0),
             (Self::Duty | Self::Division | Self::Name, true) => (1, FLEET_BURST_COUNT),
-            (Self::Duty | Self::Division | Self::Name, false) => (1, 1),
+            (Self::Duty | Self::Division | Self::Name, false) | (Self::Traffic, _) => (1, 1),
             (Self::Emergency | Self::Text, _) => (4, 4),
             (Self::Receipt(_), false) => (16, 16),
             (Self::Receipt(_), true) => (256, 256),
@@ -91,8 +93,8 @@ impl Class {
         Quota {
             held_count,
             burst_count: burst_count + SPARE_BURST_COUNT,
-            interval: if has_command_role {
-                COMMAND_INTERVAL
+            interval: if has_command_role || self == Self::Traffic {
+                SHORT_INTERVAL
             } else {
                 INTERVAL
             },

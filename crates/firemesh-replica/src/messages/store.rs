@@ -12,8 +12,8 @@ use std::time::Duration;
 use firemesh_log::{OrderPrefix, SignedMessage};
 use firemesh_sync::Collection;
 use firemesh_types::{
-    KeyId, Message, MessageBody, MessageId, Monotonic, ReceiptState, ShownMessage, Trust, UnitId,
-    UnixMs,
+    KeyId, MAX_REPORT_LEAD_MS, Message, MessageBody, MessageId, Monotonic, ReceiptState,
+    ShownMessage, Trust, UnitId, UnixMs,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ use crate::directory::Directory;
 
 /// For orders, texts and their receipts. One without a time lasts until its quota displaces it.
 const LIFETIME_MS: UnixMs = 24 * 3_600_000;
+/// An older traffic report is neither taken nor passed on.
+const TRAFFIC_LIFETIME_MS: UnixMs = 4000;
 /// The time that a trusted key has to repeat a cancellation by a retired command key.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(30);
 /// While an order lacks at most this many receipts, they travel as records. Unlike a run, a record
@@ -48,11 +50,13 @@ pub enum Origin {
 pub enum MessageChange {
     /// The message is new, or the trust in its key has changed.
     Shown(ShownMessage, Arc<[u8]>),
+    /// A transient message has none, because its reader knows its age.
     Removed(MessageId),
     Shared {
         bytes: Arc<[u8]>,
         origin: Origin,
         collection: Collection,
+        is_transient: bool,
     },
     Unshared(Arc<[u8]>),
 }
@@ -94,6 +98,13 @@ impl MessageContext<'_> {
 
     fn is_expired(&self, message: &Message) -> bool {
         let expiry_ms = match &message.body {
+            // Without both times its age is unknown, and it may be stale.
+            MessageBody::Traffic(_) => {
+                return (self.time_ms.zip(message.time_ms)).is_none_or(|(now_ms, time_ms)| {
+                    !(-MAX_REPORT_LEAD_MS..TRAFFIC_LIFETIME_MS)
+                        .contains(&now_ms.saturating_sub(time_ms))
+                });
+            }
             MessageBody::Zone(zone) => Some(zone.expiry_ms),
             body => (message.time_ms)
                 .filter(|_| Class::from_body(body).has_expiry())
@@ -497,6 +508,7 @@ impl MessageStore {
                 bytes,
                 origin: entry.origin,
                 collection: entry.collection,
+                is_transient: body.is_transient(),
             }),
             (true, false) => self.changes.push(MessageChange::Unshared(bytes)),
             _ => {}
@@ -509,7 +521,7 @@ impl MessageStore {
             .get_cancellation(id)
             .map(|entry| entry.get_message().id);
         for id in [id].into_iter().chain(cancellation_id) {
-            if self.take_entry(id).is_some() {
+            if (self.take_entry(id)).is_some_and(|entry| !entry.get_message().body.is_transient()) {
                 self.changes.push(MessageChange::Removed(id));
             }
         }

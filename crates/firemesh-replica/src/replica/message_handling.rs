@@ -62,7 +62,7 @@ impl Messages {
 }
 
 impl Replica {
-    /// Signs what the user asks for. The next poll stores [`StateFile::Messages`].
+    /// Signs what the user asks for. The next poll stores [`StateFile::Messages`], unless all is transient.
     pub fn send_messages(
         &mut self,
         now: Monotonic,
@@ -73,7 +73,9 @@ impl Replica {
         let messages = &mut self.messages;
         let reply = (messages.author).sign_bodies(&mut messages.store, signatory, bodies);
         if reply.is_ok() {
-            messages.file.schedule_store(now, true);
+            if !bodies.iter().all(MessageBody::is_transient) {
+                messages.file.schedule_store(now, true);
+            }
             self.publish_messages(now, outputs);
         }
         outputs.push(Output::MessageReply(reply));
@@ -153,6 +155,9 @@ impl Replica {
             .extend(signed_events.map(|message| Output::Feed(FeedEvent::MessageSigned(message))));
         for change in store.take_changes() {
             match change {
+                MessageChange::Shown(shown, _) if shown.message.body.is_transient() => {
+                    outputs.push(Output::Feed(FeedEvent::MessageShown(Box::new(shown))));
+                }
                 MessageChange::Shown(shown, bytes) => {
                     outputs.push(Output::Append {
                         file: StateFile::MessageLog,
@@ -175,8 +180,12 @@ impl Replica {
                     bytes,
                     origin,
                     collection,
+                    is_transient,
                 } => {
-                    let record = HeldRecord::new(collection, &bytes);
+                    let record = HeldRecord {
+                        is_transient,
+                        ..HeldRecord::new(collection, &bytes)
+                    };
                     if origin == Origin::Own {
                         self.spread.unconfirmed_ids.insert(record.id, collection);
                     }

@@ -117,6 +117,7 @@ fn describe_body(body: &MessageBody) -> Vec<(&'static str, Option<String>, Vec<U
         MessageBody::Duty { unit, state } => ("duty", Some(to_variant_name(state)), vec![*unit]),
         MessageBody::Order { addressees, .. } => ("order", None, list_units(addressees)),
         MessageBody::Zone(zone) => ("zone", Some(to_variant_name(&zone.kind)), Vec::new()),
+        MessageBody::Traffic(_) => ("traffic", None, Vec::new()),
         MessageBody::Text { .. } => ("text", None, Vec::new()),
         MessageBody::Division { unit, .. } => ("division", None, vec![*unit]),
         MessageBody::Name { unit, .. } => ("name", None, vec![*unit]),

@@ -1,5 +1,6 @@
 //! Faults that users of similar products have met, played against `firemesh node` processes.
 
+mod adsb;
 mod alerts;
 mod autopilot;
 mod backhaul;

@@ -88,7 +88,8 @@ impl<'a> Authorship<'a> {
             || match &message.body {
                 MessageBody::Emergency { .. }
                 | MessageBody::Receipt { .. }
-                | MessageBody::Text { .. } => true,
+                | MessageBody::Text { .. }
+                | MessageBody::Traffic(_) => true,
                 MessageBody::Cancellation { emergency, .. } => {
                     emergency_units.get(emergency) == Some(&signer)
                 }

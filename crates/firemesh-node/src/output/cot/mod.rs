@@ -20,6 +20,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use firemesh_interop::adsb::AdsbTrack;
 use firemesh_interop::cot::{CotStyle, encode_pong};
 use firemesh_types::UnitProfile;
 use rustix::io::Errno;
@@ -35,6 +36,7 @@ use self::source::EventSource;
 pub use self::tak_server::{CertificateFile, TakServerConfig};
 use self::zones::ZoneStream;
 use super::{copy_tracks, read_output_time_ms};
+use crate::adsb::list_shown_tracks;
 use crate::alerts::{AlertEvaluator, AlertKind, find_stand_down};
 use crate::api::to_variant_name;
 use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
@@ -214,20 +216,24 @@ fn label_profile(profile: &UnitProfile, board: &MessageBoard) -> UnitProfile {
 impl EventSource {
     /// Each track belongs to one batch of the interval.
     fn encode_adsb_tracks(&self, batch_index: usize) -> Vec<String> {
-        let (mut tracks, reporter, now_ms) = self.handle.read_state(|state| {
-            let reporter = state.get_callsign(state.own_unit).to_owned();
+        let (tracks, now_ms) = self.handle.read_state(|state| {
+            let mut tracks = list_shown_tracks(state, read_monotonic_clock());
+            tracks.retain(|track| track.address.0 as usize % self.batch_count == batch_index);
+            let name_reporter = |track: AdsbTrack| {
+                let reporter = track.reporter.unwrap_or(state.own_unit);
+                (track, state.get_callsign(reporter).to_owned())
+            };
             (
-                state.adsb.list_tracks(read_monotonic_clock()),
-                reporter,
+                Vec::from_iter(tracks.into_iter().map(name_reporter)),
                 read_output_time_ms(state),
             )
         });
-        tracks.retain(|track| track.address.0 as usize % self.batch_count == batch_index);
-        Vec::from_iter(
-            tracks
-                .iter()
-                .map(|track| self.style.encode_adsb_track(track, &reporter, now_ms)),
-        )
+        let rivals = tracks.chunk_by(|left, right| left.0.address == right.0.address);
+        (rivals.flat_map(|tracks| tracks.iter().enumerate()))
+            .map(|(rank, (track, reporter))| {
+                self.style.encode_adsb_track(track, rank, reporter, now_ms)
+            })
+            .collect()
     }
 
     /// Calls `send_batch` until it fails. A slow call delays the next batch, and no position queues.

@@ -20,6 +20,7 @@ use self::reported::{ReportedConflict, list_reported_conflicts};
 use self::velocity::VelocityEstimator;
 use self::zones::ZoneAnnouncer;
 use super::{Track, copy_tracks};
+use crate::adsb::list_tracks;
 use crate::alerts::{AlertEvaluator, find_stand_down};
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
@@ -283,8 +284,7 @@ impl TrafficSender {
         own_fix: Option<AgedFix>,
         thresholds: &AlertConfig,
     ) -> Vec<ReportedConflict> {
-        let tracks =
-            (self.handle).read_state(|state| state.adsb.list_tracks(read_monotonic_clock()));
+        let tracks = (self.handle).read_state(|state| list_tracks(state, read_monotonic_clock()));
         let own_fix = own_fix.filter(|own| own.age_ms <= MAX_WARNING_AGE_MS);
         own_fix.map_or_else(Vec::new, |own| {
             list_reported_conflicts(&tracks, &own, thresholds)

@@ -1,5 +1,7 @@
 //! The ADS-B aircraft that conflict with the own drone, in the form of enrolled ones.
 
+use std::collections::BTreeSet;
+
 use firemesh_alerts::{AgedFix, AlertConfig};
 use firemesh_interop::adsb::AdsbTrack;
 use firemesh_interop::mavlink::make_adsb_profile;
@@ -29,6 +31,8 @@ pub(super) fn list_reported_conflicts(
         ))
     }));
     conflicts.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let mut addresses = BTreeSet::new();
+    conflicts.retain(|(_, track)| addresses.insert(track.address));
     let convert_conflict = |(_, track): (f64, &AdsbTrack)| {
         let (mut aged_fix, error_m) = (convert_track(track).aged_fix, track.height_error_m as i16);
         if let (Some(height_m), Some(own_m)) =

@@ -172,7 +172,10 @@ impl Sender {
     pub fn push_record(&mut self, context: &mut Context, record: &HeldRecord, is_broadcast: bool) {
         let (key, now_ms) = (get_order(record), context.now_ms);
         let is_own = (context.replica.spread.unconfirmed_ids).contains_key(&record.id);
-        if is_own {
+        if record.is_transient {
+            // No summary will confirm it.
+            context.replica.spread.unconfirmed_ids.remove(&record.id);
+        } else if is_own {
             (self.repeat_ms, self.repeat_count) = (now_ms + REPEAT_INTERVAL_MS, 0);
         }
         if is_own && record.collection != Collection::Proofs {
