@@ -1,9 +1,13 @@
 //! The aircraft that a unit has heard on ADS-B, as it reports them to the mesh.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Fix, PerimeterVertex, UnixMs};
 
+/// The rate of one key. It keeps a track younger than the 4 s that an autopilot takes. See journal/traffic-reports.md.
+pub const TRAFFIC_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A report of this many takes about 600 bytes.
 pub const MAX_REPORTED_TRACK_COUNT: usize = 16;
 /// A report may be dated this far ahead of a node's time. A later one would outlast its lifetime.

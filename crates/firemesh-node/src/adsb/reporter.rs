@@ -1,13 +1,12 @@
 //! Chooses the tracks that this node reports, so that each aircraft near the fleet has one reporter.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use firemesh_interop::adsb::{AdsbAddress, AdsbTrack};
-use firemesh_types::{Fix, MAX_REPORTED_TRACK_COUNT, Monotonic, ReportedTrack, UnitId};
+use firemesh_interop::adsb::AdsbTrack;
+use firemesh_types::{
+    Fix, MAX_REPORTED_TRACK_COUNT, Monotonic, ReportedTrack, TRAFFIC_REPORT_INTERVAL, UnitId,
+};
 
-/// The rate that other nodes take of one key.
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// An air tanker covers this in over twice the look-ahead.
 const MAX_DISTANCE_M: f64 = 10_000.0;
 const MAX_HEIGHT_ABOVE_UNIT_M: f64 = 1500.0;
@@ -27,8 +26,7 @@ pub(super) struct Situation {
 
 #[derive(Default)]
 pub(super) struct Reporter {
-    /// The aircraft of the last report.
-    addresses: BTreeSet<AdsbAddress>,
+    is_reporting: bool,
     next_report_at: Option<Monotonic>,
 }
 
@@ -36,7 +34,7 @@ impl Reporter {
     /// Returns the tracks to report now, the nearest first. `draw` is uniform from 0 to 1.
     ///
     /// Every drone may have a receiver, so a node that reports nothing yet waits for a random time,
-    /// which few draw short. One that already reports adds an aircraft at once, and so gathers them.
+    /// which few draw short. One that already reports adds an aircraft at once.
     pub fn select_tracks(
         &mut self,
         now: Monotonic,
@@ -61,20 +59,17 @@ impl Reporter {
         candidates.sort_by_key(|(distance_m, _)| *distance_m);
         candidates.truncate(MAX_REPORTED_TRACK_COUNT);
         let tracks = Vec::from_iter(candidates.into_iter().map(|(_, track)| track));
-        self.addresses = tracks
-            .iter()
-            .map(|track| AdsbAddress(track.address))
-            .collect();
-        self.next_report_at = Some(now + REPORT_INTERVAL);
+        self.is_reporting = true;
+        self.next_report_at = Some(now + TRAFFIC_REPORT_INTERVAL);
         tracks
     }
 
-    /// Of two reporters the lower unit goes on. A report that differs from `track` silences nobody.
+    /// Of two reporters the lower unit takes all that it hears, which saves a signature.
+    /// A report that differs from `track` silences nobody.
     fn is_left_to_other(&self, track: &AdsbTrack, situation: &Situation) -> bool {
         situation.reported_tracks.iter().any(|other| {
             other.address == track.address
-                && (other.reporter < Some(situation.own_unit)
-                    || !self.addresses.contains(&track.address))
+                && (other.reporter < Some(situation.own_unit) || !self.is_reporting)
                 && other.age_ms <= track.age_ms + MAX_LAG_MS
                 && other.covers(track)
         })
@@ -96,7 +91,7 @@ fn measure_distance_m(track: &AdsbTrack, unit_fixes: &[Fix]) -> Option<f64> {
 
 #[cfg(test)]
 mod tests {
-    use firemesh_interop::adsb::TrafficReports;
+    use firemesh_interop::adsb::{AdsbAddress, TrafficReports};
     use firemesh_types::mix_pair;
 
     use super::*;
@@ -232,7 +227,7 @@ mod tests {
                         .filter(|report| period_ms.contains(&report.0)),
                 );
                 assert!(
-                    settled.len() == 10 && settled.iter().all(|report| report.1 == settled[0].1)
+                    settled.len() == 5 && settled.iter().all(|report| report.1 == settled[0].1)
                 );
             }
             let gap_ms = reports
@@ -246,7 +241,7 @@ mod tests {
                 reports[0].0
             );
             assert!(
-                reports.len() < 90 && gap_ms + DELAY_MS <= 10_000,
+                reports.len() < 60 && gap_ms + DELAY_MS <= 10_000,
                 "seed {seed}"
             );
         }

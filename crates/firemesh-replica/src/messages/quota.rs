@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_sync::Collection;
-use firemesh_types::{KeyId, Message, MessageBody, Monotonic, ReceiptState, UnitId, ZoneKind};
+use firemesh_types::{
+    KeyId, Message, MessageBody, Monotonic, ReceiptState, TRAFFIC_REPORT_INTERVAL, UnitId, ZoneKind,
+};
 
 /// Each has its own quota and rate, so that no kind of message can displace or delay another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +35,7 @@ pub(super) struct Quota {
 }
 
 const INTERVAL: Duration = Duration::from_secs(10);
-const SHORT_INTERVAL: Duration = Duration::from_secs(1);
+const COMMAND_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after its flood a sender stays refused, for that key and class alone.
 const MAX_PENALTY: Duration = Duration::from_secs(60);
 const SPARE_BURST_COUNT: u32 = 8;
@@ -93,10 +95,10 @@ impl Class {
         Quota {
             held_count,
             burst_count: burst_count + SPARE_BURST_COUNT,
-            interval: if has_command_role || self == Self::Traffic {
-                SHORT_INTERVAL
-            } else {
-                INTERVAL
+            interval: match self {
+                Self::Traffic => TRAFFIC_REPORT_INTERVAL,
+                _ if has_command_role => COMMAND_INTERVAL,
+                _ => INTERVAL,
             },
         }
     }

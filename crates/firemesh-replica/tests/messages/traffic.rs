@@ -48,7 +48,7 @@ fn only_a_report_that_is_known_to_be_fresh_is_taken_or_kept() {
 }
 
 #[test]
-fn key_has_one_report_a_second_and_delays_no_emergency_with_more() {
+fn key_has_one_report_in_each_interval_and_delays_no_emergency_with_more() {
     let fleet = Fleet::enroll();
     let count_taken = |interval_ms| {
         let mut node = fleet.start_node();
@@ -61,7 +61,7 @@ fn key_has_one_report_a_second_and_delays_no_emergency_with_more() {
         assert!(node.merge(&fleet.raise_emergency(CREW, 0)));
         taken_count
     };
-    assert_eq!(count_taken(1000), 100);
+    assert_eq!(count_taken(2000), 100);
     assert!(count_taken(100) < 15);
 }
 
