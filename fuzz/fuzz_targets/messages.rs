@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             continue;
         };
         let target = select_element(&messages, target);
-        if let MessageBody::Cancellation { emergency: id, .. }
+        if let MessageBody::Cancellation { target: id, .. }
         | MessageBody::Receipt { message: id, .. }
         | MessageBody::Tally { order: id, .. } = &mut body
         {

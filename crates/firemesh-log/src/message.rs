@@ -22,7 +22,7 @@ pub struct SignedMessage {
     message: Message,
     nonce: u64,
     bytes: Arc<[u8]>,
-    emergency: Option<Box<SignedMessage>>,
+    target: Option<Box<SignedMessage>>,
 }
 
 /// What a key signs beside the body.
@@ -58,16 +58,16 @@ pub fn is_message(bytes: &[u8]) -> bool {
 }
 
 impl SignedMessage {
-    /// A cancellation needs its `emergency`, and carries it, so that no node learns of an emergency
-    /// without its cancellation, and no canceller can invent one.
+    /// A cancellation needs its `target`, and carries it, so that no node learns of an emergency or
+    /// zone without its cancellation, and no canceller can invent one.
     pub fn sign(
         identity: &Identity,
         stamp: MessageStamp,
         body: MessageBody,
-        emergency: Option<&Self>,
+        target: Option<&Self>,
     ) -> Result<Self, MessageRefusal> {
         let certificate = &identity.certificate;
-        check_body(certificate, &body, emergency)?;
+        check_body(certificate, &body, target)?;
         let content = Content {
             unit: certificate.key.unit,
             time_ms: stamp.time_ms,
@@ -76,9 +76,9 @@ impl SignedMessage {
             body,
         };
         let mut bytes = serialize(&(PREFIX, certificate.key.epoch, &content));
-        bytes.extend_from_slice(emergency.map_or(&[], |emergency| &emergency.bytes));
+        bytes.extend_from_slice(target.map_or(&[], |target| &target.bytes));
         bytes.extend(Domain::Message.sign(&identity.secrets.ed25519, &certificate.digest, &bytes));
-        Ok(Self::new(certificate, content, &bytes, emergency.cloned()))
+        Ok(Self::new(certificate, content, &bytes, target.cloned()))
     }
 
     /// Checks the signatures, the limits and the certified role, but not the trust in the key.
@@ -103,13 +103,13 @@ impl SignedMessage {
         if !Domain::Message.verify_strict(public_key, context, payload, signature) {
             return Err(MessageError::Invalid);
         }
-        let emergency = match attachment {
+        let target = match attachment {
             [] => None,
             _ => Some(Self::verify(attachment, resolve)?),
         };
-        check_body(certificate, &content.body, emergency.as_ref())
+        check_body(certificate, &content.body, target.as_ref())
             .map_err(|_| MessageError::Invalid)?;
-        Ok(Self::new(certificate, content, bytes, emergency))
+        Ok(Self::new(certificate, content, bytes, target))
     }
 
     pub fn get_message(&self) -> &Message {
@@ -128,16 +128,16 @@ impl SignedMessage {
         &self.bytes
     }
 
-    /// Returns the emergency that a cancellation carries.
-    pub fn get_emergency(&self) -> Option<&Self> {
-        self.emergency.as_deref()
+    /// Returns the emergency or zone that a cancellation carries.
+    pub fn get_attachment(&self) -> Option<&Self> {
+        self.target.as_deref()
     }
 
     fn new(
         certificate: &Certificate,
         content: Content,
         bytes: &[u8],
-        emergency: Option<Self>,
+        target: Option<Self>,
     ) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("firemesh v1 message id");
         hasher.update(&certificate.incident_id);
@@ -152,7 +152,7 @@ impl SignedMessage {
             },
             nonce: content.nonce,
             bytes: bytes.into(),
-            emergency: emergency.map(Box::new),
+            target: target.map(Box::new),
         }
     }
 }
@@ -160,22 +160,22 @@ impl SignedMessage {
 fn check_body(
     certificate: &Certificate,
     body: &MessageBody,
-    emergency: Option<&SignedMessage>,
+    target: Option<&SignedMessage>,
 ) -> Result<(), MessageRefusal> {
     body.validate()?;
     let own_unit = certificate.key.unit;
-    let restricted_action = match (body, emergency.map(SignedMessage::get_message)) {
-        (MessageBody::Cancellation { emergency: id, .. }, Some(emergency))
-            if emergency.id == *id && matches!(emergency.body, MessageBody::Emergency { .. }) =>
+    let restricted_action = match (body, target.map(SignedMessage::get_message)) {
+        (MessageBody::Cancellation { target: id, .. }, Some(target))
+            if target.id == *id && matches!(target.body, MessageBody::Emergency { .. }) =>
         {
-            (emergency.key.unit != own_unit).then_some("cancel another unit's emergency")
+            (target.key.unit != own_unit).then_some("cancel another unit's emergency")
         }
-        (MessageBody::Cancellation { emergency: id, .. }, Some(zone))
+        (MessageBody::Cancellation { target: id, .. }, Some(zone))
             if zone.id == *id && zone.body.get_zone().is_some() =>
         {
             (zone.key.unit != own_unit).then_some("withdraw another unit's zone")
         }
-        (MessageBody::Cancellation { emergency: id, .. }, _) | (_, Some(Message { id, .. })) => {
+        (MessageBody::Cancellation { target: id, .. }, _) | (_, Some(Message { id, .. })) => {
             return Err(MessageRefusal::UnknownMessage(*id));
         }
         (MessageBody::Duty { unit, .. }, _) => {

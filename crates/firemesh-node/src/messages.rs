@@ -46,7 +46,7 @@ impl Topic {
             MessageBody::Text { .. } => Self::Texts,
             MessageBody::Zone(_) => Self::Zones,
             MessageBody::Traffic(_) => Self::Traffic,
-            MessageBody::Cancellation { emergency, .. } => Self::Cancellations(emergency),
+            MessageBody::Cancellation { target, .. } => Self::Cancellations(target),
             MessageBody::Receipt { message, .. } => Self::Receipts(message),
             MessageBody::Tally { order, .. } => Self::Tallies(order),
             MessageBody::Duty { unit, .. } => Self::Duty(unit),
@@ -97,15 +97,15 @@ impl MessageBoard {
         self.iter_open_emergencies_of(Some(unit)).next().is_some()
     }
 
-    pub fn get_cancellation(&self, emergency: MessageId) -> Option<&ShownMessage> {
-        (self.iter_topic(Topic::Cancellations(emergency), None)).next()
+    pub fn get_cancellation(&self, target: MessageId) -> Option<&ShownMessage> {
+        (self.iter_topic(Topic::Cancellations(target), None)).next()
     }
 
     /// Returns the messages that would end every open emergency of `unit`.
     pub fn list_cancellations(&self, unit: UnitId) -> Vec<MessageBody> {
         let emergencies = self.iter_open_emergencies_of(Some(unit));
         Vec::from_iter(emergencies.map(|shown| MessageBody::Cancellation {
-            emergency: shown.message.id,
+            target: shown.message.id,
             on_behalf_of: None,
         }))
     }

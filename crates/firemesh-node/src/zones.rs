@@ -32,7 +32,7 @@ pub(crate) fn is_same_zone(first: &Zone, second: &Zone) -> bool {
 
 pub(crate) fn make_withdrawal(zone: MessageId) -> MessageBody {
     MessageBody::Cancellation {
-        emergency: zone,
+        target: zone,
         on_behalf_of: None,
     }
 }

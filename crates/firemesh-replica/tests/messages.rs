@@ -86,7 +86,7 @@ impl Fleet {
 
     fn cancel(&self, index: usize, emergency: &SignedMessage) -> SignedMessage {
         let body = MessageBody::Cancellation {
-            emergency: get_id(emergency),
+            target: get_id(emergency),
             on_behalf_of: None,
         };
         SignedMessage::sign(
@@ -624,7 +624,7 @@ fn every_press_is_a_new_emergency_until_the_rate_ends() {
     assert_eq!(ids.len(), 12);
     let (emergency, on_behalf_of) = (ids[11], None);
     send_message(MessageBody::Cancellation {
-        emergency,
+        target: emergency,
         on_behalf_of,
     });
     assert!(!ids.contains(&send_message(body)));

@@ -47,7 +47,7 @@ pub enum MessageBody {
     },
     /// Ends an emergency, or withdraws a zone.
     Cancellation {
-        emergency: MessageId,
+        target: MessageId,
         /// Set if the signer's node repeats the cancellation of this unit, whose key was retired.
         on_behalf_of: Option<UnitId>,
     },
@@ -209,7 +209,7 @@ impl MessageBody {
     /// Returns the message that this one answers.
     pub fn get_target(&self) -> Option<MessageId> {
         match self {
-            Self::Cancellation { emergency: id, .. }
+            Self::Cancellation { target: id, .. }
             | Self::Receipt { message: id, .. }
             | Self::Tally { order: id, .. } => Some(*id),
             _ => None,

@@ -214,7 +214,7 @@ fn altered_message_or_invented_receipt_is_unsigned() {
 #[test]
 fn order_or_foreign_cancellation_needs_the_role() {
     let body = MessageBody::Cancellation {
-        emergency: create_emergency().id,
+        target: create_emergency().id,
         on_behalf_of: None,
     };
     let run = raise_emergency(Run::new(3, 40.0), &[13.0]);

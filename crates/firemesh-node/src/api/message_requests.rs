@@ -158,8 +158,8 @@ async fn cancel_emergency(
     };
     let open_emergencies = board.iter_open_emergencies().map(|shown| &shown.message);
     let ids = (open_emergencies.filter(|other| is_earlier(other))).map(|other| other.id);
-    let bodies = (ids.chain([id])).map(|emergency| MessageBody::Cancellation {
-        emergency,
+    let bodies = (ids.chain([id])).map(|target| MessageBody::Cancellation {
+        target,
         on_behalf_of: None,
     });
     send_messages(&context, bodies.collect()).await

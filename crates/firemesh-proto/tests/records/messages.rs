@@ -36,7 +36,7 @@ fn is_shown(node: &Node, id: MessageId) -> bool {
 
 fn is_cancelled(node: &Node, id: MessageId) -> bool {
     (list_messages(node).values()).any(|shown| {
-        matches!(shown.message.body, MessageBody::Cancellation { emergency, .. } if emergency == id)
+        matches!(shown.message.body, MessageBody::Cancellation { target: emergency, .. } if emergency == id)
     })
 }
 
@@ -71,7 +71,7 @@ fn cancel(
     mesh.send_message(
         index,
         MessageBody::Cancellation {
-            emergency,
+            target: emergency,
             on_behalf_of,
         },
     )

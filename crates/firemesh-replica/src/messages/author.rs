@@ -158,8 +158,8 @@ impl MessageAuthor {
         let needs_receipt = match &message.body {
             MessageBody::Order { addressees, .. } => addressees.contains(own_unit),
             MessageBody::Text { .. } => signatory.has_command_role(),
-            MessageBody::Cancellation { emergency, .. } => {
-                self.fresh_bodies.remove(emergency);
+            MessageBody::Cancellation { target, .. } => {
+                self.fresh_bodies.remove(target);
                 false
             }
             _ => false,
@@ -244,14 +244,14 @@ impl MessageAuthor {
                 MessageBody::Emergency { .. } => return None,
                 _ if entry.origin == Origin::Own => (stamp, message.body.clone()),
                 MessageBody::Cancellation {
-                    emergency,
+                    target,
                     on_behalf_of,
                 } => {
                     let on_behalf_of = on_behalf_of.or(Some(message.key.unit));
                     // The canceller's own repeat has the lower serial, and so precedes this one.
                     let serial = stamp.serial.saturating_add(1);
                     let body = MessageBody::Cancellation {
-                        emergency,
+                        target,
                         on_behalf_of,
                     };
                     (MessageStamp { serial, ..stamp }, body)
@@ -262,7 +262,7 @@ impl MessageAuthor {
                 signatory.identity,
                 stamp,
                 body,
-                entry.signed.get_emergency(),
+                entry.signed.get_attachment(),
             )
             .ok()
         };
@@ -320,10 +320,10 @@ impl MessageAuthor {
                 serial,
                 nonce: body.get_text().map_or(0, |_| self.rng.random()),
             };
-            let emergency = (body.get_target().and_then(|id| store.get_entry(id)))
+            let target = (body.get_target().and_then(|id| store.get_entry(id)))
                 .filter(|_| class == Class::Cancellation)
                 .map(|entry| &entry.signed);
-            let signed = SignedMessage::sign(signatory.identity, stamp, body.clone(), emergency)?;
+            let signed = SignedMessage::sign(signatory.identity, stamp, body.clone(), target)?;
             check_references(store, signatory, body)?;
             let count = class_counts.entry(class).or_default();
             *count += 1;

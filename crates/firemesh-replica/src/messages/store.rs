@@ -160,11 +160,11 @@ impl MessageStore {
         self.release_receipt(signed.get_message().id);
         let entry = create_entry(context, signed, Origin::Mesh);
         // A cancellation must not carry an emergency past the rate of its key.
-        let new_emergency = (entry.signed.get_emergency())
-            .filter(|emergency| !self.entries.contains_key(&emergency.get_message().id))
-            .map(|emergency| create_entry(context, emergency.clone(), Origin::Mesh));
+        let new_target = (entry.signed.get_attachment())
+            .filter(|target| !self.entries.contains_key(&target.get_message().id))
+            .map(|target| create_entry(context, target.clone(), Origin::Mesh));
         (entry.get_message().body.is_alarming() || entry.is_trusted())
-            && (new_emergency.iter().chain([&entry])).all(|entry| {
+            && (new_target.iter().chain([&entry])).all(|entry| {
                 let quota = context.get_quota(entry.get_message().key, entry.get_class());
                 !self.is_charged(entry)
                     || (self.rate_limiter).admit_message(
@@ -311,8 +311,8 @@ impl MessageStore {
         Some(*id)
     }
 
-    pub(super) fn get_cancellation(&self, emergency: MessageId) -> Option<&Entry> {
-        (self.iter_answers(emergency, None)).find(|entry| entry.signed.get_emergency().is_some())
+    pub(super) fn get_cancellation(&self, target: MessageId) -> Option<&Entry> {
+        (self.iter_answers(target, None)).find(|entry| entry.signed.get_attachment().is_some())
     }
 
     /// Returns how far `unit` has answered `target`, by its own receipt or by the issuer's tally.
@@ -366,8 +366,8 @@ impl MessageStore {
     /// A message that fills a free position for good costs nothing, because that can happen only once.
     fn is_charged(&self, entry: &Entry) -> bool {
         let group @ (_, class, subject) = entry.get_group();
-        match (entry.signed.get_emergency(), subject) {
-            (Some(emergency), _) => self.get_cancellation(emergency.get_message().id).is_some(),
+        match (entry.signed.get_attachment(), subject) {
+            (Some(target), _) => self.get_cancellation(target.get_message().id).is_some(),
             (_, Some(_)) => self.groups.contains_key(&group),
             _ => class != Class::Cancellation,
         }
@@ -390,9 +390,9 @@ impl MessageStore {
         {
             return false;
         }
-        if let Some(emergency) = entry.signed.get_emergency() {
-            self.add_message(context, emergency.clone(), Origin::Mesh);
-            if !self.entries.contains_key(&emergency.get_message().id) {
+        if let Some(target) = entry.signed.get_attachment() {
+            self.add_message(context, target.clone(), Origin::Mesh);
+            if !self.entries.contains_key(&target.get_message().id) {
                 return false;
             }
         }
@@ -473,8 +473,8 @@ impl MessageStore {
 
     fn publish_entry(&mut self, id: MessageId) {
         let entry = &self.entries[&id];
-        let emergency = entry.signed.get_emergency();
-        let emergency_id = emergency.map(|emergency| emergency.get_message().id);
+        let target = entry.signed.get_attachment();
+        let target_id = target.map(|target| target.get_message().id);
         self.changes.push(MessageChange::Shown(
             ShownMessage {
                 message: entry.get_message().clone(),
@@ -482,7 +482,7 @@ impl MessageStore {
             },
             entry.signed.get_bytes().clone(),
         ));
-        for id in emergency_id.into_iter().chain([id]) {
+        for id in target_id.into_iter().chain([id]) {
             self.update_sharing(id);
         }
     }
@@ -578,8 +578,8 @@ fn is_lapsed(context: MessageContext, entry: &Entry) -> bool {
     let signer = entry.get_message().key.unit;
     !entry.is_trusted()
         && context.now - entry.trust_since >= REPEAT_TIMEOUT
-        && (entry.signed.get_emergency())
-            .is_some_and(|emergency| emergency.get_message().key.unit != signer)
+        && (entry.signed.get_attachment())
+            .is_some_and(|target| target.get_message().key.unit != signer)
 }
 
 /// A revoked or marked key may have silenced an alarm, or called dangerous ground safe.

@@ -25,7 +25,7 @@ fn create_zone(kind: ZoneKind, lifetime_s: i64) -> MessageBody {
 
 fn create_withdrawal(zone: MessageId) -> MessageBody {
     MessageBody::Cancellation {
-        emergency: zone,
+        target: zone,
         on_behalf_of: None,
     }
 }

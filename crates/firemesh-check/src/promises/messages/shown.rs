@@ -77,11 +77,11 @@ impl<'a> Authorship<'a> {
             || self.messages.get(&(message.key, message.id)) == Some(&message) && is_tally_sound()
     }
 
-    /// `emergency_units` has the unit of each emergency that the node has shown.
+    /// `cancellable_units` has the unit of each emergency that the node has shown.
     fn is_entitled(
         &self,
         message: &Message,
-        emergency_units: &BTreeMap<MessageId, UnitId>,
+        cancellable_units: &BTreeMap<MessageId, UnitId>,
     ) -> bool {
         let signer = message.key.unit;
         self.command_units.contains(&signer)
@@ -90,8 +90,8 @@ impl<'a> Authorship<'a> {
                 | MessageBody::Receipt { .. }
                 | MessageBody::Text { .. }
                 | MessageBody::Traffic(_) => true,
-                MessageBody::Cancellation { emergency, .. } => {
-                    emergency_units.get(emergency) == Some(&signer)
+                MessageBody::Cancellation { target, .. } => {
+                    cancellable_units.get(target) == Some(&signer)
                 }
                 MessageBody::Duty { unit, .. } => *unit == signer,
                 MessageBody::Zone(zone) => zone.kind == firemesh_types::ZoneKind::SpotFire,
@@ -160,7 +160,7 @@ impl ShownMessages {
         let own_orders = (summary.signed_messages.iter())
             .filter(|(_, message)| matches!(message.body, MessageBody::Order { .. }));
         let own_order_ids = BTreeSet::from_iter(own_orders.map(|(_, message)| message.id));
-        let (mut seen, mut emergency_units) = (BTreeSet::new(), BTreeMap::new());
+        let (mut seen, mut cancellable_units) = (BTreeSet::new(), BTreeMap::new());
         for boot in &world.nodes[observer].boots {
             world
                 .open_feed(observer, boot)
@@ -176,8 +176,11 @@ impl ShownMessages {
                         _ => return Ok(()),
                     };
                     let (key, id) = (message.key, message.id);
-                    let is_emergency = matches!(message.body, MessageBody::Emergency { .. });
-                    emergency_units.extend(Some((id, key.unit)).filter(|_| is_emergency));
+                    let is_cancellable = matches!(
+                        message.body,
+                        MessageBody::Emergency { .. } | MessageBody::Zone(_)
+                    );
+                    cancellable_units.extend(Some((id, key.unit)).filter(|_| is_cancellable));
                     let is_retired = || {
                         (summary.list_known_times(Fact::Retired(key)))
                             .contains(time - RETIREMENT_MARGIN_MICROS)
@@ -185,7 +188,7 @@ impl ShownMessages {
                     let is_new = seen.insert((key, id));
                     let fault = if !authorship.is_signed(evidence, &message, time) {
                         Some((Clause::UnsignedMessage, "which its author did not sign"))
-                    } else if !authorship.is_entitled(&message, &emergency_units) {
+                    } else if !authorship.is_entitled(&message, &cancellable_units) {
                         Some((Clause::UnauthorizedMessage, "which needs the command role"))
                     } else if is_new && !message.body.is_alarming() && is_retired() {
                         Some((

@@ -75,7 +75,7 @@ impl MessageFlood {
             2 => {
                 emergency = self.last_emergency.take();
                 MessageBody::Cancellation {
-                    emergency: emergency.as_ref()?.get_message().id,
+                    target: emergency.as_ref()?.get_message().id,
                     on_behalf_of: None,
                 }
             }

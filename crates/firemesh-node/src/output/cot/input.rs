@@ -211,7 +211,7 @@ impl<'a> ClientInput<'a> {
             EventContent::Cancellation => {
                 Ok(Vec::from_iter(beacons.into_iter().map(|emergency| {
                     MessageBody::Cancellation {
-                        emergency,
+                        target: emergency,
                         on_behalf_of: None,
                     }
                 })))
