@@ -126,8 +126,8 @@ pub enum MessageRefusal {
     #[error("the zone's shape is invalid: {0}")]
     InvalidShape(&'static str),
     #[error(
-        "this unit may have {0} unexpired zones of that kind; a withdrawn one gives up its \
-         position only if it is the first to expire"
+        "this unit may have {0} unexpired zones of that kind, with the withdrawn ones; to make \
+         room, withdraw or renew the first to expire, and give the new one a later expiry"
     )]
     TooManyZones(usize),
     #[error(

@@ -34,7 +34,7 @@ pub enum ZoneFileError {
     Import(#[from] ImportError),
     #[error("the shape {0}")]
     Shape(String, #[source] ShapeError),
-    #[error("the shape {0} is labelled as something else; select the others with --select")]
+    #[error("the shape {0} is labelled as something else; name the shapes to read with --select")]
     OtherKind(String),
     #[error("no shape has the title, folder or category {0:?}")]
     UnknownLabel(String),
