@@ -68,6 +68,7 @@ fn create_header(node_count: u16, duration_s: u16) -> Header {
         group: "fleet".into(),
         is_enrolled_late: false,
         net_index: Some(0),
+        second_net_index: None,
         backhaul: None,
         source_delay_ms: [0.0; 2],
         kind: if index % 10 < 3 {

@@ -205,12 +205,9 @@ impl<'a> Links<'a> {
     }
 
     pub fn is_up(&self, first: usize, second: usize) -> bool {
-        let [net_index, other_net_index] =
-            [first, second].map(|index| self.world.header.nodes[index].net_index);
+        let nodes = &self.world.header.nodes;
         self.is_backhaul_up(first, second)
-            || net_index.is_some()
-                && net_index == other_net_index
-                && self.is_in_range(first, second)
+            || nodes[first].shares_net(&nodes[second]) && self.is_in_range(first, second)
     }
 
     fn is_backhaul_up(&self, first: usize, second: usize) -> bool {

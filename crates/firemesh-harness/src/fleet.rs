@@ -59,8 +59,7 @@ impl Fleet {
                 UnitDescription {
                     role: group.role,
                     net: (scenario.find_net_index(group_indexes[unit_index]))
-                        .filter(|index| *index > 0)
-                        .map(|index| index.to_string()),
+                        .and_then(to_certified_net),
                     ..UnitDescription::new(
                         &format_callsign(&group.name, unit_index),
                         to_certified_kind(group.kind),
@@ -128,6 +127,10 @@ impl Fleet {
             records: records.iter().map(Record::encode).collect(),
         })
     }
+}
+
+pub(crate) fn to_certified_net(net_index: usize) -> Option<String> {
+    (net_index > 0).then(|| net_index.to_string())
 }
 
 pub fn to_certified_kind(kind: NodeKind) -> UnitKind {

@@ -13,6 +13,7 @@ use crate::api::ApiConfig;
 use crate::output::OutputConfig;
 use crate::position::{FixedPosition, PositionConfig};
 use crate::radio::RadioConfig;
+use crate::radio::second::SecondRadioConfig;
 use crate::setting::{SettingError, ensure_setting};
 use crate::storage::HistoryConfig;
 
@@ -33,6 +34,7 @@ pub struct NodeConfig {
     pub protocol: ProtocolKind,
     /// Only a node with a backhaul may lack it.
     pub radio: Option<RadioConfig>,
+    pub second_radio: Option<SecondRadioConfig>,
     pub backhaul: Option<BackhaulConfig>,
     #[serde(default)]
     pub api: ApiConfig,
@@ -82,6 +84,9 @@ impl NodeConfig {
         );
         if let Some(RadioConfig::Udp(radio)) = &self.radio {
             radio.validate()?;
+        }
+        if let Some(radio) = &self.second_radio {
+            radio.validate(self.radio.as_ref())?;
         }
         if let Some(position) = &self.fixed_position {
             position.validate()?;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use firemesh_proto::{Boot, Input, Protocol, StateFile};
+use firemesh_proto::{Boot, DualRadioNode, Input, Protocol, StateFile};
 use firemesh_types::UnitId;
 use signal_hook::iterator::Signals;
 
@@ -24,6 +24,7 @@ use crate::history::fill::Filler;
 use crate::history::verify_contents;
 use crate::inbox::{Message, create_inbox};
 use crate::radio::absent::AbsentRadio;
+use crate::radio::second::SecondRadio;
 use crate::radio::stand_in::StandInRadio;
 use crate::radio::udp::UdpRadio;
 use crate::radio::{Radio, RadioConfig};
@@ -70,6 +71,7 @@ impl Daemon {
         // Left to the first check, this would delay it just when the node has to catch up.
         roster.prepare_verification();
         let mut radio = open_radio(config.radio.as_ref())?;
+        let second_radio = (config.second_radio.as_ref().map(SecondRadio::open)).transpose()?;
 
         let (sender, inbox) = create_inbox()?;
         let [
@@ -114,7 +116,7 @@ impl Daemon {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let (profile, now) = (radio.get_profile(), read_monotonic_clock());
-        let mut protocol = start_protocol(Boot {
+        let boot = Boot {
             identity: previous_identity.clone().unwrap_or(Arc::clone(&identity)),
             roster,
             radio: profile,
@@ -123,7 +125,22 @@ impl Daemon {
             now,
             wall_clock_ms: read_wall_clock_ms(),
             stored: state.stored,
-        });
+        };
+        let mut protocol = match second_radio.as_ref().zip(config.second_radio.as_ref()) {
+            None => start_protocol(boot),
+            Some((second, config)) => {
+                let second_boot = Boot {
+                    radio: second.radio.get_profile(),
+                    may_relay: second.radio.may_relay(),
+                    ..boot.clone()
+                };
+                Box::new(DualRadioNode::new(
+                    start_protocol(boot),
+                    second_boot,
+                    config.get_net(),
+                ))
+            }
+        };
         let mut outputs = Vec::new();
         if let Some(position) = &config.position {
             let max_delay = position.get_max_delay();
@@ -158,6 +175,7 @@ impl Daemon {
         let event_loop = EventLoop {
             protocol,
             radio,
+            second_radio,
             backhaul,
             history_fill,
             handle,

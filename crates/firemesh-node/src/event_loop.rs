@@ -20,7 +20,8 @@ use crate::credentials::Credentials;
 use crate::fill_link::FillLink;
 use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
-use crate::radio::{Radio, RadioEvent};
+use crate::radio::second::SecondRadio;
+use crate::radio::{Radio, RadioEvent, pass_events};
 use crate::shift_start::find_return_to_duty;
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
@@ -33,6 +34,7 @@ use crate::warning::print_warning;
 pub(crate) struct EventLoop {
     pub protocol: Box<dyn Protocol>,
     pub radio: Box<dyn Radio>,
+    pub second_radio: Option<SecondRadio>,
     pub backhaul: Option<BackhaulLink>,
     pub history_fill: Option<FillLink>,
     pub handle: NodeHandle,
@@ -98,6 +100,11 @@ impl EventLoop {
             self.handle_input(Input::FramesSent(LinkId::PRIMARY, outcome.sent_frame_count));
             deadline = now;
         }
+        if let Some(second) = &mut self.second_radio {
+            let due = (second.flush(now, &mut *self.protocol, &mut self.outputs))
+                .context("cannot write to the second radio")?;
+            deadline = deadline.min(due.unwrap_or(deadline));
+        }
         self.next_receive_time = match self.queued_frame_count {
             0 if !self.radio.has_backlog() => now + self.protocol.get_receive_delay(),
             _ => now,
@@ -106,10 +113,19 @@ impl EventLoop {
     }
 
     pub fn receive_inputs(&mut self, deadline: Monotonic) -> anyhow::Result<()> {
-        let [has_radio_events, has_messages] = self.wait_until(deadline)?;
+        let [has_radio_events, has_messages, has_second_radio_events] =
+            self.wait_until(deadline)?;
         if has_radio_events {
             self.receive_radio_events()
                 .context("cannot read from the radio")?;
+        }
+        if let Some(second) = self
+            .second_radio
+            .as_mut()
+            .filter(|_| has_second_radio_events)
+        {
+            (second.receive_events(&mut *self.protocol, &mut self.outputs))
+                .context("cannot read from the second radio")?;
         }
         if has_messages {
             for message in self.inbox.take_messages() {
@@ -133,8 +149,8 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Returns whether the radio and the inbox may have input.
-    fn wait_until(&self, deadline: Monotonic) -> io::Result<[bool; 2]> {
+    /// Returns whether the radio, the inbox and the second radio may have input.
+    fn wait_until(&self, deadline: Monotonic) -> io::Result<[bool; 3]> {
         let now = read_monotonic_clock();
         let receive_time = (self.radio.get_next_receive_time()).max(self.next_receive_time);
         let is_radio_deferred = now < receive_time;
@@ -143,47 +159,41 @@ impl EventLoop {
             false => (deadline, PollFlags::IN),
         };
         let timeout = Timespec::try_from(deadline - now).map_err(io::Error::other)?;
+        let second_socket = (self.second_radio.as_ref()).map(|second| second.radio.get_socket());
         let mut descriptors = [
             PollFd::from_borrowed_fd(self.radio.get_socket(), radio_flags),
             PollFd::from_borrowed_fd(self.inbox.get_waker(), PollFlags::IN),
+            PollFd::from_borrowed_fd(
+                second_socket.unwrap_or(self.inbox.get_waker()),
+                PollFlags::IN,
+            ),
         ];
-        match poll(&mut descriptors, Some(&timeout)) {
+        let descriptor_count = 2 + usize::from(second_socket.is_some());
+        match poll(&mut descriptors[..descriptor_count], Some(&timeout)) {
             Ok(_) | Err(Errno::INTR) => {
-                let [radio, inbox] = descriptors.map(|descriptor| descriptor.revents());
-                Ok([is_radio_deferred || !radio.is_empty(), !inbox.is_empty()])
+                let [radio, inbox, second] =
+                    descriptors.map(|descriptor| !descriptor.revents().is_empty());
+                Ok([is_radio_deferred || radio, inbox, second])
             }
             Err(error) => Err(error.into()),
         }
     }
 
     fn receive_radio_events(&mut self) -> io::Result<()> {
-        let undecryptable_count = self.radio.get_undecryptable_count();
-        self.radio.receive(&mut |event| {
-            // Read for each event, because this thread can lose the CPU at any point.
-            let now = read_monotonic_clock();
-            let input = match event {
-                RadioEvent::Frame(frame) => {
-                    self.heard_airtime.count_frame(frame);
-                    Input::Frame(LinkId::PRIMARY, frame)
-                }
+        let (protocol, outputs) = (&mut *self.protocol, &mut self.outputs);
+        pass_events(
+            &mut *self.radio,
+            LinkId::PRIMARY,
+            protocol,
+            outputs,
+            |event| match *event {
+                RadioEvent::Frame(frame) => self.heard_airtime.count_frame(frame),
                 RadioEvent::FramesSent(frame_count) => {
-                    self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
-                    Input::FramesSent(LinkId::PRIMARY, frame_count)
+                    self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count)
                 }
-                RadioEvent::Dwell(dwell_index) => Input::Dwell(LinkId::PRIMARY, dwell_index),
-                RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
-                    epoch,
-                    queue_delay: now - read_at,
-                },
-                RadioEvent::Record(record) => Input::Record(record),
-                RadioEvent::Harness(message) => Input::Harness(message),
-            };
-            self.protocol.handle_input(now, input, &mut self.outputs);
-        })?;
-        if self.radio.get_undecryptable_count() > undecryptable_count {
-            self.handle_input(Input::UndecryptableFrames(LinkId::PRIMARY));
-        }
-        Ok(())
+                _ => {}
+            },
+        )
     }
 
     fn handle_message(&mut self, message: Message) {
@@ -350,6 +360,12 @@ impl EventLoop {
         }));
         self.publish_feed();
         for output in outputs.drain(..) {
+            let Some(output) = (match &mut self.second_radio {
+                Some(second) => second.apply_output(output),
+                None => Some(output),
+            }) else {
+                continue;
+            };
             match output {
                 Output::Transmit {
                     frame, frame_type, ..
@@ -430,6 +446,10 @@ impl EventLoop {
         status.has_unsaved_state = self.disk_queue.has_unsaved_state();
         if let Some((backhaul, link)) = status.backhaul.as_mut().zip(self.backhaul.as_mut()) {
             backhaul.hubs = link.refresh_hubs();
+        }
+        if let Some((status, second)) = status.second_radio.as_mut().zip(self.second_radio.as_mut())
+        {
+            second.complete_status(now, status);
         }
         status.radio_problem = self.radio.get_problem().map(str::to_owned);
         (status.dropped_frames)

@@ -15,6 +15,7 @@ pub mod parameters;
 mod protocol;
 #[cfg(test)]
 mod recovery_tests;
+mod second_radio;
 mod tasks;
 mod upgrade;
 pub mod wire;
@@ -23,3 +24,4 @@ pub use gateway::wire as backhaul_wire;
 pub use kind::ProtocolKind;
 pub use node::RotatingNode;
 pub use protocol::*;
+pub use second_radio::DualRadioNode;

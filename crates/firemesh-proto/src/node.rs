@@ -71,6 +71,8 @@ pub struct RotatingNode {
     transmitter: Transmitter,
     /// `None` without a backhaul.
     gateway: Option<Gateway>,
+    /// The net of a second radio. That of a first is in the certificate.
+    second_net: Option<Option<String>>,
     /// The slot of the last poll.
     slot: Slot,
     /// When the replica and the tasks must be polled again. Most frames change neither.
@@ -101,10 +103,17 @@ impl RotatingNode {
             time_challenger: TimeChallenger::default(),
             transmitter: Transmitter::default(),
             gateway: None,
+            second_net: None,
             slot: 0,
             replica_due: boot.now,
             tasks_due_ms: NEVER,
         }
+    }
+
+    pub(crate) fn assign_to_second_radio(&mut self, net: Option<String>) {
+        self.context.replica.disable_messages();
+        self.context.replica.directory.set_net(&net);
+        self.second_net = Some(net);
     }
 
     /// Returns whether the node knows the time. Until it does, it only keeps its disk and radio state.
@@ -447,6 +456,12 @@ impl RotatingNode {
             self.surveyor.correct_membership(context);
             context.sectors.update(&context.planner.topology);
             context.link.radio.decay_reordering();
+            let replica = &mut context.replica;
+            (replica.directory).set_net(
+                self.second_net
+                    .as_ref()
+                    .unwrap_or(&replica.identity.certificate.net),
+            );
             let local_count = update_import_load(context);
             let heard_count = context
                 .iter_local_heads()

@@ -66,7 +66,7 @@ pub enum WireFormat {
 pub struct Boot {
     pub identity: Arc<Identity>,
     pub roster: Arc<Roster>,
-    /// Of [`LinkId::PRIMARY`], the only link.
+    /// Of [`LinkId::PRIMARY`]. `DualRadioNode` adds the other link.
     pub radio: RadioProfile,
     /// False for radios that flood frames by themselves, where relaying would multiply traffic.
     /// The node may still sum the signatures that it collects at first hand.

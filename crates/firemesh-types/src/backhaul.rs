@@ -15,6 +15,15 @@ pub const MAX_SHORT_MESSAGE_BYTES: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectionId(pub u64);
 
+impl ConnectionId {
+    /// The ids from here on connect the two radios of one node.
+    pub const FIRST_INTERNAL: Self = Self(1 << 63);
+
+    pub fn is_internal(self) -> bool {
+        self >= Self::FIRST_INTERNAL
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BackhaulEvent {
     /// An encrypted connection to a peer that is not authenticated yet.

@@ -80,6 +80,24 @@ pub struct ProtocolStatus {
     /// `None` on a node without a backhaul.
     #[serde(default)]
     pub backhaul: Option<BackhaulStatus>,
+    /// `None` on a node with one radio.
+    #[serde(default)]
+    pub second_radio: Option<SecondRadioStatus>,
     /// Received frames that were dropped, by reason.
+    pub dropped_frames: BTreeMap<String, u64>,
+}
+
+/// Each field means what that of the first radio does. The driver sets the problem and the airtime.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SecondRadioStatus {
+    pub net: Option<String>,
+    pub heard_relay_count: usize,
+    pub frame_loss: Option<f64>,
+    pub is_congested: bool,
+    pub radio_problem: Option<String>,
+    pub sent_airtime_fraction: f64,
+    pub heard_airtime_fraction: f64,
+    pub sent_import_count: u64,
+    pub skipped_import_count: u64,
     pub dropped_frames: BTreeMap<String, u64>,
 }

@@ -76,6 +76,9 @@ pub struct Node {
     /// `None` without a radio.
     #[serde(default = "get_default_net_index")]
     pub net_index: Option<usize>,
+    /// `None` without a second radio.
+    #[serde(default)]
+    pub second_net_index: Option<usize>,
     pub backhaul: Option<BackhaulRole>,
 }
 
@@ -85,6 +88,17 @@ pub enum BackhaulRole {
     /// Connects only to hubs, as behind NAT.
     Client,
     Hub,
+}
+
+impl Node {
+    pub(crate) fn iter_net_indexes(&self) -> impl Iterator<Item = usize> {
+        self.net_index.into_iter().chain(self.second_net_index)
+    }
+
+    pub(crate) fn shares_net(&self, other: &Self) -> bool {
+        (self.iter_net_indexes())
+            .any(|index| [other.net_index, other.second_net_index].contains(&Some(index)))
+    }
 }
 
 fn get_default_net_index() -> Option<usize> {
@@ -177,7 +191,7 @@ impl Header {
 
     /// It is at least 1.
     pub(crate) fn count_nets(&self) -> usize {
-        let indexes = self.nodes.iter().filter_map(|node| node.net_index);
+        let indexes = self.nodes.iter().flat_map(Node::iter_net_indexes);
         BTreeSet::from_iter(indexes).len().max(1)
     }
 

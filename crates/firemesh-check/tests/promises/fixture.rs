@@ -32,6 +32,7 @@ impl Run {
             source_delay_ms: [0.0; 2],
             is_enrolled_late: false,
             net_index: Some(0),
+            second_net_index: None,
             backhaul: None,
         };
         let header = Header {

@@ -15,7 +15,7 @@ pub type FrameBatch = Arc<[Vec<u8>]>;
 /// A driver carries commands out in order.
 ///
 /// A radio's index is its node's `UnitId`. The indexes after the last node belong to thieves. A
-/// thief is started like a node, but its feed is not recorded.
+/// thief is started like a node, but its feed is not recorded. Second radios come last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// One frame from the air, or a batch of junk that uses no airtime.
@@ -73,7 +73,16 @@ pub struct StartCommand {
     pub identity: Vec<u8>,
     pub wall_clock_offset_ms: i64,
     pub has_radio: bool,
+    pub second_radio: Option<SecondRadioSetup>,
     pub backhaul: Option<BackhaulSetup>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SecondRadioSetup {
+    /// The index under which it sends and receives.
+    pub radio: usize,
+    /// As in the certificates.
+    pub net: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,8 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::state::{Director, Partition, ProcessState, Step, to_unit};
-use super::{NodeCommand, StartCommand};
+use super::{NodeCommand, SecondRadioSetup, StartCommand};
+use crate::fleet::to_certified_net;
 use crate::rogue::ToRogue;
 use crate::scenario::{Action, DiskMode, Event, Selection};
 use crate::seed::derive_rng;
@@ -56,7 +57,9 @@ impl Director {
                 Action::Deafen => {
                     self.radios[node].deafen_count -= 1;
                     if self.radios[node].deafen_count == 0 {
-                        self.channel.set_deaf(node, false);
+                        for radio in self.list_own_radios(node) {
+                            self.channel.set_deaf(radio, false);
+                        }
                         self.record_truth(TruthEvent::ReceptionRestored { unit });
                     }
                 }
@@ -184,8 +187,10 @@ impl Director {
                 Action::Deafen => {
                     self.radios[node].deafen_count += 1;
                     if self.radios[node].deafen_count == 1 {
-                        self.channel.set_deaf(node, true);
-                        self.receive_queue.clear_radio(node);
+                        for radio in self.list_own_radios(node) {
+                            self.channel.set_deaf(radio, true);
+                            self.receive_queue.clear_radio(radio);
+                        }
                         self.record_truth(TruthEvent::ReceptionLost { unit });
                     }
                 }
@@ -263,7 +268,15 @@ impl Director {
         state.boot_count += 1;
         state.running_since = self.now;
         state.process = ProcessState::Running;
-        self.channel.switch_on(radio);
+        for radio in self.list_own_radios(radio) {
+            self.channel.switch_on(radio);
+        }
+        let state = &self.radios[radio];
+        let second_radio = state.second_radio.map(|radio| SecondRadioSetup {
+            radio,
+            net: (self.scenario.find_second_net_index(state.group_index))
+                .and_then(to_certified_net),
+        });
         self.send_command(
             radio,
             NodeCommand::Start(StartCommand {
@@ -274,6 +287,7 @@ impl Director {
                     .scenario
                     .find_net_index(self.radios[radio].group_index)
                     .is_some(),
+                second_radio,
                 backhaul: self.datagrams.describe_backhaul(radio),
             }),
         );
@@ -313,7 +327,8 @@ impl Director {
         let group_index = self.radios[node].group_index;
         let thief = (self.get_node_count()..self.radios.len())
             .find(|&radio| {
-                self.radios[radio].group_index == group_index && self.radios[radio].victim.is_none()
+                let state = &self.radios[radio];
+                state.group_index == group_index && state.victim.or(state.host).is_none()
             })
             .context("no radio is left for a thief")?;
         let old_identity = self.fleet.members[node].identity.clone();

@@ -117,9 +117,18 @@ impl Director {
         &self.fleet
     }
 
-    /// Returns the number of nodes plus the number of thieves that the script can start.
+    /// Counts the nodes, the thieves that the script can start, and the second radios.
     pub fn get_radio_count(&self) -> usize {
         self.radios.len()
+    }
+
+    /// Returns the node of a second radio.
+    pub fn get_host(&self, radio: usize) -> Option<usize> {
+        self.radios.get(radio)?.host
+    }
+
+    fn list_own_radios(&self, node: usize) -> Vec<usize> {
+        Vec::from_iter([node].into_iter().chain(self.radios[node].second_radio))
     }
 
     /// True if the node is selected as a rogue. A `busiest` rogue is selected only when it starts.
@@ -196,7 +205,7 @@ impl Director {
             .map(|track| track.get_position().map(|axis_m| axis_m as f32))
             .collect();
         let positions: Vec<Position> = (self.radios.iter().enumerate())
-            .map(|(radio, state)| recorded.get(state.victim.unwrap_or(radio)))
+            .map(|(radio, state)| recorded.get(state.victim.or(state.host).unwrap_or(radio)))
             .map(|position| position.map_or([f64::INFINITY; 2], |axes| axes.map(f64::from)))
             .collect();
         self.channel.set_positions(&positions);

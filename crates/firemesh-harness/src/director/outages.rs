@@ -66,6 +66,7 @@ impl Director {
 
     /// Returns the boot index of the process on `radio`, unless the radio is switched off.
     pub fn get_boot_index(&self, radio: usize) -> Option<u32> {
+        let radio = self.get_host(radio).unwrap_or(radio);
         let state = self.radios.get(radio)?;
         self.is_switched_on(radio).then(|| state.boot_count - 1)
     }

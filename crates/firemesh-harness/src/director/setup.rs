@@ -22,7 +22,8 @@ impl Director {
     /// Enrols the fleet, and queues the commands that start the nodes that are there at time 0.
     pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
         let fleet = Fleet::enroll(&scenario)?;
-        let radios = create_radios(&scenario);
+        let mut radios = create_radios(&scenario);
+        add_second_radios(&scenario, &mut radios);
         let tracks = create_tracks(&scenario);
         let mut channel = Channel::new(
             scenario.channel.to_config(),
@@ -35,11 +36,12 @@ impl Director {
                 .collect(),
             derive_seed(scenario.seed, "channel", 0),
         );
-        channel.set_nets(Vec::from_iter(
-            radios
-                .iter()
-                .map(|radio| scenario.find_net_index(radio.group_index)),
-        ));
+        channel.set_nets(Vec::from_iter(radios.iter().map(
+            |radio| match radio.host {
+                None => scenario.find_net_index(radio.group_index),
+                Some(_) => scenario.find_second_net_index(radio.group_index),
+            },
+        )));
         let [min_latency, max_latency] = scenario.channel.latency_ms.map(convert_milliseconds);
         let receive_queue = ReceiveQueue::new(
             min_latency..=max_latency,
@@ -143,6 +145,7 @@ impl Director {
                         == Enrolment::Late,
                     source_delay_ms: scenario.groups[member.group_index].source_delay_ms,
                     net_index: scenario.find_net_index(member.group_index),
+                    second_net_index: scenario.find_second_net_index(member.group_index),
                     backhaul: scenario.groups[member.group_index].backhaul,
                 })
                 .collect(),
@@ -181,9 +184,14 @@ impl Director {
     }
 
     fn block_links(&mut self) {
-        for (radio, others) in draw_blocked_links(&self.scenario, self.radios.len()).enumerate() {
+        let radio_count = self.radios.partition_point(|radio| radio.host.is_none());
+        for (radio, others) in draw_blocked_links(&self.scenario, radio_count).enumerate() {
             for &other in &others {
-                self.channel.block_link(radio, other);
+                for first in self.list_own_radios(radio) {
+                    for second in self.list_own_radios(other) {
+                        self.channel.block_link(first, second);
+                    }
+                }
             }
             self.record_for_node(radio, |unit| TruthEvent::LinksBlocked {
                 unit,
@@ -224,8 +232,25 @@ fn create_radios(scenario: &Scenario) -> Vec<RadioState> {
             is_revoked: false,
             has_taken_revocation: false,
             victim: None,
+            second_radio: None,
+            host: None,
         })
         .collect()
+}
+
+fn add_second_radios(scenario: &Scenario, radios: &mut Vec<RadioState>) {
+    for node in 0..scenario.get_node_count() {
+        if scenario
+            .find_second_net_index(radios[node].group_index)
+            .is_some()
+        {
+            radios.push(RadioState {
+                host: Some(node),
+                ..radios[node].clone()
+            });
+            radios[node].second_radio = Some(radios.len() - 1);
+        }
+    }
 }
 
 /// Delays are whole milliseconds above the minimum, so that nodes share the script's steps.

@@ -23,7 +23,7 @@ pub struct Director {
     pub(super) receive_queue: ReceiveQueue<Reception>,
     pub(super) datagrams: DatagramNetwork,
     pub(super) airtime: AirtimeLedger,
-    /// The nodes, then the thieves.
+    /// The nodes, then the thieves, then the nodes' second radios.
     pub(super) radios: Vec<RadioState>,
     pub(super) tracks: Vec<Track>,
     pub(super) rogues: BTreeMap<usize, RogueState>,
@@ -37,6 +37,7 @@ pub struct Director {
     pub(super) truth: Vec<(Duration, TruthEvent)>,
 }
 
+#[derive(Clone)]
 pub(super) struct RadioState {
     pub group_index: usize,
     pub process: ProcessState,
@@ -58,6 +59,10 @@ pub(super) struct RadioState {
     pub has_taken_revocation: bool,
     /// Set on a thief's radio once it has stolen a key.
     pub victim: Option<usize>,
+    /// Set on a node that has one.
+    pub second_radio: Option<usize>,
+    /// Set on a second radio, which has no process of its own.
+    pub host: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

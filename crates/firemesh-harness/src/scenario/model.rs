@@ -159,7 +159,7 @@ pub struct Group {
     #[serde(default)]
     pub source_delay_ms: [f64; 2],
     pub role: Option<UnitRole>,
-    /// The name of the radio's net, or `[]` for no radio. Each net is a channel with the settings of
+    /// The net of each radio, up to two, or `[]` for none. Each net is a channel with the settings of
     /// `[channel]`, its own airtime and the same jammers. Default: `["main"]`.
     pub nets: Option<Vec<String>>,
     pub backhaul: Option<BackhaulRole>,
@@ -385,15 +385,24 @@ impl Scenario {
         Some(FarPairs { near_m, deadline_s })
     }
 
-    /// Nets are numbered in the order of their first groups. Returns `None` for a group without a radio.
+    /// Returns `None` for a group without a radio.
     pub fn find_net_index(&self, group_index: usize) -> Option<usize> {
-        let name = self.groups[group_index].get_net_name()?;
-        let earlier_names = self
-            .groups
-            .iter()
-            .filter_map(Group::get_net_name)
-            .take_while(|other| *other != name);
-        Some(BTreeSet::from_iter(earlier_names).len())
+        Some(self.to_net_index(self.groups[group_index].get_net_name()?))
+    }
+
+    pub fn find_second_net_index(&self, group_index: usize) -> Option<usize> {
+        Some(self.to_net_index(self.groups[group_index].get_second_net_name()?))
+    }
+
+    /// Nets are numbered in the order in which the groups name them.
+    fn to_net_index(&self, name: &str) -> usize {
+        let names = (self.groups.iter()).flat_map(|group| {
+            group
+                .get_net_name()
+                .into_iter()
+                .chain(group.get_second_net_name())
+        });
+        BTreeSet::from_iter(names.take_while(|other| *other != name)).len()
     }
 
     pub fn find_group_index(&self, name: &str) -> Option<usize> {
@@ -495,6 +504,10 @@ impl Group {
         (self.nets.as_ref()).map_or(Some(MAIN_NET_NAME), |names| {
             names.first().map(String::as_str)
         })
+    }
+
+    pub fn get_second_net_name(&self) -> Option<&str> {
+        Some(self.nets.as_ref()?.get(1)?)
     }
 
     pub fn get_altitude_m(&self) -> f64 {

@@ -169,12 +169,14 @@ impl Table<'_> {
         let net_count = group.nets.as_ref().map_or(1, Vec::len);
         self.require(
             "nets",
-            net_count <= 1,
-            "has several names, which is not supported: a node has one radio",
+            net_count <= 2,
+            "has over two names, and a node has at most two radios",
         )?;
+        let is_distinct = net_count < 2 || group.get_net_name() != group.get_second_net_name();
+        self.require("nets", is_distinct, "has one name twice")?;
         self.require(
             "nets",
-            net_count == 1 || group.backhaul.is_some(),
+            net_count > 0 || group.backhaul.is_some(),
             "is empty, so the group needs a backhaul",
         )?;
         let has_hub =

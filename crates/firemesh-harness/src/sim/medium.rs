@@ -50,7 +50,10 @@ impl MediumOptions {
             "--medium needs a scenario with radio = \"ip\", because a medium has one frequency"
         );
         ensure!(
-            (0..scenario.groups.len()).all(|index| scenario.find_net_index(index) <= Some(0)),
+            (0..scenario.groups.len()).all(|index| scenario
+                .find_net_index(index)
+                .max(scenario.find_second_net_index(index))
+                <= Some(0)),
             "--medium needs a scenario with one net"
         );
         Ok(())

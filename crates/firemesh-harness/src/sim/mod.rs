@@ -20,7 +20,7 @@ use anyhow::Context;
 use firemesh_check::record::{Mode, TruthWriter, create_record_directory, write_manifest};
 use firemesh_log::{VerdictCache, enable_simulation_cache};
 use firemesh_proto::ProtocolKind;
-use firemesh_types::{DeviceHealth, UnixMs};
+use firemesh_types::{DeviceHealth, LinkId, UnixMs};
 use rand::Rng;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -218,11 +218,7 @@ impl Simulation {
             for (time, id, request) in node.backhaul_outbox.drain(..) {
                 self.backhaul.apply_request(time, radio, id, request);
             }
-            outputs.extend(
-                node.outbox
-                    .drain(..)
-                    .map(|(time, output)| (time, radio, output)),
-            );
+            outputs.append(&mut node.outbox);
         }
         outputs.sort_by_key(|&(time, ..)| time);
         for (time, radio, output) in outputs {
@@ -233,24 +229,32 @@ impl Simulation {
     }
 
     fn distribute_commands(&mut self) {
-        for command in self.director.drain_commands() {
+        let commands = Vec::from_iter(self.director.drain_commands());
+        let to_link = |radio| match self.director.get_host(radio) {
+            Some(node) => (node, LinkId::SECONDARY),
+            None => (radio, LinkId::PRIMARY),
+        };
+        for command in commands {
             match command {
                 Command::Deliver {
                     receivers,
                     frames,
                     dwell_index,
                 } => {
-                    for radio in receivers.ones() {
-                        let inbox = &mut self.inboxes[radio];
+                    for (node, link) in receivers.ones().map(to_link) {
+                        let inbox = &mut self.inboxes[node];
                         inbox
                             .inputs
-                            .push(NodeInput::Frames(frames.clone(), dwell_index));
+                            .push(NodeInput::Frames(link, frames.clone(), dwell_index));
                         inbox.wake_time = inbox.wake_time.min(inbox.receive_time);
                     }
                 }
                 Command::Node { radio, command } => {
-                    let inbox = &mut self.inboxes[radio];
-                    inbox.inputs.push(NodeInput::Command(Box::new(command)));
+                    let (node, link) = to_link(radio);
+                    let inbox = &mut self.inboxes[node];
+                    inbox
+                        .inputs
+                        .push(NodeInput::Command(link, Box::new(command)));
                     inbox.wake_time = Duration::ZERO;
                 }
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use firemesh_check::record::FeedWriter;
 use firemesh_log::Identity;
-use firemesh_proto::{Boot, Input};
+use firemesh_proto::{Boot, DualRadioNode, Input};
 use firemesh_types::{
     BackhaulEvent, BackhaulRequest, ConnectionId, LinkId, Monotonic, UnitId, prefetch,
 };
@@ -34,16 +34,17 @@ pub struct Node {
     process: Option<Process>,
     /// `Some` while the process is paused.
     backlog: Option<Backlog>,
-    pub outbox: Vec<(Duration, NodeOutput)>,
+    /// Each with its radio's index.
+    pub outbox: Vec<(Duration, usize, NodeOutput)>,
     pub backhaul_outbox: Vec<(Duration, ConnectionId, BackhaulRequest)>,
 }
 
 /// Something for a node to handle at the start of a tick.
 pub enum NodeInput {
     /// Frames, and the dwell in which they started.
-    Frames(FrameBatch, Option<u64>),
+    Frames(LinkId, FrameBatch, Option<u64>),
     /// Boxed, because nearly all inputs are frames.
-    Command(Box<NodeCommand>),
+    Command(LinkId, Box<NodeCommand>),
     /// Only for a process that is running.
     Backhaul(Box<(ConnectionId, BackhaulEvent)>),
 }
@@ -108,15 +109,17 @@ impl Node {
     ) -> anyhow::Result<()> {
         for input in inputs {
             match input {
-                NodeInput::Frames(frames, dwell_index) => {
-                    self.receive_frames(now, frames, dwell_index)
+                NodeInput::Frames(link, frames, dwell_index) => {
+                    self.receive_frames(now, link, frames, dwell_index)
                 }
                 NodeInput::Backhaul(event) => {
                     if let Some(process) = &mut self.process {
                         process.handle_input(now, Input::Backhaul(event.0, event.1));
                     }
                 }
-                NodeInput::Command(command) => self.apply_command(now, &command, environment)?,
+                NodeInput::Command(link, command) => {
+                    self.apply_command(now, link, &command, environment)?
+                }
             }
         }
         Ok(())
@@ -142,18 +145,26 @@ impl Node {
         Ok(())
     }
 
-    fn receive_frames(&mut self, now: Duration, frames: FrameBatch, dwell_index: Option<u64>) {
+    fn receive_frames(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        frames: FrameBatch,
+        dwell_index: Option<u64>,
+    ) {
         if let Some(backlog) = &mut self.backlog {
             if backlog.frame_count < MAX_PAUSED_FRAME_COUNT {
                 backlog.frame_count += frames.len();
-                backlog.items.push(NodeInput::Frames(frames, dwell_index));
+                backlog
+                    .items
+                    .push(NodeInput::Frames(link, frames, dwell_index));
             }
         } else if let Some(process) = &mut self.process {
             if let Some(dwell_index) = dwell_index {
-                process.handle_input(now, Input::Dwell(LinkId::PRIMARY, dwell_index));
+                process.handle_input(now, Input::Dwell(link, dwell_index));
             }
             for frame in frames.iter() {
-                process.handle_input(now, Input::Frame(LinkId::PRIMARY, frame));
+                process.handle_input(now, Input::Frame(link, frame));
             }
         }
     }
@@ -161,12 +172,13 @@ impl Node {
     fn apply_command(
         &mut self,
         now: Duration,
+        link: LinkId,
         command: &NodeCommand,
         environment: &Environment,
     ) -> anyhow::Result<()> {
         let input = match command {
-            NodeCommand::FramesSent(count) => Input::FramesSent(LinkId::PRIMARY, *count),
-            NodeCommand::Dwell(dwell_index) => Input::Dwell(LinkId::PRIMARY, *dwell_index),
+            NodeCommand::FramesSent(count) => Input::FramesSent(link, *count),
+            NodeCommand::Dwell(dwell_index) => Input::Dwell(link, *dwell_index),
             NodeCommand::Gnss(epoch) => Input::Gnss {
                 epoch: *epoch,
                 queue_delay: Duration::ZERO,
@@ -202,7 +214,7 @@ impl Node {
             {
                 backlog
                     .items
-                    .push(NodeInput::Command(Box::new(command.clone())));
+                    .push(NodeInput::Command(link, Box::new(command.clone())));
             }
         } else if let Some(process) = &mut self.process {
             process.handle_input(now, input);
@@ -241,8 +253,18 @@ impl Node {
                 )
             })
             .transpose()?;
+        let factory = environment.factory.clone();
+        let protocol = match &start.second_radio {
+            None => rogue::wrap(factory, boot),
+            Some(second) => {
+                let first = rogue::wrap(factory, boot.clone());
+                Box::new(DualRadioNode::new(first, boot, second.net.clone()))
+            }
+        };
+        let second_index = start.second_radio.as_ref().map(|second| second.radio);
         let process = self.process.insert(Process::new(
-            rogue::wrap(environment.factory.clone(), boot),
+            protocol,
+            [self.radio].into_iter().chain(second_index),
             clock_origin,
             feed,
             environment.radio,

@@ -2,6 +2,7 @@
 
 pub mod absent;
 pub mod pacer;
+pub mod second;
 pub mod stand_in;
 pub mod udp;
 
@@ -9,8 +10,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
-use firemesh_types::{FeedEvent, FrameType, GnssEpoch, HopKey, Monotonic, RadioProfile};
+use firemesh_proto::{Input, Output, Protocol};
+use firemesh_types::{FeedEvent, FrameType, GnssEpoch, HopKey, LinkId, Monotonic, RadioProfile};
 use serde::{Deserialize, Serialize};
+
+use crate::clock::read_monotonic_clock;
 
 /// The `[radio.KIND]` table of the configuration.
 #[derive(Debug, Deserialize)]
@@ -104,6 +108,42 @@ pub trait Radio {
 
     /// Forwards a message of the harness's wrapper. Only the stand-in has a harness.
     fn send_harness_message(&mut self, _message: &[u8]) {}
+}
+
+/// Hands a bounded number of the radio's waiting events to `observe`, and then to `protocol`.
+pub(crate) fn pass_events(
+    radio: &mut dyn Radio,
+    link: LinkId,
+    protocol: &mut dyn Protocol,
+    outputs: &mut Vec<Output>,
+    mut observe: impl FnMut(&RadioEvent<'_>),
+) -> io::Result<()> {
+    let undecryptable_count = radio.get_undecryptable_count();
+    radio.receive(&mut |event| {
+        observe(&event);
+        // Read for each event, because this thread can lose the CPU at any point.
+        let now = read_monotonic_clock();
+        let input = match event {
+            RadioEvent::Frame(frame) => Input::Frame(link, frame),
+            RadioEvent::FramesSent(frame_count) => Input::FramesSent(link, frame_count),
+            RadioEvent::Dwell(dwell_index) => Input::Dwell(link, dwell_index),
+            RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
+                epoch,
+                queue_delay: now - read_at,
+            },
+            RadioEvent::Record(record) => Input::Record(record),
+            RadioEvent::Harness(message) => Input::Harness(message),
+        };
+        protocol.handle_input(now, input, outputs);
+    })?;
+    if radio.get_undecryptable_count() > undecryptable_count {
+        protocol.handle_input(
+            read_monotonic_clock(),
+            Input::UndecryptableFrames(link),
+            outputs,
+        );
+    }
+    Ok(())
 }
 
 /// What repeats each broadcast beneath the node, which multiplies the airtime of every frame.

@@ -15,6 +15,8 @@ use crate::composition::add_record;
 pub struct Handshake {
     pub binding: [u8; 32],
     pub is_dialer: bool,
+    /// True between the two radios of one node, which have the same key.
+    pub is_internal: bool,
 }
 
 impl Handshake {
@@ -48,7 +50,7 @@ impl Handshake {
             }
             _ => return Err(CloseReason::NotAuthentic),
         };
-        if certificate.key == context.replica.get_own_key() {
+        if certificate.key == context.replica.get_own_key() && !self.is_internal {
             return Err(CloseReason::OwnKey);
         }
         add_record(context, false, encoded).map_err(|_| CloseReason::NotAuthentic)?;

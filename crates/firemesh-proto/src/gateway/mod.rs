@@ -22,8 +22,8 @@ use firemesh_replica::RecordError;
 use firemesh_replica::item::{ItemId, decode_report_item, encode_bundle_item, split_bundle_item};
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{
-    BackhaulEvent, BackhaulRequest, BackhaulStatus, CloseReason, ConnectionId, KeyId, MessageLane,
-    Ms, NEVER, Slot,
+    BackhaulEvent, BackhaulRequest, BackhaulStatus, CloseReason, ConnectionId, KeyId,
+    MAX_UNIT_COUNT, MessageLane, Ms, NEVER, Slot, UnitId,
 };
 
 use self::handshake::{Handshake, is_trusted};
@@ -39,6 +39,8 @@ use crate::tasks::acceptance::{Acceptance, Source};
 
 /// Differs from the ids of the live path's jobs.
 pub const GATEWAY_JOB_ID: u64 = 0x100;
+/// No unit has this id.
+const OTHER_RADIO: UnitId = UnitId(MAX_UNIT_COUNT as u16);
 const STATUS_INTERVAL_MS: Ms = 250;
 /// The set of records is compared with its last export at most this often.
 const RECORD_SCAN_INTERVAL_MS: Ms = 10;
@@ -99,15 +101,18 @@ impl Gateway {
     }
 
     pub fn has_peer(&self) -> bool {
-        !self.sessions.is_empty()
+        self.iter_remote_sessions().next().is_some()
+    }
+
+    fn iter_remote_sessions(&self) -> impl Iterator<Item = &Session> {
+        (self.sessions.range(..ConnectionId::FIRST_INTERNAL)).map(|(_, session)| session)
     }
 
     pub fn get_status(&self, now_ms: Ms) -> BackhaulStatus {
         let import = self.radio_import.as_ref();
         BackhaulStatus {
             peers: Vec::from_iter(
-                self.sessions
-                    .values()
+                self.iter_remote_sessions()
                     .map(|session| session.describe_peer(now_ms)),
             ),
             hubs: Vec::new(),
@@ -188,7 +193,11 @@ impl Gateway {
     ) -> Result<(), CloseReason> {
         match event {
             BackhaulEvent::Opened { binding, is_dialer } => {
-                let handshake = Handshake { binding, is_dialer };
+                let handshake = Handshake {
+                    binding,
+                    is_dialer,
+                    is_internal: id.is_internal(),
+                };
                 if is_dialer {
                     self.send_hello(context, id, &handshake);
                 }
@@ -471,9 +480,19 @@ fn observe_status(
             hop_count,
             hop_key_epoch: context.link.hop_schedule.get_epoch(),
         };
-        (context.replica.clock).observe_answer(now, unit, answer, error);
+        // The clock takes no answer in the node's own name.
+        let source = if unit == context.get_own_unit() {
+            OTHER_RADIO
+        } else {
+            unit
+        };
+        (context.replica.clock).observe_answer(now, source, answer, error);
         update_time(context, now);
         context.time = context.replica.clock.get_time(now).unwrap_or(context.time);
+    }
+    // The second radio starts without heads, so its agreement says nothing.
+    if unit == context.get_own_unit() {
+        return;
     }
     // Heads from before the boot are shown as current only once no peer may have newer ones.
     let ordering = match status.has_sent_heads && !session.has_gap {

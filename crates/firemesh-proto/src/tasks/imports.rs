@@ -19,7 +19,6 @@ const EXTRA_LIFETIME_MS: Ms = 1400;
 pub fn update_import_load(context: &mut Context) -> usize {
     let (replica, load) = (&mut context.replica, &mut context.load);
     let directory = &mut replica.directory;
-    directory.set_net(&replica.identity.certificate.net);
     let imported = (directory.iter_current()).filter(|unit| directory.is_imported(*unit));
     let imported_count = imported.count();
     let local_count = directory.iter_current().count() - imported_count;

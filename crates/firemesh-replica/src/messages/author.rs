@@ -48,6 +48,8 @@ pub struct MessageAuthor {
     /// What the user has said since the boot, and what no message from a lost disk may displace.
     fresh_bodies: BTreeMap<MessageId, MessageBody>,
     signed_messages: Vec<Message>,
+    /// True if another author signs under the same key.
+    pub is_disabled: bool,
 }
 
 impl Signatory<'_> {
@@ -74,6 +76,7 @@ impl MessageAuthor {
             carrier: ReceiptCarrier::default(),
             fresh_bodies: BTreeMap::new(),
             signed_messages: Vec::new(),
+            is_disabled: false,
         }
     }
 
@@ -305,6 +308,9 @@ impl MessageAuthor {
         signatory: Signatory,
         bodies: &[MessageBody],
     ) -> Result<Vec<MessageId>, MessageRefusal> {
+        if self.is_disabled {
+            return Err(MessageRefusal::Unavailable);
+        }
         let (context, key) = (signatory.context, signatory.get_key());
         let mut serials = list_next_serials(store, key);
         let mut class_counts = BTreeMap::<Class, u32>::new();

@@ -81,6 +81,11 @@ impl Replica {
         outputs.push(Output::MessageReply(reply));
     }
 
+    /// Makes the replica sign no message, not even a receipt.
+    pub fn disable_messages(&mut self) {
+        self.messages.author.is_disabled = true;
+    }
+
     /// A valid message that the store refuses is no error.
     pub(super) fn add_received_message(
         &mut self,

@@ -9,7 +9,7 @@ use firemesh_interop::time::try_format_time;
 use firemesh_node::alerts::{AlertKind, AlertReport};
 use firemesh_node::api::{Condition, Picture, Status, to_variant_name};
 use firemesh_node::history::fill::FillStatus;
-use firemesh_types::{BackhaulStatus, TimeOrigin};
+use firemesh_types::{BackhaulStatus, SecondRadioStatus, TimeOrigin};
 
 use super::message_display::format_assignment;
 
@@ -144,6 +144,7 @@ pub fn format_status(status: &Status) -> String {
     let problems = source_problem.into_iter().chain(output_problems);
     let lines = (rows
         .into_iter()
+        .chain(protocol.second_radio.iter().map(format_second_radio))
         .chain(protocol.backhaul.iter().flat_map(list_backhaul_rows))
         .chain(
             status
@@ -167,6 +168,20 @@ fn describe_fill(fill: FillStatus) -> String {
         "{state}; filled {} bundles and {} messages, refused {}",
         fill.bundle_count, fill.message_count, fill.invalid_count
     )
+}
+
+fn format_second_radio(radio: &SecondRadioStatus) -> (&'static str, String) {
+    let loss =
+        (radio.frame_loss).map_or(UNKNOWN.to_owned(), |loss| format!("{:.1}%", 100.0 * loss));
+    let health = format!(
+        "{} relays heard, frame loss {loss}, airtime {:.1}% sent, {} bundles imported",
+        radio.heard_relay_count,
+        100.0 * radio.sent_airtime_fraction,
+        radio.sent_import_count
+    );
+    let net = radio.net.as_deref().unwrap_or("unnamed net");
+    let state = radio.radio_problem.as_ref().unwrap_or(&health);
+    ("Second radio", escape_controls(&format!("{net}: {state}")))
 }
 
 fn list_backhaul_rows(backhaul: &BackhaulStatus) -> Vec<(&'static str, String)> {

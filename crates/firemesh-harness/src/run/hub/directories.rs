@@ -114,12 +114,19 @@ impl NodeDirectory {
             format!("../{ROSTER_FILE_NAME}"),
         );
         let api_address = api_port.address.to_string();
+        let second_radio = start.second_radio.as_ref().map(|second| {
+            let (net, stand_in) = (second.net.clone().unwrap_or_default(), stand_in.clone());
+            toml::toml! {
+                second_radio = { net = net, stand_in = stand_in }
+            }
+        });
         let mut config = toml::toml! {
             protocol = protocol
             roster_file = roster_file
             api = { listen = api_address }
             radio = { stand_in = stand_in }
         };
+        config.extend(second_radio.into_iter().flatten());
         config.extend(backhaul.map(|table| ("backhaul".to_owned(), table.into())));
         // A user's tables, such as outputs for a TAK client, apply from the node's next start.
         let extra_path = self.path.join("extra.toml");

@@ -10,6 +10,7 @@ mod spot_check;
 mod supervisor;
 mod user_client;
 
+use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use self::relay::Relay;
 use self::shard::{Shard, ShardBatch, SocketCommand};
 pub use self::sink::ReportSink;
 use self::spot_check::SpotChecker;
-use self::supervisor::{ProcessCommand, Supervisor};
+use self::supervisor::{NodeLinks, ProcessCommand, Supervisor};
 use self::user_client::UserClient;
 use super::messages::{Batch, HubSetup};
 use crate::director::NodeCommand;
@@ -37,7 +38,9 @@ pub struct Hub {
     _spot_checker: SpotChecker,
     user_client: UserClient,
     /// Each radio's shard. Radios are dealt to the shards as they start.
-    shard_indexes: std::collections::BTreeMap<usize, usize>,
+    shard_indexes: BTreeMap<usize, usize>,
+    /// By node.
+    second_radios: BTreeMap<usize, usize>,
 }
 
 /// A shard needs about a millisecond for each tick's writes on a machine that is fully loaded.
@@ -74,7 +77,8 @@ impl Hub {
             relay: Relay::new(report),
             _spot_checker: spot_checker,
             user_client,
-            shard_indexes: Default::default(),
+            shard_indexes: BTreeMap::new(),
+            second_radios: BTreeMap::new(),
         })
     }
 
@@ -83,11 +87,40 @@ impl Hub {
         let mut socket_commands: Vec<Vec<_>> = self.shards.iter().map(|_| Vec::new()).collect();
         let mut process_commands = Vec::new();
         for (radio, command) in batch.commands {
-            let (socket_command, process_command) =
-                split_command(&self.user_client, &mut self.relay, radio, command)?;
-            let next_index = self.shard_indexes.len() % self.shards.len();
-            let shard_index = *self.shard_indexes.entry(radio).or_insert(next_index);
-            socket_commands[shard_index].extend(socket_command.map(|command| (radio, command)));
+            let (mut second_command, mut second_socket) = (None, None);
+            if let NodeCommand::Start(start) = &command
+                && let Some(second) = &start.second_radio
+            {
+                self.second_radios.insert(radio, second.radio);
+                let (socket, node_socket) = UnixStream::pair()?;
+                let attach = SocketCommand::Attach {
+                    boot_index: start.boot_index,
+                    socket,
+                    is_ready: true,
+                };
+                (second_command, second_socket) = (Some(attach), Some(node_socket));
+            } else if matches!(command, NodeCommand::Pause | NodeCommand::Resume) {
+                second_command = Some(SocketCommand::SetPaused(matches!(
+                    command,
+                    NodeCommand::Pause
+                )));
+            }
+            let second_command = self.second_radios.get(&radio).copied().zip(second_command);
+            let (socket_command, process_command) = split_command(
+                &self.user_client,
+                &mut self.relay,
+                radio,
+                command,
+                second_socket,
+            )?;
+            for (radio, command) in (socket_command.map(|command| (radio, command)))
+                .into_iter()
+                .chain(second_command)
+            {
+                let next_index = self.shard_indexes.len() % self.shards.len();
+                let shard_index = *self.shard_indexes.entry(radio).or_insert(next_index);
+                socket_commands[shard_index].push((radio, command));
+            }
             process_commands.extend(process_command.map(|command| (radio, command)));
         }
         if !process_commands.is_empty() {
@@ -109,6 +142,7 @@ fn split_command(
     relay: &mut Relay,
     radio: usize,
     command: NodeCommand,
+    second_socket: Option<UnixStream>,
 ) -> std::io::Result<(Option<SocketCommand>, Option<ProcessCommand>)> {
     let send = |message: ToNode<'_>| {
         let is_perishable = matches!(message, ToNode::Gnss { .. });
@@ -128,14 +162,18 @@ fn split_command(
             let attach = SocketCommand::Attach {
                 boot_index: start.boot_index,
                 socket,
+                is_ready: false,
             };
             let backhaul = (start.backhaul.as_ref()).map(|setup| relay.attach_node(radio, setup));
             (
                 Some(attach),
                 Some(ProcessCommand::Start(
                     start,
-                    node_socket,
-                    backhaul.transpose()?,
+                    NodeLinks {
+                        socket: node_socket,
+                        second_socket,
+                        backhaul: backhaul.transpose()?,
+                    },
                 )),
             )
         }
