@@ -20,14 +20,14 @@ import time
 import pytest
 from conftest import API_PORT, FIREMESH, Fleet, Node, wait_until
 
-UNIT_LIST = """callsign,kind
-West,crew
-WestGate,crew
-East,crew
-EastGate,crew
-Post,viewer
-Hub1,viewer
-Hub2,viewer
+UNIT_LIST = """callsign,kind,Mesh Net
+West,crew,west
+WestGate,crew,west
+East,crew,east
+EastGate,crew,east
+Post,viewer,
+Hub1,viewer,
+Hub2,viewer,
 """
 SITES = ["west", "east", "post"]
 CLIENT_CONFIG = "backhaul.hubs = ['hub1.test', 'hub2.test']\n"
@@ -168,6 +168,8 @@ def test_viewer_shows_both_nets_through_a_new_address_a_dead_hub_and_a_cut(fleet
     viewer, west, east = start_incident(fleet)
     wait_until(lambda: list_hub_problems(viewer) == [None, None])
     check_viewer(viewer, 3)
+    peers = viewer.fetch_json("status")["mesh"]["backhaul"]["peers"]
+    assert min(peer["round_trip_ms"] for peer in peers) >= 2000 * ONE_WAY_DELAY_S - 2
 
     run_commands("""
         ip address delete 198.51.100.1/24 dev uplink
@@ -197,3 +199,25 @@ def test_clone_with_one_device_in_each_net_is_marked_everywhere(fleet):
     for node in nodes:
         marked_keys = wait_until(lambda node=node: node.fetch_json("status")["marked_keys"])
         assert marked_keys == [{"unit": 0, "epoch": 0}]
+
+
+def test_node_with_two_radios_joins_their_nets_without_a_hub(fleet):
+    def format_radio(port, own_number, peer_number):
+        own, peer = (f"127.0.0.{number}:{port}" for number in (own_number, peer_number))
+        return f"{{ listen = '{own}', destinations = ['{peer}'] }}"
+
+    def start_unit(directory_name, number, config):
+        receiver = fleet.start_serial_receiver(4 + number / 10)
+        return start_node(fleet, directory_name, "west", number, receiver + config)
+
+    west = start_unit("0000-west", 2, f"radio.udp = {format_radio(17601, 2, 3)}")
+    east = start_unit("0002-east", 4, f"radio.udp = {format_radio(17603, 4, 3)}")
+    radios = f"""radio.udp = {format_radio(17601, 3, 2)}
+        second_radio = {{ net = 'East', udp = {format_radio(17603, 3, 4)} }}"""
+    gateway = start_unit("0001-westgate", 3, radios)
+    wait_until_joined(gateway, west, east)
+    east.wait_until_live("WestGate")
+    mesh = gateway.fetch_json("status")["mesh"]
+    assert mesh["backhaul"] is None
+    assert mesh["second_radio"]["net"] == "east"
+    wait_until(lambda: gateway.fetch_json("status")["mesh"]["second_radio"]["sent_import_count"])

@@ -446,14 +446,18 @@ impl Context {
 
     /// Call it on evidence that `unit` is live, before its head changes.
     pub fn observe_live_unit(&mut self, unit: UnitId) {
-        let cutoff = self.timing.get_silence_cutoff(self.time.slot);
-        if self
-            .replica
-            .ledger
-            .get_head(unit)
-            .is_none_or(|head| head.slot < self.replica.directory.to_unit_cutoff(unit, cutoff))
-            && self.convergence.observe_return(self.time.now, self.now_ms)
+        let (cutoff, directory) = (
+            self.timing.get_silence_cutoff(self.time.slot),
+            &self.replica.directory,
+        );
+        if (self.replica.ledger.get_head(unit))
+            .is_some_and(|head| head.slot >= directory.to_unit_cutoff(unit, cutoff))
         {
+            return;
+        }
+        if directory.is_thinned(unit) {
+            self.convergence.observe_import_return(self.time.now);
+        } else if self.convergence.observe_return(self.time.now, self.now_ms) {
             let silent = self.replica.ledger.iter_heads().filter(|head| {
                 head.slot < self.replica.directory.to_unit_cutoff(head.key.unit, cutoff)
             });

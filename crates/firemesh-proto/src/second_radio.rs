@@ -15,6 +15,7 @@ use firemesh_types::{
 
 use crate::{Boot, Input, Output, Protocol, RotatingNode, StoredState, WireFormat};
 
+const LINKS: [LinkId; 2] = [LinkId::PRIMARY, LinkId::SECONDARY];
 /// Marks the verification jobs of the second radio's node.
 const SECOND_JOB_FLAG: u64 = 1 << 63;
 /// After a node has closed the connection, as when the unit's key is replaced.
@@ -30,11 +31,13 @@ pub struct DualRadioNode {
     reconnect_time: Option<Monotonic>,
     /// For the node of each link.
     events: VecDeque<(LinkId, BackhaulEvent)>,
+    /// They precede the first call's.
+    boot_outputs: Vec<Output>,
 }
 
 impl DualRadioNode {
     /// `boot` is that of `first`, with the second radio's profile, and `net` is that radio's.
-    pub fn new(mut first: Box<dyn Protocol>, mut boot: Boot, net: Option<String>) -> Self {
+    pub fn new(first: Box<dyn Protocol>, mut boot: Boot, net: Option<String>) -> Self {
         boot.seed = blake3::derive_key("firemesh second radio seed", &boot.seed);
         boot.stored = StoredState {
             records: boot.stored.records,
@@ -42,11 +45,7 @@ impl DualRadioNode {
         };
         let mut second = RotatingNode::new(&boot);
         second.assign_to_second_radio(net.clone());
-        for node in [&mut *first, &mut second] {
-            let input = Input::BackhaulStarted { has_radio: true };
-            node.handle_input(boot.now, input, &mut Vec::new());
-        }
-        Self {
+        let mut node = Self {
             first,
             second,
             net,
@@ -54,6 +53,20 @@ impl DualRadioNode {
             connection: ConnectionId::FIRST_INTERNAL,
             reconnect_time: Some(boot.now),
             events: VecDeque::new(),
+            boot_outputs: Vec::new(),
+        };
+        let mut outputs = Vec::new();
+        for link in LINKS {
+            node.pass_input(
+                boot.now,
+                link,
+                Input::BackhaulStarted { has_radio: true },
+                &mut outputs,
+            );
+        }
+        Self {
+            boot_outputs: outputs,
+            ..node
         }
     }
 
@@ -65,6 +78,7 @@ impl DualRadioNode {
         outputs: &mut Vec<Output>,
         call: impl FnOnce(&mut dyn Protocol, &mut Vec<Output>) -> T,
     ) -> T {
+        outputs.append(&mut self.boot_outputs);
         let mut own_outputs = Vec::new();
         let (node, peer_link) = match link {
             LinkId::PRIMARY => (&mut *self.first, LinkId::SECONDARY),
@@ -155,10 +169,9 @@ impl Protocol for DualRadioNode {
     }
 
     fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
-        let links = [LinkId::PRIMARY, LinkId::SECONDARY];
         if self.reconnect_time.take_if(|time| *time <= now).is_some() {
             self.connection.0 += 1;
-            self.events.extend(links.map(|link| {
+            self.events.extend(LINKS.map(|link| {
                 let (binding, is_dialer) = ([0; 32], link == LinkId::SECONDARY);
                 (link, BackhaulEvent::Opened { binding, is_dialer })
             }));
@@ -167,7 +180,7 @@ impl Protocol for DualRadioNode {
             while let Some((link, event)) = self.events.pop_front() {
                 self.pass_input(now, link, Input::Backhaul(self.connection, event), outputs);
             }
-            let deadlines = links.map(|link| {
+            let deadlines = LINKS.map(|link| {
                 self.call_node(now, link, outputs, |node, outputs| node.poll(now, outputs))
             });
             if self.events.is_empty() {

@@ -101,3 +101,13 @@ fn two_nets_on_the_same_ground_plan_only_their_own_forwarders() {
     ));
     assert_only_known_violations(&report, &[]);
 }
+
+#[test]
+fn a_node_with_two_radios_joins_their_nets_through_its_restart_and_key_change() {
+    let report = simulate_text(include_str!("../../../../scenarios/two-radios-23.toml"));
+    assert_only_known_violations(&report, &[]);
+    assert!(report.connected_pair_fraction > 0.9);
+    for promise in [Promise::Accountability, Promise::Messages] {
+        assert!(report.promises[&promise].checked > 0);
+    }
+}

@@ -15,6 +15,8 @@ use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle};
 
 /// What congestion leaves of `IMPORT_SHARE`.
 const MIN_IMPORT_SHARE: f64 = 0.03;
+/// Over this range the share falls. Below it the net's own bundles are on time, since they go first.
+const CONGESTION_RANGE: [f64; 2] = [1.5, 3.0];
 /// The bundles of one slot arrive together.
 const BURST_S: f64 = 2.0;
 /// An older bundle would lose the forwarders of its slot on the way, and its units' next runs are near.
@@ -83,7 +85,9 @@ impl RadioImport {
         }
         self.selected_ms = context.now_ms;
         context.is_due(self.selected_ms + SELECTION_INTERVAL_MS);
-        let share = IMPORT_SHARE - (IMPORT_SHARE - MIN_IMPORT_SHARE) * context.load.get_pressure();
+        let [calm, full] = CONGESTION_RANGE;
+        let pressure = ((context.load.congestion - calm) / (full - calm)).clamp(0.0, 1.0);
+        let share = IMPORT_SHARE - (IMPORT_SHARE - MIN_IMPORT_SHARE) * pressure;
         let rate = context.load.get_member_rate(share) / IMPORT_REDUNDANCY;
         self.budget.set_rate(rate, rate * BURST_S);
         let cycle_s = context.load.imported_unit_count as f64 * IMPORTED_RUN_BYTES / rate;

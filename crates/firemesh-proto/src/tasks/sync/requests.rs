@@ -166,11 +166,12 @@ impl Requests {
         match collection {
             Collection::Heads => {
                 let cutoff = context.timing.get_silence_cutoff(slot.unwrap_or(0));
-                Listing::from_heads(
-                    context.replica.list_silent_heads(cutoff),
-                    &mut self.next_head_unit,
-                    max_bytes,
-                )
+                let mut heads = context.replica.list_silent_heads(cutoff);
+                // They would fill the frame, and the holder has only live heads of them, which no answer brings.
+                if context.convergence.are_imports_returning(context.time.now) {
+                    heads.retain(|(unit, _)| !context.replica.directory.is_thinned(*unit));
+                }
+                Listing::from_heads(heads, &mut self.next_head_unit, max_bytes)
             }
             Collection::Certificates if !seeks_conflict => {
                 Listing::MissingUnits(list_missing_units(context, holder))
