@@ -296,7 +296,8 @@ fn impossible_nets_and_backhauls_are_refused() {
     let group_name = &parse_text(BASE).unwrap().groups[0].name;
     for (text, expected) in [
         ("nets = []", "needs a backhaul"),
-        ("nets = [\"main\", \"air\"]", "a node has one radio"),
+        ("nets = ['a', 'b', 'c']", "at most two radios"),
+        ("nets = ['a', 'a']", "has one name twice"),
         (
             "backhaul = \"client\"",
             "needs a group with backhaul = \"hub\"",
