@@ -98,6 +98,8 @@ impl DualRadioNode {
                         self.events.push_back((peer_link, BackhaulEvent::Closed));
                     }
                 },
+                // The second node stores no history to exchange.
+                Output::BackhaulPeer(id, _) if id.is_internal() => {}
                 output if link == LinkId::PRIMARY => outputs.push(output),
                 output => outputs.extend(convert_second_output(output)),
             }

@@ -111,3 +111,14 @@ fn a_node_with_two_radios_joins_their_nets_through_its_restart_and_key_change() 
         assert!(report.promises[&promise].checked > 0);
     }
 }
+
+/// The slow channel makes a few pairs of one net late with or without imports.
+#[test]
+fn nets_that_skip_imported_runs_still_get_every_unit_and_each_last_run() {
+    let report = simulate_text(include_str!(
+        "../../../../scenarios/thinned-imports-146.toml"
+    ));
+    assert_only_known_violations(&report, &[Clause::LateUpdate]);
+    assert!(report.exact_delivery_fraction < 0.8);
+    assert!(report.late_pairs.fraction < 0.001);
+}

@@ -238,7 +238,7 @@ impl MessageAuthor {
     /// Signs again what nodes no longer take from a retired key: this node's own messages, and each
     /// cancellation that it may give, so that the emergency does not come back at a new node.
     pub fn repeat_retired(&mut self, store: &mut MessageStore, signatory: Signatory) {
-        if !signatory.is_trusted() {
+        if !signatory.is_trusted() || self.is_disabled {
             return;
         }
         let repeat_message = |entry: &Entry| {

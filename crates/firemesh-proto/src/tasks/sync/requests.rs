@@ -26,6 +26,8 @@ const STALL_FAILURE_COUNT: f32 = 4.0;
 /// More ranges of missing certificates than one answer can fill.
 const MAX_RANGE_COUNT: usize = 64;
 const MAX_FILTERED_UNIT_COUNT: usize = 48;
+/// The time in which gateways bring a run of every live unit.
+const NEWCOMER_MS: Ms = 15_000;
 /// Late units look silent, so heads are reconciled only below this congestion: by any node, and by a forwarder.
 const MAX_HEAD_CONGESTION: [f64; 2] = [1.2, 2.5];
 
@@ -168,7 +170,10 @@ impl Requests {
                 let cutoff = context.timing.get_silence_cutoff(slot.unwrap_or(0));
                 let mut heads = context.replica.list_silent_heads(cutoff);
                 // They would fill the frame, and the holder has only live heads of them, which no answer brings.
-                if context.convergence.are_imports_returning(context.time.now) {
+                // But to a node that has just joined all units return, also if some have long been silent.
+                let is_newcomer = context.now_ms - context.joined_ms < NEWCOMER_MS
+                    && (self.exchange).is_common(context.now_ms, collection, Ordering::Greater);
+                if context.convergence.are_imports_returning(context.time.now) && !is_newcomer {
                     heads.retain(|(unit, _)| !context.replica.directory.is_thinned(*unit));
                 }
                 Listing::from_heads(heads, &mut self.next_head_unit, max_bytes)
