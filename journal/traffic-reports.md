@@ -22,7 +22,10 @@ Measured with `sim` for 40 s, one run each. No scenario has aircraft, so a tempo
 
 A report of 230 bytes had been expected to cost a tenth of this: every forwarder sends it, with parity. So the interval went from 1 s to 2 s, which halves what a rogue may send too.
 Seed 7 shows no saving, and the runs differ by more than the reports, so the cost of a reporter is known only to be 0.7 to 2.2% of the channel.
-Two reporters lost about one report in nine, probably on its first hop, which nothing repeats. A track over 4 s old still alerts and warns the pilot, but is not sent as ADSB_VEHICLE.
+Two reporters lost one of their nine or ten measured reports at nearly every node. The guess was the first hop, so a node repeated a report that no neighbour had passed on within 500 ms.
+With six reporters of two tracks on `ip-wifi-600`, seeds 7, 21 and 22, the worst reporter delivered at least 99.4% without the repeat and 92% with it. It was removed, and the loss is not explained.
+Those runs took 73.8 to 74.3% of the airtime without the repeat, so about 1% for each reporter.
+A track over 4 s old still alerts and warns the pilot, but is not sent as ADSB_VEHICLE.
 
 ## One reporter
 

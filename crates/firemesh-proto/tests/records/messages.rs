@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use firemesh_log::Record;
 use firemesh_types::{
-    DutyState, FeedEvent, MessageBody, MessageId, MessageRefusal, ReceiptState, ShownMessage,
-    Trust, UnitId,
+    DutyState, FeedEvent, MessageBody, MessageId, MessageRefusal, PerimeterVertex, ReceiptState,
+    ReportedTrack, ShownMessage, Trust, UnitId, Zone, ZoneKind, ZoneShape,
 };
 
 use crate::mesh::{COMMAND_INDEX, Mesh, Node};
@@ -469,4 +469,60 @@ fn emergency_crosses_several_hops_while_no_node_has_gnss_time() {
     mesh.run_for(5);
     let id = raise_emergency(&mut mesh, 0);
     assert!(mesh.run_until(15, |nodes| is_shown(&nodes[3], id)));
+}
+
+#[test]
+fn zones_and_their_withdrawals_outlast_a_rotation_and_return_to_an_empty_disk() {
+    let mut mesh = start_mesh();
+    let [kept, withdrawn] = [100, 200].map(|radius_m| {
+        let zone = Zone {
+            kind: ZoneKind::SafetyZone,
+            name: String::new(),
+            shape: ZoneShape::Circle {
+                center: PerimeterVertex::default(),
+                radius_m,
+            },
+            expiry_ms: mesh.get_unix_ms() + 3_600_000,
+            drawing_tag: None,
+        };
+        (mesh.send_message(COMMAND_INDEX, MessageBody::Zone(zone.into()))).unwrap()
+    });
+    cancel(&mut mesh, COMMAND_INDEX, withdrawn).unwrap();
+    wait_for_all(&mut mesh, 10, |node| {
+        is_open(node, kept) && is_cancelled(node, withdrawn)
+    });
+    rotate_key(&mut mesh, COMMAND_INDEX);
+    restart_with_empty_disk(&mut mesh, CREW_INDEX);
+    wait_for_all(&mut mesh, 30, |node| {
+        let is_signed_again =
+            (list_messages(node).get(&kept)).is_some_and(|shown| shown.message.key.epoch == 1);
+        is_signed_again && is_open(node, kept) && is_cancelled(node, withdrawn)
+    });
+}
+
+#[test]
+fn traffic_reports_cross_a_lossy_mesh_and_touch_no_disk() {
+    const REPORT_COUNT: usize = 30;
+    let mut mesh = start_mesh();
+    mesh.run_for(10);
+    let track = ReportedTrack {
+        address: 1,
+        callsign: "N123".to_owned(),
+        fix: PerimeterVertex::default().into(),
+        height_error_m: 0,
+        age_ms: 0,
+    };
+    for _ in 0..REPORT_COUNT {
+        (mesh.send_message(CREW_INDEX, MessageBody::Traffic(vec![track.clone()]))).unwrap();
+        mesh.run_for(2);
+    }
+    for node in &mesh.nodes {
+        let shown_count = list_messages(node).len();
+        assert!(shown_count >= REPORT_COUNT * 9 / 10, "{shown_count}");
+        assert!(
+            !node
+                .files
+                .contains_key(&firemesh_proto::StateFile::Messages)
+        );
+    }
 }

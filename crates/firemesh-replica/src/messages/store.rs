@@ -574,20 +574,26 @@ fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) 
 }
 
 /// A thief may have cancelled another unit's emergency beside a node that did not know of the theft.
+/// A withdrawn safety zone never returns.
 fn is_lapsed(context: MessageContext, entry: &Entry) -> bool {
     let signer = entry.get_message().key.unit;
     !entry.is_trusted()
         && context.now - entry.trust_since >= REPEAT_TIMEOUT
         && (entry.signed.get_attachment())
-            .is_some_and(|target| target.get_message().key.unit != signer)
+            .map(SignedMessage::get_message)
+            .is_some_and(|target| target.key.unit != signer && !is_all_clear(&target.body))
 }
 
 /// A revoked or marked key may have silenced an alarm, or called dangerous ground safe.
 fn is_void(entry: &Entry) -> bool {
-    let is_all_clear = match &entry.get_message().body {
+    is_all_clear(&entry.get_message().body)
+        && matches!(entry.trust, Trust::Revoked | Trust::Untrusted)
+}
+
+fn is_all_clear(body: &MessageBody) -> bool {
+    match body {
         MessageBody::Duty { state, .. } => state.is_stood_down(),
         MessageBody::Zone(zone) => !zone.kind.is_hazard(),
         _ => false,
-    };
-    is_all_clear && matches!(entry.trust, Trust::Revoked | Trust::Untrusted)
+    }
 }

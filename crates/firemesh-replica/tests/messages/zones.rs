@@ -157,3 +157,23 @@ fn largest_zone_fits_into_its_withdrawal() {
     assert!(withdrawal.get_bytes().len() <= MAX_MESSAGE_BYTES);
     assert!(fleet.start_node().merge(&withdrawal));
 }
+
+#[test]
+fn withdrawal_by_a_revoked_key_lapses_only_for_a_hazard() {
+    for (kind, is_lapsed) in [(ZoneKind::DropZone, true), (ZoneKind::SafetyZone, false)] {
+        let mut fleet = Fleet::enroll();
+        let withdrawal = fleet.cancel(1, &fleet.sign(COMMAND, 0, create_zone(kind, 1000)));
+        let mut node = fleet.start_node();
+        node.merge(&withdrawal);
+        fleet.revoke(1);
+        node.directory = fleet.load_directory();
+        for _ in 0..2 {
+            node.now = node.now + Duration::from_secs(60);
+            node.refresh();
+        }
+        let is_removed = (node.store.take_changes().iter()).any(
+            |change| matches!(change, MessageChange::Removed(id) if *id == get_id(&withdrawal)),
+        );
+        assert_eq!(is_removed, is_lapsed, "{kind:?}");
+    }
+}
