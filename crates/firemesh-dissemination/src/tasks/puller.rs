@@ -108,7 +108,7 @@ impl Puller {
     fn advance_time(&mut self, context: &Context) {
         let is_slowed = match context.is_member() {
             true => !context.is_drone() && context.has_drones,
-            false => has_member(context),
+            false => has_member(context) && !has_independent_loss(context),
         };
         let (times_ms, index) = (
             [context.now_ms, context.get_repair_ms()],
@@ -339,7 +339,7 @@ impl Puller {
                 as Ms
                 + (BACKOFF_DELAY_FACTOR
                     * context.peers.delay_ms as f64
-                    * if context.load.is_scarce() {
+                    * if context.load.is_scarce() && !has_independent_loss(context) {
                         1.0
                     } else {
                         context.load.get_pressure()
@@ -461,7 +461,7 @@ impl Puller {
                 continue;
             }
             // On a scarce channel, a forwarder's own repair comes first.
-            let repair_ms = if context.load.is_scarce() {
+            let repair_ms = if context.load.is_scarce() && !has_independent_loss(context) {
                 HOLD_LATENCY_COUNT * context.peers.get_latency_ms()
             } else {
                 0
@@ -556,6 +556,12 @@ fn has_member(context: &Context) -> bool {
             && !peer.is_suspect()
             && context.now_ms - peer.heard_ms < MEMBER_TIMEOUT_MS
     })
+}
+
+/// Returns whether the node's losses are its own, so that no repair for a neighbour serves it.
+fn has_independent_loss(context: &Context) -> bool {
+    context.link.radio.profile.has_send_reports
+        && context.peers.get_unsensed_loss() > INDEPENDENT_LOSS
 }
 
 fn get_round_trip_ms(context: &Context) -> Ms {

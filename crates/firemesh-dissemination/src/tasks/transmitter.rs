@@ -448,7 +448,12 @@ impl Transmitter {
         if now_ms - self.signed_ms > ROUND_MS {
             self.resumed_ms = now_ms;
         }
-        let tags = self.tagger.make_tags(context, stamp, room, self.resumed_ms);
+        // Polls and receipts are frequent and short, and a token admits them.
+        let is_feedback_only = is_live.is_none() && digest.is_none();
+        let tags = match is_feedback_only && now_ms - self.resumed_ms >= ANCHOR_MS {
+            true => ReceiverTags::EMPTY.to_vec(),
+            false => self.tagger.make_tags(context, stamp, room, self.resumed_ms),
+        };
         let next_round = context.get_round() + 1;
         let is_member = |age: &u8| {
             context.planner.is_member(
@@ -489,8 +494,9 @@ impl Transmitter {
             || broadcast.parity.is_some() && !broadcast.is_busy
             || tags != ReceiverTags::EMPTY
             || now_ms - self.resumed_ms < ANCHOR_MS
-            || context.link.radio.is_overrun(now_ms)
-            || context.link.radio.flood_claims_ms.len() >= MIN_FLOOD_CLAIM_COUNT;
+            || !is_feedback_only
+                && (context.link.radio.is_overrun(now_ms)
+                    || context.link.radio.flood_claims_ms.len() >= MIN_FLOOD_CLAIM_COUNT);
         let frame = match needs_signature {
             true => broadcast.encode(&context.replica.identity, stamp, &tags),
             false => broadcast.encode_unsigned(context.get_own_unit(), stamp),

@@ -20,7 +20,7 @@ use firemesh_link::contact::Contact;
 use firemesh_link::drops::DropReason;
 use firemesh_log::Identity;
 use firemesh_sync::{Collection, Fragment, Request, Summary, SyncMessage};
-use firemesh_types::{Slot, UnitId};
+use firemesh_types::{KeyId, Slot, UnitId};
 
 use self::answers::Answers;
 use self::introduction::Introduction;
@@ -138,9 +138,18 @@ impl Reconciler {
                 self.status.observe_status(context, sender, status);
                 self.introduction
                     .observe_request(context, &status.unknown_keys);
+                // A flood's statuses are junk, and each would draw requests from many nodes.
+                let radio = &context.link.radio;
+                let key = KeyId {
+                    unit: sender,
+                    epoch: status.key_epoch,
+                };
+                let is_junk = (radio.is_flooded(now_ms) || radio.is_overrun(now_ms))
+                    && status.key_epoch < u16::MAX
+                    && context.replica.list_retiring_records(key).is_empty();
                 // A sender whose signed digests arrive can be asked with a tag.
                 if let Some(summary) = (status.summary.as_ref())
-                    .filter(|_| !self.requests.exchange.is_heard(now_ms, sender))
+                    .filter(|_| !is_junk && !self.requests.exchange.is_heard(now_ms, sender))
                 {
                     let own = context.replica.summarize_records(summary.salt);
                     let mut orderings = summary.compare(&own);
