@@ -229,6 +229,12 @@ impl Exchange {
         (self.neighbours.get(&unit)).is_some_and(|neighbour| now_ms - neighbour.heard_ms < VOTE_MS)
     }
 
+    /// Returns whether the last summary of `holder` showed the same `collection` as this node's.
+    pub fn is_agreeing(&self, holder: UnitId, collection: Collection) -> bool {
+        (self.neighbours.get(&holder))
+            .is_some_and(|neighbour| neighbour.orderings[collection as usize].is_eq())
+    }
+
     /// Returns how many requests in a row `holder` has left unanswered.
     pub fn get_failure_count(&self, holder: UnitId, collection: Collection) -> f32 {
         (self.neighbours.get(&holder)).map_or(0.0, |neighbour| {

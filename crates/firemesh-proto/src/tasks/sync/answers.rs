@@ -23,6 +23,13 @@ const MAX_ANSWER_BYTES: usize = 12_000;
 const COPY_RATE_HZ: f64 = 0.1;
 const COPY_BURST_COUNT: f64 = 4.0;
 const MIN_COPY_BYTES: usize = 3000;
+/// A unit that asks all holders together more often than this rate and burst gets one record from a
+/// member, at the last rate.
+const OCCASIONAL_RATE_HZ: f64 = 2.0;
+const OCCASIONAL_BURST_COUNT: f64 = 12.0;
+const RATIONED_RATE_HZ: f64 = 1.0;
+/// An answer of at most this many certificates is urgent.
+const MAX_AWAITED_COUNT: usize = 16;
 /// Of one unit's statuses under a retired key, this rate and burst are answered, this far apart.
 const RETIREMENT_RATE_HZ: f64 = 0.1;
 const RETIREMENT_BURST_COUNT: f64 = 10.0;
@@ -34,6 +41,8 @@ const SELECTION_MS: Ms = 150;
 pub struct Answers {
     /// The time of the last request, and the allowance. Only authenticated units get an entry.
     requesters: BTreeMap<(UnitId, Collection), (UnixMs, Budget)>,
+    /// By claimed sender: its requests to all holders, and its rationed answers here.
+    request_budgets: BTreeMap<UnitId, [Budget; 2]>,
     /// When each retired unit was last answered, and its allowance.
     retired_units: BTreeMap<UnitId, (Ms, Budget)>,
     pub key_contention: Contention,
@@ -42,6 +51,33 @@ pub struct Answers {
 }
 
 impl Answers {
+    /// Counts a request to any holder, because each has an allowance of its own and a rogue can ask a hundred.
+    /// Nothing authenticates an overheard one, so it never stops a unit's answers.
+    pub fn count_request(&mut self, context: &Context, unit: UnitId) {
+        if unit.to_index() < context.replica.directory.get_unit_count() {
+            let [request_budget, _] = self.request_budgets.entry(unit).or_insert([
+                Budget::new(OCCASIONAL_RATE_HZ, 2.0 * OCCASIONAL_BURST_COUNT),
+                Budget::new(RATIONED_RATE_HZ, f64::EPSILON),
+            ]);
+            request_budget.try_spend(context.time.now, 1.0);
+        }
+    }
+
+    /// Returns how many records the answer to `unit` may have.
+    fn ration_answer(&mut self, context: &Context, unit: UnitId) -> usize {
+        self.count_request(context, unit);
+        // A unit that never stops stays in the lower half of its budget.
+        match self.request_budgets.get_mut(&unit) {
+            Some([request_budget, ration_budget])
+                if request_budget.get_fill_fraction() <= 0.5
+                    && context.load.get_answer_rate() < 1.0 =>
+            {
+                usize::from(context.is_member() && ration_budget.try_spend(context.time.now, 1.0))
+            }
+            _ => usize::MAX,
+        }
+    }
+
     /// Answers through the outbox, so that one answer serves all listeners. A marked or blamed unit is
     /// answered too, since it needs the proof or the certificate that explains that.
     pub fn answer_request(
@@ -61,6 +97,7 @@ impl Answers {
         if compute_request_tag(&key, time_ms, &SyncMessage::Request(request.clone())) != tag {
             return Err(DropReason::NotAddressed);
         }
+        let max_count = self.ration_answer(context, unit);
         let (last_ms, allowance) = (self.requesters.entry((unit, collection)))
             .or_insert((0, Budget::new(COPY_RATE_HZ, COPY_BURST_COUNT)));
         if (time_ms..=context.time.unix_ms + FRAME_AGE_MS).contains(last_ms) {
@@ -81,14 +118,19 @@ impl Answers {
                 let later = (heads.iter()).filter_map(|&(unit, slot)| {
                     context.replica.find_later_head(unit, slot, cutoff)
                 });
-                for item in Vec::from_iter(later.map(|head| head.item.clone())) {
+                for item in Vec::from_iter(later.take(max_count).map(|head| head.item.clone())) {
                     if byte_count < MAX_ANSWER_BYTES {
                         byte_count += sender.queue_head_answer(context, &item.bytes);
                     }
                 }
             }
         } else {
-            for record in list_missing_records(context, request) {
+            let records = list_missing_records(context, request);
+            // Bundles wait for these, and a few fit beside them.
+            let is_awaited =
+                collection == Collection::Certificates && records.len() <= MAX_AWAITED_COUNT;
+            for mut record in records.into_iter().take(max_count) {
+                record.is_urgent |= is_awaited;
                 byte_count +=
                     sender.queue_answer(context, &record, request.partial_record.as_ref());
             }

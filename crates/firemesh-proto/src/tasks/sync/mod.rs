@@ -177,6 +177,10 @@ impl Reconciler {
                 Ok(false)
             }
             SyncMessage::Request(request) if request.holder != context.get_own_unit() => {
+                // An honest node asks a liar in vain, and often.
+                if (self.requests.exchange).is_agreeing(request.holder, request.collection) {
+                    self.answers.count_request(context, sender);
+                }
                 let requests = match request.time {
                     Some(_) => &mut self.requests,
                     None => &mut self.direct_requests,
