@@ -312,10 +312,12 @@ impl Context {
 
     /// Returns whether a run that is overdue is more likely lost than queued, or a copy costs nothing.
     pub fn is_loss_likely(&self) -> bool {
-        !self.convergence.is_active(self.now_ms) && self.is_picture_fresh()
-            || self.load.spare_member_count > 0
-                && !self.is_congested()
-                && self.now_ms - self.joined_ms >= JOIN_MS
+        // One dead collector's runs suffice to make the picture stale.
+        let is_channel_calm = self.load.congestion < MAX_LOSS_CONGESTION;
+        self.now_ms - self.joined_ms >= JOIN_MS
+            && (!self.convergence.is_active(self.now_ms)
+                && (is_channel_calm || self.is_picture_fresh())
+                || self.load.spare_member_count > 0 && !self.is_congested())
     }
 
     pub fn has_reliable_peer(&self) -> bool {

@@ -141,7 +141,7 @@ pub const REQUEST_SHARE: Share = define_share(0.08, 10.0, 28, 0.7);
 pub(crate) const RECRUIT_POLL_SHARE: Share = define_share(0.03, 3.0, 20, 1.0);
 pub(crate) const REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 1.5);
 /// The same budget under independent loss, where no neighbour's request serves the node.
-pub(crate) const LONE_REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 20.0);
+pub(crate) const LONE_REPAIR_SHARE: Share = define_share(0.2, 32.0, 28, 20.0);
 pub const SYNC_SHARE: Share = define_share(0.06, 10.0, 60, 0.6);
 /// What all origins offer while they get no answer.
 pub(crate) const BLIND_SHARE: f64 = 0.6;
@@ -222,14 +222,15 @@ pub(crate) const BUNDLE_TIMEOUT_MS: Ms = 1000;
 /// Its origin sends it to another collector from this age on, and this long after the acknowledgement.
 pub(crate) const RESEND_AGE_MS: Ms = 900;
 pub(crate) const BUNDLE_MARGIN_MS: Ms = 450;
-/// These and the collector's waits hold if this much time remains after a signature, counting this many frame times.
+/// These and the collector's waits hold if this much time remains after a signature.
 pub(crate) const UNSCALED_BUDGET_MS: Ms = 1500;
-pub(crate) const WAIT_FRAME_COUNT: Ms = 20;
 /// An origin avoids a collector that, within this time, has omitted this many acknowledged runs.
 pub(crate) const FAILURE_MEMORY_MS: Ms = 15_000;
 pub(crate) const MAX_FAILURE_COUNT: usize = 2;
 /// The picture is fresh while this percentage of the live units is on time.
 pub(crate) const FRESH_PERCENTILE: usize = 85;
+/// Below this congestion, an overdue run is more likely lost than queued.
+pub(crate) const MAX_LOSS_CONGESTION: f64 = 1.5;
 /// From this congestion on, the channel has no room for an optional frame.
 pub(crate) const MAX_SLACK_CONGESTION: f64 = 2.2;
 /// The percentile of the neighbours' delays that counts there. Queues build only at the senders of data.
@@ -279,7 +280,7 @@ pub(crate) const CODED_PAYLOAD_FACTOR: f64 = 4.5;
 /// Parity continues until the expected symbols exceed the needed ones by this many deviations.
 pub(crate) const PARITY_DEVIATIONS: f64 = 1.2;
 /// The same margin for requested parity.
-pub(crate) const REPAIR_DEVIATIONS: f64 = 0.5;
+pub(crate) const REPAIR_DEVIATIONS: f64 = 1.2;
 /// Parity waits this long for more bundles, because it protects many better than few.
 pub(crate) const PARITY_HOLD_MS: Ms = 80;
 /// Senders wait for receipts if more than this share of suspect frames arrives. Listeners send them

@@ -394,10 +394,9 @@ impl Load {
         DEADLINE_MS - (self.cadence as Ms - 1) * self.timing.slot_ms
     }
 
-    /// Stretches a wait for repairs by the time that the signing interval leaves, and by a slow channel's frames.
+    /// Stretches a wait for repairs by the time that the signing interval leaves.
     pub fn scale_wait_ms(&self, wait_ms: Ms) -> Ms {
-        wait_ms * (self.get_deadline_age_ms() + WAIT_FRAME_COUNT * self.get_frame_ms())
-            / UNSCALED_BUDGET_MS
+        wait_ms * self.get_deadline_age_ms() / UNSCALED_BUDGET_MS
     }
 
     /// Returns how much longer a collector waits, because parity makes each further bundle expensive.

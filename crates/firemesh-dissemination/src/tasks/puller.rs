@@ -360,12 +360,21 @@ impl Puller {
             + get_round_trip_ms(context);
         self.is_due(context, self.retry_ms);
         self.deferral_count = 0;
-        let is_repair = (context.planner.topology.drones.contains(holder.to_index())
-            || context.is_picture_fresh())
-            && context.peers.get(holder).is_some_and(|peer| {
-                peer.claims_duty(context.get_round())
-                    || peer.claims_duty(context.get_round().saturating_sub(1))
-            });
+        let is_pushed = |missing: &Missing| {
+            items.contains(&missing.id)
+                && (missing.offers.iter()).any(|offer| offer.holder == holder && offer.is_pushed)
+        };
+        // A request to any other holder makes one more forwarder, and so has the smaller budget.
+        let is_repair = is_urgent
+            || is_independent
+                && !context.peers.is_suspect(holder)
+                && self.missing.iter().any(is_pushed)
+            || (context.planner.topology.drones.contains(holder.to_index())
+                || context.is_picture_fresh())
+                && context.peers.get(holder).is_some_and(|peer| {
+                    peer.claims_duty(context.get_round())
+                        || peer.claims_duty(context.get_round().saturating_sub(1))
+                });
         let share = if is_repair && is_independent && !context.load.is_slow() {
             LONE_REPAIR_SHARE
         } else if is_repair {
