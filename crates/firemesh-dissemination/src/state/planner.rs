@@ -55,6 +55,8 @@ pub struct Planner {
     own_unit: UnitId,
     is_channel_slow: bool,
     sites: Vec<UnitSnapshot>,
+    /// True if the plans lack a drone that has returned since.
+    is_outdated: bool,
     /// The runs that are too new for the snapshot.
     recent: Vec<(UnitId, UnitSnapshot)>,
     pub topology: Topology,
@@ -97,6 +99,7 @@ impl Planner {
             timing,
             own_unit,
             sites: Vec::new(),
+            is_outdated: false,
             recent: Vec::new(),
             topology: Topology::default(),
             surveyed_codes: [0; 3],
@@ -123,7 +126,17 @@ impl Planner {
                 .unwrap_or_default(),
             survey: (run.preamble.as_ref()).and_then(|preamble| preamble.survey.clone()),
         };
-        self.recent.push((run.certificate.key.unit, site));
+        let unit = run.certificate.key.unit;
+        self.is_outdated |=
+            run.certificate.kind.is_long_range() && self.is_awaited(unit, head.slot);
+        self.recent.push((unit, site));
+    }
+
+    /// Returns whether a drone's run of `slot` enters the plans at once, because crews fill a slow channel in its absence.
+    fn is_awaited(&self, drone: UnitId, slot: Slot) -> bool {
+        let stale_count = (self.timing).count_slots(SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS);
+        self.is_channel_slow
+            && (self.sites.get(drone.to_index())).is_some_and(|site| site.slot + stale_count < slot)
     }
 
     pub fn is_member(&self, unit: UnitId, round: u64) -> bool {
@@ -253,6 +266,9 @@ impl Planner {
         }
         self.disturbance.take_if(|[_, end_slot]| slot > *end_slot);
         let round = self.timing.to_round(slot);
+        if std::mem::take(&mut self.is_outdated) {
+            self.plans.retain(|(other, _)| *other < round);
+        }
         if self
             .plans
             .back()
