@@ -18,6 +18,8 @@ use crate::time_record::{HostClock, TimeRecord};
 
 /// Without GNSS time for this long after boot, and with no neighbour's, the node uses its wall clock.
 const WALL_CLOCK_DELAY: Duration = Duration::from_millis(2000);
+/// Two forwarders send a digest within this.
+const FIRST_VOTE_DELAY: Duration = Duration::from_millis(400);
 /// How far the times of two boots may differ, through the delay of the position source and the part
 /// of it that the earlier boot had corrected.
 pub const BOOT_TIME_MARGIN: Duration = Duration::from_micros(400_000 + JUMP_LIMIT_MICROS as u64);
@@ -90,6 +92,8 @@ pub struct Clock {
     neighbours: Neighbours,
     /// The best estimate, once a receiver or a neighbour has given the time.
     base: Option<TimeBase>,
+    /// Since when the node has had any time, without which it reads no frame.
+    timed_at: Monotonic,
     /// The neighbours' time, while it is ahead of the receiver's. It outlasts them, as the delay does.
     correction_micros: Option<i64>,
     /// Since when most neighbours have been behind `correction_micros`.
@@ -121,6 +125,7 @@ impl Clock {
             max_delay_micros: JUMP_LIMIT_MICROS,
             neighbours: Neighbours::default(),
             base: None,
+            timed_at: boot.now + WALL_CLOCK_DELAY,
             correction_micros: None,
             behind_since: None,
             support_duration: Duration::ZERO,
@@ -238,6 +243,11 @@ impl Clock {
 
     pub fn get_uptime(&self, now: Monotonic) -> Duration {
         now - self.started_at
+    }
+
+    /// Returns whether the neighbours' frames have had the time to outvote the node's first time.
+    pub fn has_listened(&self, now: Monotonic) -> bool {
+        now >= self.timed_at + FIRST_VOTE_DELAY
     }
 
     pub fn has_gnss_time(&self) -> bool {
@@ -385,6 +395,7 @@ impl Clock {
             None => self.follow_neighbours(now)?,
         };
         let used_base = self.get_time_base(now);
+        self.timed_at = self.timed_at.min(now);
         let previous = self.base;
         if !previous.is_some_and(|base| is_current(base, micros)) {
             self.base = Some(TimeBase {

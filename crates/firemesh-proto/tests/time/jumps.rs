@@ -55,10 +55,12 @@ fn node_that_starts_behind_its_peers_without_a_counter_signs_nothing() {
         mesh.nodes[0].receiver_error_ms,
         mesh.nodes[0].wall_clock_error_ms,
     ) = (-25_000, -25_000);
-    let start_ms = mesh.now_ms;
+    // The frames of this instant are from before the kill.
+    let start_ms = mesh.now_ms + 1;
     mesh.start_node(0);
     mesh.run_for(15);
     assert!(!mesh.list_signers(start_ms).contains(&0));
+    assert_eq!(mesh.nodes[0].repeated_slot_count, 0);
     mesh.nodes[0].receiver_error_ms = 0;
     mesh.run_for(9);
     mesh.check_for(5, |mesh| mesh.assert_live(&[0, 1, 2, 3], 3000));

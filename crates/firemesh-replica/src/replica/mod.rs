@@ -274,7 +274,9 @@ impl Replica {
         self.own_log.reserve_slots(time.now, time.unix_ms, outputs);
         // An earlier boot may have signed any slot that began before this one, and its disk may be lost.
         let slot_elapsed = Duration::from_millis(time.slot_elapsed_ms as u64);
-        if self.clock.get_uptime(time.now) < slot_elapsed + boot_margin {
+        if self.clock.get_uptime(time.now) < slot_elapsed + boot_margin
+            || !self.clock.has_listened(time.now)
+        {
             return next_slot_ms;
         }
         let due_ms = self.own_log.get_due_time_ms(time.slot);
