@@ -6,12 +6,12 @@ use firemesh_dissemination::context::Context;
 use firemesh_link::budget::Budget;
 use firemesh_link::drops::DropReason;
 use firemesh_link::frame::expand_time;
-use firemesh_sync::records::HeldRecord;
+use firemesh_sync::records::{HeldRecord, compute_record_id};
 use firemesh_sync::{Collection, Contention, Listing, Request, Status, SyncMessage};
 use firemesh_types::{FrameType, KeyId, UnitId, UnixMs};
 use rand::seq::SliceRandom;
 
-use super::sender::{Credential, Sender};
+use super::sender::{Credential, Sender, compute_wire_id};
 use crate::parameters::*;
 use crate::tasks::admission::check_time;
 use crate::wire::sync_frame::compute_request_tag;
@@ -30,10 +30,10 @@ const OCCASIONAL_BURST_COUNT: f64 = 12.0;
 const RATIONED_RATE_HZ: f64 = 1.0;
 /// An answer of at most this many certificates is urgent.
 const MAX_AWAITED_COUNT: usize = 16;
-/// Of one unit's statuses under a retired key, this rate and burst are answered, this far apart.
+/// Of one unit's statuses under a retired key, this rate and burst are answered, this far apart on a calm channel.
 const RETIREMENT_RATE_HZ: f64 = 0.1;
 const RETIREMENT_BURST_COUNT: f64 = 10.0;
-const RETIREMENT_INTERVAL_MS: Ms = 500;
+const RETIREMENT_INTERVAL_MS: f64 = 500.0;
 /// A node that is selected answers the repeats of one fallback window too.
 const SELECTION_MS: Ms = 150;
 
@@ -43,14 +43,31 @@ pub struct Answers {
     requesters: BTreeMap<(UnitId, Collection), (UnixMs, Budget)>,
     /// By claimed sender: its requests to all holders, and its rationed answers here.
     request_budgets: BTreeMap<UnitId, [Budget; 2]>,
-    /// When each retired unit was last answered, and its allowance.
-    retired_units: BTreeMap<UnitId, (Ms, Budget)>,
-    pub key_contention: Contention,
+    retired_units: BTreeMap<UnitId, RetiredUnit>,
+    key_contention: Contention,
     selected_until_ms: Ms,
     key_answer_count: usize,
 }
 
+struct RetiredUnit {
+    answered_ms: Ms,
+    allowance: Budget,
+    /// Its own, so that the answers to one lost device delay none to another.
+    contention: Contention,
+    /// Of the records that answer it.
+    wire_ids: Vec<u64>,
+}
+
 impl Answers {
+    /// Takes the data of a neighbour's direct fragment, after which fewer nodes send the same answer.
+    pub fn observe_answer(&mut self, data: &[u8]) {
+        self.key_contention.reset();
+        let id = compute_record_id(data);
+        (self.retired_units.values_mut())
+            .filter(|retired| retired.wire_ids.contains(&id))
+            .for_each(|retired| retired.contention.reset());
+    }
+
     /// Counts a request to any holder, because each has an allowance of its own and a rogue can ask a hundred.
     /// Nothing authenticates an overheard one, so it never stops a unit's answers.
     pub fn count_request(&mut self, context: &Context, unit: UnitId) {
@@ -64,7 +81,7 @@ impl Answers {
     }
 
     /// Returns how many records the answer to `unit` may have.
-    fn ration_answer(&mut self, context: &Context, unit: UnitId) -> usize {
+    pub fn ration_answer(&mut self, context: &Context, unit: UnitId) -> usize {
         self.count_request(context, unit);
         // A unit that never stops stays in the lower half of its budget.
         match self.request_budgets.get_mut(&unit) {
@@ -159,30 +176,41 @@ impl Answers {
         if !lacks_hop_key && records.is_empty() {
             return;
         }
+        let mut contention = &mut self.key_contention;
         // A lost device asks for good, and can unwrap no chunk. An honest node asks until one answer arrives.
         if (!records.is_empty() || epoch == u16::MAX)
             && unit.to_index() < replica.directory.get_unit_count()
         {
-            let (answered_ms, allowance) = (self.retired_units.entry(unit)).or_insert((
-                NEVER,
-                Budget::new(RETIREMENT_RATE_HZ, RETIREMENT_BURST_COUNT),
-            ));
-            if now_ms - *answered_ms < RETIREMENT_INTERVAL_MS
-                || !allowance.try_spend(context.time.now, 1.0)
+            let retired = self.retired_units.entry(unit).or_insert(RetiredUnit {
+                answered_ms: NEVER,
+                allowance: Budget::new(RETIREMENT_RATE_HZ, RETIREMENT_BURST_COUNT),
+                contention: Contention::default(),
+                wire_ids: Vec::new(),
+            });
+            let interval_ms = RETIREMENT_INTERVAL_MS * (1.0 + context.load.congestion.powi(2));
+            if now_ms - retired.answered_ms < interval_ms as Ms
+                || !retired.allowance.try_spend(context.time.now, 1.0)
             {
                 return;
             }
-            *answered_ms = now_ms;
+            retired.answered_ms = now_ms;
+            if !records.is_empty() {
+                retired.wire_ids = records.iter().map(compute_wire_id).collect();
+                contention = &mut retired.contention;
+            }
         }
         // Nodes that restart together have no picture to count each other in.
         let node_count =
             (context.planner.neighbour_count).max(context.peers.count_heard(now_ms, ROUND_MS));
-        if (self.key_contention).draw(now_ms, 2, node_count, &mut context.rng) {
-            self.selected_until_ms = now_ms + SELECTION_MS;
-        }
+        let is_selected = contention.draw(now_ms, 2, node_count, &mut context.rng);
         // An answer about a retirement has no deadline.
         let is_urgent = records.is_empty() && epoch < u16::MAX;
-        if (is_urgent && context.is_member() || now_ms < self.selected_until_ms)
+        if is_selected && records.is_empty() {
+            self.selected_until_ms = now_ms + SELECTION_MS;
+        }
+        if (is_selected
+            || is_urgent && context.is_member()
+            || records.is_empty() && now_ms < self.selected_until_ms)
             && sender.has_airtime(context, is_urgent)
         {
             if lacks_hop_key {

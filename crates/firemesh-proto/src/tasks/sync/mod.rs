@@ -221,7 +221,7 @@ impl Reconciler {
                 // Junk counts too, since it leaves no room for answers and may prevent their check.
                 self.sender.observe_fragment(context, bytes, true);
                 if matches!(result, Ok(()) | Err(DropReason::Duplicate)) {
-                    self.answers.key_contention.reset();
+                    self.answers.observe_answer(fragment.data);
                 }
                 if self.take_new_records(context, Some(sender), false) {
                     self.unwrap_active_hop_keys(context);

@@ -2,7 +2,7 @@
 
 use firemesh_dissemination::testing::{SLOT, create_context};
 use firemesh_link::work_stamp::{STAMP_LEVEL_COUNT, StampSearch};
-use firemesh_log::{Authority, Record};
+use firemesh_log::{Authority, Record, compress_record};
 use firemesh_sync::records::compute_record_id;
 use firemesh_sync::{Status, encode_fragments};
 use firemesh_types::{Monotonic, UnitKind};
@@ -18,6 +18,8 @@ struct Listener {
     context: Context,
     reconciler: Reconciler,
     contact: Contact,
+    /// Of the frames that it receives.
+    sender: UnitId,
 }
 
 const SENDER: UnitId = UnitId(1);
@@ -44,6 +46,7 @@ impl Listener {
             context,
             reconciler: Reconciler::new(identity),
             contact: Contact::new(0),
+            sender: SENDER,
         }
     }
 
@@ -53,12 +56,23 @@ impl Listener {
         Record::Certificate(identity.unwrap().certificate).encode()
     }
 
+    /// Returns the record that replaces the unit's first key.
+    fn retire_key(&mut self, unit: UnitId) -> Vec<u8> {
+        let identity = self
+            .authority
+            .rotate(unit, 0, &[8 + unit.0 as u8; 32])
+            .unwrap();
+        let record = Record::Certificate(identity.certificate).encode();
+        assert_eq!(self.receive_record(&record, 0), Ok(()));
+        record
+    }
+
     fn compute_tag(&mut self, record: &[u8]) -> u32 {
         let key = self.context.get_receive_key(SENDER).unwrap();
         compute_record_tag(&key, compute_record_id(record))
     }
 
-    /// Returns whether a status of `SENDER` under `key_epoch` draws a frame.
+    /// Returns whether a status under `key_epoch` draws a frame.
     fn is_status_answered(&mut self, now_ms: Ms, key_epoch: u16) -> bool {
         self.context.now_ms = now_ms;
         self.context.time.now = Monotonic::from_micros(now_ms as u64 * 1000);
@@ -87,7 +101,7 @@ impl Listener {
             .handle_message(
                 &mut self.context,
                 &self.contact,
-                SENDER,
+                self.sender,
                 message,
                 credential,
             )
@@ -188,20 +202,55 @@ fn a_replacement_is_not_ignored_for_the_junk_of_the_old_key() {
 }
 
 #[test]
-fn a_retired_key_gets_one_answer_in_a_fallback_window() {
+fn a_retired_key_gets_one_answer_in_a_fallback_window_and_fewer_under_congestion() {
+    for (congestion, expected_count) in [(0.0, 4), (3.0, 1)] {
+        let mut listener = Listener::new();
+        listener.retire_key(SENDER);
+        listener.context.load.congestion = congestion;
+        let times_ms = (1..=4).flat_map(|second| [0, 30, 60, 90].map(|ms| 1000 * second + ms));
+        let answers = times_ms.filter(|now_ms| listener.is_status_answered(*now_ms, 0));
+        assert_eq!(answers.count(), expected_count, "congestion = {congestion}");
+    }
+}
+
+#[test]
+fn a_listener_answers_only_the_retired_key_whose_answers_it_does_not_overhear() {
     let mut listener = Listener::new();
-    let identity = listener.authority.rotate(SENDER, 0, &[8; 32]).unwrap();
-    assert_eq!(
-        listener.receive_record(&Record::Certificate(identity.certificate).encode(), 0),
-        Ok(())
-    );
-    let times_ms = (1..=4).flat_map(|second| [0, 30, 60, 90].map(|ms| 1000 * second + ms));
-    assert_eq!(
-        times_ms
-            .filter(|now_ms| listener.is_status_answered(*now_ms, 0))
-            .count(),
-        4
-    );
+    let certificate = listener.issue_certificate(4);
+    assert_eq!(listener.receive_record(&certificate, 0), Ok(()));
+    let units = [SENDER, UnitId(2)];
+    let records = units.map(|unit| listener.retire_key(unit));
+    // Every node is a member of round 0.
+    listener.context.time.slot = 100;
+    listener.context.planner.neighbour_count = 500;
+    let mut answer_counts = [0; 2];
+    for second in 1..=8 {
+        for (unit, answer_count) in units.into_iter().zip(&mut answer_counts) {
+            let now_ms = 1000 * second + 30 * Ms::from(unit.0);
+            listener.sender = unit;
+            *answer_count += usize::from(listener.is_status_answered(now_ms, 0));
+        }
+        // A neighbour's answer to the first unit has waited for the air. The second gets none.
+        _ = listener.receive_record(&compress_record(&records[0]), 0);
+    }
+    assert!(matches!(answer_counts, [0, 5..=8]), "{answer_counts:?}");
+}
+
+#[test]
+fn a_unit_that_asks_every_holder_gets_one_record_a_second() {
+    let (mut context, _) = create_context(SLOT - 1);
+    context.planner.forced_round = u64::MAX;
+    // A copy is expensive in a full fleet.
+    (context.load).update(600, 600, 10.0, [1.0, 0.0], 0.4, false);
+    let mut answers = Answers::default();
+    assert_eq!(answers.ration_answer(&context, SENDER), usize::MAX);
+    (0..12).for_each(|_| answers.count_request(&context, SENDER));
+    let record_counts = [0, 0, 1].map(|elapsed_s| {
+        context.time.now = context.time.now + std::time::Duration::from_millis(1100 * elapsed_s);
+        answers.ration_answer(&context, SENDER)
+    });
+    assert_eq!(record_counts, [1, 0, 1]);
+    assert_eq!(answers.ration_answer(&context, UnitId(2)), usize::MAX);
 }
 
 #[test]
