@@ -164,9 +164,7 @@ fn a_latency_increase_delays_no_update() {
     }
 }
 
-/// Known issue "Latency on the UDP radio".
 #[test]
-#[should_panic(expected = "an update is late")]
 fn a_lossy_chain_with_a_long_latency_keeps_the_deadline() {
     for seed in 10..20 {
         let mut mesh = start_mesh("cccc", 0.4, seed);

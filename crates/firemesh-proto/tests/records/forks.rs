@@ -303,9 +303,7 @@ fn fork_during_heavy_loss_is_marked_afterwards() {
     assert_marked_after_heavy_loss(Mesh::start(12));
 }
 
-/// Known issue "Forks under congestion".
 #[test]
-#[should_panic(expected = "the fork is not marked")]
 fn fork_during_heavy_loss_is_marked_afterwards_on_a_busy_channel() {
     assert_marked_after_heavy_loss(start_busy_mesh(12));
 }
