@@ -51,7 +51,7 @@ pub(crate) const MAX_INTERIM_MS: Ms = 6800;
 /// At this uptime a node has the surveys of the units that started with it.
 pub const STARTUP_MS: Ms = 10_000;
 /// A neighbour that is silent for one signing period and this long is replaced as a member, up to this loss.
-pub(crate) const ABSENCE_MARGIN_MS: Ms = 500;
+pub(crate) const ABSENCE_MARGIN_MS: Ms = 100;
 pub(crate) const MAX_REPLACEMENT_LOSS: f64 = 0.55;
 /// Of the drones in range of each other that have no position, this many replace crews as members.
 pub(crate) const UNLOCATED_MEMBER_COUNT: usize = 2;
