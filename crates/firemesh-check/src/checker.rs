@@ -132,8 +132,11 @@ fn build_late_pairs(world: &World, latencies: &Latencies) -> LatePairs {
             .collect()
     };
     let count = latencies.late_counts_by_origin.iter().sum();
+    let local_count = (latencies.seconds.iter()).map(|second| second.local_late_count).sum();
     LatePairs {
         count,
+        local_count,
+        local_fraction: compute_fraction(local_count, latencies.local_count),
         fraction: compute_fraction(count, latencies.connected.count_samples()),
         top_origins: list_top_nodes(&latencies.late_counts_by_origin),
         top_observers: list_top_nodes(&latencies.late_counts_by_observer),
@@ -149,6 +152,7 @@ fn build_timeline(latencies: &Latencies) -> Vec<TimelineSecond> {
                 time_s,
                 pairs: second.histogram.count_samples(),
                 late_pairs: second.late_count,
+                local_late_pairs: second.local_late_count,
                 p50_ms: percentiles.p50,
                 p99_ms: percentiles.p99,
                 max_ms: percentiles.max,

@@ -284,6 +284,9 @@ pub struct Harness {
 pub struct LatePairs {
     pub count: u64,
     pub fraction: f64,
+    /// The same for the pairs within 1.5 km.
+    pub local_count: u64,
+    pub local_fraction: f64,
     pub top_origins: Vec<LateNode>,
     pub top_observers: Vec<LateNode>,
 }
@@ -310,6 +313,8 @@ pub struct TimelineSecond {
     pub time_s: usize,
     pub pairs: u64,
     pub late_pairs: u64,
+    /// Those of them within 1.5 km.
+    pub local_late_pairs: u64,
     pub p50_ms: u64,
     pub p99_ms: u64,
     pub max_ms: u64,

@@ -176,6 +176,10 @@ impl Report {
                 "late pairs",
                 traced.and_then(|traced| traced.late.as_ref().map(format_largest_phases)),
             ),
+            (
+                "late in 1.5 km",
+                (late.count > 0).then(|| format!("{} ({:.4}%)", late.local_count, 100.0 * late.local_fraction)),
+            ),
             ("late origins", format_late_nodes(&late.top_origins)),
             ("late observers", format_late_nodes(&late.top_observers)),
             ("emergencies", format_messages(MessageKind::Emergency)),
