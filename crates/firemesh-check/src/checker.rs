@@ -132,7 +132,9 @@ fn build_late_pairs(world: &World, latencies: &Latencies) -> LatePairs {
             .collect()
     };
     let count = latencies.late_counts_by_origin.iter().sum();
-    let local_count = (latencies.seconds.iter()).map(|second| second.local_late_count).sum();
+    let local_count = (latencies.seconds.iter())
+        .map(|second| second.local_late_count)
+        .sum();
     LatePairs {
         count,
         local_count,

@@ -178,7 +178,8 @@ impl Report {
             ),
             (
                 "late in 1.5 km",
-                (late.count > 0).then(|| format!("{} ({:.4}%)", late.local_count, 100.0 * late.local_fraction)),
+                (late.count > 0)
+                    .then(|| format!("{} ({:.4}%)", late.local_count, 100.0 * late.local_fraction)),
             ),
             ("late origins", format_late_nodes(&late.top_origins)),
             ("late observers", format_late_nodes(&late.top_observers)),

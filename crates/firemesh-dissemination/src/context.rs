@@ -79,6 +79,9 @@ pub struct Context {
     pub advertised_ms: Ms,
     /// When the node last published a notice.
     pub published_ms: Ms,
+    /// When any unit was last overheard, and when the last blackout ended.
+    pub overheard_ms: Ms,
+    pub silence_end_ms: Ms,
     /// Secret, for the ids of items that collide.
     pub id_salt: [u8; 8],
 }
@@ -115,6 +118,8 @@ impl Context {
             advertise_until_ms: NEVER,
             advertised_ms: NEVER,
             published_ms: NEVER,
+            overheard_ms: NEVER,
+            silence_end_ms: NEVER,
         };
         context.schedule_hop_keys();
         context
@@ -125,6 +130,41 @@ impl Context {
         for key in self.replica.take_changed_hop_keys() {
             self.link.hop_schedule.add_key(key);
         }
+    }
+
+    /// Call it once in each round. Crews' plans are not thinned, because that does not make them fit.
+    pub fn update_thinning(&mut self) {
+        let members = self.planner.iter_members(self.get_round() + 1);
+        let drones = members.filter(|unit| self.replica.directory.is_long_range(*unit));
+        let (live_count, member_count) = (self.count_live_units(), drones.count());
+        (self.load).update_thinning(self.now_ms, live_count, member_count, self.peers.frame_loss);
+    }
+
+    pub fn set_stride(&mut self, stride: u64) {
+        self.timing.stride = stride;
+        self.replica.set_timing(self.timing);
+        self.planner.timing = self.timing;
+    }
+
+    /// Returns the units that use the channel. Under overload, their heads are older than a silent unit's.
+    pub fn count_live_units(&self) -> usize {
+        let max_age_ms = 2 * SILENCE_MS + self.timing.get_far_delay_ms();
+        let heads = self.replica.ledger.iter_heads();
+        heads
+            .filter(|head| self.get_slot_age_ms(head.slot) < max_age_ms)
+            .count()
+    }
+
+    /// Returns the age until which a bundle of `slot` is forwarded.
+    pub fn get_live_ms(&self, slot: u64) -> Ms {
+        LIVE_MS + Ms::from(self.timing.is_global_slot(slot)) * self.timing.get_far_delay_ms()
+    }
+
+    /// Returns the live bundles that only the units near their origins need.
+    pub fn list_local_ids(&self) -> Vec<ItemId> {
+        let local = (self.store.iter_live())
+            .filter(|(_, live)| !live.units.is_empty() && !self.timing.is_global_slot(live.slot));
+        local.map(|(item, _)| item.id).collect()
     }
 
     pub fn get_own_unit(&self) -> UnitId {
@@ -235,6 +275,8 @@ impl Context {
             // One drone replaces many crews, so they leave it the channel.
             let factor = if self.has_drones && !self.is_drone() {
                 CREW_CONTENTION_FACTOR
+            } else if self.timing.is_thinning() {
+                THINNING_CONTENTION_FACTOR
             } else {
                 1.0
             };
@@ -291,11 +333,13 @@ impl Context {
 
     /// Returns whether nearly all live units' runs arrive, so that few origins have a reason to retry.
     pub fn is_picture_fresh(&self) -> bool {
-        let max_age_ms = self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
+        let far_delay_ms = self.timing.get_far_delay_ms();
+        let max_age_ms =
+            self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS + far_delay_ms;
         let ages_ms =
             (self.replica.ledger.iter_heads()).map(|head| self.get_slot_age_ms(head.slot));
         let (mut live_count, mut fresh_count) = (0, 0);
-        for age_ms in ages_ms.filter(|age_ms| *age_ms < SILENCE_MS) {
+        for age_ms in ages_ms.filter(|age_ms| *age_ms < SILENCE_MS + far_delay_ms) {
             live_count += 1;
             fresh_count += usize::from(age_ms < max_age_ms);
         }
@@ -407,17 +451,19 @@ impl Context {
 
     /// Drops the items that have expired or are superseded.
     pub fn retire_items(&mut self) {
-        let is_head = |unit, id| {
-            self.replica
-                .ledger
-                .get_head(unit)
-                .is_some_and(|head| head.item.id == id)
+        // A local run does not supersede a global one, which far units still need.
+        let is_head = |unit, id, slot| {
+            self.replica.ledger.get_head(unit).is_some_and(|head| {
+                head.item.id == id
+                    || self.timing.is_global_slot(slot) && !self.timing.is_global_slot(head.slot)
+            })
         };
-        let retired = self.store.retire_items(self.now_ms, is_head);
+        let retired =
+            (self.store).retire_items(self.now_ms, self.timing.get_far_delay_ms(), is_head);
         self.outbox.remove_items(self.now_ms, &retired);
         // On an overloaded channel, a small bundle from afar costs the most for what it brings.
         // Congestion alone does not show overload: bursts of uplinks raise it as high.
-        if self.load.congestion > SHED_CONGESTION {
+        if self.load.congestion > SHED_CONGESTION && !self.timing.is_thinning() {
             let is_shed = |live: &LiveItem| {
                 (1..SHED_MEMBER_COUNT).contains(&live.units.len())
                     && live.distance_m > SHED_DISTANCE_M

@@ -53,6 +53,16 @@ pub const STARTUP_MS: Ms = 10_000;
 /// A neighbour that is silent for one signing period and this long is replaced as a member, up to this loss.
 pub(crate) const ABSENCE_MARGIN_MS: Ms = 500;
 pub(crate) const MAX_REPLACEMENT_LOSS: f64 = 0.55;
+/// A repeater on duty has failed if it is silent for this long and this many channel delays.
+pub(crate) const MEMBER_SILENCE_MS: Ms = 600;
+pub(crate) const MEMBER_SILENCE_DELAY_COUNT: Ms = 5;
+/// Congestion slows its frames too. Each step above 1 adds this much, up to the limit.
+pub(crate) const CONGESTED_SILENCE_MS: f64 = 200.0;
+pub(crate) const MAX_CONGESTED_SILENCE_MS: f64 = 1200.0;
+/// It may not have sent the bundles that arrived this long before its last frame.
+pub(crate) const UNSENT_BUNDLE_MS: Ms = 300;
+/// A gap of this length between any two overheard frames is a blackout, which silences all members.
+pub(crate) const MIN_SHARED_SILENCE_MS: Ms = 400;
 /// Of the drones in range of each other that have no position, this many replace crews as members.
 pub(crate) const UNLOCATED_MEMBER_COUNT: usize = 2;
 /// A node forwards for this many rounds after a sign that the plan lacks it.
@@ -165,6 +175,24 @@ pub(crate) const UNKNOWN_CONGESTION: f64 = 8.0;
 pub const CADENCE_CONGESTION: f64 = 2.0;
 pub(crate) const ON_TIME_AGE_MS: Ms = 500;
 pub(crate) const DOUBLE_CONGESTION_LATENESS_MS: f64 = 400.0;
+
+// Thinning.
+
+/// The stride is the least whose predicted uplinks and pushes fit in this. Other frames take a tenth more.
+pub(crate) const THINNING_SHARE: f64 = 0.87;
+/// The stride does not rise to save a part of less than this.
+pub(crate) const MIN_FAR_SHARE: f64 = 0.2;
+/// A lower stride must fit in this part of both.
+pub(crate) const THINNING_HYSTERESIS: f64 = 0.87;
+pub(crate) const MAX_STRIDE: u64 = 4;
+/// The prediction uses the smallest plan of this many rounds, and needs congestion in one of them.
+pub(crate) const THINNING_ROUND_COUNT: usize = 4;
+/// The forwarders that send a bundle of a local slot.
+pub(crate) const LOCAL_COPY_COUNT: usize = 3;
+/// Uplinks keep a thinning channel's queue standing, and forwarders that yield to it leave airtime unused.
+pub(crate) const THINNING_CONTENTION_FACTOR: f64 = 0.4;
+/// Units this near get every run: 1.5 km, and what two units move after the plan's snapshot.
+pub const LOCAL_RANGE_M: f32 = 1650.0;
 
 // Congestion.
 

@@ -16,6 +16,11 @@ const BLOCK_BITS: usize = usize::BITS as usize;
 /// than rotation, so the smallest set forwards even if it has the same units in each round.
 const MAX_ROTATING_COPY_COUNT: usize = 5400;
 
+/// From this many units and repeaters on, a plan of repeaters is used unless it is this many times as large.
+const MIN_STATIONARY_UNIT_COUNT: usize = 500;
+const MIN_REPEATER_COUNT: usize = 4;
+const MAX_STATIONARY_RATIO: f32 = 2.0;
+
 /// The forwarders of one round.
 #[derive(Clone, Default)]
 pub struct Plan {
@@ -35,6 +40,8 @@ pub struct Topology {
     pub candidates: FixedBitSet,
     /// The units with a long range: drones, aircraft and repeaters. The others count as crews.
     pub drones: FixedBitSet,
+    /// Those of `drones` that move. It may be shorter than the other sets.
+    pub aircraft: FixedBitSet,
     /// By the number of drones on the link. Zero until a unit has reported one.
     pub ranges_m: [f32; 3],
     /// For each unit, those that it does not hear and those that do not hear it. One can be both.
@@ -138,7 +145,12 @@ impl Topology {
         static PLANS: SimulationCache<blake3::Hash, FixedBitSet> = SimulationCache::new(1 << 12);
         PLANS.get_or_compute(
             || self.hash_plan_inputs(round, members),
-            || Search::new(self, round).find_forwarders(&self.select_class(round), members),
+            || {
+                let preferred = self
+                    .select_stationary()
+                    .unwrap_or_else(|| self.select_class(round));
+                Search::new(self, round).find_forwarders(&preferred, members)
+            },
         )
     }
 
@@ -148,12 +160,13 @@ impl Topology {
             known,
             candidates,
             drones,
+            aircraft,
             ranges_m,
             blocked,
         } = self;
         let mut bytes = Vec::with_capacity(16 * positions.len());
         bytes.extend(round.to_le_bytes());
-        for set in [known, candidates, drones, members] {
+        for set in [known, candidates, drones, aircraft, members] {
             bytes.extend(set.len().to_le_bytes());
             bytes.extend(set.as_slice().iter().flat_map(|block| block.to_le_bytes()));
         }
@@ -175,10 +188,32 @@ impl Topology {
             let smallest = search.find_forwarders(&self.candidates, &no_units);
             members = std::cmp::min_by_key(members, smallest, |set| set.count_ones(..));
         }
+        if let Some(stationary) = self.select_stationary() {
+            let stable = search.find_forwarders(&stationary, &no_units);
+            if stable.count_ones(..) as f32 <= MAX_STATIONARY_RATIO * members.count_ones(..) as f32
+            {
+                members = stable;
+            }
+        }
         Plan {
             standbys: search.find_standbys(&members, previous),
             members,
         }
+    }
+
+    /// Returns the candidates without the aircraft, if the fleet is large and has enough repeaters. Their links
+    /// last, so that nodes with different pictures agree on the plan, and wind does not ground them.
+    fn select_stationary(&self) -> Option<FixedBitSet> {
+        let mut stationary = self.candidates.clone();
+        stationary.difference_with(&self.aircraft);
+        (self.has_repeater_plan() && stationary != self.candidates).then_some(stationary)
+    }
+
+    /// Returns whether the plans prefer repeaters, and so hardly rotate.
+    pub fn has_repeater_plan(&self) -> bool {
+        self.known.count_ones(..) >= MIN_STATIONARY_UNIT_COUNT
+            && (&self.drones & &self.candidates).difference_count(&self.aircraft)
+                >= MIN_REPEATER_COUNT
     }
 
     /// Returns the candidates that `round` prefers, so that no unit is preferred in two consecutive

@@ -101,6 +101,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number | null} frame_loss
  * @property {number} fixes_per_signature
  * @property {boolean} is_congested
+ * @property {{far_interval_ms: number, unit_count: number, forwarder_count: number} | null} thinning
  * @property {boolean} has_time_conflict
  * @property {boolean} has_unreadable_traffic
  * @property {boolean} is_unheard

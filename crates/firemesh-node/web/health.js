@@ -161,6 +161,11 @@ function findFault({ time, mesh, perimeter_error, position_source }) {
     return ["Time conflict", "The receiver's time contradicts the node's. Ages may be wrong.", "caution"];
   if (mesh.has_unsaved_state)
     return ["Disk full or failed", "A restart would lose recent marks, key changes and perimeters.", "caution"];
+  if (mesh.thinning) {
+    const { far_interval_ms, unit_count, forwarder_count } = mesh.thinning;
+    const cause = `${unit_count} units and ${forwarder_count} relays exceed the channel.`;
+    return ["Mesh thinning", `${cause} Units over 1.5 km away update every ${far_interval_ms / 1000} s.`, "caution"];
+  }
   if (mesh.is_congested) return ["Channel congested", "Distant units are updated less often.", "caution"];
   return null;
 }

@@ -10,6 +10,7 @@ use firemesh_dissemination::state::peers::Peer;
 use firemesh_dissemination::tasks::acknowledger::Acknowledger;
 use firemesh_dissemination::tasks::collector::Collector;
 use firemesh_dissemination::tasks::decoder::Decoder;
+use firemesh_dissemination::tasks::failover::Failover;
 use firemesh_dissemination::tasks::feedback::exchange_receipts;
 use firemesh_dissemination::tasks::origin::Origin;
 use firemesh_dissemination::tasks::pruner::prune_item;
@@ -27,7 +28,7 @@ use firemesh_link::radio::Ticket;
 use firemesh_log::{RecordSnapshot, Survey, Verdict};
 use firemesh_replica::StateFile;
 use firemesh_sync::SyncMessage;
-use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, UnitId};
+use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, ThinningStatus, UnitId};
 
 use crate::composition::{
     drain_outputs, get_replica_status, handle_replica_input, poll_replica, start_context,
@@ -63,6 +64,7 @@ pub struct RotatingNode {
     live_volunteer: LiveVolunteer,
     reconciler: Reconciler,
     surveyor: Surveyor,
+    failover: Failover,
     contact: Contact,
     reachability: Reachability,
     time_challenger: TimeChallenger,
@@ -94,6 +96,7 @@ impl RotatingNode {
             live_volunteer: LiveVolunteer::default(),
             reconciler: Reconciler::new(boot.identity.clone()),
             surveyor: Surveyor::default(),
+            failover: Failover::default(),
             contact: Contact::new((boot.now.micros / 1000) as Ms),
             reachability: Reachability::default(),
             time_challenger: TimeChallenger::default(),
@@ -313,7 +316,11 @@ impl RotatingNode {
             let context = &mut self.context;
             self.puller.observe_digest(context, sender, &digest);
             if is_reliable {
-                let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
+                // Few neighbours list a local bundle.
+                let local_ids = context.list_local_ids();
+                let is_listed = |id| {
+                    local_ids.contains(&id) || digest.items.iter().any(|(other, _)| *other == id)
+                };
                 (context.outbox)
                     .confirm_own_items(covered_ms - 3 * SHORT_VERIFY_BATCH_MS, is_listed);
             }
@@ -468,6 +475,7 @@ impl RotatingNode {
                 context.peers.frame_loss.unwrap_or(0.4),
                 context.link.radio.is_near_flood(context.now_ms),
             );
+            context.update_thinning();
             context.peers.decay_failures();
             self.surveyor.update_survey(context, range_codes);
             if context.replica.clock.has_gnss_time() {
@@ -481,6 +489,7 @@ impl RotatingNode {
                 is_member = context.planner.is_on_duty(self.slot),
                 plan_size = context.load.plan_size, members = ?Vec::from_iter(context.planner.iter_members(context.get_round()).map(|unit| unit.0)),
                 cadence = context.load.cadence,
+                stride = context.timing.stride,
                 ranges_m = ?context.planner.topology.ranges_m,
                 ratios = ?context.peers.delivery_ratios,
                 congestion = context.load.congestion,
@@ -509,6 +518,9 @@ impl RotatingNode {
             (context.peers.take_mean_delay_ms()).max(context.peers.own_wait_ms as f64),
             context.peers.list_cadences(context.now_ms),
             is_joining,
+        );
+        context.set_stride(
+            (context.load).agree_on_stride(&context.peers.list_cadences(context.now_ms)),
         );
         let heads = (context.replica.take_stored_heads(context.time).into_iter()).map(to_own_item);
         for item in heads.chain(self.origin.take_silent_run(context)) {
@@ -549,6 +561,7 @@ impl RotatingNode {
             self.reconciler.observe_silent_head(context, sender, unit);
         }
         self.acknowledger.poll(context);
+        self.failover.poll(context);
         let is_known = self.origin.is_known(context);
         if self.reconciler.poll(context, &self.contact, is_known) {
             self.intake.retry_blocked(context);
@@ -760,7 +773,13 @@ impl Protocol for RotatingNode {
                 .frame_loss
                 .filter(|_| is_heard(context.peers.heard_ms)),
             fixes_per_signature: context.load.cadence as u8,
-            is_congested: context.load.is_past_capacity,
+            is_congested: context.load.is_past_capacity || context.timing.is_thinning(),
+            thinning: context.timing.is_thinning().then(|| ThinningStatus {
+                far_interval_ms: (context.timing.stride * context.load.cadence) as u32
+                    * context.timing.slot_ms as u32,
+                unit_count: context.count_live_units(),
+                forwarder_count: context.planner.get_plan_size().round() as usize,
+            }),
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
             is_unheard: self.reachability.is_unheard(context)

@@ -86,7 +86,7 @@ fn a_fading_listener_that_asks_in_vain_stops_backing_off() {
 
 #[test]
 fn congestion_adds_no_fix_once_the_predicted_cadence_has_risen() {
-    let mut load = Load::new(RadioProfile::default(), Timing { slot_ms: SLOT_MS });
+    let mut load = Load::new(RadioProfile::default(), Timing::from_slot_ms(SLOT_MS));
     for (slot, is_near_flood) in (0..).zip([false, false, false, true]) {
         let clear_ratio = if is_near_flood { 0.8 } else { 1.0 };
         load.update(600, 600, 7.0, [clear_ratio, 0.1], 0.4, is_near_flood);

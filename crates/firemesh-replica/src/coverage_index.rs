@@ -387,7 +387,7 @@ mod tests {
 
     /// Holds all of `0..unit_count` in the slots 0 to 99, except in 20 to 79, where it holds `side`.
     fn create_index(unit_count: u16, side: impl Fn(u16) -> bool) -> CoverageIndex {
-        let mut index = CoverageIndex::new(Timing { slot_ms: 500 });
+        let mut index = CoverageIndex::new(Timing::from_slot_ms(500));
         for slot in 0..100 {
             for unit in (0..unit_count).filter(|unit| side(*unit) || !(20..80).contains(&slot)) {
                 index.insert_run(UnitId(unit), slot..slot + 1, 1, true);
@@ -418,7 +418,7 @@ mod tests {
     #[should_panic(expected = "the contact is not searched")]
     fn a_brief_contact_with_five_units_is_searched() {
         let is_searched = |unit_count| {
-            let mut index = CoverageIndex::new(Timing { slot_ms: 500 });
+            let mut index = CoverageIndex::new(Timing::from_slot_ms(500));
             index.insert_run(UnitId(9), 0..20, 1, false);
             (0..unit_count).for_each(|unit| index.insert_run(UnitId(unit), 50..56, 1, false));
             index.insert_run(UnitId(9), 80..81, 1, true);

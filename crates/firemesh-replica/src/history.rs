@@ -19,7 +19,7 @@ pub struct History {
     pub coverage: CoverageIndex,
     /// Earlier bundles have expired.
     pub oldest_slot: Slot,
-    timing: Timing,
+    pub(crate) timing: Timing,
     /// Bundle items by slot.
     items: BTreeMap<Slot, Vec<Arc<[u8]>>>,
     byte_count: usize,
@@ -93,7 +93,12 @@ impl History {
         if slot >= self.timing.get_silence_cutoff(current_slot) {
             for run in bundle.runs() {
                 let slots = run.updates[0].slot()..slot + 1;
-                (self.coverage).insert_run(run.certificate.key.unit, slots, 2 * cadence - 1, true);
+                (self.coverage).insert_run(
+                    run.certificate.key.unit,
+                    slots,
+                    2 * cadence * self.timing.stride - 1,
+                    true,
+                );
             }
         }
     }
@@ -301,7 +306,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "the bundle has expired")]
     fn a_bundle_is_held_after_32_minutes_of_operation() {
-        let timing = Timing { slot_ms: 500 };
+        let timing = Timing::from_slot_ms(500);
         let is_held_after = |minute_count: Ms| {
             let mut history = History::new(timing, &[]);
             for slot in 0..timing.count_slots(minute_count * 60_000) {

@@ -25,6 +25,15 @@ pub enum SigningState {
     Viewer,
 }
 
+/// How the mesh sheds a load that exceeds the channel, and the fleet that causes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ThinningStatus {
+    /// The time between two positions of a unit that is over 1.5 km away.
+    pub far_interval_ms: u32,
+    pub unit_count: usize,
+    pub forwarder_count: usize,
+}
+
 /// A hop key that the node holds and does not use yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HopKeyChange {
@@ -44,6 +53,9 @@ pub struct ProtocolStatus {
     pub fixes_per_signature: u8,
     /// True while the channel cannot carry everything, so that far units age.
     pub is_congested: bool,
+    /// `None` while every run crosses the whole mesh.
+    #[serde(default)]
+    pub thinning: Option<ThinningStatus>,
     /// True while the receiver's time contradicts the time that the node carries forward.
     pub has_time_conflict: bool,
     /// True if neighbours, and not only the receiver, cause `has_time_conflict`. The API omits it.

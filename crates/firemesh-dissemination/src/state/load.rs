@@ -7,6 +7,7 @@ use firemesh_types::{RadioProfile, Slot, find_percentile};
 
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
+use crate::state::thinning::{Demand, Thinning};
 use crate::wire::broadcast::{LENGTH_BITS, OVERHEAD_BYTES};
 
 /// The mean sizes that the prediction uses.
@@ -17,6 +18,8 @@ const FIX_BYTES: f64 = 1.1;
 const DIGEST_BYTES: f64 = 90.0;
 /// Frames sent for each one needed at 40% loss, if the sender learns of every loss.
 const REPEAT_FACTOR: f64 = 1.8;
+/// A broadcast has four bits for it.
+const MAX_PROPOSAL: u64 = 16;
 /// The plan's size for a large fleet of which nothing is known.
 const INITIAL_PLAN_SIZE: f64 = 10.0;
 /// The units that are taken to run for each that has been heard, on a channel that stays calm.
@@ -70,11 +73,17 @@ pub struct Load {
     pub disturbed_ms: Ms,
     /// True if even the highest cadence does not fit, so that far units age.
     pub is_past_capacity: bool,
+    pub thinning: Thinning,
 }
 
 /// Returns the usual size of a fleet's plans.
 pub fn estimate_plan_size(unit_count: usize) -> f64 {
     INITIAL_PLAN_SIZE.min((unit_count as f64).sqrt() / 2.0)
+}
+
+/// Returns the bytes of the bundles of one signing period.
+fn predict_stream_bytes(unit_count: f64, plan_size: f64, cadence: u64) -> f64 {
+    unit_count * (MEMBER_BYTES + FIX_BYTES * cadence as f64) + 2.0 * plan_size * BUNDLE_HEADER_BYTES
 }
 
 /// What a fleet needs of the channel, at the cadence that its nodes choose.
@@ -93,12 +102,7 @@ pub fn predict_load(
     member_count: f64,
     fading_loss: f64,
 ) -> LoadPrediction {
-    let mut load = Load::new(
-        radio,
-        Timing {
-            slot_ms: slot_ms.into(),
-        },
-    );
+    let mut load = Load::new(radio, Timing::from_slot_ms(slot_ms.into()));
     load.update(
         unit_count,
         unit_count,
@@ -126,6 +130,7 @@ impl Load {
             plan_size: INITIAL_PLAN_SIZE,
             cadence: timing.get_max_cadence(),
             is_past_capacity: false,
+            thinning: Thinning::default(),
             proposed_cadence: timing.get_max_cadence(),
             predicted_cadence: timing.get_max_cadence(),
             congested_ms: NEVER,
@@ -243,6 +248,46 @@ impl Load {
         } else {
             ((self.predict_share(2, unsensed_loss) / LOAD_SHARE - 0.95) * 4.0).clamp(0.0, 1.0)
         };
+    }
+
+    /// Call it once in each round. Unlike the cadence, the stride follows only the units and the loss that the node observes.
+    pub fn update_thinning(
+        &mut self,
+        now_ms: Ms,
+        live_count: usize,
+        member_count: usize,
+        frame_loss: Option<f64>,
+    ) {
+        let (cadence, unit_count) = (self.timing.get_max_cadence(), live_count as f64);
+        let stream_bytes = predict_stream_bytes(unit_count, member_count as f64, cadence);
+        let demand = Demand {
+            uplink_share: self.predict_uplink_share(unit_count, cadence),
+            member_share: self.predict_copy_share(stream_bytes, cadence, REPEAT_FACTOR),
+            member_count,
+        };
+        let was_disturbed = now_ms - self.disturbed_ms < THINNING_ROUND_COUNT as Ms * ROUND_MS;
+        self.thinning.update(demand, frame_loss, was_disturbed);
+    }
+
+    /// Returns the cadence for the node's broadcasts. Each step above the highest cadence is one of the stride.
+    pub fn encode_proposal(&self) -> u8 {
+        let is_max = self.proposed_cadence == self.timing.get_max_cadence();
+        let step_count = if is_max {
+            self.thinning.proposed_stride - 1
+        } else {
+            0
+        };
+        (self.proposed_cadence + step_count).min(MAX_PROPOSAL) as u8
+    }
+
+    /// Returns the stride, given the neighbours' results of `encode_proposal`.
+    pub fn agree_on_stride(&self, proposals: &[u64]) -> u64 {
+        let max_cadence = self.timing.get_max_cadence();
+        let strides = (proposals.iter()).map(|proposal| 1 + proposal.saturating_sub(max_cadence));
+        match self.cadence == max_cadence {
+            true => self.thinning.agree_on_stride(strides),
+            false => 1,
+        }
     }
 
     /// Call it once in each slot. Neighbours must share a cadence to share bundles, so the node
@@ -445,7 +490,8 @@ impl Load {
 
     /// Returns the bytes a second of all bundles, sent once.
     pub fn get_stream_rate(&self) -> f64 {
-        self.predict_stream_bytes(self.cadence) / self.get_period_s(self.cadence)
+        predict_stream_bytes(self.unit_count, self.plan_size, self.cadence)
+            / self.get_period_s(self.cadence)
     }
 
     /// Returns how many senders of one item a requester may need.
@@ -499,25 +545,26 @@ impl Load {
         cadence as f64 * self.timing.slot_ms as f64 / 1000.0
     }
 
-    fn predict_stream_bytes(&self, cadence: u64) -> f64 {
-        self.unit_count * (MEMBER_BYTES + FIX_BYTES * cadence as f64)
-            + 2.0 * self.plan_size * BUNDLE_HEADER_BYTES
-    }
-
     fn predict_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
-        let uplink_bytes = self.unit_count * self.get_cost(UPLINK_BYTES as usize) * REPEAT_FACTOR;
-        uplink_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
+        self.predict_uplink_share(self.unit_count, cadence)
             + self.plan_size * self.predict_member_share(cadence, unsensed_loss)
     }
 
+    fn predict_uplink_share(&self, unit_count: f64, cadence: u64) -> f64 {
+        let uplink_bytes = unit_count * self.get_cost(UPLINK_BYTES as usize) * REPEAT_FACTOR;
+        uplink_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
+    }
+
     fn predict_member_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
-        let stream_bytes = self.predict_stream_bytes(cadence);
+        let stream_bytes = predict_stream_bytes(self.unit_count, self.plan_size, cadence);
+        // Parity must also cover the variance of the losses that the sender cannot sense.
+        let parity_factor = PARITY_FACTOR * (unsensed_loss - MIN_PARITY_LOSS).max(0.0).sqrt();
+        self.predict_copy_share(stream_bytes, cadence, self.repeat_factor + parity_factor)
+    }
+
+    fn predict_copy_share(&self, stream_bytes: f64, cadence: u64, repeat_factor: f64) -> f64 {
         let frame_count = stream_bytes / (1.5 * self.get_coded_payload() as f64) + cadence as f64;
         let copy_bytes = stream_bytes + frame_count * self.get_cost(OVERHEAD_BYTES);
-        // Parity must also cover the variance of the losses that the sender cannot sense.
-        let push_bytes = copy_bytes
-            * (self.repeat_factor
-                + PARITY_FACTOR * (unsensed_loss - MIN_PARITY_LOSS).max(0.0).sqrt());
-        push_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
+        copy_bytes * repeat_factor / self.get_period_s(cadence) / self.get_bytes_per_s()
     }
 }

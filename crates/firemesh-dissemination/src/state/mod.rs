@@ -9,4 +9,5 @@ pub mod push_audit;
 pub mod repair_clock;
 pub mod sectors;
 pub mod store;
+pub mod thinning;
 pub mod verification_pacer;

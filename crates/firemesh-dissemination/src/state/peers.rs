@@ -127,6 +127,11 @@ impl Peer {
             .is_some_and(|age| age < 4 && self.duty_mask >> age & 1 == 1)
     }
 
+    /// Returns whether its last signed frame claimed duty in its own round and the next.
+    pub fn was_on_duty(&self) -> bool {
+        self.duty_mask & 0b11 == 0b11
+    }
+
     /// Returns whether its last frame tells whether it is a member of `round`.
     pub fn knows_round(&self, round: u64) -> bool {
         self.next_round >= round

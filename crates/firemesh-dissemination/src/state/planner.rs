@@ -23,6 +23,8 @@ const RANGE_STEP: f32 = 1.04;
 const RANGE_MARGIN: f32 = 0.99;
 /// It spans the snapshot's lag, a signing interval and one missed run.
 const MAX_EXTRAPOLATION_MS: u64 = 7000;
+/// A receiver at rest reports less than this.
+const MAX_STATIONARY_MPS: f64 = 1.0;
 /// If fewer of the units are late, the cause is theirs and not the channel's.
 const MIN_DISTURBED_FRACTION: f64 = 0.05;
 
@@ -43,7 +45,7 @@ pub fn decode_max_range(code: u8) -> f32 {
 }
 
 pub struct Planner {
-    timing: Timing,
+    pub(crate) timing: Timing,
     own_unit: UnitId,
     is_channel_slow: bool,
     sites: Vec<UnitSnapshot>,
@@ -79,6 +81,8 @@ struct UnitSnapshot {
     position: Option<[i32; 2]>,
     /// North and east, in the fix's steps. Zero without a current fix.
     velocity: [i16; 2],
+    /// True for a repeater, and for any unit whose current fix is at rest.
+    is_stationary: bool,
     survey: Option<Survey>,
 }
 
@@ -107,12 +111,21 @@ impl Planner {
     /// Takes a verified run that is its unit's newest.
     pub fn observe_run(&mut self, run: &Run) {
         let head = run.head().update();
+        // Far nodes lack a local run, and would compute another plan.
+        if !self.timing.is_global_slot(head.slot) {
+            return;
+        }
+        let velocity =
+            (head.report.fix.filter(|_| head.report.has_fix)).and_then(|fix| fix.ground_velocity);
+        let is_at_rest = |[north, east]: [i16; 2]| {
+            f64::from(north).hypot(east.into()) <= MAX_STATIONARY_MPS * VELOCITY_STEPS_PER_MPS
+        };
         let site = UnitSnapshot {
+            is_stationary: run.certificate.kind == UnitKind::Repeater
+                || velocity.is_some_and(is_at_rest),
             slot: head.slot,
             position: head.report.fix.map(|fix| [fix.longitude, fix.latitude]),
-            velocity: (head.report.fix.filter(|_| head.report.has_fix))
-                .and_then(|fix| fix.ground_velocity)
-                .unwrap_or_default(),
+            velocity: velocity.unwrap_or_default(),
             survey: (run.preamble.as_ref()).and_then(|preamble| preamble.survey.clone()),
         };
         self.recent.push((run.certificate.key.unit, site));
@@ -149,9 +162,9 @@ impl Planner {
 
     /// Returns whether the plans of `slot` use a recent position of `unit`.
     pub fn is_fresh(&self, unit: UnitId, slot: Slot) -> bool {
-        let max_age = self
-            .timing
-            .count_slots(SNAPSHOT_LAG_MS + 2 * MAX_SIGNATURE_INTERVAL_MS);
+        let max_age = self.timing.count_slots(
+            SNAPSHOT_LAG_MS + 2 * MAX_SIGNATURE_INTERVAL_MS + self.timing.get_far_delay_ms(),
+        );
         self.sites
             .get(unit.to_index())
             .is_some_and(|site| site.slot + max_age >= slot)
@@ -300,6 +313,7 @@ impl Planner {
                 slot: new.slot,
                 position: new.position.or(site.position),
                 velocity: new.velocity,
+                is_stationary: new.is_stationary,
                 survey: new.survey.or(site.survey.take()),
             };
         }
@@ -380,6 +394,9 @@ impl Planner {
             positions: self.project_positions(&known, slot + self.timing.count_slots(ROUND_MS)),
             known,
             candidates,
+            aircraft: (drones.ones())
+                .filter(|unit| !self.sites[*unit].is_stationary)
+                .collect(),
             drones,
             ranges_m,
             blocked,
@@ -401,7 +418,9 @@ impl Planner {
         let Some([start_slot, _]) = self.disturbance else {
             return live;
         };
-        let lag_count = (self.timing).count_slots(SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS);
+        let lag_count = (self.timing).count_slots(
+            SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS + self.timing.get_far_delay_ms(),
+        );
         let frozen_slot = (start_slot.saturating_sub(lag_count))
             .max(slot.saturating_sub(self.timing.count_slots(MAX_DISTURBANCE_MS)));
         let frozen = select_units(min_slot.min(frozen_slot));
@@ -422,7 +441,10 @@ impl Planner {
         let newest_slot = slots.iter().copied().max().unwrap_or(0);
         (find_percentile(slots, 90).unwrap_or(0))
             .max(newest_slot.saturating_sub(self.timing.count_slots(OUTAGE_TOLERANCE_MS)))
-            .saturating_sub(self.timing.count_slots(CANDIDATE_AGE_MS))
+            .saturating_sub(
+                self.timing
+                    .count_slots(CANDIDATE_AGE_MS + self.timing.get_far_delay_ms()),
+            )
     }
 
     /// Projects onto the plane at the median position, which no minority can move far.
@@ -477,7 +499,7 @@ mod tests {
 
     /// Returns the candidates among 100 units, 10 s into a disturbance in which some have been silent.
     fn count_candidates(silent_count: usize) -> usize {
-        let mut planner = Planner::new(Timing { slot_ms: 500 }, UnitId(99), false);
+        let mut planner = Planner::new(Timing::from_slot_ms(500), UnitId(99), false);
         let create_snapshot = |unit| UnitSnapshot {
             slot: if unit < silent_count { 1000 } else { 1017 },
             ..UnitSnapshot::default()

@@ -103,23 +103,23 @@ impl Store {
     pub fn retire_items(
         &mut self,
         now_ms: Ms,
-
-        is_head: impl Fn(UnitId, ItemId) -> bool,
+        far_delay_ms: Ms,
+        is_head: impl Fn(UnitId, ItemId, Slot) -> bool,
     ) -> Vec<ItemId> {
         let mut retired = Vec::new();
         for StoredItem { id, live, .. } in &mut self.items {
-            let is_superseded = |units: &[UnitId]| {
-                !units.is_empty() && !units.iter().any(|unit| is_head(*unit, *id))
+            let is_superseded = |LiveItem { units, slot, .. }: &LiveItem| {
+                !units.is_empty() && !units.iter().any(|unit| is_head(*unit, *id, *slot))
             };
             if live
-                .take_if(|live| now_ms >= live.expiry_ms || is_superseded(&live.units))
+                .take_if(|live| now_ms >= live.expiry_ms || is_superseded(live))
                 .is_some()
             {
                 retired.push(*id);
             }
         }
-        let old_count =
-            (self.items).partition_point(|item| now_ms - item.received_ms > RETENTION_MS);
+        let old_count = (self.items)
+            .partition_point(|item| now_ms - item.received_ms > RETENTION_MS + far_delay_ms);
         self.ids.drain(..old_count);
         retired.extend(
             self.items

@@ -16,6 +16,7 @@ use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
 use crate::state::sectors::is_safely_linked;
 use crate::tasks::collector::Collector;
+use crate::tasks::failover::has_member_failed;
 use crate::tasks::surveyor::Surveyor;
 use crate::wire::broadcast::Broadcast;
 use crate::wire::uplink::Uplink;
@@ -432,7 +433,9 @@ impl OwnRun {
         } else {
             COLLECTOR_ATTEMPT_COUNT
         };
-        if self.timeout_count >= max_count
+        let peer = self.collector.and_then(|unit| context.peers.get(unit));
+        if (self.timeout_count >= max_count
+            || peer.is_some_and(|peer| has_member_failed(context, peer)))
             && context.now_ms - self.chosen_ms
                 > 3 * context.peers.get_latency_ms() + UPLINK_TIMEOUT_MS
         {
@@ -550,7 +553,9 @@ fn choose_collector(
         &context.planner,
     );
     let is_crew = |unit| !context.replica.directory.is_long_range(unit);
-    let is_heard = |peer: &&Peer| context.now_ms - peer.heard_ms < COLLECTOR_TIMEOUT_MS;
+    let is_heard = |peer: &&Peer| {
+        context.now_ms - peer.heard_ms < COLLECTOR_TIMEOUT_MS && !has_member_failed(context, peer)
+    };
     // A claim that the node's own plan does not share ranks below one that it does.
     let claimed = context.peers.iter().filter(is_heard).filter_map(|peer| {
         let is_planned = planner.is_planned(peer.unit, round);

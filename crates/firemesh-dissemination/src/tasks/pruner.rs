@@ -6,9 +6,11 @@
 use firemesh_replica::item::ItemId;
 
 use crate::context::Context;
+use crate::tasks::local_scope::limit_scope;
 
 /// Call it when a copy of the item has arrived.
 pub fn prune_item(context: &mut Context, id: ItemId) {
+    limit_scope(context, id);
     if context.repair_clock.get_rate() >= 1.0 || !context.outbox.is_queued(id) {
         return;
     }

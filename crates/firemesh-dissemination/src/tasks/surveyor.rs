@@ -20,6 +20,7 @@ const SUFFICIENT_DRONE_COUNT: usize = 3;
 /// A reported unit stays in the survey up to this many ranges away, so that one at the edge is reported once.
 const RETENTION_RANGE_RATIO: f32 = 1.1;
 const MAX_BRIDGE_TARGET_COUNT: usize = 16;
+const MIN_ESTABLISHED_MEMBER_COUNT: usize = 2;
 const OVERHEARD_MS: Ms = 3000;
 const OVERHEARD_SLOT_COUNT: Ms = 3;
 const MIN_OVERHEARD_RANGE_UNIT_COUNT: usize = 32;
@@ -35,8 +36,7 @@ pub struct Surveyor {
     /// The ranges of the mesh that the node joined. Its first estimates rest on too few frames to exceed them.
     joined_codes: [Option<u8>; 2],
     window_started_ms: Ms,
-    /// When any unit was last overheard, and when the last period without one ended.
-    overheard_ms: Ms,
+    /// When the last round without an overheard unit ended.
     silence_end_ms: Ms,
     /// Set if the last report was made under congestion or in a partition, so that some nodes may lack it.
     may_report_be_lost: bool,
@@ -98,14 +98,18 @@ impl Link {
 impl Surveyor {
     /// Only a frame with a current time is evidence of a link, and of a sender that still runs. A long
     /// slot has too few frames to leave any out, and a busy channel delays real ones.
-    pub fn observe_sender(&mut self, context: &Context, unit: UnitId, has_current_time: bool) {
+    pub fn observe_sender(&mut self, context: &mut Context, unit: UnitId, has_current_time: bool) {
         let now_ms = context.now_ms;
         self.get_link(unit).overheard_ms = now_ms;
         if !has_current_time && is_channel_idle(context) {
             return;
         }
-        if now_ms - std::mem::replace(&mut self.overheard_ms, now_ms) > ROUND_MS {
+        let silence_ms = now_ms - std::mem::replace(&mut context.overheard_ms, now_ms);
+        if silence_ms > ROUND_MS {
             self.silence_end_ms = now_ms;
+        }
+        if silence_ms > MIN_SHARED_SILENCE_MS {
+            context.silence_end_ms = now_ms;
         }
         let link = self.get_link(unit);
         (link.current_frame_ms, link.is_newly_overheard) = (now_ms, true);
@@ -158,7 +162,9 @@ impl Surveyor {
             || joined_ms >= ROUND_MS && fresh.count() * 10 >= overheard.len() * 7;
         if !is_complete {
             let is_member = [round, round + 1].map(|round| {
-                joined_ms >= LISTEN_MS && is_bootstrap_forwarder(context, &overheard, round)
+                joined_ms >= LISTEN_MS
+                    && !has_joined_planned_mesh(context)
+                    && is_bootstrap_forwarder(context, &overheard, round)
             });
             context
                 .planner
@@ -254,7 +260,7 @@ impl Surveyor {
             let has_declined = |peer: &Peer| peer.knows_round(round) && !peer.claims_duty(round);
             // A blackout silences all units alike.
             is_calm(context)
-                && self.overheard_ms - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
+                && context.overheard_ms - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
                     > timeout_ms
                 || context.now_ms - context.joined_ms >= JOIN_MS
                     && planner.is_member(*unit, round)
@@ -325,7 +331,13 @@ impl Surveyor {
             self.may_report_be_lost = is_unreliable;
             (self.reported, self.reported_ms) = (survey.clone(), context.now_ms);
         }
-        context.replica.own_log.set_survey(survey, is_urgent);
+        // Only a global run brings the survey to the plans.
+        let is_pending =
+            context.now_ms - self.reported_ms < context.timing.get_far_delay_ms() * 3 / 2;
+        context
+            .replica
+            .own_log
+            .set_survey(survey, is_urgent || is_pending);
     }
 
     /// Call it once in each slot. Returns the ranges to crews and to drones.
@@ -533,6 +545,14 @@ pub fn build_link_model(context: &Context) -> LinkModel {
         radio: context.link.radio.profile,
         slot_ms: context.timing.slot_ms as u32,
     }
+}
+
+/// Returns whether the node hears lasting members of a surveyed plan, which need no help from a new drone.
+fn has_joined_planned_mesh(context: &Context) -> bool {
+    let members = context.peers.iter().filter(|peer| {
+        get_kind_index(context, peer.unit) == 1 && peer.was_on_duty() && !peer.is_suspect()
+    });
+    context.planner.peer_codes[2].is_some() && members.count() >= MIN_ESTABLISHED_MEMBER_COUNT
 }
 
 /// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard member

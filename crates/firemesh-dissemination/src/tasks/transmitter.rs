@@ -154,8 +154,12 @@ impl Transmitter {
             && !is_advertising
             && context.outbox.queue.is_empty()
             && context.outbox.generations.is_empty()
-            || !context.is_due(context.link.radio.backlog.get_empty_ms())
         {
+            return;
+        }
+        let is_radio_free = context.is_due(context.link.radio.backlog.get_empty_ms());
+        // Near units need each uplink, so while the mesh is thinning a poll does not wait for the data before it.
+        if !(is_radio_free || is_poll_due && context.timing.is_thinning()) {
             return;
         }
         self.feedback.queue_early_copies(context);
@@ -172,7 +176,8 @@ impl Transmitter {
             && context.link.radio.has_sensor()
             && context.get_receipt_wait_ms() == 0
             && context.link.radio.has_pending_frames();
-        let may_send_data = !awaits_outcome && context.is_due(self.next_frame_ms.max(yield_ms));
+        let may_send_data =
+            is_radio_free && !awaits_outcome && context.is_due(self.next_frame_ms.max(yield_ms));
         self.set_rates(context);
         let polls = match is_poll_due {
             true => collector.take_polls(context, context.load.get_max_payload()),
@@ -399,6 +404,9 @@ impl Transmitter {
                         kind = item.bytes[0],
                         length = item.bytes.len(),
                         item.rank,
+                        is_local = context.list_local_ids().contains(&item.id),
+                        item.sends.is_requested,
+                        is_live,
                         item.sends.repeat_count,
                         is_on_duty = context.planner.is_on_duty(item.generation.slot),
                         age_ms = LIVE_MS - item.expiry_ms + now_ms,
@@ -464,7 +472,7 @@ impl Transmitter {
                 .clock
                 .get_advertised_time_source(context.time.now),
             duty_mask: (0..4).filter(is_member).map(|age| 1 << age).sum(),
-            cadence: context.load.proposed_cadence as u8,
+            cadence: context.load.encode_proposal(),
             is_busy: context.outbox.has_work_before(
                 Ms::MAX,
                 context.peers.delivery_ratios,

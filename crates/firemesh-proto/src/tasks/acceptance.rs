@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use firemesh_dissemination::context::{Context, Received};
 use firemesh_dissemination::state::store::LiveItem;
+use firemesh_dissemination::tasks::local_scope::limit_scope;
 use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Bundle, Run, VerifiedBundle};
@@ -123,7 +124,10 @@ impl Acceptance {
         if let Some(new_bundles) = self.new_bundles.as_mut().filter(|_| has_new_run) {
             new_bundles.push((bundle.clone(), item.clone(), source));
         }
-        if !head_units.is_empty() && age_ms < LIVE_MS && source != Source::Backhaul {
+        if !head_units.is_empty()
+            && age_ms < context.get_live_ms(slot)
+            && source != Source::Backhaul
+        {
             context.load.count_arrivals(age_ms, head_units.len());
             if !is_outdated {
                 publish_bundle(context, item, slot, head_units, source == Source::Collector);
@@ -228,7 +232,7 @@ pub fn publish_bundle(
         .filter_map(|unit| context.planner.get_distance_m(own_unit, *unit));
     let live = LiveItem {
         slot,
-        expiry_ms: context.now_ms + LIVE_MS - context.get_slot_age_ms(slot),
+        expiry_ms: context.now_ms + context.get_live_ms(slot) - context.get_slot_age_ms(slot),
         distance_m: distances.reduce(f32::min).unwrap_or(0.0),
         units,
         is_pushed: false,
@@ -237,7 +241,7 @@ pub fn publish_bundle(
     if let Some(stored) = context.store.get_mut(item.id) {
         stored.live = Some(live);
     }
-    if is_own || context.planner.is_on_duty(slot) {
+    if is_own || limit_scope(context, item.id) && context.planner.is_on_duty(slot) {
         context.push_item(item.id, is_own);
         prune_item(context, item.id);
     }

@@ -151,6 +151,7 @@ fn lacks_live_item(context: &Context, digest: &Digest) -> bool {
         })
         && (context.store.iter_live()).any(|(item, live)| {
             !live.units.is_empty()
+                && context.timing.is_global_slot(live.slot)
                 && is_settled(item.received_ms, live.expiry_ms)
                 && digest.items.iter().all(|(id, _)| *id != item.id)
         })

@@ -42,8 +42,16 @@ impl NearUnits {
         frame: &[u8],
     ) -> Option<Ms> {
         let own_unit = context.get_own_unit();
-        if context.planner.get_distance_m(own_unit, origin)? > DIRECT_RANGE_M
-            || context.link.radio.is_overrun(context.now_ms)
+        let range_m = if context.timing.is_thinning() {
+            LOCAL_RANGE_M
+        } else {
+            DIRECT_RANGE_M
+        };
+        // While the mesh is thinning, a new unit enters the plans' snapshot late.
+        let distance_m = context.planner.get_distance_m(own_unit, origin);
+        if distance_m.map_or(!context.timing.is_thinning(), |distance_m| {
+            distance_m > range_m
+        }) || context.link.radio.is_overrun(context.now_ms)
             || self.waiting.len() == MAX_WAITING_COUNT
         {
             return None;
@@ -51,7 +59,9 @@ impl NearUnits {
         let certificate = context.replica.directory.get_current(origin)?;
         let bundle = Uplink::decode(frame, context.get_max_peer_slot() - 1)?
             .read_bundle(certificate.clone())?;
-        if context.get_slot_age_ms(bundle.slot()) >= LIVE_MS {
+        if context.get_slot_age_ms(bundle.slot()) >= LIVE_MS
+            || distance_m.is_none() && measure_distance_m(context, &bundle)? > range_m
+        {
             return None;
         }
         let earlier = self.waiting.iter().filter(|(_, unit, _)| *unit == origin);
@@ -69,7 +79,13 @@ impl NearUnits {
             match drones.contains(own_unit.to_index()) && drones.contains(origin.to_index()) {
                 true => 0,
                 false => {
-                    let shown_slot = context.replica.picture.get_entry(origin)?.sequence;
+                    let shown_slot = match context.replica.picture.get_entry(origin) {
+                        Some(entry) => entry.sequence,
+                        None if context.timing.is_thinning() => {
+                            bundle.runs()[0].updates[0].slot().checked_sub(1)?
+                        }
+                        None => return None,
+                    };
                     DIRECT_CHECK_AGE_MS - context.get_slot_age_ms(shown_slot + 1)
                 }
             };
@@ -166,6 +182,12 @@ impl NearUnits {
             self.shown.push((bundle, item));
         }
     }
+}
+
+/// The position in `single` is not verified.
+fn measure_distance_m(context: &Context, single: &Bundle) -> Option<f32> {
+    let fix = single.runs()[0].head().update().report.fix?;
+    Some(context.replica.own_log.get_fix()?.compute_distance_m(&fix) as f32)
 }
 
 fn is_known(context: &Context, single: &Bundle) -> bool {

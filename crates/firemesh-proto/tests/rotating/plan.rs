@@ -29,6 +29,7 @@ fn build_topology(seed: u64, unit_count: usize, drone_count: usize, length_m: f3
         known: build_set(unit_count),
         candidates: build_set(unit_count),
         drones: build_set(drone_count),
+        aircraft: FixedBitSet::new(),
         ranges_m: RANGES_M,
         blocked: vec![Vec::new(); unit_count],
     }
@@ -232,5 +233,19 @@ proptest! {
         let mut found = Vec::from_iter(graph.list_cut_vertices().into_iter().map(|(unit, _)| unit));
         found.sort_unstable();
         prop_assert_eq!(found, Vec::from_iter(forwarders.ones().filter(is_cut_vertex)));
+    }
+}
+
+#[test]
+fn a_large_fleet_with_repeaters_plans_without_its_aircraft() {
+    for (unit_count, uses_aircraft) in [(600, false), (300, true)] {
+        let mut topology = build_topology(1, unit_count, 60, 40_000.0);
+        topology.aircraft = (20..60).collect();
+        let mut plans = (ROUND..ROUND + CLASS_COUNT).map(|round| topology.compute_plan(round));
+        assert!(plans.clone().all(|plan| is_connected(&topology, &plan)));
+        assert_eq!(
+            plans.any(|plan| !plan.is_disjoint(&topology.aircraft)),
+            uses_aircraft
+        );
     }
 }

@@ -81,6 +81,11 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// Call it when the stride has changed, which tells when a unit is silent.
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.history.timing = timing;
+    }
+
     /// `rng` must be secret. It weights the checks of the stored proofs.
     pub fn new(boot: &ReplicaBoot, rng: &mut (impl Rng + Clone)) -> Self {
         let (incident, stored) = (&boot.identity.incident, boot.stored);

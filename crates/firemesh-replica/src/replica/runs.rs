@@ -6,7 +6,6 @@ use firemesh_clock::Time;
 use firemesh_log::{HashedUpdate, Run, VerifiedBundle};
 use firemesh_types::{FeedEvent, KeyId, Slot, Trust};
 
-use crate::timing::Timing;
 use crate::{Output, Replica};
 
 impl Replica {
@@ -45,7 +44,7 @@ impl Replica {
             return get_order(key).cmp(&get_order(head.key));
         }
         let has_offset = head.slot != head.signed_slot;
-        let cutoff = Timing::new(self.get_incident()).get_silence_cutoff(time.slot);
+        let cutoff = self.get_silence_cutoff(time.slot);
         match slot.cmp(&head.signed_slot) {
             // It is a replay, in the slot that has now come.
             Ordering::Equal if is_live && has_offset => Ordering::Less,

@@ -10,7 +10,6 @@ use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitId, mix_pair};
 
 use super::Replica;
 use crate::ledger::{Head, MAX_LAG};
-use crate::timing::Timing;
 
 /// Stands for a head under a retired key that is not yet silent. Only a later key's head answers it: after
 /// a rotation the nodes stop a slot apart, and their reports would delay the new certificate.
@@ -161,8 +160,8 @@ impl Replica {
         }
     }
 
-    fn get_silence_cutoff(&self, slot: Slot) -> Slot {
-        Timing::new(self.get_incident()).get_silence_cutoff(slot)
+    pub(super) fn get_silence_cutoff(&self, slot: Slot) -> Slot {
+        self.history.timing.get_silence_cutoff(slot)
     }
 
     /// Returns the number of heads and the lag of the silent ones. A report counts in place of its unit's head.

@@ -54,6 +54,14 @@ pub fn format_status(status: &Status) -> String {
             ""
         }
     );
+    if let Some(thinning) = protocol.thinning {
+        airtime += &format!(
+            "; thinning: {} units and {} relays exceed the channel, so units over 1.5 km away update every {} s",
+            thinning.unit_count,
+            thinning.forwarder_count,
+            f64::from(thinning.far_interval_ms) / 1000.0
+        );
+    }
     if let Some(repeater) = &mesh.broadcast_repeater {
         airtime += &format!(
             "; the radio repeats every broadcast ({})",

@@ -224,10 +224,11 @@ impl StatusSender {
     fn draw_announcement(&mut self, context: &Context) -> bool {
         let (replica, oldest_slot) = (
             &context.replica,
-            context
-                .time
-                .slot
-                .saturating_sub(context.timing.count_slots(LIVE_MS)),
+            context.time.slot.saturating_sub(
+                context
+                    .timing
+                    .count_slots(LIVE_MS + context.timing.get_far_delay_ms()),
+            ),
         );
         replica.records.get_active_hop_epoch() > 0
             && (replica.directory.iter_current())
