@@ -43,6 +43,7 @@ RESOURCE_REPORT_INTERVAL_MS = 5 * 60_000
 UNITS_PER_PROCESS = 75
 SATURATED_SHARE = 0.95
 MIN_FLOOD_RATE_HZ = 15_000
+TIMELINE_INTERVAL_S = 2
 
 
 class Outcome(NamedTuple):
@@ -67,6 +68,7 @@ def print_verdict(directory: Path, informational_checks: list[str]) -> int:
     print_percentiles(f"Times of {request_time_counts.total()} requests", request_time_counts)
     print_resources(world)
     print_conditions(world, events)
+    print_timeline(world, findings["delivery"].failures_by_second)
     binding = [result for name, result in findings.items() if name not in informational_checks]
     if any(result.violations for result in binding):
         print("FAILED")
@@ -191,6 +193,23 @@ def print_conditions(world: World, events: list[Event]) -> None:
         )
     if lost_count := sum(event["count"] for event in world.events_by_kind["transit_loss"]):
         print(f"Datagrams lost or reordered inside the checker: {lost_count}")
+
+
+def print_timeline(world: World, late_counts: Counter[int]) -> None:
+    """Prints the late entries of each interval of a full-size run, beside its load."""
+    if not late_counts or not world.events_by_kind["airtime"]:
+        return
+    shares: dict[tuple[str, int], list[float]] = defaultdict(list)
+    for kind, field in [("airtime", "utilization"), ("load", "busy_share")]:
+        for event in world.events_by_kind[kind]:
+            index = (event["time_ms"] - world.start_ms) // (1000 * TIMELINE_INTERVAL_S)
+            shares[kind, index].append(event[field])
+    print("Second  Late entries  Airtime  Processors")
+    for index in sorted({second // TIMELINE_INTERVAL_S for second in late_counts}):
+        start_s = index * TIMELINE_INTERVAL_S
+        count = sum(late_counts[start_s + offset] for offset in range(TIMELINE_INTERVAL_S))
+        airtime, load = (mean(shares[kind, index] or [0]) for kind in ["airtime", "load"])
+        print(f"{start_s:6} {count:13} {airtime:8.0%} {load:11.0%}")
 
 
 def print_percentiles(description: str, counts: Counter[int]) -> None:
