@@ -282,8 +282,12 @@ impl Context {
             };
             (self.link.radio.backlog).set_contention(now_ms, contention * factor);
         }
+        let frame_count = match self.link.radio.profile.has_send_reports {
+            true => CALM_FRAME_COUNT,
+            false => IP_CALM_FRAME_COUNT,
+        };
         let calm_delay_ms =
-            (CALM_FRAME_COUNT * self.load.get_airtime_ms(self.load.get_coded_payload())) as Ms;
+            (frame_count * self.load.get_airtime_ms(self.load.get_coded_payload())) as Ms;
         (self.repair_clock).set_queue_delay(
             now_ms,
             self.peers.find_long_delay_ms(now_ms),
@@ -310,6 +314,11 @@ impl Context {
         self.peers.queue_delay_ms
     }
 
+    /// Returns the latency if airtime is worth more than time, and otherwise 0. Waits that save frames grow by it.
+    pub fn get_scarce_latency_ms(&self) -> Ms {
+        self.peers.get_latency_ms() * Ms::from(self.load.is_scarce())
+    }
+
     /// Returns whether a late item is more likely queued than lost.
     pub fn is_congested(&self) -> bool {
         self.load.congestion > 1.0
@@ -317,6 +326,11 @@ impl Context {
 
     /// Returns how long a frame waits for a receipt if no other frame is heard in its dwell.
     pub fn get_receipt_wait_ms(&self) -> Ms {
+        if !self.link.radio.has_sensor() {
+            return RECEIPT_TIMEOUT_MS
+                + RECEIPT_LATENCY_COUNT * self.peers.get_latency_ms()
+                + TIMEOUT_DELAY_COUNT * self.get_queue_delay_ms();
+        }
         if let Some(interval_ms) = self.load.get_acknowledgement_interval_ms() {
             return (MAX_ACKNOWLEDGER_COUNT as Ms - 1) * interval_ms + self.load.get_frame_ms();
         }

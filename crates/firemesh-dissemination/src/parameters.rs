@@ -122,6 +122,8 @@ pub(crate) const PACING_SHARE: f64 = 1.0;
 pub(crate) const DIGEST_SHARE: f64 = 0.05;
 /// The interval between digests grows by this many channel delays, so that they yield to a backlog.
 pub(crate) const DIGEST_DELAY_COUNT: Ms = 2;
+/// On a scarce channel it grows by this many latencies too, because few requests would be in time.
+pub(crate) const DIGEST_LATENCY_COUNT: Ms = 3;
 /// A bundle of this age goes before records, unless those have waited this long.
 pub(crate) const URGENT_BUNDLE_AGE_MS: Ms = 200;
 pub(crate) const MAX_RECORD_WAIT_MS: Ms = 1000;
@@ -173,7 +175,9 @@ pub(crate) const MIN_BLACKOUT_NEIGHBOUR_COUNT: usize = 16;
 pub(crate) const UNKNOWN_CONGESTION: f64 = 8.0;
 /// Above this congestion a cadence of one round rises by one.
 pub const CADENCE_CONGESTION: f64 = 2.0;
+/// Most runs arrive by this age and this many latencies.
 pub(crate) const ON_TIME_AGE_MS: Ms = 500;
+pub(crate) const ON_TIME_LATENCY_COUNT: Ms = 6;
 pub(crate) const DOUBLE_CONGESTION_LATENESS_MS: f64 = 400.0;
 
 // Thinning.
@@ -198,6 +202,8 @@ pub const LOCAL_RANGE_M: f32 = 1650.0;
 
 /// The repair clock slows once frames wait for this many frame times, down to this rate.
 pub(crate) const CALM_FRAME_COUNT: f64 = 5.0;
+/// An IP radio queues several frames of one sender, so each burst of uplinks makes those wait longer.
+pub(crate) const IP_CALM_FRAME_COUNT: f64 = 10.0;
 pub(crate) const MIN_REPAIR_RATE: f64 = 0.2;
 /// A crew in a fleet with drones takes this part of its share of a full IP channel.
 pub(crate) const CREW_CONTENTION_FACTOR: f64 = 4.0;
@@ -226,12 +232,15 @@ pub(crate) const SCARCE_WINDOW_FACTOR: f64 = 600.0;
 pub(crate) const UPLINK_TIMEOUT_MS: Ms = 80;
 /// The first repeats after a poll are spread over this time, and each later one over half as long.
 pub(crate) const REPEAT_SPREAD_MS: Ms = 20;
-/// The first uplinks of a run go one at a time. Later ones go in growing groups, up to the limit.
-pub(crate) const SINGLE_UPLINK_COUNT: u8 = 3;
+/// The first three uplinks of a run go one at a time, and later ones in growing groups, up to the limit.
+/// From this latency on, each repeat has one more copy.
+pub(crate) const LONG_LATENCY_MS: Ms = 40;
 pub(crate) const MAX_UPLINK_COPY_COUNT: u8 = 4;
+/// Above this congestion, an IP radio's polls are more likely queued than lost.
+pub(crate) const MAX_BLIND_CONGESTION: f64 = 1.8;
 /// A run that its collector has not bundled counts as sent this often, since as little time remains.
 pub(crate) const LATE_UPLINK_COUNT: u8 = 5;
-/// `CLAIM_TIMEOUT_MS` grows by this many channel delays.
+/// `CLAIM_TIMEOUT_MS` and `RECEIPT_TIMEOUT_MS` grow by this many channel delays.
 pub const TIMEOUT_DELAY_COUNT: Ms = 4;
 /// An uplink that the sensor found clear has probably arrived, so its timeout is at least this.
 pub(crate) const CLEAR_TIMEOUT_MS: Ms = 250;
@@ -285,7 +294,7 @@ pub(crate) const SCARCE_COLLECT_MS: Ms = 250;
 pub(crate) const EXPECTATION_MS: Ms = 700;
 /// The least time between two bundles of one collector and slot, and the most that congestion makes of it.
 pub(crate) const BUNDLE_INTERVAL_MS: Ms = 130;
-pub(crate) const MAX_BUNDLE_INTERVAL_MS: f64 = 450.0;
+pub(crate) const MAX_BUNDLE_INTERVAL_MS: Ms = 450;
 /// A backup bundles a missing run this long, and this many latencies, after its collector should have.
 pub(crate) const BACKUP_MARGIN_MS: Ms = 280;
 pub(crate) const BACKUP_DELAY_COUNT: Ms = 3;
@@ -316,6 +325,9 @@ pub(crate) const MIN_RECEIPT_RATIO: f64 = 0.15;
 /// The longest wait for a receipt before a suspect frame is repeated: this time and this many frame times.
 pub(crate) const RECEIPT_WAIT_MS: f64 = 50.0;
 pub(crate) const RECEIPT_FRAME_COUNT: f64 = 4.0;
+/// A sender without a sensor waits this long for a receipt, and this many latencies.
+pub(crate) const RECEIPT_TIMEOUT_MS: Ms = 150;
+pub(crate) const RECEIPT_LATENCY_COUNT: Ms = 3;
 /// After this long and this many channel delays, parity goes before new bundles.
 pub(crate) const PARITY_DEADLINE_MS: Ms = 220;
 pub(crate) const PARITY_DELAY_COUNT: Ms = 12;
@@ -460,6 +472,8 @@ pub(crate) const MIN_TAGGED_COUNT: usize = 250;
 /// After a check it pauses for this multiple of what the check took beyond its estimate and the margin, up to the limit.
 pub(crate) const VERIFY_PAUSE_FACTOR: Ms = 6;
 pub const VERIFY_MARGIN_MS: Ms = 5;
-pub const MAX_VERIFY_PAUSE_MS: Ms = 250;
+pub const MAX_VERIFY_PAUSE_MS: Ms = 350;
+/// The pause ends this long, and three usual lags, before a waiting run is late.
+pub(crate) const VERIFY_RESERVE_MS: Ms = 150;
 /// How long a listener lets frames wait, so that they share one wake-up.
 pub const RECEIVE_DELAY_MS: Ms = 15;

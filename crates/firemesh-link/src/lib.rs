@@ -2,6 +2,7 @@
 
 pub mod acknowledgement;
 pub mod backlog;
+pub mod batching;
 pub mod budget;
 pub mod contact;
 pub mod drops;

@@ -21,11 +21,6 @@ pub(crate) const SATURATED_CONTENTION: f64 = 1500.0;
 /// Each frame that was wrongly taken for lost raises the allowance for reordering by up to this, to the limit.
 pub(crate) const REORDER_STEP_MS: Ms = 8;
 pub(crate) const MAX_REORDER_MS: Ms = 60;
-/// The longest interval between a radio's batches.
-pub(crate) const MAX_HOLD_MS: Ms = 420;
-pub(crate) const RECEIPT_TIMEOUT_MS: Ms = 200;
-/// A sender without a sensor waits that long for a receipt, and this many channel delays.
-pub(crate) const RECEIPT_DELAY_COUNT: Ms = 4;
 /// A node that has had no authentic frame for this long suspects its keys. After a start it waits
 /// longer, because it has just asked for them.
 pub const ISOLATION_MS: Ms = 3000;

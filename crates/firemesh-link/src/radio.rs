@@ -10,6 +10,7 @@ use firemesh_types::{RadioProfile, UnitId};
 
 use crate::acknowledgement::Code;
 use crate::backlog::Backlog;
+use crate::batching::BatchDetector;
 use crate::parameters::*;
 use crate::receipts::{Receipt, ReceiptLog};
 
@@ -18,11 +19,6 @@ const DWELL_RING_LENGTH: usize = 32;
 const DWELL_MARGIN_MS: Ms = 3;
 const MAX_CODE_COUNT: usize = 16;
 const MAX_MISS_COUNT: u8 = 2;
-/// Frames that follow a silence of this length and this many frame times, within the margin, may have waited through it.
-const MIN_HOLD_MS: Ms = 25;
-const HOLD_MARGIN_MS: Ms = 5;
-/// A radio delivers in batches if over this share of frames arrives together with another.
-const MIN_BATCHED_FRACTION: f64 = 0.55;
 const WAIT_SAMPLE_COUNT: usize = 3;
 const WAIT_LIFETIME_MS: Ms = 2500;
 const SENT_FRAME_COUNT: usize = 32;
@@ -80,10 +76,9 @@ pub struct Radio {
     reorder_ms: Ms,
     /// The data frames whose outcome was a loss, newest first, each with the time by which a later one overtook it.
     lost: VecDeque<(u16, Ms)>,
-    /// The last silence that a radio's batching may have caused: its end, and its length.
-    hold: (Ms, Ms),
-    /// The share of frames that arrive together with the one before.
-    batched_fraction: f64,
+    pub batches: BatchDetector,
+    /// How long the frames that arrive now have waited for this node's processor.
+    pub receive_lag_ms: Ms,
     /// The codes of the last data frames that asked for an acknowledgement, with their sequence numbers.
     codes: VecDeque<(Code, u16)>,
     /// `None` on a radio that tells no dwells.
@@ -118,8 +113,8 @@ impl Radio {
             sent: VecDeque::new(),
             reorder_ms: 0,
             lost: VecDeque::new(),
-            hold: (NEVER, 0),
-            batched_fraction: 0.0,
+            batches: BatchDetector::default(),
+            receive_lag_ms: 0,
             codes: VecDeque::new(),
             dwell: None,
             clear_dwells: [u64::MAX; DWELL_RING_LENGTH],
@@ -202,24 +197,18 @@ impl Radio {
         self.dwell = Some(dwell);
     }
 
-    /// An IP radio reports a frame when it takes it. `delay_ms` is the usual wait for the air.
-    /// A frame that the dwells leave in doubt waits `receipt_wait_ms` for a receipt.
-    pub fn count_departures(
-        &mut self,
-        now_ms: Ms,
-        delay_ms: Ms,
-        receipt_wait_ms: Ms,
-        count: usize,
-    ) {
+    /// An IP radio reports a frame when it takes it. A frame that no dwell proves clear waits
+    /// `receipt_wait_ms` for a receipt.
+    pub fn count_departures(&mut self, now_ms: Ms, receipt_wait_ms: Ms, count: usize) {
         let has_sensor = self.has_sensor();
         if self.profile.has_send_reports && count > 0 {
             self.waits_ms.truncate(WAIT_SAMPLE_COUNT - 1);
             self.waits_ms.push_front((now_ms - self.queued_ms, now_ms));
         }
         (self.departed_ms, self.queued_ms) = (now_ms, now_ms);
-        let (departed_ms, wait_ms) = match has_sensor {
-            true => (now_ms, Ms::from(self.profile.dwell_ms) + DWELL_MARGIN_MS),
-            false => (now_ms, RECEIPT_TIMEOUT_MS + RECEIPT_DELAY_COUNT * delay_ms),
+        let dwell_wait_ms = match has_sensor {
+            true => Ms::from(self.profile.dwell_ms) + DWELL_MARGIN_MS,
+            false => 0,
         };
         let tickets = self.queue.drain(..count.min(self.queue.len()));
         let awaited = tickets.filter(|ticket| {
@@ -231,11 +220,11 @@ impl Radio {
         self.departed.extend(awaited.map(|ticket| Departure {
             ticket,
             dwell: self.dwell.unwrap_or(0),
-            departed_ms,
+            departed_ms: now_ms,
             awaits_receipt: ticket != Ticket::Uplink && (!has_sensor || receipt_wait_ms > 0),
-            timeout_ms: departed_ms
-                + wait_ms
-                + if has_sensor && ticket != Ticket::Uplink {
+            timeout_ms: now_ms
+                + dwell_wait_ms
+                + if ticket != Ticket::Uplink {
                     receipt_wait_ms
                 } else {
                     0
@@ -341,33 +330,21 @@ impl Radio {
         self.reorder_ms -= Ms::from(self.reorder_ms > 0);
     }
 
-    /// Returns how long a frame that arrives now may have waited in this node's radio or socket. A radio that
-    /// saves power delivers in batches, and that wait is no congestion.
-    pub fn measure_hold_ms(&mut self, now_ms: Ms, frame_ms: Ms) -> Ms {
-        let silence_ms = self.get_silence_ms(now_ms);
-        self.batched_fraction += (f64::from(silence_ms <= 1) - self.batched_fraction) / 32.0;
-        if silence_ms > MIN_HOLD_MS + 3 * frame_ms
-            && self.batched_fraction > MIN_BATCHED_FRACTION
-            && !self.profile.has_send_reports
-        {
-            self.hold = (now_ms, silence_ms.min(MAX_HOLD_MS));
-        }
-        let (end_ms, hold_ms) = self.hold;
-        if now_ms - end_ms <= HOLD_MARGIN_MS {
-            hold_ms
-        } else {
-            0
-        }
-    }
-
     pub fn count_arrival(&mut self, now_ms: Ms, length: usize, is_witness: bool) {
+        // The frames that waited for the processor are read together, and are no batch and no flood.
+        let received_ms = now_ms - self.receive_lag_ms;
+        if !self.profile.has_send_reports {
+            self.batches.observe_arrival(received_ms);
+        }
         self.arrived_ms = Some(now_ms);
-        if now_ms - self.window_started_ms >= RATE_WINDOW_MS {
-            (self.window_started_ms, self.window_byte_count) = (now_ms, 0);
+        if received_ms - self.window_started_ms >= RATE_WINDOW_MS {
+            (self.window_started_ms, self.window_byte_count) = (received_ms, 0);
         }
         self.window_byte_count += length + usize::from(self.profile.frame_overhead_bytes);
         if self.window_byte_count as i64 * 8000
-            > i64::from(self.profile.bitrate_bps) * RATE_WINDOW_MS + 8000 * 2400
+            > i64::from(self.profile.bitrate_bps)
+                * (RATE_WINDOW_MS + self.batches.get_interval_ms())
+                + 8000 * 2400
         {
             self.overrun_ms = now_ms;
         }
@@ -381,6 +358,10 @@ impl Radio {
     /// Takes frames that arrive, but cannot be read.
     pub fn observe_unreadable_arrival(&mut self, now_ms: Ms) {
         self.arrived_ms = Some(now_ms);
+    }
+
+    pub fn has_received(&self) -> bool {
+        self.arrived_ms.is_some()
     }
 
     /// Returns for how long no frame has arrived, or 0 before the first.

@@ -159,6 +159,10 @@ impl EventLoop {
                     self.heard_airtime.count_frame(frame);
                     Input::Frame(LinkId::PRIMARY, frame)
                 }
+                RadioEvent::Arrival(arrived_at) => Input::ReceiveLag(
+                    LinkId::PRIMARY,
+                    now - arrived_at.max(self.next_receive_time).min(now),
+                ),
                 RadioEvent::FramesSent(frame_count) => {
                     self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
                     Input::FramesSent(LinkId::PRIMARY, frame_count)

@@ -119,8 +119,6 @@ impl RotatingNode {
     /// Returns whether a token, a tag or a signature has confirmed the frame.
     fn handle_frame(&mut self, frame: &[u8]) -> Result<bool, DropReason> {
         let context = &mut self.context;
-        let held_ms =
-            (context.link.radio).measure_hold_ms(context.now_ms, context.load.get_frame_ms());
         let (Header { kind, sender }, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
         if kind == FrameKind::Sync {
             return self.handle_sync_frame(sender, body);
@@ -162,7 +160,7 @@ impl RotatingNode {
                 if let Some(acknowledgers) = broadcast.acknowledgers {
                     (self.acknowledger).observe_data(context, get_code(stamp), &acknowledgers);
                 }
-                self.handle_broadcast(sender, stamp, broadcast, is_signed, held_ms, frame.len());
+                self.handle_broadcast(sender, stamp, broadcast, is_signed, frame.len());
             }
             FrameKind::Request | FrameKind::Sync | FrameKind::KeyRequest => {
                 self.answers.handle_request(
@@ -230,7 +228,6 @@ impl RotatingNode {
         stamp: Stamp,
         broadcast: Broadcast,
         is_signed: bool,
-        held_ms: Ms,
         length: usize,
     ) {
         let context = &mut self.context;
@@ -239,13 +236,11 @@ impl RotatingNode {
             context.replica.get_incident().to_slot(broadcast.time_ms),
         );
         let (peers, round) = (&mut context.peers, context.timing.to_round(slot));
+        peers.batch_interval_ms = context.link.radio.batches.get_interval_ms();
+        peers.receive_lag_ms = context.link.radio.receive_lag_ms;
         match is_signed {
-            true => {
-                peers.observe_broadcast(now_ms, sender, stamp.sequence, &broadcast, held_ms, round)
-            }
-            false => {
-                peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.uptime_ms, held_ms)
-            }
+            true => peers.observe_broadcast(now_ms, sender, stamp.sequence, &broadcast, round),
+            false => peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.uptime_ms),
         }
         if let Some(peer) = peers.get_mut(sender) {
             (peer.is_busy, peer.airtime_ms) =
@@ -274,7 +269,6 @@ impl RotatingNode {
         let has_data = broadcast.has_data();
         // This frame has waited for the air, and so has the data frame before it, which is longer.
         let delay_ms = context.peers.get(sender).map_or(0, |peer| peer.delay_ms)
-            + held_ms
             + context.peers.get_latency_ms();
         let covered_ms = now_ms
             - delay_ms
@@ -511,6 +505,7 @@ impl RotatingNode {
                 context.planner.neighbour_count,
             );
         }
+        context.load.latency_ms = context.peers.get_latency_ms();
         (context.load).update_cadence(
             self.slot,
             context.now_ms,
@@ -648,6 +643,10 @@ impl Protocol for RotatingNode {
             drain_outputs(&mut self.context, outputs);
             return self.context.link.radio.set_dwell(dwell);
         }
+        if let Input::ReceiveLag(_, lag) = input {
+            self.context.link.radio.receive_lag_ms = lag.as_millis() as Ms;
+            return drain_outputs(&mut self.context, outputs);
+        }
         let has_time = self.set_time(now);
         let context = &mut self.context;
         match input {
@@ -686,7 +685,6 @@ impl Protocol for RotatingNode {
             Input::FramesSent(_, count) => {
                 context.link.radio.count_departures(
                     context.now_ms,
-                    context.peers.delay_ms,
                     context.get_receipt_wait_ms(),
                     count,
                 );

@@ -82,6 +82,9 @@ pub struct Boot {
 #[derive(Debug)]
 pub enum Input<'a> {
     Frame(LinkId, &'a [u8]),
+    /// The following `Frame` inputs have waited this long for the processor, beyond the receive delay.
+    /// That wait says nothing of the channel.
+    ReceiveLag(LinkId, Duration),
     /// The radio has dropped frames that none of its hop keys decrypts.
     UndecryptableFrames(LinkId),
     /// This many more of the node's own frames have left the radio's queue, sent or refused.

@@ -62,7 +62,7 @@ fn list_request_ages_ms(context: &mut Context) -> Vec<Ms> {
             uptime_ms: now_ms as u16,
             ..broadcast.clone()
         };
-        (context.peers).observe_broadcast(now_ms, holder, age_ms as u16, &broadcast, 0, round);
+        (context.peers).observe_broadcast(now_ms, holder, age_ms as u16, &broadcast, round);
         // The holder delivers other items, so it is not given up.
         context.peers.get_mut(holder).unwrap().unanswered_count = 0;
         puller.observe_digest(context, holder, &digest);

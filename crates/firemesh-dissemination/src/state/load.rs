@@ -26,6 +26,8 @@ const INITIAL_PLAN_SIZE: f64 = 10.0;
 const MIN_UNIT_FACTOR: f64 = 4.0;
 /// Each congested round doubles that factor, and each other round multiplies it by this.
 const UNIT_FACTOR_DECAY: f64 = 0.97;
+/// The cadence does not fall while the live units exceed their running mean by this factor.
+const MAX_STEADY_GROWTH: f64 = 1.02;
 /// A larger roster can fill the channel so that a node hears only few of its units.
 const MAX_SMALL_ROSTER_COUNT: usize = 200;
 
@@ -44,6 +46,10 @@ pub struct Load {
     /// The cadence that this node asks for in its broadcasts.
     pub proposed_cadence: u64,
     predicted_cadence: u64,
+    /// False until the first `update`.
+    has_prediction: bool,
+    /// Over the last rounds.
+    mean_live_count: f64,
     is_near_flood: bool,
     /// When congestion last raised the cadence.
     congested_ms: Ms,
@@ -60,6 +66,8 @@ pub struct Load {
     pub spare_member_count: usize,
     /// Of the runs that were new in this slot.
     arrival_ages_ms: Vec<Ms>,
+    /// Of one hop on an idle channel.
+    pub latency_ms: Ms,
     /// How much later than expected most runs arrive.
     lateness_ms: Ms,
     /// How long broadcasts wait for the air, where 1 is the most of a channel that keeps up. It
@@ -133,6 +141,8 @@ impl Load {
             thinning: Thinning::default(),
             proposed_cadence: timing.get_max_cadence(),
             predicted_cadence: timing.get_max_cadence(),
+            has_prediction: false,
+            mean_live_count: 0.0,
             congested_ms: NEVER,
             hold_ms: CADENCE_HOLD_MS,
             is_near_flood: false,
@@ -142,6 +152,7 @@ impl Load {
             idle_share: 0.0,
             spare_member_count: 0,
             arrival_ages_ms: Vec::new(),
+            latency_ms: 0,
             lateness_ms: 0,
             congestion: 0.0,
             recent_congestion: [0.0; 4],
@@ -236,7 +247,18 @@ impl Load {
         };
         let cadence = (1..=self.timing.get_max_cadence()).find(fits);
         self.is_past_capacity = cadence.is_none();
-        self.predicted_cadence = cadence.unwrap_or(self.timing.get_max_cadence());
+        let cadence = cadence.unwrap_or(self.timing.get_max_cadence());
+        // Just after a heal, the plans are those of one side. An IP radio would queue what does not fit.
+        let is_growing = live_count as f64 > MAX_STEADY_GROWTH * self.mean_live_count;
+        self.mean_live_count = self.mean_live_count.midpoint(live_count as f64);
+        let is_held = !self.radio.has_send_reports
+            && self.unit_count >= MIN_PHASED_UNIT_COUNT
+            && self.has_prediction
+            && (is_growing || self.get_peak_congestion() >= 1.0);
+        if cadence > self.predicted_cadence || !is_held {
+            self.predicted_cadence = cadence;
+        }
+        self.has_prediction = true;
         self.idle_share =
             (IDLE_LOAD_SHARE - self.predict_share(self.cadence, unsensed_loss)).max(0.0);
         // One burst fills a slow channel for seconds.
@@ -301,7 +323,7 @@ impl Load {
         is_joining: bool,
     ) {
         let age_ms = find_percentile(std::mem::take(&mut self.arrival_ages_ms), 50).unwrap_or(0);
-        self.lateness_ms = (age_ms - ON_TIME_AGE_MS)
+        self.lateness_ms = (age_ms - ON_TIME_AGE_MS - ON_TIME_LATENCY_COUNT * self.latency_ms)
             .clamp(0, LIVE_MS / 2)
             .midpoint(self.lateness_ms);
 

@@ -44,7 +44,7 @@ pub struct SendState {
     repair_count: usize,
     last_ms: Ms,
     /// The frames with the item that may have arrived.
-    copy_count: u8,
+    pub copy_count: u8,
     /// The sequence numbers of the frames that had it.
     sequences: SmallVec<[u16; 4]>,
     /// True once one of those has probably arrived.

@@ -24,6 +24,8 @@ const IDLE_LATENCY_WINDOW_MS: Ms = 5000;
 const STANDING_WINDOW_MS: Ms = 1000;
 const STANDING_MARGIN_MS: Ms = 15;
 const MAX_JITTER_MS: Ms = 50;
+/// At this spread of the transit times, a new frame weighs as much as all earlier ones.
+const AVERAGED_SPREAD_MS: Ms = 25;
 /// How long a peer's last frame counts towards the contention, besides the wait for the air.
 const CONTENTION_WINDOW_MS: Ms = 100;
 /// A sender that takes less than its share lets the queues drain.
@@ -81,7 +83,7 @@ pub struct Peer {
     /// The running means of their ratios.
     mean_ratios: [Option<f64>; 2],
 
-    /// How long its last frame waited for the air, and that frame's airtime.
+    /// By how much its last frames took longer than its fastest, and the last one's airtime.
     pub delay_ms: Ms,
     pub airtime_ms: f64,
 }
@@ -93,6 +95,10 @@ pub struct Peers {
     /// The least of the round trips that polls have stated, for the latency and for a standing queue.
     long_round_trip: WindowMinimum,
     short_round_trip: WindowMinimum,
+    /// The time between the batches in which this node's radio delivers frames, or 0.
+    pub batch_interval_ms: Ms,
+    /// How long the frames that arrive now have waited for this node's processor.
+    pub receive_lag_ms: Ms,
     /// True if the fleet is too small to keep a queue standing.
     is_channel_idle: bool,
     /// The chance that a frame arrives if its sender found the dwell clear, and if it did not.
@@ -183,6 +189,13 @@ impl Peer {
         }
     }
 
+    /// The radio adds a random delay of about `spread_ms`. The greater that is, the more frames are averaged.
+    fn add_delay(&mut self, delay_ms: Ms, spread_ms: Ms) {
+        self.delay_ms =
+            (AVERAGED_SPREAD_MS * delay_ms.max(0) + spread_ms * self.delay_ms + spread_ms / 2)
+                / (AVERAGED_SPREAD_MS + spread_ms);
+    }
+
     fn count_reports(&mut self, reports: u32) {
         for age in 1..=REPORT_COUNT {
             if let class @ (1 | 2) = reports >> (2 * (age - 1)) & 3
@@ -205,6 +218,8 @@ impl Peers {
             long_round_trip: WindowMinimum::default(),
             short_round_trip: WindowMinimum::default(),
             is_channel_idle: false,
+            batch_interval_ms: 0,
+            receive_lag_ms: 0,
             delivery_ratios: [if is_channel_slow { 0.93 } else { 0.9 }, 0.3],
             sample_counts: [0.0; 2],
             delay_ms: 0,
@@ -264,14 +279,13 @@ impl Peers {
         1.0 - self.delivery_ratios[0]
     }
 
-    /// The frame may have waited `held_ms` in this node's radio. `round` is the frame's.
+    /// `round` is the frame's.
     pub fn observe_broadcast(
         &mut self,
         now_ms: Ms,
         unit: UnitId,
         sequence: u16,
         broadcast: &Broadcast,
-        held_ms: Ms,
         round: u64,
     ) {
         if self.get(unit).is_none() {
@@ -312,7 +326,9 @@ impl Peers {
         }
         let transit = (self.transits.entry(unit))
             .or_insert_with(|| Transit::new(now_ms, sequence, broadcast.uptime_ms));
-        let excess_transit_ms = transit.observe_frame(now_ms, sequence, broadcast.uptime_ms);
+        let excess_transit_ms =
+            transit.observe_frame(now_ms, sequence, broadcast.uptime_ms) - self.receive_lag_ms;
+        let spread_ms = self.get_spread_ms();
         let peer = self.get_mut(unit).expect("the peer was added above");
         peer.count_frame(sequence);
         peer.count_reports(broadcast.sensor_reports);
@@ -323,23 +339,19 @@ impl Peers {
             .as_ref()
             .map_or(peer.range_codes, |digest| digest.range_codes);
         (peer.next_round, peer.duty_mask) = (round + 1, broadcast.duty_mask);
-        (peer.delay_ms, peer.cadence) = ((excess_transit_ms - held_ms).max(0), broadcast.cadence);
+        peer.cadence = broadcast.cadence;
+        peer.add_delay(excess_transit_ms, spread_ms);
         self.update_delay(now_ms);
     }
 
     /// Takes a frame of a known peer that has only a token. Its time may be forged, so it lowers no transit time.
-    pub fn observe_unsigned(
-        &mut self,
-        now_ms: Ms,
-        unit: UnitId,
-        sequence: u16,
-        uptime_ms: u16,
-        held_ms: Ms,
-    ) {
-        let delay_ms = now_ms - self.to_own_time_ms(unit, uptime_ms, now_ms) - held_ms;
+    pub fn observe_unsigned(&mut self, now_ms: Ms, unit: UnitId, sequence: u16, uptime_ms: u16) {
+        let delay_ms = now_ms - self.to_own_time_ms(unit, uptime_ms, now_ms) - self.receive_lag_ms;
+        let spread_ms = self.get_spread_ms();
         if let Some(peer) = self.get_mut(unit) {
             peer.count_frame(sequence);
-            (peer.heard_ms, peer.delay_ms) = (now_ms, delay_ms.max(0));
+            peer.heard_ms = now_ms;
+            peer.add_delay(delay_ms, spread_ms);
         }
         self.update_delay(now_ms);
     }
@@ -402,13 +414,23 @@ impl Peers {
 
     /// Returns how long a frame takes to a neighbour on an idle channel.
     pub fn get_latency_ms(&self) -> Ms {
+        self.get_polled_latency_ms() + self.batch_interval_ms / 2
+    }
+
+    /// Returns the usual part of an idle channel's transit time that exceeds the least. A radio's jitter is taken to be as long as its latency.
+    fn get_spread_ms(&self) -> Ms {
+        self.get_polled_latency_ms().min(MAX_JITTER_MS) + self.batch_interval_ms / 2
+    }
+
+    /// Returns half of the least round trip. Collectors leave the wait for a batch out of that.
+    fn get_polled_latency_ms(&self) -> Ms {
         (self.long_round_trip.get_minimum().unwrap_or(0) / 2 - self.latency_margin_ms)
             .clamp(0, MAX_LATENCY_MS)
     }
 
-    /// Returns how long the last frame of `peer` has waited for the air. A radio's jitter is taken to be as long as its latency.
+    /// Returns how long the last frame of `peer` has waited for the air.
     fn get_wait_ms(&self, peer: &Peer) -> Ms {
-        (peer.delay_ms - self.get_latency_ms().min(MAX_JITTER_MS)).max(self.get_standing_delay_ms())
+        (peer.delay_ms - self.get_spread_ms()).max(self.get_standing_delay_ms())
     }
 
     /// Returns the wait that every frame has. A sender's transit times hide it if its first frames had it too.

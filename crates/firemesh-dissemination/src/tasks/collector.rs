@@ -55,7 +55,8 @@ struct SlotState {
     backups: Vec<(Bundle, Ms)>,
     /// When `waiting` is bundled.
     due_ms: Option<Ms>,
-    bundled_ms: Option<Ms>,
+    /// When the last bundle was made, by the monotonic clock and by the repair clock.
+    bundled_ms: Option<[Ms; 2]>,
     poll_ms: Ms,
     /// Since the last uplink.
     quiet_poll_count: u8,
@@ -198,8 +199,9 @@ impl Collector {
             if !self.is_verifying {
                 due_bundles.extend(state.take_lost_backups(context));
             }
-            if !self.is_verifying && state.due_ms.is_some_and(|due_ms| context.is_due(due_ms)) {
-                (state.due_ms, state.bundled_ms) = (None, Some(context.now_ms));
+            if !self.is_verifying && state.is_bundle_due(context) {
+                (state.due_ms, state.bundled_ms) =
+                    (None, Some([context.now_ms, context.get_repair_ms()]));
                 due_bundles.extend(
                     state
                         .waiting
@@ -233,14 +235,19 @@ impl Collector {
                 .map(|(ms, _)| *ms),
         );
         // The uplinks that still wait for the air have waited longer than those that have arrived.
-        let round_trip_ms =
-            find_percentile(samples, ROUND_TRIP_PERCENTILE).map(|ms| ms + ms / 4 + 2);
+        let round_trip_ms = find_percentile(samples, ROUND_TRIP_PERCENTILE).map(|ms| {
+            // The slow samples have waited for most of a batch interval. The last batch has left no uplink behind.
+            let batches = &context.link.radio.batches;
+            let ms = (ms - batches.get_interval_ms() * 7 / 10).max(ms / 4);
+            ms + ms / 4 + 2 + batches.get_hold_ms(context.now_ms)
+        });
         let mut polls = Vec::new();
         for (&slot, state) in self.slots.iter_mut().rev() {
             // Among few origins, a poll saves less than it costs.
             let is_small = state.seen.len() + state.expected.len() < POPULAR_RECRUIT_COUNT;
             let interval_ms = (POLL_INTERVAL_MS << u8::from(is_small && context.load.is_scarce()))
                 + (POLL_FRAME_COUNT * context.load.get_frame_ms() as f64) as Ms
+                + context.get_scarce_latency_ms() / 3
                 + (POLL_DELAY_FACTOR * context.get_queue_delay_ms() as f64) as Ms;
             if !state.is_polling(context, slot)
                 || context.now_ms < state.poll_ms - interval_ms * 2 / 3
@@ -342,6 +349,19 @@ impl SlotState {
         self.poll_ms = context.now_ms + context.load.get_uplink_window_ms() / 2;
     }
 
+    /// Congestion spaces the bundles after the first.
+    fn is_bundle_due(&self, context: &mut Context) -> bool {
+        // No uplink arrives before the radio's next batch.
+        let batches = &context.link.radio.batches;
+        let lead_ms = batches.get_interval_ms() - batches.get_hold_ms(context.now_ms);
+        self.due_ms
+            .is_some_and(|due_ms| context.is_due(due_ms - lead_ms))
+            && self.bundled_ms.is_none_or(|[bundled_ms, repair_ms]| {
+                context.is_due(bundled_ms + MAX_BUNDLE_INTERVAL_MS)
+                    || context.is_repair_due(repair_ms + get_bundle_interval_ms(context) - lead_ms)
+            })
+    }
+
     fn is_polling(&mut self, context: &Context, slot: Slot) -> bool {
         if context.now_ms >= self.poll_ms {
             let is_open = context.get_slot_age_ms(slot) < EXPECTATION_MS;
@@ -397,14 +417,7 @@ impl SlotState {
         let first_ms = now_ms + (get_first_bundle_age_ms(context) - age_ms);
         let due_ms = match self.bundled_ms {
             None => first_ms.max(now_ms + POLL_INTERVAL_MS),
-            Some(bundled_ms) => (bundled_ms
-                + (context
-                    .load
-                    .scale_wait_ms(BUNDLE_INTERVAL_MS + context.load.get_fading_margin_ms())
-                    as f64
-                    / context.repair_clock.get_rate())
-                .min(MAX_BUNDLE_INTERVAL_MS) as Ms)
-                .max(now_ms),
+            Some([bundled_ms, _]) => (bundled_ms + get_bundle_interval_ms(context)).max(now_ms),
         };
         if self.seen.len() == POPULAR_RECRUIT_COUNT {
             self.due_ms = self.due_ms.map(|backoff_end_ms| backoff_end_ms.min(due_ms));
@@ -420,18 +433,25 @@ impl SlotState {
     }
 }
 
+fn get_bundle_interval_ms(context: &Context) -> Ms {
+    let interval_ms =
+        BUNDLE_INTERVAL_MS + context.get_scarce_latency_ms() + context.load.get_fading_margin_ms();
+    (context.load.scale_wait_ms(interval_ms)).min(MAX_BUNDLE_INTERVAL_MS)
+}
+
 fn get_first_bundle_age_ms(context: &Context) -> Ms {
     context.load.get_uplink_window_ms()
         + context.load.get_collect_ms()
         + 2 * context.get_queue_delay_ms()
-        + context.peers.get_latency_ms() * (1 + Ms::from(context.load.is_scarce()))
+        + context.peers.get_latency_ms()
+        + context.get_scarce_latency_ms()
 }
 
 /// Returns the repair clock's time at which a backup bundles an uplink of `slot` that arrives now.
 fn get_backup_ms(context: &Context, slot: Slot) -> Ms {
     let hold_ms = get_first_bundle_age_ms(context) - context.get_slot_age_ms(slot);
     context.get_repair_ms()
-        + hold_ms.max(0)
+        + hold_ms.max(get_bundle_interval_ms(context))
         + context
             .load
             .scale_wait_ms(BACKUP_MARGIN_MS + context.load.get_fading_margin_ms())

@@ -1,15 +1,13 @@
 //! How a forwarder without a sensor learns of its losses in time.
 //!
 //! Receipts ride on frames that are sent anyway. Where none is, a forwarder sends a probe, whose
-//! receipt proves what was lost before it. A bundle that cannot wait for that is copied.
+//! receipt proves what was lost before it. `early_copies` repeats a bundle that cannot wait for that.
 
-use firemesh_link::budget::Budget;
 use firemesh_link::receipts::Receipt;
 use firemesh_types::{UnitId, mix_pair};
 
 use crate::context::Context;
 use crate::parameters::*;
-use crate::state::outbox::Outgoing;
 use crate::wire::broadcast::Broadcast;
 
 /// The time from a frame to the next probe on a calm channel. It grows after every third probe.
@@ -17,20 +15,14 @@ const PROBE_INTERVAL_MS: Ms = 45;
 /// A member waits this long for a frame that can take a receipt, and up to the spread more. Other nodes wait two spreads longer.
 const RECEIPT_HOLD_MS: Ms = 12;
 const RECEIPT_SPREAD_MS: Ms = 25;
+/// The most that the latency adds to the spread. A longer one would outlast the sender's timeout.
+const MAX_LATENCY_SPREAD_MS: Ms = 100;
 const RECEIPT_LIFETIME_MS: Ms = 120;
-/// Of the channel, for all members' early copies.
-const EARLY_COPY_SHARE: f64 = 0.1;
-const EARLY_COPY_BURST_S: f64 = 0.6;
-/// A frame of this length is copied as often as would fit this many times into the time that remains. A longer one is copied more rarely.
-const SMALL_FRAME_BYTES: usize = 110;
-const SMALL_COPY_COUNT: f64 = 25.0;
-const UNSIGNED_OVERHEAD_BYTES: usize = 30;
 
 #[derive(Default)]
 pub struct Feedback {
     /// Since the last data frame.
     probe_count: u8,
-    copy_budget: Budget,
 }
 
 impl Feedback {
@@ -47,7 +39,7 @@ impl Feedback {
         let probe_ms = needs_probes(context).then(|| {
             let interval_ms = PROBE_INTERVAL_MS
                 + 2 * context.get_queue_delay_ms()
-                + context.peers.get_latency_ms() / 2;
+                + (context.peers.get_latency_ms() + 3 * context.get_scarce_latency_ms()) / 2;
             radio.get_sent_ms()
                 + ((interval_ms * (1 + Ms::from(self.probe_count) / 3)) as f64
                     / context.repair_clock.get_rate().sqrt()) as Ms
@@ -55,7 +47,9 @@ impl Feedback {
         let (own_unit, is_member) = (context.get_own_unit(), context.is_member());
         let get_answer_ms = |(sender, asked_ms): (UnitId, Ms)| {
             // Neighbours answer in a random order, so that the first suppresses the others.
-            let spread_ms = RECEIPT_SPREAD_MS + 4 * context.peers.delay_ms;
+            let spread_ms = RECEIPT_SPREAD_MS
+                + 4 * context.get_queue_delay_ms()
+                + (4 * context.peers.get_latency_ms()).min(MAX_LATENCY_SPREAD_MS);
             let backoff_ms =
                 (mix_pair(asked_ms as u64, own_unit.0.into()) % spread_ms as u64) as Ms;
             (asked_ms > context.now_ms - get_receipt_life_ms(context)
@@ -80,42 +74,6 @@ impl Feedback {
         } else {
             self.probe_count.saturating_add(1)
         };
-    }
-
-    /// Repeats a bundle before a receipt has proved its loss. The less time remains and the smaller it
-    /// is, the sooner. Under overload every bundle qualifies, so contention makes the copies rare.
-    pub fn queue_early_copies(&mut self, context: &mut Context) {
-        if context.link.radio.has_sensor() {
-            return;
-        }
-        let rate = EARLY_COPY_SHARE * context.load.get_bytes_per_s() / context.load.plan_size;
-        self.copy_budget.set_rate(rate, rate * EARLY_COPY_BURST_S);
-        let small_cost = context.load.get_cost(SMALL_FRAME_BYTES);
-        let get_due_ms = |(item, sent_ms): (&Outgoing, Ms)| {
-            let remaining_ms =
-                item.expiry_ms - LIVE_MS + context.load.get_deadline_age_ms() - sent_ms;
-            let weight = context
-                .load
-                .get_cost(item.bytes.len() + UNSIGNED_OVERHEAD_BYTES)
-                / small_cost;
-            let interval_ms = weight
-                * (remaining_ms as f64 / SMALL_COPY_COUNT
-                    + 2.0 * context.get_queue_delay_ms() as f64)
-                / context.repair_clock.get_rate();
-            (remaining_ms > 0).then(|| {
-                (
-                    sent_ms + (interval_ms as Ms).max(INDEPENDENT_INTERVAL_MS),
-                    item.clone(),
-                )
-            })
-        };
-        let candidates = Vec::from_iter(context.outbox.iter_unconfirmed().filter_map(get_due_ms));
-        for (due_ms, item) in candidates {
-            let cost = context.load.get_cost(item.bytes.len());
-            if context.is_due(due_ms) && self.copy_budget.try_spend(context.time.now, cost) {
-                context.outbox.push_item(item);
-            }
-        }
     }
 }
 
@@ -189,7 +147,7 @@ mod tests {
         let (now_ms, radio) = (context.now_ms, &mut context.link.radio);
         radio.add_sent_frame(now_ms, sequence, 1.0);
         radio.push_frame(now_ms, Ticket::Data(sequence));
-        radio.count_departures(now_ms, 0, 0, 1);
+        radio.count_departures(now_ms, RECEIPT_TIMEOUT_MS, 1);
     }
 
     /// Returns the slot's age when a frame is first due.

@@ -5,6 +5,7 @@ pub mod adopter;
 pub mod allowances;
 pub mod collector;
 pub mod decoder;
+pub mod early_copies;
 pub mod failover;
 pub mod feedback;
 pub mod local_scope;

@@ -35,6 +35,8 @@ pub struct Origin {
 
 struct OwnRun {
     bundle: VerifiedBundle,
+    /// The age of its slot when it was signed.
+    signed_age_ms: Ms,
     collector: Option<UnitId>,
     /// The collector that lost the previous run, or has not answered this one.
     failed_collector: Option<UnitId>,
@@ -110,9 +112,7 @@ impl Origin {
         if !context.is_due(run.due_ms) || context.link.radio.is_queued(Ticket::Uplink) {
             return;
         }
-        if is_bundled(context, &run.bundle)
-            || has_ended(context, run.bundle.slot(), run.is_sparse(context))
-        {
+        if is_bundled(context, &run.bundle) || run.has_ended(context) {
             // An acknowledgement stays, as evidence for the next run's choice of a collector.
             if run.step != Step::AwaitBundle {
                 run.step = Step::Done;
@@ -223,7 +223,14 @@ impl Origin {
             // A unit that is no collector for this origin never polls.
             run.timeout_count += u8::from(poll.is_none());
             run.check_collector(context);
-            run.step = Step::Send(run.count_copies(context));
+            // On an IP radio the poll may still be queued.
+            run.step = Step::Send(
+                if poll.is_some() || context.link.radio.profile.has_send_reports {
+                    run.count_copies(context)
+                } else {
+                    1
+                },
+            );
             // The first repeats are many, and would collide.
             let spread_ms = REPEAT_SPREAD_MS >> run.sent_count.saturating_sub(1).min(8);
             run.due_ms = context.now_ms + context.rng.random_range(0..=spread_ms);
@@ -326,9 +333,12 @@ impl Origin {
         if is_own_collector {
             collector.add_own_run(context, &bundle);
         }
-        let window_ms = context.load.get_uplink_window_ms();
+        let signed_age_ms = context.get_slot_age_ms(slot);
+        // The delays of late sources spread their uplinks too.
+        let window_ms = (context.load.get_uplink_window_ms() - signed_age_ms / 2).max(0);
         self.run = Some(OwnRun {
             bundle,
+            signed_age_ms,
             collector: None,
             // An overheard unit may never collect, and a liar must not get two runs in a row.
             failed_collector: (lost.filter(|_| context.load.congestion <= DISTURBED_CONGESTION))
@@ -391,8 +401,11 @@ impl OwnRun {
     fn count_copies(&self, context: &Context) -> u8 {
         match self.sent_count {
             _ if context.peers.frame_loss >= Some(DISTURBED_LOSS) => 1,
-            ..SINGLE_UPLINK_COUNT => 1,
-            count => (count - 1).min(MAX_UPLINK_COPY_COUNT),
+            count => {
+                // Copies replace the rounds of polls that a long latency leaves no time for.
+                let extra_count = u8::from(context.get_scarce_latency_ms() >= LONG_LATENCY_MS);
+                (count.saturating_sub(1).max(1) + extra_count).min(MAX_UPLINK_COPY_COUNT)
+            }
         }
     }
 
@@ -410,8 +423,9 @@ impl OwnRun {
             }
             Step::AwaitPoll => {
                 // In a blackout the repeats have the channel to themselves, and a slow channel has few origins.
-                let is_silent =
-                    context.link.radio.get_silence_ms(context.now_ms) > UPLINK_TIMEOUT_MS;
+                let is_silent = context.link.radio.get_silence_ms(context.now_ms)
+                    > UPLINK_TIMEOUT_MS + context.link.radio.batches.get_interval_ms()
+                    || !context.link.radio.has_received() && context.get_uptime_ms() >= JOIN_MS;
                 let factor = if is_silent || context.load.is_slow() {
                     1
                 } else {
@@ -450,6 +464,18 @@ impl OwnRun {
             && (self.collector).is_some_and(|unit| !context.replica.directory.is_long_range(unit))
     }
 
+    /// Old runs get airtime only while they are few. A late source and a slow radio take no attempts from a run.
+    fn has_ended(&self, context: &Context) -> bool {
+        let excess_ms =
+            context.get_slot_age_ms(self.bundle.slot()) - context.timing.get_uplink_end_ms();
+        let extension_ms = match self.is_sparse(context) {
+            true => SPARSE_EXTENSION_MS,
+            false => self.signed_age_ms + 3 * context.peers.get_latency_ms(),
+        };
+        excess_ms >= MAX_UPLINK_EXTENSION_MS
+            || excess_ms >= extension_ms && !context.is_picture_fresh()
+    }
+
     /// Returns when it ends, at the earliest.
     fn start_timeout(&mut self, context: &mut Context) -> Ms {
         if self.is_sparse(context) {
@@ -485,7 +511,10 @@ impl OwnRun {
 fn may_repeat_blindly(context: &Context, sent_ms: Ms) -> bool {
     context.load.get_blind_interval_ms()
         <= INDEPENDENT_INTERVAL_MS * Ms::from(MAX_UPLINK_COPY_COUNT)
-        || context.peers.heard_ms > sent_ms && context.is_picture_fresh()
+        || context.peers.heard_ms > sent_ms
+            && (context.link.radio.profile.has_send_reports
+                || context.load.congestion < MAX_BLIND_CONGESTION)
+            && context.is_picture_fresh()
 }
 
 fn draw_timeout_ms(context: &mut Context) -> Ms {
@@ -499,14 +528,6 @@ fn draw_timeout_ms(context: &mut Context) -> Ms {
             + 3 * context.get_queue_delay_ms(),
     );
     context.rng.random_range(timeout_ms..timeout_ms * 5 / 4)
-}
-
-/// Old runs get airtime only while they are few.
-fn has_ended(context: &Context, slot: Slot, is_sparse: bool) -> bool {
-    let excess_ms = context.get_slot_age_ms(slot) - context.timing.get_uplink_end_ms();
-    excess_ms >= MAX_UPLINK_EXTENSION_MS
-        || excess_ms >= if is_sparse { SPARSE_EXTENSION_MS } else { 0 }
-            && !context.is_picture_fresh()
 }
 
 fn is_bundled(context: &Context, bundle: &VerifiedBundle) -> bool {

@@ -117,7 +117,7 @@ mod tests {
             let (now_ms, round) = (context.now_ms, context.get_round());
             context
                 .peers
-                .observe_broadcast(now_ms, UnitId(3), 0, &broadcast, 0, round);
+                .observe_broadcast(now_ms, UnitId(3), 0, &broadcast, round);
             assert_eq!(receive_copies(&mut context, &[1]), !claims_duty);
         }
     }

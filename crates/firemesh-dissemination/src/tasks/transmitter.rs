@@ -18,6 +18,7 @@ use crate::parameters::*;
 use crate::state::outbox::Outgoing;
 use crate::tasks::acknowledger::choose_acknowledgers;
 use crate::tasks::collector::Collector;
+use crate::tasks::early_copies::EarlyCopies;
 use crate::tasks::feedback::{Feedback, needs_probes, take_receipts};
 use crate::tasks::surveyor::Surveyor;
 use crate::tasks::tagger::Tagger;
@@ -52,6 +53,7 @@ pub struct Transmitter {
     record_wait_start_ms: Ms,
     digest_due_ms: Ms,
     feedback: Feedback,
+    early_copies: EarlyCopies,
     /// When the last signed broadcast was sent.
     signed_ms: Ms,
     tagger: Tagger,
@@ -98,6 +100,7 @@ impl Default for Transmitter {
             record_wait_start_ms: NEVER,
             digest_due_ms: NEVER,
             feedback: Feedback::default(),
+            early_copies: EarlyCopies::default(),
             signed_ms: NEVER,
             tagger: Tagger::default(),
             resumed_ms: NEVER,
@@ -111,15 +114,11 @@ impl Transmitter {
         if age < REPORT_COUNT {
             self.sensor_reports |= (if is_clear { 1 } else { 2 }) << (2 * age);
         }
-        context.outbox.set_outcome(
-            sequence,
-            is_clear,
-            context.peers.delivery_ratios,
-            RESIDUAL_LOSS
-                + PRESSURE_RESIDUAL_LOSS
-                    * context.load.get_pressure()
-                    * context.peers.delivery_ratios[1],
-        );
+        let ratios = context.peers.delivery_ratios;
+        // A missing receipt is better evidence than a silent dwell.
+        let pressure = context.load.get_pressure() * f64::from(context.link.radio.has_sensor());
+        let residual_loss = RESIDUAL_LOSS + PRESSURE_RESIDUAL_LOSS * pressure * ratios[1];
+        (context.outbox).set_outcome(sequence, is_clear, ratios, residual_loss);
     }
 
     /// The members change each round, so the burst of the records' budget is shared with those heard.
@@ -162,7 +161,7 @@ impl Transmitter {
         if !(is_radio_free || is_poll_due && context.timing.is_thinning()) {
             return;
         }
-        self.feedback.queue_early_copies(context);
+        self.early_copies.queue_copies(context);
         let max_symbol_count = context.load.get_coded_payload() / SYMBOL_BYTES;
         context
             .outbox
@@ -593,6 +592,7 @@ fn get_digest_interval_ms(context: &Context) -> Ms {
         .load
         .get_digest_interval_ms(context.peers.count_heard(context.now_ms, ROUND_MS))
         + DIGEST_DELAY_COUNT * context.get_queue_delay_ms()
+        + DIGEST_LATENCY_COUNT * context.get_scarce_latency_ms()
         + (if context.is_drone() {
             0.0
         } else {

@@ -114,6 +114,8 @@ pub enum BroadcastRepeater {
 #[derive(Debug)]
 pub enum RadioEvent<'a> {
     Frame(&'a [u8]),
+    /// When the host received the following frame. Without it, that is now.
+    Arrival(Monotonic),
     /// This many more of the node's own frames have left the queue.
     FramesSent(usize),
     /// The dwell in which the following frames, received or sent, started. Reported on each change.

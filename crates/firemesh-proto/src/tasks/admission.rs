@@ -416,7 +416,7 @@ mod tests {
 
         let frame = link.encode_frame(NOW_MS);
         link.admit_frame(&frame).unwrap();
-        (link.context.peers).observe_broadcast(0, unit, 1, &Broadcast::default(), 0, 0);
+        (link.context.peers).observe_broadcast(0, unit, 1, &Broadcast::default(), 0);
         let frame = encode_unsigned(&mut link);
         assert_eq!(admit_unsigned(&mut link, &frame), Ok(()));
         assert_eq!(

@@ -1459,7 +1459,7 @@ mod tests {
             (context.now_ms, context.load.congestion) = (60_000, 2.0);
             (context.time.slot, context.time.unix_ms) = (102, 102 * 500);
             set_head(&mut context, &create_sender(), 102);
-            (context.peers).observe_broadcast(60_000, UnitId(2), 0, &Default::default(), 0, 51);
+            (context.peers).observe_broadcast(60_000, UnitId(2), 0, &Default::default(), 51);
             (context.replica.history).append_item(100, 100, &item.bytes, &mut Vec::new());
             let mut search = ForkSearch::default();
             search.add_unwitnessed_evidence(&context, &item);

@@ -217,8 +217,13 @@ impl Intake {
                 .saturating_sub(age_ms)
                 .clamp(SHORT_VERIFY_BATCH_MS, VERIFY_BATCH_MS)
         };
+        let deadlines_ms = self.pending.iter().map(|(_, bundle)| {
+            context.now_ms + context.load.get_deadline_age_ms()
+                - context.get_slot_age_ms(bundle.slot())
+        });
+        let ready_ms = self.pacer.get_ready_ms(context.now_ms, deadlines_ms);
         if context.is_due(self.pending_since_ms + wait_ms)
-            && (context.is_advertising() || context.is_due(self.pacer.ready_ms))
+            && (context.is_advertising() || context.is_due(ready_ms))
         {
             let mut member_count = 0;
             let fits_job = |(_, bundle): &mut (Received, Bundle)| {
