@@ -200,16 +200,17 @@ def print_timeline(world: World, late_counts: Counter[int]) -> None:
     if not late_counts or not world.events_by_kind["airtime"]:
         return
     shares: dict[tuple[str, int], list[float]] = defaultdict(list)
-    for kind, field in [("airtime", "utilization"), ("load", "busy_share")]:
+    columns = [("airtime", "utilization"), ("load", "busy_share"), ("load", "stolen_share")]
+    for kind, field in columns:
         for event in world.events_by_kind[kind]:
             index = (event["time_ms"] - world.start_ms) // (1000 * TIMELINE_INTERVAL_S)
-            shares[kind, index].append(event[field])
-    print("Second  Late entries  Airtime  Processors")
+            shares[field, index].append(event.get(field, 0))
+    print("Second  Late entries  Airtime  Processors  Steal")
     for index in sorted({second // TIMELINE_INTERVAL_S for second in late_counts}):
         start_s = index * TIMELINE_INTERVAL_S
         count = sum(late_counts[start_s + offset] for offset in range(TIMELINE_INTERVAL_S))
-        airtime, load = (mean(shares[kind, index] or [0]) for kind in ["airtime", "load"])
-        print(f"{start_s:6} {count:13} {airtime:8.0%} {load:11.0%}")
+        airtime, load, steal = (mean(shares[field, index] or [0]) for _, field in columns)
+        print(f"{start_s:6} {count:13} {airtime:8.0%} {load:11.0%} {steal:6.0%}")
 
 
 def print_percentiles(description: str, counts: Counter[int]) -> None:

@@ -62,3 +62,39 @@ impl BatchDetector {
         self.interval_ms
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Delivers `frame_count` frames together after each of `gaps_ms`, for 60 batches.
+    fn measure_interval_ms(gaps_ms: &[Ms], frame_count: usize) -> Ms {
+        let (mut detector, mut now_ms) = (BatchDetector::default(), 0);
+        for gap_ms in gaps_ms.iter().cycle().take(60) {
+            now_ms += gap_ms;
+            (0..frame_count).for_each(|_| detector.observe_arrival(now_ms));
+        }
+        detector.get_interval_ms()
+    }
+
+    #[test]
+    fn the_interval_is_that_of_the_batches_even_if_some_are_empty() {
+        assert_eq!(measure_interval_ms(&[102], 20), 102);
+        assert_eq!(measure_interval_ms(&[307, 614], 4), 307);
+        assert_eq!(measure_interval_ms(&[5000], 20), MAX_INTERVAL_MS);
+    }
+
+    #[test]
+    fn sparse_frames_and_a_listener_with_occasional_silences_have_no_batches() {
+        assert_eq!(measure_interval_ms(&[102], 1), 0);
+        assert_eq!(measure_interval_ms(&[15, 15, 90], 6), 0);
+    }
+
+    #[test]
+    fn the_hold_grows_from_each_batch_until_the_next_is_due() {
+        let mut detector = BatchDetector::default();
+        (0..400).for_each(|index| detector.observe_arrival(index / 20 * 100));
+        let holds_ms = [1900, 1940, 2500].map(|now_ms| detector.get_hold_ms(now_ms));
+        assert_eq!(holds_ms, [0, 40, 100]);
+    }
+}

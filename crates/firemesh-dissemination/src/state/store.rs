@@ -21,6 +21,7 @@ pub struct StoredItem {
     pub live: Option<LiveItem>,
 }
 
+#[derive(Default)]
 pub struct LiveItem {
     pub slot: Slot,
     pub expiry_ms: Ms,

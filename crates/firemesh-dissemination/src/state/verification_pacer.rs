@@ -31,3 +31,18 @@ impl VerificationPacer {
             .fold(self.ready_ms, Ms::min)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_ends_early_only_for_a_deadline_that_can_be_met() {
+        let mut pacer = VerificationPacer::default();
+        pacer.finish_job(100);
+        let get_ready_ms = |deadline_ms| pacer.get_ready_ms(100, [deadline_ms].into_iter());
+        assert_eq!(get_ready_ms(2000), 100 + MAX_VERIFY_PAUSE_MS);
+        assert!(get_ready_ms(400) <= 400 - VERIFY_RESERVE_MS);
+        assert_eq!(get_ready_ms(105), 100 + MAX_VERIFY_PAUSE_MS);
+    }
+}

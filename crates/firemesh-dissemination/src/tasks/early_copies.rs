@@ -82,3 +82,54 @@ fn compute_value(context: &Context, item: &Outgoing, sent_ms: Ms) -> f64 {
         * FRAME_LOSS.powi(item.sends.copy_count.into())
         / (context.load).get_cost(item.bytes.len() + UNSIGNED_OVERHEAD_BYTES)
 }
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::UnitId;
+
+    use super::*;
+    use crate::state::store::LiveItem;
+    use crate::testing::{ITEM_ID, SLOT, create_context, set_slot_age};
+
+    /// Returns how often a bundle of `run_count` runs is sent in the 200 ms from `age_ms`, without any receipt.
+    fn count_copies(run_count: u16, age_ms: Ms, batch_interval_ms: Ms, queue_delay_ms: Ms) -> u16 {
+        let (mut context, _) = create_context(SLOT);
+        let (start_ms, mut early_copies) = (context.now_ms, EarlyCopies::default());
+        context.peers.batch_interval_ms = batch_interval_ms;
+        (context.repair_clock).set_queue_delay(start_ms, queue_delay_ms, 10);
+        let bytes = vec![0; 70 + 10 * usize::from(run_count)].into();
+        context.store.insert(start_ms, ITEM_ID, &bytes);
+        context.store.get_mut(ITEM_ID).unwrap().live = Some(LiveItem {
+            slot: SLOT,
+            expiry_ms: start_ms + LIVE_MS,
+            units: (0..run_count).map(UnitId).collect(),
+            ..LiveItem::default()
+        });
+        context.push_item(ITEM_ID, true);
+        let mut sent_count = 0;
+        for age_ms in age_ms..age_ms + 200 {
+            set_slot_age(&mut context, age_ms);
+            early_copies.queue_copies(&mut context);
+            if let Some(item) = context.outbox.queue.pop() {
+                sent_count += 1;
+                (context.outbox).count_plain(context.now_ms, sent_count, vec![item]);
+            }
+        }
+        sent_count
+    }
+
+    #[test]
+    fn a_bundle_is_copied_only_while_a_repair_on_evidence_may_be_late() {
+        assert_eq!(count_copies(50, 300, 0, 0), 1);
+        assert!(count_copies(50, 1700, 0, 0) > 1);
+        assert_eq!(count_copies(50, 2100, 0, 0), 1);
+    }
+
+    #[test]
+    fn a_long_round_trip_draws_copies_of_a_large_bundle_first_and_congestion_draws_fewer() {
+        let large_count = count_copies(50, 500, 150, 0);
+        assert!(large_count > 1);
+        assert_eq!(count_copies(1, 500, 150, 0), 1);
+        assert!(count_copies(50, 500, 150, 100) < large_count);
+    }
+}

@@ -95,7 +95,7 @@ mod tests {
             ..Broadcast::default()
         };
         for sequence in 0..4 {
-            (context.peers).observe_broadcast(now_ms, MEMBER, sequence, &broadcast, 0, round);
+            (context.peers).observe_broadcast(now_ms, MEMBER, sequence, &broadcast, round);
         }
         context.store.insert(now_ms, ITEM_ID, &[0; 100].into());
         context.store.get_mut(ITEM_ID).unwrap().live = Some(LiveItem {

@@ -103,3 +103,32 @@ fn open_receive_socket(config: &UdpConfig, interface: Option<&str>) -> anyhow::R
         .with_context(|| format!("cannot listen on {address}"))?;
     Ok(socket.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    #[test]
+    fn a_datagram_is_cut_to_the_capacity_and_has_its_wait_in_the_socket() {
+        let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
+        let config = UdpConfig {
+            destinations: vec![address],
+            listen: Some(address),
+            ..UdpConfig::default()
+        };
+        let socket = open_receive_socket(&config, None).unwrap();
+        let (mut buffer, pause) = (ReceiveBuffer::new(4), Duration::from_millis(30));
+        // The kernel enables timestamps asynchronously, and until then stamps a datagram when it is read.
+        let has_wait = (0..100).any(|_| {
+            (socket.send_to(b"firemesh", socket.local_addr().unwrap())).unwrap();
+            std::thread::sleep(pause);
+            let (datagram, wait) = buffer.read_datagram(&socket).unwrap();
+            assert_eq!(datagram, b"fire");
+            wait >= pause / 2
+        });
+        assert!(has_wait);
+        assert!(buffer.read_datagram(&socket).is_err());
+    }
+}
