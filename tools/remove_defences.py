@@ -91,8 +91,8 @@ DEFENCES = [
         {"fork": "accountability"},
     ),
     Defence(
-        "tips",
-        (Edit(f"{PROTO}/tasks/fork_search.rs", "compare_tips", "return false;"),),
+        "fingerprints",
+        (Edit(f"{PROTO}/tasks/forks/fingerprints.rs", "compare", "return;"),),
         {"across-partition": "accountability"},
     ),
     Defence(

@@ -3,24 +3,29 @@
 #![no_main]
 
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags, is_unsigned};
-use firemesh_dissemination::wire::item::{Item, Tips};
+use firemesh_dissemination::wire::item::Item;
 use firemesh_dissemination::wire::parity::{MAX_UNKNOWN_SYMBOL_COUNT, count_symbols, solve_items};
 use firemesh_dissemination::wire::request::Envelope;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_fuzz::fleet::{FIRST_SLOT, FLEET, START_MS};
 use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, Stamp};
+use firemesh_proto::wire::fingerprints::Fingerprints;
 use firemesh_proto::wire::inventory::Inventory;
-use firemesh_replica::coverage::Coverage;
+
 use firemesh_types::UnitId;
 
 const KEY: [u8; 16] = [0; 16];
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(Item::Notice(notice)) = Item::decode(bytes) {
-        Tips::decode(notice.content);
-        Inventory::decode(notice.content);
-        if let Some(coverage) = Coverage::decode(notice.content) {
-            assert_eq!(Coverage::decode(&coverage.encode()), Some(coverage));
+        if let Some(fingerprints) = Fingerprints::decode(notice.content) {
+            assert_eq!(
+                Fingerprints::decode(&fingerprints.encode()),
+                Some(fingerprints)
+            );
+        }
+        if let Some(inventory) = Inventory::decode(notice.content) {
+            assert_eq!(Inventory::decode(&inventory.encode()), Some(inventory));
         }
     }
     check_frame(bytes);

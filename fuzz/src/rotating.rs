@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arbitrary::Arbitrary;
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, ReceiverTags};
 use firemesh_dissemination::wire::item::{
-    NoticeKind, Tips, compute_item_id, encode_fragments, encode_notice,
+    NoticeKind, compute_item_id, encode_fragments, encode_notice,
 };
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
@@ -18,6 +18,8 @@ use firemesh_link::receipts::{MAX_RECEIPT_COUNT, Receipt};
 use firemesh_link::token_chain::TokenChain;
 use firemesh_log::aggsig::{Signature, add_signatures};
 use firemesh_log::{Bundle, Identity, Scheme, Seal, encode_bundle, encode_bundle_proof};
+use firemesh_proto::wire::fingerprints::{FingerprintGroup, Fingerprints, RunSpan};
+use firemesh_proto::wire::inventory::{BundleList, Inventory};
 use firemesh_proto::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
@@ -121,9 +123,9 @@ enum ItemPlan {
     Proof(u8, Vec<u8>),
     Evidence(u8),
     /// The age and the length of the slots, and which units are held in all of them.
-    Coverage(u8, u8, Vec<bool>, Vec<Patch>),
+    Inventory(u8, u8, Vec<bool>, Vec<Patch>),
     /// By unit: the slot, and the fingerprint.
-    Tips(BTreeMap<u8, (u64, u16)>),
+    Fingerprints(BTreeMap<u8, (u64, u16)>),
 }
 
 impl Rogue for RotatingRogue {
@@ -307,33 +309,43 @@ impl RotatingRogue {
                     get_bundle(index)?,
                 )]
             }
-            ItemPlan::Coverage(age, length, units, patches) => {
+            ItemPlan::Inventory(age, length, units, patches) => {
                 let start = slot - Slot::from(*age);
                 let slots = start..start + 1 + Slot::from(*length);
                 let intervals = (units.iter())
                     .map(|is_held| Vec::from_iter(is_held.then(|| slots.clone())))
                     .collect();
-                let content = apply_patches(&Coverage { slots, intervals }.encode(), patches);
-                vec![encode_notice(
-                    &self.identity,
-                    slot,
-                    NoticeKind::Coverage,
-                    &content,
-                )]
+                let inventory = Inventory {
+                    coverage: Coverage { slots, intervals },
+                    bundles: (age % 2 == 1).then(|| BundleList::new(0, std::iter::empty())),
+                };
+                let kind =
+                    [NoticeKind::GapInventory, NoticeKind::Inventory][usize::from(length % 2)];
+                let content = apply_patches(&inventory.encode(), patches);
+                vec![encode_notice(&self.identity, slot, kind, &content)]
             }
-            ItemPlan::Tips(tips) => {
-                let tips = tips.iter().map(|(&unit, &(tip_slot, fingerprint))| {
-                    (to_key(unit), move_near(tip_slot >> 3, slot), fingerprint)
+            ItemPlan::Fingerprints(runs) => {
+                let groups = runs.iter().map(|(&unit, &(run_slot, fingerprint))| {
+                    let last_slot = move_near(run_slot >> 3, slot);
+                    let span = RunSpan {
+                        key: to_key(unit),
+                        last_slot,
+                        first_slot: last_slot.saturating_sub(run_slot % 4),
+                    };
+                    FingerprintGroup {
+                        fingerprints: vec![(span, fingerprint % 4096)],
+                        digest: [0; 16],
+                    }
                 });
-                let tips = Tips {
+                let fingerprints = Fingerprints {
                     salt: 0,
-                    tips: tips.collect(),
+                    groups: groups.collect(),
                 };
                 vec![encode_notice(
                     &self.identity,
                     slot,
-                    NoticeKind::Tips,
-                    &tips.encode(),
+                    NoticeKind::Fingerprints,
+                    &fingerprints.encode(),
                 )]
             }
         })

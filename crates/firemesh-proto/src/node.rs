@@ -38,7 +38,7 @@ use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::admission::Admission;
 use crate::tasks::answers::Answers;
-use crate::tasks::fork_search::ForkSearch;
+use crate::tasks::forks::ForkAudit;
 use crate::tasks::intake::Intake;
 use crate::tasks::live_volunteer::LiveVolunteer;
 use crate::tasks::near_units::NearUnits;
@@ -57,7 +57,7 @@ pub struct RotatingNode {
     intake: Intake,
     near_units: NearUnits,
     acceptance: Acceptance,
-    fork_search: ForkSearch,
+    fork_audit: ForkAudit,
     decoder: Decoder,
     puller: Puller,
     answers: Answers,
@@ -89,7 +89,7 @@ impl RotatingNode {
             intake: Intake::default(),
             near_units: NearUnits::default(),
             acceptance: Acceptance::default(),
-            fork_search: ForkSearch::default(),
+            fork_audit: ForkAudit::default(),
             decoder: Decoder::default(),
             puller: Puller::default(),
             answers: Answers::default(),
@@ -309,6 +309,7 @@ impl RotatingNode {
         if let Some(digest) = broadcast.digest {
             let context = &mut self.context;
             self.puller.observe_digest(context, sender, &digest);
+            let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
             if is_reliable {
                 // Few neighbours list a local bundle.
                 let local_ids = context.list_local_ids();
@@ -319,7 +320,7 @@ impl RotatingNode {
                     .confirm_own_items(covered_ms - 3 * SHORT_VERIFY_BATCH_MS, is_listed);
             }
             (self.reachability).observe_listing(context, digest.items.iter().map(|(id, _)| *id));
-            (self.fork_search).observe_listing(sender, digest.items.iter().map(|(id, _)| *id));
+            (self.fork_audit).observe_listing(sender, is_listed);
             let ordering = self
                 .reconciler
                 .observe_digest(context, sender, slot, &digest.sync);
@@ -346,7 +347,7 @@ impl RotatingNode {
             return;
         }
         self.reachability.observe_listing(context, [id]);
-        self.fork_search.observe_listing(sender, [id]);
+        self.fork_audit.observe_listing(sender, |other| other == id);
         let is_new = !context.store.contains(id);
         let is_requested = is_new && self.puller.observe_item(context, sender, id);
         let received = || Received {
@@ -370,13 +371,12 @@ impl RotatingNode {
             }
             Some(_) if !is_new => {}
             Some(Item::Bundle(_)) => {
-                self.fork_search.observe_bundle(context, received());
+                self.fork_audit.observe_bundle(context, received());
                 self.intake.add_bundle(context, received(), is_requested);
             }
             Some(Item::Notice(notice)) => {
                 context.store.insert(context.now_ms, id, &bytes);
-                self.fork_search
-                    .handle_notice(context, &notice, &received());
+                self.fork_audit.handle_notice(context, &notice, &received());
                 self.replica_due = context.time.now;
             }
         }
@@ -524,7 +524,7 @@ impl RotatingNode {
         self.live_volunteer
             .look_for_unconnected(context, &self.surveyor);
         self.acceptance.catch_up.poll(context, &self.surveyor);
-        self.fork_search.publish_no_time_notice(context);
+        self.fork_audit.start_slot(context);
         self.reachability.start_slot(context);
     }
 
@@ -567,8 +567,8 @@ impl RotatingNode {
         }
         self.collector.poll(context);
         self.intake.poll(context);
-        (self.near_units).poll(context, &mut self.acceptance, &mut self.fork_search);
-        self.fork_search.poll(context);
+        (self.near_units).poll(context, &mut self.acceptance);
+        self.fork_audit.poll(context);
         self.puller.poll(context, &self.decoder);
         self.transmitter
             .poll(context, &self.surveyor, &mut self.collector);
@@ -707,7 +707,7 @@ impl Protocol for RotatingNode {
                     } => context.replica.history.add_segment(bytes),
                     Input::PositionSourceStarted { max_delay } => {
                         context.replica.clock.set_max_delay(max_delay);
-                        self.fork_search.no_time_notices.has_position_source = true;
+                        self.fork_audit.no_time_notices.has_position_source = true;
                     }
                     Input::Identity(identity) => self.reconciler.newest_identity = identity,
                     Input::BackhaulStarted { has_radio } => {
@@ -783,7 +783,7 @@ impl Protocol for RotatingNode {
             is_unheard: self.reachability.is_unheard(context)
                 && !self.gateway.as_ref().is_some_and(Gateway::has_peer),
             backhaul: (self.gateway.as_ref()).map(|gateway| gateway.get_status(context.now_ms)),
-            no_time_ages_ms: self.fork_search.no_time_notices.list_ages_ms(context),
+            no_time_ages_ms: self.fork_audit.no_time_notices.list_ages_ms(context),
             has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),
             ..get_replica_status(context, now)
         }

@@ -1,4 +1,4 @@
-//! The tunable values of intake, admission, records, silent units and forks.
+//! The tunable values of intake, admission, records and silent units.
 
 pub(crate) use firemesh_dissemination::parameters::{
     ANSWER_BURST_S, CHECK_RATE_HZ, COLLECTOR_TIMEOUT_MS, COVERAGE_RETENTION_MS,
@@ -8,13 +8,12 @@ pub(crate) use firemesh_dissemination::parameters::{
     Share, TIMEOUT_DELAY_COUNT, UNPLANNED_CHECK_RATE_HZ, define_share,
 };
 pub(crate) use firemesh_link::parameters::{FLOOD_MEMORY_MS, ISOLATION_MS};
-pub(crate) use firemesh_replica::parameters::{HISTORY_MS, LIVE_MS, SEARCH_TIMEOUT_MS, SILENCE_MS};
+pub(crate) use firemesh_replica::parameters::{LIVE_MS, SEARCH_TIMEOUT_MS, SILENCE_MS};
 pub(crate) use firemesh_types::{Ms, NEVER};
 
 // Airtime, as shares of the channel.
 
 pub(crate) const VOLUNTEER_SHARE: Share = define_share(0.03, 4.0, 600, 0.5);
-pub(crate) const NOTICE_SHARE: Share = define_share(0.01, 2.0, 1000, 0.5);
 
 // Uplink and collection.
 
@@ -53,7 +52,7 @@ pub(crate) const FAR_REQUESTER_RATIO: f32 = 1.5;
 /// Any other unit gets single items at this rate, from each of its nearest holders.
 pub(crate) const RATIONED_ANSWER_RATE_HZ: f64 = 0.1;
 
-// Records, silent units and forks.
+// Records and silent units.
 
 /// The least time between two draws of a volunteer.
 pub(crate) const SYNC_INTERVAL_MS: Ms = 250;
@@ -72,56 +71,6 @@ pub(crate) const MAX_CATCH_UP_MS: Ms = 12_000;
 pub(crate) const OBJECTION_MS: Ms = 1500;
 pub(crate) const MAX_OBJECTION_MS: Ms = 4000;
 pub(crate) const HEADS_STORE_INTERVAL_MS: Ms = 5000;
-/// How long a gap waits for heavy loss to end.
-pub(crate) const MAX_GAP_DELAY_MS: Ms = 6000;
-pub(crate) const SEARCH_POLL_MS: Ms = 25;
-/// A gap is published twice, this far apart, because a heal may lose a notice.
-pub(crate) const REPUBLICATION_MS: Ms = 1500;
-pub(crate) const MAX_REPUBLICATION_MS: Ms = 6000;
-/// The longest backoff before a notice: of a member, for each one in the plan, and of any other node.
-pub(crate) const MEMBER_NOTICE_BACKOFF_MS: f64 = 40.0;
-pub(crate) const LISTENER_NOTICE_BACKOFF_MS: Ms = 1500;
-/// After congestion a member's backoff grows by this many frame times, and any other is this long.
-pub(crate) const CROWDED_NOTICE_FRAME_COUNT: Ms = 100;
-pub(crate) const CROWDED_NOTICE_BACKOFF_MS: Ms = 4500;
-/// The limit of that growth, so that a search on a slow channel still ends in 10 s.
-pub(crate) const MAX_CROWDED_MEMBER_BACKOFF_MS: Ms = 2500;
-/// A member's backoff grows by this many channel delays, and any other is shorter with fewer neighbours than this.
-pub(crate) const NOTICE_DELAY_COUNT: Ms = 8;
-pub(crate) const MAX_RIVAL_COUNT: Ms = 64;
-pub(crate) const MIN_LISTENER_NOTICE_BACKOFF_MS: Ms = 600;
-/// The notices of one kind are spaced to this share of the channel before repeats, up to the limit.
-pub(crate) const NOTICE_KIND_SHARE: f64 = 0.02;
-pub(crate) const MAX_NOTICE_INTERVAL_MS: Ms = 2000;
-/// The same for a coverage that is not urgent.
-pub(crate) const BACKGROUND_NOTICE_SHARE: f64 = 0.003;
-pub(crate) const MAX_BACKGROUND_INTERVAL_MS: Ms = 4000;
-/// The first notice of tips has this many of each unit, because every node decodes a bundle for each.
-pub(crate) const FIRST_TIP_COUNT: usize = 12;
-pub(crate) const MAX_TIP_COUNT: usize = 8192;
-pub(crate) const MAX_EVIDENCE_COUNT: usize = 16;
-/// One author's budget at a node, in airtime before repeats. It also pays for what its notices cause.
-pub(crate) const AUTHOR_SHARE: f64 = 0.003;
-pub(crate) const AUTHOR_BURST_S: f64 = 0.12;
-/// The least burst in full frames, so that a slow channel pays for a coverage and its tips too.
-pub(crate) const AUTHOR_BURST_FRAME_COUNT: f64 = 3.0;
-/// Beyond this many of one author, the notices of a kind are forwarded within their share and this burst.
-pub(crate) const FIRST_NOTICE_COUNT: f64 = 2.0;
-pub(crate) const KIND_BURST_S: f64 = 0.06;
-/// What full pressure adds to the cost of such a notice.
-pub(crate) const PRESSURE_NOTICE_COST: f64 = 4.0;
-/// A bundle of up to this many members is published if no second sender lists it in this time.
-pub(crate) const MAX_UNWITNESSED_MEMBER_COUNT: usize = 3;
-pub(crate) const WITNESS_TIMEOUT_MS: Ms = 700;
-/// Unless it has a run of its sender, it is published only if that takes at most this much airtime.
-pub(crate) const MAX_UNWITNESSED_SPREAD_S: f64 = 0.003;
-pub(crate) const MAX_UNWITNESSED_COUNT: usize = 128;
-/// The rounds from one inventory to the next. A slow channel has twice as many.
-pub(crate) const INVENTORY_ROUND_COUNT: u64 = 2;
-/// By this age a slot's bundles have reached the members.
-pub(crate) const MIN_INVENTORY_AGE_MS: Ms = 2000;
-/// How much of a link is searched for conflicts, so that no bundle makes the node decode its history.
-pub(crate) const MAX_LINK_SLOT_COUNT: u64 = 32;
 
 /// The shortest record is a revocation: a version, a variant, a key id and a signature with its length.
 pub const MIN_RECORD_BYTES: usize = 69;

@@ -2,7 +2,7 @@
 //! they take 7 kB a second for 600 units.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use firemesh_log::archive::TimeMark;
@@ -87,19 +87,26 @@ impl History {
         })
     }
 
-    pub fn add_coverage(&mut self, current_slot: Slot, cadence: Slot, bundle: &Bundle) {
-        let slot = bundle.slot();
-        // A silent unit's head says nothing of which units the node was connected to.
-        if slot >= self.timing.get_silence_cutoff(current_slot) {
-            for run in bundle.runs() {
-                let slots = run.updates[0].slot()..slot + 1;
-                (self.coverage).insert_run(
-                    run.certificate.key.unit,
-                    slots,
-                    2 * cadence * self.timing.stride - 1,
-                    true,
-                );
-            }
+    /// Returns those of `slots` that have a bundle.
+    pub fn iter_slots(&self, slots: Range<Slot>) -> impl DoubleEndedIterator<Item = Slot> {
+        let slots = slots.start..slots.end.max(slots.start);
+        self.items.range(slots).map(|(slot, _)| *slot)
+    }
+
+    pub fn has_slot(&self, slot: Slot) -> bool {
+        self.items.contains_key(&slot)
+    }
+
+    /// Only a bundle that `is_live` shows that its units have returned. A hole of under two
+    /// `signing_interval`s, in slots, is a lost run.
+    pub fn add_coverage(&mut self, bundle: &Bundle, signing_interval: Slot, is_live: bool) {
+        for run in bundle.runs() {
+            let (unit, slots) = (
+                run.certificate.key.unit,
+                run.updates[0].slot()..bundle.slot() + 1,
+            );
+            let max_hole_length = 2 * signing_interval * self.timing.stride - 1;
+            (self.coverage).insert_run(unit, slots, max_hole_length, is_live);
         }
     }
 

@@ -499,6 +499,11 @@ impl Load {
         1000.0 * self.get_cost(length) / self.get_bytes_per_s()
     }
 
+    /// Returns the estimated number of units that share the channel, at least 1.
+    pub fn get_unit_count(&self) -> usize {
+        (self.unit_count as usize).max(1)
+    }
+
     /// Returns the bytes a second of `share` that fall to one of all units.
     pub fn get_unit_rate(&self, share: f64) -> f64 {
         share * self.get_bytes_per_s() / self.unit_count

@@ -1,16 +1,14 @@
 //! The unit of dissemination. An item fits one frame, and is named by a hash of its bytes.
 
-use firemesh_link::frame::{SIGNATURE_BYTES, compute_mac};
-use firemesh_log::bits::{BitReader, BitWriter};
+use firemesh_link::frame::SIGNATURE_BYTES;
 use firemesh_log::{Certificate, Identity};
 use firemesh_replica::item::{BUNDLE, ItemId};
 use firemesh_sync::records::compute_record_id;
 pub use firemesh_sync::{Fragment, encode_fragments};
-use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
+use firemesh_types::{Slot, UnitId};
 
 /// What a notice adds to its content.
 pub const NOTICE_OVERHEAD_BYTES: usize = 11 + SIGNATURE_BYTES;
-const FINGERPRINT_BITS: u32 = 12;
 
 const RECORD: u8 = 1;
 const PROOF: u8 = 2;
@@ -35,30 +33,23 @@ pub struct Notice<'a> {
 }
 
 /// What a notice's content is. The value is the item's first byte.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
 #[repr(u8)]
 pub enum NoticeKind {
-    /// [`Tips`].
-    Tips = 3,
-    /// An encoded bundle that contradicts a tip.
+    /// Short hashes of runs.
+    Fingerprints = 3,
+    /// An encoded bundle that may conflict with another.
     Evidence,
-    /// [`super::coverage::Coverage`].
-    Coverage,
-    /// The same, but not urgent. It is spaced apart, so that neither kind delays the other.
-    BackgroundCoverage,
-    /// [`super::inventory::Inventory`].
+    /// An inventory of slots in which the author lacked units that have now returned.
+    GapInventory,
+    /// Fingerprints that are not urgent. They are spaced apart, so that neither kind delays the other.
+    BackgroundFingerprints,
+    /// What the author holds in a range of slots.
     Inventory,
     /// The uptime in milliseconds of an author whose receiver has never given it the time.
     NoTime,
-}
-
-/// Fingerprints of the last updates of some runs.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Tips {
-    /// Chosen after the updates were signed, so that no signer can aim at a collision.
-    pub salt: u32,
-    /// In increasing order of units.
-    pub tips: Vec<(KeyId, Slot, u16)>,
+    /// Evidence that another node has published already, but perhaps only to this one.
+    BackgroundEvidence,
 }
 
 /// The lowest bit is set for a notice, so that a listener knows the kind before it asks.
@@ -107,52 +98,5 @@ impl<'a> Item<'a> {
 impl Notice<'_> {
     pub fn is_signed_by(&self, certificate: &Certificate) -> bool {
         certificate.verify_frame(self.message, self.signature)
-    }
-}
-
-impl Tips {
-    pub const MEAN_TIP_BYTES: usize = 2;
-
-    /// `hash_suffixes` is from [`firemesh_log::Run::combine_hash_suffixes`].
-    pub fn compute_fingerprint(salt: u32, hash: &UpdateHash, hash_suffixes: u128) -> u16 {
-        let [high, low, ..] = compute_mac(hash, salt.into(), &hash_suffixes.to_le_bytes());
-        u16::from_be_bytes([high, low]) >> (u16::BITS - FINGERPRINT_BITS)
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        let mut writer = BitWriter::default();
-        writer.write_bits(u32::BITS, self.salt.into());
-        writer.write_unsigned(3, self.tips.len() as u64);
-        let (mut previous_unit, mut previous_slot) = (0, 0);
-        for &(key, slot, fingerprint) in &self.tips {
-            writer.write_unsigned(1, (key.unit.0 - previous_unit).into());
-            writer.write_unsigned(0, key.epoch.into());
-            writer.write_signed(0, slot as i64 - previous_slot);
-            writer.write_bits(FINGERPRINT_BITS, fingerprint.into());
-            (previous_unit, previous_slot) = (key.unit.0, slot as i64);
-        }
-        writer.finish()
-    }
-
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut reader = BitReader::new(bytes);
-        let salt = reader.read_bits(u32::BITS)? as u32;
-        let (count, mut unit, mut slot) = (reader.read_unsigned(3)?, 0u16, 0 as Slot);
-        let read_tip = |_| {
-            unit = unit.checked_add(reader.read_unsigned(1)?.try_into().ok()?)?;
-            let epoch = reader.read_unsigned(0)?.try_into().ok()?;
-            slot = slot.checked_add_signed(reader.read_signed(0)?)?;
-            let fingerprint = reader.read_bits(FINGERPRINT_BITS)? as u16;
-            Some((
-                KeyId {
-                    unit: UnitId(unit),
-                    epoch,
-                },
-                slot,
-                fingerprint,
-            ))
-        };
-        let tips = (0..count).map(read_tip).collect::<Option<_>>()?;
-        Some(Self { salt, tips })
     }
 }

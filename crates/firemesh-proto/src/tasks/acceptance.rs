@@ -16,7 +16,7 @@ use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 use crate::composition::try_prove;
 use crate::parameters::*;
 use crate::tasks::catch_up::CatchUp;
-use crate::tasks::fork_search::compare_with_history;
+use crate::tasks::forks::compare_with_history;
 use crate::tasks::stored_spans::StoredSpans;
 
 /// How a verified bundle came to this node.
@@ -105,7 +105,7 @@ impl Acceptance {
             compare_with_history(context, bundle, &item.bytes[1..]);
         }
         if has_new_run && source != Source::Disk {
-            (context.replica.history).add_coverage(context.time.slot, context.load.cadence, bundle);
+            (context.replica.history).add_coverage(bundle, context.load.cadence, is_live);
             (context.replica.history).append_item(
                 context.time.slot,
                 slot,

@@ -11,7 +11,7 @@ use firemesh_types::UnitId;
 
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report};
-use crate::tasks::fork_search::compare_with_history;
+use crate::tasks::forks::compare_with_history;
 use crate::tasks::offset_heads::{accept_offset_bundle, is_useful_offset_run};
 use crate::tasks::sync::queue_head;
 

@@ -15,7 +15,7 @@ use firemesh_types::UnitId;
 
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source};
-use crate::tasks::fork_search::{ForkSearch, compare_with_history};
+use crate::tasks::forks::compare_with_history;
 
 const MAX_WAITING_COUNT: usize = 512;
 /// Forged uplinks in one name displace no other unit's.
@@ -103,12 +103,7 @@ impl NearUnits {
         self.shown.clear();
     }
 
-    pub fn poll(
-        &mut self,
-        context: &mut Context,
-        acceptance: &mut Acceptance,
-        fork_search: &mut ForkSearch,
-    ) {
+    pub fn poll(&mut self, context: &mut Context, acceptance: &mut Acceptance) {
         let expired = (self.shown).extract_if(.., |(bundle, _)| {
             context.get_slot_age_ms(bundle.slot()) >= LIVE_MS
                 || context.replica.ledger.compare_run(&bundle.runs()[0]) == Comparison::Rival
@@ -117,10 +112,6 @@ impl NearUnits {
             if !is_known(context, &bundle) {
                 // The history has it already, like a bundle from disk.
                 acceptance.accept_bundle(context, &bundle, &item, Source::Disk);
-                // Under overload most runs are in no bundle, and would crowd out other evidence.
-                if context.is_picture_fresh() && !context.load.is_past_capacity {
-                    fork_search.add_unwitnessed_evidence(context, &item);
-                }
             }
         }
         let mut bundles = Vec::new();
@@ -165,7 +156,8 @@ impl NearUnits {
                 is_signed: true,
                 sender: None,
             };
-            // It adds no coverage, because an overheard uplink says nothing of a path through the mesh.
+            // An overheard uplink says nothing of a path through the mesh.
+            (context.replica.history).add_coverage(&bundle, context.load.cadence, false);
             (context.replica.history).append_item(
                 context.time.slot,
                 bundle.slot(),

@@ -14,7 +14,7 @@ use firemesh_replica::ledger::{Head, HeadItem};
 use firemesh_types::{Slot, UnitId};
 
 use crate::tasks::catch_up::CatchUp;
-use crate::tasks::fork_search::compare_with_history;
+use crate::tasks::forks::compare_with_history;
 
 /// Returns whether `run` is newer than its unit's head, or is that head with a lower offset.
 pub fn is_useful_offset_run(context: &Context, run: &Run, slot_count: Slot) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, OVERHEAD_BYTES, ReceiverTags};
-use firemesh_dissemination::wire::item::{Item, NoticeKind, Tips, encode_fragments, encode_notice};
+use firemesh_dissemination::wire::item::{Item, NoticeKind, encode_fragments, encode_notice};
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::{Envelope, Request};
@@ -12,6 +12,8 @@ use firemesh_link::acknowledgement::{decode_acknowledgement, encode_acknowledgem
 use firemesh_link::frame::{HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp};
 use firemesh_link::receipts::{RECEIPT_BYTES, Receipt};
 use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
+use firemesh_proto::wire::fingerprints::{FingerprintGroup, Fingerprints, RunSpan};
+use firemesh_proto::wire::inventory::{BundleList, Inventory};
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
 use firemesh_sync::Summary;
@@ -133,14 +135,20 @@ prop_compose! {
 }
 
 prop_compose! {
-    fn generate_tips()(
+    fn generate_fingerprints()(
         salt: u32,
-        tips in btree_map(generate_unit(), (0..4u16, 0..SLOT, any::<[u8; 16]>()), 0..30),
-    ) -> Tips {
-        let tips = tips.into_iter().map(|(unit, (epoch, slot, hash))| {
-            (KeyId { unit, epoch }, slot, Tips::compute_fingerprint(salt, &hash, 0))
+        digest: [u8; 16],
+        runs in vec((generate_unit(), 0..4u16, 16..SLOT, 0..16u64, 0..4096u16), 0..30),
+    ) -> Fingerprints {
+        let to_fingerprint = |&(unit, epoch, last_slot, slot_difference, fingerprint)| {
+            let (key, first_slot) = (KeyId { unit, epoch }, last_slot - slot_difference);
+            (RunSpan { key, last_slot, first_slot }, fingerprint)
+        };
+        let groups = runs.chunks(7).map(|runs| FingerprintGroup {
+            fingerprints: runs.iter().map(to_fingerprint).collect(),
+            digest,
         });
-        Tips { salt, tips: tips.collect() }
+        Fingerprints { salt, groups: groups.collect() }
     }
 }
 
@@ -166,8 +174,8 @@ fn decode_broadcast(frame: &[u8]) -> Option<(Broadcast<'_>, ReceiverTags<'_>)> {
 fn run_every_parser(bytes: &[u8]) {
     Header::decode(bytes);
     Item::decode(bytes);
-    Tips::decode(bytes);
-    Coverage::decode(bytes);
+    Fingerprints::decode(bytes);
+    Inventory::decode(bytes);
     Broadcast::decode_unsigned(STAMP, &[&[u8::MAX], bytes].concat(), NOW_MS, SLOT);
     if let Some((_, tags)) = decode_broadcast(bytes) {
         (0..3000).for_each(|unit| _ = tags.get_tag(UnitId(unit)));
@@ -322,37 +330,46 @@ proptest! {
     }
 
     #[test]
-    fn coverage_round_trips(bounds in vec(btree_set(SLOT..=SLOT + 40, 0..8), 0..30)) {
+    fn inventory_round_trips(
+        bounds in vec(btree_set(SLOT..=SLOT + 40, 0..8), 0..30),
+        margin in 0..30u64,
+        bundles: Option<Vec<Vec<u8>>>,
+    ) {
         let to_intervals = |bounds| {
             let bounds = Vec::from_iter(bounds);
             bounds.chunks_exact(2).map(|pair| pair[0]..pair[1]).collect()
         };
-        let coverage = Coverage {
+        let mut coverage = Coverage {
             slots: SLOT..SLOT + 40,
             intervals: bounds.into_iter().map(to_intervals).collect(),
         };
-        prop_assert_eq!(Coverage::decode(&coverage.encode()), Some(coverage));
+        coverage.round_outward(margin);
+        let bundles = bundles.map(|bundles| BundleList::new(7, bundles.iter().map(Vec::as_slice)));
+        let inventory = Inventory { coverage, bundles };
+        let bytes = inventory.encode();
+        prop_assert_eq!(Inventory::decode(&bytes), Some(inventory));
+        prop_assert!((0..bytes.len()).all(|length| Inventory::decode(&bytes[..length]).is_none()));
     }
 
     #[test]
-    fn notice_round_trips_and_is_bound_to_its_author(tips in generate_tips(), bit: Index) {
-        let item = encode_notice(&IDENTITIES[0], SLOT, NoticeKind::Tips, &tips.encode());
-        let read_tips = |item: &[u8], author: &Identity| match Item::decode(item)? {
+    fn notice_round_trips_and_is_bound_to_its_author(fingerprints in generate_fingerprints(), bit: Index) {
+        let item = encode_notice(&IDENTITIES[0], SLOT, NoticeKind::Fingerprints, &fingerprints.encode());
+        let read_fingerprints = |item: &[u8], author: &Identity| match Item::decode(item)? {
             Item::Notice(notice) if notice.is_signed_by(&author.certificate) => {
-                Some(Tips::decode(notice.content))
+                Some(Fingerprints::decode(notice.content))
             }
             _ => None,
         };
-        prop_assert_eq!(read_tips(&item, &IDENTITIES[0]), Some(Some(tips)));
-        prop_assert_eq!(read_tips(&item, &IDENTITIES[1]), None);
-        prop_assert_eq!(read_tips(&flip_bit(&item, bit), &IDENTITIES[0]), None);
+        prop_assert_eq!(read_fingerprints(&item, &IDENTITIES[0]), Some(Some(fingerprints)));
+        prop_assert_eq!(read_fingerprints(&item, &IDENTITIES[1]), None);
+        prop_assert_eq!(read_fingerprints(&flip_bit(&item, bit), &IDENTITIES[0]), None);
     }
 
     #[test]
     fn no_parser_panics_on_random_damaged_or_truncated_bytes(
         random_bytes in generate_bytes(200),
         broadcast in generate_broadcast(),
-        (request, tips) in (generate_request(), generate_tips()),
+        (request, fingerprints) in (generate_request(), generate_fingerprints()),
         indexes in vec(any::<Index>(), 20),
     ) {
         let tags = ReceiverTags::encode(&[(UnitId(70), 1), (UnitId(99), 2)]);
@@ -362,7 +379,7 @@ proptest! {
             broadcast.encode_unsigned(UnitId(1), STAMP),
             broadcast.encode(&IDENTITIES[0], STAMP, &tags),
             request.encode(UnitId(1), UnitId(2), NOW_MS, &KEYS[0]),
-            tips.encode(),
+            fingerprints.encode(),
         ] {
             for index in &indexes {
                 run_every_parser(&flip_bit(&bytes, *index));

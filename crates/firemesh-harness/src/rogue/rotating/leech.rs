@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use firemesh_dissemination::parameters::MAX_TAG_COUNT;
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, REPORT_COUNT};
-use firemesh_dissemination::wire::item::{NoticeKind, Tips, encode_notice};
+use firemesh_dissemination::wire::item::{NoticeKind, encode_notice};
 use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header};
 use firemesh_log::Identity;
 use firemesh_proto::Output;
+use firemesh_proto::wire::fingerprints::{FingerprintGroup, Fingerprints, RunSpan};
+use firemesh_proto::wire::inventory::{BundleList, Inventory};
 use firemesh_proto::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 use firemesh_replica::coverage::Coverage;
-use firemesh_replica::parameters::MIN_SHARED_UNIT_LIMIT;
 use firemesh_sync::{Collection, Listing, RecordFilter, State, Status, Summary, SyncMessage};
 use firemesh_types::{FeedEvent, FrameType, KeyId, Slot};
 use rand::Rng;
@@ -31,7 +32,11 @@ const REQUEST_RATE_HZ: f64 = 40.0;
 const DIGEST_RATE_HZ: f64 = 8.0;
 /// Too few to count as a flood.
 const FALSE_NAME_RATE_HZ: f64 = 4.0;
+/// One notice of each kind in this many digests stays within an author's budget at 600 units.
+const NOTICE_PERIOD_DIGEST_COUNT: u32 = 24;
 const FALSE_GAP_SLOT_COUNT: Slot = 20;
+/// The largest overlap that is urgent in any fleet.
+const FALSE_OVERLAP_UNIT_COUNT: usize = 8;
 const FRAMED_UNIT_COUNT: usize = 3;
 const FRAMING_PROBABILITY: f64 = 0.3;
 pub const SYNC_REQUEST_PROBABILITY: f64 = 0.25;
@@ -45,10 +50,11 @@ pub struct Leech {
     steering: Steering,
     /// Each has its own budget at a holder.
     identities: Vec<Arc<Identity>>,
-    /// Some updates that honest nodes hold, for false tips.
+    /// Some updates that honest nodes hold, for false fingerprints.
     shown_updates: Vec<(KeyId, Slot)>,
     requests: Pacer,
     digests: Pacer,
+    digest_count: u32,
     false_names: Pacer,
     overheard_uplink: Vec<u8>,
 }
@@ -63,41 +69,59 @@ impl Leech {
             shown_updates: Vec::new(),
             requests: Pacer::new(REQUEST_RATE_HZ, context.now),
             digests: Pacer::new(DIGEST_RATE_HZ, context.now),
+            digest_count: 0,
             false_names: Pacer::new(FALSE_NAME_RATE_HZ, context.now),
             overheard_uplink: Vec::new(),
         }
     }
 
     /// Claims that honest updates have other hashes, so that their holders publish evidence.
-    fn encode_false_tips(&mut self, context: &mut Context) -> Vec<u8> {
+    fn encode_false_fingerprints(&mut self, context: &mut Context, kind: NoticeKind) -> Vec<u8> {
         self.shown_updates.sort_unstable();
         self.shown_updates.dedup_by_key(|(key, _)| key.unit);
-        let tips = self
-            .shown_updates
-            .drain(..)
-            .map(|(key, slot)| (key, slot, 0));
-        let tips = Tips {
+        let fingerprints = self.shown_updates.drain(..).map(|(key, slot)| {
+            let span = RunSpan {
+                key,
+                first_slot: slot,
+                last_slot: slot,
+            };
+            (span, 0)
+        });
+        let content = Fingerprints {
             salt: context.rng.random(),
-            tips: tips.collect(),
+            groups: vec![FingerprintGroup {
+                fingerprints: fingerprints.collect(),
+                digest: [0; 16],
+            }],
         };
         encode_notice(
             &context.boot.identity,
             context.get_slot(),
-            NoticeKind::Tips,
-            &tips.encode(),
+            kind,
+            &content.encode(),
         )
     }
 
     fn send_digest(&mut self, context: &mut Context) {
-        let notice = match context.rng.random_range(0..8) {
-            0 | 1 => Some(self.encode_false_tips(context)),
+        // False listings and notices beyond the budget expose their sender, so every second leech
+        // keeps its other lies credible.
+        let is_credible = context.get_unit().0 % 2 == 1;
+        self.digest_count += 1;
+        let period = if is_credible {
+            NOTICE_PERIOD_DIGEST_COUNT
+        } else {
+            8
+        };
+        let notice = match self.digest_count % period {
+            0 => Some(self.encode_false_fingerprints(context, NoticeKind::Fingerprints)),
             2 => Some(encode_false_coverage(context)),
+            4 => Some(self.encode_false_fingerprints(context, NoticeKind::BackgroundFingerprints)),
+            6 => Some(encode_empty_inventory(context)),
             _ => None,
         };
         let mut broadcast = build_false_digest(context);
-        // False listings expose their sender, so every second leech keeps its other lies credible.
         if let Some(digest) = &mut broadcast.digest
-            && context.get_unit().0 % 2 == 1
+            && is_credible
         {
             digest.items.clear();
         }
@@ -111,16 +135,43 @@ impl Leech {
     }
 }
 
-/// Claims to have been apart from all but a few units, so that their holders publish tips.
+/// Claims to have been apart from all but a few units, so that their holders publish fingerprints.
 fn encode_false_coverage(context: &mut Context) -> Vec<u8> {
     let (slot, unit_count) = (context.get_slot(), context.boot.roster.certificates.len());
     let slots = slot.saturating_sub(FALSE_GAP_SLOT_COUNT)..slot;
     let mut intervals = vec![Vec::new(); unit_count];
-    for _ in 0..MIN_SHARED_UNIT_LIMIT {
+    for _ in 0..FALSE_OVERLAP_UNIT_COUNT {
         intervals[context.rng.random_range(0..unit_count)] = vec![slots.clone()];
     }
-    let content = Coverage { slots, intervals }.encode();
-    encode_notice(&context.boot.identity, slot, NoticeKind::Coverage, &content)
+    let coverage = Coverage { slots, intervals };
+    let content = Inventory {
+        coverage,
+        bundles: None,
+    }
+    .encode();
+    encode_notice(
+        &context.boot.identity,
+        slot,
+        NoticeKind::GapInventory,
+        &content,
+    )
+}
+
+/// Claims to hold every unit in none of the known bundles, so that every run needs a fingerprint.
+fn encode_empty_inventory(context: &mut Context) -> Vec<u8> {
+    let (slot, unit_count) = (context.get_slot(), context.boot.roster.certificates.len());
+    let slots = slot.saturating_sub(FALSE_GAP_SLOT_COUNT)..slot;
+    let intervals = vec![vec![slots.clone()]; unit_count];
+    let inventory = Inventory {
+        coverage: Coverage { slots, intervals },
+        bundles: Some(BundleList::new(0, std::iter::empty())),
+    };
+    encode_notice(
+        &context.boot.identity,
+        slot,
+        NoticeKind::Inventory,
+        &inventory.encode(),
+    )
 }
 
 /// Claims to be far ahead or far behind in every collection.
