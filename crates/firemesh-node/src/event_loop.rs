@@ -184,6 +184,7 @@ impl EventLoop {
         pass_events(
             &mut *self.radio,
             LinkId::PRIMARY,
+            self.next_receive_time,
             protocol,
             outputs,
             |event| match *event {

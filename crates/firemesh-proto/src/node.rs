@@ -10,6 +10,7 @@ use firemesh_dissemination::state::peers::Peer;
 use firemesh_dissemination::tasks::acknowledger::Acknowledger;
 use firemesh_dissemination::tasks::collector::Collector;
 use firemesh_dissemination::tasks::decoder::Decoder;
+use firemesh_dissemination::tasks::failover::Failover;
 use firemesh_dissemination::tasks::feedback::exchange_receipts;
 use firemesh_dissemination::tasks::origin::Origin;
 use firemesh_dissemination::tasks::pruner::prune_item;
@@ -27,7 +28,9 @@ use firemesh_link::radio::Ticket;
 use firemesh_log::{RecordSnapshot, Survey, Verdict};
 use firemesh_replica::StateFile;
 use firemesh_sync::SyncMessage;
-use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, UnitHealth, UnitId};
+use firemesh_types::{
+    KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, ThinningStatus, UnitHealth, UnitId,
+};
 
 use crate::composition::{
     drain_outputs, get_replica_status, handle_replica_input, poll_replica, start_context,
@@ -38,7 +41,7 @@ use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::admission::Admission;
 use crate::tasks::answers::Answers;
-use crate::tasks::fork_search::ForkSearch;
+use crate::tasks::forks::ForkAudit;
 use crate::tasks::imports::update_import_load;
 use crate::tasks::intake::Intake;
 use crate::tasks::live_volunteer::LiveVolunteer;
@@ -58,13 +61,14 @@ pub struct RotatingNode {
     intake: Intake,
     near_units: NearUnits,
     acceptance: Acceptance,
-    fork_search: ForkSearch,
+    fork_audit: ForkAudit,
     decoder: Decoder,
     puller: Puller,
     answers: Answers,
     live_volunteer: LiveVolunteer,
     reconciler: Reconciler,
     surveyor: Surveyor,
+    failover: Failover,
     contact: Contact,
     reachability: Reachability,
     time_challenger: TimeChallenger,
@@ -91,13 +95,14 @@ impl RotatingNode {
             intake: Intake::default(),
             near_units: NearUnits::default(),
             acceptance: Acceptance::default(),
-            fork_search: ForkSearch::default(),
+            fork_audit: ForkAudit::default(),
             decoder: Decoder::default(),
             puller: Puller::default(),
             answers: Answers::default(),
             live_volunteer: LiveVolunteer::default(),
             reconciler: Reconciler::new(boot.identity.clone()),
             surveyor: Surveyor::default(),
+            failover: Failover::default(),
             contact: Contact::new((boot.now.micros / 1000) as Ms),
             reachability: Reachability::default(),
             time_challenger: TimeChallenger::default(),
@@ -127,8 +132,6 @@ impl RotatingNode {
     /// Returns whether a token, a tag or a signature has confirmed the frame.
     fn handle_frame(&mut self, frame: &[u8]) -> Result<bool, DropReason> {
         let context = &mut self.context;
-        let held_ms =
-            (context.link.radio).measure_hold_ms(context.now_ms, context.load.get_frame_ms());
         let (Header { kind, sender }, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
         if kind == FrameKind::Sync {
             return self.handle_sync_frame(sender, body);
@@ -170,7 +173,7 @@ impl RotatingNode {
                 if let Some(acknowledgers) = broadcast.acknowledgers {
                     (self.acknowledger).observe_data(context, get_code(stamp), &acknowledgers);
                 }
-                self.handle_broadcast(sender, stamp, broadcast, is_signed, held_ms, frame.len());
+                self.handle_broadcast(sender, stamp, broadcast, is_signed, frame.len());
             }
             FrameKind::Request | FrameKind::Sync | FrameKind::KeyRequest => {
                 self.answers.handle_request(
@@ -238,7 +241,6 @@ impl RotatingNode {
         stamp: Stamp,
         broadcast: Broadcast,
         is_signed: bool,
-        held_ms: Ms,
         length: usize,
     ) {
         let context = &mut self.context;
@@ -247,13 +249,11 @@ impl RotatingNode {
             context.replica.get_incident().to_slot(broadcast.time_ms),
         );
         let (peers, round) = (&mut context.peers, context.timing.to_round(slot));
+        peers.batch_interval_ms = context.link.radio.batches.get_interval_ms();
+        peers.receive_lag_ms = context.link.radio.receive_lag_ms;
         match is_signed {
-            true => {
-                peers.observe_broadcast(now_ms, sender, stamp.sequence, &broadcast, held_ms, round)
-            }
-            false => {
-                peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.uptime_ms, held_ms)
-            }
+            true => peers.observe_broadcast(now_ms, sender, stamp.sequence, &broadcast, round),
+            false => peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.uptime_ms),
         }
         if let Some(peer) = peers.get_mut(sender) {
             (peer.is_busy, peer.airtime_ms) =
@@ -282,7 +282,6 @@ impl RotatingNode {
         let has_data = broadcast.has_data();
         // This frame has waited for the air, and so has the data frame before it, which is longer.
         let delay_ms = context.peers.get(sender).map_or(0, |peer| peer.delay_ms)
-            + held_ms
             + context.peers.get_latency_ms();
         let covered_ms = now_ms
             - delay_ms
@@ -323,13 +322,18 @@ impl RotatingNode {
         if let Some(digest) = broadcast.digest {
             let context = &mut self.context;
             self.puller.observe_digest(context, sender, &digest);
+            let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
             if is_reliable {
-                let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
+                // Few neighbours list a local bundle.
+                let local_ids = context.list_local_ids();
+                let is_listed = |id| {
+                    local_ids.contains(&id) || digest.items.iter().any(|(other, _)| *other == id)
+                };
                 (context.outbox)
                     .confirm_own_items(covered_ms - 3 * SHORT_VERIFY_BATCH_MS, is_listed);
             }
             (self.reachability).observe_listing(context, digest.items.iter().map(|(id, _)| *id));
-            (self.fork_search).observe_listing(sender, digest.items.iter().map(|(id, _)| *id));
+            (self.fork_audit).observe_listing(sender, is_listed);
             let ordering = self
                 .reconciler
                 .observe_digest(context, sender, slot, &digest.sync);
@@ -356,7 +360,7 @@ impl RotatingNode {
             return;
         }
         self.reachability.observe_listing(context, [id]);
-        self.fork_search.observe_listing(sender, [id]);
+        self.fork_audit.observe_listing(sender, |other| other == id);
         let is_new = !context.store.contains(id);
         let is_requested = is_new && self.puller.observe_item(context, sender, id);
         let received = || Received {
@@ -380,13 +384,12 @@ impl RotatingNode {
             }
             Some(_) if !is_new => {}
             Some(Item::Bundle(_)) => {
-                self.fork_search.observe_bundle(context, received());
+                self.fork_audit.observe_bundle(context, received());
                 self.intake.add_bundle(context, received(), is_requested);
             }
             Some(Item::Notice(notice)) => {
                 context.store.insert(context.now_ms, id, &bytes);
-                self.fork_search
-                    .handle_notice(context, &notice, &received());
+                self.fork_audit.handle_notice(context, &notice, &received());
                 self.replica_due = context.time.now;
             }
         }
@@ -487,6 +490,7 @@ impl RotatingNode {
                 context.peers.frame_loss.unwrap_or(0.4),
                 context.link.radio.is_near_flood(context.now_ms),
             );
+            context.update_thinning();
             context.peers.decay_failures();
             self.surveyor.update_survey(context, range_codes);
             if context.replica.clock.has_gnss_time() {
@@ -500,6 +504,7 @@ impl RotatingNode {
                 is_member = context.planner.is_on_duty(self.slot),
                 plan_size = context.load.plan_size, members = ?Vec::from_iter(context.planner.iter_members(context.get_round()).map(|unit| unit.0)),
                 cadence = context.load.cadence,
+                stride = context.timing.stride,
                 ranges_m = ?context.planner.topology.ranges_m,
                 ratios = ?context.peers.delivery_ratios,
                 congestion = context.load.congestion,
@@ -521,6 +526,7 @@ impl RotatingNode {
                 context.planner.neighbour_count,
             );
         }
+        context.load.latency_ms = context.peers.get_latency_ms();
         (context.load).update_cadence(
             self.slot,
             context.now_ms,
@@ -529,6 +535,9 @@ impl RotatingNode {
             context.peers.list_cadences(context.now_ms),
             is_joining,
         );
+        context.set_stride(
+            (context.load).agree_on_stride(&context.peers.list_cadences(context.now_ms)),
+        );
         let heads = (context.replica.take_stored_heads(context.time).into_iter()).map(to_own_item);
         for item in heads.chain(self.origin.take_silent_run(context)) {
             self.intake.add_bundle(context, item, true);
@@ -536,7 +545,7 @@ impl RotatingNode {
         self.live_volunteer
             .look_for_unconnected(context, &self.surveyor);
         self.acceptance.catch_up.poll(context, &self.surveyor);
-        self.fork_search.publish_no_time_notice(context);
+        self.fork_audit.start_slot(context);
         self.reachability.start_slot(context);
     }
 
@@ -568,6 +577,7 @@ impl RotatingNode {
             self.reconciler.observe_silent_head(context, sender, unit);
         }
         self.acknowledger.poll(context);
+        self.failover.poll(context);
         let is_known = self.origin.is_known(context);
         if self.reconciler.poll(context, &self.contact, is_known) {
             self.intake.retry_blocked(context);
@@ -578,8 +588,8 @@ impl RotatingNode {
         }
         self.collector.poll(context);
         self.intake.poll(context);
-        (self.near_units).poll(context, &mut self.acceptance, &mut self.fork_search);
-        self.fork_search.poll(context);
+        (self.near_units).poll(context, &mut self.acceptance);
+        self.fork_audit.poll(context);
         self.puller.poll(context, &self.decoder);
         self.transmitter
             .poll(context, &self.surveyor, &mut self.collector);
@@ -660,6 +670,10 @@ impl Protocol for RotatingNode {
             drain_outputs(&mut self.context, outputs);
             return self.context.link.radio.set_dwell(dwell);
         }
+        if let Input::ReceiveLag(_, lag) = input {
+            self.context.link.radio.receive_lag_ms = lag.as_millis() as Ms;
+            return drain_outputs(&mut self.context, outputs);
+        }
         let has_time = self.set_time(now);
         let context = &mut self.context;
         match input {
@@ -698,7 +712,6 @@ impl Protocol for RotatingNode {
             Input::FramesSent(_, count) => {
                 context.link.radio.count_departures(
                     context.now_ms,
-                    context.peers.delay_ms,
                     context.get_receipt_wait_ms(),
                     count,
                 );
@@ -731,7 +744,7 @@ impl Protocol for RotatingNode {
                     } => context.replica.history.add_segment(bytes),
                     Input::PositionSourceStarted { max_delay } => {
                         context.replica.clock.set_max_delay(max_delay);
-                        self.fork_search.no_time_notices.has_position_source = true;
+                        self.fork_audit.no_time_notices.has_position_source = true;
                     }
                     Input::Identity(identity) => self.reconciler.newest_identity = identity,
                     Input::BackhaulStarted { has_radio } => {
@@ -791,13 +804,19 @@ impl Protocol for RotatingNode {
                 .count_heard(context.now_ms, COLLECTOR_TIMEOUT_MS),
             frame_loss: get_frame_loss(context),
             fixes_per_signature: context.load.cadence as u8,
-            is_congested: context.load.is_past_capacity,
+            is_congested: context.load.is_past_capacity || context.timing.is_thinning(),
+            thinning: context.timing.is_thinning().then(|| ThinningStatus {
+                far_interval_ms: (context.timing.stride * context.load.cadence) as u32
+                    * context.timing.slot_ms as u32,
+                unit_count: context.count_live_units(),
+                forwarder_count: context.planner.get_plan_size().round() as usize,
+            }),
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
             is_unheard: self.reachability.is_unheard(context)
                 && !self.gateway.as_ref().is_some_and(Gateway::has_peer),
             backhaul: (self.gateway.as_ref()).map(|gateway| gateway.get_status(context.now_ms)),
-            no_time_ages_ms: self.fork_search.no_time_notices.list_ages_ms(context),
+            no_time_ages_ms: self.fork_audit.no_time_notices.list_ages_ms(context),
             has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),
             ..get_replica_status(context, now)
         }

@@ -62,7 +62,7 @@ fn list_request_ages_ms(context: &mut Context) -> Vec<Ms> {
             uptime_ms: now_ms as u16,
             ..broadcast.clone()
         };
-        (context.peers).observe_broadcast(now_ms, holder, age_ms as u16, &broadcast, 0, round);
+        (context.peers).observe_broadcast(now_ms, holder, age_ms as u16, &broadcast, round);
         // The holder delivers other items, so it is not given up.
         context.peers.get_mut(holder).unwrap().unanswered_count = 0;
         puller.observe_digest(context, holder, &digest);
@@ -86,7 +86,7 @@ fn a_fading_listener_that_asks_in_vain_stops_backing_off() {
 
 #[test]
 fn congestion_adds_no_fix_once_the_predicted_cadence_has_risen() {
-    let mut load = Load::new(RadioProfile::default(), Timing { slot_ms: SLOT_MS });
+    let mut load = Load::new(RadioProfile::default(), Timing::from_slot_ms(SLOT_MS));
     for (slot, is_near_flood) in (0..).zip([false, false, false, true]) {
         let clear_ratio = if is_near_flood { 0.8 } else { 1.0 };
         load.update(600, 600, 7.0, [clear_ratio, 0.1], 0.4, is_near_flood);

@@ -154,6 +154,7 @@ impl Protocol for DualRadioNode {
             Input::Frame(link, _)
             | Input::UndecryptableFrames(link)
             | Input::FramesSent(link, _)
+            | Input::ReceiveLag(link, _)
             | Input::Dwell(link, _) => *link,
             Input::Verified { job_id, .. } if *job_id & SECOND_JOB_FLAG != 0 => {
                 *job_id ^= SECOND_JOB_FLAG;

@@ -2,7 +2,7 @@
 //! they take 7 kB a second for 600 units.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use firemesh_log::archive::TimeMark;
@@ -20,7 +20,7 @@ pub struct History {
     pub coverage: CoverageIndex,
     /// Earlier bundles have expired.
     pub oldest_slot: Slot,
-    timing: Timing,
+    pub(crate) timing: Timing,
     /// Bundle items by slot.
     items: BTreeMap<Slot, Vec<Arc<[u8]>>>,
     byte_count: usize,
@@ -88,21 +88,33 @@ impl History {
         })
     }
 
+    /// Returns those of `slots` that have a bundle.
+    pub fn iter_slots(&self, slots: Range<Slot>) -> impl DoubleEndedIterator<Item = Slot> {
+        let slots = slots.start..slots.end.max(slots.start);
+        self.items.range(slots).map(|(slot, _)| *slot)
+    }
+
+    pub fn has_slot(&self, slot: Slot) -> bool {
+        self.items.contains_key(&slot)
+    }
+
+    /// Only a bundle that `is_live` shows that its units have returned. A hole of under two
+    /// `signing_interval`s, in slots, is a lost run.
     pub fn add_coverage(
         &mut self,
-        current_slot: Slot,
-        cadence: Slot,
         bundle: &Bundle,
+        signing_interval: Slot,
+        is_live: bool,
         directory: &Directory,
     ) {
-        let slot = bundle.slot();
-        // A silent unit's head says nothing of which units the node was connected to.
-        if slot >= self.timing.get_silence_cutoff(current_slot) {
-            let is_covered = |run: &&Run| !directory.is_thinned(run.certificate.key.unit);
-            for run in bundle.runs().iter().filter(is_covered) {
-                let slots = run.updates[0].slot()..slot + 1;
-                (self.coverage).insert_run(run.certificate.key.unit, slots, 2 * cadence - 1, true);
-            }
+        let is_covered = |run: &&Run| !directory.is_thinned(run.certificate.key.unit);
+        for run in bundle.runs().iter().filter(is_covered) {
+            let (unit, slots) = (
+                run.certificate.key.unit,
+                run.updates[0].slot()..bundle.slot() + 1,
+            );
+            let max_hole_length = 2 * signing_interval * self.timing.stride - 1;
+            (self.coverage).insert_run(unit, slots, max_hole_length, is_live);
         }
     }
 
@@ -309,7 +321,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "the bundle has expired")]
     fn a_bundle_is_held_after_32_minutes_of_operation() {
-        let timing = Timing { slot_ms: 500 };
+        let timing = Timing::from_slot_ms(500);
         let is_held_after = |minute_count: Ms| {
             let mut history = History::new(timing, &[]);
             for slot in 0..timing.count_slots(minute_count * 60_000) {

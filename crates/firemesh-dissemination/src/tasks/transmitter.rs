@@ -18,6 +18,7 @@ use crate::parameters::*;
 use crate::state::outbox::Outgoing;
 use crate::tasks::acknowledger::choose_acknowledgers;
 use crate::tasks::collector::Collector;
+use crate::tasks::early_copies::EarlyCopies;
 use crate::tasks::feedback::{Feedback, needs_probes, take_receipts};
 use crate::tasks::surveyor::Surveyor;
 use crate::tasks::tagger::Tagger;
@@ -52,6 +53,7 @@ pub struct Transmitter {
     record_wait_start_ms: Ms,
     digest_due_ms: Ms,
     feedback: Feedback,
+    early_copies: EarlyCopies,
     /// When the last signed broadcast was sent.
     signed_ms: Ms,
     tagger: Tagger,
@@ -98,6 +100,7 @@ impl Default for Transmitter {
             record_wait_start_ms: NEVER,
             digest_due_ms: NEVER,
             feedback: Feedback::default(),
+            early_copies: EarlyCopies::default(),
             signed_ms: NEVER,
             tagger: Tagger::default(),
             resumed_ms: NEVER,
@@ -111,15 +114,11 @@ impl Transmitter {
         if age < REPORT_COUNT {
             self.sensor_reports |= (if is_clear { 1 } else { 2 }) << (2 * age);
         }
-        context.outbox.set_outcome(
-            sequence,
-            is_clear,
-            context.peers.delivery_ratios,
-            RESIDUAL_LOSS
-                + PRESSURE_RESIDUAL_LOSS
-                    * context.load.get_pressure()
-                    * context.peers.delivery_ratios[1],
-        );
+        let ratios = context.peers.delivery_ratios;
+        // A missing receipt is better evidence than a silent dwell.
+        let pressure = context.load.get_pressure() * f64::from(context.link.radio.has_sensor());
+        let residual_loss = RESIDUAL_LOSS + PRESSURE_RESIDUAL_LOSS * pressure * ratios[1];
+        (context.outbox).set_outcome(sequence, is_clear, ratios, residual_loss);
     }
 
     /// The members change each round, so the burst of the records' budget is shared with those heard.
@@ -154,11 +153,15 @@ impl Transmitter {
             && !is_advertising
             && context.outbox.queue.is_empty()
             && context.outbox.generations.is_empty()
-            || !context.is_due(context.link.radio.backlog.get_empty_ms())
         {
             return;
         }
-        self.feedback.queue_early_copies(context);
+        let is_radio_free = context.is_due(context.link.radio.backlog.get_empty_ms());
+        // Near units need each uplink, so while the mesh is thinning a poll does not wait for the data before it.
+        if !(is_radio_free || is_poll_due && context.timing.is_thinning()) {
+            return;
+        }
+        self.early_copies.queue_copies(context);
         let max_symbol_count = context.load.get_coded_payload() / SYMBOL_BYTES;
         context
             .outbox
@@ -172,7 +175,8 @@ impl Transmitter {
             && context.link.radio.has_sensor()
             && context.get_receipt_wait_ms() == 0
             && context.link.radio.has_pending_frames();
-        let may_send_data = !awaits_outcome && context.is_due(self.next_frame_ms.max(yield_ms));
+        let may_send_data =
+            is_radio_free && !awaits_outcome && context.is_due(self.next_frame_ms.max(yield_ms));
         self.set_rates(context);
         let polls = match is_poll_due {
             true => collector.take_polls(context, context.load.get_max_payload()),
@@ -399,6 +403,9 @@ impl Transmitter {
                         kind = item.bytes[0],
                         length = item.bytes.len(),
                         item.rank,
+                        is_local = context.list_local_ids().contains(&item.id),
+                        item.sends.is_requested,
+                        is_live,
                         item.sends.repeat_count,
                         is_on_duty = context.planner.is_on_duty(item.generation.slot),
                         age_ms = LIVE_MS - item.expiry_ms + now_ms,
@@ -469,7 +476,7 @@ impl Transmitter {
                 .clock
                 .get_advertised_time_source(context.time.now),
             duty_mask: (0..4).filter(is_member).map(|age| 1 << age).sum(),
-            cadence: context.load.proposed_cadence as u8,
+            cadence: context.load.encode_proposal(),
             is_busy: context.outbox.has_work_before(
                 Ms::MAX,
                 context.peers.delivery_ratios,
@@ -591,6 +598,7 @@ fn get_digest_interval_ms(context: &Context) -> Ms {
         .load
         .get_digest_interval_ms(context.peers.count_heard(context.now_ms, ROUND_MS))
         + DIGEST_DELAY_COUNT * context.get_queue_delay_ms()
+        + DIGEST_LATENCY_COUNT * context.get_scarce_latency_ms()
         + (if context.is_drone() {
             0.0
         } else {

@@ -111,9 +111,11 @@ pub trait Radio {
 }
 
 /// Hands a bounded number of the radio's waiting events to `observe`, and then to `protocol`.
+/// Until `receive_time` the protocol chose not to read frames, so that wait is no lag.
 pub(crate) fn pass_events(
     radio: &mut dyn Radio,
     link: LinkId,
+    receive_time: Monotonic,
     protocol: &mut dyn Protocol,
     outputs: &mut Vec<Output>,
     mut observe: impl FnMut(&RadioEvent<'_>),
@@ -125,6 +127,9 @@ pub(crate) fn pass_events(
         let now = read_monotonic_clock();
         let input = match event {
             RadioEvent::Frame(frame) => Input::Frame(link, frame),
+            RadioEvent::Arrival(arrived_at) => {
+                Input::ReceiveLag(link, now - arrived_at.max(receive_time).min(now))
+            }
             RadioEvent::FramesSent(frame_count) => Input::FramesSent(link, frame_count),
             RadioEvent::Dwell(dwell_index) => Input::Dwell(link, dwell_index),
             RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
@@ -160,6 +165,8 @@ pub enum BroadcastRepeater {
 #[derive(Debug)]
 pub enum RadioEvent<'a> {
     Frame(&'a [u8]),
+    /// When the host received the following frame. Without it, that is now.
+    Arrival(Monotonic),
     /// This many more of the node's own frames have left the queue.
     FramesSent(usize),
     /// The dwell in which the following frames, received or sent, started. Reported on each change.

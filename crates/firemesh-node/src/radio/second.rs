@@ -86,6 +86,7 @@ impl SecondRadio {
         super::pass_events(
             &mut *self.radio,
             LinkId::SECONDARY,
+            Monotonic::default(),
             protocol,
             outputs,
             |event| {

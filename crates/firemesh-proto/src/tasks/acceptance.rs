@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use firemesh_dissemination::context::{Context, Received};
 use firemesh_dissemination::state::store::LiveItem;
+use firemesh_dissemination::tasks::local_scope::limit_scope;
 use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Bundle, Run, VerifiedBundle};
@@ -15,7 +16,7 @@ use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 use crate::composition::try_prove;
 use crate::parameters::*;
 use crate::tasks::catch_up::CatchUp;
-use crate::tasks::fork_search::compare_with_history;
+use crate::tasks::forks::compare_with_history;
 use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle, schedule_import};
 use crate::tasks::stored_spans::StoredSpans;
 
@@ -68,7 +69,7 @@ impl Acceptance {
         let lifetime_ms = if is_import {
             get_import_lifetime_ms(context)
         } else {
-            LIVE_MS
+            context.get_live_ms(slot)
         };
         let mut needs_history = is_beyond_ledger(context, bundle);
         let is_outdated =
@@ -122,9 +123,9 @@ impl Acceptance {
         }
         if has_new_run && source != Source::Disk {
             (context.replica.history).add_coverage(
-                context.time.slot,
-                context.load.cadence,
                 bundle,
+                context.load.cadence,
+                is_live,
                 &context.replica.directory,
             );
             (context.replica.history).append_item(
@@ -253,7 +254,7 @@ pub fn publish_bundle(
         true => schedule_import(context, slot),
         false => (
             slot,
-            context.now_ms + LIVE_MS - context.get_slot_age_ms(slot),
+            context.now_ms + context.get_live_ms(slot) - context.get_slot_age_ms(slot),
         ),
     };
     let live = LiveItem {
@@ -267,7 +268,7 @@ pub fn publish_bundle(
     if let Some(stored) = context.store.get_mut(item.id) {
         stored.live = Some(live);
     }
-    if is_own || context.planner.is_on_duty(slot) {
+    if is_own || limit_scope(context, item.id) && context.planner.is_on_duty(slot) {
         context.push_item(item.id, is_own);
         prune_item(context, item.id);
     }
