@@ -27,6 +27,7 @@ pub static HISTORY: LazyLock<SignedHistory> = LazyLock::new(|| {
             digest: Checkpoint::compute_digest(&hashes),
         });
         let preamble = Preamble {
+            extension: Default::default(),
             checkpoint,
             survey: None,
             max_used_slot: None,
