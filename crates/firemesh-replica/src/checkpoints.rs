@@ -89,3 +89,27 @@ impl CheckpointChain {
         .into_boxed();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the slots of the runs with a report, among runs of one slot each.
+    fn list_report_slots(interval_slot_count: u64, last_offer_slot: Slot) -> Vec<Slot> {
+        let mut chain = CheckpointChain::default();
+        Vec::from_iter((1000..1100).filter(|slot| {
+            if *slot <= last_offer_slot {
+                chain.set_health(UnitHealth::default(), interval_slot_count);
+            }
+            let previous_hash = (*slot > 1000).then_some([0; 16]);
+            chain.open_run(UnitId(15), *slot, previous_hash, None, Vec::new());
+            (chain.get_preamble()).is_some_and(|preamble| preamble.extension.health.is_some())
+        }))
+    }
+
+    #[test]
+    fn health_goes_with_checkpoints_within_its_interval_and_is_never_repeated() {
+        assert_eq!(list_report_slots(0, 1040), [1000, 1016, 1032, 1048]);
+        assert_eq!(list_report_slots(40, Slot::MAX), [1000, 1048, 1096]);
+    }
+}
