@@ -26,14 +26,14 @@ A receipt is 100 bytes. An order to 600 units, at 135 bytes of frame overhead, 4
 
 | Design | First hop | Onward | Share of 10 s |
 | --- | --- | --- | --- |
-| A signed frame each, then flooded (built) | 1.4 s | 3.2 s | 46% |
+| A signed frame each, then flooded (built first) | 1.4 s | 3.2 s | 46% |
 | Forwarded only towards the issuer | 1.4 s | 0.9 s | 23% |
 | That, with the first hop in the unit's next uplink | 0.45 s | 0.9 s | 14% |
 | An aggregate signature whose period is the hash of the order and state, summed by the collector | 0.25 s | 0.5 s | 8% |
-| Bits in the signed run | | | 7% |
+| Bits in the signed run (built second) | | | 7% |
 
-The fourth is safe although a disk may be lost, because that period has only one message. It and the last are the designs that fit. Both change the live path, and neither is built.
-Late positions endanger more than late receipts, so the addressees pace theirs. On `target/evacuation-600`:
+The fourth is safe although a disk may be lost, because that period has only one message. It and the last are the designs that fit. Both change the live path, so the first was built first.
+Late positions endanger more than late receipts, so the addressees paced theirs. On `target/evacuation-600`:
 
 | Change, each on top of the one before | Late pairs of 41 million | Receipts, p50 | Airtime of records |
 | --- | --- | --- | --- |
@@ -48,6 +48,55 @@ Late positions endanger more than late receipts, so the addressees pace theirs. 
 
 The airtime is the mean over the run, about twice the estimate. Fewer repairs did not lower it, as had been expected, and the rest is not explained.
 Emergencies took at most 2.7 s in all of these runs, and the order 1.1 s. A tally is urgent, because a wiped issuer beside two flooders otherwise lacked it after 10 s.
+
+### Receipts in runs
+
+Paced records took 40 s, and broke the `messages` promise 914 times with seed 1. Receipts now ride in the preamble, and the pacer, the batching and the suspended repairs are gone.
+
+| Choice | Arithmetic, at 300 runs a second and 15 copies | |
+| --- | --- | --- |
+| 4 bytes of the order's id in each run | 7.6% of the channel, and another command key can forge a match | Rejected |
+| 8 bytes once in a bundle, and 21 bits in each run | 4.9% | Rejected |
+| That, and no bits if the previous run has the same receipts | 1.7% and 29 bits for each change | Chosen. Units of one bundle answer together |
+
+The issuer could find two orders with one 8-byte prefix, but it can sign any tally anyway. The addressee still signs and stores an ordinary receipt, and only withholds it, so restarts, quotas and the checker did not change.
+
+Wrong guess: that runs could carry every receipt. The black box acknowledges an order in a partition, and then destroys that unit. A record survives that at its neighbours, and a run does not.
+So the last eight receipts of an order, and all of a small one, are still records. For a large order that loss remains, and reads as "no receipt".
+
+| Seed | Slowest receipt or acknowledgement | Late pairs of 41 million | Without messages | Where they differ |
+| --- | --- | --- | --- | --- |
+| 701 | 6.0 s | 988 | 109 | Scattered, 356 at the emergencies |
+| 702 | 5.5 s | 82 | 560 | |
+| 703 | 5.6 s | 59,553 | 0 | Notices of the fork search from about 80 nodes, 3.5 s after the ten restarts. No message was on air |
+| 704 | 5.8 s | 99 | 133 | |
+| 705 | 4.0 s | 2,922 | 3,060 | |
+| 706 | 4.0 s | 11 | 28 | |
+| 707 | 4.2 s | 204 | 363 | |
+| 708 | 5.6 s | 106 | 55 | 13 s and 34 s after the order |
+| 709 | 4.1 s | 25,143 | 0 | All at the emergencies |
+| 710 | 5.9 s | 1,626 | 76 | All at the emergencies |
+
+The promise held in all ten. Seeds 701 to 705 ran before the rule of the last eight. The two runs of a seed diverge at the first message, so counts of hundreds are noise.
+
+### What stands in the way: the emergencies
+
+Twenty emergencies in one instant take 210 to 260 ms of air within a second, where 8 forwarders × 1.67 copies of their bytes alone need 100. Frames then wait up to 240 ms, and a bundle that needs several repeats is late.
+Each row has six such bursts for each seed. Nothing was kept, because each gain delays the emergencies, which have the same 3 s.
+
+| Change | Seeds | Air for one burst | Late pairs | Slowest emergency |
+| --- | --- | --- | --- | --- |
+| None | 1 | 255 ms | 0 | 1.9 s |
+| Forwarders batch for 300 ms | 1 | 255 ms | 1,305 | 2.0 s |
+| Only a burst's first goes before bundles | 1 | 243 ms | 1,937 | 2.3 s |
+| Requests wait 600 ms | 1 | 263 ms | 6,576 | 3.6 s |
+| The first two | 1 | 266 ms | 20,702 | 3.1 s |
+| All three | 1 | 234 ms | 1 | 2.7 s |
+| None, with bursts at another phase of the round | 2 to 4 | 232 ms | 79,314 | 2.2 s |
+| The previous round's forwarders push no message | 2 to 4 | 178 ms | 3,441 | 2.3 s |
+| They push for 150 ms more | 2 to 4 | 197 ms | 40,951 | 3.0 s |
+
+The last two are the most promising. Three bursts of 18 decide their counts, so they need many more seeds, and a check that no emergency stalls at a round's end.
 
 ## A flood of valid messages
 
