@@ -35,27 +35,22 @@ fn main() {
     let key = hex::encode(roster.incident.authority_public_key);
     for directory in cases {
         println!("{}", directory.file_name().unwrap().display());
-        time_command(&directory, "incident export --output incident.fmx");
-        time_command(
+        time_command(&directory, "export --output incident.fmx");
+        let report = time_command(
             &directory,
-            &format!("incident verify incident.fmx --authority {key}"),
+            &format!("verify incident.fmx --authority {key}"),
         );
+        assert!(report.contains("1200, of which 0 have gaps"), "{report}");
+        let counts = report.lines().find(|line| line.starts_with("Bundles"));
+        println!("  {}", counts.unwrap());
         fs::remove_file(directory.join("incident.fmx")).unwrap();
     }
 }
 
-fn time_command(directory: &Path, arguments: &str) {
+fn time_command(directory: &Path, arguments: &str) -> String {
     let start = Instant::now();
-    let output = run_firemesh(directory, arguments);
-    let (duration, text) = (start.elapsed(), String::from_utf8_lossy(&output.stdout));
-    assert!(
-        text.contains("1200, of which 0 have gaps") && output.status.success(),
-        "{output:?}"
-    );
-    let bundles = text.lines().find(|line| line.starts_with("Bundles"));
-    println!(
-        "  {}: {duration:.1?}; {}",
-        &arguments[..15],
-        bundles.unwrap()
-    );
+    let output = run_firemesh(directory, &format!("incident {arguments}"));
+    println!("  {}: {:.2?}", &arguments[..6], start.elapsed());
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
 }

@@ -25,7 +25,7 @@ const GAP_COLUMNS: &str = "callsign,id,from,to,duration_s,cause";
 
 #[derive(clap::Subcommand)]
 pub enum IncidentCommand {
-    /// Write all that a node has stored to one file without secrets, signed with its key, and verify it.
+    /// Write all that a node has stored to one file without secrets, signed with its key.
     Export {
         /// The file to create.
         #[arg(long, value_name = "FILE")]
@@ -63,8 +63,7 @@ struct GapRow<'a> {
 pub fn run_incident_command(command: IncidentCommand) -> anyhow::Result<ExitCode> {
     match command {
         IncidentCommand::Export { output, config } => {
-            let authority = export_incident(&NodeConfig::load(&config)?, &output)?;
-            verify_incident(&output, &authority, None, None)
+            export_incident(&NodeConfig::load(&config)?, &output)
         }
         IncidentCommand::Verify {
             file,
@@ -75,15 +74,15 @@ pub fn run_incident_command(command: IncidentCommand) -> anyhow::Result<ExitCode
     }
 }
 
-/// Returns the authority's public key. The file appears only when it is complete and on the disk.
-fn export_incident(config: &NodeConfig, path: &Path) -> anyhow::Result<[u8; 32]> {
+/// It only copies, because the node has verified all of it, and may be a slow device. The file appears only when it is complete and on the disk.
+fn export_incident(config: &NodeConfig, path: &Path) -> anyhow::Result<ExitCode> {
     let (identity, roster) = read_identity_and_roster(&config.identity_file, &config.roster_file)?;
     let describe_error = || format!("cannot create {}", path.display());
     let mut file =
         tempfile::NamedTempFile::new_in(find_new_parent(path)?).with_context(describe_error)?;
     let (state_directory, mut output) = (&config.state_directory, BufWriter::new(&mut file));
-    (write_export(state_directory, &roster, &identity, &mut output))
-        .and_then(|()| output.flush())
+    let digest = (write_export(state_directory, &roster, &identity, &mut output))
+        .and_then(|digest| output.flush().map(|()| digest))
         .with_context(|| {
             format!(
                 "cannot export {} to {}",
@@ -96,7 +95,13 @@ fn export_incident(config: &NodeConfig, path: &Path) -> anyhow::Result<[u8; 32]>
     // Unlike a link, this works on the FAT of a memory stick.
     file.persist(path).with_context(describe_error)?;
     File::open(find_parent(path))?.sync_all()?;
-    Ok(roster.incident.authority_public_key)
+    let [authority, digest] = [roster.incident.authority_public_key, digest].map(hex::encode);
+    writeln!(
+        io::stdout(),
+        "Authority     {authority}\nDigest        {digest}"
+    )?;
+    eprintln!("`firemesh incident verify` checks the file, and lists its gaps.");
+    Ok(ExitCode::SUCCESS)
 }
 
 fn find_parent(path: &Path) -> &Path {
@@ -241,7 +246,7 @@ fn describe_gaps(unit: &UnitReport) -> Option<String> {
     let lengths_ms = unit.gaps.iter().map(|gap| compute_length_ms(&gap.times_ms));
     let (longest_ms, longest) = lengths_ms.clone().zip(&unit.gaps).max_by_key(|gap| gap.0)?;
     Some(format!(
-        "{callsign:?}: {} of {} s in all; longest {} s {}; last position {}",
+        "{callsign:?}: {}, of {} s in all; longest {} s {}; last position {}",
         unit.gaps.len(),
         lengths_ms.fold(0, UnixMs::saturating_add) / 1000,
         longest_ms / 1000,

@@ -57,12 +57,13 @@ enum Section<'a> {
 }
 
 /// Copies only the files that it names, so no key leaves the state directory. The node may be running.
+/// Returns the digest.
 pub fn write_export(
     state_directory: &Path,
     roster: &Roster,
     identity: &Identity,
     output: &mut impl Write,
-) -> io::Result<()> {
+) -> io::Result<[u8; 32]> {
     let reader = HistoryReader::open(state_directory, roster)?;
     let segments = list_segments(state_directory)?;
     let read_file = |name: &str| ignore_not_found(fs::read(state_directory.join(name)));
@@ -113,5 +114,7 @@ pub fn write_export(
         }
     }
     write_section(Section::End)?;
-    output.write_all(&identity.sign_export(hasher.finalize().as_bytes()))
+    let digest = *hasher.finalize().as_bytes();
+    output.write_all(&identity.sign_export(&digest))?;
+    Ok(digest)
 }
