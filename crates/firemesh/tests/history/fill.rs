@@ -132,5 +132,6 @@ fn full_archive_is_not_refilled_with_what_it_removes() {
     let (status, _) = run_fill(post.path(), gateway.path(), config, |status| {
         status.is_complete
     });
-    assert_eq!(status.bundle_count, 10);
+    // The two windows that were requested before the first removal.
+    assert_eq!(status.bundle_count, 20);
 }

@@ -1,6 +1,6 @@
 //! Decides what to ask each peer for, and answers the peers' requests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +16,10 @@ use crate::storage::Archive;
 use crate::warning::ThrottledWarning;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// While windows wait to be fetched.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_secs(20);
+/// The second keeps the link busy while the first response is verified.
+const MAX_REQUEST_COUNT: usize = 2;
 /// A window is compared this long after its end, when its live bundles are on the disk.
 const SETTLING_MS: UnixMs = 6000;
 /// A peer may list windows this far ahead, because its time differs.
@@ -54,16 +58,17 @@ pub struct Filler {
 struct Connection {
     key: KeyId,
     pipe: Pipe,
-    request: Option<Request>,
-    response: Option<Response>,
-    /// This node's request that is under way.
-    awaited: Option<(Awaited, Instant)>,
+    requests: VecDeque<Request>,
+    responses: VecDeque<Response>,
+    /// This node's requests that are under way, in the order of their responses.
+    awaited: VecDeque<(Awaited, Instant)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Awaited {
     Changes,
-    Bundles(Window),
+    /// With the digest that the peer had listed.
+    Bundles(Window, Digest),
 }
 
 /// What is known of one peer's history.
@@ -97,9 +102,9 @@ impl Filler {
         let connection = Connection {
             key,
             pipe: Pipe::default(),
-            request: None,
-            response: None,
-            awaited: None,
+            requests: VecDeque::new(),
+            responses: VecDeque::new(),
+            awaited: VecDeque::new(),
         };
         self.connections.insert(id, connection);
         let source = self.sources.entry(key).or_default();
@@ -152,6 +157,8 @@ impl Filler {
                 self.sources.insert(connection.key, source);
             }
             flush(&mut connection.pipe);
+            let has_request = !connection.requests.is_empty() && connection.pipe.is_idle();
+            deadlines.extend(has_request.then(Instant::now));
             let send_time = connection.pipe.get_send_time(Instant::now());
             deadlines.extend(send_time.filter(|_| !is_congested));
             self.connections.insert(id, connection);
@@ -179,7 +186,7 @@ impl Filler {
 
     /// It waits while the pipe has a backlog, so that a peer can queue only one response.
     fn answer_request(&mut self, connection: &mut Connection, view: &NodeView) {
-        if let Some(request) = (connection.request).take_if(|_| connection.pipe.is_idle()) {
+        if let Some(request) = (connection.requests).pop_front_if(|_| connection.pipe.is_idle()) {
             let is_filling = self
                 .get_status(view)
                 .is_some_and(|status| status.pending_window_count > 0);
@@ -211,10 +218,9 @@ impl Filler {
         time_ms: UnixMs,
     ) -> io::Result<bool> {
         let now = Instant::now();
-        let is_waiting = match connection.awaited {
-            Some(_) => connection.response.is_none(),
-            None => source.paused_until.is_some_and(|time| now < time),
-        };
+        let is_waiting = connection.responses.is_empty()
+            && (connection.awaited.len() >= MAX_REQUEST_COUNT
+                || source.paused_until.is_some_and(|time| now < time));
         if is_waiting {
             return Ok(false);
         }
@@ -223,8 +229,8 @@ impl Filler {
             return Ok(true);
         }
         let first_slot = horizon_slot.max(self.store.get_retained_slot());
-        if let Some(((awaited, _), response)) =
-            connection.awaited.take().zip(connection.response.take())
+        if let Some(response) = connection.responses.pop_front()
+            && let Some((awaited, _)) = connection.awaited.pop_front()
         {
             let slots = first_slot..self.incident.to_slot(time_ms + MAX_LEAD_MS);
             self.handle_response(source, awaited, response, slots)?;
@@ -232,41 +238,55 @@ impl Filler {
         }
         // Two hubs that dial each other have two connections.
         let mut others = self.connections.values();
-        if others.any(|other| other.key == connection.key && other.awaited.is_some()) {
+        if others.any(|other| other.key == connection.key && !other.awaited.is_empty()) {
             return Ok(false);
         }
         source.pending = source.pending.split_off(&first_slot);
-        let is_poll_due = (source.listed_at).is_none_or(|time| now - time >= POLL_INTERVAL);
-        let (awaited, request) = if (source.has_more_changes || is_poll_due)
+        let end = self.find_unsettled_window(time_ms);
+        let poll_interval = match source.pending.range(..end).next() {
+            Some(_) => BUSY_POLL_INTERVAL,
+            None => POLL_INTERVAL,
+        };
+        let is_poll_due = (source.has_more_changes
+            || source
+                .listed_at
+                .is_none_or(|time| now - time >= poll_interval))
             && source.pending.len() < MAX_PENDING_COUNT
-        {
+            && (connection.awaited.iter()).all(|(awaited, _)| *awaited != Awaited::Changes);
+        let (awaited, request) = if is_poll_due {
             let cursor = source.cursor;
             (Awaited::Changes, Request::Changes { cursor, first_slot })
         } else {
-            match self.find_differing_window(source, self.find_unsettled_window(time_ms))? {
+            match self.find_differing_window(connection, source, end)? {
                 Ok(window) => {
                     let held = self.store.index.read_coverage(window)?;
-                    (Awaited::Bundles(window), Request::Bundles { window, held })
+                    let digest = source.pending[&window];
+                    (
+                        Awaited::Bundles(window, digest),
+                        Request::Bundles { window, held },
+                    )
                 }
                 Err(has_more) => return Ok(has_more),
             }
         };
         (connection.pipe).send_message(&FillMessage::Request(request).encode());
-        connection.awaited = Some((awaited, now));
-        Ok(false)
+        connection.awaited.push_back((awaited, now));
+        Ok(true)
     }
 
     /// Returns the newest pending window before `end` that differs, or else whether more are to be compared.
     fn find_differing_window(
         &mut self,
+        connection: &Connection,
         source: &mut Source,
         end: Window,
     ) -> io::Result<Result<Window, bool>> {
         let is_reserved = |window: Window| {
-            let mut requests = self.connections.values().filter_map(|other| other.awaited);
-            requests.any(|(awaited, time)| {
-                awaited == Awaited::Bundles(window) && time.elapsed() < RESERVATION_TIMEOUT
-            })
+            let others = self.connections.values().flat_map(|other| &other.awaited);
+            let others = others.filter(|(_, time)| time.elapsed() < RESERVATION_TIMEOUT);
+            (others.chain(&connection.awaited)).any(
+                |(awaited, _)| matches!(*awaited, Awaited::Bundles(other, _) if other == window),
+            )
         };
         let windows = source
             .pending
@@ -314,18 +334,18 @@ impl Filler {
                     source.listed_at = Some(Instant::now());
                 }
             }
-            (Awaited::Bundles(window), Response::Bundles { bundles, has_more }) => {
+            (Awaited::Bundles(window, digest), Response::Bundles { bundles, has_more }) => {
                 let outcome = self.store.add_bundles(window, &bundles)?;
                 self.status.bundle_count += outcome.stored_count;
                 if !(self.needs_retry(source, &outcome) || has_more && outcome.stored_count > 0) {
-                    source.pending.remove(&window);
+                    source.finish_window(window, digest);
                 }
             }
             (awaited, _) => {
                 source.paused_until = Some(Instant::now() + RETRY_DELAY);
                 // One unreadable file must not keep back the earlier windows.
-                if let Awaited::Bundles(window) = awaited {
-                    source.pending.remove(&window);
+                if let Awaited::Bundles(window, digest) = awaited {
+                    source.finish_window(window, digest);
                 }
             }
         }
@@ -348,15 +368,26 @@ impl Filler {
     }
 }
 
+impl Source {
+    /// A window that the peer has listed again meanwhile stays.
+    fn finish_window(&mut self, window: Window, digest: Digest) {
+        if self.pending.get(&window) == Some(&digest) {
+            self.pending.remove(&window);
+        }
+    }
+}
+
 impl Connection {
     fn receive_frame(&mut self, arrival: Instant, frame: &[u8]) -> Result<(), ProtocolError> {
         for message in self.pipe.receive_frame(arrival, frame)? {
             match FillMessage::decode(&message) {
-                Some(FillMessage::Request(request)) if self.request.is_none() => {
-                    self.request = Some(request);
+                Some(FillMessage::Request(request)) if self.requests.len() < MAX_REQUEST_COUNT => {
+                    self.requests.push_back(request);
                 }
-                Some(FillMessage::Response(response)) if self.awaited.is_some() => {
-                    self.response = Some(response);
+                Some(FillMessage::Response(response))
+                    if self.responses.len() < self.awaited.len() =>
+                {
+                    self.responses.push_back(response);
                 }
                 _ => return Err(ProtocolError),
             }

@@ -31,7 +31,8 @@ enum Frame<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
-    Acknowledgement(u64),
+    /// With the microseconds for which the receiver has held it back, which are no sign of a queue.
+    Acknowledgement(u64, u32),
 }
 
 /// The peer has sent what no honest node does.
@@ -46,7 +47,7 @@ pub struct Pipe {
     last_send_time: Option<Instant>,
     min_round_trip: Option<(Duration, Instant)>,
     round_trips: VecDeque<Duration>,
-    acknowledgements: Vec<u64>,
+    acknowledgements: Vec<(u64, Instant)>,
     /// The fragments that have overtaken `expected_number`.
     early_fragments: BTreeMap<u64, (bool, Vec<u8>)>,
     expected_number: u64,
@@ -97,21 +98,22 @@ impl Pipe {
     ) -> Result<Vec<Vec<u8>>, ProtocolError> {
         let mut messages = Vec::new();
         match postcard::from_bytes(frame).map_err(|_| ProtocolError)? {
-            Frame::Acknowledgement(number) => {
+            Frame::Acknowledgement(number, hold_us) => {
                 let sent_at = self.send_times.remove(&number).ok_or(ProtocolError)?;
-                self.adjust_window(arrival, arrival - sent_at);
+                let hold = Duration::from_micros(hold_us.into());
+                self.adjust_window(arrival, (arrival - sent_at).saturating_sub(hold));
             }
             Frame::Fragment {
                 number,
                 is_last,
                 bytes,
             } => {
-                // A sender has at most a request and a response under way.
+                // A lost fragment is repaired long before this many have overtaken it.
                 let max_lead = (2 * MAX_MESSAGE_BYTES / FRAGMENT_BYTES) as u64;
                 if (number.checked_sub(self.expected_number)).is_none_or(|lead| lead > max_lead) {
                     return Err(ProtocolError);
                 }
-                self.acknowledgements.push(number);
+                self.acknowledgements.push((number, arrival));
                 (self.early_fragments).insert(number, (is_last, bytes.to_vec()));
                 while let Some((is_last, bytes)) =
                     self.early_fragments.remove(&self.expected_number)
@@ -131,8 +133,10 @@ impl Pipe {
     /// Returns the frames that are due. `is_congested` says that live traffic alone fills the link.
     pub fn take_frames(&mut self, now: Instant, is_congested: bool) -> Vec<Vec<u8>> {
         let acknowledgements = self.acknowledgements.drain(..);
-        let mut frames =
-            Vec::from_iter(acknowledgements.map(|number| Frame::Acknowledgement(number).encode()));
+        let mut frames = Vec::from_iter(acknowledgements.map(|(number, arrival)| {
+            let hold_us = (now - arrival).as_micros().try_into().unwrap_or(u32::MAX);
+            Frame::Acknowledgement(number, hold_us).encode()
+        }));
         if is_congested {
             self.window = MIN_WINDOW;
         } else if self.get_send_time(now).is_some_and(|time| time <= now)

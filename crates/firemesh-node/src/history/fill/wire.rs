@@ -1,4 +1,4 @@
-//! The requests and responses that fill gaps, in postcard. Each end has one request under way.
+//! The requests and responses that fill gaps, in postcard. Responses come in the order of the requests.
 
 use std::collections::BTreeMap;
 
