@@ -100,6 +100,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn gap_is_for_lack_of_a_fix_only_if_updates_cover_all_of_it() {
+        let coverage = UnitCoverage {
+            updates: Intervals(vec![[0, 50_000], [70_000, 90_000]]),
+            positions: Intervals(vec![[0, 10_000], [30_000, 35_000], [70_000, 90_000]]),
+        };
+        let gaps = coverage.summarize([0, 90_000]).1.into_iter();
+        assert_eq!(
+            Vec::from_iter(gaps.map(|gap| (gap.times_ms, gap.cause))),
+            [
+                ([10_000, 30_000], GapCause::NoFix),
+                ([35_000, 70_000], GapCause::NoUpdate)
+            ]
+        );
+    }
+
+    #[test]
     fn gaps_are_those_of_the_sorted_times_in_any_order() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for count in 0..100 {

@@ -342,6 +342,7 @@ impl Filler {
                 }
             }
             (awaited, _) => {
+                self.status.invalid_count += 1;
                 source.paused_until = Some(Instant::now() + RETRY_DELAY);
                 // One unreadable file must not keep back the earlier windows.
                 if let Awaited::Bundles(window, digest) = awaited {
@@ -354,8 +355,9 @@ impl Filler {
 
     /// Invalid data may come from a damaged disk, so it only pauses the peer.
     fn needs_retry(&mut self, source: &mut Source, outcome: &Outcome) -> bool {
-        self.status.invalid_count += outcome.invalid_count;
         let needs_retry = outcome.has_unknown_key && source.retry_count < MAX_RETRY_COUNT;
+        let is_skipped = outcome.has_unknown_key && !needs_retry;
+        self.status.invalid_count += outcome.invalid_count + u64::from(is_skipped);
         source.retry_count = if needs_retry {
             source.retry_count + 1
         } else {

@@ -19,8 +19,9 @@ pub struct FillStatus {
     pub is_complete: bool,
     /// Each is ten seconds of history.
     pub pending_window_count: u64,
-    /// The stored and the refused ones, since the start.
+    /// The stored ones, since the start.
     pub bundle_count: u64,
     pub message_count: u64,
+    /// Refused bundles and messages, and the requests that a peer has failed to answer.
     pub invalid_count: u64,
 }
