@@ -73,7 +73,10 @@ fn viewer_and_a_unit_without_a_radio_share_a_net_through_either_hub() {
     let _second_hub = start_hub(&fleet, "units/0003-hub2", hosts[1]);
     wait_for_later_update(&viewer, "Crew");
     wait_for_later_update(&crew, "Lone");
-    assert_eq!(lone.get_mesh_status("is_unheard"), false);
+    // The status can be a second older than the connection.
+    wait_until("Lone counts as heard", STARTUP_TIMEOUT, || {
+        (lone.get_mesh_status("is_unheard") == false).then_some(())
+    });
 }
 
 #[test]

@@ -132,6 +132,6 @@ fn full_archive_is_not_refilled_with_what_it_removes() {
     let (status, _) = run_fill(post.path(), gateway.path(), config, |status| {
         status.is_complete
     });
-    // The two windows that were requested before the first removal.
-    assert_eq!(status.bundle_count, 20);
+    // Of 95. A second window may have been requested before the first removal.
+    assert!([10, 20].contains(&status.bundle_count), "{status:?}");
 }
