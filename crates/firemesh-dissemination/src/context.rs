@@ -83,6 +83,8 @@ pub struct Context {
     /// When any unit was last overheard, and when the last blackout ended.
     pub overheard_ms: Ms,
     pub silence_end_ms: Ms,
+    /// When the stride last was `timing.recent_stride`.
+    stride_ms: Ms,
     /// Secret, for the ids of items that collide.
     pub id_salt: [u8; 8],
 }
@@ -119,6 +121,7 @@ impl Context {
             advertise_until_ms: NEVER,
             advertised_ms: NEVER,
             published_ms: NEVER,
+            stride_ms: NEVER,
             overheard_ms: NEVER,
             silence_end_ms: NEVER,
         };
@@ -141,7 +144,17 @@ impl Context {
         (self.load).update_thinning(self.now_ms, live_count, member_count, self.peers.frame_loss);
     }
 
+    /// Returns whether the fleet's usual load nearly fills the channel, so that a queue is no sign of a surge.
+    pub fn is_saturated(&self) -> bool {
+        self.timing.is_thinning()
+            || self.load.is_past_capacity && self.planner.topology.has_repeater_plan()
+    }
+
     pub fn set_stride(&mut self, stride: u64) {
+        // A lower stride takes one period and the snapshot's lag to reach the plans.
+        if stride >= self.timing.recent_stride || self.now_ms - self.stride_ms > SILENCE_MS {
+            (self.timing.recent_stride, self.stride_ms) = (stride, self.now_ms);
+        }
         self.timing.stride = stride;
         self.replica.set_timing(self.timing);
         self.planner.timing = self.timing;
@@ -275,7 +288,7 @@ impl Context {
             // One drone replaces many crews, so they leave it the channel.
             let factor = if self.has_drones && !self.is_drone() {
                 CREW_CONTENTION_FACTOR
-            } else if self.timing.is_thinning() {
+            } else if self.is_drone() && self.is_saturated() {
                 THINNING_CONTENTION_FACTOR
             } else {
                 1.0

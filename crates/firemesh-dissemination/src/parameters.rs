@@ -182,12 +182,16 @@ pub(crate) const DOUBLE_CONGESTION_LATENESS_MS: f64 = 400.0;
 
 // Thinning.
 
-/// The stride is the least whose predicted uplinks and pushes fit in this. Other frames take a tenth more.
-pub(crate) const THINNING_SHARE: f64 = 0.87;
+/// The stride is the least whose predicted uplinks and pushes fit in this. Other frames take a seventh more.
+pub(crate) const THINNING_SHARE: f64 = 0.83;
+/// What a radio without send reports adds to that prediction, in receipts and needless repeats.
+pub(crate) const IP_DEMAND_FACTOR: f64 = 1.18;
 /// The stride does not rise to save a part of less than this.
-pub(crate) const MIN_FAR_SHARE: f64 = 0.2;
+pub(crate) const MIN_FAR_SHARE: f64 = 0.18;
 /// A lower stride must fit in this part of both.
-pub(crate) const THINNING_HYSTERESIS: f64 = 0.87;
+pub(crate) const THINNING_HYSTERESIS: f64 = 0.9;
+/// It must do so for this many rounds, because each change disturbs the plans.
+pub(crate) const RECOVERY_ROUND_COUNT: usize = 5;
 pub(crate) const MAX_STRIDE: u64 = 4;
 /// The prediction uses the smallest plan of this many rounds, and needs congestion in one of them.
 pub(crate) const THINNING_ROUND_COUNT: usize = 4;

@@ -91,5 +91,7 @@ pub(crate) const URGENT_AGE_MS: Ms = 2400;
 /// A node verifies the overheard uplink of a unit this near once the first fix that it lacks has this age.
 pub(crate) const DIRECT_RANGE_M: f32 = 1200.0;
 pub(crate) const DIRECT_CHECK_AGE_MS: Ms = 2700;
+/// Past capacity a whole bundle of near runs can be missing, whose single checks take longer.
+pub(crate) const OVERLOADED_CHECK_AGE_MS: Ms = 2450;
 /// Failed checks of overheard uplinks a second.
 pub(crate) const DIRECT_FAILURE_RATE_HZ: f64 = 2.0;

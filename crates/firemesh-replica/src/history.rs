@@ -113,7 +113,7 @@ impl History {
                 run.certificate.key.unit,
                 run.updates[0].slot()..bundle.slot() + 1,
             );
-            let max_hole_length = 2 * signing_interval * self.timing.stride - 1;
+            let max_hole_length = 2 * signing_interval * self.timing.recent_stride - 1;
             (self.coverage).insert_run(unit, slots, max_hole_length, is_live);
         }
     }

@@ -10,6 +10,8 @@ pub struct Timing {
     pub slot_ms: Ms,
     /// One of this many runs of each unit crosses the whole mesh. It is 1 while the load fits the channel.
     pub stride: u64,
+    /// The highest stride of the last seconds, to which the ages of far units still correspond.
+    pub recent_stride: u64,
 }
 
 impl Timing {
@@ -18,7 +20,11 @@ impl Timing {
     }
 
     pub fn from_slot_ms(slot_ms: Ms) -> Self {
-        Self { slot_ms, stride: 1 }
+        Self {
+            slot_ms,
+            stride: 1,
+            recent_stride: 1,
+        }
     }
 
     pub fn is_thinning(self) -> bool {
@@ -42,7 +48,7 @@ impl Timing {
 
     /// Returns what thinning adds to the interval between a far unit's runs.
     pub fn get_far_delay_ms(self) -> Ms {
-        ((self.stride - 1) * self.get_max_cadence()) as Ms * self.slot_ms
+        ((self.recent_stride - 1) * self.get_max_cadence()) as Ms * self.slot_ms
     }
 
     /// Rounds up.
@@ -75,7 +81,11 @@ mod tests {
             .into_iter()
             .flat_map(|slot_ms| (1..=8).map(move |stride| (slot_ms, stride)))
         {
-            let timing = Timing { slot_ms, stride };
+            let timing = Timing {
+                slot_ms,
+                stride,
+                recent_stride: stride,
+            };
             let cadence = timing.get_max_cadence();
             for first_slot in 1000..1000 + cadence * stride {
                 let slots = (0..stride).map(|period| first_slot + period * cadence);
@@ -94,6 +104,7 @@ mod tests {
             Timing {
                 slot_ms: 500,
                 stride,
+                recent_stride: stride,
             }
             .get_silence_cutoff(100)
         });

@@ -291,9 +291,14 @@ impl Load {
     ) {
         let (cadence, unit_count) = (self.timing.get_max_cadence(), live_count as f64);
         let stream_bytes = predict_stream_bytes(unit_count, member_count as f64, cadence);
+        let factor = if self.radio.has_send_reports {
+            1.0
+        } else {
+            IP_DEMAND_FACTOR
+        };
         let demand = Demand {
-            uplink_share: self.predict_uplink_share(unit_count, cadence),
-            member_share: self.predict_copy_share(stream_bytes, cadence, REPEAT_FACTOR),
+            uplink_share: factor * self.predict_uplink_share(unit_count, cadence),
+            member_share: factor * self.predict_copy_share(stream_bytes, cadence, REPEAT_FACTOR),
             member_count,
         };
         let was_disturbed = now_ms - self.disturbed_ms < THINNING_ROUND_COUNT as Ms * ROUND_MS;

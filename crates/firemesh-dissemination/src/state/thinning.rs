@@ -11,7 +11,7 @@ use crate::parameters::*;
 
 const NOMINAL_LOSS: f64 = 0.4;
 /// The weight of one round in the mean loss.
-const LOSS_WEIGHT: f64 = 0.25;
+const LOSS_WEIGHT: f64 = 0.1;
 
 /// The prediction of the load at the nominal loss, as shares of the channel.
 #[derive(Clone, Copy)]
@@ -26,6 +26,8 @@ pub struct Thinning {
     /// Of the last rounds, newest first.
     member_counts: VecDeque<usize>,
     mean_loss: Option<f64>,
+    /// The consecutive rounds in which a lower stride has fitted.
+    spare_round_count: usize,
     /// The stride that this node asks for in its broadcasts.
     pub proposed_stride: u64,
 }
@@ -35,6 +37,7 @@ impl Default for Thinning {
         Self {
             member_counts: VecDeque::new(),
             mean_loss: None,
+            spare_round_count: 0,
             proposed_stride: 1,
         }
     }
@@ -72,7 +75,15 @@ impl Thinning {
         } else {
             self.proposed_stride
         };
-        self.proposed_stride = (1..max_stride).find(fits).unwrap_or(max_stride);
+        let stride = (1..max_stride).find(fits).unwrap_or(max_stride);
+        self.spare_round_count = if stride < self.proposed_stride {
+            self.spare_round_count + 1
+        } else {
+            0
+        };
+        if stride > self.proposed_stride || self.spare_round_count >= RECOVERY_ROUND_COUNT {
+            self.proposed_stride = stride;
+        }
         tracing::debug!(
             local_share,
             far_share,
@@ -112,11 +123,11 @@ mod tests {
     #[test]
     fn the_stride_is_the_least_that_fits_and_saves_enough() {
         for (uplink_share, member_count, frame_loss, expected) in [
-            (0.35, 10, 0.4, 1),
-            (0.35, 10, 0.9, 1),
+            (0.3, 10, 0.4, 1),
+            (0.3, 10, 0.9, 1),
             (0.5, 10, 0.4, 2),
             (0.5, 10, 0.1, 1),
-            (0.25, 30, 0.4, 3),
+            (0.2, 30, 0.4, 3),
             (0.3, 200, 0.4, MAX_STRIDE),
             // No stride helps where the uplinks alone fill the channel.
             (1.5, 4, 0.4, 1),
@@ -136,10 +147,10 @@ mod tests {
     }
 
     #[test]
-    fn thinning_ends_only_well_below_the_load_at_which_it_began() {
+    fn thinning_ends_only_below_the_load_at_which_it_began() {
         let mut thinning = Thinning::default();
         let strides =
-            [0.35, 0.5, 0.35, 0.2].map(|share| run_rounds(&mut thinning, 10, share, 10, 0.4));
+            [0.32, 0.5, 0.32, 0.2].map(|share| run_rounds(&mut thinning, 10, share, 10, 0.4));
         assert_eq!(strides, [1, 2, 2, 1]);
     }
 

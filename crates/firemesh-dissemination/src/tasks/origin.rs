@@ -469,6 +469,10 @@ impl OwnRun {
         let excess_ms =
             context.get_slot_age_ms(self.bundle.slot()) - context.timing.get_uplink_end_ms();
         let extension_ms = match self.is_sparse(context) {
+            // Near units need every run that can still be on time.
+            _ if context.timing.is_thinning() => {
+                context.load.get_deadline_age_ms() - context.timing.get_uplink_end_ms()
+            }
             true => SPARSE_EXTENSION_MS,
             false => self.signed_age_ms + 3 * context.peers.get_latency_ms(),
         };

@@ -158,7 +158,7 @@ impl Transmitter {
         }
         let is_radio_free = context.is_due(context.link.radio.backlog.get_empty_ms());
         // Near units need each uplink, so while the mesh is thinning a poll does not wait for the data before it.
-        if !(is_radio_free || is_poll_due && context.timing.is_thinning()) {
+        if !(is_radio_free || is_poll_due && context.is_saturated()) {
             return;
         }
         self.early_copies.queue_copies(context);

@@ -268,7 +268,13 @@ pub fn publish_bundle(
     if let Some(stored) = context.store.get_mut(item.id) {
         stored.live = Some(live);
     }
-    if is_own || limit_scope(context, item.id) && context.planner.is_on_duty(slot) {
+    // A global bundle can outlive the plan of its round.
+    let duty_slot = if context.get_slot_age_ms(slot) < LIVE_MS {
+        slot
+    } else {
+        context.time.slot
+    };
+    if is_own || limit_scope(context, item.id) && context.planner.is_on_duty(duty_slot) {
         context.push_item(item.id, is_own);
         prune_item(context, item.id);
     }

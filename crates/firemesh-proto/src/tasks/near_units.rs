@@ -42,10 +42,10 @@ impl NearUnits {
         frame: &[u8],
     ) -> Option<Ms> {
         let own_unit = context.get_own_unit();
-        let range_m = if context.timing.is_thinning() {
-            LOCAL_RANGE_M
-        } else {
-            DIRECT_RANGE_M
+        let is_overloaded = context.is_saturated();
+        let (range_m, check_age_ms) = match is_overloaded {
+            true => (LOCAL_RANGE_M, OVERLOADED_CHECK_AGE_MS),
+            false => (DIRECT_RANGE_M, DIRECT_CHECK_AGE_MS),
         };
         // While the mesh is thinning, a new unit enters the plans' snapshot late.
         let distance_m = context.planner.get_distance_m(own_unit, origin);
@@ -86,7 +86,7 @@ impl NearUnits {
                         }
                         None => return None,
                     };
-                    DIRECT_CHECK_AGE_MS - context.get_slot_age_ms(shown_slot + 1)
+                    check_age_ms - context.get_slot_age_ms(shown_slot + 1)
                 }
             };
         let due_ms = context.now_ms + delay_ms.max(0);
