@@ -35,7 +35,7 @@ impl RangeCounter {
 
 impl Coverage {
     /// Returns whether `unit` is held in any of `slots`.
-    pub fn has_unit(&self, unit: UnitId, slots: Range<Slot>) -> bool {
+    pub fn has_unit(&self, unit: UnitId, slots: &Range<Slot>) -> bool {
         let mut intervals = self.intervals.get(unit.to_index()).into_iter().flatten();
         intervals.any(|held| held.start < slots.end && slots.start < held.end)
     }

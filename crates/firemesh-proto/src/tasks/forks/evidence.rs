@@ -67,7 +67,10 @@ impl EvidenceQueue {
                 key: run.1,
                 is_urgent: true,
                 encoded_bundle,
-                is_mandatory: context.rng.random_range(0..context.load.get_unit_count()) < count,
+                is_mandatory: context
+                    .rng
+                    .random_range(0.0..context.load.get_unit_count() as f64)
+                    < count,
             });
         }
         is_allowed

@@ -17,7 +17,7 @@ use crate::wire::fingerprints::{
     FingerprintGroup, Fingerprints, MEAN_FINGERPRINT_BYTES, RunHash, RunSpan,
 };
 
-/// For each kind. Beyond it the oldest run is dropped, until an inventory asks for it again.
+/// For each kind. Beyond it the largest requests are dropped, until an inventory repeats them.
 const MAX_PENDING_COUNT: usize = 8192;
 /// A key with this many pending runs gets groups of its own. The others are grouped by bundle.
 const MIN_KEY_GROUP_LENGTH: usize = 4;
@@ -34,11 +34,19 @@ pub struct Request {
 
 #[derive(Default)]
 pub struct FingerprintQueue {
-    /// For each of `KINDS`. A run has true if no other node's notice stands in for this node's.
-    pending: [BTreeMap<RunId, bool>; 2],
+    /// For each of `KINDS`.
+    pending: [BTreeMap<RunId, PendingRun>; 2],
     requests: RequestLog,
     /// Until then urgent notices are not samples.
     sampled_until_ms: Ms,
+}
+
+#[derive(Clone, Copy)]
+struct PendingRun {
+    /// True if no other node's notice stands in for this node's.
+    is_mandatory: bool,
+    /// The fewest runs in a request for it. Small requests go first, so that no large one displaces them.
+    request_length: usize,
 }
 
 impl FingerprintQueue {
@@ -48,8 +56,11 @@ impl FingerprintQueue {
         context: &mut Context,
         notices: &mut Notices,
         notice: &Notice,
-        request: Request,
+        mut request: Request,
     ) {
+        request
+            .runs
+            .drain(..request.runs.len().saturating_sub(MAX_PENDING_COUNT));
         let is_prompt = request.is_urgent && notice.kind != NoticeKind::Inventory;
         let runs = Vec::from_iter(request.runs.into_iter().filter_map(|run| {
             Some((
@@ -63,14 +74,25 @@ impl FingerprintQueue {
         let length = MEAN_FINGERPRINT_BYTES * runs.len();
         let is_urgent = request.is_urgent && notices.charge_answer(context, notice, length);
         tracing::trace!(author = %notice.author, ?notice.kind, is_urgent, run_count = runs.len(), age_ms = context.get_slot_age_ms(runs[0].0.0), "fingerprints requested");
-        let draw = context.rng.random_range(0..context.load.get_unit_count());
-        for (run, mandatory_count) in runs {
-            let is_urgent = is_urgent && (is_prompt || mandatory_count == 0);
-            let pending = &mut self.pending[usize::from(!is_urgent)];
-            *pending.entry(run).or_default() |= draw < mandatory_count;
-            if pending.len() > MAX_PENDING_COUNT {
-                pending.pop_first();
-            }
+        let draw = (context.rng).random_range(0.0..context.load.get_unit_count() as f64);
+        for &(run, holder_count) in &runs {
+            let is_urgent = is_urgent && (is_prompt || holder_count < 1.0);
+            let pending = self.pending[usize::from(!is_urgent)]
+                .entry(run)
+                .or_insert(PendingRun {
+                    is_mandatory: false,
+                    request_length: runs.len(),
+                });
+            pending.is_mandatory |= draw < holder_count;
+            pending.request_length = pending.request_length.min(runs.len());
+        }
+        for pending in self
+            .pending
+            .iter_mut()
+            .filter(|pending| pending.len() > MAX_PENDING_COUNT)
+        {
+            let dropped = sort_runs(pending).split_off(MAX_PENDING_COUNT);
+            dropped.iter().for_each(|run| _ = pending.remove(run));
         }
     }
 
@@ -150,17 +172,19 @@ impl FingerprintQueue {
 
     /// A mandatory run outlasts another node's notice, but is then no longer urgent.
     fn remove_run(&mut self, run: RunId, is_own_notice: bool) {
-        let flags = self.pending.each_mut().map(|pending| pending.remove(&run));
-        if !is_own_notice && flags.contains(&Some(true)) {
-            self.pending[1].insert(run, true);
-        }
+        let removed = self.pending.each_mut().map(|pending| pending.remove(&run));
+        let mandatory = removed
+            .into_iter()
+            .flatten()
+            .find(|pending| pending.is_mandatory && !is_own_notice);
+        self.pending[1].extend(mandatory.map(|pending| (run, pending)));
     }
 
     /// Removes as many runs of `self.pending[index]` as fit a notice, and returns that.
     fn take_content(&mut self, context: &mut Context, index: usize) -> Option<Vec<u8>> {
         let (max_length, salt) = (get_max_content_length(context), context.rng.random());
         let chosen = self.choose_runs(context, index, max_length / MEAN_FINGERPRINT_BYTES);
-        let mut groups = group_runs(context, &chosen);
+        let groups = group_runs(context, &chosen);
         let (mut published, mut content) = (
             Fingerprints {
                 salt,
@@ -170,7 +194,7 @@ impl FingerprintQueue {
         );
         let mut omitted = Vec::new();
         for runs in groups
-            .iter_mut()
+            .iter()
             .flat_map(|runs| runs.chunks(MAX_GROUP_LENGTH.min(max_length / 12)))
         {
             published.groups.push(FingerprintGroup::new(salt, runs));
@@ -188,12 +212,12 @@ impl FingerprintQueue {
         content
     }
 
-    /// Urgent runs go by key, the longest overlap first, and the others newest first.
+    /// Urgent runs go by key, the longest overlap first.
     fn choose_runs(&mut self, context: &Context, index: usize, max_count: usize) -> Vec<RunId> {
         let pending = &mut self.pending[index];
         pending.retain(|(_, key), _| is_audited(context, *key));
         if KINDS[index] == NoticeKind::BackgroundFingerprints {
-            return pending.keys().rev().take(max_count).copied().collect();
+            return sort_runs(pending).into_iter().take(max_count).collect();
         }
         let sample_length = match context.now_ms >= self.sampled_until_ms {
             true => SAMPLE_LENGTH,
@@ -208,6 +232,13 @@ impl FingerprintQueue {
             .flat_map(|runs| runs.iter().step_by(runs.len().div_ceil(sample_length)));
         samples.take(max_count).copied().collect()
     }
+}
+
+/// Returns the runs of small requests first, and of those the newest.
+fn sort_runs(pending: &BTreeMap<RunId, PendingRun>) -> Vec<RunId> {
+    let mut runs = Vec::from_iter(pending.iter().rev());
+    runs.sort_by_key(|(_, pending)| pending.request_length);
+    runs.into_iter().map(|(run, _)| *run).collect()
 }
 
 /// A listener can check a group's digest only if it holds all its runs, so a group has the runs of one

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use firemesh_dissemination::context::Context;
-
 use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::wire::item::{Notice, NoticeKind};
 use firemesh_log::decode_bundle_header;
@@ -41,7 +40,6 @@ const MAX_SMALL_OVERLAP: usize = 8;
 const OVERLAP_RATIO: usize = 16;
 /// The most runs that an inventory with a list makes urgent, unless airtime is scarce.
 const MAX_URGENT_RUN_COUNT: usize = 256;
-
 const MAX_RUN_SLOT_COUNT: Slot = firemesh_log::MAX_RUN_LENGTH as Slot;
 
 #[derive(Default)]
@@ -221,8 +219,8 @@ impl InventorySchedule {
         let is_from_forwarder = (context.planner).is_planned(notice.author, context.get_round());
         let [mut urgent, mut background] = [Vec::new(), Vec::new()];
         let mut equal_slots = BTreeSet::new();
-        // Each held bundle is hashed, so a list that no honest author could fit is ignored.
-        let max_bundle_count = OVERLAP_RATIO * get_max_content_length(context);
+        // Each held bundle is hashed, so the list counts only if it covers few.
+        let max_bundle_count = 2 * get_max_content_length(context);
         let bundles = history.iter_bundles(coverage.slots.start..=coverage.slots.end - 1);
         let list = (inventory.bundles.as_ref())
             .filter(|_| bundles.take(max_bundle_count).count() < max_bundle_count);
@@ -248,20 +246,14 @@ impl InventorySchedule {
                 && (unshared_count >= shared_count
                     || !history.coverage.has_unit(notice.author, slot) && unshared_count > 0);
             if list.is_some() || is_apart {
-                let max_run_slots =
-                    slot.saturating_sub(MAX_RUN_SLOT_COUNT)..slot + MAX_RUN_SLOT_COUNT;
+                let own_slots = slot.saturating_sub(history.coverage.margin)..slot + 1;
+                let near_slots = slot.saturating_sub(MAX_RUN_SLOT_COUNT)..slot + MAX_RUN_SLOT_COUNT;
                 for run in list_unlisted_runs(context, slot, list) {
-                    if is_apart
-                        && coverage.has_unit(
-                            run.1.unit,
-                            slot.saturating_sub(history.coverage.margin)..slot + 1,
-                        )
-                    {
+                    let is_held = |slots| coverage.has_unit(run.1.unit, slots);
+                    // The remaining runs of another side are left to that side's inventories.
+                    if is_apart && is_held(&own_slots) {
                         urgent.push(run);
-                    } else if list.is_some()
-                        && (is_same_side || coverage.has_unit(run.1.unit, max_run_slots.clone()))
-                    {
-                        // The remaining runs of another side are left to that side's inventories.
+                    } else if list.is_some() && (is_same_side || is_held(&near_slots)) {
                         background.push(run);
                     }
                 }
@@ -322,7 +314,14 @@ fn make_listed_inventory(context: &mut Context, slots: Range<Slot>) -> Option<In
             salt,
             history.iter_bundles(start..=slots.end - 1),
         ));
-        let inventory = Inventory { coverage, bundles };
+        let mut inventory = Inventory { coverage, bundles };
+        if starts.len() == 1 && inventory.encode().len() > get_max_content_length(context) {
+            // Claiming every unit only draws more fingerprints.
+            inventory
+                .coverage
+                .intervals
+                .fill(vec![inventory.coverage.slots.clone()]);
+        }
         if inventory.encode().len() <= get_max_content_length(context) {
             return Some(inventory);
         }
@@ -330,11 +329,10 @@ fn make_listed_inventory(context: &mut Context, slots: Range<Slot>) -> Option<In
     }
 }
 
-/// Returns an inventory of the slots from `first` to `last`, with a list if that fits and airtime is idle. If the coverage
-/// does not fit either, it starts later.
+/// Returns an inventory of the slots from `first` to `last`, with a list if that fits and airtime is
+/// idle. If the coverage does not fit either, it starts later.
 fn make_gap_inventory(context: &mut Context, first: Slot, last: Slot) -> Inventory {
     let margin = context.replica.history.coverage.margin;
-
     let end = (last + 1 + margin).min(context.time.slot.max(last + 1));
     let slots = first.saturating_sub(margin)..end;
     if is_airtime_idle(context)

@@ -14,6 +14,7 @@ const REQUEST_INTERVAL_MS: Ms = 5000;
 const MAX_REQUEST_COUNT: u8 = 7;
 /// The least time between two prompt requests, which follow a change of connectivity.
 const PROMPT_INTERVAL_MS: Ms = 4000;
+const MIN_HOLDER_COUNT: f64 = 0.25;
 const MAX_RUN_COUNT: usize = 8192;
 
 /// A run, by its last slot and its key.
@@ -30,8 +31,8 @@ struct Entry {
 
 impl RequestLog {
     /// Returns `None` if the last request is too recent, and otherwise how many of the run's holders
-    /// should publish even if another node does.
-    pub fn add_request(&mut self, now_ms: Ms, run: RunId, is_prompt: bool) -> Option<usize> {
+    /// should publish on average even if another node does. That is never 0, because liars can fill the log.
+    pub fn add_request(&mut self, now_ms: Ms, run: RunId, is_prompt: bool) -> Option<f64> {
         if self.0.len() >= MAX_RUN_COUNT {
             self.0.pop_first();
         }
@@ -46,6 +47,6 @@ impl RequestLog {
             return None;
         }
         entry.requested_ms = now_ms;
-        Some(4usize.pow((entry.count - 1).into()) - 1)
+        Some(4f64.powi((entry.count - 1).into()) - 1.0 + MIN_HOLDER_COUNT)
     }
 }

@@ -237,6 +237,29 @@ fn inventories_that_list_both_branches_do_not_prevent_a_later_fingerprint() {
 }
 
 #[test]
+fn a_large_request_does_not_displace_a_small_one() {
+    let (mut node, _) = Node::create_holder(2.0);
+    let bytes = encode_notice(&create_sender(), 110, NoticeKind::Inventory, &[]);
+    let Some(Item::Notice(notice)) = Item::decode(&bytes) else {
+        panic!("the notice does not decode");
+    };
+    let key = create_sender().certificate.key;
+    for slots in [100..101, 1000..20_000, 20_000..40_000] {
+        let request = fingerprints::Request {
+            runs: slots.map(|slot| (slot, key)).collect(),
+            is_urgent: false,
+        };
+        let ForkAudit {
+            fingerprints,
+            notices,
+            ..
+        } = &mut node.audit;
+        fingerprints.add_request(&mut node.context, notices, &notice, request);
+    }
+    assert_eq!(node.count_fingerprints(), 1);
+}
+
+#[test]
 fn a_colliding_fingerprint_cancels_no_pending_one() {
     for congestion in [0.0, 2.0] {
         for (has_fix, expected_count) in [(false, 3), (true, 4)] {
