@@ -8,7 +8,7 @@ between these. One count covered all records, so it was wrong for messages, whic
 
 ## Decision
 
-One summary, one request and one fragment format, over two transports. [The protocol](../docs/protocol.md#records-silent-units-and-forks) has the rules.
+One summary, one request and one fragment format, over two transports. [The protocol](../docs/protocol.md#records-and-silent-units) has the rules.
 The main simplification: a locked-out node sends only its summary, and its neighbours request what they lack as they would from a digest. It need not remember what is unshared,
 so a restart loses nothing, and nothing needs a common time.
 
