@@ -83,16 +83,19 @@ impl Answers {
     /// Returns how many records the answer to `unit` may have.
     pub fn ration_answer(&mut self, context: &Context, unit: UnitId) -> usize {
         self.count_request(context, unit);
-        // A unit that never stops stays in the lower half of its budget.
-        match self.request_budgets.get_mut(&unit) {
-            Some([request_budget, ration_budget])
-                if request_budget.get_fill_fraction() <= 0.5
-                    && context.load.get_answer_rate() < 1.0 =>
-            {
-                usize::from(context.is_member() && ration_budget.try_spend(context.time.now, 1.0))
-            }
-            _ => usize::MAX,
+        if !self.is_frequent(unit) || context.load.get_answer_rate() >= 1.0 {
+            return usize::MAX;
         }
+        let is_answered = context.is_member()
+            && (self.request_budgets.get_mut(&unit))
+                .is_some_and(|[_, ration_budget]| ration_budget.try_spend(context.time.now, 1.0));
+        is_answered.into()
+    }
+
+    /// A unit that never stops asking stays in the lower half of its budget.
+    fn is_frequent(&self, unit: UnitId) -> bool {
+        (self.request_budgets.get(&unit))
+            .is_none_or(|[budget, _]| budget.get_fill_fraction() <= 0.5)
     }
 
     /// Answers through the outbox, so that one answer serves all listeners. A marked or blamed unit is
@@ -115,6 +118,8 @@ impl Answers {
             return Err(DropReason::NotAddressed);
         }
         let max_count = self.ration_answer(context, unit);
+        let may_be_urgent =
+            !self.is_frequent(unit) && !context.link.radio.is_overrun(context.now_ms);
         let (last_ms, allowance) = (self.requesters.entry((unit, collection)))
             .or_insert((0, Budget::new(COPY_RATE_HZ, COPY_BURST_COUNT)));
         if (time_ms..=context.time.unix_ms + FRAME_AGE_MS).contains(last_ms) {
@@ -144,8 +149,9 @@ impl Answers {
         } else {
             let records = list_missing_records(context, request);
             // Bundles wait for these, and a few fit beside them.
-            let is_awaited =
-                collection == Collection::Certificates && records.len() <= MAX_AWAITED_COUNT;
+            let is_awaited = collection == Collection::Certificates
+                && records.len() <= MAX_AWAITED_COUNT
+                && may_be_urgent;
             for mut record in records.into_iter().take(max_count) {
                 record.is_urgent |= is_awaited;
                 byte_count +=
