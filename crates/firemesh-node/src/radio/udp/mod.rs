@@ -414,7 +414,10 @@ mod tests {
                 let datagram = device.encrypt(fallback_key, b"");
                 peer.send(&datagram).unwrap();
             }
-            radio.receive(&mut |_| received_count += 1).unwrap();
+            let mut count_frame = |event: RadioEvent<'_>| {
+                received_count += usize::from(matches!(event, RadioEvent::Frame(_)));
+            };
+            radio.receive(&mut count_frame).unwrap();
             std::thread::sleep(Duration::from_millis(100));
             radio.transmit(vec![0; 100], FrameType::Relay);
             let expected = FlushOutcome {
