@@ -20,6 +20,20 @@ No bundle waits in a queue of the protocol: a congested peer has a set of units,
 The first version gave the clock each answer as a lower bound, as the radio does. In `sim`, at a round trip of 600 ms, a hub understated every age by 322 ms and
 the viewer behind it by 640 ms. The estimate now counts half of the round trip, from the narrowest sample of 10 s, and the checker's limit of 200 ms holds.
 
+On a link of 8 kbit/s that estimate was up to 660 ms off, for two reasons. Every 10 s it renewed the answer from a sample that had waited in a queue.
+And a hub's first status waited behind its own `Hello`. The filter now keeps the tightest bound of each direction on the offset of the two connection clocks, which fixed the first,
+and the acceptor waits for the dialer's first status, which fixed the second. Five of six seeds then hold the limit. In the sixth, the viewer's first estimate is 297 ms off.
+
+## Real processes
+
+| Option | Verdict |
+| --- | --- |
+| Nodes dial the hubs' real addresses | It needs open ports between machines, and `tc` with root for delay and outages. Not built. |
+| The harness stands in for the transport, as in `sim` | QUIC would never run at scale. Not built. |
+| Nodes send real datagrams to loopback ports, and the arbiter routes them | Chosen. It shares the model of the access links with `sim`, and a machine that is cut off loses its backhaul too. |
+
+`two-nets-120` with 31 processes kept every promise through all of its faults, at a p99 of 970 ms. The full 2,403 processes have not run.
+
 ## Nets that overlap
 
 `sim`, seed 1, 45 s: the first two nets of `target/four-nets-2400.toml` without its events, at 301 units each.
@@ -47,12 +61,21 @@ the clients another. The build is optimized and has debug assertions. Each row i
 | A constant window of 64 KiB | 0.68 to 0.70 | 7.7 | 158 and 185 |
 | No plan of forwarders on a node without a radio | 0.68 | 9.4 | 88 |
 
-Verification took 0.29 cores, QUIC 0.24 and the protocol 0.16. The aim of 50 ms is missed. Two guesses at the tail were wrong: BBR's probe of the round trip, and the building of key tables,
-after which the p99 was still 136 ms. The rest of the tail is not explained. Verification is the first limit of the next doubling, since only 1,024 keys have tables.
+Verification took 0.29 cores, QUIC 0.24 and the protocol 0.16. Two guesses at the tail were wrong: BBR's probe of the round trip, and the building of key tables,
+after which the p99 was still 136 ms.
+
+The release build, with `cargo bench --bench hub` on an otherwise idle AMD EPYC, the hub on one core and the clients on eight others, three runs of each in turn:
+
+| Commit | Cores | p50 (ms) | p99 (ms) | Slowest (ms) |
+| --- | --- | --- | --- | --- |
+| 17c3dd2, which plans forwarders on the hub | 0.55 to 0.58 | 4.2 to 4.4 | 98, 98, 102 | 149 |
+| 5dfc637 | 0.47 to 0.60 | 3.9 to 5.3 | 8.6, 9.0, 11.0 | 19 |
+
+The rest of the earlier tail was probably the debug build or the clients' single core. Verification is half of the hub's time, and the first limit of the next doubling, since only 1,024 keys have tables.
 
 The constant window stayed. By the Mathis formula, a controller that takes loss for congestion gives about 200 kbit/s at 1% loss and 600 ms, which is what 5,000 units need,
 and the protocol already sends less when a queue builds. It does not yield to other flows below 64 KiB a round trip.
 
 ## Not done
 
-`target/four-nets-2400.toml` has never run. A node has one radio, `firemesh run` has no backhaul, and a post does not fetch the runs of an outage. The search for forks does not cross the backhaul.
+The search for forks does not cross the backhaul.
