@@ -41,7 +41,7 @@ pub struct Load {
     radio: RadioProfile,
     timing: Timing,
     unit_count: f64,
-    /// The live units of other nets.
+    /// The units of other nets that have arrived lately.
     pub imported_unit_count: usize,
     /// Until then every unit of the roster counts as running.
     full_roster_until_ms: Ms,

@@ -17,8 +17,11 @@ use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle};
 const MIN_IMPORT_SHARE: f64 = 0.03;
 /// Over this range the share falls. Below it the net's own bundles are on time, since they go first.
 const CONGESTION_RANGE: [f64; 2] = [1.5, 3.0];
-/// The bundles of one slot arrive together.
+/// What the budget can save up for stale units.
 const BURST_S: f64 = 2.0;
+/// How fast it can spend that, and how much of it at once. All at once, after an outage, makes the net's own updates late.
+const PEAK_RATE_FACTOR: f64 = 1.25;
+const PEAK_BURST_S: f64 = 0.25;
 /// An older bundle would lose the forwarders of its slot on the way, and its units' next runs are near.
 const MAX_FRESH_AGE_MS: Ms = 1600;
 /// From this age on, a unit's head may be its last.
@@ -36,6 +39,7 @@ pub struct RadioImport {
     /// By unit: the newest slot that the radio has carried.
     carried_slots: Vec<Slot>,
     budget: Budget,
+    peak_budget: Budget,
     selected_ms: Ms,
     pub sent_count: u64,
     pub skipped_count: u64,
@@ -54,6 +58,7 @@ impl Default for RadioImport {
             candidates: Vec::new(),
             carried_slots: Vec::new(),
             budget: Budget::default(),
+            peak_budget: Budget::default(),
             selected_ms: NEVER,
             sent_count: 0,
             skipped_count: 0,
@@ -74,7 +79,7 @@ impl RadioImport {
     /// Takes a bundle that the radio has brought. If another gateway has sent it, it uses the same budget.
     pub fn observe_carried(&mut self, context: &Context, item: &Received, bundle: &VerifiedBundle) {
         if is_imported_bundle(context, bundle) && context.get_slot_age_ms(bundle.slot()) < LIVE_MS {
-            self.budget.charge(item.bytes.len() as f64);
+            self.charge_item(item);
         }
         self.set_carried_slot(&list_units(bundle), bundle.slot());
     }
@@ -90,6 +95,7 @@ impl RadioImport {
         let share = IMPORT_SHARE - (IMPORT_SHARE - MIN_IMPORT_SHARE) * pressure;
         let rate = context.load.get_member_rate(share) / IMPORT_REDUNDANCY;
         self.budget.set_rate(rate, rate * BURST_S);
+        (self.peak_budget).set_rate(PEAK_RATE_FACTOR * rate, rate * PEAK_BURST_S);
         let cycle_s = context.load.imported_unit_count as f64 * IMPORTED_RUN_BYTES / rate;
         let mut ranked = Vec::new();
         for mut candidate in std::mem::take(&mut self.candidates) {
@@ -113,6 +119,7 @@ impl RadioImport {
         for (staleness_s, candidate) in ranked {
             // What is not spent on fresh units is there for the stale ones, whose bundles come in other slots.
             if self.budget.has_balance(context.time.now)
+                && self.peak_budget.has_balance(context.time.now)
                 && staleness_s
                     > CYCLE_MARGIN * cycle_s * (1.0 - self.budget.get_fill_fraction()).powf(0.25)
             {
@@ -126,7 +133,7 @@ impl RadioImport {
 
     fn carry_bundle(&mut self, context: &mut Context, candidate: Candidate, is_own: bool) {
         let Candidate { item, slot, units } = candidate;
-        self.budget.charge(item.bytes.len() as f64);
+        self.charge_item(&item);
         self.set_carried_slot(&units, slot);
         if (context.store.get(item.id))
             .is_none_or(|held| held.bytes == item.bytes && held.live.is_none())
@@ -156,6 +163,11 @@ impl RadioImport {
         });
         let run_count = candidate.item.bytes.len() as f64 / IMPORTED_RUN_BYTES;
         (weights.sum::<f64>() / run_count).powf(1.0 / f64::from(STALENESS_EXPONENT))
+    }
+
+    fn charge_item(&mut self, item: &Received) {
+        self.budget.charge(item.bytes.len() as f64);
+        self.peak_budget.charge(item.bytes.len() as f64);
     }
 
     fn get_carried_slot(&self, unit: UnitId) -> Slot {

@@ -12,6 +12,8 @@ use crate::parameters::*;
 
 /// Bounds how long a node waits for the last run of a silent unit, if it has missed the gateway's push.
 const MAX_IMPORT_DELAY_S: f64 = 10.0;
+/// For this long the cadence leaves room for a unit that has stopped arriving, as in an outage of the backhaul.
+const RESERVATION_MS: Ms = 120_000;
 /// Forwarders send by expiry, so this puts imports behind the net's own bundles, and leaves time for repairs.
 const EXTRA_LIFETIME_MS: Ms = 1400;
 
@@ -30,12 +32,10 @@ pub fn update_import_load(context: &mut Context) -> usize {
         false => cycle_s.ceil().min(MAX_IMPORT_DELAY_S),
     };
     directory.import_delay_slot_count = context.timing.count_slots(1000 * delay_s as Ms);
-    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+    let oldest_slot =
+        (context.time.slot).saturating_sub(context.timing.count_slots(RESERVATION_MS));
     load.imported_unit_count = (replica.ledger.iter_heads())
-        .filter(|head| {
-            directory.is_imported(head.key.unit)
-                && head.slot >= directory.to_unit_cutoff(head.key.unit, cutoff)
-        })
+        .filter(|head| directory.is_imported(head.key.unit) && head.slot >= oldest_slot)
         .count();
     local_count
 }

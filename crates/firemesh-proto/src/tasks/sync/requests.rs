@@ -26,6 +26,8 @@ const STALL_FAILURE_COUNT: f32 = 4.0;
 /// More ranges of missing certificates than one answer can fill.
 const MAX_RANGE_COUNT: usize = 64;
 const MAX_FILTERED_UNIT_COUNT: usize = 48;
+/// After this many unanswered requests for heads, the next lists the thinned units too.
+const THINNED_FAILURE_COUNT: f32 = 2.0;
 /// The time in which gateways bring a run of every live unit.
 const NEWCOMER_MS: Ms = 15_000;
 /// Late units look silent, so heads are reconciled only below this congestion: by any node, and by a forwarder.
@@ -173,7 +175,14 @@ impl Requests {
                 // But to a node that has just joined all units return, also if some have long been silent.
                 let is_newcomer = context.now_ms - context.joined_ms < NEWCOMER_MS
                     && (self.exchange).is_common(context.now_ms, collection, Ordering::Greater);
-                if context.convergence.are_imports_returning(context.time.now) && !is_newcomer {
+                // After an outage a gateway's digest precedes its first import.
+                let is_new_difference = self.exchange.get_failure_count(holder, collection)
+                    < THINNED_FAILURE_COUNT
+                    && !self.exchange.is_progressing(context.now_ms, collection);
+                if (context.convergence.are_imports_returning(context.time.now)
+                    || is_new_difference)
+                    && !is_newcomer
+                {
                     heads.retain(|(unit, _)| !context.replica.directory.is_thinned(*unit));
                 }
                 Listing::from_heads(heads, &mut self.next_head_unit, max_bytes)
