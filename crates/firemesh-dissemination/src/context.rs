@@ -284,7 +284,9 @@ impl Context {
     pub fn update_congestion(&mut self) {
         let now_ms = self.now_ms;
         if !self.link.radio.profile.has_send_reports {
-            let contention = self.peers.estimate_contention(now_ms);
+            // A sender that takes less than its share lets a standing queue drain.
+            let contention =
+                self.peers.estimate_contention(now_ms) * (1.0 + self.load.get_queue_persistence());
             // One drone replaces many crews, so they leave it the channel.
             let factor = if self.has_drones && !self.is_drone() {
                 CREW_CONTENTION_FACTOR
@@ -297,7 +299,8 @@ impl Context {
         }
         let frame_count = match self.link.radio.profile.has_send_reports {
             true => CALM_FRAME_COUNT,
-            false => IP_CALM_FRAME_COUNT,
+            // Each burst of uplinks delays all the frames that an IP radio has queued.
+            false => CALM_FRAME_COUNT * (2.0 - self.load.get_queue_persistence()),
         };
         let calm_delay_ms =
             (frame_count * self.load.get_airtime_ms(self.load.get_coded_payload())) as Ms;
@@ -330,6 +333,11 @@ impl Context {
     /// Returns the latency if airtime is worth more than time, and otherwise 0. Waits that save frames grow by it.
     pub fn get_scarce_latency_ms(&self) -> Ms {
         self.peers.get_latency_ms() * Ms::from(self.load.is_scarce())
+    }
+
+    /// Returns how much longer than on an ideal radio a bundle may take to leave its collector, if airtime is scarce.
+    pub fn get_repair_margin_ms(&self) -> Ms {
+        (REPAIR_MARGIN_LATENCY_COUNT * self.get_scarce_latency_ms()).min(MAX_REPAIR_MARGIN_MS)
     }
 
     /// Returns whether a late item is more likely queued than lost.
@@ -445,7 +453,12 @@ impl Context {
             if backlog.get_empty_ms() - self.now_ms > MAX_IP_BACKLOG_MS {
                 return;
             }
-            backlog.add_frame(self.now_ms, self.load.get_airtime_ms(frame.len()));
+            // Short frames measure the contention. A burst of them ends before a long frame has waited in proportion.
+            let short_ms = self.load.get_airtime_ms(SHORT_FRAME_BYTES);
+            let exponent =
+                BURST_EXPONENT + (1.0 - BURST_EXPONENT) * self.load.get_queue_persistence();
+            let ratio = self.load.get_airtime_ms(frame.len()) / short_ms;
+            backlog.add_frame(self.now_ms, short_ms * ratio.powf(exponent));
         }
         self.transmit_at_once(frame, frame_type, ticket);
     }

@@ -168,6 +168,9 @@ pub(crate) const CONGESTED_BACKLOG_BYTES: f64 = 3000.0;
 /// The pressure is 0 up to this congestion, and rises to 1 over this span.
 pub(crate) const CALM_CONGESTION: f64 = 0.7;
 pub(crate) const PRESSURE_SPAN: f64 = 1.0;
+/// The persistence of queues is 0 up to this congestion, and rises to 1 over this span.
+pub(crate) const BURST_CONGESTION: f64 = 4.0;
+pub(crate) const PERSISTENCE_SPAN: f64 = 5.0;
 /// A shorter silence may be a jammer's burst, through which the deadline holds.
 pub(crate) const MIN_BLACKOUT_MS: Ms = 550;
 pub(crate) const MIN_BLACKOUT_NEIGHBOUR_COUNT: usize = 16;
@@ -206,9 +209,10 @@ pub const LOCAL_RANGE_M: f32 = 1650.0;
 
 /// The repair clock slows once frames wait for this many frame times, down to this rate.
 pub(crate) const CALM_FRAME_COUNT: f64 = 5.0;
-/// An IP radio queues several frames of one sender, so each burst of uplinks makes those wait longer.
-pub(crate) const IP_CALM_FRAME_COUNT: f64 = 10.0;
 pub(crate) const MIN_REPAIR_RATE: f64 = 0.2;
+/// In a burst, a frame's wait grows with this power of its airtime, relative to a frame of this length.
+pub(crate) const BURST_EXPONENT: f64 = 0.3;
+pub(crate) const SHORT_FRAME_BYTES: usize = 60;
 /// A crew in a fleet with drones takes this part of its share of a full IP channel.
 pub(crate) const CREW_CONTENTION_FACTOR: f64 = 4.0;
 /// Its digests are this much further apart for each time by which the repair clock is slow.
@@ -300,6 +304,11 @@ pub(crate) const EXPECTATION_MS: Ms = 700;
 /// The least time between two bundles of one collector and slot, and the most that congestion makes of it.
 pub(crate) const BUNDLE_INTERVAL_MS: Ms = 130;
 pub(crate) const MAX_BUNDLE_INTERVAL_MS: Ms = 450;
+/// On a scarce channel, backups and origins wait this many latencies longer for a bundle, up to the limit.
+/// A collector waits half as long for further uplinks, up to its own.
+pub(crate) const REPAIR_MARGIN_LATENCY_COUNT: Ms = 8;
+pub(crate) const MAX_REPAIR_MARGIN_MS: Ms = 300;
+pub(crate) const MAX_COLLECT_MARGIN_MS: Ms = 100;
 /// A backup bundles a missing run this long, and this many latencies, after its collector should have.
 pub(crate) const BACKUP_MARGIN_MS: Ms = 280;
 pub(crate) const BACKUP_DELAY_COUNT: Ms = 3;

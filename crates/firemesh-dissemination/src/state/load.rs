@@ -451,6 +451,11 @@ impl Load {
         ((self.congestion - CALM_CONGESTION) / PRESSURE_SPAN).clamp(0.0, 1.0)
     }
 
+    /// Returns a value that rises from 0 while queues come from bursts and drain, to 1 when they stand.
+    pub fn get_queue_persistence(&self) -> f64 {
+        ((self.congestion - BURST_CONGESTION) / PERSISTENCE_SPAN).clamp(0.0, 1.0)
+    }
+
     /// Returns over how many slots the signatures of one period are spread. A small fleet signs in
     /// one, because its bundles would otherwise be mostly overhead.
     pub fn get_sector_count(&self) -> u64 {

@@ -28,8 +28,6 @@ const MAX_JITTER_MS: Ms = 50;
 const AVERAGED_SPREAD_MS: Ms = 25;
 /// How long a peer's last frame counts towards the contention, besides the wait for the air.
 const CONTENTION_WINDOW_MS: Ms = 100;
-/// A sender that takes less than its share lets the queues drain.
-const CONTENTION_MARGIN: f64 = 2.0;
 const LONG_DELAY_WINDOW_MS: Ms = 150;
 const LONG_DELAY_PERCENTILE: usize = 75;
 const MAX_PEER_COUNT: usize = 256;
@@ -384,7 +382,7 @@ impl Peers {
         let counts = recent.map(|peer| {
             ((self.get_wait_ms(peer).min(2 * MAX_DELAY_MS) - 2) as f64 / peer.airtime_ms) as u32
         });
-        f64::from(find_percentile(counts.collect(), 50).unwrap_or(0)) * CONTENTION_MARGIN
+        f64::from(find_percentile(counts.collect(), 50).unwrap_or(0))
     }
 
     /// Returns how long the slower of the last frames have waited.

@@ -433,9 +433,13 @@ impl SlotState {
     }
 }
 
+fn get_collect_margin_ms(context: &Context) -> Ms {
+    (context.get_repair_margin_ms() / 2).min(MAX_COLLECT_MARGIN_MS)
+}
+
 fn get_bundle_interval_ms(context: &Context) -> Ms {
     let interval_ms =
-        BUNDLE_INTERVAL_MS + context.get_scarce_latency_ms() + context.load.get_fading_margin_ms();
+        BUNDLE_INTERVAL_MS + get_collect_margin_ms(context) + context.load.get_fading_margin_ms();
     (context.load.scale_wait_ms(interval_ms)).min(MAX_BUNDLE_INTERVAL_MS)
 }
 
@@ -444,7 +448,7 @@ fn get_first_bundle_age_ms(context: &Context) -> Ms {
         + context.load.get_collect_ms()
         + 2 * context.get_queue_delay_ms()
         + context.peers.get_latency_ms()
-        + context.get_scarce_latency_ms()
+        + get_collect_margin_ms(context)
 }
 
 /// Returns the repair clock's time at which a backup bundles an uplink of `slot` that arrives now.
@@ -456,6 +460,7 @@ fn get_backup_ms(context: &Context, slot: Slot) -> Ms {
             .load
             .scale_wait_ms(BACKUP_MARGIN_MS + context.load.get_fading_margin_ms())
         + BACKUP_DELAY_COUNT * context.peers.get_latency_ms()
+        + context.get_repair_margin_ms()
 }
 
 fn get_key(single: &Bundle) -> KeyId {

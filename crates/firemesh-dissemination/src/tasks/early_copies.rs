@@ -14,7 +14,7 @@ use crate::state::outbox::Outgoing;
 const SHARE: f64 = 0.1;
 const BURST_S: f64 = 0.6;
 /// The price with a full budget on an idle channel and on a scarce one, and with an empty budget.
-const IDLE_PRICE: f64 = 2e-7;
+const IDLE_PRICE: f64 = 1e-8;
 const SCARCE_PRICE: f64 = 1e-4;
 const MAX_PRICE: f64 = 0.03;
 /// A repeat on evidence takes this long and this many latencies.
@@ -23,6 +23,8 @@ const REPAIR_LATENCY_COUNT: f64 = 2.5;
 /// Each repair for which time remains halves the chance of being late. A path can be of any length, so only this many count.
 const MAX_REPAIR_COUNT: f64 = 12.0;
 const USUAL_HOP_COUNT: f64 = 3.0;
+/// No other node has a collector's own bundle. Its delay reaches every listener, and makes the backups bundle its runs again.
+const OWN_BUNDLE_WEIGHT: f64 = 20.0;
 const FRAME_LOSS: f64 = 0.4;
 const UNSIGNED_OVERHEAD_BYTES: usize = 30;
 
@@ -77,7 +79,13 @@ fn compute_value(context: &Context, item: &Outgoing, sent_ms: Ms) -> f64 {
     };
     let repair_count = (remaining_ms - USUAL_HOP_COUNT * latency_ms)
         / (REPAIR_MS + REPAIR_LATENCY_COUNT * latency_ms);
-    live.units.len().max(1) as f64
+    let weight = if item.rank == 0 {
+        OWN_BUNDLE_WEIGHT
+    } else {
+        1.0
+    };
+    weight
+        * live.units.len().max(1) as f64
         * 0.5f64.powf(repair_count.clamp(0.0, MAX_REPAIR_COUNT))
         * FRAME_LOSS.powi(item.sends.copy_count.into())
         / (context.load).get_cost(item.bytes.len() + UNSIGNED_OVERHEAD_BYTES)
@@ -105,7 +113,7 @@ mod tests {
             units: (0..run_count).map(UnitId).collect(),
             ..LiveItem::default()
         });
-        context.push_item(ITEM_ID, true);
+        context.push_item(ITEM_ID, false);
         let mut sent_count = 0;
         for age_ms in age_ms..age_ms + 200 {
             set_slot_age(&mut context, age_ms);

@@ -504,6 +504,7 @@ impl OwnRun {
                 (context.load.scale_wait_ms(RESEND_AGE_MS) - age_ms)
                     .max(context.load.scale_wait_ms(BUNDLE_MARGIN_MS))
                     + 2 * context.peers.get_latency_ms()
+                    + context.get_repair_margin_ms()
             }
         };
         self.repair_due_ms = context.get_repair_ms() + wait_ms;

@@ -157,8 +157,10 @@ impl Transmitter {
             return;
         }
         let is_radio_free = context.is_due(context.link.radio.backlog.get_empty_ms());
-        // Near units need each uplink, so while the mesh is thinning a poll does not wait for the data before it.
-        if !(is_radio_free || is_poll_due && context.is_saturated()) {
+        // A poll that waited for the data before it would delay the repeats of many origins.
+        let is_poll_urgent = context.is_saturated()
+            || context.is_drone() && context.load.get_queue_persistence() < 1.0;
+        if !(is_radio_free || is_poll_due && is_poll_urgent) {
             return;
         }
         self.early_copies.queue_copies(context);
