@@ -366,6 +366,12 @@ impl Puller {
         };
         // A request to any other holder makes one more forwarder, and so has the smaller budget.
         let is_repair = is_urgent
+            || !has_member(context)
+                && context.replica.directory.is_long_range(holder)
+                && context
+                    .peers
+                    .get(holder)
+                    .is_some_and(|peer| context.is_reliable(peer))
             || is_independent
                 && !context.peers.is_suspect(holder)
                 && self.missing.iter().any(is_pushed)
