@@ -367,6 +367,7 @@ impl Puller {
         // A request to any other holder makes one more forwarder, and so has the smaller budget.
         let is_repair = is_urgent
             || !has_member(context)
+                && !has_independent_loss(context)
                 && context.replica.directory.is_long_range(holder)
                 && context
                     .peers
