@@ -285,3 +285,87 @@ fn encoded_zone_reads_back_and_keeps_its_name_as_text() {
         assert_eq!(parse_drawing(&event), (Some(kind), Ok(shape)));
     }
 }
+
+fn make_ring(corners: &[[f64; 2]]) -> Value {
+    let ring = corners.iter().chain(corners.first());
+    json!(Vec::from_iter(ring.map(|[east, north]| [
+        -121.3 + east * 0.001,
+        44.1 + north * 0.001
+    ])))
+}
+
+#[test]
+fn folder_with_several_topics_names_no_kind() {
+    for (folder, expected_count) in [
+        ("Safety Zones &amp; Hazards", 1),
+        ("Safety zones and drop points", 1),
+        ("SZ/Helispots", 1),
+        ("Safety Zones - Division A (Sandy Ridge)", 2),
+    ] {
+        let point = "<Point><coordinates>-121.3,44.1</coordinates></Point>";
+        let kml = format!(
+            "<kml><Folder><name>{folder}</name><Placemark><name>SZ 1 and pond</name>{point}</Placemark>\
+             <Placemark><name>Propane tank</name>{point}</Placemark></Folder></kml>"
+        );
+        let file = ZoneFile::parse(kml.as_bytes(), ZoneSelection::default()).unwrap();
+        assert_eq!(file.zones.len(), expected_count, "{folder}");
+        assert_eq!(file.omitted_shapes.len(), 2 - expected_count, "{folder}");
+    }
+}
+
+#[test]
+fn safety_zone_that_is_not_approved_needs_its_selection() {
+    let features = [
+        json!({"Label": "A", "FeatureCategory": "Safety Zone", "FeatureStatus": "Approved", "IsVisible": "Yes"}),
+        json!({"Label": "B", "FeatureCategory": "Safety Zone", "FeatureStatus": "Proposed"}),
+        json!({"Label": "C", "FeatureCategory": "Safety Zone", "FeatureSta": "Archive"}),
+        json!({"Label": "D", "FeatureCategory": "Safety Zone", "IsVisible": "No"}),
+        json!({"Label": "E", "FeatureCategory": "Hot Spot - Spot Fire", "FeatureStatus": "Proposed"}),
+    ]
+    .map(|properties| (properties, json!([make_square(0.01)])));
+    let list_names = |labels: &[String]| {
+        let selection = ZoneSelection {
+            labels,
+            ..ZoneSelection::default()
+        };
+        let zones = parse_features(&features, selection).unwrap().zones;
+        String::from_iter(zones.into_iter().map(|(_, name, _)| name))
+    };
+    assert_eq!(list_names(&[]), "AE");
+    assert_eq!(list_names(&["Safety Zone".to_owned()]), "A");
+    assert_eq!(list_names(&["b".to_owned()]), "B");
+}
+
+#[test]
+fn touching_rings_lose_no_hazard_and_make_no_hole_safe() {
+    let parse_rings = |kind: &str, rings: [&[[f64; 2]]; 2]| {
+        let feature = (json!({"kind": kind}), json!(rings.map(make_ring)));
+        parse_features(&[feature], ZoneSelection::default()).map(|file| file.zones.len())
+    };
+    let notch = [[1.0, 1.0], [2.0, 1.0], [2.0, 3.0], [1.0, 3.0]];
+    let reversed = [notch[3], notch[2], notch[1], notch[0]];
+    let east = [[0.0, 3.0], [0.0, 0.0], [3.0, 0.0], [3.0, 3.0]];
+    let notched = [&east[..], &[notch[2], notch[1], notch[0], notch[3]]].concat();
+    let overhang = [[1.0, 1.0], [2.0, 1.0], [2.0, 3.01], [1.0, 3.01]];
+    assert_eq!(parse_rings("drop_zone", [&notch, &reversed]), Ok(2));
+    assert_eq!(parse_rings("drop_zone", [&notched, &notch]), Ok(2));
+    assert_eq!(parse_rings("drop_zone", [&east, &overhang]), Ok(2));
+    assert_eq!(parse_rings("safety_zone", [&notched, &notch]), Ok(2));
+    let error = parse_rings("safety_zone", [&east, &overhang]).unwrap_err();
+    assert!(error.contains("Hole"), "{error}");
+}
+
+#[test]
+fn polygon_whose_corners_are_out_of_order_is_refused() {
+    let parse_ring = |corners: &[[f64; 2]]| {
+        let feature = (json!({"kind": "drop_zone"}), json!([make_ring(corners)]));
+        parse_features(&[feature], ZoneSelection::default()).map(drop)
+    };
+    let [a, b, c, d] = [[0.0, 0.0], [4.0, 0.0], [4.0, 3.0], [0.0, 3.0]];
+    for corners in [&[a, b, d, c][..], &[a, c, b, d], &[a, b, c, d, a, b, c, d]] {
+        assert!(parse_ring(corners).unwrap_err().contains("CrossingEdges"));
+    }
+    // A freehand outline overshoots its start.
+    assert_eq!(parse_ring(&[[-0.2, 0.0], b, c, d, [0.0, -0.2]]), Ok(()));
+    assert_eq!(parse_ring(&[d, c, b, a]), Ok(()));
+}

@@ -42,6 +42,8 @@ const CATEGORY_KEYS: [&str; 5] = [
     "FEATURE_CA",
 ];
 const DELETION_KEYS: [&str; 2] = ["poly_DeleteThis", "DeleteThis"];
+const STATUS_KEYS: [&str; 3] = ["poly_FeatureStatus", "FeatureStatus", "FeatureSta"];
+const VISIBILITY_KEYS: [&str; 2] = ["poly_IsVisible", "IsVisible"];
 /// `poly_DateCurrent` is not listed: it is the time of the last edit, which can be months later.
 const MAPPED_TIME_KEYS: [&str; 2] = ["poly_PolygonDateTime", "PolygonDateTime"];
 /// A key with one of these names who manages or has mapped the ground, and not what a shape is.
@@ -121,6 +123,10 @@ impl<'a> Attributes<'a> {
             folder: copy_value(&[FOLDER_KEY]),
             radius_m: copy_value(&["radius_m"]),
             is_deleted: self.is_deleted(),
+            is_unapproved: (self.iter_values(&STATUS_KEYS))
+                .any(|value| !value.eq_ignore_ascii_case("approved"))
+                || (self.iter_values(&VISIBILITY_KEYS))
+                    .any(|value| value.eq_ignore_ascii_case("no")),
             rings,
             paths,
         }

@@ -12,6 +12,8 @@ pub struct Drawing {
     pub folder: Option<String>,
     pub radius_m: Option<String>,
     pub is_deleted: bool,
+    /// Its NWCG attributes mark it as proposed, in review, archived or hidden.
+    pub is_unapproved: bool,
     /// Closed. Shells and holes are not told apart.
     pub rings: Vec<LineString>,
     /// One with a single vertex is a point.

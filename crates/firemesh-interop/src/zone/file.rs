@@ -1,7 +1,8 @@
 //! The zones of a GeoJSON, KML or KMZ file.
 
 use firemesh_types::{ZoneKind, ZoneShape};
-use geo::{Coord, Intersects, LineString, Polygon};
+use geo::coordinate_position::{CoordPos, coord_pos_relative_to_ring};
+use geo::{Coord, Line, LineString};
 
 use super::{ShapeError, ZoneGeometry, recognize_zone_kind, shorten_name};
 use crate::perimeter::ImportError;
@@ -84,22 +85,16 @@ impl ZoneFile {
             return Err(ZoneFileError::TooManyZones);
         }
         let radius_m = (drawing.radius_m.as_ref()).map(|text| text.parse().unwrap_or(f64::NAN));
-        let polygons = drawing
-            .rings
-            .iter()
-            .enumerate()
-            .filter_map(|(index, ring)| {
-                let others =
-                    (drawing.rings.iter().enumerate()).filter(|(other, _)| *other != index);
-                let mut others = others
-                    .map(|(_, other)| other)
-                    .filter(|other| *other != ring);
-                let holes = others.clone().filter(|other| is_enclosed(other, ring));
-                let rings = [ring].into_iter().chain(holes.take(1));
-                let rings = Vec::from_iter(rings.map(|ring| to_positions(&ring.0)));
-                (!others.any(|other| is_enclosed(ring, other)))
-                    .then_some((ZoneGeometry::Polygon(rings), None))
-            });
+        let polygons = drawing.rings.iter().filter_map(|ring| {
+            // Two rings that enclose each other are one outline, and neither is a hole.
+            let mut others = (drawing.rings.iter())
+                .filter(|other| !(is_enclosed(other, ring) && is_enclosed(ring, other)));
+            let holes = others.clone().filter(|other| overlaps(other, ring));
+            let rings = [ring].into_iter().chain(holes.take(1));
+            let rings = Vec::from_iter(rings.map(|ring| to_positions(&ring.0)));
+            (!others.any(|other| is_enclosed(ring, other)))
+                .then_some((ZoneGeometry::Polygon(rings), None))
+        });
         // Editors add a point to a polygon as the position of its label.
         let paths = (drawing.paths.iter())
             .filter(|path| path.len() > 1 || drawing.rings.is_empty())
@@ -131,11 +126,26 @@ fn select_kind(
 ) -> Result<Option<ZoneKind>, ZoneFileError> {
     let labelled_kind = match &drawing.category {
         Some(category) => recognize_zone_kind(category),
-        None => iter_labels(drawing).find_map(recognize_zone_kind),
+        None => [
+            &drawing.title,
+            &drawing.folder.clone().filter(|folder| !is_list(folder)),
+        ]
+        .into_iter()
+        .find_map(|label| recognize_zone_kind(label.as_deref()?)),
     };
     let is_unlabelled = drawing.category.is_none() || !selection.labels.is_empty();
+    let is_named = (selection.labels.iter()).any(|label| {
+        drawing
+            .title
+            .as_deref()
+            .is_some_and(|title| is_same_label(title, label))
+    });
+    // A hazard counts before its review.
+    let is_withheld = |kind: ZoneKind| drawing.is_unapproved && !kind.is_hazard() && !is_named;
     match (selection.kind, labelled_kind) {
-        _ if drawing.is_deleted => Ok(None),
+        _ if drawing.is_deleted || labelled_kind.or(selection.kind).is_some_and(is_withheld) => {
+            Ok(None)
+        }
         (None, kind) => Ok(kind),
         (Some(kind), None) if is_unlabelled => Ok(Some(kind)),
         (kind, _) if kind == labelled_kind => Ok(kind),
@@ -150,8 +160,21 @@ fn iter_labels(drawing: &Drawing) -> impl Iterator<Item = &str> {
 }
 
 fn has_label(drawing: &Drawing, expected: &str) -> bool {
-    let expected = expected.trim().to_lowercase();
-    iter_labels(drawing).any(|label| label.to_lowercase() == expected)
+    iter_labels(drawing).any(|label| is_same_label(label, expected))
+}
+
+fn is_same_label(label: &str, expected: &str) -> bool {
+    label.to_lowercase() == expected.trim().to_lowercase()
+}
+
+/// A folder such as "Safety Zones & Hazards" does not say which of them a shape is.
+fn is_list(folder: &str) -> bool {
+    folder.contains(['&', '+', '/', ',', ';'])
+        || (folder.split(|character: char| !character.is_alphabetic())).any(|word| {
+            ["and", "or"]
+                .iter()
+                .any(|conjunction| word.eq_ignore_ascii_case(conjunction))
+        })
 }
 
 fn describe_labels(drawing: &Drawing) -> String {
@@ -162,11 +185,28 @@ fn describe_labels(drawing: &Drawing) -> String {
     }
 }
 
-/// Tests a sample of the vertices, because the rings of a valid polygon do not cross.
 fn is_enclosed(inner: &LineString, outer: &LineString) -> bool {
-    let area = Polygon::new(outer.clone(), Vec::new());
-    let mut sample = inner.coords().step_by(inner.0.len().div_ceil(256));
-    sample.all(|vertex| area.intersects(vertex))
+    inner == outer || locate_samples(inner, outer).all(|position| position != CoordPos::Outside)
+}
+
+/// A hole that was drawn by hand can cross its shell.
+fn overlaps(inner: &LineString, outer: &LineString) -> bool {
+    locate_samples(inner, outer).any(|position| position == CoordPos::Inside)
+}
+
+/// Locates the starts and the middles of some edges of `inner`. A ring in a notch of `outer` has
+/// all its vertices on that. Rounding can move the middle of a shared edge, so that is left out.
+fn locate_samples(inner: &LineString, outer: &LineString) -> impl Iterator<Item = CoordPos> {
+    let is_shared = |edge: Line| {
+        (outer.lines()).any(|other| other == edge || other == Line::new(edge.end, edge.start))
+    };
+    let edges = inner.lines().step_by(inner.0.len().div_ceil(128));
+    edges
+        .flat_map(move |edge| {
+            let middle = (!is_shared(edge)).then(|| (edge.start + edge.end) / 2.0);
+            [edge.start].into_iter().chain(middle)
+        })
+        .map(|sample| coord_pos_relative_to_ring(sample, outer))
 }
 
 fn to_positions(vertices: &[Coord]) -> Vec<Vec<f64>> {

@@ -18,6 +18,8 @@ const MAX_HAZARD_TOLERANCE_M: f64 = 500.0;
 const TOLERANCE_FACTOR: f64 = 1.4;
 /// Covers the two simplifications, of half a tolerance and of one, and the chords of an arc.
 const MARGIN_FACTOR: f64 = 1.7;
+/// Admits a freehand outline that overshoots its start.
+const MAX_CROSSED_SHARE: f64 = 0.05;
 
 /// A GeoJSON geometry. A position is a longitude and a latitude, which a height may follow.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +44,8 @@ pub enum ShapeError {
     TooComplex(f64),
     #[error("a safety zone cannot have a hole, which would be shown as safe; split it")]
     Hole,
+    #[error("its edges cross; give the corners in their order around it")]
+    CrossingEdges,
     #[error("{0}")]
     Defect(&'static str),
 }
@@ -95,6 +99,9 @@ impl ZoneGeometry {
                     true => fit_path(&ring, MAX_HAZARD_TOLERANCE_M, grow_ring)?,
                     false => fit_path(&ring, MAX_TOLERANCE_M, shrink_ring)?,
                 };
+                if has_crossing_edges(&vertices) {
+                    return Err(ShapeError::CrossingEdges);
+                }
                 vertices.pop();
                 ZoneShape::Polygon(vertices)
             }
@@ -123,6 +130,15 @@ fn parse_path(positions: &[Vec<f64>]) -> Result<LineString, ShapeError> {
         Some(bounds) if bounds.width() > 180.0 => Err(ShapeError::CrossesAntimeridian),
         _ => Ok(path),
     }
+}
+
+/// Crossing edges make the signed area differ from the even-odd one, which alerts use.
+fn has_crossing_edges(ring: &[PerimeterVertex]) -> bool {
+    let coordinates = ring.iter().map(|vertex| vertex.to_degrees());
+    let polygon = Polygon::new(coordinates.collect(), Vec::new());
+    let even_odd_area = polygon.union(&MultiPolygon::empty()).unsigned_area();
+    (even_odd_area - polygon.unsigned_area()).abs()
+        > (MAX_CROSSED_SHARE * even_odd_area).max(COORDINATE_STEPS_PER_DEGREE.powi(-2))
 }
 
 fn quantize_vertex(vertex: &Coord) -> PerimeterVertex {
