@@ -3,14 +3,17 @@
 
 use std::time::Duration;
 
-use firemesh_interop::adsb::{AdsbTable, parse_basestation_line};
+use firemesh_interop::adsb::{AdsbTable, BaseStationReader};
 use firemesh_types::Monotonic;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (mut table, mut now) = (AdsbTable::default(), Monotonic::default());
-    for report in (bytes.split(|byte| *byte == b'\n')).filter_map(parse_basestation_line) {
+    let mut reader = BaseStationReader::default();
+    for line in bytes.split(|byte| *byte == b'\n') {
         now = now + Duration::from_secs(2);
-        table.add_report(now, report);
+        if let Some(report) = reader.parse_line(now, line) {
+            table.add_report(now, report);
+        }
         table.list_tracks(now);
     }
 });

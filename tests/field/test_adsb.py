@@ -90,6 +90,26 @@ def test_aircraft_from_dump1090_reaches_the_alerts_the_autopilot_and_tak(fleet):
         wait_until(lambda: stream.extend(client.recv(65536)) or b"[ADS-B via Alpha]" in stream)
 
 
+def test_lines_that_waited_in_the_link_keep_their_age(fleet):
+    def format_line(address, seconds):
+        stamp = f"2027/01/10,10:00:{seconds:06.3f}"
+        return f"MSG,3,1,1,{address},1,{stamp},{stamp},,5000,,,44.07,-121.3,,,0,,0,0\r\n".encode()
+
+    def list_ages_ms():
+        tracks = alpha.fetch_json("adsb").get("aircraft", [])
+        return {track["address"]: track["age_ms"] for track in tracks}
+
+    with socket.create_server(("127.0.0.1", 0)) as receiver:
+        receiver.settimeout(25)
+        alpha = fleet.start_node(0, f"adsb.link = 'tcp:127.0.0.1:{receiver.getsockname()[1]}'")
+        wait_until(lambda: alpha.fetch_json("status"))
+        with receiver.accept()[0] as link:
+            link.sendall(format_line("AAAAAA", 0))
+            wait_until(lambda: list_ages_ms().get("AAAAAA", 0) >= 3000)
+            link.sendall(format_line("BBBBBB", 0.5))
+            assert wait_until(lambda: list_ages_ms().get("BBBBBB")) >= 2500
+
+
 def test_aircraft_from_an_autopilot_is_listed_unless_it_is_ignored(fleet):
     address = f"{fleet.hosts[0]}:14540"
     config = f"position.mavlink.link = 'udpin:{address}'\nadsb.ignored_addresses = ['00000a']"

@@ -24,6 +24,26 @@ fn add_line(table: &mut AdsbTable, seconds: u64, line: &str) {
 }
 
 #[test]
+fn backlog_keeps_its_age_and_a_step_of_the_receivers_clock_hides_no_aircraft() {
+    let mut reader = BaseStationReader::default();
+    for (arrival_s, time, expected_age_s) in [
+        (0, "10:00:00.000", 0),
+        (20, "10:00:01.000", 19),
+        (20, "10:00:15.000", 5),
+        (20, "10:00:20.000", 0),
+        // Summer time ends, and the clock then goes back by a minute under an empty sky.
+        (21, "09:00:21.000", 0),
+        (621, "09:09:21.000", 60),
+        (623, "09:09:23.000", 0),
+        (640, "", 0),
+    ] {
+        let line = POSITION.replacen(",,,,,,", &format!(",,,2027/01/10,{time},,"), 1);
+        let report = reader.parse_line(get_time(arrival_s), line.as_bytes());
+        assert_eq!(report.unwrap().age.as_secs(), expected_age_s, "{time}");
+    }
+}
+
+#[test]
 fn messages_join_into_a_track_whose_parts_expire_separately() {
     let mut table = AdsbTable::default();
     add_line(&mut table, 0, IDENTITY);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub use self::basestation::parse_basestation_line;
+pub use self::basestation::{BaseStationReader, parse_basestation_line};
 pub use self::reports::{TrafficReports, merge_tracks};
 pub use self::table::{AdsbTable, AdsbTrack, MAX_TRACK_COUNT};
 

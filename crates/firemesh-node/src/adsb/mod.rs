@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use firemesh_alerts::{AgedFix, ReportedAircraft, compute_fix_age_ms};
-use firemesh_interop::adsb::{AdsbAddress, AdsbTrack, merge_tracks, parse_basestation_line};
+use firemesh_interop::adsb::{AdsbAddress, AdsbTrack, BaseStationReader, merge_tracks};
 use firemesh_types::{MessageBody, Monotonic};
 use serde::Deserialize;
 
@@ -58,14 +58,16 @@ pub(crate) fn start_receiver(config: &AdsbConfig, handle: &NodeHandle) -> io::Re
     };
     let node = handle.clone();
     let link = Link::start(address.clone(), options, move |link, reader| {
+        let mut parser = BaseStationReader::default();
         read_lines(reader, |line| {
-            let report = parse_basestation_line(line);
+            let now = read_monotonic_clock();
+            let report = parser.parse_line(now, line);
             // An empty line is the receiver's heartbeat.
             if report.is_some() || line.trim_ascii().is_empty() {
                 link.health.record_message();
             }
             if let Some(report) = report {
-                node.update_state(|state| state.adsb.add_report(read_monotonic_clock(), report));
+                node.update_state(|state| state.adsb.add_report(now, report));
             }
         })
     })?;
