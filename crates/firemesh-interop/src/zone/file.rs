@@ -2,7 +2,7 @@
 
 use firemesh_types::{ZoneKind, ZoneShape};
 use geo::coordinate_position::{CoordPos, coord_pos_relative_to_ring};
-use geo::{Coord, Line, LineString};
+use geo::{BoundingRect, Coord, Intersects, Line, LineString};
 
 use super::{ShapeError, ZoneGeometry, recognize_zone_kind, shorten_name};
 use crate::perimeter::ImportError;
@@ -200,13 +200,19 @@ fn locate_samples(inner: &LineString, outer: &LineString) -> impl Iterator<Item 
     let is_shared = |edge: Line| {
         (outer.lines()).any(|other| other == edge || other == Line::new(edge.end, edge.start))
     };
+    let bounds = outer.bounding_rect();
+    let is_near = move |sample: Coord| bounds.is_some_and(|bounds| bounds.intersects(&sample));
     let edges = inner.lines().step_by(inner.0.len().div_ceil(128));
     edges
         .flat_map(move |edge| {
-            let middle = (!is_shared(edge)).then(|| (edge.start + edge.end) / 2.0);
+            let middle = Some((edge.start + edge.end) / 2.0)
+                .filter(|middle| !is_near(*middle) || !is_shared(edge));
             [edge.start].into_iter().chain(middle)
         })
-        .map(|sample| coord_pos_relative_to_ring(sample, outer))
+        .map(move |sample| match is_near(sample) {
+            true => coord_pos_relative_to_ring(sample, outer),
+            false => CoordPos::Outside,
+        })
 }
 
 fn to_positions(vertices: &[Coord]) -> Vec<Vec<f64>> {
