@@ -5,10 +5,12 @@ use firemesh_types::{MessageBody, MessageId, MessageRefusal, UnixMs, Zone};
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
 
-/// The wall clock does not count, because a wrong one would make other nodes drop the zone.
+/// Neither the wall clock nor a disputed time counts, because a wrong one would make other nodes drop the zone.
 pub(crate) fn read_signing_time_ms(node: &NodeHandle) -> Result<UnixMs, MessageRefusal> {
-    (node.read_state(|state| state.get_gnss_time_ms(read_monotonic_clock())))
-        .ok_or(MessageRefusal::NoTime)
+    node.read_state(|state| match state.status.has_peer_time_conflict {
+        true => Err(MessageRefusal::DisputedTime),
+        false => (state.get_gnss_time_ms(read_monotonic_clock())).ok_or(MessageRefusal::NoTime),
+    })
 }
 
 /// Returns the unit's own zones that `is_selected`, each with whether it is in effect.

@@ -134,6 +134,10 @@ pub enum MessageRefusal {
         "this node has no time yet, from its receiver or a neighbour, so it cannot date an expiry"
     )]
     NoTime,
+    #[error(
+        "this node's time differs from its neighbours', so it cannot date an expiry; use another node"
+    )]
+    DisputedTime,
     #[error("unit {0} is not enrolled")]
     UnknownUnit(UnitId),
     #[error("this node holds no such message with the id {0}")]

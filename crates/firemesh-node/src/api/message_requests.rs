@@ -113,7 +113,7 @@ impl From<MessageRefusal> for ApiError {
             TooFrequent { .. } | UnreceivedTexts(_) | TooManyZones(_) => {
                 StatusCode::TOO_MANY_REQUESTS
             }
-            NoTime | NotSaved(_) | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            NoTime | DisputedTime | NotSaved(_) | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self(status, refusal.to_string())
     }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::alerts::{find_alert, wait_for_alert};
 use crate::clients::{CotClient, TrafficListener};
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
-use crate::receiver::Receiver;
+use crate::receiver::{Receiver, format_epoch};
 
 const UNIT_LIST: &str = "callsign,kind,role\nAlpha,drone,\nBase,crew,command\nCharlie,crew,\n";
 const ALPHA_DIRECTORY: &str = "units/0000-alpha";
@@ -212,4 +212,23 @@ fn tak_client_draws_moves_and_deletes_a_hazard_and_needs_a_setting_for_a_safety_
     wait_for_zones(&charlie, &["SZ 1"]);
     client.send_text(&format_circle("third", "DZ 2", 100));
     client.read_event_with("NOT confirmed: it was withdrawn");
+}
+
+#[test]
+fn node_with_an_outvoted_time_confirms_no_zone() {
+    let fleet = Fleet::enroll_units(UNIT_LIST);
+    let receivers = [4.0, 4.1, 4.2].map(Receiver::start_stationary);
+    receivers[1].set_script(|time_ms| format_epoch(time_ms - 7_200_000, 4.1));
+    let alpha = fleet.start_node(ALPHA_DIRECTORY, &receivers[0]);
+    let _charlie = fleet.start_node(CHARLIE_DIRECTORY, &receivers[2]);
+    alpha.wait_until_live("Charlie");
+    let base = fleet.start_node(BASE_DIRECTORY, &receivers[1]);
+    wait_until("the time is outvoted", STARTUP_TIMEOUT, || {
+        let status = &base.get_json("/v1/status")["mesh"];
+        (status["has_time_conflict"] == true && status["signing"] == "waiting_for_time")
+            .then_some(())
+    });
+    let add = "zone add spot_fire --point 44.1,-121.3 --expires-in 1h";
+    assert!(run_command(&fleet, add, &base, 2).contains("time differs"));
+    run_command(&fleet, add, &alpha, 0);
 }
