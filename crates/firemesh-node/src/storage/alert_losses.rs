@@ -60,13 +60,16 @@ impl LostEntries {
     }
 
     pub(super) fn add_lines(&mut self, lines: &[u8]) {
-        #[derive(Deserialize)]
-        struct Line {
-            time_ms: Option<UnixMs>,
-        }
         for line in lines.split_inclusive(|&byte| byte == b'\n') {
-            let line = serde_json::from_slice::<Line>(line).ok();
-            self.add_entries(Self::from_time(line.and_then(|line| line.time_ms)));
+            self.add_entries(Self::from_time(parse_line_time_ms(line)));
         }
     }
+}
+
+pub(crate) fn parse_line_time_ms(line: &[u8]) -> Option<UnixMs> {
+    #[derive(Deserialize)]
+    struct Line {
+        time_ms: Option<UnixMs>,
+    }
+    serde_json::from_slice::<Line>(line).ok()?.time_ms
 }

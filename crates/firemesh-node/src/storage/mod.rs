@@ -12,7 +12,7 @@ mod queue;
 mod reserve;
 mod retired_units;
 
-pub(crate) use alert_losses::ALERT_LOSSES_FILE_NAME;
+pub(crate) use alert_losses::{ALERT_LOSSES_FILE_NAME, parse_line_time_ms};
 pub use alert_losses::{AlertLosses, LostEntries};
 pub use archive::{Archive, HistoryConfig};
 pub(crate) use archive::{ArchiveFile, list_archive_files, visit_log_lines};

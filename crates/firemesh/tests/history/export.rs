@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use firemesh_log::{Roster, decode_bundle, encode_bundle};
+use firemesh_node::history::HistoryReader;
 use firemesh_node::history::export::verify_export;
 use tempfile::TempDir;
 
@@ -205,4 +206,30 @@ fn export_holds_no_secret_and_without_history_names_every_unit() {
             .filter(|part| !has_part(&roster, part)),
     );
     assert!(secrets.len() >= 6 && !secrets.iter().any(|part| has_part(&export, part)));
+}
+
+#[test]
+fn silence_before_the_last_alert_is_a_gap() {
+    let directory = create_history(|_| {});
+    let roster = read_roster(directory.path());
+    let end_ms = HistoryReader::open(&directory.path().join("state"), &roster)
+        .map(|reader| reader.get_end_time_ms());
+    let end_ms = end_ms.unwrap().unwrap();
+    // The first is of a time that was ahead.
+    let lines =
+        [86_400_000, 30_000].map(|offset_ms| format!("{{\"time_ms\":{}}}\n", end_ms + offset_ms));
+    fs::write(
+        directory.path().join("state/archive-9-alerts"),
+        lines.concat(),
+    )
+    .unwrap();
+    let (code, text, gaps) = export_and_verify(directory.path());
+    assert!(
+        code == 0 && gaps.len() == roster.certificates.len(),
+        "{text}"
+    );
+    assert!(
+        gaps.iter().all(|gap| gap.ends_with(",30,no_update")),
+        "{gaps:?}"
+    );
 }

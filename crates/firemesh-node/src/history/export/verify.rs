@@ -19,7 +19,7 @@ use super::{MAGIC, MAX_SECTION_BYTES, ROSTER_FILE_NAME, Section};
 use crate::history::create_weight_seed;
 use crate::storage::{
     ALERT_LOSSES_FILE_NAME, AlertLosses, ArchiveFile, format_file_name, is_message_line,
-    parse_segment_name, verify_message_line,
+    parse_line_time_ms, parse_segment_name, verify_message_line,
 };
 
 /// Ten minutes of 1,200 units. The newest 16 runs of each unit in a batch need their signatures checked.
@@ -39,7 +39,7 @@ pub struct ExportReport {
     pub digest: [u8; 32],
     pub exporter: Arc<Certificate>,
     pub exporter_trust: Trust,
-    /// The start and the end of the history.
+    /// From the start of the history to its end, or to a later last alert.
     pub times_ms: Option<[UnixMs; 2]>,
     pub certificate_count: usize,
     /// Each has a valid proof.
@@ -73,6 +73,8 @@ struct LogSummary {
     message_ids: BTreeSet<MessageId>,
     invalid_message_count: usize,
     alert_count: usize,
+    /// The last in the log, and not the latest, which a wrong time may have dated.
+    last_alert_ms: Option<UnixMs>,
     losses: AlertLosses,
 }
 
@@ -136,6 +138,9 @@ pub fn verify_export(
     }
 
     let times_ms = slots.map(|slots| slots.map(|slot: Slot| incident.to_start_ms(slot)));
+    // A node that is cut off stores no position, and then only its alerts show that it went on running.
+    let times_ms = times_ms
+        .map(|[start_ms, end_ms]| [start_ms, end_ms.max(log.last_alert_ms.unwrap_or(end_ms))]);
     let units = (0..).zip(result.coverages).filter_map(|(index, coverage)| {
         let profile = directory
             .get_certificates(UnitId(index))
@@ -248,7 +253,10 @@ impl LogSummary {
             match is_message_line(line).then(|| verify_message_line(line, directory)) {
                 Some(Some((_, (_, message)))) => _ = self.message_ids.insert(message.id),
                 Some(None) => self.invalid_message_count += 1,
-                None => self.alert_count += 1,
+                None => {
+                    self.alert_count += 1;
+                    self.last_alert_ms = parse_line_time_ms(line).or(self.last_alert_ms);
+                }
             }
         }
     }
