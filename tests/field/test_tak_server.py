@@ -299,3 +299,15 @@ def test_stalled_server_is_dropped_and_then_gets_the_cancellation_that_it_missed
             assert [unit["condition"] for unit in node.fetch_json("picture")["units"]] == ["live"]
         with accept_node(listener, certificates) as stream:
             assert 'uid="firemesh-emergency-2"' in read_event_with(stream, 'type="b-a-o-can"')
+
+
+def test_zone_that_ends_between_two_connections_is_deleted(fleet, certificates):
+    with open_listener() as (listener, port):
+        node = start_node(fleet, certificates, port)
+        with accept_node(listener, certificates) as stream:
+            wait_until(lambda: node.fetch_json("status").get("time"))
+            run_command(node, "zone", "add", "spot_fire", "--point=44,-121", "--expires-in=5s")
+            uid = re.search('uid="([^"]*)"', read_event_with(stream, "Spot fire"))[1]
+        wait_until(lambda: not node.fetch_json("zones")["features"])
+        with accept_node(listener, certificates) as stream:
+            read_event_with(stream, f'uid="{uid}-delete"')

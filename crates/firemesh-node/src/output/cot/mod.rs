@@ -240,12 +240,12 @@ impl EventSource {
     fn send_batches(
         &self,
         alert_stream: &mut AlertStream,
+        zone_stream: &mut ZoneStream,
         mut perimeter_stream: PerimeterStream,
         mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut deadline = Instant::now();
         let (mut shape_events, mut chat_stream) = (VecDeque::new(), ChatStream::default());
-        let mut zone_stream = ZoneStream::default();
         for batch_index in (0..self.batch_count).cycle() {
             let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
             let mut chat_events = Vec::new();
@@ -312,7 +312,8 @@ fn send_datagrams(
     events
         .handle
         .update_state(|state| state.outputs.push(output));
-    events.send_batches(&mut alert_stream, perimeter_stream, |batch| {
+    let zone_stream = &mut ZoneStream::default();
+    events.send_batches(&mut alert_stream, zone_stream, perimeter_stream, |batch| {
         if batch.is_empty() {
             return Ok(());
         }
@@ -394,6 +395,7 @@ fn write_events(
     let mut written_at = Instant::now();
     events.send_batches(
         &mut AlertStream::default(),
+        &mut ZoneStream::default(),
         PerimeterStream::for_stream(),
         |mut batch| {
             batch.extend(replies.try_iter().take(MAX_REPLY_COUNT));

@@ -30,6 +30,14 @@ struct SentZone {
 }
 
 impl ZoneStream {
+    /// Starts a new connection. It gets every zone, and the deletions that the previous one may have lost.
+    pub fn repeat_zones(&mut self) {
+        self.due_ids.clear();
+        for sent in self.sent_zones.values_mut() {
+            sent.interval = Duration::ZERO;
+        }
+    }
+
     /// Call it about once a second. The node holds a withdrawn zone until its expiry, so a client
     /// that connects later deletes it too.
     pub fn look_up_zones(&mut self, source: &EventSource) {
@@ -55,7 +63,7 @@ impl ZoneStream {
             sent.interval = match state != (sent.trust, sent.is_held) {
                 true => first_interval,
                 false if sent.sent_at.elapsed() >= sent.interval => {
-                    (2 * sent.interval).min(max_interval)
+                    (2 * sent.interval).clamp(first_interval, max_interval)
                 }
                 false => continue,
             };

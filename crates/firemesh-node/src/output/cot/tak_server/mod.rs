@@ -26,6 +26,7 @@ use super::alerts::AlertStream;
 use super::input::{ClientInput, Peer};
 use super::perimeter::PerimeterStream;
 use super::source::EventSource;
+use super::zones::ZoneStream;
 use super::{MAX_REPLY_COUNT, SEND_BUFFER_BYTES};
 use crate::link::{LinkHealth, connect_tcp};
 use crate::output::read_output_time_ms;
@@ -112,6 +113,7 @@ pub(super) fn start_client(
     radio_interface: Option<&str>,
 ) -> io::Result<()> {
     let mut alert_stream = AlertStream::resume_from_log(&events)?;
+    let mut zone_stream = ZoneStream::default();
     let client = Client {
         name: format!("TAK Server {}", config.address),
         config: config.clone(),
@@ -126,7 +128,7 @@ pub(super) fn start_client(
     let reconnect_forever = move || {
         let (mut delay, mut logged_problem) = (RECONNECT_DELAYS[0], String::new());
         loop {
-            let Err(error) = client.run_connection(&mut alert_stream);
+            let Err(error) = client.run_connection(&mut alert_stream, &mut zone_stream);
             let has_answer = client.has_answer.swap(false, Ordering::Relaxed);
             let problem = describe_error(&error, has_answer);
             (client.health).set_connection_problem(Some(problem.clone()));
@@ -184,9 +186,14 @@ impl Client {
         })
     }
 
-    fn run_connection(&self, alert_stream: &mut AlertStream) -> anyhow::Result<Infallible> {
+    fn run_connection(
+        &self,
+        alert_stream: &mut AlertStream,
+        zone_stream: &mut ZoneStream,
+    ) -> anyhow::Result<Infallible> {
         let stream = &self.open_stream()?;
         alert_stream.repeat_alerts();
+        zone_stream.repeat_zones();
         let (sender, replies) = mpsc::sync_channel(MAX_REPLY_COUNT);
         let peer = Peer::Server {
             name: &self.name,
@@ -212,8 +219,12 @@ impl Client {
                 }
                 stream.write_text(&batch.concat())
             };
-            let write_result =
-                (self.events).send_batches(alert_stream, PerimeterStream::for_stream(), send_batch);
+            let write_result = (self.events).send_batches(
+                alert_stream,
+                zone_stream,
+                PerimeterStream::for_stream(),
+                send_batch,
+            );
             let _ = stream.socket.shutdown(Shutdown::Read);
             // The reader has the server's alert, if there was one.
             match reader.join() {
