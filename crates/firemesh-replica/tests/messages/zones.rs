@@ -177,3 +177,23 @@ fn withdrawal_by_a_revoked_key_lapses_only_for_a_hazard() {
         assert_eq!(is_removed, is_lapsed, "{kind:?}");
     }
 }
+
+/// Known issue "A withdrawn safety zone can stand".
+#[test]
+#[should_panic(expected = "the withdrawal has not reached the node that was away")]
+fn withdrawal_by_a_revoked_key_reaches_a_node_that_holds_its_safety_zone() {
+    let mut fleet = Fleet::enroll();
+    let zone = fleet.sign(COMMAND, 0, create_zone(ZoneKind::SafetyZone, 1000));
+    let withdrawal = fleet.cancel(1, &zone);
+    let (mut witness, mut absent) = (fleet.start_node(), fleet.start_node());
+    assert!(witness.merge(&withdrawal) && absent.merge(&zone));
+    fleet.revoke(1);
+    for node in [&mut witness, &mut absent] {
+        node.directory = fleet.load_directory();
+        node.refresh();
+    }
+    assert!(
+        (witness.list_shared().iter()).any(|bytes| absent.merge_bytes(bytes)),
+        "the withdrawal has not reached the node that was away"
+    );
+}
