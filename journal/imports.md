@@ -15,6 +15,7 @@ The first three rows are 45 s without the scenario's events, on seed 1. The othe
 | The same, with the events | 3 | 0.017% | 78% | 1.4% | Far and local pairs of the east net, while 180 engines sent receipts. 80 receipts were late |
 | With the new receipts of orders | 801 | 0.028% | 76% | 1.5% | 99% local pairs of the west net, in the 3 s after its outage |
 | A peak rate. Thinned units are listed only once a difference lasts. The cadence leaves room for imports through an outage | 802 | 0.00016% | 77% | 1.5% | 94% from one gateway's own lost uplinks, at 110 s |
+| The same | 803 | 0.0011% | 77% | 1.5% | Half from gateways' own runs, and over a third from two far units just after the warmup |
 
 The changes of one row were not measured apart, because a run takes 6 to 13 minutes. Seed 801 was not tuned on, and then showed the last row's problem.
 
@@ -94,4 +95,5 @@ The simulation itself takes 21 minutes of processor time and 17 GB, and both gro
 ## Not reached
 
 - Imports still cost local updates their slack. One net alone had no late pair in 70 s at 60% of the airtime. With imports a few are late, and they were not compared on the same seed.
+- Gateways are the most frequent late origins, through lost uplinks. The cause was not traced. An uplink may wait behind the imports in the gateway's radio.
 - A last run that is over 15 s old is not asked for while the gateways catch up after an outage. At this size that can take most of its 10 s, and no scenario tests it.
