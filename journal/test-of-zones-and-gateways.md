@@ -54,4 +54,7 @@ Not changed: a second import brings back a withdrawn zone, which the manual now 
 | 600 exports with a flipped, removed or inserted part | All exit 1, and leave no extracted file |
 | A state directory of 95abf6d with a perimeter and a revoked unit | The same tracks, alert log and perimeter, and a valid export |
 
+At 0aabdf7 the runs of receipts, two radios, the outage and the upgrade were repeated, and that of six nodes with a fourth seed. They held, except that the two nets took 3.2 s to join, and the history's row
+was 5 s early. All 29 refusals of that seed were for lack of a time. An export straight after the fill listed further gaps of up to 14 s in its last half minute, which the manual allows.
+
 Not tried: a real ATAK, TAK Server or autopilot, over 14 nodes, a slow or lossy backhaul, a full disk, and ADS-B from an autopilot at a paused node.
