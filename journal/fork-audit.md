@@ -63,11 +63,30 @@ The last step also weakened the `leech`, whose flood was now refused. Every seco
 
 ## Results
 
-Pending.
+Seeds from 601 on, which nothing was tuned on. The search is commit 1a0f75a, and the audit is the same code with only this change. Each cell is the mean, with the worst seed in brackets.
+
+| Scenario | Seeds | Late pairs: search | Audit | Slowest mark in ms: search | Audit | Airtime: search | Audit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| An equivocator across a partition of 42 s, in the fleet of `heal-600` | 3 | 117 (286) | 118 (332) | 1,815 (2,240) | 1,250 (1,737) | 1.6% | 1.9% |
+| `equivocation-on-full-channel` | 6 | 3,151 (4,999) | 2,494 (4,288) | 2,652 (3,300) | 1,990 (2,401) | 0.5% | 0.4% |
+| `equivocation-under-air-flood` | 6 | 0 | 0 | 706 (1,377) | 470 (679) | 0.1% | 0.2% |
+| `equivocation-under-flood` | 6 | 0 | 0 | 26 (30) | 65 (163) | 0.2% | 0.4% |
+| `fork-relays-die-at-heal` | 6 | 0 | 0 | 1,082 (1,452) | 1,107 (1,610) | 0.3% | 0.9% |
+| `fork-revoked-before-heal` | 6 | 0 | 0 | 466 (647) | 653 (1,216) | 0.4% | 1.4% |
+| `fork-under-flood` | 6 | 0 | 0 | 104 (454) | 57 (213) | 0.1% | 0.2% |
+| `hard-heal-600`, 62 s | 5 | 26,717 (43,474) | 35,238 (58,307) | 2,062 (4,225) | 2,515 (3,838) | 2.1% | 2.2% |
+| `ip-wifi-600`, 40 s | 3 | 4 (12) | 0 |  |  | 1.5% | 1.0% |
+| `mark-lost` | 6 | 951 (1,434) | 1,203 (3,352) | 428 (829) | 518 (1,040) | 5.5% | 4.3% |
+| `rogues-600`, 66 s | 5 | 1,335 (6,665) | 173 (713) | 1,576 (2,161) | 1,428 (2,857) | 0.5% | 1.0% |
+
+No mark was late on either side. **Lateness is not shown to be better, or equal.** The seeds of one scenario differ by a factor of 7 or more, and the means lean both ways.
+`hard-heal-600` was worse in three seeds of five, with a different leech on each side. Idle channels pay up to 1% more for the random inventories.
+The next figures are from builds before the last changes. The 34% after a blackout no longer occurred with the search either: `ip-blackout-600` had 1.7 and 1.6% in seeds 1 and 2, against the audit's 0.9 and 0.6%.
+In seed 1 of the partition of 42 s, the search took 11.3 s and the audit 1.3 s. With 60 units at 250 kbit/s, a partition of 10 minutes was marked in 4.1 s.
 
 ## Open
 
-- **The code is no smaller.** Budgets, backoff and the choice of what goes first are most of it, and the invariant needs none of them.
+- **The code is no smaller:** 2,108 lines without tests, against 2,082. The aim was half. Budgets, backoff and the choice of what goes first are most of it, and the invariant needs none of them.
 - **Colluders that aim notices at every holder** delay the proof by 3 to 79 minutes in `colluders.rs`, where no node is a forwarder (24 seeds, before the least chance of publishing was added). The history lasts 31.
 - **Single runs at two nodes that forward nothing**, after random partitions, losses and restarts, at 20% loss (60 seeds, 9 units): 26 of 30 were marked within 10 s on an idle channel, the slowest in 40 s.
   At 54 kbit/s it was 16 of 30, and 197 s.
