@@ -70,7 +70,7 @@ The local plan is an independent set with connectors. Neighbours agree on it, bu
 - **Bytes.** An uplink has 73 bytes, of which 48 are the signature, and its frame costs 71 more. Coordinates relative to the collector and one tag less would save 6 bytes, or 2 points of the channel at 1,200 units.
   The format is unchanged, and so is the floor.
 - **Terrain.** `terrain-600` had 0.45% late in 45 s of seed 11 at 92% airtime, and `ip-terrain-600` 6 to 9%, where it thins at times. Their 16.5 forwarders take about 70% of the channel. Nothing was tried.
-- **`incident-1500`.** In 25 s of seed 11 it was late only in the two seconds after the warm-up, from the first plans of 11 to 15 members. The cause of seed 401's figure below was not traced.
+- **`incident-1500`.** In 25 s of seed 11 it was late only in the two seconds after the warm-up, from the first plans of 11 to 15 members. So is seed 401 below, nearly all.
 - **Silent units.** While a shift joins a nearly full channel, its nodes take over 10 s to fetch the last positions of the grounded aircraft.
 - **Small, heavily framed fleets.** 220 units at 1.3 Mbit/s and 260 bytes of overhead thinned only after 20 s, and kept 3.7% of near pairs late. Polls and digests, which the prediction omits, took 20%.
 - **Collisions.** `wifi-200` on ns-3 has no late pair in 30 s of seed 401. No fleet that is large enough to thin was run there.
