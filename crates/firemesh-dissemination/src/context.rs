@@ -340,6 +340,12 @@ impl Context {
         (REPAIR_MARGIN_LATENCY_COUNT * self.get_scarce_latency_ms()).min(MAX_REPAIR_MARGIN_MS)
     }
 
+    /// Returns whether the node's losses are its own, so that no repair for a neighbour serves it.
+    pub fn has_independent_loss(&self) -> bool {
+        self.link.radio.profile.has_send_reports
+            && self.peers.get_unsensed_loss() > INDEPENDENT_LOSS
+    }
+
     /// Returns whether a late item is more likely queued than lost.
     pub fn is_congested(&self) -> bool {
         self.load.congestion > 1.0

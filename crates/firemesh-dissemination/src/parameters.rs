@@ -124,6 +124,8 @@ pub(crate) const DIGEST_SHARE: f64 = 0.05;
 pub(crate) const DIGEST_DELAY_COUNT: Ms = 2;
 /// On a scarce channel it grows by this many latencies too, because few requests would be in time.
 pub(crate) const DIGEST_LATENCY_COUNT: Ms = 3;
+/// Where parity's windows list the items too, full pressure adds this multiple of the interval.
+pub(crate) const CODED_DIGEST_STRETCH: f64 = 1.0;
 /// A bundle of this age goes before records, unless those have waited this long.
 pub(crate) const URGENT_BUNDLE_AGE_MS: Ms = 200;
 pub(crate) const MAX_RECORD_WAIT_MS: Ms = 1000;
@@ -154,6 +156,8 @@ pub(crate) const RECRUIT_POLL_SHARE: Share = define_share(0.03, 3.0, 20, 1.0);
 pub(crate) const REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 1.5);
 /// The same budget under independent loss, where no neighbour's request serves the node.
 pub(crate) const LONE_REPAIR_SHARE: Share = define_share(0.2, 32.0, 28, 20.0);
+/// Below this congestion, such a node may spend it on any holder.
+pub(crate) const MAX_LONE_REPAIR_CONGESTION: f64 = 1.2;
 pub const SYNC_SHARE: Share = define_share(0.06, 10.0, 60, 0.6);
 /// What all origins offer while they get no answer.
 pub(crate) const BLIND_SHARE: f64 = 0.6;

@@ -108,7 +108,7 @@ impl Puller {
     fn advance_time(&mut self, context: &Context) {
         let is_slowed = match context.is_member() {
             true => !context.is_drone() && context.has_drones,
-            false => has_member(context) && !has_independent_loss(context),
+            false => has_member(context) && !context.has_independent_loss(),
         };
         let (times_ms, index) = (
             [context.now_ms, context.get_repair_ms()],
@@ -339,7 +339,7 @@ impl Puller {
                 as Ms
                 + (BACKOFF_DELAY_FACTOR
                     * context.peers.delay_ms as f64
-                    * if context.load.is_scarce() && !has_independent_loss(context) {
+                    * if context.load.is_scarce() && !context.has_independent_loss() {
                         1.0
                     } else {
                         context.load.get_pressure()
@@ -365,15 +365,17 @@ impl Puller {
                 && (missing.offers.iter()).any(|offer| offer.holder == holder && offer.is_pushed)
         };
         // A request to any other holder makes one more forwarder, and so has the smaller budget.
-        let is_repair = is_urgent
+        let has_room = context.load.congestion < MAX_LONE_REPAIR_CONGESTION;
+        let is_repair = is_urgent && has_room
             || !has_member(context)
-                && !has_independent_loss(context)
+                && !context.has_independent_loss()
                 && context.replica.directory.is_long_range(holder)
                 && context
                     .peers
                     .get(holder)
                     .is_some_and(|peer| context.is_reliable(peer))
             || is_independent
+                && has_room
                 && !context.peers.is_suspect(holder)
                 && self.missing.iter().any(is_pushed)
             || (context.planner.topology.drones.contains(holder.to_index())
@@ -477,7 +479,7 @@ impl Puller {
                 continue;
             }
             // On a scarce channel, a forwarder's own repair comes first.
-            let repair_ms = if context.load.is_scarce() && !has_independent_loss(context) {
+            let repair_ms = if context.load.is_scarce() && !context.has_independent_loss() {
                 HOLD_LATENCY_COUNT * context.peers.get_latency_ms()
             } else {
                 0
@@ -572,12 +574,6 @@ fn has_member(context: &Context) -> bool {
             && !peer.is_suspect()
             && context.now_ms - peer.heard_ms < MEMBER_TIMEOUT_MS
     })
-}
-
-/// Returns whether the node's losses are its own, so that no repair for a neighbour serves it.
-fn has_independent_loss(context: &Context) -> bool {
-    context.link.radio.profile.has_send_reports
-        && context.peers.get_unsensed_loss() > INDEPENDENT_LOSS
 }
 
 fn get_round_trip_ms(context: &Context) -> Ms {

@@ -596,9 +596,13 @@ impl Transmitter {
 }
 
 fn get_digest_interval_ms(context: &Context) -> Ms {
-    context
-        .load
-        .get_digest_interval_ms(context.peers.count_heard(context.now_ms, ROUND_MS))
+    let interval_ms =
+        (context.load).get_digest_interval_ms(context.peers.count_heard(context.now_ms, ROUND_MS));
+    let stretch = match context.has_independent_loss() && !context.load.is_slow() {
+        true => CODED_DIGEST_STRETCH * context.load.get_pressure(),
+        false => 0.0,
+    };
+    (interval_ms as f64 * (1.0 + stretch)) as Ms
         + DIGEST_DELAY_COUNT * context.get_queue_delay_ms()
         + DIGEST_LATENCY_COUNT * context.get_scarce_latency_ms()
         + (if context.is_drone() {
