@@ -486,9 +486,11 @@ fn observe_status(
         } else {
             unit
         };
-        (context.replica.clock).observe_answer(now, source, answer, error);
-        update_time(context, now);
-        context.time = context.replica.clock.get_time(now).unwrap_or(context.time);
+        if session.time_filter.is_settled(error) {
+            (context.replica.clock).observe_answer(now, source, answer, error);
+            update_time(context, now);
+            context.time = context.replica.clock.get_time(now).unwrap_or(context.time);
+        }
     }
     // The second radio starts without heads, so its agreement says nothing.
     if unit == context.get_own_unit() {

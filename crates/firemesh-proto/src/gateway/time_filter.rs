@@ -10,16 +10,27 @@ use firemesh_types::Ms;
 /// Of two clocks against each other.
 const MAX_DRIFT: f64 = 200e-6;
 
+/// A larger error of the first statuses may come from the handshake's queue, which is in one direction.
+const MAX_FIRST_ERROR: Duration = Duration::from_millis(150);
+const FIRST_SAMPLE_COUNT: usize = 3;
+
 #[derive(Default)]
 pub struct TimeFilter {
     /// When the bounds held, and the least and greatest value of the peer's clock less this node's.
     bounds: Option<(Ms, [f64; 2])>,
+    sample_count: usize,
 }
 
 impl TimeFilter {
+    /// Returns whether the last estimate, with `error`, may set the clock.
+    pub fn is_settled(&self, error: Duration) -> bool {
+        error <= MAX_FIRST_ERROR || self.sample_count > FIRST_SAMPLE_COUNT
+    }
+
     /// Takes a status that has the peer's `sent_ms` and arrives at `now_ms`. Returns the best estimate
     /// of its delay, and by how much the true delay can be longer.
     pub fn measure_delay(&mut self, now_ms: Ms, sent_ms: Ms, round_trip_ms: Ms) -> (Ms, Duration) {
+        self.sample_count = self.sample_count.saturating_add(1);
         let offset_ms = sent_ms as f64 - now_ms as f64;
         let sample = [offset_ms, offset_ms + round_trip_ms as f64];
         let merged = self.bounds.map(|(at_ms, [min_ms, max_ms])| {
