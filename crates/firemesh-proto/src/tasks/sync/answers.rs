@@ -47,6 +47,7 @@ pub struct Answers {
     key_contention: Contention,
     selected_until_ms: Ms,
     key_answer_count: usize,
+    last_key_answer: Option<(UnitId, Ms)>,
 }
 
 struct RetiredUnit {
@@ -211,14 +212,18 @@ impl Answers {
         let is_selected = contention.draw(now_ms, 2, node_count, &mut context.rng);
         // An answer about a retirement has no deadline.
         let is_urgent = records.is_empty() && epoch < u16::MAX;
+        // A status is cheap to forge, so one name must not drain the reserve before others ask.
+        let is_repeat = (self.last_key_answer)
+            .is_some_and(|(other, answered_ms)| other == unit && now_ms - answered_ms < ROUND_MS);
         if is_selected && records.is_empty() {
             self.selected_until_ms = now_ms + SELECTION_MS;
         }
         if (is_selected
             || is_urgent && context.is_member()
             || records.is_empty() && now_ms < self.selected_until_ms)
-            && sender.has_airtime(context, is_urgent)
+            && sender.has_airtime(context, is_urgent && !is_repeat)
         {
+            self.last_key_answer = Some((unit, now_ms));
             if lacks_hop_key {
                 self.key_answer_count += 1;
                 records.extend(
