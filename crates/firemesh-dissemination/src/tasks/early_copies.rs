@@ -35,7 +35,8 @@ pub struct EarlyCopies {
 
 impl EarlyCopies {
     pub fn queue_copies(&mut self, context: &mut Context) {
-        if context.link.radio.has_sensor() {
+        // Beyond the promised loss, copies would only fill the channel.
+        if context.link.radio.has_sensor() || context.peers.frame_loss > Some(DISTURBED_LOSS) {
             return;
         }
         let rate = SHARE * context.load.get_bytes_per_s() / context.load.plan_size;
