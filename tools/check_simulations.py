@@ -4,14 +4,12 @@
 usage: check_simulations.py EXPECTED_FAILURES_FILE OUTPUT_DIRECTORY COMMAND...
 
 The command gets `--output OUTPUT_DIRECTORY`, and that directory's name selects a table of the file.
-An entry that is named without a seed limits the total of all seeds.
 """
 
 import json
 import subprocess
 import sys
 import tomllib
-from collections import Counter
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -43,26 +41,24 @@ def list_errors(
 ) -> Iterator[str]:
     if exit_status != 0 and not (expected_failures and exit_status == EXIT_PROMISE_BROKEN):
         yield f"the command ended with exit status {exit_status}"
-    totals = {name: Counter[str]() for name in expected_failures}
     # A sweep keeps no directory for a run that passed.
-    for run_directory in sorted(output_directory.glob("*")):
-        name, report_file = run_directory.name, run_directory / "report.json"
-        if not report_file.exists():
+    run_names = {path.name for path in output_directory.glob("*")}
+    for name in sorted(run_names | expected_failures.keys()):
+        report_file = output_directory / name / "report.json"
+        counts: dict[str, int] = {}
+        if report_file.exists():
+            report = json.loads(report_file.read_text())
+            counts = count_violations(report)
+            yield from (f"{name}: {failure}" for failure in report["harness"]["failures"])
+            if report["promises"]["delivery"]["checked"] == 0:
+                yield f"{name}: delivery had no checks"
+        elif name in run_names:
             yield f"{name}: the simulation wrote no report"
-            continue
-        report = json.loads(report_file.read_text())
-        yield from (f"{name}: {failure}" for failure in report["harness"]["failures"])
-        if report["promises"]["delivery"]["checked"] == 0:
-            yield f"{name}: delivery had no checks"
-        seedless_name = name.rpartition("-")[0]
-        total_name = seedless_name if seedless_name in expected_failures else name
-        totals.setdefault(total_name, Counter()).update(count_violations(report))
-    for name, counts in totals.items():
         expected = expected_failures.get(name, {"max_violations": {}})
         errors = list(compare_violations(counts, expected["max_violations"]))
         yield from (f"{name}: {error}" for error in errors)
         if counts and not errors:
-            print(f"expected failure: {name} ({expected['known_issue']}): {dict(counts)}")
+            print(f"expected failure: {name} ({expected['known_issue']}): {counts}")
 
 
 def main() -> int:

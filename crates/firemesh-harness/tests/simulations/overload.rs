@@ -35,34 +35,26 @@ fn simulate_seeds(bitrate_bps: usize, script: &str, known_clauses: &[Clause]) ->
     SEEDS.into_par_iter().map(simulate_seed).collect()
 }
 
-/// Returns each late second after the recovery, with its count of late pairs.
-#[track_caller]
-fn list_late_seconds(report: &Report, overload_end_s: usize) -> Vec<(usize, u64)> {
-    let recovered_seconds: Vec<_> = (report.timeline.iter())
-        .filter(|second| second.time_s >= overload_end_s + RECOVERY_S)
-        .map(|second| (second.time_s, second.late_pairs))
-        .collect();
-    assert!(recovered_seconds.len() >= 10, "{}", report.format_verdict());
-    Vec::from_iter(
-        recovered_seconds
-            .into_iter()
-            .filter(|(_, count)| *count > 0),
-    )
-}
-
 /// Asserts that no pair is late after the recovery. `known_failures` are the expected failures of
 /// the README's known issue "Slow recovery": a seed, and the last second in which it is still late.
 #[track_caller]
 fn assert_recovery(reports: &[Report], overload_end_s: usize, known_failures: &[(u64, usize)]) {
     let find_last_late_second = |report: &Report| {
-        let late_seconds = list_late_seconds(report, overload_end_s);
-        let late_count: u64 = late_seconds.iter().map(|(_, count)| count).sum();
+        let recovered_seconds: Vec<_> = (report.timeline.iter())
+            .filter(|second| second.time_s >= overload_end_s + RECOVERY_S)
+            .collect();
+        assert!(recovered_seconds.len() >= 10, "{}", report.format_verdict());
+        let late_count: u64 = recovered_seconds
+            .iter()
+            .map(|second| second.late_pairs)
+            .sum();
         assert!(
             late_count <= MAX_KNOWN_LATE_PAIR_COUNT,
             "{}",
             report.format_verdict()
         );
-        Some((report.seed, late_seconds.last()?.0))
+        let late_second = (recovered_seconds.iter()).rfind(|second| second.late_pairs > 0)?;
+        Some((report.seed, late_second.time_s))
     };
     let failures = Vec::from_iter(reports.iter().filter_map(find_last_late_second));
     assert_eq!(failures, known_failures);
@@ -86,18 +78,7 @@ fn a_fleet_that_starts_crews_first_is_on_time_once_its_drones_run() {
         drones.concat()
     );
     let reports = simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script, &[LateUpdate]);
-    // The known issue "Slow recovery". The limit is the total of 95abf6d.
-    let late_seconds = Vec::from_iter(
-        reports
-            .iter()
-            .flat_map(|report| list_late_seconds(report, 10)),
-    );
-    let late_count: u64 = late_seconds.iter().map(|(_, count)| count).sum();
-    assert!((1..=1845).contains(&late_count), "{late_seconds:?}");
-    assert!(
-        late_seconds.iter().all(|(time_s, _)| *time_s <= 14),
-        "{late_seconds:?}"
-    );
+    assert_recovery(&reports, 10, &[(1, 13), (2, 13), (3, 13)]);
 }
 
 /// Twenty radios with full queues leave each other radio a twentieth of the airtime at most.
