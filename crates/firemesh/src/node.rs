@@ -20,6 +20,7 @@ pub struct NodeArguments {
 }
 
 pub fn run_node(arguments: NodeArguments) -> anyhow::Result<ExitCode> {
+    crate::allocator::limit_retained_memory();
     run_daemon(&arguments).inspect_err(|_| flush_messages())
 }
 
