@@ -60,7 +60,7 @@ What remains late within 1.5 km is the start, a collector's local bundle that is
 | --- | --- | --- | --- |
 | No thinning | 4.8% | 76% | 120 |
 | Stride 8, from a prediction scaled to the roster | 1.9% | 78% | 155 |
-| A [plan from local rules](../archive/local-plan.patch), budgets for 130 forwarders, rare digests | 0.63%, and about 0.05% after 45 s | 79% | 150 |
+| A [plan from local rules](../archive/README.md), budgets for 130 forwarders, rare digests | 0.63%, and about 0.05% after 45 s | 79% | 150 |
 
 The local plan is an independent set with connectors. Neighbours agree on it, but it has 120 members. Near traffic alone then takes about 55% of the channel, and one copy of the picture through
 120 forwarders takes 10 s of the whole channel. A far deadline of 15 s needs about 60 forwarders, bundles that are merged on the way, and under 120 ms a hop. Neither variant improved far ages, so crews' plans do not thin.

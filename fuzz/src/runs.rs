@@ -13,6 +13,9 @@ use firemesh_types::{DeviceHealth, Fix, ReceiptState, Report, Slot, UnitHealth, 
 
 use crate::fleet::{FIRST_SLOT, FLEET};
 
+/// The version, the neighbours, the loss and the battery.
+type HealthFields = ([u8; 3], Option<u16>, [Option<u8>; 2]);
+
 #[derive(Arbitrary, Debug, Default)]
 pub struct RunPlan {
     pub start: RunStart,
@@ -32,8 +35,7 @@ pub enum RunStart {
         max_used_slot: Option<Slot>,
         /// A byte of the order's id, and whether it is acknowledged.
         receipts: Vec<(u8, bool)>,
-        /// The version, the neighbours, the loss and the battery.
-        health: Option<([u8; 3], Option<u16>, [Option<u8>; 2])>,
+        health: Option<HealthFields>,
     },
     /// As in a linked log: the distance to the previous update and its hash, if there is one.
     Linked(Option<(u8, [u8; 16])>),
