@@ -225,7 +225,7 @@ pub(crate) const CREW_DIGEST_STRETCH_MS: f64 = 200.0;
 pub(crate) const UPLINK_BURST_WAIT_MS: Ms = 25;
 /// Most of a node's frames are shorter than a data frame, which waits this many times as long: on a fast channel, and on a slow one.
 pub(crate) const OWN_WAIT_FACTOR: f64 = 2.5;
-pub(crate) const SLOW_OWN_WAIT_FACTOR: f64 = 1.08;
+pub(crate) const SLOW_OWN_WAIT_FACTOR: f64 = 1.28;
 
 // Uplink and collection.
 
@@ -478,7 +478,7 @@ pub const CHECK_RATE_HZ: f64 = 120.0;
 pub const UNPLANNED_CHECK_RATE_HZ: f64 = 40.0;
 /// How long it tags them for a unit that claims to be flooded. That outlasts one lost run.
 pub(crate) const FLOOD_CLAIM_MS: Ms = 4500;
-pub(crate) const TAG_INTERVAL_MS: Ms = 300;
+pub(crate) const TAG_INTERVAL_MS: Ms = 280;
 /// A sender signs every frame while this many units claim to be flooded, and for this long after a
 /// pause, when few listeners have one of its tokens.
 pub(crate) const MIN_FLOOD_CLAIM_COUNT: usize = 12;

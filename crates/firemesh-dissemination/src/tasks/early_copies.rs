@@ -35,8 +35,9 @@ pub struct EarlyCopies {
 
 impl EarlyCopies {
     pub fn queue_copies(&mut self, context: &mut Context) {
-        // Beyond the promised loss, copies would only fill the channel.
-        if context.link.radio.has_sensor() || context.peers.frame_loss > Some(DISTURBED_LOSS) {
+        // Beyond the promised loss, copies would only lengthen the queues.
+        let is_hopeless = context.peers.frame_loss > Some(DISTURBED_LOSS) && context.is_congested();
+        if context.link.radio.has_sensor() || is_hopeless {
             return;
         }
         let rate = SHARE * context.load.get_bytes_per_s() / context.load.plan_size;

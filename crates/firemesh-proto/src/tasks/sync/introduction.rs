@@ -14,7 +14,8 @@ use crate::parameters::*;
 /// The wait before a certificate is sent again. It doubles up to the limit.
 const INTERVAL_MS: Ms = 150;
 const MAX_INTERVAL_MS: Ms = 1200;
-/// After a key change the unit's updates have a deadline, so the wait does not grow during this many attempts.
+/// After a key change the unit's updates have a deadline, so the wait stays at this during this many attempts.
+const PROMPT_INTERVAL_MS: Ms = 200;
 const PROMPT_ATTEMPT_COUNT: u32 = 16;
 const FORCED_ATTEMPT_INTERVAL: u32 = 8;
 /// Units that are enrolled together start together, so their certificates are spread over this.
@@ -162,7 +163,7 @@ impl Introduction {
             return;
         };
         let wait_ms = match key.epoch > 0 && attempt_count < PROMPT_ATTEMPT_COUNT {
-            true => INTERVAL_MS,
+            true => PROMPT_INTERVAL_MS,
             false => MAX_INTERVAL_MS.min(INTERVAL_MS << (2 + attempt_count.min(8))),
         };
         let due_ms = now_ms + context.rng.random_range(wait_ms / 2..wait_ms * 3 / 2);
