@@ -137,7 +137,8 @@ impl<'a> Search<'a> {
         uncovered_crews.difference_with(&self.topology.drones);
         let uncovered_count = cover.uncovered.count_ones(..);
         // One false position or survey asks for one forwarder, so this caps what liars add.
-        let other_count = cover.forwarders.count_ones(..) - cover.sole_count;
+        // A forwarder that was added for one unit may since have been removed as redundant.
+        let other_count = (cover.forwarders.count_ones(..)).saturating_sub(cover.sole_count);
         let min_gain = 1 + usize::from(cover.sole_count >= MIN_SOLE_MEMBER_LIMIT.max(other_count));
         let score_unit = |unit| {
             let neighbours = self.graph.get_neighbours(unit);
