@@ -10,7 +10,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     {
         if !String::from_utf8_lossy(certificate).contains("-----BEGIN ") {
             let file = CertificateFile::decode(certificate, "").unwrap();
-            assert_eq!(file.certificates, [certificate.clone()]);
+            assert_eq!(file.certificates, std::slice::from_ref(certificate));
         }
     }
 });
