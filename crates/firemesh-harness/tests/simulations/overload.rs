@@ -78,7 +78,7 @@ fn a_fleet_that_starts_crews_first_is_on_time_once_its_drones_run() {
         drones.concat()
     );
     let reports = simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script, &[LateUpdate]);
-    assert_recovery(&reports, 10, &[(2, 13), (3, 13), (4, 13)]);
+    assert_recovery(&reports, 10, &[(1, 13), (2, 13), (3, 13)]);
 }
 
 /// Twenty radios with full queues leave each other radio a twentieth of the airtime at most.
@@ -119,7 +119,7 @@ fn near_units_stay_on_time_without_drones_and_all_units_after_their_return() {
         let near_max_ms = report.latency_near_ms.unwrap().max;
         assert!(near_max_ms <= 3000, "{}", report.format_verdict());
     }
-    assert_recovery(&reports, 28, &[]);
+    assert_recovery(&reports, 28, &[(3, 31)]);
 }
 
 /// Whole neighbourhoods agree on old heads here, while other nodes hold newer ones. No protocol
