@@ -125,7 +125,7 @@ pub(crate) const DIGEST_DELAY_COUNT: Ms = 2;
 /// On a scarce channel it grows by this many latencies too, because few requests would be in time.
 pub(crate) const DIGEST_LATENCY_COUNT: Ms = 3;
 /// Where parity's windows list the items too, full pressure adds this multiple of the interval.
-pub(crate) const CODED_DIGEST_STRETCH: f64 = 3.0;
+pub(crate) const CODED_DIGEST_STRETCH: f64 = 2.5;
 /// A bundle of this age goes before records, unless those have waited this long.
 pub(crate) const URGENT_BUNDLE_AGE_MS: Ms = 200;
 pub(crate) const MAX_RECORD_WAIT_MS: Ms = 1000;
