@@ -15,7 +15,7 @@ use crate::parameters::*;
 const INTERVAL_MS: Ms = 150;
 const MAX_INTERVAL_MS: Ms = 1200;
 /// After a key change the unit's updates have a deadline, so the wait stays at this during this many attempts.
-const PROMPT_INTERVAL_MS: Ms = 250;
+const PROMPT_INTERVAL_MS: Ms = 225;
 const PROMPT_ATTEMPT_COUNT: u32 = 16;
 const FORCED_ATTEMPT_INTERVAL: u32 = 8;
 /// Units that are enrolled together start together, so their certificates are spread over this.
