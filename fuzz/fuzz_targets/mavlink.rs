@@ -4,8 +4,7 @@
 use std::time::Duration;
 
 use firemesh_interop::mavlink::{
-    AutopilotMonitor, FlightMonitor, MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError,
-    decode_adsb_vehicle, decode_estimate,
+    AutopilotMonitor, MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError,
 };
 use firemesh_types::Monotonic;
 use mavlink::{MavHeader, MavlinkVersion, Message};
@@ -29,15 +28,12 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<TimedPayload>, &[u8])| {
         component_id: 1,
         sequence: 0,
     };
-    let (mut monitor, mut flight) = (AutopilotMonitor::new(1), FlightMonitor::default());
+    let mut monitor = AutopilotMonitor::new(1);
     for (delay_steps, message_id, payload) in messages {
         now = now + Duration::from_millis(20) * delay_steps.into();
         if let Ok(message) = MavMessage::parse(MavlinkVersion::V2, message_id.into(), payload) {
             monitor.identify_source(now, header, &message);
             decoder.decode_message(now, header, &message);
-            flight.observe_message(now, &message, decode_estimate(header, 1, &message));
-            flight.get_phase(now);
-            decode_adsb_vehicle(&message);
         }
     }
 });

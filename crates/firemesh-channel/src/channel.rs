@@ -33,9 +33,11 @@ pub struct Channel<P> {
     deaf: RadioSet,
     /// Frames that each radio holds, the one on air included.
     queue_depths: Vec<usize>,
-    nets: Vec<NetAccess<P>>,
+    scheduler: Scheduler<Frame<P>>,
+    /// Under spatial reuse, the frame whose turn has come while its area is busy.
+    next_frame: Option<(usize, Frame<P>)>,
     on_air: Vec<Transmission<P>>,
-    /// If set, it holds the frames in place of `nets` and `on_air`.
+    /// If set, it holds the frames in place of `scheduler`, `next_frame` and `on_air`.
     attached: Option<AttachedMedium<P>>,
 }
 
@@ -71,22 +73,6 @@ pub enum Refusal {
     QueueFull,
 }
 
-/// Each net has an airtime budget of its own.
-struct NetAccess<P> {
-    scheduler: Scheduler<Frame<P>>,
-    /// Under spatial reuse, the frame whose turn has come while its area is busy.
-    next_frame: Option<(usize, Frame<P>)>,
-}
-
-impl<P> NetAccess<P> {
-    fn new(radio_count: usize) -> Self {
-        Self {
-            scheduler: Scheduler::new(radio_count),
-            next_frame: None,
-        }
-    }
-}
-
 struct Transmission<P> {
     /// Its `receivers` are those tuned in and not jammed at the start.
     delivery: Delivery<P>,
@@ -116,23 +102,12 @@ impl<P> Channel<P> {
             powered: RadioSet::with_capacity(radio_count),
             deaf: RadioSet::with_capacity(radio_count),
             queue_depths: vec![0; radio_count],
-            nets: vec![NetAccess::new(radio_count)],
+            scheduler: Scheduler::new(radio_count),
+            next_frame: None,
             on_air: Vec::new(),
             attached: None,
             config,
         }
-    }
-
-    /// Puts each radio on the net of its index, or on none. Radios of different nets share only the
-    /// jammers. Call it before the first positions and frames.
-    pub fn set_nets(&mut self, net_indexes: Vec<Option<usize>>) {
-        let net_count = net_indexes
-            .iter()
-            .flatten()
-            .max()
-            .map_or(0, |index| index + 1);
-        (self.nets).resize_with(net_count, || NetAccess::new(net_indexes.len()));
-        self.topology.net_indexes = net_indexes;
     }
 
     /// Hands channel access to `medium`. Call it after the last [`Channel::block_link`] and before
@@ -179,9 +154,8 @@ impl<P> Channel<P> {
         {
             self.now = end;
             let transmission = self.on_air.remove(index);
-            let transmitter = transmission.delivery.transmitter;
             deliveries.push(self.finish_transmission(transmission));
-            self.start_transmissions(transmitter);
+            self.start_transmissions();
         }
         self.now = self.now.max(now);
     }
@@ -198,8 +172,9 @@ impl<P> Channel<P> {
     }
 
     pub fn enqueue_frame(&mut self, radio: usize, frame: Frame<P>) -> Result<(), Refusal> {
-        let net_index = self.topology.net_indexes[radio].filter(|_| self.powered.contains(radio));
-        let net_index = net_index.ok_or(Refusal::SwitchedOff)?;
+        if !self.powered.contains(radio) {
+            return Err(Refusal::SwitchedOff);
+        }
         if frame.length > self.config.radio.max_frame_bytes.into() {
             return Err(Refusal::TooLong);
         }
@@ -212,10 +187,8 @@ impl<P> Channel<P> {
             return Ok(());
         }
         let cost_bytes = frame.length + usize::from(self.config.radio.frame_overhead_bytes);
-        self.nets[net_index]
-            .scheduler
-            .push_frame(radio, cost_bytes, frame);
-        self.start_transmissions(radio);
+        self.scheduler.push_frame(radio, cost_bytes, frame);
+        self.start_transmissions();
         Ok(())
     }
 
@@ -267,20 +240,18 @@ impl<P> Channel<P> {
     pub fn switch_off(&mut self, radio: usize) {
         self.powered.remove(radio);
         self.tuning.erase_key(radio);
-        for net in &mut self.nets {
-            net.scheduler.clear_queue(radio);
-            net.next_frame
-                .take_if(|(transmitter, _)| *transmitter == radio);
-        }
+        self.scheduler.clear_queue(radio);
         if let Some(attached) = &mut self.attached {
             attached.clear_queue(radio);
         }
+        self.next_frame
+            .take_if(|(transmitter, _)| *transmitter == radio);
         self.queue_depths[radio] = 0;
         for Transmission { delivery, .. } in &mut self.on_air {
             delivery.is_transmitter_reset |= delivery.transmitter == radio;
             delivery.receivers.remove(radio);
         }
-        self.start_transmissions(radio);
+        self.start_transmissions();
     }
 
     /// Stops frames from crossing between `sides`, which must cover every radio exactly once.
@@ -306,18 +277,11 @@ impl<P> Channel<P> {
         .min_by_key(|&(_, end)| end)
     }
 
-    /// Starts what may go on air in the net of `member`.
-    fn start_transmissions(&mut self, member: usize) {
-        let net_indexes = &self.topology.net_indexes;
-        let Some(net_index) = net_indexes[member] else {
-            return;
-        };
-        let is_in_net =
-            |other: &Transmission<P>| net_indexes[other.delivery.transmitter] == Some(net_index);
+    fn start_transmissions(&mut self) {
         if self.config.spatial_reuse {
-            self.start_overlapping_transmissions(net_index);
-        } else if !self.on_air.iter().any(is_in_net)
-            && let Some((radio, frame)) = self.nets[net_index].scheduler.pop_frame()
+            self.start_overlapping_transmissions();
+        } else if self.on_air.is_empty()
+            && let Some((radio, frame)) = self.scheduler.pop_frame()
         {
             self.start_transmission(radio, frame);
         }
@@ -325,7 +289,7 @@ impl<P> Channel<P> {
 
     /// The frame whose turn has come reserves its area. Otherwise short-range radios could keep
     /// a long-range radio off the air for good.
-    fn start_overlapping_transmissions(&mut self, net_index: usize) {
+    fn start_overlapping_transmissions(&mut self) {
         let mut busy_area = RadioSet::with_capacity(self.queue_depths.len());
         for transmission in &self.on_air {
             busy_area.union_with(
@@ -333,18 +297,20 @@ impl<P> Channel<P> {
                     .get_coverage(transmission.delivery.transmitter),
             );
         }
-        while let Some((radio, frame)) = (self.nets[net_index].next_frame.take())
-            .or_else(|| self.nets[net_index].scheduler.pop_frame())
+        while let Some((radio, frame)) = self
+            .next_frame
+            .take()
+            .or_else(|| self.scheduler.pop_frame())
         {
             let is_clear = busy_area.is_disjoint(self.topology.get_coverage(radio));
             busy_area.union_with(self.topology.get_coverage(radio));
             if !is_clear {
-                self.nets[net_index].next_frame = Some((radio, frame));
+                self.next_frame = Some((radio, frame));
                 break;
             }
             self.start_transmission(radio, frame);
         }
-        while let Some((radio, frame)) = (self.nets[net_index].scheduler)
+        while let Some((radio, frame)) = (self.scheduler)
             .pop_spare_frame(|radio| busy_area.is_disjoint(self.topology.get_coverage(radio)))
         {
             busy_area.union_with(self.topology.get_coverage(radio));

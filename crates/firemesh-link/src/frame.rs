@@ -14,18 +14,18 @@ pub const SIGNATURE_BYTES: usize = 64;
 /// A frame names a slot by this many low bits.
 pub const SLOT_BITS: u32 = 6;
 
-/// The first three bits of a frame.
+/// The first three bits of a frame. They are also its version: version 1 has 1 there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr)]
 #[repr(u8)]
 pub enum FrameKind {
     Acknowledgement = 0,
-    /// A message of reconciliation.
-    Sync,
-    Uplink,
-    Broadcast = 4,
+    Uplink = 2,
+    Poll,
+    Broadcast,
     Request,
-    /// A time challenge, or its answer.
-    KeyRequest = 7,
+    Record,
+    /// Also a time challenge, and its answer.
+    KeyRequest,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +35,7 @@ pub struct Header {
     pub sender: UnitId,
 }
 
-/// What follows the header of a broadcast, at fixed offsets for cheap admission.
+/// What follows the header of a poll or a broadcast, at fixed offsets for cheap admission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// The low bits of the sender's time in milliseconds.

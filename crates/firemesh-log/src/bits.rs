@@ -101,7 +101,6 @@ impl BitWriter {
     }
 }
 
-#[derive(Clone)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     /// The bits consumed. It never exceeds the bits of `bytes`.

@@ -66,7 +66,6 @@ fn start_moving_fleet() -> NodeHandle {
                     trust: Trust::Trusted,
                     suspicion: None,
                     is_from_before_restart: false,
-                    age_offset_ms: 0,
                 };
                 writer.update_state(|state| state.apply_event(&FeedEvent::Shown(entry)));
             }

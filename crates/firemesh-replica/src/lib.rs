@@ -1,6 +1,5 @@
 //! A node's verified state: keys, records, the picture and the history. It has no radio state.
 
-mod age_offsets;
 pub mod checkpoints;
 pub mod coverage;
 pub mod coverage_index;
@@ -9,7 +8,6 @@ pub mod history;
 mod hop_keyring;
 pub mod item;
 pub mod ledger;
-pub mod messages;
 pub mod own_log;
 pub mod parameters;
 pub mod picture;

@@ -3,7 +3,6 @@
 pub mod accountability;
 pub mod deadline;
 pub mod keys;
-pub mod messages;
 pub mod picture;
 pub mod restart;
 pub mod silence;

@@ -6,8 +6,5 @@ pub mod outbox;
 pub mod peers;
 pub mod planner;
 pub mod push_audit;
-pub mod repair_clock;
-pub mod sectors;
 pub mod store;
-pub mod thinning;
 pub mod verification_pacer;

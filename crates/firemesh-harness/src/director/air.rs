@@ -90,10 +90,8 @@ impl Director {
     }
 
     pub(super) fn switch_off_radio(&mut self, radio: usize) {
-        for radio in self.list_own_radios(radio) {
-            self.channel.switch_off(radio);
-            self.receive_queue.clear_radio(radio);
-        }
+        self.channel.switch_off(radio);
+        self.receive_queue.clear_radio(radio);
     }
 
     /// Returns each radio's airtime within the last [`BUSIEST_WINDOW`].

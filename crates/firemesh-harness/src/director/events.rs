@@ -10,8 +10,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::state::{Director, Partition, ProcessState, Step, to_unit};
-use super::{NodeCommand, SecondRadioSetup, StartCommand};
-use crate::fleet::to_certified_net;
+use super::{NodeCommand, StartCommand};
 use crate::rogue::ToRogue;
 use crate::scenario::{Action, DiskMode, Event, Selection};
 use crate::seed::derive_rng;
@@ -57,23 +56,11 @@ impl Director {
                 Action::Deafen => {
                     self.radios[node].deafen_count -= 1;
                     if self.radios[node].deafen_count == 0 {
-                        for radio in self.list_own_radios(node) {
-                            self.channel.set_deaf(radio, false);
-                        }
+                        self.channel.set_deaf(node, false);
                         self.record_truth(TruthEvent::ReceptionRestored { unit });
                     }
                 }
-                Action::BackhaulOutage => {
-                    self.radios[node].backhaul_outage_count -= 1;
-                    if self.radios[node].backhaul_outage_count == 0 {
-                        self.record_truth(TruthEvent::BackhaulRestored { unit });
-                    }
-                }
-                Action::Partition
-                | Action::RotateKey
-                | Action::Revoke
-                | Action::Emergency
-                | Action::Order => {}
+                Action::Partition | Action::RotateKey | Action::Revoke => {}
             }
         }
     }
@@ -187,19 +174,9 @@ impl Director {
                 Action::Deafen => {
                     self.radios[node].deafen_count += 1;
                     if self.radios[node].deafen_count == 1 {
-                        for radio in self.list_own_radios(node) {
-                            self.channel.set_deaf(radio, true);
-                            self.receive_queue.clear_radio(radio);
-                        }
+                        self.channel.set_deaf(node, true);
+                        self.receive_queue.clear_radio(node);
                         self.record_truth(TruthEvent::ReceptionLost { unit });
-                    }
-                }
-                Action::Emergency => self.raise_emergency(node),
-                Action::Order => self.send_order(node, event.to.as_deref().unwrap_or_default()),
-                Action::BackhaulOutage => {
-                    self.radios[node].backhaul_outage_count += 1;
-                    if self.radios[node].backhaul_outage_count == 1 {
-                        self.record_truth(TruthEvent::BackhaulLost { unit });
                     }
                 }
                 Action::RotateKey => self.rotate_key(node)?,
@@ -268,27 +245,13 @@ impl Director {
         state.boot_count += 1;
         state.running_since = self.now;
         state.process = ProcessState::Running;
-        for radio in self.list_own_radios(radio) {
-            self.channel.switch_on(radio);
-        }
-        let state = &self.radios[radio];
-        let second_radio = state.second_radio.map(|radio| SecondRadioSetup {
-            radio,
-            net: (self.scenario.find_second_net_index(state.group_index))
-                .and_then(to_certified_net),
-        });
+        self.channel.switch_on(radio);
         self.send_command(
             radio,
             NodeCommand::Start(StartCommand {
                 boot_index,
                 identity,
                 wall_clock_offset_ms,
-                has_radio: self
-                    .scenario
-                    .find_net_index(self.radios[radio].group_index)
-                    .is_some(),
-                second_radio,
-                backhaul: self.datagrams.describe_backhaul(radio),
             }),
         );
         boot_index
@@ -327,8 +290,7 @@ impl Director {
         let group_index = self.radios[node].group_index;
         let thief = (self.get_node_count()..self.radios.len())
             .find(|&radio| {
-                let state = &self.radios[radio];
-                state.group_index == group_index && state.victim.or(state.host).is_none()
+                self.radios[radio].group_index == group_index && self.radios[radio].victim.is_none()
             })
             .context("no radio is left for a thief")?;
         let old_identity = self.fleet.members[node].identity.clone();

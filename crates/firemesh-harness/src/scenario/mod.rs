@@ -3,6 +3,7 @@
 mod generate;
 mod load;
 mod model;
+mod unsupported;
 mod validate;
 
 pub use load::{Overrides, ScenarioError};

@@ -2,7 +2,6 @@
 
 mod access;
 mod ages;
-mod fleet;
 mod incident;
 mod refusals;
 mod responses;

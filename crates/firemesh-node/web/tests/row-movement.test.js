@@ -12,7 +12,6 @@ import {
   openEditedIncident,
   saveScreenshot,
   searchUnits,
-  stopMonotonicClock,
   stopServers,
   waitForText,
 } from "./support.js";
@@ -37,7 +36,10 @@ async function openWithManualClock(editors) {
   const map = await openEditedIncident(browser, { ...editors, status: numberStatus }, DEVICES.phone);
   const { page } = map;
   faults = map.faults;
-  const advanceClock = await stopMonotonicClock(page);
+  await page.evaluate(() => {
+    const clock = Object.assign(performance, { nowMs: performance.now() });
+    performance.now = () => clock.nowMs;
+  });
   /** Resolves once the page shows answers that it has requested after the call. */
   const waitForAnswers = async () => {
     // The first numbered status may accompany older answers of the other endpoints.
@@ -46,6 +48,7 @@ async function openWithManualClock(editors) {
       await page.waitForFunction((text) => document.getElementById("node-name")?.textContent.includes(text), text);
     }
   };
+  const advanceClock = (/** @type {number} */ durationMs) => page.evaluate(`performance.nowMs += ${durationMs}`);
   return { page, waitForAnswers, advanceClock };
 }
 

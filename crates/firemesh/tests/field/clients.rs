@@ -12,7 +12,7 @@ use firemesh_node::clock::read_wall_clock_ms;
 use firemesh_types::UnixMs;
 use mavlink::dialects::common::ADSB_VEHICLE_DATA;
 
-use crate::fleet::{COT_PORT, Node, STARTUP_TIMEOUT};
+use crate::fleet::{COT_PORT, Node};
 
 const EVENT_END: &[u8] = b"</event>";
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,26 +42,13 @@ impl CotClient {
     }
 
     pub fn read_event_of(&mut self, uid: &str) -> CotEvent {
-        self.read_matching_event(uid, READ_TIMEOUT, |event| event.get_attribute("uid") == uid)
-    }
-
-    pub fn read_event_with(&mut self, text: &str) -> CotEvent {
-        self.read_matching_event(text, STARTUP_TIMEOUT, |event| event.0.contains(text))
-    }
-
-    fn read_matching_event(
-        &mut self,
-        description: &str,
-        timeout: Duration,
-        is_match: impl Fn(&CotEvent) -> bool,
-    ) -> CotEvent {
-        let deadline = Instant::now() + timeout;
+        let deadline = Instant::now() + READ_TIMEOUT;
         loop {
             let event = self.read_event();
-            if is_match(&event) {
+            if event.get_attribute("uid") == uid {
                 return event;
             }
-            assert!(Instant::now() < deadline, "no event has {description}");
+            assert!(Instant::now() < deadline, "no event has uid {uid}");
         }
     }
 }

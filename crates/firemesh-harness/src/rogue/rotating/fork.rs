@@ -62,7 +62,7 @@ impl Fork {
         let slot_count = (slot - first_slot) as u8;
         let preamble = Preamble {
             checkpoint: Some(Checkpoint { slot_count, digest }),
-            ..Preamble::default()
+            survey: None,
         };
         let fork = build_run(
             &last.certificate,

@@ -1,1 +1,0 @@
-"""Emergencies, duty states and orders on a small fleet."""
